@@ -18,7 +18,7 @@ func initCommand() *cobra.Command {
 	var dir string
 	var shards, copies int
 	var epoch uint64
-	var names []string
+	var names, relays []string
 	var deadAfter time.Duration
 	var keysOnly bool
 	cmd := &cobra.Command{
@@ -45,7 +45,7 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 				changed("epoch") && epoch != authority.Cluster.Epoch || changed("tls-name") && !slices.Equal(names, authority.Names) {
 				return otherKeys(dir)
 			}
-			if err := enrolFounders(authority, args, dir); err != nil {
+			if err := enrolFounders(authority, args, relays, dir); err != nil {
 				return err
 			}
 			authority.Copies, authority.DeadAfter = cmp.Or(copies, authority.Copies), cmp.Or(deadAfter, authority.DeadAfter)
@@ -73,6 +73,7 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 	flags.DurationVar(&deadAfter, "dead-after", 0, "silence after which a node's replicas move to spare nodes (default 5m)")
 	flags.Uint64Var(&epoch, "epoch", 1, "the data's epoch; above every earlier one if tablets have used another cluster")
 	flags.StringSliceVar(&names, "tls-name", nil, "further host `name` for every node's certificate, such as a load balancer's")
+	flags.StringSliceVar(&relays, "relay", nil, "a further `node` that holds no replicas")
 	flags.BoolVar(&keysOnly, "keys-only", false, "make the keys and stop; run init again to form the cluster")
 	return cmd
 }
@@ -82,13 +83,13 @@ func otherKeys(dir string) error {
 }
 
 // enrolFounders gives a new authority its nodes. One that has some must be given the same or none.
-func enrolFounders(authority *pki.Authority, nodes []string, dir string) error {
-	known := len(authority.Members)
-	if known+len(nodes) == 0 {
+func enrolFounders(authority *pki.Authority, storage, relays []string, dir string) error {
+	known, nodes := len(authority.Members), slices.Concat(storage, relays)
+	if known+len(storage) == 0 {
 		return errors.New("name the cluster's nodes, as " + pki.MemberSyntax)
 	}
-	for _, text := range nodes {
-		if _, err := enrol(authority, text, false); err != nil {
+	for i, text := range nodes {
+		if _, err := enrol(authority, text, i >= len(storage)); err != nil {
 			return err
 		}
 	}

@@ -55,7 +55,7 @@ empty data folder. If restore is interrupted, run it again: it keeps the keys an
 				return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", authority.Cluster.Epoch)
 			}
 			authority.Cluster.Epoch, authority.Copies = cmp.Or(epoch, authority.Cluster.Epoch), cmp.Or(copies, authority.Copies)
-			if err := enrolFounders(authority, args[1:], dir); err != nil {
+			if err := enrolFounders(authority, args[1:], nil, dir); err != nil {
 				return err
 			}
 			genesis, err := b.Genesis(authority)

@@ -37,6 +37,20 @@ func (m machines) serve(name string) (kill func()) {
 	return kill
 }
 
+func TestInitFormsAClusterWithARelay(t *testing.T) {
+	t.Parallel()
+	m := machines{shell{t, t.TempDir()}, t.TempDir()}
+	node := func() string { return localcluster.FreeAddress(t) + "/" + localcluster.FreeAddress(t) }
+	m.refuses("name the cluster's nodes", "init", "--relay", node())
+	m.ok("init", node(), "--relay", node(), "--shards", "2", "--keys-only")
+	m.serve("n1")
+	m.serve("n2")
+	m.ok("init")
+	if status := m.ok("status"); strings.Count(status, "relay") != 1 {
+		t.Errorf("the status should list one relay:\n%s", status)
+	}
+}
+
 func TestInitServeAndReplaceByHand(t *testing.T) {
 	t.Parallel()
 	m := machines{shell{t, t.TempDir()}, t.TempDir()}
