@@ -20,6 +20,7 @@ func simPartCommand() *cobra.Command {
 	}
 	load := machineFlags(cmd, &o, "part", &o.Parts, "servers", &o.Servers)
 	tabletFlags(cmd, &o.Options)
+	cmd.Flags().StringSliceVar(&o.Through, "through", nil, "the only `addresses` that tablets reach in the window, such as the relays'")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := load(args[0]); err != nil {
 			return err
@@ -59,6 +60,7 @@ func machineFlags(cmd *cobra.Command, o *sim.MachineOptions, kind string, ofKind
 	loadScenario, conn := scenarioFlags(cmd, &o.Options), connectionFlags(cmd)
 	place := cmd.Flags().String(kind, "", "this machine's number, from 0, and how many there are of its kind, as `I/N`")
 	cmd.Flags().IntVar(ofOthers, others, 0, "how many "+others+" the run has")
+	cmd.Flags().IntVar(&o.Loaders, "loaders", 0, "how many of the parts load the starting records; the others may start later (default: all)")
 	cmd.Flags().StringVar(&o.Out, "out", ".", "write this machine's record in this `folder`")
 	return func(path string) (err error) {
 		if _, err := fmt.Sscanf(*place+"\n", "%d/%d\n", &o.Number, ofKind); err != nil {

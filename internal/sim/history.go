@@ -108,14 +108,17 @@ func (h history) play(ctx context.Context) error {
 	}
 	var trimBefore time.Time
 	told := time.Now()
+	var writing, syncing time.Duration
 	for stop, moment := range slices.Sorted(maps.Keys(leaving)) {
 		if time.Since(told) > time.Minute {
 			told = time.Now()
-			h.logf("at stop %d of %d", stop+1, len(leaving))
+			h.logf("at stop %d of %d, after %.0f s of writing and %.0f s of syncing", stop+1, len(leaving), writing.Seconds(), syncing.Seconds())
 		}
+		began := time.Now()
 		if err := h.thenMeet(ctx, h.advance(ctx, feeds, moment, moment <= horizon, moment <= firstRead)); err != nil {
 			return err
 		}
+		written := time.Now()
 		if moment == horizon {
 			// The pauses keep the servers' time stamps on either side apart, whatever their clocks' error.
 			link.SleepUntil(ctx, time.Now().Add(clockError))
@@ -125,6 +128,7 @@ func (h history) play(ctx context.Context) error {
 		if err := h.thenMeet(ctx, h.leave(ctx, leaving[moment], h.syncsAtOnce())); err != nil {
 			return err
 		}
+		writing, syncing = writing+written.Sub(began), syncing+time.Since(written)
 	}
 	if trimBefore.IsZero() || !h.leads() {
 		return nil

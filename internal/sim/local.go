@@ -140,7 +140,7 @@ func (l *local) prepare(ctx context.Context) error {
 	if err := l.startCluster(ctx, partitionable); err != nil || reused {
 		return err
 	}
-	if err := l.part.prepare(ctx); err != nil {
+	if err := l.part.inStep(ctx, l.part.loadCluster, l.part.reachTimeZero); err != nil {
 		return err
 	}
 	l.logf("letting background work settle")

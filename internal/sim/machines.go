@@ -21,13 +21,16 @@ import (
 )
 
 // MachineOptions describe one machine's place in a run on many. All of a run's machines must agree on the scenario,
-// Parts and Servers.
+// Parts, Servers and Loaders.
 type MachineOptions struct {
 	Options
 	Profile        *profile.Profile // the operator's
 	Number         int              // among the parts, or among the servers
 	Parts, Servers int
-	Out            string // the folder for this machine's record
+	// Loaders is how many of the parts, from the first, load the starting records; default: all. The other parts may
+	// start as late as the end of that.
+	Loaders int
+	Out     string // the folder for this machine's record
 }
 
 const (
@@ -40,6 +43,9 @@ func (o *MachineOptions) check(among int) error {
 	if o.Parts < 1 || o.Servers < 1 || o.Number < 0 || o.Number >= among {
 		return fmt.Errorf("there is no number %d among %d; a run needs at least one part and one server", o.Number, among)
 	}
+	if o.Loaders = cmp.Or(o.Loaders, o.Parts); o.Loaders < 1 || o.Loaders > o.Parts {
+		return fmt.Errorf("%d of %d parts cannot be loaders", o.Loaders, o.Parts)
+	}
 	if slices.ContainsFunc(o.Scenario.Events, isPartition) {
 		return errors.New("a partition can be played only on one machine; take it out, and cut the real network instead")
 	}
@@ -51,7 +57,7 @@ func (o *MachineOptions) join(ctx context.Context, role string) (*operator, *ren
 	if err != nil {
 		return nil, nil, err
 	}
-	run := crc32.ChecksumIEEE(fmt.Append(nil, fingerprint(o.Scenario), o.Parts, o.Servers))
+	run := crc32.ChecksumIEEE(fmt.Append(nil, fingerprint(o.Scenario), o.Parts, o.Servers, o.Loaders))
 	steps, err := join(ctx, operator, fmt.Sprint(role, o.Number), run, o.Parts+o.Servers)
 	return operator, steps, err
 }
@@ -86,13 +92,14 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 	}
 	defer func() { steps.close(err) }()
 
-	p, meetings := newPart(r, workload.Part{Index: o.Number, Count: o.Parts}, operator, dir), 0
-	p.meet = func(ctx context.Context) error { meetings++; return steps.meet(ctx, partsMet, meetings*o.Parts) }
+	p := newPart(r, workload.Part{Index: o.Number, Count: o.Parts}, operator, dir)
+	p.meet = steps.meetings(partsMet, o.Parts)
 	var w *window
 	var start time.Time
 	var record *partRecord
 	return inOrder(
-		func() error { return p.prepare(ctx) },
+		func() error { return o.loadCluster(ctx, p, steps) },
+		func() error { return p.reachTimeZero(ctx) },
 		func() (err error) { w, err = p.newWindow(ctx); return err },
 		func() error { r.logf("waiting for the servers to restart"); return steps.add(partsPrepared, 1) },
 		func() error { return w.announceStart(ctx, steps, o.Servers) },
@@ -103,6 +110,19 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 		func() (err error) { record, err = w.finish(ctx); return err },
 		func() error { return r.save(o.Out, fmt.Sprint("part", o.Number, partExtension), record) },
 	)
+}
+
+// loadCluster does a loader's share of the loading, and waits until that is over and every part has come.
+func (o *MachineOptions) loadCluster(ctx context.Context, p *part, steps *rendezvous) error {
+	if o.Number < o.Loaders {
+		loader := newPart(p.run, workload.Part{Index: o.Number, Count: o.Loaders}, p.operator, p.dir)
+		loader.meet = steps.meetings(loadersMet, o.Loaders)
+		if err := loader.loadCluster(ctx); err != nil {
+			return err
+		}
+	}
+	p.logf("waiting until the records are loaded and every part has started")
+	return p.meet(ctx)
 }
 
 // announceStart has the leading part set time 0, once the servers are ready for it.
@@ -181,6 +201,7 @@ func RunServer(ctx context.Context, o ServerOptions) (err error) {
 }
 
 func (k *keeper) keepUntilPlayed(ctx context.Context, steps *rendezvous, start time.Time, parts int) (record *serverRecord, err error) {
+	k.logf("time 0 is at %s", start.UTC().Format(time.RFC3339Nano))
 	group, ctx := errgroup.WithContext(ctx)
 	over, end := context.WithCancel(ctx)
 	group.Go(func() (err error) { record, err = k.keep(over, start); return err })

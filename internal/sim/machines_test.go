@@ -22,13 +22,14 @@ func TestPartsAndServersKeepInStepAndMerge(t *testing.T) {
 	options.Scenario.Events = slices.DeleteFunc(options.Scenario.Events, isPartition)
 	// The local cluster only makes the keys and forms the cluster. RunServer takes its nodes over.
 	formed := localcluster.ForTest(t, localcluster.Options{Nodes: servers})
+	options.Through = formed.Addrs()
 	authority, err := pki.LoadAuthority(formed.Dir())
 	if err != nil {
 		t.Fatal(err)
 	}
 	out := t.TempDir()
 	machine := func(number int) MachineOptions {
-		return MachineOptions{Options: options, Profile: formed.Profile(), Number: number, Parts: parts, Servers: servers, Out: out}
+		return MachineOptions{Options: options, Profile: formed.Profile(), Number: number, Parts: parts, Servers: servers, Loaders: 2, Out: out}
 	}
 
 	serving, stop := context.WithCancel(t.Context())

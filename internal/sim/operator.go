@@ -44,9 +44,13 @@ func (o *operator) profileFor(claims auth.Claims) (*profile.Profile, error) {
 	token, err := o.key.Issue(claims)
 	p := o.profile.ForDevice(token)
 	// Some clients go to the first address, and hundreds of parts should not all go to the same one.
-	first := int(xxhash.Sum64String(claims.Device) % uint64(len(p.Addresses)))
-	p.Addresses = slices.Concat(p.Addresses[first:], p.Addresses[:first])
+	p.Addresses = rotated(p.Addresses, xxhash.Sum64String(claims.Device))
 	return p, err
+}
+
+func rotated(addresses []string, by uint64) []string {
+	first := by % uint64(len(addresses))
+	return slices.Concat(addresses[first:], addresses[:first])
 }
 
 // officeProfile returns the profile of a back-office program, which may read and write everything.

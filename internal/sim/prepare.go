@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,25 +19,37 @@ const (
 	regionsAtOnce       = 1024
 )
 
-// prepare brings the cluster and the part's tablets to time 0.
-func (p *part) prepare(ctx context.Context) (err error) {
+// loadCluster is the first half of preparation: the starting records, in the groups that the servers choose. It leaves
+// nothing on the part's machine, so other parts can do the second half.
+func (p *part) loadCluster(ctx context.Context) error {
+	return p.withOffice(ctx, func(h history) error { return p.inStep(ctx, h.loadRecords, p.showNeeds, p.applyAdvice) })
+}
+
+// reachTimeZero is the second half: it brings a loaded cluster and the part's tablets to time 0.
+func (p *part) reachTimeZero(ctx context.Context) error {
 	if err := os.MkdirAll(p.dir, 0o700); err != nil {
 		return err
 	}
+	return p.withOffice(ctx, func(h history) error { return p.inStep(ctx, h.play, p.regroupEarly) })
+}
+
+func (p *part) withOffice(ctx context.Context, write func(history) error) error {
 	office, err := p.newBackOffice(ctx, preparationRequests)
 	if err != nil {
 		return err
 	}
-	h := history{part: p, office: office}
-	for _, step := range []func(context.Context) error{h.loadRecords, p.showNeeds, p.applyAdvice, h.play, p.regroupEarly} {
-		if err = p.thenMeet(ctx, step(ctx)); err != nil {
-			break
+	err = write(history{part: p, office: office})
+	return cmp.Or(err, office.Close())
+}
+
+// inStep meets the other parts after each step.
+func (p *part) inStep(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := p.thenMeet(ctx, step(ctx)); err != nil {
+			return err
 		}
 	}
-	if closing := office.Close(); err == nil {
-		return closing
-	}
-	return err
+	return nil
 }
 
 // showNeeds has each tablet ask for its needs, as on earlier days, and keeps nothing of the answers.

@@ -21,7 +21,8 @@ import (
 const (
 	stepRegion, stepType, stepRecord = "sim", "step", "counters"
 
-	partsMet         = "met" // arrivals of parts at all their meetings so far
+	loadersMet       = "loaded" // arrivals of loaders at all their meetings so far
+	partsMet         = "met"    // the same of all parts
 	partsPrepared    = "prepared"
 	serversRestarted = "restarted"
 	serversQuiet     = "quiet"
@@ -75,7 +76,7 @@ func join(ctx context.Context, o *operator, name string, run uint32, machines in
 	for _, outcome := range receipt.GetOutcomes() {
 		switch outcome.Edit {
 		case 1:
-			err = errors.New("another machine has joined with another scenario, scale, or number of parts or servers")
+			err = errors.New("another machine has joined with another scenario, scale, or number of parts, loaders or servers")
 		case 2:
 			err = cmp.Or(err, fmt.Errorf("%s has joined a run on this cluster before; each run needs a new cluster", name))
 		}
@@ -137,6 +138,15 @@ func (r *rendezvous) meet(ctx context.Context, counter string, atLeast int) erro
 	}
 	_, err := r.await(ctx, counter, atLeast)
 	return err
+}
+
+// meetings returns a function that returns when each of so many machines has called its own as often.
+func (r *rendezvous) meetings(counter string, machines int) func(context.Context) error {
+	arrivals := 0
+	return func(ctx context.Context) error {
+		arrivals += machines
+		return r.meet(ctx, counter, arrivals)
+	}
 }
 
 func (r *rendezvous) awaitStart(ctx context.Context) (time.Time, error) {

@@ -31,8 +31,10 @@ type Options struct {
 	// FullCopies is the share of tablets that keep a full SQLite copy, each in a process of its own. Processes is the
 	// share that get a process of their own, if that is more. The others are light tablets inside the simulator.
 	FullCopies, Processes float64
-	Binary                string    // the grouplog executable; default: this one
-	Log                   io.Writer // gets a line for each step; default: none
+	// Through, if set, are the only nodes that tablets reach in the window, such as the relays.
+	Through []string
+	Binary  string    // the grouplog executable; default: this one
+	Log     io.Writer // gets a line for each step; default: none
 }
 
 // run is what the pieces of a run share.

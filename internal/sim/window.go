@@ -40,6 +40,7 @@ type window struct {
 
 // newWindow does all that a part does between preparation and the restart of the servers.
 func (p *part) newWindow(ctx context.Context) (*window, error) {
+	p.logf("working out the floors, and surveying the groups")
 	w := &window{part: p, schedule: play.NewWindow(p.w, p.tablets, p.regions), receipts: map[workload.Write]audit.Receipt{}}
 	w.record = partRecord{
 		Scenario: p.Scenario, Part: p.share, Events: p.left.Events, WrittenBytes: w.schedule.WrittenBytes(),
@@ -117,6 +118,9 @@ func (w *window) Tablet(ctx context.Context, turn play.Turn) report.Tablet {
 	loaded, err := w.load(t, t.Need)
 	if err != nil {
 		return turn.Fail(err)
+	}
+	if len(w.Through) > 0 {
+		loaded.Profile.Addresses, loaded.OnlyAddresses = rotated(w.Through, uint64(t.Index)), true
 	}
 	job := tablet.Job{Tablet: *loaded, Turn: turn, Region: mapping.Region(t.Held[0].Region), Edits: mapping.Edits(w.w, w.w.Edits(t)...)}
 	w.forget(t)

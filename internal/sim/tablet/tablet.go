@@ -24,9 +24,11 @@ import (
 // Tablet is a tablet between syncs.
 type Tablet struct {
 	Profile *profile.Profile // with its token
-	Needs   []mapping.Need
-	File    string // its SQLite store; empty for a light tablet
-	Memory  Memory // what a light tablet remembers
+	// OnlyAddresses keeps it to the profile's addresses, whatever nodes the replies name.
+	OnlyAddresses bool
+	Needs         []mapping.Need
+	File          string // its SQLite store; empty for a light tablet
+	Memory        Memory // what a light tablet remembers
 }
 
 // trust holds one TLS configuration for each certificate authority, so that a fleet parses it once.
@@ -38,6 +40,7 @@ func (t *Tablet) engine(s store, config device.Config) (*device.Device, error) {
 		shared, _ = trust.LoadOrStore(t.Profile.CA, t.Profile.TLS())
 	}
 	config.Addresses, config.TLS, config.Token = t.Profile.Addresses, shared.(*tls.Config), exchange.FixedToken(t.Profile.Token)
+	config.OnlyAddresses = t.OnlyAddresses
 	d, err := device.New(s, config)
 	if err != nil {
 		return nil, err
