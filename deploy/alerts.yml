@@ -28,7 +28,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot keep up with writes"}
       - alert: GrouplogRefusingSyncs
-        expr: sum by (job) (rate(grouplog_syncs_total{result=~"overloaded|unavailable"}[5m])) / sum by (job) (rate(grouplog_syncs_total[5m])) > 0.05
+        expr: sum by (job) (rate(grouplog_syncs_total{result=~"overloaded|turned_away|unavailable"}[5m])) / sum by (job) (rate(grouplog_syncs_total[5m])) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Over 5% of syncs are told to try again"}

@@ -1,8 +1,8 @@
 // Package admission keeps an overloaded node useful: work waits its turn within budgets of bytes, and what does not fit is
 // refused with a time to return.
 //
-// Waiting comes before refusing, because a device that is sent away has already cost a TLS handshake. The budgets are separate,
-// so that devices which download snapshots for minutes hold up neither uploads nor catch-ups.
+// A short wait comes before refusing, and a device that must be sent away is best told so before its TLS handshake.
+// The budgets are separate, so that devices which download snapshots for minutes hold up neither uploads nor catch-ups.
 package admission
 
 import (
@@ -24,8 +24,6 @@ const (
 	liveBytes = 64 << 10
 
 	maxDeviceRequests = 128
-	maxRetryAfter     = time.Minute
-	leastRate         = 50 // requests a second, assumed until more have been seen
 )
 
 // Budget is a number of bytes that work takes shares of, first come, first served.
@@ -56,13 +54,12 @@ func (b Budget) Take(ctx context.Context, bytes int64) (release func(), err erro
 
 // Control is one node's budgets.
 type Control struct {
-	// Handshakes and Uploads bound the work that competes for the cores, so that Raft's own goroutines never queue for long.
-	Handshakes, Uploads Budget
+	// Handshakes bounds those that compete for the cores, so that Raft's own goroutines never queue for long.
+	Handshakes Budget
 	// CatchUps and Snapshots bound what replies hold while their links drain.
 	CatchUps, Snapshots Budget
 	// Connections counts those that are open. Others wait in the operating system's queue.
 	Connections Budget
-	waiting     atomic.Int64 // tickets; see Ticket.Waiting
 
 	limit, maxLive int64
 	maxRequests    int // a small node's limit is for one large request, not for many small ones
@@ -72,8 +69,10 @@ type Control struct {
 	requests int
 	live     int64
 	devices  map[string]*device
-	rate     rate
-	returnAt time.Time // of the last device that was sent away
+	door     line
+	invited  invited
+	turns    turns
+	leaders  map[uint64]*leader
 }
 
 type device struct {
@@ -86,13 +85,14 @@ func New(memory int64) *Control {
 	return &Control{
 		Connections: connectionBudget(),
 		Handshakes:  newBudget(4*int64(cores.All), 1),
-		Uploads:     newBudget(int64(cores.All)<<21, 256<<10),
 		CatchUps:    newBudget(memory/4, 1<<20),
 		Snapshots:   newBudget(memory/4, 256<<10),
 		limit:       max(memory/4, 4*wire.MaxRequestSize+(16<<20)),
 		maxRequests: int(memory / 4 / requestBytes),
 		maxLive:     memory / 2 / liveBytes,
 		devices:     map[string]*device{},
+		turns:       turns{limit: mostTurns(), cpuDelay: newDelayMeter().read},
+		leaders:     map[uint64]*leader{},
 	}
 }
 
@@ -103,31 +103,7 @@ type Ticket struct {
 	device  *device
 	held    int64
 	live    bool
-	waits   atomic.Int64
-}
-
-// Full refuses a request if the node has no room, before anything of it has been read.
-func (c *Control) Full() error { return c.fullAfter(0) }
-
-func (c *Control) fullAfter(waited time.Duration) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.congested(waited) && c.held < c.limit && c.requests < c.maxRequests {
-		return nil
-	}
-	return c.sendAwayLocked(time.Now())
-}
-
-// sendAwayLocked gives each device its own moment to return, at the rate at which requests are being finished, so that they
-// neither come back together nor leave the node idle.
-func (c *Control) sendAwayLocked(now time.Time) error {
-	each := time.Duration(float64(time.Second) / c.rate.perSecond(now))
-	if soonest := now.Add(each * time.Duration(c.requests/2)); c.returnAt.Before(soonest) {
-		c.returnAt = soonest
-	}
-	wait := min(c.returnAt.Sub(now)+each, maxRetryAfter)
-	c.returnAt = now.Add(wait)
-	return overloaded(wait, "this node has more requests than it can hold")
+	turn    *time.Timer // ends the turn; nil unless it has one
 }
 
 func overloaded(wait time.Duration, why string) error {
@@ -165,7 +141,7 @@ func (t *Ticket) Add(bytes int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t.addLocked(int64(bytes)); c.held > c.limit+c.limit/4 || t.device.held > c.limit/2 {
-		return c.sendAwayLocked(time.Now())
+		return c.door.sendAway(time.Now(), 0, nodeIsFull)
 	}
 	return nil
 }
@@ -189,7 +165,8 @@ func (t *Ticket) GoLive() error {
 func (t *Ticket) finishLocked() {
 	t.addLocked(-t.held)
 	t.control.requests--
-	t.control.rate.count(time.Now())
+	t.endTurnLocked()
+	t.control.door.served.add(time.Now())
 }
 
 // Close ends the request.
@@ -205,28 +182,4 @@ func (t *Ticket) Close() {
 	if t.device.requests--; t.device.requests == 0 {
 		delete(c.devices, t.name)
 	}
-}
-
-// rate counts events in the last few whole seconds.
-type rate struct {
-	seconds [4]struct{ at, events int64 }
-}
-
-func (r *rate) count(now time.Time) {
-	s := &r.seconds[now.Unix()%int64(len(r.seconds))]
-	if s.at != now.Unix() {
-		s.at, s.events = now.Unix(), 0
-	}
-	s.events++
-}
-
-// perSecond returns the best of them, since a node that is busy refusing finishes less than it could.
-func (r *rate) perSecond(now time.Time) float64 {
-	best := int64(leastRate)
-	for _, s := range r.seconds {
-		if now.Unix()-s.at < int64(len(r.seconds)) {
-			best = max(best, s.events)
-		}
-	}
-	return float64(best)
 }

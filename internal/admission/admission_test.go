@@ -9,24 +9,25 @@ import (
 	"grouplog/internal/wire"
 )
 
-func TestAFullNodeSpreadsReturnsAtTheRateThatItServes(t *testing.T) {
+func TestAFullNodesTimeToReturnFollowsItsBacklog(t *testing.T) {
+	withOneCore(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := New(2 << 30)
-		for range 500 {
-			ticket, _ := c.Admit("earlier")
-			ticket.Close()
-		}
 		var tickets []*Ticket
 		for c.Full() == nil {
 			ticket, _ := c.Admit(fmt.Sprint(len(tickets)))
 			tickets = append(tickets, ticket)
 		}
-		first := wire.RefusalFor(c.Full())
-		for range 999 {
-			_ = c.Full()
+		time.Sleep(900 * time.Millisecond) // so that they are due in a later second
+		after := func(refusals int) (last *wire.Refusal) {
+			for range refusals {
+				last = wire.RefusalFor(c.Full())
+			}
+			return last
 		}
-		if gap := wire.RefusalFor(c.Full()).RetryAfter() - first.RetryAfter(); first.Code != wire.CodeOverloaded || gap != 2*time.Second {
-			t.Errorf("after %v, 1,000 more devices were spread over %v at 500 a second", first, gap)
+		first, later, last := after(1), after(1200), after(100_000)
+		if first.Code != wire.CodeOverloaded || first.RetryAfter() > time.Second || later.RetryAfter().Round(time.Second) != 5*time.Second || last.RetryAfter().Round(time.Second) != latestReturn {
+			t.Errorf("%v, for %v; then %v behind 30 s of work, and %v at most", first, first.RetryAfter(), later.RetryAfter(), last.RetryAfter())
 		}
 		for _, ticket := range tickets {
 			ticket.Close()

@@ -7,7 +7,7 @@ func gauge(name, help string) *prometheus.Desc {
 }
 
 var (
-	sizeGauge    = gauge("size", "Size of an admission budget: a count for connections, handshakes and live replies, and otherwise bytes.")
+	sizeGauge    = gauge("size", "Size of an admission budget: a count for connections, handshakes, turns and live replies, and otherwise bytes.")
 	usedGauge    = gauge("used", "How much of an admission budget is taken.")
 	waitingGauge = gauge("waiting", "Requests that wait for a share of an admission budget.")
 )
@@ -20,13 +20,18 @@ func (c *Control) Collector() prometheus.Collector {
 				out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), budget)
 			}
 		}
-		for name, b := range map[string]Budget{"connections": c.Connections, "handshakes": c.Handshakes, "uploads": c.Uploads, "catch_ups": c.CatchUps, "snapshots": c.Snapshots} {
+		for name, b := range map[string]Budget{"connections": c.Connections, "handshakes": c.Handshakes, "catch_ups": c.CatchUps, "snapshots": c.Snapshots} {
 			emit(name, b.size, b.used.Load(), b.waiting.Load())
 		}
 		c.mu.Lock()
-		held, live := c.held, c.live
-		c.mu.Unlock()
-		emit("requests", c.limit, held, c.waiting.Load())
-		emit("live", c.maxLive, live, 0)
+		defer c.mu.Unlock()
+		var size, used, waiting, commits int64
+		for _, l := range c.leaders {
+			size, used, waiting, commits = size+l.calls.size, used+l.calls.used.Load(), waiting+l.calls.waiting.Load(), commits+int64(l.waiting)
+		}
+		emit("uploads", size, used, waiting)
+		emit("turns", int64(c.turns.limit), int64(c.turns.running), int64(c.turns.queue.Len()))
+		emit("requests", c.limit, c.held, commits)
+		emit("live", c.maxLive, c.live, 0)
 	})
 }

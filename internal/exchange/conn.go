@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"grouplog/internal/wire"
 )
 
 var errSilent = errors.New("the node has gone silent")
@@ -22,6 +24,8 @@ type conn struct {
 	reader    *bufio.Reader
 	roundTrip time.Duration
 	idleSince time.Time
+
+	turnedAway *wire.Refusal // the node's answer in place of a handshake
 }
 
 // close skips the TLS goodbye, which could block: replies mark their own end.

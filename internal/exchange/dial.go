@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"grouplog/internal/wire"
 )
 
 const (
@@ -54,6 +56,11 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 			case ctx.Err() != nil:
 				r.spare = append(r.spare, s.conn)
 				return nil, context.Cause(ctx)
+			case s.conn.turnedAway != nil:
+				c.passOver(addresses, s.conn.address)
+				c.avoid(s.conn.address)
+				c.SentAway()
+				return nil, s.conn.turnedAway
 			case s.err != nil:
 				if !Distrusted(cause) {
 					cause = &LinkError{Address: s.conn.address, Err: s.err, Everywhere: true}
@@ -62,10 +69,7 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 					r.advance()
 				}
 			case s.conn.tls != nil:
-				// The nodes before it were dead or late. That counts against them only now that the link is known to work.
-				for _, address := range addresses[:slices.Index(addresses, s.conn.address)] {
-					c.avoid(address)
-				}
+				c.passOver(addresses, s.conn.address)
 				c.Prefer(s.conn.address)
 				return s.conn, nil
 			default:
@@ -89,6 +93,14 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 	}
 	c.pardon()
 	return nil, cause
+}
+
+// passOver avoids the nodes before the one that answered. They were dead or late, which counts against them only now
+// that the link is known to work.
+func (c *Client) passOver(addresses []string, answered string) {
+	for _, address := range addresses[:slices.Index(addresses, answered)] {
+		c.avoid(address)
+	}
 }
 
 var errLinkIsBack = errors.New("the link has just come back")
@@ -128,17 +140,20 @@ func (r *race) dial(ctx context.Context, c *conn) error {
 }
 
 func (r *race) handshake(ctx context.Context, c *conn) error {
-	config := r.client.options.TLS
-	if config == nil {
-		config = new(tls.Config)
+	config := new(tls.Config)
+	if r.client.options.TLS != nil {
+		config = r.client.options.TLS.Clone()
 	}
 	if config.ServerName == "" {
-		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(c.address)
 	}
+	config.NextProtos = []string{"http/1.1", wire.Knock(r.client.waited())}
 	began, session := time.Now(), tls.Client(c.link, config)
 	if err := session.HandshakeContext(ctx); err != nil {
 		c.close()
+		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+			c.turnedAway = wire.Notice(notTLS.RecordHeader).Refusal()
+		}
 		return err
 	}
 	c.tls, c.reader = session, bufio.NewReaderSize(session, 1<<10)

@@ -70,10 +70,13 @@ func New(options Options) *Client {
 	return c
 }
 
-// Close drops the connections that are not in use, unless they are in a shared pool. The client stays usable.
+// Close drops the connections that are not in use, unless they are in a shared pool. The client stays usable,
+// and is a newcomer to overloaded nodes again.
 func (c *Client) Close() {
 	c.own.Close()
-	c.Prefer("")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.preferred, c.seniority = "", seniority{}
 }
 
 // Request is what Do sends.

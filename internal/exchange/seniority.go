@@ -22,12 +22,34 @@ func (s *seniority) sentAway(now time.Time) {
 	s.last = now
 }
 
+// waited is 0 unless the client has been sent away in this overload.
+func (s *seniority) waited(now time.Time) time.Duration {
+	if now.Sub(s.last) > overloadEnds {
+		return 0
+	}
+	return max(now.Sub(s.first), 1)
+}
+
 // claim returns a request's header with the seniority added, if there is any.
 func (s *seniority) claim(header http.Header, now time.Time) http.Header {
-	if now.Sub(s.last) > overloadEnds {
+	waited := s.waited(now)
+	if waited == 0 {
 		return header
 	}
-	claimed := http.Header{wire.WaitedHeader: {strconv.Itoa(int(now.Sub(s.first).Seconds()))}}
+	claimed := http.Header{wire.WaitedHeader: {strconv.Itoa(int(waited.Seconds()))}}
 	maps.Copy(claimed, header)
 	return claimed
+}
+
+// SentAway notes an overloaded refusal. The client does so itself, but for those of single uploads and tables.
+func (c *Client) SentAway() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seniority.sentAway(time.Now())
+}
+
+func (c *Client) waited() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seniority.waited(time.Now())
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 )
 
 var syncs = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "grouplog_syncs_total", Help: "Sync requests by how they ended: done, cut, shed before the handshake, or the code of the refusal.",
+	Name: "grouplog_syncs_total", Help: "Sync requests by how they ended: done, cut, shed or turned_away before the handshake, or the code of the refusal.",
 }, []string{"result"})
 
 // Gateway is the sync endpoint.
@@ -109,9 +110,20 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// enter refuses a request that the node has no room for. One that knocked has been given its place already.
+func (s *session) enter(r *http.Request) error {
+	if seconds, err := strconv.ParseUint(r.Header.Get(wire.WaitedHeader), 10, 16); err == nil {
+		s.waited = time.Duration(seconds)*time.Second + time.Second/2 // it was rounded down
+	}
+	if r.Context().Value(socketKey{}).(*socket).invited.Swap(false) {
+		return s.budgets.Full()
+	}
+	return s.budgets.Enter(s.waited)
+}
+
 // accept does all that can refuse a request as a whole.
 func (s *session) accept(r *http.Request, control *http.ResponseController) (err error) {
-	if err := s.budgets.FullFor(r); err != nil {
+	if err := s.enter(r); err != nil {
 		return err
 	}
 	if s.grant, err = Authenticate(s.router.Cluster.Verifier(), r); err == nil {

@@ -96,30 +96,20 @@ func (l *lane) upload(ctx context.Context, queue []*pb.Submission, numbers []uin
 }
 
 func (l *lane) commit(ctx context.Context, queue []*pb.Submission) (*pb.UploadReply, error) {
-	const callBytes, leaderless = 8 << 10, 500 * time.Millisecond
+	const callBytes = 8 << 10
 	size := callBytes
 	for _, submission := range queue[:min(len(queue), 64)] {
 		size += len(submission.Upload.Content)
 	}
-	defer l.countAsWaiting()()
-	release, err := l.budgets.Uploads.Take(ctx, int64(size))
+	leader, _ := l.router.Host.Leader(l.shard)
+	done, err := l.budgets.Commit(ctx, uint64(leader), int64(size), l.waited)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
-	// A call that takes this long is waiting for an election, not working, and must not keep other shards' uploads out.
-	defer time.AfterFunc(leaderless, release).Stop()
+	defer done()
 	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
 	defer cancel()
 	return l.router.Upload(ctx, l.shard, queue)
-}
-
-// countAsWaiting leaves out a shard that has no leader. Its requests queue for no work, and must not keep other shards' out.
-func (l *lane) countAsWaiting() (done func()) {
-	if _, led := l.router.Host.Leader(l.shard); !led {
-		return func() {}
-	}
-	return l.ticket.Waiting()
 }
 
 // prepareLanes makes this node's replicas current. An upload that commits after the request arrived is as good as a barrier,
@@ -147,7 +137,6 @@ func (s *session) prepareLanes(ctx context.Context) {
 			if l.uploads.Wait(); l.err != nil || !held {
 				return
 			}
-			defer l.countAsWaiting()()
 			ctx, cancel := context.WithTimeout(ctx, route.Patience)
 			defer cancel()
 			if writes {

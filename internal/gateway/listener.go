@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"time"
 
 	"grouplog/internal/admission"
 	"grouplog/internal/wakeups"
@@ -48,29 +47,4 @@ type socketKey struct{}
 // SocketContext tells a connection's requests of the socket beneath its TLS.
 func SocketContext(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, conn.(*tls.Conn).NetConn())
-}
-
-// handshakeWait is about when a device gives up on a silent node. A later handshake would be wasted.
-const handshakeWait = 1500 * time.Millisecond
-
-// PaceHandshakes makes the TLS handshakes of a gathering listener take turns, so that requests under way come before new ones.
-func PaceHandshakes(config *tls.Config, turns admission.Budget) *tls.Config {
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		ctx, cancel := context.WithTimeout(hello.Context(), handshakeWait)
-		defer cancel()
-		start := time.Now()
-		release, err := turns.Take(ctx, 1)
-		if err != nil {
-			syncs.WithLabelValues("shed").Inc()
-			return nil, err
-		}
-		// The work ends with the server's first write, which is its answer or an alert.
-		s := hello.Conn.(*socket)
-		s.queued.Store(int64(time.Since(start)))
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.endTurn = release
-		return nil, nil
-	}
-	return config
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"sync"
+	"time"
 
 	"grouplog/internal/admission"
 	"grouplog/internal/attempts"
@@ -18,6 +19,7 @@ type session struct {
 	*Gateway
 	observation
 	ticket  *admission.Ticket
+	waited  time.Duration // since the device was first sent away
 	grant   *auth.Grant
 	request *pb.SyncRequest
 	body    *bufio.Reader
@@ -36,6 +38,11 @@ func (s *session) run(ctx context.Context) error {
 	if err := s.reply.frame(wire.Hello, s.hello()); err != nil {
 		return err
 	}
+	queued := time.Now()
+	if err := s.ticket.AwaitTurn(ctx); err != nil {
+		return err
+	}
+	s.queued = time.Since(queued)
 	s.lanes, s.received = map[replica.ShardID]*lane{}, make(chan struct{})
 	var wanted []int
 	answer := func() error {

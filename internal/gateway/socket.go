@@ -16,6 +16,8 @@ type socket struct {
 	direct  *wakeups.Direct // may be nil
 	release func()          // gives its place to another connection
 	hungUp  atomic.Bool
+	invited atomic.Bool  // it knocked and was let in, and has not made its first request yet
+	refused atomic.Bool  // it was sent a notice, and TLS has nothing to add
 	queued  atomic.Int64 // nanoseconds that the handshake waited for its turn
 
 	mu       sync.Mutex
@@ -43,7 +45,8 @@ func (s *socket) Read(p []byte) (int, error) {
 const alertSize = 24
 
 func (s *socket) send(p []byte) (n int, err error) {
-	if len(p) == alertSize && s.hungUp.Load() { // a goodbye to a device that has gone would only be answered by a reset
+	// A goodbye to a device that has gone would only be answered by a reset.
+	if len(p) == alertSize && s.hungUp.Load() || s.refused.Load() {
 		return 0, net.ErrClosed
 	}
 	if s.direct != nil {

@@ -52,7 +52,7 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 	f.endRequests = endRequests
 	f.server = &http.Server{
 		Handler:           f.handler(n, n.audit),
-		TLSConfig:         gateway.PaceHandshakes(n.keyring.ServerTLS(), n.Budgets.Handshakes),
+		TLSConfig:         gateway.PaceHandshakes(n.keyring.ServerTLS(), n.Budgets),
 		Protocols:         new(http.Protocols),
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		ConnContext:       gateway.SocketContext,

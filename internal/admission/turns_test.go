@@ -1,0 +1,118 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"grouplog/internal/wire"
+)
+
+// crowd starts requests that never end, and counts those that get a turn.
+func crowd(ctx context.Context, c *Control, requests int) *atomic.Int64 {
+	begun := new(atomic.Int64)
+	for i := range requests {
+		ticket, _ := c.Admit(fmt.Sprint(i))
+		go func() {
+			defer ticket.Close()
+			if ticket.AwaitTurn(ctx) == nil {
+				begun.Add(1)
+				<-ctx.Done()
+			}
+		}()
+	}
+	synctest.Wait()
+	return begun
+}
+
+func TestOnlyBusyCoresHoldRequestsBack(t *testing.T) {
+	withOneCore(t)
+	synctest.Test(t, func(t *testing.T) {
+		c, delay := New(1<<40), new(atomic.Int64)
+		delay.Store(int64(10 * targetDelay))
+		c.turns.cpuDelay = func() time.Duration { return time.Duration(delay.Load()) }
+		ctx, cancel := context.WithCancel(t.Context())
+		begun := crowd(ctx, c, 1000)
+		if begun.Load() != leastTurnsPerCore || c.Knock(0) == nil || c.Enter(time.Hour) == nil || c.Full() != nil {
+			t.Errorf("with busy cores %d began, and the door was not shut to syncs alone", begun.Load())
+		}
+		if time.Sleep(longestTurn * 3 / 2); begun.Load() != 2*leastTurnsPerCore {
+			t.Errorf("%d began once the first had stalled", begun.Load())
+		}
+		delay.Store(0) // they are waiting for a peer
+		if time.Sleep(2 * time.Second); begun.Load() != 1000 || c.Knock(0) != nil {
+			t.Errorf("with idle cores %d began, and a device got %v", begun.Load(), c.Knock(0))
+		}
+		cancel()
+	})
+}
+
+func TestRequestsThatLeaveTheQueueHoldNothing(t *testing.T) {
+	withOneCore(t)
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1 << 40)
+		c.turns.cpuDelay = func() time.Duration { return time.Second }
+		ctx, cancel := context.WithCancel(t.Context())
+		crowd(ctx, c, 200)
+		cancel()
+		if synctest.Wait(); c.turns.running != 0 || c.turns.queue.Len() != 0 || c.requests != 0 {
+			t.Errorf("%d turns, %d waiting and %d requests are left", c.turns.running, c.turns.queue.Len(), c.requests)
+		}
+	})
+}
+
+func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
+	withOneCore(t)
+	synctest.Test(t, func(t *testing.T) {
+		const none, slow, healthy = 0, 1, 2
+		c := New(2 << 30)
+		var calls []func()
+		commit := func(leader uint64, waited time.Duration) error {
+			done, err := c.Commit(t.Context(), leader, 20<<10, waited)
+			if err == nil {
+				calls = append(calls, done)
+			}
+			return err
+		}
+		for commit(slow, time.Second) == nil && len(calls) <= 2*commitsPerCore {
+		}
+		if refusal := wire.RefusalFor(commit(slow, time.Hour)); len(calls) != 2*commitsPerCore || refusal.Code != wire.CodeOverloaded || refusal.RetryAfter() > time.Second {
+			t.Fatalf("after %d calls: %v, for %v", len(calls), refusal, refusal.RetryAfter())
+		}
+		if start := time.Now(); commit(healthy, 0) != nil || c.Knock(0) != nil || c.Enter(0) != nil || time.Since(start) > 0 {
+			t.Error("a device of another leader was refused or held up")
+		}
+		for _, done := range calls[:commitsPerCore/2] {
+			done()
+		}
+		if commit(slow, 0) == nil || commit(slow, time.Minute) != nil {
+			t.Error("half way to the bound, the oldest do not get in first")
+		}
+		for range 3 * commitsPerCore {
+			if err := commit(none, 0); err != nil {
+				t.Fatalf("a shard without a leader: %v", err)
+			}
+		}
+	})
+}
+
+func TestTheDelayMeterSeesGoroutinesQueue(t *testing.T) {
+	meter, done := newDelayMeter(), make(chan struct{})
+	const goroutines = 2000
+	for range goroutines {
+		go func() {
+			for start := time.Now(); time.Since(start) < 200*time.Microsecond; {
+			}
+			done <- struct{}{}
+		}()
+	}
+	for range goroutines {
+		<-done
+	}
+	if delay := meter.read(); delay < 10*time.Microsecond || delay > time.Minute {
+		t.Errorf("they waited %v", delay)
+	}
+}

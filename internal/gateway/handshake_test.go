@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"grouplog/internal/admission"
+	"grouplog/internal/cores"
+	"grouplog/internal/exchange"
+	"grouplog/internal/wire"
+)
+
+// door is a node's listener and handshakes, with nothing behind them.
+type door struct {
+	*httptest.Server
+	budgets    *admission.Control
+	handshakes atomic.Int64
+	waited     atomic.Value // the latest request's header
+}
+
+func openDoor(t *testing.T) *door {
+	d := &door{budgets: admission.New(64 << 20)}
+	d.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { d.waited.Store(r.Header.Get(wire.WaitedHeader)) }))
+	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets.Connections), SocketContext, log.New(io.Discard, "", 0)
+	d.TLS = PaceHandshakes(&tls.Config{VerifyConnection: func(tls.ConnectionState) error { d.handshakes.Add(1); return nil }}, d.budgets)
+	d.StartTLS()
+	t.Cleanup(d.Close)
+	return d
+}
+
+func (d *door) fill(t *testing.T) {
+	for device := 0; d.budgets.Knock(0) == nil; device++ {
+		if _, err := d.budgets.Admit(strconv.Itoa(device)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func clientOf(t *testing.T, doors ...*door) func() error {
+	options := exchange.Options{TLS: doors[0].Client().Transport.(*http.Transport).TLSClientConfig, Token: exchange.FixedToken("t")}
+	for _, d := range doors {
+		options.Addresses = append(options.Addresses, d.Listener.Addr().String())
+	}
+	client := exchange.New(options)
+	t.Cleanup(client.Close)
+	return func() error {
+		body, err := client.Do(t.Context(), exchange.Request{Method: http.MethodGet, Path: "/"})
+		if err == nil {
+			body.Close()
+		}
+		return err
+	}
+}
+
+func TestAFullNodeSendsANewcomerOnBeforeTheHandshake(t *testing.T) {
+	full, free := openDoor(t), openDoor(t)
+	full.fill(t)
+	try := clientOf(t, full, free)
+	// On a loaded machine, the first try may already have gone on to the second node.
+	if err := try(); err != nil {
+		if refusal, ok := errors.AsType[*wire.Refusal](err); !ok || refusal.Code != wire.CodeOverloaded || refusal.RetryAfter() != time.Millisecond {
+			t.Fatalf("the full node answered %v", err)
+		}
+		if err := try(); err != nil || free.waited.Load() == "" {
+			t.Errorf("the next try ended with %v, having waited %q", err, free.waited.Load())
+		}
+	}
+	if full.handshakes.Load() != 0 || free.handshakes.Load() != 1 {
+		t.Errorf("%d handshakes at the full node, and %d at the other", full.handshakes.Load(), free.handshakes.Load())
+	}
+}
+
+func TestAClientThatDoesNotKnockIsNeverSentANotice(t *testing.T) {
+	full := openDoor(t)
+	full.fill(t)
+	response, err := full.Client().Get(full.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _ = response.Body.Close(); full.handshakes.Load() != 1 {
+		t.Errorf("%d handshakes", full.handshakes.Load())
+	}
+}
+
+func TestAHandshakeThatCannotStartInTimeIsTurnedAway(t *testing.T) {
+	d := openDoor(t)
+	for range 4 * cores.All {
+		if _, err := d.budgets.Handshakes.Take(t.Context(), 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := clientOf(t, d)(); wire.RefusalFor(err).Code != wire.CodeOverloaded || d.handshakes.Load() != 0 {
+		t.Errorf("%v, after %d handshakes", err, d.handshakes.Load())
+	}
+}
