@@ -31,7 +31,7 @@ function measure(before, after) {
     for (const [result, n] of Object.entries(now.syncs)) {
       add(point.syncs, result === "done" || result === "cut" ? result : "refused", n, then.syncs[result]);
     }
-    const [refused, refusedBefore] = [now, then].map((sample) => ({ ...sample.refusals, shed: sample.syncs.shed }));
+    const [refused, refusedBefore] = [now, then].map((sample) => ({ ...sample.refusals, shed: sample.syncs.shed, turned_away: sample.syncs.turned_away }));
     for (const [code, n] of Object.entries(refused)) {
       if (n > (refusedBefore[code] ?? 0)) add(point.refusals, code, n, refusedBefore[code]);
     }
