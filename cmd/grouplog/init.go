@@ -33,6 +33,9 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 			authority, err := pki.LoadAuthority(dir)
 			fresh := errors.Is(err, pki.ErrNoAuthority)
 			if fresh {
+				if !cmd.Flags().Changed("shards") {
+					shards = cluster.ShardsFor(len(args))
+				}
 				authority, err = pki.NewAuthority(dir, epoch, shards, names)
 			}
 			if err != nil {
@@ -68,7 +71,7 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", defaultDir, "`folder` for the cluster's keys")
-	flags.IntVar(&shards, "shards", cluster.DefaultShards, "shards that hold regions; fixed for the cluster's life")
+	flags.IntVar(&shards, "shards", 0, "shards that hold regions; fixed for the cluster's life (default: 8 for each node, and at least 64)")
 	flags.IntVar(&copies, "copies", 0, "most copies of each shard: 1, 3, 5 or 7 (default: 5, or as many as the nodes allow)")
 	flags.DurationVar(&deadAfter, "dead-after", 0, "silence after which a node's replicas move to spare nodes (default 5m)")
 	flags.Uint64Var(&epoch, "epoch", 1, "the data's epoch; above every earlier one if tablets have used another cluster")

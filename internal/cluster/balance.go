@@ -36,6 +36,7 @@ type balancer struct {
 	returnedAt   map[peer.NodeID]time.Time
 	leaderRates  []float64
 	replicaRates []float64
+	ballast      map[peer.NodeID]ballast
 }
 
 // balance decides where replicas and leaders go, whenever this node leads the meta shard.
@@ -63,7 +64,7 @@ func (c *Cluster) balance(ctx context.Context) {
 
 func newBalancer(shards int) *balancer {
 	return &balancer{
-		silentSince: map[peer.NodeID]time.Time{}, returnedAt: map[peer.NodeID]time.Time{},
+		silentSince: map[peer.NodeID]time.Time{}, returnedAt: map[peer.NodeID]time.Time{}, ballast: map[peer.NodeID]ballast{},
 		leaderRates: make([]float64, shards), replicaRates: make([]float64, shards),
 	}
 }
@@ -104,9 +105,13 @@ func (b *balancer) observe(view *View, seen reports, led []replica.ShardStatus, 
 		case up && (wasSilent || known && !before.Started.Equal(seen[n.ID].Started)):
 			delete(b.silentSince, n.ID)
 			b.returnedAt[n.ID] = now
+			b.ballast[n.ID] = ballast{share: fullBallast, keepUntil: now.Add(probation)}
 		}
 	}
 	elapsed := now.Sub(b.lastAt)
+	for id := range seen {
+		b.ballast[id] = b.ballast[id].adjusted(seen.strain(view, id), now, elapsed)
+	}
 	for shard, status := range led {
 		atLeader, known := seen[status.Leader].workSince(b.last[status.Leader], shard)
 		if !known {
@@ -135,6 +140,15 @@ func (r report) workSince(before report, shard int) (_ work, known bool) {
 	return work{r.Work[shard].Applied - before.Work[shard].Applied, r.Work[shard].Served - before.Work[shard].Served}, true
 }
 
+// leaderMoves is planLeaders with what the balancer has observed. A node that is short of CPU is handed nothing.
+func (b *balancer) leaderMoves(view *View, seen reports, leaders []peer.NodeID, able func(int, peer.NodeID) bool) map[int]peer.NodeID {
+	shares, strained := map[peer.NodeID]float64{}, map[peer.NodeID]bool{}
+	for id := range seen {
+		shares[id], strained[id] = b.ballast[id].share, seen.strain(view, id) == short
+	}
+	return planLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return !strained[id] && able(shard, id) })
+}
+
 func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, led []replica.ShardStatus) {
 	view := c.View()
 	leaders := make([]peer.NodeID, len(led))
@@ -142,7 +156,7 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 	for shard := int(FleetShard); shard < len(led); shard++ {
 		leaders[shard] = led[shard].Leader
 	}
-	moves := planLeaders(view, b.leaderRates, leaders, func(shard int, id peer.NodeID) bool {
+	moves := b.leaderMoves(view, seen, leaders, func(shard int, id peer.NodeID) bool {
 		n, _ := view.Node(id)
 		// When the whole cluster has just started, no node is more suspect than this one.
 		trusted := time.Since(b.returnedAt[id]) > probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < probation/2

@@ -11,6 +11,7 @@ import (
 
 const (
 	methodAudit   = "cluster.audit"
+	methodBusy    = "cluster.busy"
 	methodPull    = "cluster.pull"
 	methodPropose = "cluster.propose"
 	methodReport  = "cluster.report"

@@ -30,6 +30,8 @@ type Config struct {
 	Keyring *pki.Keyring
 	Relay   bool
 	Version string // of this program, for status
+	// Busy, if set, returns the share of this node's CPU that has been taken since the last call.
+	Busy func() float64
 }
 
 // Cluster is one node's access to the cluster. Open it, give Address and VerifyPeer to the transport
@@ -45,10 +47,12 @@ type Cluster struct {
 	applied   []atomic.Uint64 // bytes so far, by shard
 	served    []atomic.Uint64
 	stopping  atomic.Bool
+	busy      sync.Map // of peer.NodeID to busyNote
 
 	mirror mirror
 	view   atomic.Pointer[View]
-	wake   chan struct{} // asks for a pull now
+	usual  atomic.Pointer[func() []peer.NodeID] // the view's usual leaders, worked out when first needed
+	wake   chan struct{}                        // asks for a pull now
 
 	pullMu   sync.Mutex
 	nextPull *pull // the pull that has not begun yet
@@ -85,6 +89,7 @@ func Open(config Config) (*Cluster, error) {
 // Attach registers this package's calls between nodes. Call it before the transport starts.
 func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	c.transport, c.host = transport, host
+	transport.HandleMessage(methodBusy, c.hearBusy)
 	handle(c, methodPull, c.servePull)
 	handle(c, methodPropose, c.servePropose)
 	handle(c, methodReport, func(context.Context, struct{}) (report, error) { return c.report(), nil })
@@ -97,6 +102,9 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group.Go(func() error { return c.follow(ctx) })
 	group.Go(func() error { c.reconcile(ctx); return nil })
 	group.Go(func() error { c.balance(ctx); return nil })
+	if c.config.Busy != nil {
+		group.Go(func() error { c.tellBusy(ctx); return nil })
+	}
 	err := group.Wait()
 	c.access.stopProvider()
 	return err
@@ -122,6 +130,14 @@ func (c *Cluster) Holders(shard replica.ShardID) []peer.NodeID { return c.View()
 
 // Leader returns the shard's likely leader.
 func (c *Cluster) Leader(shard replica.ShardID) (peer.NodeID, bool) { return c.host.Leader(shard) }
+
+// UsualLeader returns the node that leads a shard while all is well, or 0 until this node has joined.
+func (c *Cluster) UsualLeader(shard replica.ShardID) peer.NodeID {
+	if usual := (*c.usual.Load())(); int(shard) < len(usual) {
+		return usual[shard]
+	}
+	return 0
+}
 
 // Verifier checks device tokens against the cluster's keys and revocations.
 func (c *Cluster) Verifier() *auth.Verifier { return c.verifier }

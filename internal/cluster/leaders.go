@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -26,15 +27,21 @@ func usualLeaders(view *View) []peer.NodeID {
 			}
 		}
 	}
-	evenOut(view, usual, slices.Repeat([]float64{1}, len(usual)), 0, staying)
+	evenOut(view, usual, nil, slices.Repeat([]float64{1}, len(usual)), 0, staying)
 	return usual
 }
 
 // planLeaders returns the leaderships to hand over, by shard. leaders has zero for a shard with none,
-// and able says whether a node could lead a shard now.
-func planLeaders(view *View, rates []float64, leaders []peer.NodeID, able func(shard int, id peer.NodeID) bool) map[int]peer.NodeID {
+// and able says whether a node could lead a shard now. ballast is counted on top of a node's load, in shares of the mean.
+func planLeaders(view *View, rates []float64, ballast map[peer.NodeID]float64, leaders []peer.NodeID, able func(shard int, id peer.NodeID) bool) map[int]peer.NodeID {
 	weights, measured := weigh(rates)
-	margin := slack * measured / float64(max(1, count(view.Nodes, Node.takesReplicas)))
+	mean := measured / float64(max(1, count(view.Nodes, Node.takesReplicas)))
+	margin := slack * mean
+	// It is in proportion to the measured load, since shards that are idle relieve nobody by moving.
+	extra := map[peer.NodeID]float64{}
+	for id, share := range ballast {
+		extra[id] = share * mean
+	}
 	movable := func(shard int, to peer.NodeID) bool {
 		return leaders[shard] != 0 && view.Placement[shard].Target == nil && able(shard, to)
 	}
@@ -47,10 +54,10 @@ func planLeaders(view *View, rates []float64, leaders []peer.NodeID, able func(s
 	// Load is evened out first with the shards that cannot return, then by leaving shards where they are, and last by
 	// sending them away. The last needs a wider gap, so that noise moves nothing.
 	away := func(shard int, to peer.NodeID) bool { return plan[shard] != usual[shard] && movable(shard, to) }
-	evenOut(view, plan, weights, margin/2, away)
-	evenOut(view, plan, weights, margin/2, func(shard int, to peer.NodeID) bool { return to == leaders[shard] })
-	evenOut(view, plan, weights, margin, away)
-	evenOut(view, plan, weights, margin, movable)
+	evenOut(view, plan, extra, weights, margin/2, away)
+	evenOut(view, plan, extra, weights, margin/2, func(shard int, to peer.NodeID) bool { return to == leaders[shard] })
+	evenOut(view, plan, extra, weights, margin, away)
+	evenOut(view, plan, extra, weights, margin, movable)
 
 	moves := map[int]peer.NodeID{}
 	for shard, id := range plan {
@@ -62,8 +69,9 @@ func planLeaders(view *View, rates []float64, leaders []peer.NodeID, able func(s
 }
 
 // evenOut changes leaders, by the moves that are allowed, for as long as that evens out the nodes' load.
-func evenOut(view *View, leaders []peer.NodeID, weights []float64, margin float64, allowed func(shard int, to peer.NodeID) bool) {
+func evenOut(view *View, leaders []peer.NodeID, extra map[peer.NodeID]float64, weights []float64, margin float64, allowed func(shard int, to peer.NodeID) bool) {
 	load := map[peer.NodeID]float64{}
+	maps.Copy(load, extra)
 	for shard, id := range leaders {
 		load[id] += weights[shard]
 	}

@@ -36,6 +36,7 @@ func (c *Cluster) collect(out chan<- prometheus.Metric) {
 	}
 
 	emit(prometheus.GaugeValue, "build_info", "Always 1.", 1, prometheus.Labels{"version": c.config.Version, "node": c.Self().Name})
+	emit(prometheus.GaugeValue, "cpu_busy_ratio", "Share of this node's CPU that is taken, by it or by anything else on its cores.", c.Busy(c.self), nil)
 	gauge("ready", "Whether this node can serve tablets.", ready)
 	gauge("nodes", "Nodes in the cluster.", len(view.Nodes))
 	gauge("nodes_unreachable", "Active nodes that this node has no connection to.", count(view.Nodes, func(n Node) bool { return n.State == Active && !c.transport.Alive(n.ID) }))

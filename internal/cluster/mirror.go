@@ -199,6 +199,7 @@ func (c *Cluster) loadView() error {
 		}
 		c.mirror.viewVersion = r.Version
 	}
+	c.usual.Store(new(sync.OnceValue(func() []peer.NodeID { return usualLeaders(view) })))
 	c.view.Store(view)
 	return nil
 }

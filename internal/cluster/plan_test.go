@@ -145,7 +145,7 @@ func TestAStormShardGetsItsLeaderAndItsNodesToItself(t *testing.T) {
 	rates := slices.Repeat([]float64{100e3}, 66)
 	rates[storm] = 65 * 100e3 * 40 / 60
 	able := func(int, peer.NodeID) bool { return true }
-	for shard, to := range planLeaders(w.view, rates, leaders, able) {
+	for shard, to := range planLeaders(w.view, rates, nil, leaders, able) {
 		leaders[shard] = to
 	}
 	if led := count(leaders, func(id peer.NodeID) bool { return id == leaders[storm] }); led > 2 {
@@ -157,7 +157,7 @@ func TestAStormShardGetsItsLeaderAndItsNodesToItself(t *testing.T) {
 		for shard := range noisy {
 			noisy[shard] *= 0.8 + 0.4*random.Float64()
 		}
-		if moves := planLeaders(w.view, noisy, leaders, able); len(moves) > 0 {
+		if moves := planLeaders(w.view, noisy, nil, leaders, able); len(moves) > 0 {
 			t.Fatalf("noise of 20%% moves leaders: %v", moves)
 		}
 	}
@@ -169,7 +169,7 @@ func TestLeadersReturnToTheirUsualNodes(t *testing.T) {
 		usual, rates := usualLeaders(w.view), slices.Repeat([]float64{100e3}, 66)
 		leaders := slices.Clone(usual)
 		plan := func(away peer.NodeID) {
-			for shard, to := range planLeaders(w.view, rates, leaders, func(_ int, id peer.NodeID) bool { return id != away }) {
+			for shard, to := range planLeaders(w.view, rates, nil, leaders, func(_ int, id peer.NodeID) bool { return id != away }) {
 				leaders[shard] = to
 			}
 		}

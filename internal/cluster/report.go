@@ -20,7 +20,8 @@ const (
 // report is what one node says of itself.
 type report struct {
 	Replicas    replica.Status
-	Work        []work // since Started, by shard
+	Work        []work  // since Started, by shard
+	Busy        float64 // see Cluster.Busy
 	Health      Health
 	Started     time.Time
 	Version     string
@@ -98,7 +99,7 @@ func (c *Cluster) report() report {
 	id := c.config.Keyring.Identity()
 	r := report{
 		Replicas: c.host.Status(), Started: c.started, Version: c.config.Version, Relay: c.config.Relay,
-		Stopping: c.stopping.Load(), Generation: id.Generation, CertExpires: id.Expires(),
+		Busy: c.Busy(c.self), Stopping: c.stopping.Load(), Generation: id.Generation, CertExpires: id.Expires(),
 	}
 	r.Health = c.health(r.Replicas)
 	for i := range c.applied {

@@ -27,6 +27,12 @@ const (
 	DefaultDeadAfter = 5 * time.Minute
 )
 
+// shardsPerNode lets a node give up an eighth of its leaders at a time, and spreads a dead node's over many others.
+const shardsPerNode = 8
+
+// ShardsFor returns the default number of shards for a cluster that starts with so many nodes.
+func ShardsFor(nodes int) int { return min(max(DefaultShards, shardsPerNode*nodes), MaxShards) }
+
 // State is where a node is in its life.
 type State string
 

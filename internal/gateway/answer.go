@@ -95,6 +95,9 @@ func (s *session) sendTables(ctx context.Context, l *lane, numbers []int, onlyCh
 	for _, n := range numbers {
 		call.Tables, call.Numbers = append(call.Tables, s.request.Tables[n]), append(call.Numbers, uint32(n))
 	}
+	if limit != math.MaxUint64 {
+		call.Limit = limit
+	}
 	var answer route.Answer
 	err := l.err
 	if err == nil {

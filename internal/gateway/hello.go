@@ -11,7 +11,8 @@ import (
 
 func clusterSum(router *route.Router) uint64 { return xxhash.Sum64String(router.Cluster.Charter().ID) }
 
-// hello lists the nodes, with those that hold the device's home region first, and their leader first of all.
+// hello lists the nodes, with those that hold the device's home region first, and their usual leader first of all.
+// The device may use the list weeks from now, when a node that is only standing in will long have handed the shard back.
 func (s *session) hello() *pb.Hello {
 	view := s.router.Cluster.View()
 	hello := &pb.Hello{Epoch: s.router.Cluster.Charter().Epoch, Cluster: clusterSum(s.router)}
@@ -20,7 +21,7 @@ func (s *session) hello() *pb.Hello {
 			region = s.request.Tables[0].Region
 		}
 		home := s.router.ShardOf(region)
-		leader, _ := s.router.Host.Leader(home)
+		leader := s.router.Cluster.UsualLeader(home)
 		for _, id := range view.Holders(home) {
 			if node, ok := view.Node(id); ok {
 				hello.Addresses = append(hello.Addresses, node.Address)

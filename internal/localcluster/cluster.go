@@ -31,7 +31,7 @@ type Options struct {
 	Dir       string
 	Nodes     int           // storage nodes; default 3
 	Relays    int           // further nodes that hold no replicas, numbered after the storage nodes
-	Shards    int           // shards that hold regions; default 64
+	Shards    int           // shards that hold regions; default: as for grouplog init
 	Copies    int           // default: five where there are five nodes, else three, else one
 	DeadAfter time.Duration // silence after which a node's replicas move to spare nodes; default 5 minutes
 	Epoch     uint64        // default 1
@@ -139,7 +139,7 @@ func (c *Cluster) prepare() (*cluster.Genesis, error) {
 	if o.Backup != nil {
 		c.authority, err = o.Backup.NewAuthority(o.Dir, "", time.Now())
 	} else {
-		c.authority, err = pki.NewAuthority(o.Dir, cmp.Or(o.Epoch, 1), cmp.Or(o.Shards, cluster.DefaultShards), []string{"localhost"})
+		c.authority, err = pki.NewAuthority(o.Dir, cmp.Or(o.Epoch, 1), cmp.Or(o.Shards, cluster.ShardsFor(o.Nodes)), []string{"localhost"})
 	}
 	if err != nil {
 		return nil, err

@@ -172,8 +172,11 @@ func (n *Node) handOver(ctx context.Context, front *front) {
 
 // assemble builds the layers, each on those before it.
 func (n *Node) assemble(peers net.Listener) (err error) {
-	n.Cluster, err = cluster.Open(cluster.Config{Dir: n.clusterDir(), Keyring: n.keyring, Relay: n.Relay, Version: Version()})
-	if err != nil {
+	config := cluster.Config{Dir: n.clusterDir(), Keyring: n.keyring, Relay: n.Relay, Version: Version()}
+	if n.OwnsProcess {
+		config.Busy = measureBusy()
+	}
+	if n.Cluster, err = cluster.Open(config); err != nil {
 		return err
 	}
 	services, err := n.openServices()

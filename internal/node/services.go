@@ -46,7 +46,7 @@ func (s *services) machine(id replica.ShardID) (replica.StateMachine, error) {
 // and registers loops with n.Go.
 func (s *services) start(n *Node) error {
 	n.Go(untilStopped(s.store.Run))
-	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: shard.NewLeader(n.Memory / 8)})
+	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: shard.NewLeader(n.Memory / 8), Memory: n.replyMemory()})
 	n.scaleCaches.Store(new(func(share float64) {
 		s.store.ScaleCaches(share)
 		router.Leader.ScaleCaches(share)
@@ -75,6 +75,14 @@ func (s *services) start(n *Node) error {
 
 	console.Mount(n.Operator, n.Cluster, n.Public)
 	return nil
+}
+
+// replyMemory is larger on a relay, whose other caches stay empty.
+func (n *Node) replyMemory() int64 {
+	if n.Relay {
+		return n.Memory / 4
+	}
+	return n.Memory / 64
 }
 
 // untilStopped adapts a loop that cannot fail to Node.Go.

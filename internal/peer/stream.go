@@ -12,8 +12,12 @@ import (
 )
 
 const (
-	maxIdleStreams = 64
-	maxDataFrame   = 256 << 10
+	// A node keeps this many idle stream connections, shared out among its peers, but between these bounds for each.
+	// They and the peers' own take files from the node's reserve.
+	idleStreamsInAll = 512
+	minIdleStreams   = 4
+	maxIdleStreams   = 64
+	maxDataFrame     = 256 << 10
 )
 
 var errAbandoned = errors.New("the stream was closed before its end")
@@ -94,9 +98,13 @@ func (s *session) idleStream() *conn {
 }
 
 func (s *session) keepIdle(c *conn) bool {
+	t := s.link.t
+	t.mu.RLock()
+	limit := min(max(idleStreamsInAll/len(t.links), minIdleStreams), maxIdleStreams)
+	t.mu.RUnlock()
 	s.state.Lock()
 	defer s.state.Unlock()
-	if len(s.idle) >= maxIdleStreams {
+	if len(s.idle) >= limit {
 		return false
 	}
 	s.idle = append(s.idle, c)

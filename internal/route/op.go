@@ -116,6 +116,11 @@ func (r *Router) choose(id replica.ShardID, leader bool) peer.NodeID {
 		node, _ := r.Host.Leader(id)
 		return node
 	}
+	return r.anyHolder(id)
+}
+
+// anyHolder returns this node if it has a replica, or else another that does, or 0.
+func (r *Router) anyHolder(id replica.ShardID) peer.NodeID {
 	if r.Host.Holds(id) {
 		return r.Transport.Self()
 	}

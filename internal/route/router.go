@@ -25,6 +25,8 @@ type Config struct {
 	Transport *peer.Transport
 	Store     *store.Store
 	Leader    *shard.Leader
+	// Memory bounds the replies that are kept for shards which this node does not hold.
+	Memory int64
 }
 
 // Router is one node's way to every shard.
@@ -33,9 +35,10 @@ type Router struct {
 	// Observe, if set before the transport starts, is told of each table that a device asks this node's replicas for, but for retries and live rounds.
 	Observe func(request *pb.TableRequest, bytesSent uint64)
 
-	builds *semaphore.Weighted
-	moves  moveGate
-	upload *Op[*pb.UploadCall, *pb.UploadReply]
+	builds  *semaphore.Weighted
+	moves   moveGate
+	replies *replyCache
+	upload  *Op[*pb.UploadCall, *pb.UploadReply]
 
 	mu     sync.Mutex
 	locals map[replica.ShardID]*Local
@@ -54,6 +57,7 @@ func New(config Config) *Router {
 	r.builds = semaphore.NewWeighted(int64(max(cores.All/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)
 	r.upload.Repeatable = sequenced
+	r.replies = newReplyCache(r)
 	r.Transport.HandleStream(tablesMethod, r.serveTablesToPeer)
 	return r
 }

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"grouplog/internal/peer"
 	"grouplog/internal/publish"
 	"grouplog/internal/replica"
 	"grouplog/internal/store"
@@ -16,11 +15,8 @@ import (
 	"grouplog/proto/pb"
 )
 
-const (
-	tablesMethod = "tables"
-	// For fewer bytes than this, starting a snapshot again is quicker than looking for a node that still has it.
-	worthResuming = 16 << 10
-)
+// For fewer bytes than this, starting a snapshot again is quicker than looking for a node that still has it.
+const worthResuming = 16 << 10
 
 // Answer is the reply to some tables, planned and ready to be written once.
 type Answer interface {
@@ -35,26 +31,21 @@ type Answer interface {
 	io.Closer
 }
 
-// Tables plans the reply to some tables of one shard, here if current says that this node's replica has passed a barrier, or else on a peer.
+// Tables plans the reply to some tables of one shard. current says that this node's replica has passed a barrier.
 func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) (answer Answer, err error) {
 	id := replica.ShardID(call.Shard)
 	if current {
-		local, err := r.plan(ctx, call)
-		if err == nil && local.abandoned > worthResuming {
-			resume := proto.CloneOf(call)
-			resume.MustResume = true
-			for _, node := range r.otherHolders(id) {
-				if answer, err := r.askPeer(ctx, node, resume); err == nil {
-					return answer, nil
-				}
-			}
+		if answer, err := r.fromReplica(ctx, call); err != errElsewhere {
+			return answer, err
 		}
-		if err != errElsewhere {
-			return local, err
+	} else if !r.Host.Holds(id) {
+		if answer := r.replies.answer(ctx, call); answer != nil {
+			return answer, nil
 		}
 	}
+	pick := r.reader
 	err = r.retry(ctx, func() (bool, error) {
-		switch node := r.choose(id, false); node {
+		switch node := pick(id); node {
 		case 0:
 			err = errElsewhere
 		case r.Transport.Self():
@@ -64,9 +55,28 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) 
 		default:
 			answer, err = r.askPeer(ctx, node, call)
 		}
+		pick = r.anyHolder
 		return err != nil, err
 	})
 	return answer, err
+}
+
+// fromReplica answers from this node's current replica, unless a peer has the CPU or the snapshot that this node lacks.
+func (r *Router) fromReplica(ctx context.Context, call *pb.TablesCall) (Answer, error) {
+	if answer := r.shed(ctx, call); answer != nil {
+		return answer, nil
+	}
+	local, err := r.plan(ctx, call)
+	if err == nil && local.abandoned > worthResuming {
+		resume := proto.CloneOf(call)
+		resume.MustResume = true
+		for _, node := range r.otherHolders(replica.ShardID(call.Shard)) {
+			if answer, err := r.askPeer(ctx, node, resume); err == nil {
+				return answer, nil
+			}
+		}
+	}
+	return local, err
 }
 
 type localAnswer struct {
@@ -163,72 +173,3 @@ func (a *localAnswer) observe(i int) {
 }
 
 func (a *localAnswer) Close() error { return nil }
-
-// peerAnswer is a peer's frames, which pass through this node unread.
-type peerAnswer struct {
-	io.Closer
-	frames *bufio.Reader
-	header pb.TablesHeader
-}
-
-func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesCall) (Answer, error) {
-	request, err := proto.Marshal(call)
-	if err != nil {
-		return nil, err
-	}
-	stream, err := r.Transport.Stream(ctx, node, tablesMethod, request)
-	if err != nil {
-		return nil, err
-	}
-	a := &peerAnswer{Closer: stream, frames: bufio.NewReader(stream)}
-	_, payload, err := wire.ReadFrame(a.frames)
-	if err == nil {
-		err = proto.Unmarshal(payload, &a.header)
-	}
-	if err != nil {
-		_ = stream.Close()
-		return nil, err
-	}
-	return a, nil
-}
-
-func (a *peerAnswer) Next() []*pb.TableRequest { return a.header.Next }
-
-func (a *peerAnswer) Size() (snapshots, log uint64) { return a.header.SnapshotBytes, a.header.LogBytes }
-
-func (a *peerAnswer) Refused() []*pb.TableEnd { return a.header.Refused }
-
-func (a *peerAnswer) Write(w *bufio.Writer) error {
-	_, err := w.ReadFrom(a.frames)
-	return err
-}
-
-func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request []byte, w io.Writer) error {
-	call, err := decode[*pb.TablesCall](request)
-	if err != nil {
-		return err
-	}
-	if err := r.barrier(ctx, replica.ShardID(call.Shard)); err != nil {
-		return err
-	}
-	answer, err := r.plan(ctx, call)
-	if err != nil {
-		return err
-	}
-	if call.MustResume && answer.abandoned > worthResuming {
-		return errElsewhere
-	}
-	out := wire.BorrowWriter(w)
-	defer wire.ReturnWriter(out)
-	header := &pb.TablesHeader{Refused: answer.Refused()}
-	if header.SnapshotBytes, header.LogBytes = answer.Size(); call.Live {
-		header.Next = answer.Next()
-	}
-	if err := wire.WriteFrame(out, wire.Hello, header); err != nil {
-		return err
-	}
-	if err := answer.Write(out); err != nil {
-		return err
-	}
-	return out.Flush()
-}

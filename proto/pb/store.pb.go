@@ -762,6 +762,9 @@ type TablesCall struct {
 	OnlyChanges   bool                   `protobuf:"varint,5,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // say nothing of a table that has no part
 	MustResume    bool                   `protobuf:"varint,6,opt,name=must_resume,json=mustResume,proto3" json:"must_resume,omitempty"`    // fail unless the staged snapshots can be continued
 	Live          bool                   `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`
+	Applied       uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"` // if set, a Raft index that holds all that the device must see, so that no barrier is needed
+	Limit         uint64                 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`     // if set, a larger reply is not wanted: send only its header
+	Stamp         bool                   `protobuf:"varint,10,opt,name=stamp,proto3" json:"stamp,omitempty"`    // the caller will keep the reply to this one table
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,12 +848,34 @@ func (x *TablesCall) GetLive() bool {
 	return false
 }
 
+func (x *TablesCall) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *TablesCall) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *TablesCall) GetStamp() bool {
+	if x != nil {
+		return x.Stamp
+	}
+	return false
+}
+
 type TablesHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotBytes uint64                 `protobuf:"varint,1,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	LogBytes      uint64                 `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	Next          []*TableRequest        `protobuf:"bytes,3,rep,name=next,proto3" json:"next,omitempty"`       // in a live call: what the device will hold afterwards
 	Refused       []*TableEnd            `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"` // copies of the frames that refuse a table
+	Stamp         uint64                 `protobuf:"varint,5,opt,name=stamp,proto3" json:"stamp,omitempty"`    // of the table that the reply was planned from, if asked for and known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +938,74 @@ func (x *TablesHeader) GetRefused() []*TableEnd {
 	return nil
 }
 
+func (x *TablesHeader) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+// TableStamps says how the tables of a TablesCall stand after a barrier, in their order.
+type TableStamps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamps        []uint64               `protobuf:"varint,1,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`       // each grows with every change to its table
+	Positions     []uint64               `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"` // as in TableStart
+	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableStamps) Reset() {
+	*x = TableStamps{}
+	mi := &file_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableStamps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableStamps) ProtoMessage() {}
+
+func (x *TableStamps) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableStamps.ProtoReflect.Descriptor instead.
+func (*TableStamps) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TableStamps) GetStamps() []uint64 {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *TableStamps) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *TableStamps) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
 // CallReply carries an operation's reply or its refusal.
 type CallReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -925,7 +1018,7 @@ type CallReply struct {
 
 func (x *CallReply) Reset() {
 	*x = CallReply{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1030,7 @@ func (x *CallReply) String() string {
 func (*CallReply) ProtoMessage() {}
 
 func (x *CallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1043,7 @@ func (x *CallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReply.ProtoReflect.Descriptor instead.
 func (*CallReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CallReply) GetReply() []byte {
@@ -990,7 +1083,7 @@ type Holdings_Snapshot struct {
 
 func (x *Holdings_Snapshot) Reset() {
 	*x = Holdings_Snapshot{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1095,7 @@ func (x *Holdings_Snapshot) String() string {
 func (*Holdings_Snapshot) ProtoMessage() {}
 
 func (x *Holdings_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1178,7 @@ type History_Table struct {
 
 func (x *History_Table) Reset() {
 	*x = History_Table{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1190,7 @@ func (x *History_Table) String() string {
 func (*History_Table) ProtoMessage() {}
 
 func (x *History_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1239,7 @@ type History_Change struct {
 
 func (x *History_Change) Reset() {
 	*x = History_Change{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1251,7 @@ func (x *History_Change) String() string {
 func (*History_Change) ProtoMessage() {}
 
 func (x *History_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1379,7 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"keep_bytes\x18\x02 \x01(\x04R\tkeepBytes\"%\n" +
 	"\tTrimReply\x12\x18\n" +
-	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\xe6\x01\n" +
+	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\xac\x02\n" +
 	"\n" +
 	"TablesCall\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
@@ -1297,12 +1390,21 @@ const file_store_proto_rawDesc = "" +
 	"\fonly_changes\x18\x05 \x01(\bR\vonlyChanges\x12\x1f\n" +
 	"\vmust_resume\x18\x06 \x01(\bR\n" +
 	"mustResume\x12\x12\n" +
-	"\x04live\x18\a \x01(\bR\x04live\"\xb2\x01\n" +
+	"\x04live\x18\a \x01(\bR\x04live\x12\x18\n" +
+	"\aapplied\x18\b \x01(\x04R\aapplied\x12\x14\n" +
+	"\x05limit\x18\t \x01(\x04R\x05limit\x12\x14\n" +
+	"\x05stamp\x18\n" +
+	" \x01(\bR\x05stamp\"\xc8\x01\n" +
 	"\fTablesHeader\x12%\n" +
 	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12-\n" +
 	"\x04next\x18\x03 \x03(\v2\x19.grouplog.v1.TableRequestR\x04next\x12/\n" +
-	"\arefused\x18\x04 \x03(\v2\x15.grouplog.v1.TableEndR\arefused\"i\n" +
+	"\arefused\x18\x04 \x03(\v2\x15.grouplog.v1.TableEndR\arefused\x12\x14\n" +
+	"\x05stamp\x18\x05 \x01(\x04R\x05stamp\"]\n" +
+	"\vTableStamps\x12\x16\n" +
+	"\x06stamps\x18\x01 \x03(\x04R\x06stamps\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\"i\n" +
 	"\tCallReply\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\x05error\x12\x1c\n" +
@@ -1320,7 +1422,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_store_proto_goTypes = []any{
 	(*TableInfo)(nil),         // 0: grouplog.v1.TableInfo
 	(*GroupInfo)(nil),         // 1: grouplog.v1.GroupInfo
@@ -1336,32 +1438,33 @@ var file_store_proto_goTypes = []any{
 	(*TrimReply)(nil),         // 11: grouplog.v1.TrimReply
 	(*TablesCall)(nil),        // 12: grouplog.v1.TablesCall
 	(*TablesHeader)(nil),      // 13: grouplog.v1.TablesHeader
-	(*CallReply)(nil),         // 14: grouplog.v1.CallReply
-	(*Holdings_Snapshot)(nil), // 15: grouplog.v1.Holdings.Snapshot
-	(*History_Table)(nil),     // 16: grouplog.v1.History.Table
-	(*History_Change)(nil),    // 17: grouplog.v1.History.Change
-	(*Range)(nil),             // 18: grouplog.v1.Range
-	(*Receipt)(nil),           // 19: grouplog.v1.Receipt
-	(*Upload)(nil),            // 20: grouplog.v1.Upload
-	(*TableRequest)(nil),      // 21: grouplog.v1.TableRequest
-	(*TableEnd)(nil),          // 22: grouplog.v1.TableEnd
-	(*Error)(nil),             // 23: grouplog.v1.Error
+	(*TableStamps)(nil),       // 14: grouplog.v1.TableStamps
+	(*CallReply)(nil),         // 15: grouplog.v1.CallReply
+	(*Holdings_Snapshot)(nil), // 16: grouplog.v1.Holdings.Snapshot
+	(*History_Table)(nil),     // 17: grouplog.v1.History.Table
+	(*History_Change)(nil),    // 18: grouplog.v1.History.Change
+	(*Range)(nil),             // 19: grouplog.v1.Range
+	(*Receipt)(nil),           // 20: grouplog.v1.Receipt
+	(*Upload)(nil),            // 21: grouplog.v1.Upload
+	(*TableRequest)(nil),      // 22: grouplog.v1.TableRequest
+	(*TableEnd)(nil),          // 23: grouplog.v1.TableEnd
+	(*Error)(nil),             // 24: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
-	18, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
-	15, // 1: grouplog.v1.Holdings.snapshots:type_name -> grouplog.v1.Holdings.Snapshot
-	17, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	19, // 3: grouplog.v1.WriterMark.last_receipt:type_name -> grouplog.v1.Receipt
-	19, // 4: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	19, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
+	16, // 1: grouplog.v1.Holdings.snapshots:type_name -> grouplog.v1.Holdings.Snapshot
+	18, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
+	20, // 3: grouplog.v1.WriterMark.last_receipt:type_name -> grouplog.v1.Receipt
+	20, // 4: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
 	5,  // 5: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	20, // 6: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	21, // 6: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
 	6,  // 7: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	19, // 8: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	21, // 9: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
-	21, // 10: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	22, // 11: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	23, // 12: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	16, // 13: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	20, // 8: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	22, // 9: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	22, // 10: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	23, // 11: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	24, // 12: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	17, // 13: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1381,7 +1484,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,153 @@
+package cluster
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"grouplog/internal/peer"
+	"grouplog/internal/replica"
+)
+
+// storm plays the balancer's rounds on machines whose CPU follows what they lead.
+type storm struct {
+	*world
+	b       *balancer
+	now     time.Time
+	leaders []peer.NodeID
+	applied uint64
+	started map[peer.NodeID]time.Time
+	// A node with its usual leaders and a speed of 1 is this busy. Half of that stays when they go.
+	demand float64
+	speed  map[peer.NodeID]float64
+	random *rand.Rand
+}
+
+func newStorm(nodes int, demand float64) *storm {
+	w := newWorld(nodes, 1, 5, int(FirstRegionShard)+ShardsFor(nodes))
+	s := &storm{
+		world: w, b: newBalancer(len(w.rates)), now: time.Now(), leaders: usualLeaders(w.view), demand: demand,
+		started: map[peer.NodeID]time.Time{}, speed: map[peer.NodeID]float64{}, random: rand.New(rand.NewPCG(1, 2)),
+	}
+	for _, n := range w.view.Nodes {
+		s.speed[n.ID] = 1
+	}
+	s.play(time.Minute)
+	return s
+}
+
+func (s *storm) leads(id peer.NodeID) int {
+	return count(s.leaders, func(leader peer.NodeID) bool { return leader == id })
+}
+
+func (s *storm) busy(id peer.NodeID) float64 {
+	usual := float64(len(s.leaders)-1) / float64(len(s.view.Nodes))
+	return min(s.demand*(1+float64(s.leads(id))/usual)/2/s.speed[id], 1)
+}
+
+// play returns how many leaders moved.
+func (s *storm) play(d time.Duration) (moved int) {
+	for end := s.now.Add(d); s.now.Before(end); {
+		s.now, s.applied = s.now.Add(balanceEvery), s.applied+400e3
+		seen, led := reports{}, make([]replica.ShardStatus, len(s.leaders))
+		for _, n := range s.view.Nodes {
+			if s.up(n.ID) {
+				noise := 0.1 * (s.random.Float64() - 0.5)
+				seen[n.ID] = report{Started: s.started[n.ID], Busy: s.busy(n.ID) + noise, Work: slices.Repeat([]work{{Applied: s.applied}}, len(led))}
+			}
+		}
+		for shard := int(FleetShard); shard < len(led); shard++ {
+			holders := s.view.Placement[shard].Holders
+			for !s.up(s.leaders[shard]) {
+				s.leaders[shard] = holders[s.random.IntN(len(holders))]
+			}
+			led[shard].Leader = s.leaders[shard]
+		}
+		s.b.observe(s.view, seen, led, s.now)
+		for shard, to := range s.b.leaderMoves(s.view, seen, s.leaders, func(_ int, id peer.NodeID) bool { return s.up(id) }) {
+			s.leaders[shard], moved = to, moved+1
+		}
+	}
+	return moved
+}
+
+func TestLeadersLeaveASlowMachineInSecondsAndStayAway(t *testing.T) {
+	for _, nodes := range []int{5, 18, 50} {
+		s := newStorm(nodes, 0.45)
+		s.speed[2] = 0.5
+		if s.play(6 * time.Second); s.busy(2) > shortFrom+0.05 {
+			t.Errorf("%d nodes: the slow one is still %.2f busy, with %d leaders", nodes, s.busy(2), s.leads(2))
+		}
+		s.play(time.Minute)
+		if moved := s.play(10 * time.Minute); moved > 2 {
+			t.Errorf("%d nodes: a steady load moved %d leaders", nodes, moved)
+		}
+		s.speed[2] = 1
+		if s.play(time.Minute); !slices.Equal(s.leaders, usualLeaders(s.view)) {
+			t.Errorf("%d nodes: it has recovered, and leads %d shards", nodes, s.leads(2))
+		}
+	}
+}
+
+func TestNothingMovesWhenEveryNodeIsShortOfCPU(t *testing.T) {
+	s := newStorm(5, 0.95)
+	if moved := s.play(10 * time.Minute); moved > 0 {
+		t.Errorf("%d leaders moved", moved)
+	}
+}
+
+func TestADeadNodesLeadersSpreadEvenlyAndReturnInSteps(t *testing.T) {
+	for _, nodes := range []int{5, 18, 50} {
+		s := newStorm(nodes, 0.4)
+		usual, mean := slices.Clone(s.leaders), float64(len(s.leaders)-1)/float64(nodes-2)
+		s.down[1], s.down[2] = true, true
+		s.play(balanceEvery)
+		for _, n := range s.view.Nodes {
+			if led := s.leads(n.ID); float64(led) > 1.1*mean+1 {
+				t.Errorf("%d nodes: %s leads %d shards, where the mean is %.1f", nodes, n.Name, led, mean)
+			}
+		}
+		clear(s.down)
+		s.started[1], s.started[2] = s.now, s.now
+		for range time.Minute / balanceEvery {
+			before := s.leads(1)
+			if s.play(balanceEvery); float64(s.leads(1)-before) > mean/3 {
+				t.Errorf("%d nodes: a cold node went from %d leaders to %d at once", nodes, before, s.leads(1))
+			}
+		}
+		if !slices.Equal(s.leaders, usual) {
+			t.Errorf("%d nodes: the leaders are %v, and usually %v", nodes, s.leaders, usual)
+		}
+	}
+}
+
+func TestANewClusterOfAnySizeIsEvenInReplicasAndLeaders(t *testing.T) {
+	for _, nodes := range []int{5, 6, 7, 10, 18, 33, 50, 64} {
+		for _, zones := range []int{1, nodes/5 + 1} {
+			w := newWorld(nodes, zones, 5, int(FirstRegionShard)+ShardsFor(nodes))
+			led := map[peer.NodeID]int{}
+			for _, id := range usualLeaders(w.view)[FleetShard:] {
+				led[id]++
+			}
+			if len(led) != nodes || slices.Max(slices.Collect(maps.Values(led))) > ShardsFor(nodes)/nodes+1 || zones == 1 && spread(w.replicas()) > 1 {
+				t.Errorf("%d nodes in %d zones lead %v and hold %v", nodes, zones, led, w.replicas())
+			}
+		}
+	}
+}
+
+func TestWorkIsPassedOnlyFromABusyNodeToALessBusyOne(t *testing.T) {
+	for _, c := range []struct {
+		from, to  byte
+		low, high float64
+	}{{55, 0, 0, 0}, {70, 30, 0.3, 0.5}, {90, 50, 1, 1}, {95, 90, 0, 0}} {
+		var cluster Cluster
+		cluster.hearBusy(1, []byte{c.from})
+		cluster.hearBusy(2, []byte{c.to})
+		if got := cluster.Excess(1, 2); got < c.low || got > c.high {
+			t.Errorf("%+v: %v", c, got)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package cluster
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"grouplog/internal/peer"
+)
+
+const (
+	busyPeriod = 500 * time.Millisecond
+	// busyLife is how long a node's word counts. One that is calm says nothing, so an idle cluster stays quiet.
+	busyLife = 3 * time.Second
+	calm     = 0.25
+	// A node starts to pass work on at shedFrom of its CPU, and passes on all that it can shedRamp higher.
+	// Waits grow steeply from there on.
+	shedFrom = 0.6
+	shedRamp = 0.25
+	// shedGap is how much less busy a peer must be, since passing work on also costs some.
+	shedGap = 0.1
+)
+
+type busyNote struct {
+	share float64
+	at    time.Time
+}
+
+// Busy returns the share of a node's CPU that was taken in about the last second. For a peer it is 0 below a quarter.
+func (c *Cluster) Busy(id peer.NodeID) float64 {
+	if note, ok := c.busy.Load(id); ok && time.Since(note.(busyNote).at) < busyLife {
+		return note.(busyNote).share
+	}
+	return 0
+}
+
+// Excess returns the share of a node's work that another could better do, from 0 to 1.
+func (c *Cluster) Excess(from, to peer.NodeID) float64 {
+	return min(max(c.Busy(from)-max(shedFrom, c.Busy(to)+shedGap), 0)/shedRamp, 1)
+}
+
+// tellBusy measures this node, and tells the others.
+func (c *Cluster) tellBusy(ctx context.Context) {
+	// Smoothing keeps the work that is passed on from swinging between all and none.
+	const latest = 0.4
+	var share float64
+	for told := 0.0; sleep(ctx, busyPeriod); told = share {
+		share += latest * (min(c.config.Busy(), 1) - share)
+		c.busy.Store(c.self, busyNote{share, time.Now()})
+		if share < calm && told < calm {
+			continue
+		}
+		percent := []byte{byte(math.Round(100 * share))}
+		for _, n := range c.View().Nodes {
+			_ = c.transport.Send(n.ID, methodBusy, percent) // a node that is out of reach sends no work
+		}
+	}
+}
+
+func (c *Cluster) hearBusy(from peer.NodeID, percent []byte) {
+	if len(percent) == 1 {
+		c.busy.Store(from, busyNote{float64(percent[0]) / 100, time.Now()})
+	}
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"time"
+
+	"grouplog/internal/cores"
+)
+
+// measureBusy is replaced in builds for tests.
+var measureBusy = func() func() float64 { return newBusyMeter().read }
+
+// busyMeter measures how much of the node's CPU is taken.
+type busyMeter struct {
+	at    time.Time
+	used  time.Duration
+	cores coreTimes
+}
+
+// coreTimes are the seconds of the cores that the process may run on.
+type coreTimes struct{ idle, total float64 }
+
+func newBusyMeter() *busyMeter { return &busyMeter{time.Now(), cpuTime(), readCoreTimes()} }
+
+// read returns the share since the last call. The process's own use shows when it reaches a limit, such as a container's.
+// The cores' shows what the kernel, other programs and a hypervisor take from it.
+func (m *busyMeter) read() float64 {
+	before := *m
+	*m = *newBusyMeter()
+	share := float64(m.used-before.used) / float64(m.at.Sub(before.at)) / float64(cores.All)
+	if total := m.cores.total - before.cores.total; total > 0 {
+		share = max(share, 1-(m.cores.idle-before.cores.idle)/total)
+	}
+	return share
+}

@@ -1,0 +1,84 @@
+package route_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"grouplog/internal/device"
+	"grouplog/internal/device/devicetest"
+	"grouplog/internal/localcluster"
+	"grouplog/internal/record"
+)
+
+func TestANodeShortOfCPUPassesOnItsReadsAndLeaders(t *testing.T) {
+	t.Parallel()
+	const slow, shed = 1, "grouplog_reads_shed_total"
+	dir := t.TempDir()
+	busyFile := func(node int) string { return filepath.Join(dir, fmt.Sprint(node)) }
+	s := newSite(t, localcluster.Options{
+		Shards: 6, Binary: localcluster.Binary(t, "feignbusy"),
+		Node: func(i int) localcluster.NodeOptions {
+			return localcluster.NodeOptions{Env: []string{"GROUPLOG_BUSY_FILE=" + busyFile(i)}}
+		},
+	})
+	// Only leaders that have work are moved.
+	ctx, stop := context.WithCancel(s.Ctx)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for i := range 16 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := s.TryWrite(fmt.Sprint("region", i), devicetest.Noise("photo", "a", "", 16<<10)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	s.put(orders, "a")
+	s.fresh(orders, slow)
+	if s.metric(slow, shed) != 0 {
+		t.Fatal("a node with CPU to spare passed a read on")
+	}
+
+	must(t, os.WriteFile(busyFile(slow), []byte("1"), 0o600))
+	s.Eventually("it leads no region", func() bool {
+		status, err := s.Status(s.Ctx)
+		must(t, err)
+		for _, shard := range status.Shards[2:] {
+			if shard.Leader == s.Name(slow) {
+				return false
+			}
+		}
+		return true
+	})
+	for i := range 20 {
+		// The device's own upload to the table must be in what a peer sends.
+		store := device.NewLight()
+		store.Enqueue(orders.Region, devicetest.Noise(orders.Type, fmt.Sprint(i), "", 20<<10))
+		got, err := s.sync(s.Ctx, s.tablet(store, orders, slow), orders)
+		if want := s.fresh(orders, 0); err != nil || got != want {
+			t.Fatalf("through the busy node a device holds %s, through another %s: %v", got, want, err)
+		}
+	}
+	if s.metric(slow, shed) == 0 {
+		t.Error("it passed no read on")
+	}
+
+	// With a peer that hangs, it answers for itself.
+	stop()
+	writers.Wait()
+	for _, table := range []record.Table{orders, {Region: "region0", Type: "photo"}} {
+		want := s.fresh(table, 0)
+		must(t, s.Pause(2))
+		if got := s.fresh(table, slow); got != want {
+			t.Errorf("a device holds %s, and should %s", got, want)
+		}
+		must(t, s.Resume(2))
+	}
+}

@@ -1,0 +1,45 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"grouplog/proto/pb"
+)
+
+func TestCallersShareChecksButNoneThatBeganBeforeTheyCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var writes, asked atomic.Uint64
+		k := checker{ask: func(_ context.Context, turn int, tables []*pb.TableRequest) (*pb.TableStamps, error) {
+			if turn == 0 {
+				return nil, errors.New("the first holder is down")
+			}
+			asked.Add(1)
+			reply := &pb.TableStamps{}
+			for range tables {
+				reply.Stamps, reply.Positions = append(reply.Stamps, writes.Load()), append(reply.Positions, 0)
+			}
+			time.Sleep(3 * checkSpacing)
+			return reply, nil
+		}}
+		var callers sync.WaitGroup
+		for i := range 1000 {
+			callers.Go(func() {
+				table, written := &pb.TableRequest{Region: "r", Type: fmt.Sprint(i % 3)}, writes.Add(1)
+				if c := k.check(t.Context(), []*pb.TableRequest{table}); c == nil || c.standing(table).stamp < written {
+					t.Errorf("after write %d, the check is %+v", written, c)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if callers.Wait(); asked.Load() > uint64(time.Second/checkSpacing)+1 {
+			t.Errorf("%d checks in a second", asked.Load())
+		}
+	})
+}
