@@ -29,9 +29,15 @@ func Freeze(region string, nonce uint64, edits []*pb.Edit) (*pb.Upload, uint64, 
 	return Pack(region, types, content), xxhash.Sum64(content), nil
 }
 
+// A smaller upload hardly ever shrinks, and trying costs more than all the rest of sending it.
+const leastCompressed = 96
+
 // Pack returns an upload of an encoded EditList, without its numbers.
 func Pack(region string, types []string, content []byte) *pb.Upload {
 	upload := &pb.Upload{Region: region, Types: types, Content: content}
+	if len(content) < leastCompressed {
+		return upload
+	}
 	if packed := quickEncoder().EncodeAll(content, nil); len(packed) < len(content) {
 		upload.Content, upload.Compressed = packed, true
 	}
