@@ -53,11 +53,20 @@ func (r Record) Hash() uint64 {
 	if !r.Exists() {
 		return 0
 	}
+	return Hash(r.Key, r.Body)
+}
+
+// Hash is Record.Hash for a record that exists, whose key need not be a string.
+func Hash[K Key | []byte](key K, body Body) uint64 {
+	var room [256]byte
+	text := append(append(room[:0], key...), 0)
+	if len(text)+len(body) <= len(room) {
+		return xxhash.Sum64(append(text, body...))
+	}
 	var d xxhash.Digest
 	d.Reset()
-	_, _ = d.WriteString(string(r.Key))
-	_, _ = d.WriteString("\x00")
-	_, _ = d.Write(r.Body)
+	_, _ = d.Write(text)
+	_, _ = d.Write(body)
 	return d.Sum64()
 }
 

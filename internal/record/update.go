@@ -49,23 +49,28 @@ func (u Update) Append(dst []byte) []byte {
 	return AppendBytes(dst, u.ID)
 }
 
+// Update reads one encoded update. Its name is a Put's key, or else the record's id.
+func (s *Scanner) Update() (op Op, name []byte, body Body) {
+	if kind := s.Take(1); len(kind) == 1 {
+		op, name = Op(kind[0]), s.Bytes()
+	}
+	if op == Put || op == Patch {
+		body = s.Bytes()
+	} else if op != Delete {
+		s.Fail()
+	}
+	return op, name, body
+}
+
 // ParseUpdates decodes one version's updates. Their bodies point into data.
 func ParseUpdates(data []byte) ([]Update, error) {
 	var updates []Update
 	s := NewScanner(data)
 	for s.More() {
-		u := Update{Op: Op(s.Take(1)[0])}
-		switch u.Op {
-		case Put:
-			u.Key = Key(s.Bytes())
-			u.ID, u.Body = u.Key.ID(), s.Bytes()
-		case Patch:
-			u.ID = string(s.Bytes())
-			u.Body = s.Bytes()
-		case Delete:
-			u.ID = string(s.Bytes())
-		default:
-			s.Fail()
+		op, name, body := s.Update()
+		u := Update{Op: op, ID: string(name), Body: body}
+		if op == Put {
+			u.Key, u.ID = Key(u.ID), Key(u.ID).ID()
 		}
 		if u.ID == "" {
 			s.Fail()

@@ -5,7 +5,6 @@ import (
 
 	"grouplog/internal/record"
 	"grouplog/internal/store"
-	"grouplog/internal/wire"
 	"grouplog/proto/pb"
 )
 
@@ -20,37 +19,56 @@ type Batch struct {
 	tables  map[record.Table]*tableDraft
 	groups  []*groupDraft
 	writers map[store.Writer]*writerDraft
-	history pb.History
-	warmed  lookups // of the upload being decided
-	heirs   lookups // of the groups that the batch creates
+	closed  []store.GroupKey
+	history store.Changes
 
-	versions []version
-	unpacked int // their bytes
+	unpacked int           // bytes of the groups' updates
+	records  int           // how many have drafts
+	blank    []recordDraft // to be handed out
+
+	// The last upload's table and writer are likely to be the next one's.
+	lastTable  *tableDraft
+	lastWriter *writerDraft
+
+	// These are of the upload being decided.
+	warmed  lookups
+	touched []touch
+	logged  []*groupDraft
+	listed  []store.Logged
 }
 
 type tableDraft struct {
 	*store.Table
+	number     int // in the batch
 	groups     map[uint64]*groupDraft
-	records    map[string]recordDraft // by id: those that the batch has changed
+	records    map[string]*recordDraft // by id: those that the batch has changed
 	info       *pb.TableInfo
-	encoder    wire.Dictionaries
 	keepServer record.KeepServer
 }
 
-type recordDraft struct {
-	store.Current
+// recordState is a record, or where it went.
+type recordState struct {
+	store.Change
+	group   *groupDraft // that holds it
 	movedTo string
 }
 
+type recordDraft struct {
+	recordState
+	position uint64 // of the last upload that changed it
+}
+
 type groupDraft struct {
-	table    *tableDraft
-	stored   *store.Group
-	head     store.Head
-	lookup   *store.Lookup
-	reached  bool // the lookup is at the stored version
-	changed  []store.Change
-	updates  []record.Update // of the upload being decided
-	versions uint64          // that the batch adds
+	table   *tableDraft
+	stored  *store.Group
+	head    store.Head
+	lookup  *store.Lookup
+	reached bool // the lookup is at the stored version
+
+	changed  []*store.Change
+	updates  []record.Update
+	ends     []int  // in updates, of each version that the batch adds
+	position uint64 // of the last upload that added one
 }
 
 func newBatch(leader *Leader, shard *store.Shard, now time.Time) *Batch {
@@ -66,14 +84,18 @@ func (b *Batch) Full() bool { return b.size() >= maxBatchBytes }
 func (b *Batch) size() int { return b.Entry.Size() + b.unpacked }
 
 func (b *Batch) table(name record.Table) (*tableDraft, error) {
+	if t := b.lastTable; t != nil && t.Name == name {
+		return t, nil
+	}
 	if t := b.tables[name]; t != nil {
+		b.lastTable = t
 		return t, nil
 	}
 	stored, _, err := b.Shard.Table(name)
 	if err != nil {
 		return nil, err
 	}
-	t := &tableDraft{Table: stored, info: stored.Info, groups: map[uint64]*groupDraft{}, records: map[string]recordDraft{}}
+	t := &tableDraft{Table: stored, number: len(b.tables), info: stored.Info, groups: map[uint64]*groupDraft{}, records: map[string]*recordDraft{}}
 	if b.leader.KeepServer != nil {
 		t.keepServer = b.leader.KeepServer(name)
 	}
@@ -101,7 +123,7 @@ func (g *groupDraft) key() store.GroupKey {
 
 func (b *Batch) lookup(g *groupDraft, bodies bool) (_ *store.Lookup, err error) {
 	if g.lookup == nil {
-		g.lookup = b.Shard.NewLookup()
+		g.lookup = b.Shard.NewLookup(b.leader)
 	}
 	if !g.reached {
 		g.reached, err = true, g.lookup.Reach(g.table.Table, g.stored, bodies)
@@ -109,84 +131,74 @@ func (b *Batch) lookup(g *groupDraft, bodies bool) (_ *store.Lookup, err error) 
 	return g.lookup, err
 }
 
-// find returns the record that an edit names, as the batch has left it. where is its stored whereabouts, if they have been read.
-func (b *Batch) find(t *tableDraft, e *pb.Edit, where *store.Whereabouts) (recordDraft, error) {
-	if r, ok := t.records[e.Id]; ok {
-		return r, nil
-	}
-	at := func(place string) (store.Current, error) {
-		key := record.MakeKey(place, e.Id)
-		g := b.group(t, t.GroupAt(key))
-		if g.stored.Records == 0 {
-			return store.Current{}, nil
-		}
-		l, err := b.lookup(g, record.NeedsBody(e))
-		if err != nil {
-			return store.Current{}, err
-		}
-		return l.Find(t.Table, g.stored, key, record.NeedsBody(e))
-	}
+// find returns the stored record that an edit names. where is its whereabouts, if they have been read.
+func (b *Batch) find(t *tableDraft, u *Upload, edit int, where *store.Whereabouts) (recordState, error) {
+	e := u.edits[edit]
 	// The record is nearly always where its writer saw it, and that group is about to be changed anyway.
-	if hint := placeHint(e); hint != nil {
-		if c, err := at(*hint); err != nil || c.Exists() {
-			return recordDraft{Current: c}, err
+	if hint := u.prepared[edit].hint; hint != "" {
+		if r, err := b.findAt(t, hint, e); err != nil || r.Exists() {
+			return r, err
 		}
 	}
 	if where == nil {
 		stored, err := b.Shard.Whereabouts(t.Name, e.Id)
 		if where = &stored; err != nil {
-			return recordDraft{}, err
+			return recordState{}, err
 		}
 	}
 	if !where.Exists {
-		return recordDraft{movedTo: where.MovedTo}, nil
+		return recordState{movedTo: where.MovedTo}, nil
 	}
-	c, err := at(where.Place)
-	if err == nil && !c.Exists() {
+	r, err := b.findAt(t, record.MakeKey(where.Place, e.Id), e)
+	if err == nil && !r.Exists() {
 		err = ErrOvertaken // another leader's entry has been applied since the table was read
 	}
-	return recordDraft{Current: c}, err
+	return r, err
+}
+
+func (b *Batch) findAt(t *tableDraft, key record.Key, e *pb.Edit) (r recordState, _ error) {
+	if r.group = b.group(t, t.GroupAt(key)); r.group.stored.Records == 0 {
+		return r, nil
+	}
+	l, err := b.lookup(r.group, record.NeedsBody(e))
+	if err == nil {
+		r.Current, err = l.Find(t.Table, r.group.stored, key, record.NeedsBody(e))
+	}
+	return r, err
+}
+
+// draft starts to track a record. Drafts are made many at a time, and at least enough for the rest of the upload.
+func (b *Batch) draft(t *tableDraft, id string, editsLeft int) *recordDraft {
+	if len(b.blank) == 0 {
+		b.blank = make([]recordDraft, min(max(editsLeft, b.records), 256))
+	}
+	r := &b.blank[0]
+	t.records[id], b.blank, b.records = r, b.blank[1:], b.records+1
+	return r
 }
 
 // finish writes what is written once per entry, however many uploads touched it.
 func (b *Batch) finish() ([]byte, error) {
-	if err := b.packVersions(); err != nil {
-		return nil, err
-	}
+	b.packVersions()
 	for _, g := range b.groups {
 		if g.head != g.stored.Head {
 			b.Entry.SetHead(g.table.Name, g.stored.ID, g.head)
 		}
 	}
-	for name, w := range b.writers {
-		if w.changed {
-			trimUnused(w.mark)
-			b.Entry.SetMark(name, w.mark)
-		}
-		var kept []*pb.StoredReceipt
-		for sequence, receipt := range w.rows {
-			if sequence > w.mark.Released {
-				kept = append(kept, receipt)
-			}
-		}
-		b.Entry.SetReceipts(name, kept)
+	for _, w := range b.writers {
+		w.write(b.Entry)
 	}
-	if len(b.history.Changes) > 0 {
-		b.history.TimeMs = b.Now.UnixMilli()
-		b.Entry.SetHistory(&b.history)
-	}
+	b.Entry.SetChanges(b.history, b.Now)
 	return b.Entry.Encode()
 }
 
 // committed keeps what the batch has learnt for the next one.
 func (b *Batch) committed() {
-	for _, g := range b.groups {
-		if g.lookup != nil {
-			g.lookup.Advance(g.stored.Version, g.head.Version, g.changed)
+	_ = inParallel(len(b.groups), b.records/changesPerCore, func(i int) error {
+		if g := b.groups[i]; g.lookup != nil {
+			g.lookup.Advance(g.stored, g.head.Version, g.changed)
 			b.leader.keep(g.key(), g.lookup)
 		}
-	}
-	for at, l := range b.heirs {
-		b.leader.keep(at, l)
-	}
+		return nil
+	})
 }

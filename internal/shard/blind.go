@@ -16,7 +16,7 @@ import (
 func (u *Upload) evaluate(i int, current record.Record, keep record.KeepServer) record.Result {
 	e := u.edits[i]
 	if e.Op == pb.Edit_PUT {
-		return record.EvaluatePut(current, e, u.bodies[i])
+		return record.EvaluatePut(current, e, u.prepared[i].body)
 	}
 	if keep == nil || e.Op != pb.Edit_PATCH || !current.Exists() || !slices.Contains(u.Unreadable, e.Type) {
 		return record.Evaluate(current, e, keep)

@@ -3,14 +3,12 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"grouplog/internal/cores"
 	"grouplog/internal/record"
 	"grouplog/internal/store"
-	"grouplog/internal/wire"
 	"grouplog/proto/pb"
 )
 
@@ -18,6 +16,7 @@ import (
 // This file takes off it what other cores can do. A tablet's upload is too small to be shared out.
 const (
 	editsPerCore   = 128
+	changesPerCore = 512
 	recordsPerCore = 4096
 	bytesPerCore   = 128 << 10
 )
@@ -56,8 +55,8 @@ func (b *Batch) locate(u *Upload) ([]*store.Whereabouts, error) {
 	}
 	located := make([]*store.Whereabouts, len(u.edits))
 	var unhinted []int
-	for i, e := range u.edits {
-		if u.rejections[i] == nil && placeHint(e) == nil {
+	for i, e := range u.prepared {
+		if u.rejections[i] == nil && e.hint == "" {
 			unhinted = append(unhinted, i)
 		}
 	}
@@ -95,41 +94,4 @@ func (b *Batch) locateNew(u *Upload, edits []int, located []*store.Whereabouts) 
 		}
 	}
 	return append(left, edits...), nil
-}
-
-// version is a group's next version, waiting to be packed.
-type version struct {
-	group   *groupDraft
-	updates []record.Update
-	encoder wire.Dictionaries
-	block   []byte
-}
-
-var versionScratch = sync.Pool{New: func() any { return new([32 << 10]byte) }}
-
-func (v *version) pack() {
-	scratch := versionScratch.Get().(*[32 << 10]byte)
-	defer versionScratch.Put(scratch)
-	encoded := scratch[:0]
-	for _, update := range v.updates {
-		encoded = update.Append(encoded)
-	}
-	v.block = wire.AppendBlock(nil, encoded, v.encoder)
-}
-
-// packVersions compresses the batch's versions and adds them to their logs.
-func (b *Batch) packVersions() error {
-	err := inParallel(len(b.versions), b.unpacked/bytesPerCore, func(i int) error {
-		b.versions[i].pack()
-		return nil
-	})
-	size := 512
-	for _, v := range b.versions {
-		size += len(v.block) + 128
-	}
-	b.Entry.Reserve(size)
-	for _, v := range b.versions {
-		b.Entry.AppendLog(v.group.table.Name, v.group.stored.ID, &v.group.head, v.block)
-	}
-	return err
 }

@@ -34,24 +34,16 @@ type Leader struct {
 	// KeepServer returns a table's conflict policy. It may be nil, or return nil.
 	KeepServer func(record.Table) record.KeepServer
 
-	lookups      cache.Cache[store.GroupKey, sizedLookup]
-	dictionaries cache.Cache[record.Table, wire.Dictionaries] // with their encoding tables built
+	lookups cache.Cache[store.GroupKey, sizedLookup]
 }
 
-// NewLeader returns a Leader whose caches hold about this many bytes.
+// NewLeader returns a Leader whose cache holds about this many bytes.
 func NewLeader(memory int64) *Leader {
-	const encoderBytes = 36 << 10
-	return &Leader{
-		lookups:      cache.New[store.GroupKey](memory*3/4, func(l sizedLookup) int { return l.size }),
-		dictionaries: cache.New[record.Table](memory/4, func(wire.Dictionaries) int { return encoderBytes }),
-	}
+	return &Leader{lookups: cache.New[store.GroupKey](memory, func(l sizedLookup) int { return l.size })}
 }
 
-// ScaleCaches bounds the caches to this share of their sizes.
-func (l *Leader) ScaleCaches(share float64) {
-	l.lookups.Scale(share)
-	l.dictionaries.Scale(share)
-}
+// ScaleCaches bounds the cache to this share of its size.
+func (l *Leader) ScaleCaches(share float64) { l.lookups.Scale(share) }
 
 // Propose replicates an entry, and returns once this node has applied or refused it.
 type Propose func(entry []byte) (accepted bool, err error)
@@ -61,6 +53,7 @@ type Decider struct {
 	leader  *Leader
 	shard   *store.Shard
 	propose Propose
+	closed  []store.GroupKey // groups whose lookups their children may still need, oldest first
 
 	mu      sync.Mutex
 	queue   []*job
@@ -197,5 +190,7 @@ func (d *Decider) commit(b *Batch) error {
 		return ErrOvertaken
 	}
 	b.committed()
+	d.closed = append(d.closed, b.closed...)
+	d.forgetClosed()
 	return nil
 }

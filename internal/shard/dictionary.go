@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"io"
 	"slices"
 
@@ -53,24 +52,7 @@ func (b *Batch) learnDictionary(t *tableDraft, samples []record.Body) error {
 			next.RenewAt = uint64(len(samples)) * renewalGrowth
 		}
 	}
-	t.info, t.encoder = next, nil
+	t.info = next
 	b.Entry.SetTableInfo(t.Name, next)
 	return nil
-}
-
-// encoder returns the table's dictionaries for packing. They are parsed apart from the store's, because packing with one
-// makes it ten times larger, and only the leader packs.
-func (b *Batch) encoder(t *tableDraft) (_ wire.Dictionaries, err error) {
-	n := len(t.info.Dictionaries)
-	if t.encoder != nil || n == 0 {
-		return t.encoder, nil
-	}
-	// A cached one may come from a batch that never committed.
-	cached, _ := b.leader.dictionaries.GetIfPresent(t.Name)
-	if len(cached) == n && bytes.Equal(cached[n-1].Bytes(), t.info.Dictionaries[n-1]) {
-		t.encoder = cached
-	} else if t.encoder, err = wire.ParseDictionaries(t.info.Dictionaries); err == nil {
-		b.leader.dictionaries.Set(t.Name, t.encoder)
-	}
-	return t.encoder, err
 }

@@ -18,27 +18,18 @@ const (
 	maxMessageBytes = 120
 )
 
-// touch is a record that an upload has changed, as it was before.
+// touch is a record that an upload has changed, and how it was before.
 type touch struct {
 	table  *tableDraft
-	id     string
-	before recordDraft
+	now    *recordDraft
+	before recordState
 }
 
 // applyEdits evaluates an upload's edits in order, and logs their net effect as one version of each group changed.
 func (b *Batch) applyEdits(u *Upload) (*pb.Receipt, error) {
-	b.warmed = u.warmed
+	b.warmed, b.touched = u.warmed, slices.Grow(b.touched[:0], len(u.edits))
 	b.Entry.Position++
-	receipt := &pb.Receipt{Position: b.Entry.Position}
-	type recordName struct {
-		table *tableDraft
-		id    string
-	}
-	var (
-		touched = make([]touch, 0, len(u.edits))
-		sizes   = make(map[recordName]int, len(u.edits))
-		effects int
-	)
+	receipt, effects := &pb.Receipt{Position: b.Entry.Position}, 0
 	reject := func(i int, rejection *pb.Error) {
 		message := strings.ToValidUTF8(rejection.Message[:min(len(rejection.Message), maxMessageBytes)], "")
 		receipt.Outcomes = append(receipt.Outcomes, &pb.Outcome{Edit: uint32(i), Rejection: &pb.Error{Code: rejection.Code, Message: message}})
@@ -60,8 +51,11 @@ func (b *Batch) applyEdits(u *Upload) (*pb.Receipt, error) {
 		if located != nil {
 			where = located[i]
 		}
-		current, err := b.find(t, e, where)
-		if err != nil {
+		var current recordState
+		draft := t.records[e.Id]
+		if draft != nil {
+			current = draft.recordState
+		} else if current, err = b.find(t, u, i, where); err != nil {
 			return nil, err
 		}
 		result := u.evaluate(i, current.Record, t.keepServer)
@@ -69,9 +63,10 @@ func (b *Batch) applyEdits(u *Upload) (*pb.Receipt, error) {
 			reject(i, result.Rejection)
 			continue
 		}
-		name := recordName{t, e.Id}
-		counted, seen := sizes[name]
-		grown := effects + result.Record.Size() - counted
+		grown, seen := effects+result.Record.Size(), draft != nil && draft.position == receipt.Position
+		if seen {
+			grown -= current.Size
+		}
 		for _, c := range result.Conflicts {
 			c.Id = fmt.Sprintf("%d-%d", receipt.Position, conflictNumber(i, c))
 			c.Type, c.Record, c.Op, c.Device, c.TimeMs = e.Type, e.Id, e.Op, u.Device, b.Now.UnixMilli()
@@ -88,56 +83,60 @@ func (b *Batch) applyEdits(u *Upload) (*pb.Receipt, error) {
 			b.Entry.SetConflict(u.Upload.Region, store.ConflictID{Position: receipt.Position, Number: conflictNumber(i, c)}, c)
 			receipt.Outcomes = append(receipt.Outcomes, &pb.Outcome{Edit: uint32(i), Conflict: c})
 		}
-		if effects, sizes[name] = grown, result.Record.Size(); !seen {
-			touched = append(touched, touch{t, e.Id, current})
-		}
-		next := recordDraft{Current: store.CurrentOf(result.Record)}
+		next := recordState{Change: store.Change{ID: e.Id, Current: store.CurrentOf(result.Record)}}
 		if !next.Exists() {
 			if next.movedTo = current.movedTo; e.Op == pb.Edit_DELETE && e.MovedTo != "" {
 				next.movedTo = e.MovedTo
 			}
+		} else if next.group = current.group; next.Key != current.Key {
+			next.group = b.group(t, t.GroupAt(next.Key))
 		}
 		if next.Exists() && next.Hash == current.Hash && !seen {
 			// Nothing changed, so the record is as its group has it, and need not be tracked.
-			touched, effects = touched[:len(touched)-1], effects-sizes[name]
-			delete(sizes, name)
+			effects = grown - next.Size
 			continue
 		}
-		t.records[e.Id] = next
+		if draft == nil {
+			draft = b.draft(t, e.Id, len(u.edits)-i)
+		}
+		if effects, *draft = grown, (recordDraft{next, receipt.Position}); !seen {
+			b.touched = append(b.touched, touch{t, draft, current})
+		}
 	}
-	return receipt, b.logChanges(u, touched, receipt)
+	return receipt, b.logChanges(u, receipt)
 }
 
-func (b *Batch) logChanges(u *Upload, touched []touch, receipt *pb.Receipt) error {
-	var groups []*groupDraft
-	emit := func(t *tableDraft, key record.Key, update record.Update, now store.Current) *groupDraft {
-		g := b.group(t, t.GroupAt(key))
-		b.unpacked += update.Size()
-		if len(g.updates) == 0 {
-			groups = append(groups, g)
+func (b *Batch) logChanges(u *Upload, receipt *pb.Receipt) error {
+	b.logged = b.logged[:0]
+	emit := func(g *groupDraft, update record.Update, now *recordDraft) {
+		if g.position != receipt.Position {
+			g.position, b.logged = receipt.Position, append(b.logged, g)
 		}
-		g.updates, g.changed = append(g.updates, update), append(g.changed, store.Change{ID: update.ID, Current: now})
-		return g
+		b.unpacked += update.Size()
+		g.updates, g.changed = append(g.updates, update), append(g.changed, &now.Change)
 	}
-	samples := map[*tableDraft][]record.Body{}
-	for _, r := range touched {
-		t, before, after := r.table, r.before, r.table.records[r.id]
+	var samples map[*tableDraft][]record.Body
+	for i := range b.touched {
+		t, before, after := b.touched[i].table, &b.touched[i].before, b.touched[i].now
 		if before.Key != after.Key || before.movedTo != after.movedTo {
-			b.Entry.SetWhereabouts(t.Name, r.id, store.Whereabouts{Exists: after.Exists(), Place: after.Key.Place(), MovedTo: after.movedTo})
+			b.Entry.SetWhereabouts(t.Name, after.ID, store.Whereabouts{Exists: after.Exists(), Place: after.Key.Place(), MovedTo: after.movedTo})
 		}
 		if before.Hash == after.Hash {
 			continue
 		}
 		receipt.Changed++
 		if before.Exists() {
-			old := b.group(t, t.GroupAt(before.Key))
-			if old.head.Remove(before.Current); !after.Exists() || !old.stored.Range.Contains(after.Key) {
-				emit(t, before.Key, record.Update{Op: record.Delete, ID: r.id}, store.Current{})
+			if before.group.head.Remove(before.Current); before.group != after.group {
+				emit(before.group, record.Update{Op: record.Delete, ID: after.ID}, after)
 			}
 		}
 		if after.Exists() {
-			emit(t, after.Key, shortestUpdate(before.Current, after.Record), after.Current).head.Add(after.Current)
+			after.group.head.Add(after.Current)
+			emit(after.group, shortestUpdate(before.Current, after.Record), after)
 			if t.wantsDictionary() {
+				if samples == nil {
+					samples = map[*tableDraft][]record.Body{}
+				}
 				samples[t] = append(samples[t], after.Body)
 			}
 		}
@@ -147,26 +146,13 @@ func (b *Batch) logChanges(u *Upload, touched []touch, receipt *pb.Receipt) erro
 			return err
 		}
 	}
-	if len(groups) == 0 {
-		return nil
-	}
 
-	change := &pb.History_Change{Position: receipt.Position, Device: u.Device, Region: u.Upload.Region}
-	for _, g := range groups {
-		encoder, err := b.encoder(g.table)
-		if err != nil {
-			return err
-		}
-		b.versions = append(b.versions, version{group: g, updates: g.updates, encoder: encoder})
-		g.updates, g.versions = nil, g.versions+1
-		i := slices.IndexFunc(change.Tables, func(t *pb.History_Table) bool { return t.Type == g.table.Name.Type })
-		if i < 0 {
-			i, change.Tables = len(change.Tables), append(change.Tables, &pb.History_Table{Type: g.table.Name.Type})
-		}
-		listed := change.Tables[i]
-		listed.Groups, listed.Versions = append(listed.Groups, g.stored.ID), append(listed.Versions, g.stored.Version+g.versions)
+	b.listed = b.listed[:0]
+	for _, g := range b.logged {
+		g.ends = append(g.ends, len(g.updates))
+		b.listed = append(b.listed, store.Logged{Type: g.table.Name.Type, Group: g.stored.ID, Version: g.stored.Version + uint64(len(g.ends))})
 	}
-	b.history.Changes = append(b.history.Changes, change)
+	b.history.Add(receipt.Position, u.Device, u.Upload.Region, b.listed)
 	return nil
 }
 

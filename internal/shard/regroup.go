@@ -37,7 +37,6 @@ func (b *Batch) Regroup(name record.Table, cuts, joins []record.Key) (splits, me
 		run    []*groupDraft
 		ranges []record.Range
 		heads  []store.Head
-		heirs  []*store.Lookup
 	}
 	var steps []step
 	records := 0
@@ -67,16 +66,13 @@ func (b *Batch) Regroup(name record.Table, cuts, joins []record.Key) (splits, me
 	}
 	// Uploads wait while the parents are read, and an import has many of them split at once.
 	err = inParallel(len(steps), records/recordsPerCore, func(i int) (err error) {
-		steps[i].heads, steps[i].heirs, err = b.divide(steps[i].run, steps[i].ranges)
+		steps[i].heads, err = b.divide(steps[i].run, steps[i].ranges)
 		return err
 	})
 	if err != nil {
 		return 0, 0, err
 	}
 
-	if b.heirs == nil {
-		b.heirs = lookups{}
-	}
 	lastID := t.LastGroup()
 	var closed []*groupDraft
 	children := map[uint64][]uint64{}
@@ -91,9 +87,6 @@ func (b *Batch) Regroup(name record.Table, cuts, joins []record.Key) (splits, me
 					children[parent.ID] = append(children[parent.ID], lastID)
 				}
 			}
-			if s.heirs[i] != nil {
-				b.heirs[store.GroupKey{Table: name, Group: lastID}] = s.heirs[i]
-			}
 			b.Entry.SetLineage(name, lastID, lineage)
 			b.Entry.SetHead(name, lastID, heads[i])
 		}
@@ -104,13 +97,14 @@ func (b *Batch) Regroup(name record.Table, cuts, joins []record.Key) (splits, me
 		lineage := *parent.Lineage
 		lineage.Children = children[parent.ID]
 		b.Entry.SetLineage(name, parent.ID, &lineage)
+		b.closed = append(b.closed, g.key())
 	}
 	return splits, merges, nil
 }
 
-// divide returns the heads of new groups with these ranges, which together cover the parents, and the lookups that they inherit.
-func (b *Batch) divide(parents []*groupDraft, ranges []record.Range) ([]store.Head, []*store.Lookup, error) {
-	heads, heirs := make([]store.Head, len(ranges)), make([]*store.Lookup, len(ranges))
+// divide returns the heads of new groups with these ranges, which together cover the parents.
+func (b *Batch) divide(parents []*groupDraft, ranges []record.Range) ([]store.Head, error) {
+	heads := make([]store.Head, len(ranges))
 	for i, r := range ranges {
 		for _, g := range parents {
 			if g.stored.Range.Overlaps(r) {
@@ -129,21 +123,10 @@ func (b *Batch) divide(parents []*groupDraft, ranges []record.Range) ([]store.He
 			heads[i].Records += parent.Records
 			heads[i].RawBytes += parent.RawBytes
 		} else if l, err := b.lookup(g, false); err != nil {
-			return nil, nil, err
+			return nil, err
 		} else if err := l.Each(g.table.Table, parent, func(c store.Current) { heads[headAt(c.Key)].Add(c) }); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if g.lookup != nil {
-			g.lookup.Seed(parent, func(key record.Key) *store.Lookup {
-				i := headAt(key)
-				if heirs[i] == nil {
-					heirs[i] = b.Shard.Successor(g.table.Table, heads[i].Version)
-				}
-				return heirs[i]
-			})
-		}
-		g.lookup = nil
-		b.leader.lookups.Invalidate(g.key())
 	}
-	return heads, heirs, nil
+	return heads, nil
 }

@@ -15,11 +15,16 @@ import (
 type Upload struct {
 	*pb.Submission
 	edits      []*pb.Edit
-	rejections []*pb.Error   // by edit
-	bodies     []record.Body // by edit, of puts
+	rejections []*pb.Error // by edit
+	prepared   []preparedEdit
 	sum        uint64
 	refusal    error
 	warmed     lookups // held here too, since a full cache may drop them before their turn
+}
+
+type preparedEdit struct {
+	hint record.Key  // where the record probably is, if the edit says
+	body record.Body // of a put
 }
 
 // Decode prepares a submission for Batch.Upload.
@@ -28,7 +33,7 @@ func Decode(s *pb.Submission) *Upload {
 	if u.edits, u.sum, u.refusal = wire.Thaw(s.Upload); u.refusal != nil {
 		return u
 	}
-	u.rejections, u.bodies = make([]*pb.Error, len(u.edits)), make([]record.Body, len(u.edits))
+	u.rejections, u.prepared = make([]*pb.Error, len(u.edits)), make([]preparedEdit, len(u.edits))
 	for i, e := range u.edits {
 		switch rejection := record.Validate(e); {
 		case rejection != nil:
@@ -38,7 +43,10 @@ func Decode(s *pb.Submission) *Upload {
 		case (len(e.Require) > 0 || e.RequireHash != nil) && slices.Contains(s.Unreadable, e.Type):
 			u.rejections[i] = &pb.Error{Code: record.CodeForbidden, Message: "a precondition needs a token that may read this region and type"}
 		case e.Op == pb.Edit_PUT:
-			u.bodies[i], e.Fields = record.MakeBody(e.Fields), nil
+			u.prepared[i].body, e.Fields = record.MakeBody(e.Fields), nil
+		}
+		if place := placeHint(e); place != nil {
+			u.prepared[i].hint = record.MakeKey(*place, e.Id)
 		}
 	}
 	return u
@@ -52,7 +60,7 @@ func (u *Upload) EndsMove() bool {
 // Size estimates the decoded upload's memory.
 func (u *Upload) Size() (size int) {
 	for i, e := range u.edits {
-		size += len(u.bodies[i])
+		size += len(u.prepared[i].body)
 		for _, f := range e.Fields {
 			size += 100 + len(f.Name) + len(f.Value)
 		}
@@ -61,10 +69,15 @@ func (u *Upload) Size() (size int) {
 }
 
 type writerDraft struct {
+	name     store.Writer
 	mark     *pb.WriterMark
-	storedTo uint64                       // the last number before this batch: the writer cannot have seen a later receipt
-	rows     map[uint64]*pb.StoredReceipt // to be written
+	storedTo uint64                  // the last number before this batch: the writer cannot have seen a later receipt
+	rows     []store.NumberedReceipt // to be written
 	changed  bool
+
+	// Few uploads are repeats, so rows are indexed only when one may be.
+	byNumber map[uint64]int
+	indexed  int
 }
 
 // Upload applies an upload unless it has been applied before, and returns its receipt.
@@ -83,7 +96,7 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		return nil, err
 	}
 	if up.Sequence != 0 {
-		if earlier, err := b.answerRepeat(name, w, u); earlier != nil || err != nil {
+		if earlier, err := b.answerRepeat(w, u); earlier != nil || err != nil {
 			return u.redact(proto.CloneOf(earlier)), err // the batch may have given the same one to another caller
 		}
 	}
@@ -107,52 +120,82 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		return u.redact(receipt), err
 	}
 	noteUsed(w.mark, up.Sequence, up.After == nil)
-	w.keep(up.Sequence, &pb.StoredReceipt{Sum: u.sum, Receipt: receipt})
+	w.keep(store.NumberedReceipt{Sequence: up.Sequence, Sum: u.sum, Receipt: receipt})
 	return u.redact(receipt), nil
 }
 
 // keep puts the writer's latest receipt in its mark, and any other in a row.
-func (w *writerDraft) keep(sequence uint64, stored *pb.StoredReceipt) {
+func (w *writerDraft) keep(r store.NumberedReceipt) {
 	m := w.mark
-	if sequence > m.Last {
-		displaced := &pb.StoredReceipt{Sum: m.LastSum, Receipt: m.LastReceipt}
-		m.Last, sequence = sequence, m.Last
-		m.LastSum, m.LastReceipt, stored = stored.Sum, stored.Receipt, displaced
+	if r.Sequence > m.Last {
+		displaced := w.last()
+		m.Last, m.LastSum, m.LastReceipt, r = r.Sequence, r.Sum, r.Receipt, displaced
 	}
-	if w.changed = true; stored.Receipt != nil {
-		stored.Sequence, w.rows[sequence], m.HighestRow = sequence, stored, max(m.HighestRow, sequence)
+	if w.changed = true; r.Receipt != nil {
+		w.rows, m.HighestRow = append(w.rows, r), max(m.HighestRow, r.Sequence)
 	}
+}
+
+func (w *writerDraft) last() store.NumberedReceipt {
+	return store.NumberedReceipt{Sequence: w.mark.Last, Sum: w.mark.LastSum, Receipt: w.mark.LastReceipt}
+}
+
+func (w *writerDraft) write(e *store.Entry) {
+	if w.changed {
+		trimUnused(w.mark)
+		e.SetMark(w.name, w.mark)
+	}
+	e.SetReceipts(w.name, slices.DeleteFunc(w.rows, func(r store.NumberedReceipt) bool { return r.Sequence <= w.mark.Released }))
+}
+
+// receipt returns the receipt that the writer's upload with this number has had, or nil.
+func (b *Batch) receipt(w *writerDraft, sequence uint64) (*store.NumberedReceipt, error) {
+	if sequence == w.mark.Last {
+		return new(w.last()), nil
+	}
+	if sequence > w.mark.HighestRow || unused(w.mark, sequence) {
+		return nil, nil
+	}
+	if w.byNumber == nil {
+		w.byNumber = map[uint64]int{}
+	}
+	for ; w.indexed < len(w.rows); w.indexed++ {
+		w.byNumber[w.rows[w.indexed].Sequence] = w.indexed
+	}
+	if i, ok := w.byNumber[sequence]; ok {
+		return new(w.rows[i]), nil
+	}
+	return b.Shard.Receipt(w.name, sequence)
 }
 
 func refused(err error) *pb.Receipt { return &pb.Receipt{Error: wire.RefusalFor(err).Proto()} }
 
 func (b *Batch) writer(name store.Writer) (*writerDraft, error) {
-	if w := b.writers[name]; w != nil {
-		return w, nil
+	if b.lastWriter != nil && b.lastWriter.name == name {
+		return b.lastWriter, nil
 	}
-	mark, err := b.Shard.Mark(name)
-	if err != nil {
-		return nil, err
+	w := b.writers[name]
+	if w == nil {
+		mark, err := b.Shard.Mark(name)
+		if err != nil {
+			return nil, err
+		}
+		w = &writerDraft{name: name, mark: mark, storedTo: mark.Last}
 	}
-	b.writers[name] = &writerDraft{mark: mark, storedTo: mark.Last, rows: map[uint64]*pb.StoredReceipt{}}
-	return b.writers[name], nil
+	b.writers[name], b.lastWriter = w, w
+	return w, nil
 }
 
 // answerRepeat returns the answer to an upload that must not be applied now, or nil.
-func (b *Batch) answerRepeat(name store.Writer, w *writerDraft, u *Upload) (_ *pb.Receipt, err error) {
+func (b *Batch) answerRepeat(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	sequence, after := u.Upload.Sequence, u.Upload.After
 	if sequence <= w.mark.Released {
 		return refused(wire.Refuse(wire.CodeBelowMark, "upload %d is among those whose receipts this writer has released", sequence)), nil
 	}
-	stored := w.rows[sequence]
-	if sequence == w.mark.Last {
-		stored = &pb.StoredReceipt{Sum: w.mark.LastSum, Receipt: w.mark.LastReceipt}
-	} else if stored == nil && sequence <= w.mark.HighestRow && !unused(w.mark, sequence) {
-		if stored, err = b.Shard.Receipt(name, sequence); err != nil {
-			return nil, err
-		}
-	}
+	stored, err := b.receipt(w, sequence)
 	switch {
+	case err != nil:
+		return nil, err
 	case stored != nil && stored.Sum == u.sum:
 		return stored.Receipt, nil
 	case stored != nil:

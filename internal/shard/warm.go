@@ -20,6 +20,31 @@ func (l *Leader) keep(at store.GroupKey, lookup *store.Lookup) {
 	l.lookups.Set(at, sizedLookup{lookup, lookup.Size()})
 }
 
+func (l *Leader) reweigh(at store.GroupKey, cached sizedLookup) {
+	if size := cached.Size(); size != cached.size {
+		l.lookups.Set(at, sizedLookup{cached.Lookup, size})
+	}
+}
+
+// Lend is for the lookups of new groups, which read from their parents'.
+func (l *Leader) Lend(at store.GroupKey, use func(*store.Lookup)) {
+	if cached, ok := l.lookups.GetIfPresent(at); ok {
+		use(cached.Lookup)
+		l.reweigh(at, cached)
+	}
+}
+
+// forgetClosed drops the lookups that no child needs any more. The cache would keep them long, since they were in much demand.
+func (d *Decider) forgetClosed() {
+	for ; len(d.closed) > 0; d.closed = d.closed[1:] {
+		at := d.closed[0]
+		if t, _, err := d.shard.Table(at.Table); err == nil && t.Awaited(at.Group) {
+			return
+		}
+		d.leader.lookups.Invalidate(at)
+	}
+}
+
 // Warm reads the records whose fields the uploads' edits need.
 func (d *Decider) Warm(uploads []*Upload) {
 	var (
@@ -36,7 +61,7 @@ func (d *Decider) Warm(uploads []*Upload) {
 					return
 				}
 			}
-			if key := d.probableKey(t.Name, e); key != "" {
+			if key := d.probableKey(t.Name, e, &u.prepared[i]); key != "" {
 				if wanted == nil {
 					wanted = map[store.GroupKey][]record.Key{}
 				}
@@ -57,16 +82,14 @@ func (d *Decider) Warm(uploads []*Upload) {
 	}
 }
 
-// probableKey returns where an edit's record seems to be, and leaves that in the edit as a hint.
-func (d *Decider) probableKey(name record.Table, e *pb.Edit) record.Key {
-	if placeHint(e) == nil {
-		where, err := d.shard.Whereabouts(name, e.Id)
-		if err != nil || !where.Exists {
-			return ""
+// probableKey returns where an edit's record seems to be, and leaves that as the edit's hint.
+func (d *Decider) probableKey(name record.Table, e *pb.Edit, prepared *preparedEdit) record.Key {
+	if prepared.hint == "" {
+		if where, err := d.shard.Whereabouts(name, e.Id); err == nil && where.Exists {
+			prepared.hint = record.MakeKey(where.Place, e.Id)
 		}
-		e.SeenPlace = &where.Place
 	}
-	return record.MakeKey(*placeHint(e), e.Id)
+	return prepared.hint
 }
 
 func (d *Decider) warmGroup(at store.GroupKey, keys []record.Key) *store.Lookup {
@@ -80,10 +103,10 @@ func (d *Decider) warmGroup(at store.GroupKey, keys []record.Key) *store.Lookup 
 	}
 	cached, ok := d.leader.lookups.GetIfPresent(at)
 	if !ok {
-		cached, _ = d.leader.lookups.SetIfAbsent(at, sizedLookup{Lookup: d.shard.NewLookup()})
+		cached, _ = d.leader.lookups.SetIfAbsent(at, sizedLookup{Lookup: d.shard.NewLookup(d.leader)})
 	}
-	if cached.Warm(t, g, keys) == nil && cached.Size() != cached.size {
-		d.leader.keep(at, cached.Lookup)
+	if cached.Warm(t, g, keys) == nil {
+		d.leader.reweigh(at, cached)
 	}
 	return cached.Lookup
 }

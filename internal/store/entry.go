@@ -118,9 +118,3 @@ func (e *Entry) SetLineage(t record.Table, group uint64, l *Lineage) {
 func (e *Entry) SetTableInfo(t record.Table, info *pb.TableInfo) {
 	e.setMessage(e.shard.key(kindCatalog).table(t), info)
 }
-
-// SetHistory lists the entry's log blocks under its last position.
-func (e *Entry) SetHistory(history *pb.History) {
-	history.LogBytes = e.LogBytes
-	e.setMessage(e.shard.key(kindHistory).number(e.Position), history)
-}

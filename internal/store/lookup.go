@@ -2,10 +2,12 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
 	"grouplog/internal/record"
+	"grouplog/internal/wire"
 )
 
 // Current is a record as the leader needs to know it. Its Body is set only if HasBody is.
@@ -26,6 +28,7 @@ func CurrentOf(r record.Record) Current {
 // Its methods may be called concurrently. Those that take a group fail with ErrGone if it is at another version.
 type Lookup struct {
 	shard *Shard
+	kin   Kin
 	mu    sync.Mutex
 	overlay
 }
@@ -45,7 +48,7 @@ type overlay struct {
 	patchedTo  uint64 // the version of the last of them, or a later one
 	patchBytes int
 
-	from       source // set on first use
+	from       source // unset while the group has no snapshot
 	chunks     []chunkUse
 	indexBytes int
 }
@@ -55,28 +58,14 @@ type chunkUse struct {
 	opened bool
 }
 
-// NewLookup returns a lookup that knows nothing yet. Reach makes it usable.
-func (s *Shard) NewLookup() *Lookup { return &Lookup{shard: s} }
-
 // Lookup returns a lookup of g's records, without their bodies.
 func (s *Shard) Lookup(t *Table, g *Group) (*Lookup, error) {
-	l := s.NewLookup()
+	l := s.NewLookup(nil)
 	return l, l.Reach(t, g, false)
 }
 
-// Successor returns a lookup of a new group at its first version. Seed spares it reading what its parents' lookups knew.
-func (s *Shard) Successor(t *Table, start uint64) *Lookup {
-	return &Lookup{shard: s, overlay: overlay{loaded: true, incarnation: t.incarnation, version: start, since: start, bodies: true}}
-}
-
-// Seed passes each record whose body l has to the lookup that heir names. Those must not be in use yet.
-func (l *Lookup) Seed(g *Group, heir func(record.Key) *Lookup) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.bodies && l.version == g.Version {
-		l.known.each(func(c Current) { heir(c.Key).remember(c.Key.ID(), c) })
-	}
-}
+// NewLookup returns a lookup that knows nothing yet. Reach makes it usable. kin may be nil.
+func (s *Shard) NewLookup(kin Kin) *Lookup { return &Lookup{shard: s, kin: kin} }
 
 func (o *overlay) usable(t *Table) bool { return o.loaded && o.incarnation == t.incarnation }
 
@@ -89,60 +78,100 @@ func (l *Lookup) Reach(t *Table, g *Group, bodies bool) error {
 	case !l.usable(t) || l.version > g.Version || uint64(l.known.count) > 2*g.Records+1024 && snapshot != nil && snapshot.Version > l.loadedAt:
 	case l.version == g.Version:
 		return nil
-	case snapshot != nil && snapshot.Version <= l.version:
-		if err := l.readLog(t, g); !errors.Is(err, ErrGone) {
+	case snapshot == nil || snapshot.Version <= l.version:
+		if err := l.readLog(t, g); !errors.Is(err, ErrGone) && err != errNoBody {
 			return err
 		}
 	}
 	return l.load(t, g, bodies)
 }
 
+// load starts from g's snapshot, or from its first version if it is too young to have one.
 func (l *Lookup) load(t *Table, g *Group, bodies bool) error {
-	from, err := l.shard.base(t, g)
-	if err != nil {
+	l.overlay = overlay{loaded: true, incarnation: t.incarnation, since: g.Start, bodies: bodies}
+	if snapshot := g.Snapshot(g.Version); snapshot != nil {
+		l.useSnapshot(source{GroupKey{t.Name, g.ID}, snapshot})
+	}
+	l.version, l.loadedAt = l.since, l.since
+	l.reserve(g)
+	if err := l.readLog(t, g); err != errNoBody {
 		return err
 	}
-	l.overlay = overlay{loaded: true, incarnation: t.incarnation, version: from.snapshot.Version, loadedAt: from.snapshot.Version, bodies: bodies}
-	l.useSnapshot(from)
-	return l.readLog(t, g)
+	return l.load(t, g, true)
 }
+
+// reserve makes room for what g's log seems to hold. Growing the set of a group that was just loaded would take longer than filling it.
+func (l *Lookup) reserve(g *Group) {
+	const keyAndHash = 32
+	added := g.RawBytes
+	if snapshot := l.from.snapshot; snapshot != nil {
+		added -= min(added, snapshot.RawBytes)
+	} else {
+		added = min(added, g.LogBytes)
+	}
+	records := int(added/max(g.RawBytes/max(g.Records, 1), 1) + min(g.Version-l.version, g.Records, 64))
+	if l.bodies {
+		l.known.reserve(records, int(added)+4*records)
+	} else {
+		l.known.reserve(records, keyAndHash*records)
+	}
+}
+
+// errNoBody means that the log patches a record of which a lookup has kept only the hash.
+var errNoBody = errors.New("a patched record's body is needed")
 
 // readLog takes in g's log after the lookup's version. A failure leaves the lookup to be loaded afresh.
 func (l *Lookup) readLog(t *Table, g *Group) error {
-	changes, err := l.shard.readChanges(t, g, l.version, g.Version)
+	blocks, err := l.shard.Log(t, g, l.version, g.Version, g.LogBytes)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		err = wire.SkimBlocks(blocks[i], t.Dictionaries, l.readVersion)
+	}
 	if err != nil {
 		l.overlay = overlay{}
-		return err
 	}
-	for id, c := range changes {
-		if c.replaced {
-			l.learn(id, c.record)
-		} else if old, ok := l.known.get(id); !ok {
-			l.postpone(id, c.patches)
-			l.patchedTo = g.Version
-		} else if old.HasBody {
-			l.learn(id, c.applyTo(old.Record))
-		} else {
-			l.overlay = overlay{}
-			return ErrGone
+	return err
+}
+
+func (o *overlay) readVersion(updates []byte) error {
+	o.version++
+	for s := record.NewScanner(updates); s.More(); {
+		op, name, body := s.Update()
+		switch {
+		case s.Err() != nil:
+			return fmt.Errorf("log block: %w", s.Err())
+		case op == record.Patch:
+			if known, done := o.known.patch(name, body); !known {
+				o.postpone(string(name), body)
+			} else if !done {
+				return errNoBody
+			}
+			continue
+		case op == record.Delete:
+			setGone(&o.known, name)
+		case o.bodies:
+			setEntry(&o.known, name, stateBody, body)
+		default:
+			setHash(&o.known, name, record.Hash(name, body), len(name)+len(body))
+		}
+		if o.patches != nil {
+			o.dropPatches(string(idOf(name)))
 		}
 	}
-	l.version = g.Version
 	return nil
 }
 
-func (o *overlay) postpone(id string, patches []record.Body) {
+func (o *overlay) postpone(id string, patch record.Body) {
 	if o.patches == nil {
 		o.patches = map[string][]record.Body{}
 	}
-	for i, patch := range patches {
-		patches[i] = slices.Clone(patch) // or it would keep its whole page alive
-		o.patchBytes += 64 + len(patch)
+	o.patches[id] = append(o.patches[id], slices.Clone(patch))
+	o.patchedTo, o.patchBytes = o.version, o.patchBytes+96+len(patch)
+}
+
+func (o *overlay) dropPatches(id string) {
+	if delete(o.patches, id); len(o.patches) == 0 {
+		o.patches, o.patchBytes = nil, 0
 	}
-	if earlier := o.patches[id]; earlier != nil {
-		patches = append(earlier, patches...)
-	}
-	o.patches[id], o.patchBytes = patches, o.patchBytes+64
 }
 
 func (o *overlay) learn(id string, r record.Record) {
@@ -156,9 +185,7 @@ func (o *overlay) learn(id string, r record.Record) {
 func (o *overlay) remember(id string, c Current) {
 	c.HasBody = c.HasBody && o.bodies
 	o.known.set(id, c)
-	if delete(o.patches, id); len(o.patches) == 0 {
-		o.patches, o.patchBytes = nil, 0
-	}
+	o.dropPatches(id)
 }
 
 func (o *overlay) useSnapshot(from source) {
@@ -207,16 +234,21 @@ type Change struct {
 	Current
 }
 
-// Advance moves the lookup from one version to a later one, given what became of every record that changed in between, in order.
-func (l *Lookup) Advance(from, to uint64, changed []Change) {
+// Advance moves the lookup from g's version to a later one, given what became of every record that changed in between.
+// Those may have left the group.
+func (l *Lookup) Advance(g *Group, to uint64, changed []*Change) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.version != from || !l.loaded {
+	if l.version != g.Version || !l.loaded {
 		return
 	}
 	l.version = to
 	for _, c := range changed {
-		l.remember(c.ID, c.Current)
+		if g.Range.Contains(c.Key) {
+			l.remember(c.ID, c.Current)
+		} else {
+			l.remember(c.ID, Current{})
+		}
 	}
 }
 
@@ -227,7 +259,13 @@ func (l *Lookup) Warm(t *Table, g *Group, keys []record.Key) error {
 	if err := l.ready(t, g, true); err != nil {
 		return err
 	}
-	return l.fetch(t, g, slices.DeleteFunc(keys, func(key record.Key) bool { return l.known.has(key.ID()) }))
+	return l.fetch(t, g, slices.DeleteFunc(keys, func(key record.Key) bool {
+		if l.known.has(key.ID()) {
+			return true
+		}
+		_, told := l.inherit(t, g, key, true)
+		return told
+	}))
 }
 
 // Find returns the group's record with key's id, if it lies at key or is remembered. Otherwise it returns no record.
@@ -237,15 +275,17 @@ func (l *Lookup) Find(t *Table, g *Group, key record.Key, withBody bool) (Curren
 	if err := l.ready(t, g, withBody); err != nil {
 		return Current{}, err
 	}
-	id := key.ID()
-	if c, ok := l.known.get(id); ok {
+	if c, ok := l.known.get(key); ok {
+		return c, nil
+	}
+	if c, told := l.inherit(t, g, key, withBody); told {
 		return c, nil
 	}
 	err := l.followFold(t, g)
-	if err == nil && (withBody || l.patches[id] != nil) {
+	if err == nil && (withBody || l.patches[key.ID()] != nil) {
 		err = l.fetch(t, g, []record.Key{key})
 	}
-	if c, ok := l.known.get(id); ok || withBody || err != nil {
+	if c, ok := l.known.get(key); ok || withBody || err != nil {
 		return c, err
 	}
 	return l.indexed(key)

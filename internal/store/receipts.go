@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"grouplog/proto/pb"
@@ -30,8 +31,14 @@ func (s *Shard) Mark(w Writer) (*pb.WriterMark, error) {
 // A writer's receipts from one entry share a row, under their highest number, if they are in the same block of this many numbers.
 const receiptBlock = 256
 
+// NumberedReceipt is the receipt of one of a writer's uploads, and the sum of the content that it answers.
+type NumberedReceipt struct {
+	Sequence, Sum uint64
+	Receipt       *pb.Receipt
+}
+
 // Receipt returns the receipt of an upload, or nil.
-func (s *Shard) Receipt(w Writer, sequence uint64) (found *pb.StoredReceipt, err error) {
+func (s *Shard) Receipt(w Writer, sequence uint64) (found *NumberedReceipt, err error) {
 	prefix := slices.Clip(s.writerKey(w))
 	err = scan(s.store.db, prefix.number(sequence), prefix.number(sequence|(receiptBlock-1)).end(), func(k, value []byte) error {
 		row := new(pb.StoredReceipt)
@@ -41,7 +48,7 @@ func (s *Shard) Receipt(w Writer, sequence uint64) (found *pb.StoredReceipt, err
 		row.Sequence = lastNumber(k)
 		for _, r := range append(row.Others, row) {
 			if r.Sequence == sequence {
-				found = r
+				found = &NumberedReceipt{sequence, r.Sum, r.Receipt}
 				return io.EOF
 			}
 		}
@@ -53,17 +60,37 @@ func (s *Shard) Receipt(w Writer, sequence uint64) (found *pb.StoredReceipt, err
 // SetMark writes how far a writer has got.
 func (e *Entry) SetMark(w Writer, mark *pb.WriterMark) { e.setMessage(e.shard.writerKey(w), mark) }
 
-// SetReceipts writes some of a writer's receipts, each with its Sequence set. It reorders them.
-func (e *Entry) SetReceipts(w Writer, receipts []*pb.StoredReceipt) {
-	slices.SortFunc(receipts, func(a, b *pb.StoredReceipt) int { return cmp.Compare(b.Sequence, a.Sequence) })
-	for len(receipts) > 0 {
-		highest, n := receipts[0], 1
-		for n < len(receipts) && receipts[n].Sequence/receiptBlock == highest.Sequence/receiptBlock {
-			n++
+// SetReceipts writes some of a writer's receipts. It reorders them.
+func (e *Entry) SetReceipts(w Writer, receipts []NumberedReceipt) {
+	slices.SortFunc(receipts, func(a, b NumberedReceipt) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	var row, other []byte
+	for i, r := range receipts {
+		if i+1 < len(receipts) && receipts[i+1].Sequence/receiptBlock == r.Sequence/receiptBlock {
+			other = appendNumber(e.appendReceipt(other[:0], r), storedSequence, r.Sequence)
+			row = appendField(row, storedOthers, other)
+		} else {
+			row = e.appendReceipt(row, r)
+			e.set(e.shard.writerKey(w).number(r.Sequence), row)
+			row = row[:0]
 		}
-		e.setMessage(e.shard.writerKey(w).number(highest.Sequence), &pb.StoredReceipt{Sum: highest.Sum, Receipt: highest.Receipt, Others: receipts[1:n]})
-		receipts = receipts[n:]
 	}
+}
+
+// The fields of StoredReceipt, and those that nearly every Receipt has alone.
+const (
+	storedSum, storedReceipt, storedOthers, storedSequence = 1, 2, 3, 4
+	receiptPosition, receiptChanged                        = 2, 5
+)
+
+func (e *Entry) appendReceipt(dst []byte, r NumberedReceipt) []byte {
+	var room [32]byte
+	receipt := appendNumber(appendNumber(room[:0], receiptPosition, r.Receipt.Position), receiptChanged, uint64(r.Receipt.Changed))
+	if len(r.Receipt.Outcomes) > 0 || r.Receipt.Error != nil {
+		var err error
+		receipt, err = proto.Marshal(r.Receipt)
+		e.err = cmp.Or(e.err, err)
+	}
+	return appendField(protowire.AppendFixed64(protowire.AppendTag(dst, storedSum, protowire.Fixed64Type), r.Sum), storedReceipt, receipt)
 }
 
 // DeleteReceipts deletes a writer's rows of receipts whose highest number is above one number, through another.

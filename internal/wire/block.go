@@ -20,25 +20,13 @@ const (
 	codecBits       = 3
 )
 
-// Past this size a version is its own context, and zstd's entropy coding gains more than a dictionary.
-const dictionaryBlockLimit = 8 << 10
-
-var blockScratch = sync.Pool{New: func() any { return new([2 * dictionaryBlockLimit]byte) }}
-
-// AppendBlock packs one version's encoded updates with the newest of the table's dictionaries.
+// AppendBlock packs a single version as a Packer would.
 func AppendBlock(dst, updates []byte, dictionaries Dictionaries) []byte {
-	codec, payload := codecPlain, updates
-	if len(updates) > dictionaryBlockLimit {
-		codec, payload = codecZstd, quickEncoder().EncodeAll(record.AppendBytes(nil, updates), []byte{1})
-	} else if n := len(dictionaries); n > 0 {
-		scratch := blockScratch.Get().(*[2 * dictionaryBlockLimit]byte)
-		defer blockScratch.Put(scratch)
-		codec, payload = codecDictionary+n-1, dictionaries[n-1].Encode(scratch[:], updates)
+	encoded := make([][]byte, len(dictionaries))
+	for i, d := range dictionaries {
+		encoded[i] = d.Bytes()
 	}
-	if len(payload) >= len(updates) {
-		codec, payload = codecPlain, updates
-	}
-	return appendPayload(dst, codec, payload)
+	return new(Packer).AppendBlock(dst, updates, encoded)
 }
 
 func appendPayload(dst []byte, codec int, payload []byte) []byte {
@@ -124,43 +112,69 @@ func nextBlock(s *record.Scanner) (codec int, payload []byte) {
 }
 
 // unpack appends a block's versions to dst. earlier ends with the versions before them.
-func unpack(dst [][]record.Update, codec int, payload []byte, earlier [][]record.Update, dictionaries Dictionaries) (_ [][]record.Update, err error) {
-	switch {
-	case codec == codecBundle:
+func unpack(dst [][]record.Update, codec int, payload []byte, earlier [][]record.Update, dictionaries Dictionaries) ([][]record.Update, error) {
+	if codec == codecBundle {
 		return unpackBundle(payload, earlier, dictionaries)
-	case codec == codecZstd:
-		return unpackZstd(dst, payload)
-	case codec-codecDictionary >= len(dictionaries):
-		return nil, fmt.Errorf("dictionary %d is missing", codec-codecDictionary+1)
-	case codec != codecPlain:
-		if size, err := s2.DecodedLen(payload); err != nil || size > MaxBlockSize {
-			return nil, record.ErrMalformed
-		}
-		if payload, err = dictionaries[codec-codecDictionary].Decode(nil, payload); err != nil {
-			return nil, err
-		}
 	}
-	updates, err := record.ParseUpdates(payload)
-	return append(dst, updates), err
+	err := inflate(new([]byte), codec, payload, dictionaries, func(version []byte) error {
+		updates, err := record.ParseUpdates(version)
+		dst = append(dst, updates)
+		return err
+	})
+	return dst, err
 }
 
-func unpackZstd(dst [][]record.Update, payload []byte) ([][]record.Update, error) {
+var skimScratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// SkimBlocks calls visit with each version of a stored log, still encoded. It allocates nothing, so visit may not keep the bytes.
+func SkimBlocks(log []byte, dictionaries Dictionaries, visit func(version []byte) error) error {
+	scratch := skimScratch.Get().(*[]byte)
+	defer skimScratch.Put(scratch)
+	for s := record.NewScanner(log); s.More(); {
+		codec, payload := nextBlock(&s)
+		if s.Err() != nil || codec == codecBundle {
+			return fmt.Errorf("log block: %w", record.ErrMalformed)
+		}
+		if err := inflate(scratch, codec, payload, dictionaries, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inflate visits the encoded versions of a block that is no bundle. They point into payload or scratch, which it grows.
+func inflate(scratch *[]byte, codec int, payload []byte, dictionaries Dictionaries, visit func(version []byte) error) (err error) {
+	switch {
+	case codec == codecPlain:
+		return visit(payload)
+	case codec == codecZstd:
+		return inflateZstd(scratch, payload, visit)
+	case codec-codecDictionary >= len(dictionaries):
+		return fmt.Errorf("dictionary %d is missing", codec-codecDictionary+1)
+	}
+	if size, err := s2.DecodedLen(payload); err != nil || size > MaxBlockSize {
+		return record.ErrMalformed
+	}
+	if *scratch, err = dictionaries[codec-codecDictionary].Decode(*scratch, payload); err != nil {
+		return err
+	}
+	return visit(*scratch)
+}
+
+func inflateZstd(scratch *[]byte, payload []byte, visit func(version []byte) error) (err error) {
 	header := record.NewScanner(payload)
 	count := header.Uvarint()
-	raw, err := blockDecoder().DecodeAll(header.Rest(), nil)
-	if err != nil {
-		return nil, err
+	if *scratch, err = blockDecoder().DecodeAll(header.Rest(), (*scratch)[:0]); err != nil {
+		return err
 	}
-	s := record.NewScanner(raw)
+	s := record.NewScanner(*scratch)
 	for ; s.More() && count > 0; count-- {
-		updates, err := record.ParseUpdates(s.Bytes())
-		if err != nil {
-			return nil, err
+		if err := visit(s.Bytes()); err != nil {
+			return err
 		}
-		dst = append(dst, updates)
 	}
 	if s.More() || count > 0 {
 		s.Fail()
 	}
-	return dst, s.Err()
+	return s.Err()
 }

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"grouplog/internal/cores"
+	"grouplog/internal/wire"
+)
+
+// version is one of the versions that a batch adds to a group.
+type version struct {
+	group    *groupDraft
+	from, to int // in the group's updates
+	size     int // of its block
+}
+
+// packing is one core's share of a batch's versions.
+type packing struct {
+	wire.Packer
+	versions        []version
+	encoded, blocks []byte
+}
+
+var packings = sync.Pool{New: func() any { return new(packing) }}
+
+func (p *packing) pack() {
+	for i := range p.versions {
+		v, before := &p.versions[i], len(p.blocks)
+		p.encoded = p.encoded[:0]
+		for _, update := range v.group.updates[v.from:v.to] {
+			p.encoded = update.Append(p.encoded)
+		}
+		p.blocks = p.AppendBlock(p.blocks, p.encoded, v.group.table.info.Dictionaries)
+		v.size = len(p.blocks) - before
+	}
+}
+
+// shareOut divides the batch's versions evenly by their bytes. A table's come together, which spares the packer and every replica some work.
+func (b *Batch) shareOut() []*packing {
+	slices.SortFunc(b.groups, func(g, h *groupDraft) int {
+		return cmp.Or(cmp.Compare(g.table.number, h.table.number), cmp.Compare(g.stored.ID, h.stored.ID))
+	})
+	var shares []*packing
+	room, each := 0, max(b.unpacked/cores.All+1, bytesPerCore)
+	for _, g := range b.groups {
+		from := 0
+		for _, to := range g.ends {
+			if room <= 0 {
+				shares, room = append(shares, packings.Get().(*packing)), each
+			}
+			p := shares[len(shares)-1]
+			p.versions = append(p.versions, version{group: g, from: from, to: to})
+			for ; from < to; from++ {
+				room -= g.updates[from].Size()
+			}
+		}
+	}
+	return shares
+}
+
+// packVersions compresses the batch's versions and adds them to their logs.
+func (b *Batch) packVersions() {
+	shares := b.shareOut()
+	_ = inParallel(len(shares), len(shares), func(i int) error {
+		shares[i].pack()
+		return nil
+	})
+	// Beside the blocks come their keys, the heads, the history and the receipts.
+	size := 128*(len(b.writers)+1) + b.history.Size()
+	for _, g := range b.groups {
+		key := len(g.table.Name.Region) + len(g.table.Name.Type) + 14
+		size += key + 32 + (key+32)*len(g.ends)
+	}
+	for _, p := range shares {
+		size += len(p.blocks)
+	}
+	b.Entry.Reserve(size)
+	for _, p := range shares {
+		blocks := p.blocks
+		for _, v := range p.versions {
+			b.Entry.AppendLog(v.group.table.Name, v.group.stored.ID, &v.group.head, blocks[:v.size])
+			blocks = blocks[v.size:]
+		}
+		clear(p.versions)
+		p.versions, p.blocks = p.versions[:0], p.blocks[:0]
+		packings.Put(p)
+	}
+}
