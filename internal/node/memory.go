@@ -24,8 +24,8 @@ func (n *Node) governMemory(ctx context.Context) {
 			uncounted = int64(memory.RSS) - int64(heap[0].Value.Uint64()-heap[1].Value.Uint64())
 		}
 		live, allowed := int64(heap[2].Value.Uint64()), heapLimit(n.Memory, uncounted)
-		if next, scale := cacheShare(share, live, allowed), n.scaleCaches.Load(); next != share && scale != nil {
-			share = next
+		if scale := n.scaleCaches.Load(); scale != nil {
+			share = cacheShare(share, live, allowed)
 			(*scale)(share)
 		}
 		// A limit that leaves no room has the collector take the cores, so that requests pile up and need still more.

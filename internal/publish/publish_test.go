@@ -129,7 +129,9 @@ func playHistory(t *testing.T, rng *rand.Rand) {
 		case n < 61:
 			s.Crash(1 + rng.IntN(2))
 		case n < 62:
-			s.Check(s.Replicas[rng.IntN(3)].Flush())
+			r := s.Replicas[rng.IntN(3)]
+			s.Check(r.Flush())
+			s.Check(r.Store.MergePages(func() bool { return true }))
 		case n < 64:
 			d := devices[rng.IntN(len(devices))]
 			d.needs, d.floor = randomNeeds(rng), 0

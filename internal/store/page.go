@@ -20,9 +20,11 @@ const (
 // page is one row of a table's log: what several of its groups gained between two checkpoints. A table's groups are read together,
 // so one read serves them all, and a row per page costs the database a fraction of a row per version.
 type page struct {
-	runs []run // by group
-	size int
+	runs   []run // by group
+	stored int   // its bytes on disk
 }
+
+func (p *page) size() int { return p.stored + 64*cap(p.runs) }
 
 // run is consecutive blocks of one group. Stored, it is these numbers as varints and then the blocks as a string.
 type run struct {
@@ -47,12 +49,11 @@ func (r *run) between(from, to uint64) []byte {
 }
 
 func parsePage(value []byte) (*page, error) {
-	p := &page{size: len(value), runs: make([]run, 0, 8)}
+	p := &page{stored: len(value), runs: make([]run, 0, 8)}
 	s := record.NewScanner(value)
 	for s.More() {
 		p.runs = append(p.runs, run{group: s.Uvarint(), previous: s.Uvarint(), from: s.Uvarint(), to: s.Uvarint(), offset: s.Uvarint(), blocks: s.Bytes()})
 	}
-	p.size += 64 * cap(p.runs)
 	return p, s.Err()
 }
 
@@ -63,12 +64,27 @@ func (p *page) run(group uint64) *run {
 	return nil
 }
 
-func (s *Shard) page(t *Table, number uint64) (p *page, err error) {
-	at := pageKey{tableKey{t.Name, t.incarnation}, number}
-	if p, ok := s.store.pages.GetIfPresent(at); ok {
+func (s *Shard) page(t *Table, number uint64) (*page, error) {
+	if p, ok := s.store.pages.GetIfPresent(t.pageKey(number)); ok {
 		return p, nil
 	}
-	found, err := s.store.get(s.key(kindPage).table(t.Name).number(number), func(value []byte) (err error) {
+	p, err := s.storedPage(t, number)
+	if err == nil {
+		s.store.pages.Set(t.pageKey(number), p)
+	}
+	return p, err
+}
+
+func (t *Table) pageKey(number uint64) pageKey {
+	return pageKey{tableKey{t.Name, t.incarnation}, number}
+}
+
+func (s *Shard) pageRow(t *Table, number uint64) key {
+	return s.key(kindPage).table(t.Name).number(number)
+}
+
+func (s *Shard) storedPage(t *Table, number uint64) (p *page, err error) {
+	found, err := s.store.get(s.pageRow(t, number), func(value []byte) (err error) {
 		p, err = parsePage(slices.Clone(value))
 		return err
 	})
@@ -78,11 +94,28 @@ func (s *Shard) page(t *Table, number uint64) (p *page, err error) {
 	if !found {
 		return nil, ErrGone
 	}
-	s.store.pages.Set(at, p)
 	return p, nil
 }
 
-// pageWriter moves groups' recent blocks into a table's next pages.
+// signpost returns the key that points to r's page, or nil if r needs none.
+func (s *Shard) signpost(t *Table, r *run) key {
+	if r.from/signpostVersions == r.to/signpostVersions {
+		return nil
+	}
+	return s.groupKey(kindSignpost, t.Name, r.group).number(r.to)
+}
+
+// deletePage adds the deletion of a page and of its signposts to rows.
+func (s *Shard) deletePage(rows *writes, t *Table, number uint64, p *page) {
+	rows.delete(s.pageRow(t, number))
+	for i := range p.runs {
+		if k := s.signpost(t, &p.runs[i]); k != nil {
+			rows.delete(k)
+		}
+	}
+}
+
+// pageWriter makes a table's next pages.
 type pageWriter struct {
 	shard *Shard
 	table *Table
@@ -99,15 +132,7 @@ func (w *pageWriter) add(g *Group) {
 			size += len(blocks[n])
 		}
 		to := version + uint64(n)
-		for _, number := range [...]uint64{g.ID, g.page, version, to, offset, uint64(size)} {
-			w.open = binary.AppendUvarint(w.open, number)
-		}
-		for _, block := range blocks[:n] {
-			w.open = append(w.open, block...)
-		}
-		if g.page = w.table.lastPage + 1; version/signpostVersions != to/signpostVersions {
-			w.rows.set(w.shard.groupKey(kindSignpost, w.table.Name, g.ID).number(to), binary.AppendUvarint(nil, g.page))
-		}
+		g.page = w.addRun(run{group: g.ID, previous: g.page, from: version, to: to, offset: offset}, blocks[:n])
 		if blocks, version, offset = blocks[n:], to, offset+uint64(size); len(w.open) >= pageBytes {
 			w.end()
 		}
@@ -115,10 +140,25 @@ func (w *pageWriter) add(g *Group) {
 	g.recent = nil
 }
 
+// addRun adds r, with these blocks, to the open page, and returns that page's number.
+func (w *pageWriter) addRun(r run, blocks Blocks) uint64 {
+	for _, number := range [...]uint64{r.group, r.previous, r.from, r.to, r.offset, blocks.Size()} {
+		w.open = binary.AppendUvarint(w.open, number)
+	}
+	for _, piece := range blocks {
+		w.open = append(w.open, piece...)
+	}
+	number := w.table.lastPage + 1
+	if k := w.shard.signpost(w.table, &r); k != nil {
+		w.rows.set(k, binary.AppendUvarint(nil, number))
+	}
+	return number
+}
+
 func (w *pageWriter) end() {
 	if len(w.open) > 0 {
 		w.table.lastPage++
-		w.rows.set(w.shard.key(kindPage).table(w.table.Name).number(w.table.lastPage), w.open)
+		w.rows.set(w.shard.pageRow(w.table, w.table.lastPage), w.open)
 		w.open = w.open[:0]
 	}
 }
@@ -141,13 +181,8 @@ func (s *Shard) sweepPages(name record.Table) error {
 		if slices.ContainsFunc(p.runs, func(r run) bool { return t.Group(r.group) == nil || r.to > t.Group(r.group).swept }) {
 			return io.EOF
 		}
-		rows.delete(k)
-		s.store.freedBytes.Add(int64(len(value)))
-		for _, r := range p.runs {
-			if r.from/signpostVersions != r.to/signpostVersions {
-				rows.delete(s.groupKey(kindSignpost, name, r.group).number(r.to))
-			}
-		}
+		s.deletePage(&rows, t, lastNumber(k), p)
+		s.store.freedBytes.Add(int64(p.stored))
 		return nil
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,6 +45,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 2048, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Second, TargetGarbageRatio: s.allowedWaste()}
 	}
 	o.Experimental.SpanPolicyFunc = fileSpan
+	// Only blocks that are mostly deletions are hurried down. By count, a storm's few would have every place on the node rewritten.
+	o.Experimental.NumDeletionsThreshold = math.MaxInt32
 	o.Experimental.ReadSamplingMultiplier = -1
 	// Without a write-ahead log, an ingestion that waits in the memtable queue is not yet durable.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }

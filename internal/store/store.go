@@ -64,9 +64,10 @@ type Store struct {
 	shards map[uint16]*Shard
 
 	shardCount   atomic.Int64
-	freedBytes   atomic.Int64 // deleted since space was last reclaimed
-	calm         atomic.Bool  // little has been deleted lately
-	unsavedBytes atomic.Int64 // of all shards
+	logBytes     atomic.Uint64 // applied since it was opened
+	freedBytes   atomic.Int64  // deleted since space was last reclaimed
+	calm         atomic.Bool   // little has been deleted lately
+	unsavedBytes atomic.Int64  // of all shards
 	flushMu      sync.Mutex
 }
 
@@ -88,8 +89,8 @@ func Open(options Options) (*Store, error) {
 		}
 	}
 	s := &Store{options: options, opened: time.Now().Truncate(time.Millisecond), chores: make(chan struct{}, 1), shards: map[uint16]*Shard{}}
-	s.tables = cache.New[tableKey](options.Memory/4, func(t *residentTable) int { return t.current.size() })
-	s.pages = cache.New[pageKey](options.Memory*2/5, func(p *page) int { return p.size })
+	s.tables = cache.New[tableKey](options.Memory/2, func(t *residentTable) int { return t.current.size() })
+	s.pages = cache.New[pageKey](options.Memory*2/3, (*page).size)
 	s.bundles = cache.New[bundleKey](options.Memory/16, bundleMemory)
 	s.closed.logs = map[stretchKey]weak.Pointer[netLog]{}
 	s.served.times = map[snapshotKey]int64{}
@@ -112,9 +113,10 @@ func (s *Store) Close() error {
 	return errors.Join(s.flushLocked(), s.db.Close())
 }
 
-// ScaleCaches bounds the caches to this share of their sizes. Tables are spared, since every entry and request would load them again.
+// ScaleCaches bounds the caches to this share of their sizes. Tables are spared, since every entry and request would load them again,
+// and pages get the room that tables leave.
 func (s *Store) ScaleCaches(share float64) {
-	s.pages.Scale(share)
+	s.pages.Scale(share * (1 - float64(s.tables.WeightedSize())/float64(s.options.Memory*2/3)))
 	s.bundles.Scale(share)
 }
 

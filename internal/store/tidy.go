@@ -29,9 +29,10 @@ const (
 func (s *Store) Run(ctx context.Context) {
 	ticker := time.NewTicker(chorePeriod)
 	defer ticker.Stop()
-	var reclaiming sync.WaitGroup
-	defer reclaiming.Wait()
-	reclaiming.Go(func() { s.reclaim(ctx) })
+	var others sync.WaitGroup
+	defer others.Wait()
+	others.Go(func() { s.reclaim(ctx) })
+	others.Go(func() { s.mergeWhenQuiet(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
