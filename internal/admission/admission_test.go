@@ -25,7 +25,7 @@ func TestAFullNodesTimeToReturnFollowsItsBacklog(t *testing.T) {
 			}
 			return last
 		}
-		first, later, last := after(1), after(1200), after(100_000)
+		first, later, last := after(1), after(30*leastRatePerCore), after(100_000)
 		if first.Code != wire.CodeOverloaded || first.RetryAfter() > time.Second || later.RetryAfter().Round(time.Second) != 5*time.Second || last.RetryAfter().Round(time.Second) != latestReturn {
 			t.Errorf("%v, for %v; then %v behind 30 s of work, and %v at most", first, first.RetryAfter(), later.RetryAfter(), last.RetryAfter())
 		}

@@ -143,3 +143,26 @@ func TestABusyNodesDevicesGoToOneWithRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartingNodeShakesHandsWithOnlyAFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1 << 40)
+		letIn := func() (n int) {
+			for range 1000 {
+				if time.Sleep(time.Millisecond); c.Knock(time.Minute) == nil {
+					n++
+				}
+			}
+			return n
+		}
+		c.SetStarting(true)
+		if n := letIn(); n == 0 || n > 40 {
+			t.Errorf("while starting, it let in %d of 1,000 in a second", n)
+		}
+		c.SetStarting(false)
+		c.turns.cpuDelay = func() time.Duration { return 0 }
+		if time.Sleep(adjustPeriod); letIn() != 1000 {
+			t.Error("once started, it turned devices away")
+		}
+	})
+}

@@ -8,12 +8,14 @@ import (
 
 const (
 	// leastRatePerCore requests a second are assumed until more have been seen.
-	leastRatePerCore = 40
+	leastRatePerCore = 30
 	// returnsPerPlace is how many devices are called back for each that can be served. The spare ones keep the node busy when
 	// its speed was judged too low, and give it a choice of whom to let in.
 	returnsPerPlace = 3
 	soonestReturn   = 250 * time.Millisecond
-	latestReturn    = 20 * time.Second
+	// cheapReturn can be misjudged at little cost, so a short backlog is not called back ahead of its time.
+	cheapReturn  = 2 * time.Second
+	latestReturn = 20 * time.Second
 )
 
 // line orders the devices that want something scarce, without keeping anything for any one of them.
@@ -59,9 +61,10 @@ func (l *line) backlog(now time.Time) time.Duration {
 	return time.Duration(float64(away) / l.rate(now, 30) * float64(time.Second))
 }
 
-// sendAway returns a refusal whose time to return is a part of the backlog: a small one for the oldest, and at most half.
+// sendAway returns a refusal whose time to return follows the backlog, and is sooner for the oldest.
 func (l *line) sendAway(now time.Time, ahead float64, why string) error {
-	wait := time.Duration(float64(l.backlog(now)) / returnsPerPlace * (0.5 + ahead))
+	backlog := l.backlog(now)
+	wait := time.Duration(float64(max(backlog/returnsPerPlace, min(backlog, cheapReturn))) * (0.5 + ahead))
 	wait = min(soonestReturn+wait, latestReturn)
 	l.due.add(now.Add(wait))
 	return overloaded(wait, why)

@@ -12,8 +12,9 @@ const (
 	// longestTurn ends the turn of a request that is held up by its link or by another node, and so uses no CPU here.
 	longestTurn = time.Second
 	// Turns are cut while ready goroutines wait longer than targetDelay for a core. Raft's wait in the same queue,
-	// so a longer one would slow every commit and barrier that needs this node, on other nodes too.
-	targetDelay  = 10 * time.Millisecond
+	// so a longer one would slow every commit and barrier that needs this node, on other nodes too. A shorter one makes
+	// their batches small, which costs more CPU for each sync.
+	targetDelay  = 50 * time.Millisecond
 	adjustPeriod = 50 * time.Millisecond
 	// The limit moves by at most this share in a period.
 	adjustStep = 0.15

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"grouplog/internal/admin"
+	"grouplog/internal/admission"
 	"grouplog/internal/auth"
 	"grouplog/internal/cluster"
 	"grouplog/internal/gateway"
@@ -27,6 +28,7 @@ import (
 // waiting or replaying its log can say so.
 type front struct {
 	server      *http.Server
+	budgets     *admission.Control
 	routes      atomic.Pointer[routes]
 	connections sync.WaitGroup
 	endRequests context.CancelFunc
@@ -45,7 +47,7 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := new(front)
+	f := &front{budgets: n.Budgets}
 	f.route(nil, admin.Action(func(context.Context, any) error { return errors.New("this node is starting") }),
 		func() cluster.Health { return cluster.Health{Faults: []string{"starting"}} })
 	requests, endRequests := context.WithCancel(context.Background())
@@ -78,6 +80,7 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 
 // route changes what is served. Without public routes, tablets are told to try again.
 func (f *front) route(public, operator http.Handler, health func() cluster.Health) {
+	f.budgets.SetStarting(public == nil)
 	if public == nil {
 		public = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			wire.Refuse(wire.CodeUnavailable, "this node is starting").Write(w)
