@@ -15,12 +15,13 @@ type Batch struct {
 	Entry *store.Entry
 	Now   time.Time
 
-	leader  *Leader
-	tables  map[record.Table]*tableDraft
-	groups  []*groupDraft
-	writers map[store.Writer]*writerDraft
-	closed  []store.GroupKey
-	history store.Changes
+	leader   *Leader
+	tables   map[record.Table]*tableDraft
+	groups   []*groupDraft
+	writers  map[store.Writer]*writerDraft
+	closed   []store.GroupKey
+	history  store.Changes
+	previous map[record.Table]*tableDraft // of the batch that has just committed, if any
 
 	unpacked int           // bytes of the groups' updates
 	records  int           // how many have drafts
@@ -59,11 +60,12 @@ type recordDraft struct {
 }
 
 type groupDraft struct {
-	table   *tableDraft
-	stored  *store.Group
-	head    store.Head
-	lookup  *store.Lookup
-	reached bool // the lookup is at the stored version
+	table    *tableDraft
+	stored   *store.Group
+	head     store.Head
+	lookup   *store.Lookup
+	previous *groupDraft // what brought the group to its stored version, if that was the previous batch
+	reached  bool        // the lookup is at the stored version
 
 	changed  []*store.Change
 	updates  []record.Update
@@ -96,9 +98,7 @@ func (b *Batch) table(name record.Table) (*tableDraft, error) {
 		return nil, err
 	}
 	t := &tableDraft{Table: stored, number: len(b.tables), info: stored.Info, groups: map[uint64]*groupDraft{}, records: map[string]*recordDraft{}}
-	if b.leader.KeepServer != nil {
-		t.keepServer = b.leader.KeepServer(name)
-	}
+	t.keepServer = b.leader.keepServer(name)
 	b.tables[name] = t
 	return t, nil
 }
@@ -111,6 +111,11 @@ func (b *Batch) group(t *tableDraft, stored *store.Group) *groupDraft {
 			g.lookup = cached.Lookup
 		} else {
 			g.lookup = b.warmed[g.key()]
+		}
+		if earlier := b.previous[t.Name]; earlier != nil {
+			if previous := earlier.groups[stored.ID]; previous != nil && previous.head.Version == stored.Version {
+				g.previous = previous
+			}
 		}
 		t.groups[stored.ID], b.groups = g, append(b.groups, g)
 	}
@@ -195,7 +200,8 @@ func (b *Batch) finish() ([]byte, error) {
 // committed keeps what the batch has learnt for the next one.
 func (b *Batch) committed() {
 	_ = inParallel(len(b.groups), b.records/changesPerCore, func(i int) error {
-		if g := b.groups[i]; g.lookup != nil {
+		g := b.groups[i]
+		if g.previous = nil; g.lookup != nil {
 			g.lookup.Advance(g.stored, g.head.Version, g.changed)
 			b.leader.keep(g.key(), g.lookup)
 		}

@@ -45,6 +45,13 @@ func NewLeader(memory int64) *Leader {
 // ScaleCaches bounds the cache to this share of its size.
 func (l *Leader) ScaleCaches(share float64) { l.lookups.Scale(share) }
 
+func (l *Leader) keepServer(name record.Table) record.KeepServer {
+	if l.KeepServer == nil {
+		return nil
+	}
+	return l.KeepServer(name)
+}
+
 // Propose replicates an entry, and returns once this node has applied or refused it.
 type Propose func(entry []byte) (accepted bool, err error)
 
@@ -53,7 +60,10 @@ type Decider struct {
 	leader  *Leader
 	shard   *store.Shard
 	propose Propose
-	closed  []store.GroupKey // groups whose lookups their children may still need, oldest first
+
+	// Whoever has the turn uses these.
+	previous map[record.Table]*tableDraft // of the last batch, if it committed and jobs were waiting
+	closed   []store.GroupKey             // groups whose lookups their children may still need, oldest first
 
 	mu      sync.Mutex
 	queue   []*job
@@ -121,6 +131,7 @@ func (d *Decider) runBatch() {
 	err := ErrOvertaken
 	for attempt := 0; attempt < maxAttempts && (err == ErrOvertaken || errors.Is(err, store.ErrGone)); attempt++ {
 		b := newBatch(d.leader, d.shard, time.Now())
+		b.previous, d.previous = d.previous, nil
 		if taken, left, err = d.decide(b, jobs); err == nil {
 			err = d.commit(b)
 		}
@@ -138,6 +149,8 @@ func (d *Decider) runBatch() {
 	d.queue = append(left, d.queue...)
 	if d.running = len(d.queue) > 0; d.running {
 		d.queue[0].done <- errYourTurn
+	} else {
+		d.previous = nil
 	}
 }
 
@@ -190,7 +203,7 @@ func (d *Decider) commit(b *Batch) error {
 		return ErrOvertaken
 	}
 	b.committed()
-	d.closed = append(d.closed, b.closed...)
+	d.previous, d.closed = b.tables, append(d.closed, b.closed...)
 	d.forgetClosed()
 	return nil
 }

@@ -20,9 +20,10 @@ const (
 
 // touch is a record that an upload has changed, and how it was before.
 type touch struct {
-	table  *tableDraft
-	now    *recordDraft
-	before recordState
+	table    *tableDraft
+	now      *recordDraft
+	before   recordState
+	forecast *forecast // of the first edit that changed it
 }
 
 // applyEdits evaluates an upload's edits in order, and logs their net effect as one version of each group changed.
@@ -52,13 +53,17 @@ func (b *Batch) applyEdits(u *Upload) (*pb.Receipt, error) {
 			where = located[i]
 		}
 		var current recordState
+		var foreseen *forecast
 		draft := t.records[e.Id]
 		if draft != nil {
 			current = draft.recordState
+		} else if current.group = b.confirm(t, e.Id, u.prepared[i].forecast); current.group != nil {
+			foreseen = u.prepared[i].forecast
+			current.Current = foreseen.before
 		} else if current, err = b.find(t, u, i, where); err != nil {
 			return nil, err
 		}
-		result := u.evaluate(i, current.Record, t.keepServer)
+		result, after := u.outcome(i, current.Record, t.keepServer, foreseen)
 		if result.Rejection != nil {
 			reject(i, result.Rejection)
 			continue
@@ -83,7 +88,7 @@ func (b *Batch) applyEdits(u *Upload) (*pb.Receipt, error) {
 			b.Entry.SetConflict(u.Upload.Region, store.ConflictID{Position: receipt.Position, Number: conflictNumber(i, c)}, c)
 			receipt.Outcomes = append(receipt.Outcomes, &pb.Outcome{Edit: uint32(i), Conflict: c})
 		}
-		next := recordState{Change: store.Change{ID: e.Id, Current: store.CurrentOf(result.Record)}}
+		next := recordState{Change: store.Change{ID: e.Id, Current: after}}
 		if !next.Exists() {
 			if next.movedTo = current.movedTo; e.Op == pb.Edit_DELETE && e.MovedTo != "" {
 				next.movedTo = e.MovedTo
@@ -100,7 +105,7 @@ func (b *Batch) applyEdits(u *Upload) (*pb.Receipt, error) {
 			draft = b.draft(t, e.Id, len(u.edits)-i)
 		}
 		if effects, *draft = grown, (recordDraft{next, receipt.Position}); !seen {
-			b.touched = append(b.touched, touch{t, draft, current})
+			b.touched = append(b.touched, touch{t, draft, current, foreseen})
 		}
 	}
 	return receipt, b.logChanges(u, receipt)
@@ -132,7 +137,7 @@ func (b *Batch) logChanges(u *Upload, receipt *pb.Receipt) error {
 		}
 		if after.Exists() {
 			after.group.head.Add(after.Current)
-			emit(after.group, shortestUpdate(before.Current, after.Record), after)
+			emit(after.group, b.touched[i].update(), after)
 			if t.wantsDictionary() {
 				if samples == nil {
 					samples = map[*tableDraft][]record.Body{}
@@ -154,6 +159,22 @@ func (b *Batch) logChanges(u *Upload, receipt *pb.Receipt) error {
 	}
 	b.history.Add(receipt.Position, u.Device, u.Upload.Region, b.listed)
 	return nil
+}
+
+// outcome returns what an edit makes of a record, from its forecast if there is one.
+func (u *Upload) outcome(edit int, current record.Record, keep record.KeepServer, foreseen *forecast) (record.Result, store.Current) {
+	if foreseen != nil {
+		return record.Result{Record: foreseen.after.Record}, foreseen.after
+	}
+	result := u.evaluate(edit, current, keep)
+	return result, store.CurrentOf(result.Record)
+}
+
+func (t *touch) update() record.Update {
+	if t.forecast != nil && t.forecast.after.Hash == t.now.Hash {
+		return t.forecast.update
+	}
+	return shortestUpdate(t.before.Current, t.now.Record)
 }
 
 // shortestUpdate sends only the changed fields where the leader has seen the old ones.

@@ -23,8 +23,9 @@ type Upload struct {
 }
 
 type preparedEdit struct {
-	hint record.Key  // where the record probably is, if the edit says
-	body record.Body // of a put
+	hint     record.Key  // where the record probably is, if the edit says
+	body     record.Body // of a put
+	forecast *forecast
 }
 
 // Decode prepares a submission for Batch.Upload.

@@ -6,51 +6,60 @@ import (
 	"grouplog/proto/pb"
 )
 
-// All of a shard's regions wait while its decider reads. So the slow reads are made ahead, by the callers and side by side, into
-// the lookups that the decider will use. It checks what it finds there, so a read that fails or comes too late costs only time.
+// All of a shard's regions wait for its decider. So the callers, side by side, read ahead the records that their edits need, and work out
+// what each edit would do. The decider takes such a forecast only if its record has not changed since, so one that is missing or late
+// costs only time.
 
-type lookups map[store.GroupKey]*store.Lookup
+// forecastBytes bounds the records that one call's forecasts start from.
+const forecastBytes = 4 << 20
 
-type sizedLookup struct {
-	*store.Lookup
-	size int
+// forecast is what an edit makes of its record as of one version of a group, without a conflict or a rejection.
+type forecast struct {
+	group, version uint64
+	before, after  store.Current
+	update         record.Update
 }
 
-func (l *Leader) keep(at store.GroupKey, lookup *store.Lookup) {
-	l.lookups.Set(at, sizedLookup{lookup, lookup.Size()})
+// wanted is the edits that need records of one group.
+type wanted struct {
+	table *store.Table
+	group *store.Group
+	keys  []record.Key
+	edits []editOf
 }
 
-func (l *Leader) reweigh(at store.GroupKey, cached sizedLookup) {
-	if size := cached.Size(); size != cached.size {
-		l.lookups.Set(at, sizedLookup{cached.Lookup, size})
-	}
+type editOf struct {
+	upload *Upload
+	index  int
 }
 
-// Lend is for the lookups of new groups, which read from their parents'.
-func (l *Leader) Lend(at store.GroupKey, use func(*store.Lookup)) {
-	if cached, ok := l.lookups.GetIfPresent(at); ok {
-		use(cached.Lookup)
-		l.reweigh(at, cached)
-	}
-}
-
-// forgetClosed drops the lookups that no child needs any more. The cache would keep them long, since they were in much demand.
-func (d *Decider) forgetClosed() {
-	for ; len(d.closed) > 0; d.closed = d.closed[1:] {
-		at := d.closed[0]
-		if t, _, err := d.shard.Table(at.Table); err == nil && t.Awaited(at.Group) {
-			return
-		}
-		d.leader.lookups.Invalidate(at)
-	}
-}
-
-// Warm reads the records whose fields the uploads' edits need.
+// Warm reads the records whose fields the uploads' edits need, and evaluates those edits.
 func (d *Decider) Warm(uploads []*Upload) {
-	var (
-		wanted map[store.GroupKey][]record.Key
-		t      *store.Table
-	)
+	groups, edits := d.gather(uploads)
+	if edits == 0 {
+		return
+	}
+	warmed := make(lookups, len(groups))
+	for _, w := range groups {
+		at := store.GroupKey{Table: w.table.Name, Group: w.group.ID}
+		cached, ok := d.leader.lookups.GetIfPresent(at)
+		if !ok {
+			cached, _ = d.leader.lookups.SetIfAbsent(at, sizedLookup{Lookup: d.shard.NewLookup(d.leader)})
+		}
+		warmed[at] = cached.Lookup
+		if found, version, err := cached.Read(w.table, w.group, w.keys, forecastBytes/edits); err == nil {
+			d.leader.reweigh(at, cached)
+			w.forecast(found, version, d.leader.keepServer(at.Table))
+		}
+	}
+	for _, u := range uploads {
+		u.warmed = warmed
+	}
+}
+
+// gather sorts by group the edits that need a record's fields, and counts them.
+func (d *Decider) gather(uploads []*Upload) (groups map[*store.Group]*wanted, edits int) {
+	var t *store.Table
 	for _, u := range uploads {
 		for i, e := range u.edits {
 			if u.rejections[i] != nil || !record.NeedsBody(e) {
@@ -58,28 +67,26 @@ func (d *Decider) Warm(uploads []*Upload) {
 			}
 			if name := (record.Table{Region: u.Upload.Region, Type: e.Type}); t == nil || t.Name != name {
 				if t, _, _ = d.shard.Table(name); t == nil {
-					return
+					return nil, 0
 				}
 			}
-			if key := d.probableKey(t.Name, e, &u.prepared[i]); key != "" {
-				if wanted == nil {
-					wanted = map[store.GroupKey][]record.Key{}
-				}
-				at := store.GroupKey{Table: t.Name, Group: t.GroupAt(key).ID}
-				wanted[at] = append(wanted[at], key)
+			key := d.probableKey(t.Name, e, &u.prepared[i])
+			g := t.GroupAt(key)
+			if key == "" || g.Records == 0 {
+				continue
 			}
+			w := groups[g]
+			if w == nil {
+				if groups == nil {
+					groups = map[*store.Group]*wanted{}
+				}
+				w = &wanted{table: t, group: g}
+				groups[g] = w
+			}
+			w.keys, w.edits, edits = append(w.keys, key), append(w.edits, editOf{u, i}), edits+1
 		}
 	}
-	if wanted == nil {
-		return
-	}
-	warmed := make(lookups, len(wanted))
-	for at, keys := range wanted {
-		warmed[at] = d.warmGroup(at, keys)
-	}
-	for _, u := range uploads {
-		u.warmed = warmed
-	}
+	return groups, edits
 }
 
 // probableKey returns where an edit's record seems to be, and leaves that as the edit's hint.
@@ -92,28 +99,32 @@ func (d *Decider) probableKey(name record.Table, e *pb.Edit, prepared *preparedE
 	return prepared.hint
 }
 
-func (d *Decider) warmGroup(at store.GroupKey, keys []record.Key) *store.Lookup {
-	t, _, err := d.shard.Table(at.Table)
-	if err != nil {
-		return nil
+func (w *wanted) forecast(found []store.Current, version uint64, keep record.KeepServer) {
+	forecasts := make([]forecast, len(found))
+	for i, e := range w.edits {
+		if !found[i].Exists() {
+			continue
+		}
+		if result := e.upload.evaluate(e.index, found[i].Record, keep); result.Record.Key == found[i].Key && result.Rejection == nil && result.Conflicts == nil {
+			forecasts[i] = forecast{w.group.ID, version, found[i], store.CurrentOf(result.Record), shortestUpdate(found[i], result.Record)}
+			e.upload.prepared[e.index].forecast = &forecasts[i]
+		}
 	}
-	g := t.Group(at.Group)
-	if g == nil || g.Closed() || g.Records == 0 {
-		return nil
-	}
-	cached, ok := d.leader.lookups.GetIfPresent(at)
-	if !ok {
-		cached, _ = d.leader.lookups.SetIfAbsent(at, sizedLookup{Lookup: d.shard.NewLookup(d.leader)})
-	}
-	if cached.Warm(t, g, keys) == nil {
-		d.leader.reweigh(at, cached)
-	}
-	return cached.Lookup
 }
 
-// Offer gives the decider a lookup that was made to choose where to split a large group. Splitting it then reads only the log since.
-func (d *Decider) Offer(t *store.Table, g *store.Group, lookup *store.Lookup) {
-	if g.Records >= recordsPerCore {
-		d.leader.lookups.SetIfAbsent(store.GroupKey{Table: t.Name, Group: g.ID}, sizedLookup{lookup, lookup.Size()})
+// confirm returns the group of a forecast's record, if the record is still as the forecast saw it but for this batch's own changes.
+// A busy group has nearly always moved on since, by the batch that was being committed.
+func (b *Batch) confirm(t *tableDraft, id string, f *forecast) *groupDraft {
+	if f == nil {
+		return nil
 	}
+	stored := t.Group(f.group)
+	if stored == nil || stored.Closed() {
+		return nil
+	}
+	g := b.group(t, stored)
+	if f.version != stored.Version && (g.previous == nil || f.version != g.previous.stored.Version || g.previous.table.records[id] != nil) {
+		return nil
+	}
+	return g
 }

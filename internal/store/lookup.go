@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -252,20 +253,39 @@ func (l *Lookup) Advance(g *Group, to uint64, changed []*Change) {
 	}
 }
 
-// Warm reads the bodies of the records at these keys, so that Find need not.
-func (l *Lookup) Warm(t *Table, g *Group, keys []record.Key) error {
+// Read finds the records at these keys with their bodies, as of the version that it returns. That may be another than g's,
+// and then it gives only those that it remembers. It leaves out, but still takes in, any larger than limit.
+func (l *Lookup) Read(t *Table, g *Group, keys []record.Key, limit int) (found []Current, version uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := l.ready(t, g, true); err != nil {
-		return err
+	behindOrAhead := l.ready(t, g, true)
+	if behindOrAhead != nil && !l.bodies {
+		return nil, 0, behindOrAhead
 	}
-	return l.fetch(t, g, slices.DeleteFunc(keys, func(key record.Key) bool {
-		if l.known.has(key.ID()) {
-			return true
+	found = make([]Current, len(keys))
+	var unknown []record.Key
+	take := func(i int) (known bool) {
+		found[i], known = l.known.get(keys[i], limit)
+		return known
+	}
+	for i, key := range keys {
+		if !take(i) && behindOrAhead == nil {
+			if _, told := l.inherit(t, g, key, true); told {
+				take(i)
+			} else {
+				unknown = append(unknown, key)
+			}
 		}
-		_, told := l.inherit(t, g, key, true)
-		return told
-	}))
+	}
+	if len(unknown) > 0 {
+		err = l.fetch(t, g, unknown)
+		for i := range keys {
+			if !found[i].Exists() {
+				take(i)
+			}
+		}
+	}
+	return found, l.version, err
 }
 
 // Find returns the group's record with key's id, if it lies at key or is remembered. Otherwise it returns no record.
@@ -275,7 +295,7 @@ func (l *Lookup) Find(t *Table, g *Group, key record.Key, withBody bool) (Curren
 	if err := l.ready(t, g, withBody); err != nil {
 		return Current{}, err
 	}
-	if c, ok := l.known.get(key); ok {
+	if c, ok := l.known.get(key, math.MaxInt); ok {
 		return c, nil
 	}
 	if c, told := l.inherit(t, g, key, withBody); told {
@@ -285,7 +305,7 @@ func (l *Lookup) Find(t *Table, g *Group, key record.Key, withBody bool) (Curren
 	if err == nil && (withBody || l.patches[key.ID()] != nil) {
 		err = l.fetch(t, g, []record.Key{key})
 	}
-	if c, ok := l.known.get(key); ok || withBody || err != nil {
+	if c, ok := l.known.get(key, math.MaxInt); ok || withBody || err != nil {
 		return c, err
 	}
 	return l.indexed(key)

@@ -65,13 +65,15 @@ func (s *recordSet) find(id string) uint64 {
 
 func (s *recordSet) has(id string) bool { return s.find(id) != 0 }
 
-// get returns the record with a key's id. That is a copy, since set writes over entries.
-func (s *recordSet) get(key record.Key) (c Current, ok bool) {
+// get returns the record with a key's id, unless it is larger than limit. That is a copy, since set writes over entries.
+func (s *recordSet) get(key record.Key, limit int) (c Current, known bool) {
 	slot := s.find(key.ID())
 	if slot == 0 {
 		return c, false
 	}
-	c = s.current(slot, key)
+	if c = s.current(slot, key); c.Size > limit {
+		return Current{}, true
+	}
 	c.Body = slices.Clone(c.Body)
 	return c, true
 }

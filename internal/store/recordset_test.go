@@ -23,7 +23,7 @@ func TestARecordSetIsAMap(t *testing.T) {
 			c.Body, c.HasBody = nil, false
 		}
 		// What was got before must outlast the change.
-		before, had := set.get(record.MakeKey("1", id))
+		before, had := set.get(record.MakeKey("1", id), 1000)
 		set.set(id, c)
 		if want, ok := model[id]; had != ok || !reflect.DeepEqual(before, want) {
 			t.Fatalf("step %d: got %v, want %v", step, before, want)
