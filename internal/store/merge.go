@@ -85,9 +85,9 @@ func (s *Shard) mergePages(name record.Table) error {
 		return nil
 	}
 	var rows writes
-	first, freed := t.lastPage+1-uint64(len(small)), 0
-	for i, p := range small {
-		s.deletePage(&rows, t, first+uint64(i), p)
+	freed := 0
+	for _, p := range small {
+		s.deletePage(&rows, t, p)
 		freed += p.stored
 	}
 	rows = slices.Grow(rows, freed+freed/8)
@@ -98,8 +98,8 @@ func (s *Shard) mergePages(name record.Table) error {
 	if replaced, err := s.replacePages(t, rows, lastPages); !replaced {
 		return err
 	}
-	for i := range small {
-		s.store.pages.Invalidate(t.pageKey(first + uint64(i)))
+	for _, p := range small {
+		s.store.pages.Invalidate(t.pageKey(p.number))
 	}
 	s.store.freedBytes.Add(int64(freed))
 	return nil

@@ -20,6 +20,7 @@ const (
 // page is one row of a table's log: what several of its groups gained between two checkpoints. A table's groups are read together,
 // so one read serves them all, and a row per page costs the database a fraction of a row per version.
 type page struct {
+	number uint64
 	runs   []run // by group
 	stored int   // its bytes on disk
 }
@@ -48,8 +49,8 @@ func (r *run) between(from, to uint64) []byte {
 	return rest[:len(rest)-len(wire.SkipBlocks(rest, to-from))]
 }
 
-func parsePage(value []byte) (*page, error) {
-	p := &page{stored: len(value), runs: make([]run, 0, 8)}
+func parsePage(number uint64, value []byte) (*page, error) {
+	p := &page{number: number, stored: len(value), runs: make([]run, 0, 8)}
 	s := record.NewScanner(value)
 	for s.More() {
 		p.runs = append(p.runs, run{group: s.Uvarint(), previous: s.Uvarint(), from: s.Uvarint(), to: s.Uvarint(), offset: s.Uvarint(), blocks: s.Bytes()})
@@ -64,7 +65,32 @@ func (p *page) run(group uint64) *run {
 	return nil
 }
 
-func (s *Shard) page(t *Table, number uint64) (*page, error) {
+// pagesInHand are the pages that one reader has lately used, each in the place that its number gives.
+type pagesInHand [32]*page
+
+// ForOneReader returns a view of t that asks the cache for a page once, and not once for each group. The cache keeps what is most
+// often asked for, and would otherwise take one tablet for many. The view must not be used concurrently.
+func (t *Table) ForOneReader() *Table {
+	own := &struct {
+		Table
+		pages pagesInHand
+	}{Table: *t}
+	own.inHand = &own.pages
+	return &own.Table
+}
+
+func (s *Shard) page(t *Table, number uint64) (_ *page, err error) {
+	if t.inHand == nil {
+		return s.cachedPage(t, number)
+	}
+	held := &t.inHand[number%uint64(len(t.inHand))]
+	if *held == nil || (*held).number != number {
+		*held, err = s.cachedPage(t, number)
+	}
+	return *held, err
+}
+
+func (s *Shard) cachedPage(t *Table, number uint64) (*page, error) {
 	if p, ok := s.store.pages.GetIfPresent(t.pageKey(number)); ok {
 		return p, nil
 	}
@@ -85,7 +111,7 @@ func (s *Shard) pageRow(t *Table, number uint64) key {
 
 func (s *Shard) storedPage(t *Table, number uint64) (p *page, err error) {
 	found, err := s.store.get(s.pageRow(t, number), func(value []byte) (err error) {
-		p, err = parsePage(slices.Clone(value))
+		p, err = parsePage(number, slices.Clone(value))
 		return err
 	})
 	if err != nil {
@@ -94,6 +120,7 @@ func (s *Shard) storedPage(t *Table, number uint64) (p *page, err error) {
 	if !found {
 		return nil, ErrGone
 	}
+	pageBytesRead.Add(float64(p.stored))
 	return p, nil
 }
 
@@ -106,8 +133,8 @@ func (s *Shard) signpost(t *Table, r *run) key {
 }
 
 // deletePage adds the deletion of a page and of its signposts to rows.
-func (s *Shard) deletePage(rows *writes, t *Table, number uint64, p *page) {
-	rows.delete(s.pageRow(t, number))
+func (s *Shard) deletePage(rows *writes, t *Table, p *page) {
+	rows.delete(s.pageRow(t, p.number))
 	for i := range p.runs {
 		if k := s.signpost(t, &p.runs[i]); k != nil {
 			rows.delete(k)
@@ -174,14 +201,14 @@ func (s *Shard) sweepPages(name record.Table) error {
 	var rows writes
 	all := s.key(kindPage).table(name)
 	err = scan(s.store.db, all, all.end(), func(k, value []byte) error {
-		p, err := parsePage(value)
+		p, err := parsePage(lastNumber(k), value)
 		if err != nil {
 			return err
 		}
 		if slices.ContainsFunc(p.runs, func(r run) bool { return t.Group(r.group) == nil || r.to > t.Group(r.group).swept }) {
 			return io.EOF
 		}
-		s.deletePage(&rows, t, lastNumber(k), p)
+		s.deletePage(&rows, t, p)
 		s.store.freedBytes.Add(int64(p.stored))
 		return nil
 	})

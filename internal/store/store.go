@@ -36,6 +36,10 @@ var preparedBytes = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "grouplog_prepared_bytes_total", Help: "Compressed bytes of the log blocks and snapshots built on this node.",
 })
 
+var pageBytesRead = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "grouplog_log_read_bytes_total", Help: "Bytes of log that were read from the store, and not from its cache.",
+})
+
 // Options describe a store.
 type Options struct {
 	Dir    string

@@ -83,7 +83,8 @@ type Table struct {
 	shelves     [][]*Group // by number; a change copies one shelf and this list
 	lastPage    uint64
 	incarnation uint64
-	live        []uint64 // in key order
+	live        []uint64     // in key order
+	inHand      *pagesInHand // only in a view for one reader
 }
 
 const shelfSize = 64
