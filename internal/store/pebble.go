@@ -33,6 +33,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	o.Levels[0].BlockSize = 8 << 10
 	o.Levels[0].IndexBlockSize = 32 << 10
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // gets never read the last level's
 	// Pages and chunks arrive compressed, and are written once: compactions then move only their keys.
 	// Small rows, most of them places, are compressed once they have reached the last level.
 	settled := *block.NoCompression

@@ -17,15 +17,17 @@ func (s *Shard) placeKey(t record.Table, id string) key {
 	return append(s.key(kindPlace).table(t), id...)
 }
 
-// Whereabouts looks a record up by its id.
+// Whereabouts looks a record up by its id. It seeks, since a get would first read each file's whole filter. Places are so small that
+// a file of them has a filter of megabytes, which the cache does not keep.
 func (s *Shard) Whereabouts(t record.Table, id string) (w Whereabouts, err error) {
-	_, err = s.store.get(s.placeKey(t, id), func(value []byte) error {
+	k := s.placeKey(t, id)
+	err = scan(s.store.db, k, append(k, 0), func(_, value []byte) error {
 		if w.Exists = value[0] == 'p'; w.Exists {
 			w.Place = string(value[1:])
 		} else {
 			w.MovedTo = string(value[1:])
 		}
-		return nil
+		return io.EOF
 	})
 	return w, err
 }
