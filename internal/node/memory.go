@@ -14,10 +14,14 @@ import (
 // and takes from the caches what requests need.
 func (n *Node) governMemory(ctx context.Context) {
 	self := process.Process{Pid: int32(os.Getpid())}
-	heap := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"},
+	}
 	ticker := time.NewTicker(time.Second / 2)
 	defer ticker.Stop()
-	for limit, percent, share := int64(0), 0, 1.0; ; {
+	caches := cacheShare{share: 1}
+	for limit, percent := int64(0), 0; ; {
 		metrics.Read(heap)
 		var uncounted int64
 		if memory, err := self.MemoryInfo(); err == nil {
@@ -25,8 +29,7 @@ func (n *Node) governMemory(ctx context.Context) {
 		}
 		live, allowed := int64(heap[2].Value.Uint64()), heapLimit(n.Memory, uncounted)
 		if scale := n.scaleCaches.Load(); scale != nil {
-			share = cacheShare(share, live, allowed)
-			(*scale)(share)
+			(*scale)(caches.next(heap[3].Value.Uint64(), live, allowed))
 		}
 		// A limit that leaves no room has the collector take the cores, so that requests pile up and need still more.
 		// Either setting stops the world, so each moves in steps.
@@ -52,15 +55,24 @@ func heapLimit(budget, uncounted int64) int64 {
 	return max(budget-budget/10-max(uncounted, 0), budget/2)
 }
 
-// cacheShare returns how much of their sizes the caches should use next. They give way fast, and come back slowly.
-func cacheShare(share float64, live, limit int64) float64 {
-	switch used := float64(live) / float64(limit); {
-	case used > 0.6:
-		return max(share*0.75, 0.25) // any less, and their misses would slow the requests into needing more
-	case used < 0.5:
-		return min(share*1.05, 1)
+// cacheShare is how much of their sizes the caches may use.
+type cacheShare struct {
+	share       float64
+	collections uint64
+}
+
+// next moves the share so that the live heap takes at most three fifths of the limit. Only a collection measures that heap, so it
+// moves once for each: a second step on the same figure would empty the caches just when a storm is at its height.
+func (c *cacheShare) next(collections uint64, live, limit int64) float64 {
+	const (
+		liveShare   = 0.6
+		cachesShare = 0.4  // of the limit, roughly, when they are full
+		least       = 0.25 // any less, and their misses would slow the requests into needing more
+	)
+	if collections != c.collections {
+		c.collections, c.share = collections, min(max(c.share+(liveShare-float64(live)/float64(limit))/cachesShare, least), 1)
 	}
-	return share
+	return c.share
 }
 
 // gcPercent lets a small heap grow fourfold between collections, and a large one double. What makes a heap large is cached bytes,

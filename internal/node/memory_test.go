@@ -18,11 +18,11 @@ func TestTheHeapLeavesRoomForWhatTheRuntimeDoesNotCount(t *testing.T) {
 
 func TestCachesGiveWayToRequestsAndComeBack(t *testing.T) {
 	const limit, caches = 1000, 450
-	share := 1.0
+	share, governor := 1.0, cacheShare{share: 1}
 	settle := func(requests int64) (live int64) {
 		for range 100 {
 			live = requests + int64(caches*share)
-			share = cacheShare(share, live, limit)
+			share = governor.next(governor.collections+1, live, limit)
 		}
 		return live
 	}
@@ -31,5 +31,14 @@ func TestCachesGiveWayToRequestsAndComeBack(t *testing.T) {
 	}
 	if settle(0); share != 1 {
 		t.Errorf("without requests, the caches use %v of their sizes", share)
+	}
+}
+
+func TestOneMeasureOfTheHeapShrinksTheCachesOnlyOnce(t *testing.T) {
+	governor := cacheShare{share: 1}
+	for range 20 {
+		if share := governor.next(1, 620, 1000); share < 0.9 || share >= 1 {
+			t.Fatalf("a heap that is a little too large leaves the caches %v of their sizes", share)
+		}
 	}
 }
