@@ -12,6 +12,13 @@ import (
 // rateWindow is the time constant of a group's write rate. A burst must be large, or last, to make a group hot.
 const rateWindow = time.Minute
 
+// Looking at a table costs as much as deciding a small upload, and a storm writes thousands of tables a little at a time.
+// So a table that has been looked at is next looked at once it has gained this many log bytes, or after at most this long.
+const (
+	trickleBytes = 64 << 10
+	trickleTime  = 30 * time.Second
+)
+
 // inheritedRounds is for how many rounds a follower remembers that a table was written.
 const inheritedRounds = 15
 
@@ -22,6 +29,9 @@ type activity struct {
 	// waiting holds the tables to examine for limits, and those that a follower has seen written: it may lead next.
 	waiting []map[record.Table]uint64
 	swept   time.Time
+	// trickles holds the bytes written since each table was last looked at, for those looked at since trickleFrom.
+	trickles    map[record.Table]uint64
+	trickleFrom time.Time
 }
 
 type tableActivity struct {
@@ -154,26 +164,42 @@ func (a *activity) postpone(name record.Table) {
 	a.waiting = append(a.waiting, map[record.Table]uint64{name: 0})
 }
 
-// take adds the waiting tables to those just written.
-func (a *activity) take(written map[record.Table]uint64) map[record.Table]uint64 {
+// take returns the tables to look at, with their new bytes: the waiting ones, and those just written unless that can wait.
+func (a *activity) take(written map[record.Table]uint64, now time.Time) map[record.Table]uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	due := map[record.Table]uint64{}
+	release := func(name record.Table) { due[name], a.trickles[name] = due[name]+a.trickles[name], 0 }
+	if a.trickles == nil || now.Sub(a.trickleFrom) >= trickleTime {
+		for name, bytes := range a.trickles {
+			if bytes > 0 {
+				due[name] = bytes
+			}
+		}
+		a.trickles, a.trickleFrom = map[record.Table]uint64{}, now
+	}
+	for name, bytes := range written {
+		// A split or merge adds no bytes.
+		if held, seen := a.trickles[name]; seen && bytes > 0 && held+bytes < trickleBytes {
+			a.trickles[name] += bytes
+		} else {
+			due[name] += bytes
+			release(name)
+		}
+	}
 	for _, round := range a.waiting {
 		for name := range round {
-			if written == nil {
-				written = map[record.Table]uint64{}
-			}
-			written[name] += 0
+			release(name)
 		}
 	}
 	a.waiting = nil
-	return written
+	return due
 }
 
 // follow is a follower's round. It keeps the tables written lately, which the leader may die before examining.
 func (a *activity) follow(written map[record.Table]uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.tables = nil
+	a.tables, a.trickles = nil, nil
 	a.waiting = append(slices.Delete(a.waiting, 0, max(len(a.waiting)+1-inheritedRounds, 0)), written)
 }

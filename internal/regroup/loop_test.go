@@ -243,3 +243,28 @@ func BenchmarkSample(b *testing.B) {
 		}
 	}
 }
+
+func TestSmallWritesAreLookedAtTogether(t *testing.T) {
+	var a activity
+	start := time.Now()
+	for _, step := range []struct {
+		after         time.Duration
+		written, want uint64
+	}{
+		{0, 100, 100},
+		{time.Second, 200, 0},
+		{2 * time.Second, 300, 0},
+		{3 * time.Second, trickleBytes, trickleBytes + 500},
+		{4 * time.Second, 400, 0},
+		{trickleTime, 0, 400},
+		{2 * trickleTime, 0, 0},
+	} {
+		written := map[record.Table]uint64{}
+		if step.written > 0 {
+			written[orders] = step.written
+		}
+		if got, due := a.take(written, start.Add(step.after))[orders]; got != step.want || due != (step.want > 0) {
+			t.Errorf("after %v: %d bytes are due (%v), want %d", step.after, got, due, step.want)
+		}
+	}
+}

@@ -63,7 +63,7 @@ type groupDraft struct {
 	table    *tableDraft
 	stored   *store.Group
 	head     store.Head
-	lookup   *store.Lookup
+	lookup   sizedLookup
 	previous *groupDraft // what brought the group to its stored version, if that was the previous batch
 	reached  bool        // the lookup is at the stored version
 
@@ -108,9 +108,9 @@ func (b *Batch) group(t *tableDraft, stored *store.Group) *groupDraft {
 	if g == nil {
 		g = &groupDraft{table: t, stored: stored, head: stored.Head}
 		if cached, ok := b.leader.lookups.GetIfPresent(g.key()); ok {
-			g.lookup = cached.Lookup
+			g.lookup = cached
 		} else {
-			g.lookup = b.warmed[g.key()]
+			g.lookup.Lookup = b.warmed[g.key()]
 		}
 		if earlier := b.previous[t.Name]; earlier != nil {
 			if previous := earlier.groups[stored.ID]; previous != nil && previous.head.Version == stored.Version {
@@ -127,13 +127,13 @@ func (g *groupDraft) key() store.GroupKey {
 }
 
 func (b *Batch) lookup(g *groupDraft, bodies bool) (_ *store.Lookup, err error) {
-	if g.lookup == nil {
-		g.lookup = b.Shard.NewLookup(b.leader)
+	if g.lookup.Lookup == nil {
+		g.lookup.Lookup = b.Shard.NewLookup(b.leader)
 	}
 	if !g.reached {
 		g.reached, err = true, g.lookup.Reach(g.table.Table, g.stored, bodies)
 	}
-	return g.lookup, err
+	return g.lookup.Lookup, err
 }
 
 // find returns the stored record that an edit names. where is its whereabouts, if they have been read.
@@ -201,7 +201,7 @@ func (b *Batch) finish() ([]byte, error) {
 func (b *Batch) committed() {
 	_ = inParallel(len(b.groups), b.records/changesPerCore, func(i int) error {
 		g := b.groups[i]
-		if g.previous = nil; g.lookup != nil {
+		if g.previous = nil; g.lookup.Lookup != nil {
 			g.lookup.Advance(g.stored, g.head.Version, g.changed)
 			b.leader.keep(g.key(), g.lookup)
 		}

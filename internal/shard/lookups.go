@@ -8,16 +8,13 @@ type lookups map[store.GroupKey]*store.Lookup
 
 type sizedLookup struct {
 	*store.Lookup
-	size int
+	size int // as the cache counts it, with room to grow; 0 if it is not counted yet
 }
 
-func (l *Leader) keep(at store.GroupKey, lookup *store.Lookup) {
-	l.lookups.Set(at, sizedLookup{lookup, lookup.Size()})
-}
-
-func (l *Leader) reweigh(at store.GroupKey, cached sizedLookup) {
-	if size := cached.Size(); size != cached.size {
-		l.lookups.Set(at, sizedLookup{cached.Lookup, size})
+// keep caches a lookup, unless it is there already at about its size.
+func (l *Leader) keep(at store.GroupKey, lookup sizedLookup) {
+	if size := lookup.Size(); size > lookup.size || size < lookup.size/2 {
+		l.lookups.Set(at, sizedLookup{lookup.Lookup, size + size/16})
 	}
 }
 
@@ -25,7 +22,7 @@ func (l *Leader) reweigh(at store.GroupKey, cached sizedLookup) {
 func (l *Leader) Lend(at store.GroupKey, use func(*store.Lookup)) {
 	if cached, ok := l.lookups.GetIfPresent(at); ok {
 		use(cached.Lookup)
-		l.reweigh(at, cached)
+		l.keep(at, cached)
 	}
 }
 

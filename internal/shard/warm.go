@@ -48,7 +48,7 @@ func (d *Decider) Warm(uploads []*Upload) {
 		}
 		warmed[at] = cached.Lookup
 		if found, version, err := cached.Read(w.table, w.group, w.keys, forecastBytes/edits); err == nil {
-			d.leader.reweigh(at, cached)
+			d.leader.keep(at, cached)
 			w.forecast(found, version, d.leader.keepServer(at.Table))
 		}
 	}

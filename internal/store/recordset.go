@@ -16,7 +16,7 @@ type recordSet struct {
 	slots []uint64 // open addressing: the top of the id's hash, which places it, and its entry's offset plus one
 	arena []byte   // entries: a key, and a string that starts with one of the states below
 	count int
-	waste int // bytes of the arena that no entry uses
+	waste int // bytes of the arena that no entry uses, which are zero
 }
 
 const (
@@ -94,14 +94,17 @@ func (s *recordSet) current(slot uint64, likely record.Key) Current {
 	return Current{Record: record.Record{Key: likely}, Hash: binary.LittleEndian.Uint64(value[1:]), Size: int(size)}
 }
 
-// each visits the records that exist. Their bodies last only until the set changes.
+// each visits the records that exist, in the order that they lie in memory. Their bodies last only until the set changes.
 func (s *recordSet) each(visit func(Current)) {
-	for _, slot := range s.slots {
-		if slot != 0 {
-			if c := s.current(slot, ""); c.Exists() {
+	for at := 0; at < len(s.arena); {
+		size := 1
+		if s.arena[at] != 0 {
+			if c := s.current(uint64(at+1), ""); c.Exists() {
 				visit(c)
 			}
+			_, _, size = s.entry(uint64(at + 1))
 		}
+		at += size
 	}
 }
 
@@ -139,12 +142,15 @@ func setEntry[K record.Key | []byte](s *recordSet, key K, state byte, value []by
 	slot := slot(s, id, hash)
 	if *slot == 0 {
 		s.count++
-	} else if _, _, old := s.entry(*slot); old < len(s.arena)-at {
-		s.waste += old
 	} else {
-		s.waste += old - copy(s.arena[*slot&offsetMask-1:], s.arena[at:])
-		s.arena = s.arena[:at]
-		return
+		_, _, size := s.entry(*slot)
+		old := s.arena[*slot&offsetMask-1:][:size]
+		clear(old)
+		if s.waste += size; size >= len(s.arena)-at {
+			s.waste -= copy(old, s.arena[at:])
+			s.arena = s.arena[:at]
+			return
+		}
 	}
 	*slot = hash&^offsetMask | uint64(at+1)
 }
