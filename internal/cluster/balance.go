@@ -109,8 +109,8 @@ func (b *balancer) observe(view *View, seen reports, led []replica.ShardStatus, 
 		}
 	}
 	elapsed := now.Sub(b.lastAt)
-	for id := range seen {
-		b.ballast[id] = b.ballast[id].adjusted(seen.strain(view, id), now, elapsed)
+	for id, strain := range seen.strains(view) {
+		b.ballast[id] = b.ballast[id].adjusted(strain, now, elapsed)
 	}
 	for shard, status := range led {
 		atLeader, known := seen[status.Leader].workSince(b.last[status.Leader], shard)
@@ -142,11 +142,11 @@ func (r report) workSince(before report, shard int) (_ work, known bool) {
 
 // leaderMoves is planLeaders with what the balancer has observed. A node that is short of CPU is handed nothing.
 func (b *balancer) leaderMoves(view *View, seen reports, leaders []peer.NodeID, able func(int, peer.NodeID) bool) map[int]peer.NodeID {
-	shares, strained := map[peer.NodeID]float64{}, map[peer.NodeID]bool{}
+	shares, strains := map[peer.NodeID]float64{}, seen.strains(view)
 	for id := range seen {
-		shares[id], strained[id] = b.ballast[id].share, seen.strain(view, id) == short
+		shares[id] = b.ballast[id].share
 	}
-	return planLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return !strained[id] && able(shard, id) })
+	return planLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return strains[id] != short && able(shard, id) })
 }
 
 func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, led []replica.ShardStatus) {

@@ -31,15 +31,29 @@ const (
 	short
 )
 
-// strain compares a node with the other storage nodes. If all are equally busy, moving work helps none of them.
-func (r reports) strain(view *View, id peer.NodeID) strain {
-	var total, others float64
+// strains compares each storage node that is up with the others. If all are equally busy, moving work helps none of them.
+func strains(view *View, up func(peer.NodeID) bool, busy func(peer.NodeID) float64) map[peer.NodeID]strain {
+	var total float64
+	shares := map[peer.NodeID]float64{}
 	for _, n := range view.Nodes {
-		if n.ID != id && n.takesReplicas() && r.up(n.ID) {
-			total, others = total+r[n.ID].Busy, others+1
+		if n.takesReplicas() && up(n.ID) {
+			shares[n.ID] = busy(n.ID)
+			total += shares[n.ID]
 		}
 	}
-	switch busy, mean := r[id].Busy, total/max(others, 1); {
+	all := map[peer.NodeID]strain{}
+	for id, share := range shares {
+		all[id] = strainOf(share, (total-share)/float64(max(len(shares)-1, 1)))
+	}
+	return all
+}
+
+func (r reports) strains(view *View) map[peer.NodeID]strain {
+	return strains(view, r.up, func(id peer.NodeID) float64 { return r[id].Busy })
+}
+
+func strainOf(busy, mean float64) strain {
+	switch {
 	case busy > shortFrom && busy > mean+shortGap:
 		return short
 	case busy > roomyBelow && busy > mean+shortGap/3:

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"grouplog/internal/peer"
@@ -44,9 +45,14 @@ func (c *Cluster) tellBusy(ctx context.Context) {
 	// Smoothing keeps the work that is passed on from swinging between all and none.
 	const latest = 0.4
 	var share float64
+	var spared []peer.NodeID
 	for told := 0.0; sleep(ctx, busyPeriod); told = share {
 		share += latest * (min(c.config.Busy(), 1) - share)
 		c.busy.Store(c.self, busyNote{share, time.Now()})
+		if strained := c.strained(spared); !slices.Equal(strained, spared) {
+			spared = strained
+			c.host.Spare(spared)
+		}
 		if share < calm && told < calm {
 			continue
 		}
@@ -55,6 +61,18 @@ func (c *Cluster) tellBusy(ctx context.Context) {
 			_ = c.transport.Send(n.ID, methodBusy, percent) // a node that is out of reach sends no work
 		}
 	}
+}
+
+// strained lists the nodes that are short of CPU, and those of the last list that have no room yet. A commit or a barrier that waited
+// for one of them would pass its delays on to every tablet.
+func (c *Cluster) strained(last []peer.NodeID) (nodes []peer.NodeID) {
+	for id, s := range strains(c.View(), c.transport.Alive, c.Busy) {
+		if s == short || s == loaded && slices.Contains(last, id) {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 func (c *Cluster) hearBusy(from peer.NodeID, percent []byte) {

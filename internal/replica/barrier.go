@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 )
@@ -217,18 +218,29 @@ func (h *Host) preferNeighbours() {
 	h.ringAt = h.now
 	ring := []NodeID{h.self}
 	for _, r := range h.peers {
-		if r.ready {
+		if r.ready && !slices.Contains(h.spared, r.node) {
 			ring = append(ring, r.node)
 		}
 	}
 	slices.Sort(ring)
 	here := slices.Index(ring, h.self)
 	distance := func(r *remote) int {
+		if slices.Contains(h.spared, r.node) {
+			return math.MaxInt32
+		}
 		i, _ := slices.BinarySearch(ring, r.node)
 		ahead := (i - here + len(ring)) % len(ring)
 		return min(2*ahead, 2*(len(ring)-ahead)+1)
 	}
 	slices.SortFunc(h.peers, func(a, b *remote) int { return distance(a) - distance(b) })
+}
+
+// Spare makes these nodes the last that commits and barriers wait for, in place of those named before.
+func (h *Host) Spare(nodes []NodeID) {
+	_ = h.locked(func() { // a stopped host waits for nobody
+		h.spared = nodes
+		h.preferNeighbours()
+	})
 }
 
 // demote makes a peer the last that barriers ask.

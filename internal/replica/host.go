@@ -55,6 +55,7 @@ type Host struct {
 	asking     []*group  // these have a barrier round to start
 	rounds     uint64    // barrier rounds begun
 	ringAt     time.Time // when peers was last put in order
+	spared     []NodeID  // these come last in peers
 	scratchIDs [8]replicaID
 	viewStale  bool
 	stalled    bool // the disk has hung

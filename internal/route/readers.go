@@ -2,7 +2,7 @@ package route
 
 import (
 	"context"
-	"math/rand/v2"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -25,20 +25,24 @@ var shedReads = promauto.NewCounter(prometheus.CounterOpts{
 
 // reader returns the node to ask first for a shard's tables, or 0. That is the leader, which also serves the regions' own tablets,
 // so that a region takes room in one node's caches and not in five. The fleet's region is too popular for one node.
-func (r *Router) reader(id replica.ShardID) peer.NodeID {
+func (r *Router) reader(call *pb.TablesCall) peer.NodeID {
+	id := replica.ShardID(call.Shard)
 	leader, led := r.Host.Leader(id)
 	if !led || id == cluster.FleetShard || r.Host.Holds(id) || leader == r.Transport.Self() {
 		return r.anyHolder(id)
 	}
-	if relief := r.relief(id, leader); relief != 0 {
+	if relief := r.relief(call, leader); relief != 0 {
 		return relief
 	}
 	return leader
 }
 
-// relief returns a holder to do a read in place of a busy node, as often as that node has work in excess, and otherwise 0.
-func (r *Router) relief(id replica.ShardID, busy peer.NodeID) peer.NodeID {
-	draw := rand.Float64()
+// relief returns a holder to do a read in place of a busy node, for as large a share of the regions as that node has work
+// in excess, and otherwise 0. A region keeps going to the same node, which has then read it already.
+func (r *Router) relief(call *pb.TablesCall, busy peer.NodeID) peer.NodeID {
+	const steps = 1 << 10
+	id, hash := replica.ShardID(call.Shard), maphash.String(r.seed, call.Tables[0].Region)
+	draw := float64(hash%steps) / steps
 	others := slices.DeleteFunc(r.otherHolders(id), func(node peer.NodeID) bool { return r.Cluster.Excess(busy, node) <= draw })
 	if leader, _ := r.Host.Leader(id); slices.Contains(others, leader) {
 		return leader
@@ -46,7 +50,7 @@ func (r *Router) relief(id replica.ShardID, busy peer.NodeID) peer.NodeID {
 	if len(others) == 0 {
 		return 0
 	}
-	return others[rand.N(len(others))]
+	return others[hash/steps%uint64(len(others))]
 }
 
 // shed has a less busy peer plan a reply that this node's replica is current for, and returns nil if none should or does.
@@ -56,7 +60,7 @@ func (r *Router) shed(ctx context.Context, call *pb.TablesCall) Answer {
 	if id == cluster.FleetShard || call.Live || slices.ContainsFunc(call.Tables, resumes) {
 		return nil // the first two are in memory, and the last may be only here
 	}
-	node := r.relief(id, r.Transport.Self())
+	node := r.relief(call, r.Transport.Self())
 	if node == 0 {
 		return nil
 	}

@@ -50,7 +50,6 @@ type replyCache struct {
 
 	// comings counts recent requests: a hash in the high bits, and the count in the low byte. A collision starts a count again.
 	comings [4096]atomic.Uint64
-	seed    maphash.Seed
 }
 
 // keptReply is one table's reply. It never changes.
@@ -64,7 +63,7 @@ type keptReply struct {
 }
 
 func newReplyCache(r *Router) *replyCache {
-	c := &replyCache{router: r, seed: maphash.MakeSeed(), checkers: make([]checker, len(r.Shards())+1)}
+	c := &replyCache{router: r, checkers: make([]checker, len(r.Shards())+1)}
 	c.kept = cache.New[string](r.Memory, func(k *keptReply) int {
 		return len(k.key) + cap(k.parts) + proto.Size(k.start) + 8*proto.Size(k.header) + 512
 	})
@@ -133,7 +132,7 @@ func (c *replyCache) popular(key string) bool {
 	if reply, ok := c.kept.GetIfPresent(key); ok {
 		return !reply.oversize
 	}
-	hash := maphash.String(c.seed, key)
+	hash := maphash.String(c.router.seed, key)
 	slot, first := &c.comings[hash%uint64(len(c.comings))], hash&^0xff|1
 	count := slot.Load() - first + 1
 	if count > popularFrom {
@@ -169,7 +168,7 @@ func (c *replyCache) fetchShared(ctx context.Context, key string, call *pb.Table
 }
 
 func (c *replyCache) fetch(ctx context.Context, call *pb.TablesCall) (*keptReply, error) {
-	node := c.router.reader(replica.ShardID(call.Shard))
+	node := c.router.reader(call)
 	if node == 0 {
 		return nil, errElsewhere
 	}

@@ -4,6 +4,7 @@ package route
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"time"
 
@@ -35,6 +36,7 @@ type Router struct {
 	// Observe, if set before the transport starts, is told of each table that a device asks this node's replicas for, but for retries and live rounds.
 	Observe func(request *pb.TableRequest, bytesSent uint64)
 
+	seed    maphash.Seed
 	builds  *semaphore.Weighted
 	moves   moveGate
 	replies *replyCache
@@ -52,7 +54,7 @@ type Local struct {
 
 // New returns a router. Call it before the transport starts.
 func New(config Config) *Router {
-	r := &Router{Config: config, locals: map[replica.ShardID]*Local{}}
+	r := &Router{Config: config, seed: maphash.MakeSeed(), locals: map[replica.ShardID]*Local{}}
 	// Folds for devices may use half the cores, so that those who only catch up never wait behind them.
 	r.builds = semaphore.NewWeighted(int64(max(cores.All/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)

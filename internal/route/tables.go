@@ -43,9 +43,12 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) 
 			return answer, nil
 		}
 	}
-	pick := r.reader
+	node := r.reader(call)
 	err = r.retry(ctx, func() (bool, error) {
-		switch node := pick(id); node {
+		if err != nil {
+			node = r.anyHolder(id)
+		}
+		switch node {
 		case 0:
 			err = errElsewhere
 		case r.Transport.Self():
@@ -55,7 +58,6 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) 
 		default:
 			answer, err = r.askPeer(ctx, node, call)
 		}
-		pick = r.anyHolder
 		return err != nil, err
 	})
 	return answer, err
