@@ -61,7 +61,6 @@ type Control struct {
 	// Connections counts those that are open. Others wait in the operating system's queue.
 	Connections Budget
 
-	starting       atomic.Bool
 	limit, maxLive int64
 	maxRequests    int // a small node's limit is for one large request, not for many small ones
 

@@ -14,8 +14,8 @@ const (
 
 	// handshakeTime is about how long a device on a cellular link takes from its knock to its request.
 	handshakeTime = 400 * time.Millisecond
-	// startingInvited is some twenty handshakes a second.
-	startingInvited = 8
+	// fewInvited is some twenty handshakes a second.
+	fewInvited = 8
 
 	nodeIsFull = "this node has more requests than it can hold"
 )
@@ -45,19 +45,18 @@ func (c *Control) memoryUsedLocked() float64 {
 	return max(float64(c.held)/float64(c.limit), float64(c.requests)/float64(c.maxRequests))
 }
 
-// SetStarting says whether the node can answer nothing but that it is starting. It then shakes hands with only a few devices,
-// so that a lone caller still learns why, and a storm neither slows the start nor wastes its handshakes.
-func (c *Control) SetStarting(starting bool) { c.starting.Store(starting) }
-
 // Knock decides on a device before its handshake. waited is the time since it was first sent away, or 0.
 // A false claim gains a place in the queue, and no more memory.
-func (c *Control) Knock(waited time.Duration) error {
+//
+// A node that is not serving could only say why. It shakes hands with a few devices, so that a lone caller still learns that,
+// and a storm neither slows the node's recovery nor wastes its handshakes.
+func (c *Control) Knock(waited time.Duration, serving bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	ahead, pressure := c.door.arrive(waited), c.pressureLocked(now)
-	if c.starting.Load() && c.invited.at(now) >= startingInvited {
-		return overloaded(min(waited, soonestReturn), "this node is starting")
+	if !serving && c.invited.at(now) >= fewInvited {
+		pressure = 1
 	}
 	if pressure <= 0 || waited > 0 && admits(ahead, pressure) {
 		c.invited = invited{c.invited.at(now) + 1, now}

@@ -70,7 +70,7 @@ func storm(ctx context.Context, nodes []*model, devices int, window time.Duratio
 			v, start, random := &visits[i], time.Now(), rand.New(rand.NewPCG(1, uint64(i)))
 			for waited := time.Duration(0); ; waited = time.Since(start) {
 				node := nodes[v.refusals%len(nodes)]
-				err := node.Knock(waited)
+				err := node.Knock(waited, true)
 				if time.Sleep(roundTrip); err == nil {
 					node.serve(ctx, fmt.Sprint(i))
 					v.took = time.Since(start)
@@ -144,24 +144,22 @@ func TestABusyNodesDevicesGoToOneWithRoom(t *testing.T) {
 	})
 }
 
-func TestAStartingNodeShakesHandsWithOnlyAFew(t *testing.T) {
+func TestANodeThatIsNotServingShakesHandsWithOnlyAFew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(1 << 40)
-		letIn := func() (n int) {
+		letIn := func(serving bool) (n int) {
 			for range 1000 {
-				if time.Sleep(time.Millisecond); c.Knock(time.Minute) == nil {
+				if time.Sleep(time.Millisecond); c.Knock(time.Minute, serving) == nil {
 					n++
 				}
 			}
 			return n
 		}
-		c.SetStarting(true)
-		if n := letIn(); n == 0 || n > 40 {
+		c.turns.cpuDelay = func() time.Duration { return 0 }
+		if n := letIn(false); n == 0 || n > 40 {
 			t.Errorf("while starting, it let in %d of 1,000 in a second", n)
 		}
-		c.SetStarting(false)
-		c.turns.cpuDelay = func() time.Duration { return 0 }
-		if time.Sleep(adjustPeriod); letIn() != 1000 {
+		if letIn(true) != 1000 {
 			t.Error("once started, it turned devices away")
 		}
 	})

@@ -36,15 +36,15 @@ func TestOnlyBusyCoresHoldRequestsBack(t *testing.T) {
 		c.turns.cpuDelay = func() time.Duration { return time.Duration(delay.Load()) }
 		ctx, cancel := context.WithCancel(t.Context())
 		begun := crowd(ctx, c, 1000)
-		if begun.Load() != leastTurnsPerCore || c.Knock(0) == nil || c.Enter(time.Hour) == nil || c.Full() != nil {
+		if begun.Load() != leastTurnsPerCore || c.Knock(0, true) == nil || c.Enter(time.Hour) == nil || c.Full() != nil {
 			t.Errorf("with busy cores %d began, and the door was not shut to syncs alone", begun.Load())
 		}
 		if time.Sleep(longestTurn * 3 / 2); begun.Load() != 2*leastTurnsPerCore {
 			t.Errorf("%d began once the first had stalled", begun.Load())
 		}
 		delay.Store(0) // they are waiting for a peer
-		if time.Sleep(2 * time.Second); begun.Load() != 1000 || c.Knock(0) != nil {
-			t.Errorf("with idle cores %d began, and a device got %v", begun.Load(), c.Knock(0))
+		if time.Sleep(2 * time.Second); begun.Load() != 1000 || c.Knock(0, true) != nil {
+			t.Errorf("with idle cores %d began, and a device got %v", begun.Load(), c.Knock(0, true))
 		}
 		cancel()
 	})
@@ -82,7 +82,7 @@ func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
 		if refusal := wire.RefusalFor(commit(slow, time.Hour)); len(calls) != 2*commitsPerCore || refusal.Code != wire.CodeOverloaded || refusal.RetryAfter() > time.Second {
 			t.Fatalf("after %d calls: %v, for %v", len(calls), refusal, refusal.RetryAfter())
 		}
-		if start := time.Now(); commit(healthy, 0) != nil || c.Knock(0) != nil || c.Enter(0) != nil || time.Since(start) > 0 {
+		if start := time.Now(); commit(healthy, 0) != nil || c.Knock(0, true) != nil || c.Enter(0) != nil || time.Since(start) > 0 {
 			t.Error("a device of another leader was refused or held up")
 		}
 		for _, done := range calls[:commitsPerCore/2] {

@@ -17,8 +17,8 @@ const (
 )
 
 // PaceHandshakes makes the TLS handshakes of a gathering listener take turns, so that requests under way come before new ones.
-// A device that knocks, and that the node has no room for, is turned away before any cryptography.
-func PaceHandshakes(config *tls.Config, budgets *admission.Control) *tls.Config {
+// A device that knocks, and that the node has no room for, is turned away before any cryptography. So are most while the node is not serving.
+func PaceHandshakes(config *tls.Config, budgets *admission.Control, serving func() bool) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		s := hello.Conn.(*socket)
 		waited, knocked := wire.FindKnock(hello.SupportedProtos)
@@ -29,7 +29,7 @@ func PaceHandshakes(config *tls.Config, budgets *admission.Control) *tls.Config 
 			}
 			return nil, err
 		}
-		err := budgets.Knock(waited)
+		err := budgets.Knock(waited, serving())
 		if err == nil && s.awaitHandshake(hello.Context(), budgets.Handshakes, knockWait) != nil {
 			err = budgets.TurnAway(waited)
 		}

@@ -30,14 +30,14 @@ func openDoor(t *testing.T) *door {
 	d := &door{budgets: admission.New(64 << 20)}
 	d.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { d.waited.Store(r.Header.Get(wire.WaitedHeader)) }))
 	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets.Connections), SocketContext, log.New(io.Discard, "", 0)
-	d.TLS = PaceHandshakes(&tls.Config{VerifyConnection: func(tls.ConnectionState) error { d.handshakes.Add(1); return nil }}, d.budgets)
+	d.TLS = PaceHandshakes(&tls.Config{VerifyConnection: func(tls.ConnectionState) error { d.handshakes.Add(1); return nil }}, d.budgets, func() bool { return true })
 	d.StartTLS()
 	t.Cleanup(d.Close)
 	return d
 }
 
 func (d *door) fill(t *testing.T) {
-	for device := 0; d.budgets.Knock(0) == nil; device++ {
+	for device := 0; d.budgets.Knock(0, true) == nil; device++ {
 		if _, err := d.budgets.Admit(strconv.Itoa(device)); err != nil {
 			t.Fatal(err)
 		}

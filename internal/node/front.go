@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"grouplog/internal/admin"
-	"grouplog/internal/admission"
 	"grouplog/internal/auth"
 	"grouplog/internal/cluster"
 	"grouplog/internal/gateway"
@@ -28,7 +27,6 @@ import (
 // waiting or replaying its log can say so.
 type front struct {
 	server      *http.Server
-	budgets     *admission.Control
 	routes      atomic.Pointer[routes]
 	connections sync.WaitGroup
 	endRequests context.CancelFunc
@@ -38,6 +36,7 @@ type front struct {
 type routes struct {
 	public, operator http.Handler
 	health           func() cluster.Health
+	started          bool
 }
 
 func (n *Node) openFront(group *errgroup.Group) (*front, error) {
@@ -47,14 +46,15 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &front{budgets: n.Budgets}
+	f := new(front)
 	f.route(nil, admin.Action(func(context.Context, any) error { return errors.New("this node is starting") }),
 		func() cluster.Health { return cluster.Health{Faults: []string{"starting"}} })
+	serving := func() bool { return f.routes.Load().started && n.Cluster.Verifier().Current() }
 	requests, endRequests := context.WithCancel(context.Background())
 	f.endRequests = endRequests
 	f.server = &http.Server{
 		Handler:           f.handler(n, n.audit),
-		TLSConfig:         gateway.PaceHandshakes(n.keyring.ServerTLS(), n.Budgets),
+		TLSConfig:         gateway.PaceHandshakes(n.keyring.ServerTLS(), n.Budgets, serving),
 		Protocols:         new(http.Protocols),
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		ConnContext:       gateway.SocketContext,
@@ -80,13 +80,13 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 
 // route changes what is served. Without public routes, tablets are told to try again.
 func (f *front) route(public, operator http.Handler, health func() cluster.Health) {
-	f.budgets.SetStarting(public == nil)
-	if public == nil {
+	started := public != nil
+	if !started {
 		public = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			wire.Refuse(wire.CodeUnavailable, "this node is starting").Write(w)
 		})
 	}
-	f.routes.Store(&routes{public, operator, health})
+	f.routes.Store(&routes{public, operator, health, started})
 }
 
 func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {
