@@ -91,7 +91,7 @@ func New(memory int64) *Control {
 		maxRequests: int(memory / 4 / requestBytes),
 		maxLive:     memory / 2 / liveBytes,
 		devices:     map[string]*device{},
-		turns:       turns{limit: mostTurns(), cpuDelay: newDelayMeter().read},
+		turns:       turns{cpuDelay: newDelayMeter().read},
 		leaders:     map[uint64]*leader{},
 	}
 }
@@ -104,6 +104,7 @@ type Ticket struct {
 	held    int64
 	live    bool
 	turn    *time.Timer // ends the turn; nil unless it has one
+	holds   int         // its turn, and each of its waits for the cluster
 }
 
 func overloaded(wait time.Duration, why string) error {
@@ -166,7 +167,6 @@ func (t *Ticket) finishLocked() {
 	t.addLocked(-t.held)
 	t.control.requests--
 	t.endTurnLocked()
-	t.control.door.served.add(time.Now())
 }
 
 // Close ends the request.

@@ -34,7 +34,7 @@ func (i invited) at(now time.Time) float64 {
 func (c *Control) pressureLocked(now time.Time) float64 {
 	rate := c.door.rate(now, 3)
 	queue := float64(c.turns.queue.Len()) / rate
-	if c.turns.adjust(now); c.turns.coresBusy || queue > 0 {
+	if c.turns.adjust(now); c.turns.coresBusy() || queue > 0 {
 		// Those let in faster than the node serves will lengthen the queue once their handshakes are over.
 		queue += max(c.invited.at(now)/rate-handshakeTime.Seconds(), 0)
 	}

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// commitsPerCore calls may wait for one leader before the youngest are sent away, and twice that before all are.
-	commitsPerCore = 96
+	// The youngest are sent away once the uploads that wait for a leader would take it slowCommit, and all are at twice that.
+	// That outlasts an election, and is far from any time limit.
+	slowCommit = 3 * time.Second
 	// A call that takes longer than this is waiting for an election, not working, and gives up its share of the bytes.
 	longestCall = 500 * time.Millisecond
 )
@@ -21,14 +22,32 @@ type leader struct {
 	line    line
 }
 
-// Commit waits until an upload of this size may be passed to the node that leads its shard, or refuses it if too many wait
-// for that node. Uploads to shards without a leader, for which node is 0, queue for no work and are never refused.
-// The caller must call done once the call has ended.
-func (c *Control) Commit(ctx context.Context, node uint64, bytes int64, waited time.Duration) (done func(), err error) {
-	l, err := c.joinLeader(node, waited)
-	if err != nil {
-		return nil, err
+func (c *Control) leaderLocked(node uint64) *leader {
+	if c.leaders[node] == nil {
+		c.leaders[node] = &leader{calls: newBudget(int64(cores.All)<<21, 256<<10)}
 	}
+	return c.leaders[node]
+}
+
+// EnterFor refuses a request with uploads for a leader that is far behind, before any work has been done for it.
+func (c *Control) EnterFor(node uint64, waited time.Duration) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, l := time.Now(), c.leaderLocked(node)
+	pressure := float64(l.waiting)/l.line.rate(now, 3)/slowCommit.Seconds() - 1
+	if ahead := l.line.arrive(waited); !admits(ahead, pressure) {
+		return l.line.sendAway(now, ahead, "the region's leader has more uploads than it can take")
+	}
+	return nil
+}
+
+// Commit waits until an upload of this size may be passed to the node that leads its shard, or to none if node is 0.
+// The caller must call done once the call has ended.
+func (c *Control) Commit(ctx context.Context, node uint64, bytes int64) (done func(), err error) {
+	c.mu.Lock()
+	l := c.leaderLocked(node)
+	l.waiting++
+	c.mu.Unlock()
 	leave := func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -46,20 +65,4 @@ func (c *Control) Commit(ctx context.Context, node uint64, bytes int64, waited t
 		release()
 		leave()
 	}, nil
-}
-
-func (c *Control) joinLeader(node uint64, waited time.Duration) (*leader, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	l := c.leaders[node]
-	if l == nil {
-		l = &leader{calls: newBudget(int64(cores.All)<<21, 256<<10)}
-		c.leaders[node] = l
-	}
-	pressure := float64(l.waiting)/float64(commitsPerCore*cores.All) - 1
-	if ahead := l.line.arrive(waited); node != 0 && !admits(ahead, pressure) {
-		return nil, l.line.sendAway(time.Now(), ahead, "the region's leader has more uploads than it can take")
-	}
-	l.waiting++
-	return l, nil
 }

@@ -43,13 +43,13 @@ func (l *line) arrive(waited time.Duration) (ahead float64) {
 // So what is scarce is never left unused while devices ask for it.
 func admits(ahead, pressure float64) bool { return ahead < 1-pressure }
 
-// rate returns the most that were served in any of the last few seconds, since whatever slowed the others may be over.
+// rate returns how many were served a second, over the last few whole ones.
 func (l *line) rate(now time.Time, seconds int64) float64 {
-	best := int64(leastRatePerCore * cores.All)
-	for s := now.Unix() - seconds; s <= now.Unix(); s++ {
-		best = max(best, l.served.in(s))
+	var served int64
+	for s := now.Unix() - seconds; s < now.Unix(); s++ {
+		served += l.served.in(s)
 	}
-	return float64(best)
+	return max(float64(served)/float64(seconds), float64(leastRatePerCore*cores.All))
 }
 
 // backlog is how long it would take to serve all that have been sent away and are not back yet.
@@ -58,7 +58,7 @@ func (l *line) backlog(now time.Time) time.Duration {
 	for s := now.Unix() + 1; s <= now.Add(latestReturn).Unix(); s++ {
 		away += l.due.in(s)
 	}
-	return time.Duration(float64(away) / l.rate(now, 30) * float64(time.Second))
+	return time.Duration(float64(away) / max(l.rate(now, 2), l.rate(now, 10)) * float64(time.Second))
 }
 
 // sendAway returns a refusal whose time to return follows the backlog, and is sooner for the oldest.

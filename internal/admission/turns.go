@@ -9,31 +9,28 @@ import (
 )
 
 const (
-	// longestTurn ends the turn of a request that is held up by its link or by another node, and so uses no CPU here.
+	// longestTurn ends the turn of a request that is held up by its link. One that waits for the cluster keeps it.
 	longestTurn = time.Second
-	// Turns are cut while ready goroutines wait longer than targetDelay for a core. Raft's wait in the same queue,
-	// so a longer one would slow every commit and barrier that needs this node, on other nodes too. A shorter one makes
-	// their batches small, which costs more CPU for each sync.
-	targetDelay  = 50 * time.Millisecond
-	adjustPeriod = 50 * time.Millisecond
-	// The limit moves by at most this share in a period.
-	adjustStep = 0.15
-
+	// The turns for each core are turnsTimesDelay over the mean wait for a core: 96 at 15 ms. Raft's goroutines queue for the same
+	// cores, so a long wait slows every commit that needs this node. A very short one makes their batches small and costly.
+	turnsTimesDelay                     = 96 * 15 * time.Millisecond
 	leastTurnsPerCore, mostTurnsPerCore = 16, 1024
+
+	adjustPeriod = 50 * time.Millisecond
+	// delayMemory outlasts a garbage collection, so that the limit does not leap up between two.
+	delayMemory = 2 * time.Second
 )
 
-func mostTurns() float64 { return float64(mostTurnsPerCore * cores.All) }
-
 // turns limits the syncs that are being worked on to what this node's cores keep up with. The rest wait in the order that they came.
-// Only the cores count: while syncs wait for a slow peer and the cores have room, the limit grows.
+// While syncs wait for a slow peer and the cores have room, the limit is high.
 type turns struct {
-	limit     float64
-	running   int
-	queue     list.List // of *waiter
-	cpuDelay  func() time.Duration
-	coresBusy bool // at the last adjustment
-	adjusted  time.Time
-	timer     *time.Timer // set while an adjustment is due for the queue's sake
+	limit    int
+	running  int
+	queue    list.List // of *waiter
+	cpuDelay func() time.Duration
+	delay    float64 // its moving average, in seconds
+	adjusted time.Time
+	timer    *time.Timer // set while an adjustment is due for the queue's sake
 }
 
 type waiter struct {
@@ -41,7 +38,7 @@ type waiter struct {
 	begun  chan struct{}
 }
 
-// AwaitTurn waits until the cores have room for the request. The turn ends with the request, or when it goes live.
+// AwaitTurn waits until the cores have room for the request. The turn ends with the request at the latest, or when it goes live.
 func (t *Ticket) AwaitTurn(ctx context.Context) error {
 	c, w := t.control, &waiter{t, make(chan struct{})}
 	c.mu.Lock()
@@ -59,21 +56,50 @@ func (t *Ticket) AwaitTurn(ctx context.Context) error {
 	}
 }
 
-func (t *Ticket) endTurnLocked() {
-	if t.turn != nil {
-		t.turn.Stop()
-		t.turn = nil
+// Waiting keeps or retakes the request's turn while it waits for a commit or a barrier, until done is called.
+// Such a request is queued for the cluster's cores, and letting more in would only lengthen that queue until each timed out.
+func (t *Ticket) Waiting() (done func()) {
+	c := t.control
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.live { // one write wakes any number of these, for a moment
+		return func() {}
+	}
+	t.holdTurnLocked(1)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		t.holdTurnLocked(-1)
+	}
+}
+
+// holdTurnLocked changes the number of reasons that the request has to count as running.
+func (t *Ticket) holdTurnLocked(change int) {
+	before := t.holds
+	switch t.holds += change; {
+	case before == 0:
+		t.control.turns.running++
+	case t.holds == 0:
 		t.control.turns.running--
 		t.control.giveTurnsLocked()
 	}
 }
 
+func (t *Ticket) endTurnLocked() {
+	if t.turn != nil {
+		t.turn.Stop()
+		t.turn = nil
+		t.holdTurnLocked(-1)
+	}
+}
+
 func (c *Control) giveTurnsLocked() {
-	q := &c.turns
-	q.adjust(time.Now())
-	for q.queue.Len() > 0 && q.running < int(q.limit) {
+	q, now := &c.turns, time.Now()
+	q.adjust(now)
+	for q.queue.Len() > 0 && q.running < q.limit {
 		w := q.queue.Remove(q.queue.Front()).(*waiter)
-		q.running++
+		c.door.served.add(now)
+		w.ticket.holdTurnLocked(1)
 		w.ticket.turn = c.afterLocked(longestTurn, w.ticket.endTurnLocked)
 		close(w.begun)
 	}
@@ -94,15 +120,16 @@ func (c *Control) afterLocked(pause time.Duration, do func()) *time.Timer {
 	})
 }
 
-// adjust moves the limit by how far the wait for a core has been from its target.
+// adjust sets the limit by how long ready goroutines have lately waited for a core.
 func (q *turns) adjust(now time.Time) {
-	if now.Sub(q.adjusted) < adjustPeriod {
+	passed := now.Sub(q.adjusted)
+	if passed < adjustPeriod {
 		return
 	}
 	q.adjusted = now
-	room := max(1-float64(q.cpuDelay())/float64(targetDelay), -1)
-	if q.coresBusy = room < 0; q.coresBusy {
-		q.limit = min(q.limit, float64(q.running))
-	}
-	q.limit = min(max(q.limit*(1+adjustStep*room), float64(leastTurnsPerCore*cores.All)), mostTurns())
+	q.delay += (q.cpuDelay().Seconds() - q.delay) * min(passed.Seconds()/delayMemory.Seconds(), 1)
+	q.limit = int(min(max(turnsTimesDelay.Seconds()/q.delay, leastTurnsPerCore), mostTurnsPerCore) * float64(cores.All))
 }
+
+// coresBusy reports whether ready goroutines have lately queued for a core.
+func (q *turns) coresBusy() bool { return q.limit < mostTurnsPerCore*cores.All/8 }

@@ -32,7 +32,7 @@ func TestOnlyBusyCoresHoldRequestsBack(t *testing.T) {
 	withOneCore(t)
 	synctest.Test(t, func(t *testing.T) {
 		c, delay := New(1<<40), new(atomic.Int64)
-		delay.Store(int64(10 * targetDelay))
+		delay.Store(int64(time.Second))
 		c.turns.cpuDelay = func() time.Duration { return time.Duration(delay.Load()) }
 		ctx, cancel := context.WithCancel(t.Context())
 		begun := crowd(ctx, c, 1000)
@@ -43,7 +43,7 @@ func TestOnlyBusyCoresHoldRequestsBack(t *testing.T) {
 			t.Errorf("%d began once the first had stalled", begun.Load())
 		}
 		delay.Store(0) // they are waiting for a peer
-		if time.Sleep(2 * time.Second); begun.Load() != 1000 || c.Knock(0, true) != nil {
+		if time.Sleep(15 * time.Second); begun.Load() != 1000 || c.Knock(0, true) != nil {
 			t.Errorf("with idle cores %d began, and a device got %v", begun.Load(), c.Knock(0, true))
 		}
 		cancel()
@@ -64,37 +64,60 @@ func TestRequestsThatLeaveTheQueueHoldNothing(t *testing.T) {
 	})
 }
 
+func TestRequestsThatWaitForTheClusterKeepTheirTurns(t *testing.T) {
+	withOneCore(t)
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1 << 40)
+		c.turns.cpuDelay = func() time.Duration { return time.Second }
+		var ends []func()
+		for range leastTurnsPerCore {
+			ticket, _ := c.Admit("uploader")
+			if err := ticket.AwaitTurn(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			ends = append(ends, ticket.Waiting(), ticket.Waiting()) // for two shards
+		}
+		begun := crowd(t.Context(), c, 1)
+		time.Sleep(10 * longestTurn)
+		ends[0]()
+		if synctest.Wait(); begun.Load() != 0 {
+			t.Error("a request began while all the others were waiting")
+		}
+		ends[1]()
+		if synctest.Wait(); begun.Load() != 1 {
+			t.Error("no request began though one had stopped waiting")
+		}
+	})
+}
+
 func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
 	withOneCore(t)
 	synctest.Test(t, func(t *testing.T) {
-		const none, slow, healthy = 0, 1, 2
+		const slow, healthy, bound = 1, 2, 2 * leastRatePerCore * int(slowCommit/time.Second)
 		c := New(2 << 30)
+		c.turns.cpuDelay = func() time.Duration { return 0 }
 		var calls []func()
 		commit := func(leader uint64, waited time.Duration) error {
-			done, err := c.Commit(t.Context(), leader, 20<<10, waited)
-			if err == nil {
-				calls = append(calls, done)
+			if err := c.EnterFor(leader, waited); err != nil {
+				return err
 			}
+			done, err := c.Commit(t.Context(), leader, 20<<10)
+			calls = append(calls, done)
 			return err
 		}
-		for commit(slow, time.Second) == nil && len(calls) <= 2*commitsPerCore {
+		for commit(slow, time.Second) == nil && len(calls) <= bound {
 		}
-		if refusal := wire.RefusalFor(commit(slow, time.Hour)); len(calls) != 2*commitsPerCore || refusal.Code != wire.CodeOverloaded || refusal.RetryAfter() > time.Second {
+		if refusal := wire.RefusalFor(commit(slow, time.Hour)); len(calls) != bound || refusal.Code != wire.CodeOverloaded || refusal.RetryAfter() > time.Second {
 			t.Fatalf("after %d calls: %v, for %v", len(calls), refusal, refusal.RetryAfter())
 		}
 		if start := time.Now(); commit(healthy, 0) != nil || c.Knock(0, true) != nil || c.Enter(0) != nil || time.Since(start) > 0 {
 			t.Error("a device of another leader was refused or held up")
 		}
-		for _, done := range calls[:commitsPerCore/2] {
+		for _, done := range calls[:bound/4] {
 			done()
 		}
 		if commit(slow, 0) == nil || commit(slow, time.Minute) != nil {
 			t.Error("half way to the bound, the oldest do not get in first")
-		}
-		for range 3 * commitsPerCore {
-			if err := commit(none, 0); err != nil {
-				t.Fatalf("a shard without a leader: %v", err)
-			}
 		}
 	})
 }

@@ -175,11 +175,8 @@ func (x *reading) overlooked(n Need) bool {
 
 // fault notes a passing fault that does not end the reply.
 func (x *reading) fault(refusal *wire.Refusal) {
-	switch refusal.Code {
-	case wire.CodeUnavailable:
+	if refusal.Code == wire.CodeUnavailable {
 		x.reply.Body.Avoid()
-	case wire.CodeOverloaded:
-		x.client.SentAway()
 	}
 	if x.passing == nil {
 		x.passing = refusal

@@ -95,7 +95,7 @@ func (b *Body) Avoid() { b.client.avoid(b.conn.address) }
 // An overloaded node that keeps the connection is not avoided: its peers are likely as busy, and a new handshake would add to their load.
 func (b *Body) refused(refusal *wire.Refusal) error {
 	if refusal.Code == wire.CodeOverloaded {
-		b.client.SentAway()
+		b.client.sentAway()
 	}
 	if refusal.Code == wire.CodeUnavailable || refusal.Passing() && b.response.Close {
 		b.Avoid()

@@ -59,7 +59,7 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 			case s.conn.turnedAway != nil:
 				c.passOver(addresses, s.conn.address)
 				c.avoid(s.conn.address)
-				c.SentAway()
+				c.sentAway()
 				return nil, s.conn.turnedAway
 			case s.err != nil:
 				if !Distrusted(cause) {

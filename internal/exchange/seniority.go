@@ -41,8 +41,7 @@ func (s *seniority) claim(header http.Header, now time.Time) http.Header {
 	return claimed
 }
 
-// SentAway notes an overloaded refusal. The client does so itself, but for those of single uploads and tables.
-func (c *Client) SentAway() {
+func (c *Client) sentAway() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.seniority.sentAway(time.Now())

@@ -151,5 +151,15 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 		return wire.Refuse(wire.CodeCursorAhead, "this device's store belongs to another cluster: use a new store for this one")
 	}
 	s.request = request
+	return s.enterForUploads()
+}
+
+// enterForUploads goes by the leader of the first region that the request uploads to, which holds the device's oldest edits.
+func (s *session) enterForUploads() error {
+	if regions := s.request.UploadsTo; len(regions) > 0 {
+		if leader, led := s.router.Host.Leader(s.router.ShardOf(regions[0])); led {
+			return s.budgets.EnterFor(uint64(leader), s.waited)
+		}
+	}
 	return nil
 }

@@ -101,8 +101,9 @@ func (l *lane) commit(ctx context.Context, queue []*pb.Submission) (*pb.UploadRe
 	for _, submission := range queue[:min(len(queue), 64)] {
 		size += len(submission.Upload.Content)
 	}
+	defer l.countAsWaiting()()
 	leader, _ := l.router.Host.Leader(l.shard)
-	done, err := l.budgets.Commit(ctx, uint64(leader), int64(size), l.waited)
+	done, err := l.budgets.Commit(ctx, uint64(leader), int64(size))
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +111,14 @@ func (l *lane) commit(ctx context.Context, queue []*pb.Submission) (*pb.UploadRe
 	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
 	defer cancel()
 	return l.router.Upload(ctx, l.shard, queue)
+}
+
+// countAsWaiting leaves out a shard that has no leader. Its requests queue for no work, and must not keep other shards' out.
+func (l *lane) countAsWaiting() (done func()) {
+	if _, led := l.router.Host.Leader(l.shard); !led {
+		return func() {}
+	}
+	return l.ticket.Waiting()
 }
 
 // prepareLanes makes this node's replicas current. An upload that commits after the request arrived is as good as a barrier,
@@ -137,6 +146,7 @@ func (s *session) prepareLanes(ctx context.Context) {
 			if l.uploads.Wait(); l.err != nil || !held {
 				return
 			}
+			defer l.countAsWaiting()()
 			ctx, cancel := context.WithTimeout(ctx, route.Patience)
 			defer cancel()
 			if writes {
