@@ -58,9 +58,9 @@ func (p *Packer) prime(dictionary []byte) {
 	}
 }
 
-// matchHash hashes five bytes, and reads eight.
+// matchHash hashes six bytes, and reads eight.
 func matchHash(text []byte, at int) uint64 {
-	return binary.LittleEndian.Uint64(text[at:]) << 24 * 0x9e3779b97f4a7c15 >> (64 - matchBits)
+	return binary.LittleEndian.Uint64(text[at:]) << 16 * 0x9e3779b97f4a7c15 >> (64 - matchBits)
 }
 
 func (p *Packer) appendS2(dst, version []byte) []byte {
