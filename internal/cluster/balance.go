@@ -28,15 +28,16 @@ const (
 )
 
 // balancer is what the meta shard's leader remembers between rounds. A new leader starts afresh,
-// which can only delay a move.
+// with what the leaders' places tell it of the ballast.
 type balancer struct {
-	last         reports
-	lastAt       time.Time
-	silentSince  map[peer.NodeID]time.Time
-	returnedAt   map[peer.NodeID]time.Time
-	leaderRates  []float64
-	replicaRates []float64
-	ballast      map[peer.NodeID]ballast
+	last            reports
+	firstAt, lastAt time.Time
+	silentSince     map[peer.NodeID]time.Time
+	returnedAt      map[peer.NodeID]time.Time
+	leaderRates     []float64
+	replicaRates    []float64
+	ballast         map[peer.NodeID]ballast
+	strains         map[peer.NodeID]strain
 }
 
 // balance decides where replicas and leaders go, whenever this node leads the meta shard.
@@ -94,7 +95,7 @@ func (c *Cluster) balanceRound(ctx context.Context, b *balancer) error {
 	return nil
 }
 
-// observe updates who is silent, and each shard's rate: what its leader applies, and what all its replicas serve.
+// observe updates who is silent, who is short of CPU, and each shard's rate.
 func (b *balancer) observe(view *View, seen reports, led []replica.ShardStatus, now time.Time) {
 	for _, n := range view.Nodes {
 		_, wasSilent := b.silentSince[n.ID]
@@ -108,28 +109,62 @@ func (b *balancer) observe(view *View, seen reports, led []replica.ShardStatus, 
 			b.ballast[n.ID] = ballast{share: fullBallast, keepUntil: now.Add(probation)}
 		}
 	}
+	if b.firstAt.IsZero() {
+		b.firstAt, b.ballast = now, inheritedBallast(view, led, now)
+	}
 	elapsed := now.Sub(b.lastAt)
-	for id, strain := range seen.strains(view) {
+	// A node that may not lead yet is no relief to the others, however idle it is.
+	b.strains = strains(view, func(id peer.NodeID) bool { return seen.up(id) && now.Sub(b.returnedAt[id]) > probation }, seen.busy)
+	for id, strain := range b.strains {
 		b.ballast[id] = b.ballast[id].adjusted(strain, now, elapsed)
 	}
+	rates := seen.ratesSince(b.last, led, elapsed)
+	if seen.saturated(view) {
+		level(rates)
+	}
+	for shard, rate := range rates {
+		blend := func(average *float64, memory time.Duration) {
+			*average += (rate - *average) * (1 - math.Exp(-elapsed.Seconds()/memory.Seconds()))
+		}
+		// A young balancer remembers less, or it would take a storm for a lull.
+		blend(&b.leaderRates[shard], min(max(now.Sub(b.firstAt), balanceEvery)/2, leaderMemory))
+		blend(&b.replicaRates[shard], replicaMemory)
+	}
+	b.last, b.lastAt = seen, now
+}
+
+// ratesSince returns the bytes a second of the shards for which they are known: what the leader applies, and what all replicas serve.
+func (r reports) ratesSince(last reports, led []replica.ShardStatus, elapsed time.Duration) map[int]float64 {
+	rates := map[int]float64{}
 	for shard, status := range led {
-		atLeader, known := seen[status.Leader].workSince(b.last[status.Leader], shard)
+		atLeader, known := r[status.Leader].workSince(last[status.Leader], shard)
 		if !known {
 			continue
 		}
 		bytes := float64(atLeader.Applied)
-		for id, after := range seen {
-			done, _ := after.workSince(b.last[id], shard)
+		for id, after := range r {
+			done, _ := after.workSince(last[id], shard)
 			bytes += servedWeight * float64(done.Served)
 		}
-		rate := bytes / elapsed.Seconds()
-		blend := func(average *float64, memory time.Duration) {
-			*average += (rate - *average) * (1 - math.Exp(-elapsed.Seconds()/memory.Seconds()))
-		}
-		blend(&b.leaderRates[shard], leaderMemory)
-		blend(&b.replicaRates[shard], replicaMemory)
+		rates[shard] = bytes / elapsed.Seconds()
 	}
-	b.last, b.lastAt = seen, now
+	return rates
+}
+
+// level gives the mean rate to every shard but those that stand out. Saturated nodes do what they can and not what is asked,
+// so the fewer shards one leads, the heavier each looks, and any spread of leaders would pass for even.
+func level(rates map[int]float64) {
+	const standsOut = 4
+	var total float64
+	for _, rate := range rates {
+		total += rate
+	}
+	mean := total / float64(len(rates))
+	for shard, rate := range rates {
+		if rate < standsOut*mean && shard >= int(FirstRegionShard) {
+			rates[shard] = mean
+		}
+	}
 }
 
 // workSince returns what a replica has done since an earlier report, if both are of one process.
@@ -142,11 +177,14 @@ func (r report) workSince(before report, shard int) (_ work, known bool) {
 
 // leaderMoves is planLeaders with what the balancer has observed. A node that is short of CPU is handed nothing.
 func (b *balancer) leaderMoves(view *View, seen reports, leaders []peer.NodeID, able func(int, peer.NodeID) bool) map[int]peer.NodeID {
-	shares, strains := map[peer.NodeID]float64{}, seen.strains(view)
+	if b.lastAt.Equal(b.firstAt) {
+		return nil // rates take two rounds
+	}
+	shares := map[peer.NodeID]float64{}
 	for id := range seen {
 		shares[id] = b.ballast[id].share
 	}
-	return planLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return strains[id] != short && able(shard, id) })
+	return planLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return b.strains[id] != short && able(shard, id) })
 }
 
 func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, led []replica.ShardStatus) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"grouplog/internal/peer"
+	"grouplog/internal/replica"
 )
 
 // Bytes do not show that a machine is slow, cold or shared. Its CPU does. So a node that is short of it is given ballast:
@@ -14,6 +15,8 @@ const (
 	shortFrom  = 0.7
 	shortGap   = 0.15
 	roomyBelow = 0.5
+	// A machine that has work waiting all the time still reads well below 1.
+	saturatedFrom = 0.8
 	// Ballast is in shares of a node's mean measured load. With fullBallast it leads next to nothing.
 	fullBallast = 2.0
 	// These are shares a second. A third of a node's leaders leave in one round, and all are back within about half a minute.
@@ -48,8 +51,12 @@ func strains(view *View, up func(peer.NodeID) bool, busy func(peer.NodeID) float
 	return all
 }
 
-func (r reports) strains(view *View) map[peer.NodeID]strain {
-	return strains(view, r.up, func(id peer.NodeID) float64 { return r[id].Busy })
+func (r reports) busy(id peer.NodeID) float64 { return r[id].Busy }
+
+// saturated reports whether most of the storage nodes that are up have no CPU to spare.
+func (r reports) saturated(view *View) bool {
+	working := func(n Node) bool { return n.takesReplicas() && r.up(n.ID) }
+	return count(view.Nodes, func(n Node) bool { return working(n) && r.busy(n.ID) > saturatedFrom }) >= majority(count(view.Nodes, working))
 }
 
 func strainOf(busy, mean float64) strain {
@@ -76,4 +83,20 @@ func (b ballast) adjusted(s strain, now time.Time, elapsed time.Duration) ballas
 		b.share = max(b.share-ballastFall*seconds, 0)
 	}
 	return b
+}
+
+// inheritedBallast takes a node that leads less than usual to have been relieved by the last balancer.
+func inheritedBallast(view *View, led []replica.ShardStatus, now time.Time) map[peer.NodeID]ballast {
+	usual, actual := map[peer.NodeID]float64{}, map[peer.NodeID]float64{}
+	for shard, id := range usualLeaders(view) {
+		if id != 0 {
+			usual[id]++
+			actual[led[shard].Leader]++
+		}
+	}
+	inherited := map[peer.NodeID]ballast{}
+	for id := range usual {
+		inherited[id] = ballast{share: fullBallast * max(1-actual[id]/usual[id], 0), keepUntil: now.Add(probation)}
+	}
+	return inherited
 }

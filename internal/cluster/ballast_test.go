@@ -17,7 +17,7 @@ type storm struct {
 	b       *balancer
 	now     time.Time
 	leaders []peer.NodeID
-	applied uint64
+	work    []work
 	started map[peer.NodeID]time.Time
 	// A node with its usual leaders and a speed of 1 is this busy. Half of that stays when they go.
 	demand float64
@@ -28,7 +28,7 @@ type storm struct {
 func newStorm(nodes int, demand float64) *storm {
 	w := newWorld(nodes, 1, 5, int(FirstRegionShard)+ShardsFor(nodes))
 	s := &storm{
-		world: w, b: newBalancer(len(w.rates)), now: time.Now(), leaders: usualLeaders(w.view), demand: demand,
+		world: w, b: newBalancer(len(w.rates)), now: time.Now(), leaders: usualLeaders(w.view), demand: demand, work: make([]work, len(w.rates)),
 		started: map[peer.NodeID]time.Time{}, speed: map[peer.NodeID]float64{}, random: rand.New(rand.NewPCG(1, 2)),
 	}
 	for _, n := range w.view.Nodes {
@@ -50,12 +50,19 @@ func (s *storm) busy(id peer.NodeID) float64 {
 // play returns how many leaders moved.
 func (s *storm) play(d time.Duration) (moved int) {
 	for end := s.now.Add(d); s.now.Before(end); {
-		s.now, s.applied = s.now.Add(balanceEvery), s.applied+400e3
+		s.now = s.now.Add(balanceEvery)
+		for shard, id := range s.leaders {
+			bytes := 400e3
+			if s.demand > 1 { // each node does what it can
+				bytes *= 13 / float64(s.leads(id)) * (0.5 + s.random.Float64())
+			}
+			s.work[shard].Applied += uint64(bytes)
+		}
 		seen, led := reports{}, make([]replica.ShardStatus, len(s.leaders))
 		for _, n := range s.view.Nodes {
 			if s.up(n.ID) {
 				noise := 0.1 * (s.random.Float64() - 0.5)
-				seen[n.ID] = report{Started: s.started[n.ID], Busy: s.busy(n.ID) + noise, Work: slices.Repeat([]work{{Applied: s.applied}}, len(led))}
+				seen[n.ID] = report{Started: s.started[n.ID], Busy: s.busy(n.ID) + noise, Work: slices.Clone(s.work)}
 			}
 		}
 		for shard := int(FleetShard); shard < len(led); shard++ {
@@ -84,6 +91,13 @@ func TestLeadersLeaveASlowMachineInSecondsAndStayAway(t *testing.T) {
 		if moved := s.play(10 * time.Minute); moved > 2 {
 			t.Errorf("%d nodes: a steady load moved %d leaders", nodes, moved)
 		}
+		led := s.leads(2)
+		s.b = newBalancer(len(s.leaders)) // the meta shard has a new leader
+		for range 10 {
+			if s.play(balanceEvery); s.leads(2) > led+1 {
+				t.Errorf("%d nodes: a new balancer took the slow node from %d leaders to %d", nodes, led, s.leads(2))
+			}
+		}
 		s.speed[2] = 1
 		if s.play(time.Minute); !slices.Equal(s.leaders, usualLeaders(s.view)) {
 			t.Errorf("%d nodes: it has recovered, and leads %d shards", nodes, s.leads(2))
@@ -91,10 +105,16 @@ func TestLeadersLeaveASlowMachineInSecondsAndStayAway(t *testing.T) {
 	}
 }
 
-func TestNothingMovesWhenEveryNodeIsShortOfCPU(t *testing.T) {
-	s := newStorm(5, 0.95)
+func TestLeadersKeepToTheirUsualNodesWhenEveryNodeIsSaturated(t *testing.T) {
+	s := newStorm(5, 3)
 	if moved := s.play(10 * time.Minute); moved > 0 {
 		t.Errorf("%d leaders moved", moved)
+	}
+	s.down[1] = true
+	s.play(10 * time.Second)
+	s.down[1], s.started[1] = false, s.now
+	if s.play(40 * time.Second); !slices.Equal(s.leaders, usualLeaders(s.view)) {
+		t.Errorf("a node that came back leads %d shards", s.leads(1))
 	}
 }
 
@@ -148,6 +168,9 @@ func TestWorkIsPassedOnlyFromABusyNodeToALessBusyOne(t *testing.T) {
 		cluster.hearBusy(2, []byte{c.to})
 		if got := cluster.Excess(1, 2); got < c.low || got > c.high {
 			t.Errorf("%+v: %v", c, got)
+		}
+		if cluster.noteLink(2, true); cluster.Excess(1, 2) != 0 {
+			t.Errorf("%+v: work goes to a node that has just come back", c)
 		}
 	}
 }

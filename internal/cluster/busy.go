@@ -13,7 +13,9 @@ const (
 	busyPeriod = 500 * time.Millisecond
 	// busyLife is how long a node's word counts. One that is calm says nothing, so an idle cluster stays quiet.
 	busyLife = 3 * time.Second
-	calm     = 0.25
+	calm     = 0.4
+	// Nor does one whose share has changed by less than this, until its word is half spent.
+	news = 0.05
 	// A node starts to pass work on at shedFrom of its CPU, and passes on all that it can shedRamp higher.
 	// Waits grow steeply from there on.
 	shedFrom = 0.6
@@ -27,7 +29,7 @@ type busyNote struct {
 	at    time.Time
 }
 
-// Busy returns the share of a node's CPU that was taken in about the last second. For a peer it is 0 below a quarter.
+// Busy returns the share of a node's CPU that was taken in about the last second. For a peer it is 0 while that is calm.
 func (c *Cluster) Busy(id peer.NodeID) float64 {
 	if note, ok := c.busy.Load(id); ok && time.Since(note.(busyNote).at) < busyLife {
 		return note.(busyNote).share
@@ -37,6 +39,9 @@ func (c *Cluster) Busy(id peer.NodeID) float64 {
 
 // Excess returns the share of a node's work that another could better do, from 0 to 1.
 func (c *Cluster) Excess(from, to peer.NodeID) float64 {
+	if since, ok := c.connected.Load(to); ok && time.Since(since.(time.Time)) < probation {
+		return 0 // it is idle only because it is still catching up
+	}
 	return min(max(c.Busy(from)-max(shedFrom, c.Busy(to)+shedGap), 0)/shedRamp, 1)
 }
 
@@ -46,16 +51,18 @@ func (c *Cluster) tellBusy(ctx context.Context) {
 	const latest = 0.4
 	var share float64
 	var spared []peer.NodeID
-	for told := 0.0; sleep(ctx, busyPeriod); told = share {
+	var told busyNote
+	for sleep(ctx, busyPeriod) {
 		share += latest * (min(c.config.Busy(), 1) - share)
 		c.busy.Store(c.self, busyNote{share, time.Now()})
 		if strained := c.strained(spared); !slices.Equal(strained, spared) {
 			spared = strained
 			c.host.Spare(spared)
 		}
-		if share < calm && told < calm {
+		if share < calm && told.share < calm || math.Abs(share-told.share) < news && time.Since(told.at) < busyLife/2 {
 			continue
 		}
+		told = busyNote{share, time.Now()}
 		percent := []byte{byte(math.Round(100 * share))}
 		for _, n := range c.View().Nodes {
 			_ = c.transport.Send(n.ID, methodBusy, percent) // a node that is out of reach sends no work
@@ -74,6 +81,8 @@ func (c *Cluster) strained(last []peer.NodeID) (nodes []peer.NodeID) {
 	slices.Sort(nodes)
 	return nodes
 }
+
+func (c *Cluster) noteLink(id peer.NodeID, _ bool) { c.connected.Store(id, time.Now()) }
 
 func (c *Cluster) hearBusy(from peer.NodeID, percent []byte) {
 	if len(percent) == 1 {

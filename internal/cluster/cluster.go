@@ -48,6 +48,7 @@ type Cluster struct {
 	served    []atomic.Uint64
 	stopping  atomic.Bool
 	busy      sync.Map // of peer.NodeID to busyNote
+	connected sync.Map // of peer.NodeID to when its link last changed
 
 	mirror mirror
 	view   atomic.Pointer[View]
@@ -89,6 +90,7 @@ func Open(config Config) (*Cluster, error) {
 // Attach registers this package's calls between nodes. Call it before the transport starts.
 func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	c.transport, c.host = transport, host
+	transport.Watch(c.noteLink)
 	transport.HandleMessage(methodBusy, c.hearBusy)
 	handle(c, methodPull, c.servePull)
 	handle(c, methodPropose, c.servePropose)

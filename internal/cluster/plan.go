@@ -16,6 +16,8 @@ const (
 	quietRate = 32 << 10
 	// slack is the share of a node's measured load that a move must gain, so that noise moves nothing.
 	slack = 0.25
+	// fullest is the most replicas that load may put on a node, as a multiple of the mean. Idle shards take disk too.
+	fullest = 1.25
 )
 
 // weigh turns shards' rates into weights: one for existing, and up to twice that, on average, for load.
@@ -40,9 +42,9 @@ type planner struct {
 	weights []float64
 	margin  float64
 
-	nodes    map[peer.NodeID]Node
-	load     map[peer.NodeID]float64
-	incoming map[peer.NodeID]int
+	nodes          map[peer.NodeID]Node
+	load           map[peer.NodeID]float64
+	held, incoming map[peer.NodeID]int
 }
 
 func newPlanner(view *View, rates []float64, up, dead func(peer.NodeID) bool) *planner {
@@ -58,10 +60,11 @@ func newPlanner(view *View, rates []float64, up, dead func(peer.NodeID) bool) *p
 }
 
 func (p *planner) tally() {
-	p.load, p.incoming = map[peer.NodeID]float64{}, map[peer.NodeID]int{}
+	p.load, p.held, p.incoming = map[peer.NodeID]float64{}, map[peer.NodeID]int{}, map[peer.NodeID]int{}
 	for shard, placement := range p.view.Placement {
 		for _, id := range placement.wanted() {
 			p.load[id] += p.weights[shard]
+			p.held[id]++
 			if !slices.Contains(placement.Holders, id) {
 				p.incoming[id]++
 			}
@@ -218,12 +221,14 @@ func (p *planner) balanceOne() bool {
 		shard    int
 		from, to peer.NodeID
 	}
+	receivers := count(p.view.Nodes, func(n Node) bool { return p.receives(n.ID) })
+	most := fullest * float64(len(p.view.Placement)*p.view.Copies()) / float64(max(receivers, 1))
 	for shard, placement := range p.view.Placement {
 		if !p.movable(shard) {
 			continue
 		}
 		for _, to := range p.view.Nodes {
-			if !p.receives(to.ID) || placement.includes(to.ID) || p.incoming[to.ID] >= movesPerNode {
+			if !p.receives(to.ID) || placement.includes(to.ID) || p.incoming[to.ID] >= movesPerNode || float64(p.held[to.ID]) >= most {
 				continue
 			}
 			for _, from := range placement.Holders {

@@ -163,6 +163,21 @@ func TestAStormShardGetsItsLeaderAndItsNodesToItself(t *testing.T) {
 	}
 }
 
+func TestLoadDoesNotFillANodeWithIdleShards(t *testing.T) {
+	w := newWorld(20, 1, 5, 162)
+	for shard, p := range w.view.Placement {
+		if !slices.Contains(p.Holders, 1) {
+			w.rates[shard] = 1e6 * float64(shard%2)
+		}
+	}
+	w.settle(t)
+	for id, held := range w.replicas() {
+		if held > 51 {
+			t.Errorf("node %d holds %d replicas, where the mean is 40.5", id, held)
+		}
+	}
+}
+
 func TestLeadersReturnToTheirUsualNodes(t *testing.T) {
 	for _, nodes := range []int{5, 20} {
 		w := newWorld(nodes, 1, 5, 66)

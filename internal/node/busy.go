@@ -24,9 +24,15 @@ func newBusyMeter() *busyMeter { return &busyMeter{time.Now(), cpuTime(), readCo
 // read returns the share since the last call. The process's own use shows when it reaches a limit, such as a container's.
 // The cores' shows what the kernel, other programs and a hypervisor take from it.
 func (m *busyMeter) read() float64 {
+	const idle = 0.03 // of one core. Reading the cores' times would be much of such a node's work
 	before := *m
-	*m = *newBusyMeter()
-	share := float64(m.used-before.used) / float64(m.at.Sub(before.at)) / float64(cores.All)
+	m.at, m.used = time.Now(), cpuTime()
+	used := float64(m.used-before.used) / float64(m.at.Sub(before.at))
+	share := used / float64(cores.All)
+	if used < idle {
+		return share
+	}
+	m.cores = readCoreTimes()
 	if total := m.cores.total - before.cores.total; total > 0 {
 		share = max(share, 1-(m.cores.idle-before.cores.idle)/total)
 	}

@@ -50,6 +50,7 @@ func (s *services) start(n *Node) error {
 	n.scaleCaches.Store(new(func(share float64) {
 		s.store.ScaleCaches(share)
 		router.Leader.ScaleCaches(share)
+		router.ScaleCaches(share)
 	}))
 	record := attempts.New(n.Memory)
 	record.Mount(n.Operator, n.Cluster)
@@ -80,7 +81,7 @@ func (s *services) start(n *Node) error {
 // replyMemory is larger on a relay, whose other caches stay empty.
 func (n *Node) replyMemory() int64 {
 	if n.Relay {
-		return n.Memory / 4
+		return n.Memory / 6
 	}
 	return n.Memory / 64
 }

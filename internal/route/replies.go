@@ -1,7 +1,6 @@
 package route
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +27,8 @@ const (
 	popularFrom = 3
 	// A kept reply takes at most a quarter of the cache, and this many bytes.
 	largestReply = 16 << 20
+	// parallelFetches bounds the replies that are on their way into memory. Others are passed through meanwhile.
+	parallelFetches = 4
 	// keptNumber stands for the table's number in a kept reply.
 	keptNumber = 0
 )
@@ -47,6 +49,8 @@ type replyCache struct {
 	kept     cache.Cache[string, *keptReply]
 	checkers []checker // by shard
 	fetches  singleflight.Group
+	fetching *semaphore.Weighted
+	loans    loans
 
 	// comings counts recent requests: a hash in the high bits, and the count in the low byte. A collision starts a count again.
 	comings [4096]atomic.Uint64
@@ -63,7 +67,7 @@ type keptReply struct {
 }
 
 func newReplyCache(r *Router) *replyCache {
-	c := &replyCache{router: r, checkers: make([]checker, len(r.Shards())+1)}
+	c := &replyCache{router: r, fetching: semaphore.NewWeighted(parallelFetches), loans: loans{limit: r.Memory}, checkers: make([]checker, len(r.Shards())+1)}
 	c.kept = cache.New[string](r.Memory, func(k *keptReply) int {
 		return len(k.key) + cap(k.parts) + proto.Size(k.start) + 8*proto.Size(k.header) + 512
 	})
@@ -81,6 +85,9 @@ func newReplyCache(r *Router) *replyCache {
 	}
 	return c
 }
+
+// ScaleCaches bounds the kept replies to a share of their memory.
+func (r *Router) ScaleCaches(share float64) { r.replies.kept.Scale(share) }
 
 // answer returns nil unless every table of the call is popular and can be had.
 func (c *replyCache) answer(ctx context.Context, call *pb.TablesCall) Answer {
@@ -104,7 +111,7 @@ func (c *replyCache) answer(ctx context.Context, call *pb.TablesCall) Answer {
 	if checked == nil {
 		return nil
 	}
-	a := &keptAnswer{call: call}
+	a := &keptAnswer{call: call, loans: &c.loans}
 	for i, request := range call.Tables {
 		now := checked.standing(request)
 		reply, ok := c.kept.GetIfPresent(keys[i])
@@ -114,6 +121,9 @@ func (c *replyCache) answer(ctx context.Context, call *pb.TablesCall) Answer {
 			return nil
 		}
 		a.replies, a.positions = append(a.replies, reply), append(a.positions, max(reply.position, now.position))
+	}
+	if !c.loans.take(a.replies) {
+		return nil
 	}
 	return a
 }
@@ -150,6 +160,10 @@ func (k *keptReply) current(checked standing) bool {
 // fetchShared fetches a reply once for all who saw the same table, and keeps it. It returns nil if that fails.
 func (c *replyCache) fetchShared(ctx context.Context, key string, call *pb.TablesCall, checked *check) *keptReply {
 	reply, err, _ := c.fetches.Do(fmt.Sprint(checked.standing(call.Tables[0]).stamp, " ", key), func() (any, error) {
+		if !c.fetching.TryAcquire(1) {
+			return nil, errNotKept
+		}
+		defer c.fetching.Release(1)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)
 		defer cancel()
 		call.Applied, call.Stamp, call.Limit = checked.reply.Applied, true, uint64(min(largestReply, c.router.Memory/4))
@@ -205,48 +219,3 @@ func (c *replyCache) fetch(ctx context.Context, call *pb.TablesCall) (*keptReply
 	reply.parts, reply.position = parts, reply.start.Position
 	return reply, nil
 }
-
-// keptAnswer is kept replies, under one device's numbers and at the positions that were checked.
-type keptAnswer struct {
-	call      *pb.TablesCall
-	replies   []*keptReply
-	positions []uint64
-}
-
-func (a *keptAnswer) Next() (next []*pb.TableRequest) {
-	for _, reply := range a.replies {
-		next = append(next, reply.header.Next...)
-	}
-	return next
-}
-
-func (a *keptAnswer) Size() (snapshots, log uint64) {
-	for _, reply := range a.replies {
-		snapshots, log = snapshots+reply.header.SnapshotBytes, log+reply.header.LogBytes
-	}
-	return snapshots, log
-}
-
-func (a *keptAnswer) Refused() []*pb.TableEnd { return nil }
-
-func (a *keptAnswer) Write(w *bufio.Writer) error {
-	for i, reply := range a.replies {
-		if reply.start == nil {
-			continue
-		}
-		start := proto.CloneOf(reply.start)
-		start.Table, start.Position = a.call.Numbers[i], a.positions[i]
-		if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
-			return err
-		}
-		if _, err := w.Write(reply.parts); err != nil {
-			return err
-		}
-		if err := wire.WriteFrame(w, wire.TableEnd, &pb.TableEnd{Table: start.Table}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (a *keptAnswer) Close() error { return nil }

@@ -57,6 +57,8 @@ func TestANodeShortOfCPUPassesOnItsReadsAndLeaders(t *testing.T) {
 		}
 		return true
 	})
+	s.Eventually("it passes a read on", func() bool { return s.fresh(orders, slow) != "" && s.metric(slow, shed) > 0 })
+	before := s.metric(slow, shed)
 	for i := range 20 {
 		// The device's own upload to the table must be in what a peer sends.
 		store := device.NewLight()
@@ -66,8 +68,8 @@ func TestANodeShortOfCPUPassesOnItsReadsAndLeaders(t *testing.T) {
 			t.Fatalf("through the busy node a device holds %s, through another %s: %v", got, want, err)
 		}
 	}
-	if s.metric(slow, shed) == 0 {
-		t.Error("it passed no read on")
+	if s.metric(slow, shed) == before {
+		t.Error("it passed no read on after an upload")
 	}
 
 	// With a peer that hangs, it answers for itself.
