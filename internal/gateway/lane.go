@@ -17,6 +17,9 @@ import (
 // uploadLimit bounds a call to a leader that is reachable but does not answer.
 const uploadLimit = 20 * time.Second
 
+// gatherTime is the longest that an upload waits for those right behind it, which would otherwise wait for its commit and then their own.
+const gatherTime = 10 * time.Millisecond
+
 // lane is one request's business with one shard, so that a shard without a leader holds up no other.
 type lane struct {
 	*session
@@ -45,8 +48,15 @@ func (l *lane) add(ctx context.Context, number uint32, submission *pb.Submission
 	if !l.uploading {
 		l.uploading = true
 		l.uploads.Add(1)
+		followed := l.body.Buffered() > 0
 		stack.Go(&l.workers, func() {
 			defer l.uploads.Done()
+			if followed {
+				select {
+				case <-l.received:
+				case <-time.After(gatherTime):
+				}
+			}
 			for answered := 0; ; {
 				queue, numbers := l.take(answered)
 				if len(queue) == 0 {

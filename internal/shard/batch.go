@@ -191,7 +191,9 @@ func (b *Batch) finish() ([]byte, error) {
 		}
 	}
 	for _, w := range b.writers {
-		w.write(b.Entry)
+		if err := w.write(b.Entry); err != nil {
+			return nil, err
+		}
 	}
 	b.Entry.SetChanges(b.history, b.Now)
 	return b.Entry.Encode()

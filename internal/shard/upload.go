@@ -75,6 +75,8 @@ type writerDraft struct {
 	storedTo uint64                  // the last number before this batch: the writer cannot have seen a later receipt
 	rows     []store.NumberedReceipt // to be written
 	changed  bool
+	// The stored rows of receipts have numbers above rowsAbove, up to rowsTo.
+	rowsAbove, rowsTo uint64
 
 	// Few uploads are repeats, so rows are indexed only when one may be.
 	byNumber map[uint64]int
@@ -91,8 +93,7 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		receipt, err := b.applyEdits(u)
 		return u.redact(receipt), err
 	}
-	name := store.Writer{Region: up.Region, Device: u.Device, Number: up.Writer}
-	w, err := b.writer(name)
+	w, err := b.writer(store.Writer{Region: up.Region, Device: u.Device, Number: up.Writer})
 	if err != nil {
 		return nil, err
 	}
@@ -107,11 +108,6 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		through = min(through, up.Sequence-1)
 	}
 	if through > w.mark.Released {
-		if w.mark.HighestRow > w.mark.Released {
-			if err := b.Entry.DeleteReceipts(name, w.mark.Released, through); err != nil {
-				return nil, err
-			}
-		}
 		if w.mark.Released, w.changed = through, true; through == w.mark.Last {
 			w.mark.LastReceipt = nil
 		}
@@ -141,12 +137,16 @@ func (w *writerDraft) last() store.NumberedReceipt {
 	return store.NumberedReceipt{Sequence: w.mark.Last, Sum: w.mark.LastSum, Receipt: w.mark.LastReceipt}
 }
 
-func (w *writerDraft) write(e *store.Entry) {
+func (w *writerDraft) write(e *store.Entry) error {
 	if w.changed {
 		trimUnused(w.mark)
 		e.SetMark(w.name, w.mark)
 	}
 	e.SetReceipts(w.name, slices.DeleteFunc(w.rows, func(r store.NumberedReceipt) bool { return r.Sequence <= w.mark.Released }))
+	if through := min(w.mark.Released, w.rowsTo); through > w.rowsAbove {
+		return e.DeleteReceipts(w.name, w.rowsAbove, through)
+	}
+	return nil
 }
 
 // receipt returns the receipt that the writer's upload with this number has had, or nil.
@@ -181,7 +181,7 @@ func (b *Batch) writer(name store.Writer) (*writerDraft, error) {
 		if err != nil {
 			return nil, err
 		}
-		w = &writerDraft{name: name, mark: mark, storedTo: mark.Last}
+		w = &writerDraft{name: name, mark: mark, storedTo: mark.Last, rowsAbove: mark.Released, rowsTo: mark.HighestRow}
 	}
 	b.writers[name], b.lastWriter = w, w
 	return w, nil

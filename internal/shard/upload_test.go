@@ -11,6 +11,7 @@ import (
 
 	"grouplog/internal/record"
 	"grouplog/internal/shard/shardtest"
+	"grouplog/internal/store"
 	"grouplog/internal/wire"
 	"grouplog/proto/pb"
 )
@@ -146,6 +147,27 @@ func TestShuffledNumbersApplyOnce(t *testing.T) {
 		}
 		if got := value(s, "a"); got != fmt.Sprint(len(positions)) {
 			t.Errorf("%d uploads, %d apart, added %s", len(positions), spread, got)
+		}
+	}
+}
+
+func TestOnlyReleasedReceiptsAreDeleted(t *testing.T) {
+	s := shardtest.New(t, 1, 32<<20)
+	submit := func(stored uint64, sequences ...uint64) {
+		var submissions []*pb.Submission
+		for i, sequence := range sequences {
+			upload, _ := s.Freeze(table.Region, edit(pb.Edit_PUT, "a", fmt.Sprint(sequence)))
+			upload.Sequence, upload.StoredThrough = sequence, stored*uint64(i+1)/uint64(len(sequences))
+			submissions = append(submissions, &pb.Submission{Device: "office", Upload: upload})
+		}
+		s.Submit(submissions...)
+	}
+	submit(0, 100, 400, 700, 1000, 1300)
+	submit(900, 1600, 1900, 2200)
+	for sequence := uint64(100); sequence < 2200; sequence += 300 {
+		receipt, err := s.Replicas[0].Receipt(store.Writer{Region: table.Region, Device: "office"}, sequence)
+		if s.Check(err); (receipt != nil) != (sequence > 900) {
+			t.Errorf("upload %d has the receipt %v", sequence, receipt)
 		}
 	}
 }
