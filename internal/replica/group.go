@@ -30,17 +30,17 @@ type group struct {
 	unsaved bool   // state goes into the next batch
 	batch   uint64 // the last batch that this replica's promises depend on
 
-	raft      *raft.RawNode // nil once the replica is destroyed
-	touched   bool
-	countedIn time.Time // the pacer's
-	leader    replicaID
-	role      raft.StateType
-	lead      *leadership // set while this replica leads
-	gone      []replicaID // members whose nodes no longer have them
-	lazy      indexRange  // acknowledgements that may wait
-	election  election
-	doubt     doubt
-	reads     reads
+	raft     *raft.RawNode // nil once the replica is destroyed
+	touched  bool
+	load     shardLoad
+	leader   replicaID
+	role     raft.StateType
+	lead     *leadership // set while this replica leads
+	gone     []replicaID // members whose nodes no longer have them
+	lazy     indexRange  // acknowledgements that may wait
+	election election
+	doubt    doubt
+	reads    reads
 	// handedTerm is the last term that a leader told this replica to stand in.
 	handedTerm uint64
 
@@ -246,15 +246,16 @@ func (g *group) setHardState(hs *pb.HardState) {
 }
 
 func (g *group) appendEntries(entries []*pb.Entry) {
-	slots := make([]*slot, len(entries))
+	slots, bytes := make([]*slot, len(entries)), 0
 	for i, e := range entries {
 		slots[i] = newSlot(e)
+		bytes += int(slots[i].size)
 	}
 	first := entries[0].GetIndex()
 	g.log.put(first, slots)
 	g.h.writer.add(logChange{shard: g.shard, first: first, entries: entries, slots: slots})
 	g.save()
-	g.h.pacer.countEntries(g, g.h.now)
+	g.h.pacer.countEntries(g, bytes, g.h.now)
 	g.checkDoubt()
 }
 

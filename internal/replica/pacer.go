@@ -15,6 +15,9 @@ const (
 	busyAskers   = 3
 	// eagerBytes of entries are worth a write and a frame of their own.
 	eagerBytes = 256 << 10
+	// A shard is hot if it gets hotBytes of entries in one loadWindow. Its entries do not wait for the beat: it has only
+	// one under way at a time, so the beat would bound its writes.
+	hotBytes = 2 << 20
 	// slowSync is an fsync that frames do not wait for.
 	slowSync = 10 * time.Millisecond
 )
@@ -26,6 +29,7 @@ type pacer struct {
 	armed bool
 	last  time.Time // the latest beat
 	flush bool      // send now, whatever the load
+	hot   bool      // a hot shard's entry waits to be written
 
 	window    time.Time // when the present load window began
 	active    int       // shards that got entries in it
@@ -58,16 +62,27 @@ func (p *pacer) countBarrier(asker NodeID, now time.Time) {
 	}
 }
 
-// countEntries notes that entries reached g.
-func (p *pacer) countEntries(g *group, now time.Time) {
+// shardLoad is what the pacer knows of one shard.
+type shardLoad struct {
+	window   time.Time // the last load window in which it got entries
+	bytes    int       // of those
+	hotUntil time.Time
+}
+
+// countEntries notes that entries of this many bytes reached g.
+func (p *pacer) countEntries(g *group, bytes int, now time.Time) {
 	p.moveWindow(now)
-	if g.countedIn.Equal(p.window) {
-		return
+	load := &g.load
+	if !load.window.Equal(p.window) {
+		load.window, load.bytes = p.window, 0
+		if p.active++; p.active == g.h.shardsForBusy() {
+			p.busyUntil = now.Add(2 * loadWindow)
+		}
 	}
-	g.countedIn = p.window
-	if p.active++; p.active == g.h.shardsForBusy() {
-		p.busyUntil = now.Add(2 * loadWindow)
+	if load.bytes += bytes; load.bytes >= hotBytes {
+		load.hotUntil = now.Add(2 * loadWindow)
 	}
+	p.hot = p.hot || now.Before(load.hotUntil)
 }
 
 // shardsForBusy is busyShards, or less in a cluster so large that each node holds only a few.
@@ -81,7 +96,7 @@ func (h *Host) shardsForBusy() int {
 // beat is called as the writer wakes. Frames wait for its fsync, and then carry the acknowledgements too, unless
 // there is nothing to write or the disk is slow.
 func (p *pacer) beat(now time.Time, w *writer) {
-	p.last, p.armed = now, false
+	p.last, p.armed, p.hot = now, false, false
 	p.flush = !w.needed || w.syncTime > slowSync
 }
 
@@ -95,7 +110,7 @@ func (h *Host) pace() bool {
 	}
 	writing := !w.since.IsZero()
 	next := p.last.Add(h.cfg.Linger)
-	eager := !p.busy(h.now) || !h.now.Before(next) || w.bytes >= eagerBytes
+	eager := !p.busy(h.now) || !h.now.Before(next) || w.bytes >= eagerBytes || p.hot
 	switch {
 	case eager && w.needed:
 		signal(w.wake)
