@@ -7,7 +7,7 @@
 **What counts as load.** A shard weighs 1, plus its share of the bytes applied, scaled so that load is at most two thirds of the total. Counting alone leaves a storm shard's leader with its usual 13 shards of 66 on five nodes; with weights it keeps at most 2, and on twenty nodes the storm's holders keep at most 5 other replicas against a mean of 16 (`plan_test.go`).
 Load alone would let an idle cluster pile everything on one node. A move must gain a quarter of a node's measured load, which 20% noise never reached in 100 rounds.
 Reads were at first assumed to follow writes, which `first-sync` shows to be false: it serves 150 bytes for each one written. Bytes served by any replica now count at an eighth of bytes applied.
-The eighth is an estimate from CPU per reconnect with and without uploads; no other weight was tried. Load still ignores a machine's speed, which [cost the 60 s window](scale.md).
+The eighth is an estimate from CPU per reconnect with and without uploads; no other weight was tried. Bytes ignore a machine's speed, which [cost the 60 s window](scale.md), so leaders now also [follow CPU](slow-machine.md).
 
 **A wrong guess.** The first drain check only counted live nodes against a majority. A property test found it accepting a drain that could never finish: four nodes, three copies, and the only spare one down. The check now plays the planner's moves on a copy; 20,000 random histories pass.
 

@@ -17,3 +17,5 @@ The first version left a returning shard away whenever that evened out load, eve
 | after | 0.27 | 10.30 | 0.19 s |
 
 The forwarding has gone, but these runs show no gain in total CPU. Most of that time is the deciding itself, which only moved. It needs measuring on a quiet machine.
+
+Tablets now learn the usual leader even while another node stands in, and leaders also [follow CPU](slow-machine.md).

@@ -106,6 +106,25 @@ func TestReplicasLeaveANodeThatStaysDeadAndKeepToTheirZones(t *testing.T) {
 	load.progresses()
 }
 
+func TestASpareNodeThatJoinsGetsItsShareOfReplicasAndLeaders(t *testing.T) {
+	t.Parallel()
+	c := localcluster.ForTest(t, localcluster.Options{Nodes: 4, Copies: 3, Shards: 14})
+	load := startLoad(t, fullAccess(t, c, "d"))
+	_, err := c.Add(within(t), false)
+	must(t, err)
+	eventually(t, func() string {
+		s := status(t, c)
+		for _, n := range s.Nodes {
+			if !s.Settled || n.Replicas < 8 || n.Replicas > 11 || n.Leaders < 2 {
+				return fmt.Sprintf("%s holds %d of 48 replicas and leads %d of 16 shards", n.Name, n.Replicas, n.Leaders)
+			}
+		}
+		return ""
+	})
+	must(t, c.Kill(0))
+	load.progresses()
+}
+
 func TestLeadersSpreadAgainAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{Shards: 16})

@@ -1210,7 +1210,7 @@ type Hello struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Roster        uint64                 `protobuf:"fixed64,2,opt,name=roster,proto3" json:"roster,omitempty"`
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"` // every node, sent only if the device's roster is out of date
-	Home          uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`          // how many of the first addresses hold the device's home region; the very first leads it
+	Home          uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`          // how many of the first addresses hold the device's home region; the very first usually leads it
 	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`   // tells apart clusters that have the same epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
