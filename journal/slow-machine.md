@@ -40,3 +40,5 @@ The gain is small because this data fits in memory: planning was a tenth of a he
 In a model with noise of five points, a machine of half the speed is under 75% after six seconds, and at most two leaders move in ten steady minutes (`ballast_test.go`). The other was not built.
 
 **The usual leader in `Hello`.** Replies used to name the present leader. A tablet that synced during a hand-over then went to the stand-in at its next shift, so one storm's imbalance would have been copied into the next.
+
+**Checking it.** Nodes on one machine never pass work on, so `sim chaos` would not have covered this. With nodes that feign their CPU, six seeds held every promise. With the peer's wait for the index taken out, three of the same six broke P6.
