@@ -97,7 +97,7 @@ func (b *Batch) table(name record.Table) (*tableDraft, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &tableDraft{Table: stored, number: len(b.tables), info: stored.Info, groups: map[uint64]*groupDraft{}, records: map[string]*recordDraft{}}
+	t := &tableDraft{Table: stored.ForOneReader(), number: len(b.tables), info: stored.Info, groups: map[uint64]*groupDraft{}, records: map[string]*recordDraft{}}
 	t.keepServer = b.leader.keepServer(name)
 	b.tables[name] = t
 	return t, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"grouplog/internal/record"
 	"grouplog/internal/wire"
@@ -66,10 +67,10 @@ func (p *page) run(group uint64) *run {
 }
 
 // pagesInHand are the pages that one reader has lately used, each in the place that its number gives.
-type pagesInHand [32]*page
+type pagesInHand [32]atomic.Pointer[page]
 
 // ForOneReader returns a view of t that asks the cache for a page once, and not once for each group. The cache keeps what is most
-// often asked for, and would otherwise take one tablet for many. The view must not be used concurrently.
+// often asked for: it would take one tablet for many, and a page that it turned down would be read again for each group.
 func (t *Table) ForOneReader() *Table {
 	own := &struct {
 		Table
@@ -79,15 +80,17 @@ func (t *Table) ForOneReader() *Table {
 	return &own.Table
 }
 
-func (s *Shard) page(t *Table, number uint64) (_ *page, err error) {
+func (s *Shard) page(t *Table, number uint64) (*page, error) {
 	if t.inHand == nil {
 		return s.cachedPage(t, number)
 	}
 	held := &t.inHand[number%uint64(len(t.inHand))]
-	if *held == nil || (*held).number != number {
-		*held, err = s.cachedPage(t, number)
+	if p := held.Load(); p != nil && p.number == number {
+		return p, nil
 	}
-	return *held, err
+	p, err := s.cachedPage(t, number)
+	held.Store(p)
+	return p, err
 }
 
 func (s *Shard) cachedPage(t *Table, number uint64) (*page, error) {
