@@ -35,6 +35,7 @@ type race struct {
 	running int     // dials and handshakes
 	current *conn   // the latest handshake, while it runs
 	spare   []*conn // dialled, in case the current handshake fails
+	refused *conn   // turned away by its node, after which nothing more is started
 }
 
 // step is the end of a dial or a handshake.
@@ -47,6 +48,9 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 	raceCtx, cancel := context.WithCancel(ctx)
 	r := &race{client: c, ctx: raceCtx, untried: addresses, steps: make(chan step, 2*len(addresses)), hedge: time.NewTimer(dialHedge)}
 	defer r.finish(cancel)
+	if c.waited() > 0 { // in an overload, a late node is far more often busy than frozen
+		r.rivals = 2
+	}
 	var cause error
 	for r.advance(); r.running > 0; {
 		select {
@@ -57,10 +61,9 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 				r.spare = append(r.spare, s.conn)
 				return nil, context.Cause(ctx)
 			case s.conn.turnedAway != nil:
-				c.passOver(addresses, s.conn.address)
-				c.avoid(s.conn.address)
-				c.sentAway()
-				return nil, s.conn.turnedAway
+				// A late node may have let the client in, and done its half of the handshake. It gets a little longer.
+				r.refused = s.conn
+				r.hedge.Reset(dialHedge)
 			case s.err != nil:
 				if !Distrusted(cause) {
 					cause = &LinkError{Address: s.conn.address, Err: s.err, Everywhere: true}
@@ -78,6 +81,9 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 				}
 			}
 		case <-r.hedge.C:
+			if r.refused != nil {
+				return nil, r.refusal(addresses)
+			}
 			if r.current == nil || !r.current.link.heard.Load() {
 				r.rivals++
 				r.advance()
@@ -91,8 +97,19 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*conn, error)
 			}
 		}
 	}
+	if r.refused != nil {
+		return nil, r.refusal(addresses)
+	}
 	c.pardon()
 	return nil, cause
+}
+
+// refusal ends a race in which a node has turned the client away. The next begins at the node after it.
+func (r *race) refusal(addresses []string) error {
+	r.client.passOver(addresses, r.refused.address)
+	r.client.avoid(r.refused.address)
+	r.client.sentAway()
+	return r.refused.turnedAway
 }
 
 // passOver avoids the nodes before the one that answered. They were dead or late, which counts against them only now
@@ -109,6 +126,7 @@ var errLinkIsBack = errors.New("the link has just come back")
 func (r *race) advance() {
 	r.current = nil
 	switch {
+	case r.refused != nil:
 	case len(r.spare) > 0:
 		r.current, r.spare = r.spare[0], r.spare[1:]
 		r.hedge.Reset((r.current.roundTrip*5/4 + handshakeHedge) << min(r.rivals, 4))

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,13 +25,19 @@ type door struct {
 	budgets    *admission.Control
 	handshakes atomic.Int64
 	waited     atomic.Value // the latest request's header
+	knocked    atomic.Value // a func() to call at each knock
 }
 
 func openDoor(t *testing.T) *door {
 	d := &door{budgets: admission.New(64 << 20)}
 	d.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { d.waited.Store(r.Header.Get(wire.WaitedHeader)) }))
 	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets.Connections), SocketContext, log.New(io.Discard, "", 0)
-	d.TLS = PaceHandshakes(&tls.Config{VerifyConnection: func(tls.ConnectionState) error { d.handshakes.Add(1); return nil }}, d.budgets, func() bool { return true })
+	d.TLS = PaceHandshakes(&tls.Config{VerifyConnection: func(tls.ConnectionState) error { d.handshakes.Add(1); return nil }}, d.budgets, func() bool {
+		if knocked, ok := d.knocked.Load().(func()); ok {
+			knocked()
+		}
+		return true
+	})
 	d.StartTLS()
 	t.Cleanup(d.Close)
 	return d
@@ -99,5 +106,17 @@ func TestAHandshakeThatCannotStartInTimeIsTurnedAway(t *testing.T) {
 	}
 	if err := clientOf(t, d)(); wire.RefusalFor(err).Code != wire.CodeOverloaded || d.handshakes.Load() != 0 {
 		t.Errorf("%v, after %d handshakes", err, d.handshakes.Load())
+	}
+}
+
+func TestALateHandshakeIsNotGivenUpForARivalsNotice(t *testing.T) {
+	late, full := openDoor(t), openDoor(t)
+	full.fill(t)
+	// The late node goes on only once the client has knocked at the other, and has had time to be turned away.
+	knocked := make(chan struct{})
+	full.knocked.Store(sync.OnceFunc(func() { time.AfterFunc(50*time.Millisecond, func() { close(knocked) }) }))
+	late.knocked.Store(func() { <-knocked })
+	if err := clientOf(t, late, full)(); err != nil || late.handshakes.Load() != 1 {
+		t.Errorf("%v, after %d handshakes", err, late.handshakes.Load())
 	}
 }
