@@ -93,7 +93,7 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 	defer func() { steps.close(err) }()
 
 	p := newPart(r, workload.Part{Index: o.Number, Count: o.Parts}, operator, dir)
-	p.meet = steps.meetings(partsMet, o.Parts)
+	p.meet = steps.meetings(partsMet, o.Parts, p.leads())
 	var w *window
 	var start time.Time
 	var record *partRecord
@@ -116,7 +116,7 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 func (o *MachineOptions) loadCluster(ctx context.Context, p *part, steps *rendezvous) error {
 	if o.Number < o.Loaders {
 		loader := newPart(p.run, workload.Part{Index: o.Number, Count: o.Loaders}, p.operator, p.dir)
-		loader.meet = steps.meetings(loadersMet, o.Loaders)
+		loader.meet = steps.meetings(loadersMet, o.Loaders, loader.leads())
 		if err := loader.loadCluster(ctx); err != nil {
 			return err
 		}

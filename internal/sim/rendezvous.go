@@ -16,12 +16,15 @@ import (
 	"grouplog/proto/pb"
 )
 
-// The machines of a run keep in step through counters in one ordinary record of the cluster under test. They exchange
+// The machines of a run keep in step through counters in two ordinary records of the cluster under test. They exchange
 // nothing else.
 const (
 	stepRegion, stepType, stepRecord = "sim", "step", "counters"
+	// Arrivals at meetings are counted in a table that only one machine reads, since a read costs as much as the
+	// table's log is long.
+	arrivalType = "arrival"
 
-	loadersMet       = "loaded" // arrivals of loaders at all their meetings so far
+	loadersMet       = "loaded" // the loaders' meetings so far, or the arrivals at them
 	partsMet         = "met"    // the same of all parts
 	partsPrepared    = "prepared"
 	serversRestarted = "restarted"
@@ -72,6 +75,7 @@ func join(ctx context.Context, o *operator, name string, run uint32, machines in
 		{Type: stepType, Id: stepRecord, Fields: described, RequireHash: new(uint64)}, // only the first to join gets this
 		{Type: stepType, Id: stepRecord, Op: pb.Edit_PATCH, Fields: described, Require: described},
 		{Type: stepType, Id: name, Fields: described, RequireHash: new(uint64)},
+		{Type: arrivalType, Id: stepRecord, Fields: described, RequireHash: new(uint64)},
 	})
 	for _, outcome := range receipt.GetOutcomes() {
 		switch outcome.Edit {
@@ -93,15 +97,17 @@ func (r *rendezvous) close(failure error) {
 	defer r.giveUp()
 	defer time.AfterFunc(farewell, r.giveUp).Stop()
 	if failure != nil && !errors.Is(failure, errOtherFailed) {
-		_ = r.add(failures, 1) // the failure itself is the news
+		_ = errors.Join(r.add(failures, 1), r.addIn(arrivalType, failures, 1)) // the failure itself is the news
 	}
 	_ = r.sender.Close() // every upload has been waited for
 	r.reader.Close()
 }
 
-func (r *rendezvous) add(counter string, n int64) error {
+func (r *rendezvous) add(counter string, n int64) error { return r.addIn(stepType, counter, n) }
+
+func (r *rendezvous) addIn(table, counter string, n int64) error {
 	field := &pb.Field{Name: counter, Value: strconv.AppendInt(nil, n, 10)}
-	receipt, err := r.sender.Do(stepRegion, []*pb.Edit{{Type: stepType, Id: stepRecord, Op: pb.Edit_ADD, Fields: []*pb.Field{field}}})
+	receipt, err := r.sender.Do(stepRegion, []*pb.Edit{{Type: table, Id: stepRecord, Op: pb.Edit_ADD, Fields: []*pb.Field{field}}})
 	if err == nil && len(receipt.Outcomes) > 0 {
 		err = wire.ErrorOf(receipt.Outcomes[0].Rejection)
 	}
@@ -110,9 +116,13 @@ func (r *rendezvous) add(counter string, n int64) error {
 
 // await waits for a counter to reach a value, and returns it.
 func (r *rendezvous) await(ctx context.Context, counter string, atLeast int) (int64, error) {
+	return r.awaitIn(ctx, stepType, counter, atLeast, r.poll)
+}
+
+func (r *rendezvous) awaitIn(ctx context.Context, table, counter string, atLeast int, poll time.Duration) (int64, error) {
 	backoff := exchange.Backoff{Patience: absence}
 	for began := time.Now(); ; {
-		counters, err := r.read(ctx)
+		counters, err := r.read(ctx, table)
 		switch {
 		case err != nil:
 			if err := backoff.Wait(ctx, err); err != nil {
@@ -125,7 +135,7 @@ func (r *rendezvous) await(ctx context.Context, counter string, atLeast int) (in
 			return counters[counter], nil
 		}
 		backoff.Reset()
-		if !link.SleepUntil(ctx, time.Now().Add(min(max(r.poll, time.Since(began)/8), longestPoll))) {
+		if !link.SleepUntil(ctx, time.Now().Add(min(max(poll, time.Since(began)/8), longestPoll))) {
 			return 0, ctx.Err()
 		}
 	}
@@ -140,12 +150,23 @@ func (r *rendezvous) meet(ctx context.Context, counter string, atLeast int) erro
 	return err
 }
 
-// meetings returns a function that returns when each of so many machines has called its own as often.
-func (r *rendezvous) meetings(counter string, machines int) func(context.Context) error {
-	arrivals := 0
+// meetings returns a function that returns when each of so many machines has called its own as often. One of them
+// must be the chair, who counts the arrivals and ends each meeting.
+func (r *rendezvous) meetings(counter string, machines int, chair bool) func(context.Context) error {
+	held := 0
 	return func(ctx context.Context) error {
-		arrivals += machines
-		return r.meet(ctx, counter, arrivals)
+		held++
+		if err := r.addIn(arrivalType, counter, 1); err != nil {
+			return err
+		}
+		if !chair {
+			_, err := r.await(ctx, counter, held)
+			return err
+		}
+		if _, err := r.awaitIn(ctx, arrivalType, counter, held*machines, shortestPoll); err != nil {
+			return err
+		}
+		return r.add(counter, 1)
 	}
 }
 
@@ -161,10 +182,10 @@ func (r *rendezvous) awaitStart(ctx context.Context) (time.Time, error) {
 	return time.Now().Add(wait), nil
 }
 
-func (r *rendezvous) read(ctx context.Context) (map[string]int64, error) {
+func (r *rendezvous) read(ctx context.Context, table string) (map[string]int64, error) {
 	var record struct {
 		Counters map[string]int64 `json:"fields"`
 	}
-	err := r.reader.Do(ctx, office.Call{Path: []string{"tables", stepRegion, stepType, "records", stepRecord}}, &record)
+	err := r.reader.Do(ctx, office.Call{Path: []string{"tables", stepRegion, table, "records", stepRecord}}, &record)
 	return record.Counters, err
 }
