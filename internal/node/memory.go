@@ -14,30 +14,25 @@ import (
 // and takes from the caches what requests need.
 func (n *Node) governMemory(ctx context.Context) {
 	self := process.Process{Pid: int32(os.Getpid())}
-	heap := []metrics.Sample{
-		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"},
-		{Name: "/gc/cycles/total:gc-cycles"},
-	}
 	ticker := time.NewTicker(time.Second / 2)
 	defer ticker.Stop()
 	caches := cacheShare{share: 1}
 	for limit, percent := int64(0), 0; ; {
-		metrics.Read(heap)
+		heap := readHeap()
 		var uncounted int64
 		if memory, err := self.MemoryInfo(); err == nil {
-			uncounted = int64(memory.RSS) - int64(heap[0].Value.Uint64()-heap[1].Value.Uint64())
+			uncounted = int64(memory.RSS) - heap.mapped
 		}
-		live, allowed := int64(heap[2].Value.Uint64()), heapLimit(n.Memory, uncounted)
+		allowed := heapLimit(n.Memory, uncounted)
 		if scale := n.scaleCaches.Load(); scale != nil {
-			(*scale)(caches.next(heap[3].Value.Uint64(), live, allowed))
+			(*scale)(caches.next(heap.collections, heap.live, allowed))
 		}
-		// A limit that leaves no room has the collector take the cores, so that requests pile up and need still more.
 		// Either setting stops the world, so each moves in steps.
-		if next := max(allowed, live+live/2); max(next-limit, limit-next) > n.Memory/64 && os.Getenv("GOMEMLIMIT") == "" {
+		if next := max(allowed, heap.leastLimit()); max(next-limit, limit-next) > n.Memory/64 && os.Getenv("GOMEMLIMIT") == "" {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
-		if next := gcPercent(live); next != percent && os.Getenv("GOGC") == "" {
+		if next := gcPercent(heap.live); next != percent && os.Getenv("GOGC") == "" {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
@@ -49,6 +44,28 @@ func (n *Node) governMemory(ctx context.Context) {
 	}
 }
 
+// heapState is the runtime's account of its memory.
+type heapState struct {
+	mapped      int64 // all that its limit counts
+	overhead    int64 // of that, what can hold no object: stacks, its own tables, and the gaps in spans
+	live        int64 // as of the last collection
+	collections int64
+}
+
+func readHeap() heapState {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	mapped := value(0) - value(1)
+	return heapState{mapped: mapped, overhead: mapped - value(2) - value(3), live: value(4), collections: value(5)}
+}
+
+// leastLimit leaves room for garbage. With none the collector would never stop, and requests would pile up and need still more.
+func (h heapState) leastLimit() int64 { return h.overhead + h.live + h.live/3 }
+
 // heapLimit keeps the resident memory within budget. The runtime counts neither the program's text nor, in a build with cgo, the
 // database's cache and what malloc wastes on it. A tenth is left for bursts, which outrun the collector.
 func heapLimit(budget, uncounted int64) int64 {
@@ -58,12 +75,12 @@ func heapLimit(budget, uncounted int64) int64 {
 // cacheShare is how much of their sizes the caches may use.
 type cacheShare struct {
 	share       float64
-	collections uint64
+	collections int64
 }
 
 // next moves the share so that the live heap takes at most three fifths of the limit. Only a collection measures that heap, so it
 // moves once for each: a second step on the same figure would empty the caches just when a storm is at its height.
-func (c *cacheShare) next(collections uint64, live, limit int64) float64 {
+func (c *cacheShare) next(collections, live, limit int64) float64 {
 	const (
 		liveShare   = 0.6
 		cachesShare = 0.4  // of the limit, roughly, when they are full

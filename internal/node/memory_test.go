@@ -1,6 +1,11 @@
 package node
 
-import "testing"
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+)
 
 func TestTheHeapLeavesRoomForWhatTheRuntimeDoesNotCount(t *testing.T) {
 	const budget = 2000 << 20
@@ -41,4 +46,24 @@ func TestOneMeasureOfTheHeapShrinksTheCachesOnlyOnce(t *testing.T) {
 			t.Fatalf("a heap that is a little too large leaves the caches %v of their sizes", share)
 		}
 	}
+}
+
+// The runtime takes its overhead out of the limit first, so a limit that only the live heap fits has it collect without end.
+func TestTheLeastLimitLeavesTheCollectorRoom(t *testing.T) {
+	var sparse [][]byte // one object in each span, as a cache that has shrunk leaves them
+	all := make([][]byte, 1<<18)
+	for i := range all {
+		if all[i] = make([]byte, 1<<10); i%8 == 0 {
+			sparse = append(sparse, all[i])
+		}
+	}
+	clear(all)
+	runtime.GC()
+	heap := readHeap()
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(heap.leastLimit()))
+	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	if metrics.Read(goal); int64(goal[0].Value.Uint64()) < heap.live+heap.live/8 {
+		t.Errorf("the next collection is due at %d bytes, with %d live", goal[0].Value.Uint64(), heap.live)
+	}
+	runtime.KeepAlive(sparse)
 }
