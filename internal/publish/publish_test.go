@@ -129,9 +129,7 @@ func playHistory(t *testing.T, rng *rand.Rand) {
 		case n < 61:
 			s.Crash(1 + rng.IntN(2))
 		case n < 62:
-			r := s.Replicas[rng.IntN(3)]
-			s.Check(r.Flush())
-			s.Check(r.Store.MergePages(func() bool { return true }))
+			s.Check(s.Replicas[rng.IntN(3)].Flush())
 		case n < 64:
 			d := devices[rng.IntN(len(devices))]
 			d.needs, d.floor = randomNeeds(rng), 0

@@ -34,7 +34,6 @@ func (s *Shard) Apply(index uint64, data []byte) (accepted bool, err error) {
 	if counters.Horizon != s.counters.Horizon {
 		signal(s.store.chores)
 	}
-	s.store.logBytes.Add(counters.LogBytes - s.counters.LogBytes)
 	s.applied, s.counters = index, counters
 	if err = s.commitLocked(rows, arena); err == nil && s.checkpointDueLocked() {
 		err = s.checkpointLocked()

@@ -84,7 +84,6 @@ func (s *Shard) checkpointLocked() error {
 	}
 	for resident, table := range tables {
 		resident.current, resident.unsaved = table, nil
-		s.newlyPaged[table.Name] = struct{}{}
 	}
 	s.saved = state
 	s.forgetUnsavedLocked()
@@ -95,22 +94,9 @@ func (s *Shard) checkpointLocked() error {
 func encodeHeads(groups []*Group) []byte {
 	value := make([]byte, 0, 24*len(groups))
 	for _, g := range groups {
-		value = appendHead(value, g.Head, g.page)
+		value = binary.AppendUvarint(g.append(value), g.page)
 	}
 	return value
-}
-
-func appendHead(dst []byte, head Head, page uint64) []byte {
-	return binary.AppendUvarint(head.append(dst), page)
-}
-
-// eachHead visits the groups in a shelf's row of heads.
-func eachHead(shelf uint64, value []byte, visit func(group uint64, head Head, page uint64)) error {
-	s := record.NewScanner(value)
-	for id := shelf*shelfSize + 1; s.More(); id++ {
-		visit(id, readHead(&s), s.Uvarint())
-	}
-	return s.Err()
 }
 
 // Flush makes everything applied so far durable.

@@ -39,8 +39,8 @@ func (s *Shard) Log(t *Table, g *Group, from, to, limit uint64) (Blocks, error) 
 	var blocks Blocks
 	if from < paged {
 		blocks = make(Blocks, 0, 4+len(recent))
-		err := s.eachRun(t, g, from, min(to, paged), func(r *run, end uint64) error {
-			piece := r.between(max(from, r.from), end)
+		err := s.eachRun(t, g, from, min(to, paged), func(r *run) error {
+			piece := r.between(max(from, r.from), min(to, r.to))
 			if blocks, size = append(blocks, piece), size+uint64(len(piece)); size > limit {
 				return ErrLogTooLong
 			}
@@ -59,31 +59,7 @@ func (s *Shard) Log(t *Table, g *Group, from, to, limit uint64) (Blocks, error) 
 }
 
 // eachRun visits the stored runs that hold g's versions after from, up to to, newest first.
-// Only the part of a run up to end counts; it may go on into what has been visited.
-func (s *Shard) eachRun(t *Table, g *Group, from, to uint64, visit func(r *run, end uint64) error) error {
-	for {
-		err := s.walkRuns(t, g, from, to, func(r *run) error {
-			end := min(to, r.to)
-			to = r.from
-			return visit(r, end)
-		})
-		if !errors.Is(err, ErrGone) {
-			return err
-		}
-		// The pages that this view of the table knows may have been merged into others.
-		latest, _, err := s.Table(t.Name)
-		if err != nil {
-			return err
-		}
-		now := latest.Group(g.ID)
-		if latest.incarnation != t.incarnation || now == nil || now.page == g.page {
-			return ErrGone
-		}
-		t, g = latest, now
-	}
-}
-
-func (s *Shard) walkRuns(t *Table, g *Group, from, to uint64, visit func(*run) error) error {
+func (s *Shard) eachRun(t *Table, g *Group, from, to uint64, visit func(*run) error) error {
 	number, next := g.page, g.paged()
 	if next-to > signpostVersions {
 		prefix := slices.Clip(s.groupKey(kindSignpost, t.Name, g.ID))
@@ -120,7 +96,7 @@ func (s *Shard) logBytesAt(t *Table, g *Group, version uint64) (size uint64, err
 	if paged := g.paged(); version >= paged {
 		return g.LogBytes - Blocks(g.recent[version-paged:]).Size(), nil
 	}
-	err = s.eachRun(t, g, version, version+1, func(r *run, _ uint64) error {
+	err = s.eachRun(t, g, version, version+1, func(r *run) error {
 		size = r.offset + uint64(len(r.between(r.from, version)))
 		return nil
 	})

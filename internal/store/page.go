@@ -93,27 +93,13 @@ func (s *Shard) page(t *Table, number uint64) (*page, error) {
 	return p, err
 }
 
-func (s *Shard) cachedPage(t *Table, number uint64) (*page, error) {
-	if p, ok := s.store.pages.GetIfPresent(t.pageKey(number)); ok {
+func (s *Shard) cachedPage(t *Table, number uint64) (p *page, err error) {
+	at := pageKey{tableKey{t.Name, t.incarnation}, number}
+	if p, ok := s.store.pages.GetIfPresent(at); ok {
 		return p, nil
 	}
-	p, err := s.storedPage(t, number)
-	if err == nil {
-		s.store.pages.Set(t.pageKey(number), p)
-	}
-	return p, err
-}
-
-func (t *Table) pageKey(number uint64) pageKey {
-	return pageKey{tableKey{t.Name, t.incarnation}, number}
-}
-
-func (s *Shard) pageRow(t *Table, number uint64) key {
-	return s.key(kindPage).table(t.Name).number(number)
-}
-
-func (s *Shard) storedPage(t *Table, number uint64) (p *page, err error) {
-	found, err := s.store.get(s.pageRow(t, number), func(value []byte) (err error) {
+	found, err := s.store.get(s.key(kindPage).table(t.Name).number(number), func(value []byte) (err error) {
+		pageBytesRead.Add(float64(len(value)))
 		p, err = parsePage(number, slices.Clone(value))
 		return err
 	})
@@ -123,29 +109,11 @@ func (s *Shard) storedPage(t *Table, number uint64) (p *page, err error) {
 	if !found {
 		return nil, ErrGone
 	}
-	pageBytesRead.Add(float64(p.stored))
+	s.store.pages.Set(at, p)
 	return p, nil
 }
 
-// signpost returns the key that points to r's page, or nil if r needs none.
-func (s *Shard) signpost(t *Table, r *run) key {
-	if r.from/signpostVersions == r.to/signpostVersions {
-		return nil
-	}
-	return s.groupKey(kindSignpost, t.Name, r.group).number(r.to)
-}
-
-// deletePage adds the deletion of a page and of its signposts to rows.
-func (s *Shard) deletePage(rows *writes, t *Table, p *page) {
-	rows.delete(s.pageRow(t, p.number))
-	for i := range p.runs {
-		if k := s.signpost(t, &p.runs[i]); k != nil {
-			rows.delete(k)
-		}
-	}
-}
-
-// pageWriter makes a table's next pages.
+// pageWriter moves groups' recent blocks into a table's next pages.
 type pageWriter struct {
 	shard *Shard
 	table *Table
@@ -162,7 +130,15 @@ func (w *pageWriter) add(g *Group) {
 			size += len(blocks[n])
 		}
 		to := version + uint64(n)
-		g.page = w.addRun(run{group: g.ID, previous: g.page, from: version, to: to, offset: offset}, blocks[:n])
+		for _, number := range [...]uint64{g.ID, g.page, version, to, offset, uint64(size)} {
+			w.open = binary.AppendUvarint(w.open, number)
+		}
+		for _, block := range blocks[:n] {
+			w.open = append(w.open, block...)
+		}
+		if g.page = w.table.lastPage + 1; version/signpostVersions != to/signpostVersions {
+			w.rows.set(w.shard.groupKey(kindSignpost, w.table.Name, g.ID).number(to), binary.AppendUvarint(nil, g.page))
+		}
 		if blocks, version, offset = blocks[n:], to, offset+uint64(size); len(w.open) >= pageBytes {
 			w.end()
 		}
@@ -170,25 +146,10 @@ func (w *pageWriter) add(g *Group) {
 	g.recent = nil
 }
 
-// addRun adds r, with these blocks, to the open page, and returns that page's number.
-func (w *pageWriter) addRun(r run, blocks Blocks) uint64 {
-	for _, number := range [...]uint64{r.group, r.previous, r.from, r.to, r.offset, blocks.Size()} {
-		w.open = binary.AppendUvarint(w.open, number)
-	}
-	for _, piece := range blocks {
-		w.open = append(w.open, piece...)
-	}
-	number := w.table.lastPage + 1
-	if k := w.shard.signpost(w.table, &r); k != nil {
-		w.rows.set(k, binary.AppendUvarint(nil, number))
-	}
-	return number
-}
-
 func (w *pageWriter) end() {
 	if len(w.open) > 0 {
 		w.table.lastPage++
-		w.rows.set(w.shard.pageRow(w.table, w.table.lastPage), w.open)
+		w.rows.set(w.shard.key(kindPage).table(w.table.Name).number(w.table.lastPage), w.open)
 		w.open = w.open[:0]
 	}
 }
@@ -211,8 +172,13 @@ func (s *Shard) sweepPages(name record.Table) error {
 		if slices.ContainsFunc(p.runs, func(r run) bool { return t.Group(r.group) == nil || r.to > t.Group(r.group).swept }) {
 			return io.EOF
 		}
-		s.deletePage(&rows, t, p)
-		s.store.freedBytes.Add(int64(p.stored))
+		rows.delete(k)
+		s.store.freedBytes.Add(int64(len(value)))
+		for _, r := range p.runs {
+			if r.from/signpostVersions != r.to/signpostVersions {
+				rows.delete(s.groupKey(kindSignpost, name, r.group).number(r.to))
+			}
+		}
 		return nil
 	})
 	if err != nil {

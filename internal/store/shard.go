@@ -52,7 +52,6 @@ type Shard struct {
 	hasChores    bool
 	overgrown    map[GroupKey]sighting
 	swept        map[record.Table]struct{}
-	newlyPaged   map[record.Table]struct{} // since their pages were last merged
 	written      map[record.Table]uint64
 	watchers     map[record.Table]map[chan<- struct{}]struct{}
 }
@@ -77,8 +76,7 @@ func (s *Store) Shard(id uint16) (*Shard, error) {
 	}
 	shard := &Shard{
 		store: s, id: id, overgrown: map[GroupKey]sighting{}, written: map[record.Table]uint64{},
-		swept: map[record.Table]struct{}{}, newlyPaged: map[record.Table]struct{}{},
-		watchers: map[record.Table]map[chan<- struct{}]struct{}{},
+		swept: map[record.Table]struct{}{}, watchers: map[record.Table]map[chan<- struct{}]struct{}{},
 	}
 	if err := shard.loadState(); err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)

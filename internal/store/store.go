@@ -68,10 +68,9 @@ type Store struct {
 	shards map[uint16]*Shard
 
 	shardCount   atomic.Int64
-	logBytes     atomic.Uint64 // applied since it was opened
-	freedBytes   atomic.Int64  // deleted since space was last reclaimed
-	calm         atomic.Bool   // little has been deleted lately
-	unsavedBytes atomic.Int64  // of all shards
+	freedBytes   atomic.Int64 // deleted since space was last reclaimed
+	calm         atomic.Bool  // little has been deleted lately
+	unsavedBytes atomic.Int64 // of all shards
 	flushMu      sync.Mutex
 }
 

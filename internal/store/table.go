@@ -173,10 +173,13 @@ func (e *tableEditor) absorb(kind byte, rest, value []byte) (err error) {
 		return err
 	}
 	if kind == kindHeads {
-		return eachHead(parseSmall(rest), value, func(id uint64, head Head, page uint64) {
+		s := record.NewScanner(value)
+		for id := parseSmall(rest)*shelfSize + 1; s.More(); id++ {
 			g := e.editGroup(id)
-			g.Head, g.page, e.lastPage = head, page, max(e.lastPage, page)
-		})
+			g.Head, g.page = readHead(&s), s.Uvarint()
+			e.lastPage = max(e.lastPage, g.page)
+		}
+		return s.Err()
 	}
 	g := e.editGroup(parseSmall(rest))
 	if rest[4] == catalogHoldings {

@@ -29,10 +29,9 @@ const (
 func (s *Store) Run(ctx context.Context) {
 	ticker := time.NewTicker(chorePeriod)
 	defer ticker.Stop()
-	var others sync.WaitGroup
-	defer others.Wait()
-	others.Go(func() { s.reclaim(ctx) })
-	others.Go(func() { s.mergeWhenQuiet(ctx) })
+	var reclaiming sync.WaitGroup
+	defer reclaiming.Wait()
+	reclaiming.Go(func() { s.reclaim(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
