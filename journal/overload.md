@@ -1,18 +1,78 @@
-# What overload wastes
+# What a cluster does when it is short of CPU
 
-**Problem.** Offered ten times what it can serve, a cluster should keep 80% of its best rate. [The runs](../docs/overload.md#measured) put three servers on one core of a busy machine, so the clock is rough and CPU is the better guide.
+**Problem.** Release 0.1.0 refused a request once 96 for each core were waiting for a commit, after its TLS handshake, with a time to return that was spaced at the rate of the last four seconds. That failed in three ways.
 
-| Build | Overloaded: seconds, CPU-ms | Paced: seconds, CPU-ms |
+- **Servers idled while tablets waited.** With the whole storm in a minute, the best run ended at 196 s and 419 tablets gave up. In a later one 5,702 did, while three servers sat near 50% behind two saturated ones ([the runs](scale.md)).
+- **One slow server shut every door,** because the others' counts filled with uploads for it.
+- **Refusals wasted handshakes.** An overloaded cluster kept 79% of its paced rate by the clock, and 74% by CPU. Handshakes were 23% of the CPU, about two a reconnect.
+
+## Options
+
+| Option | Cost | Outcome |
 |---|---|---|
-| e953fbe | 85, 3.99 | 65, 2.75 |
-| Just after 8fd46ed, with a profile running | Not noted, 3.87 | |
-| The same, without | 66, 3.21 | |
-| The same, skipping the handshake of a device that has hung up | 92, 3.34 | 52, 2.37 |
+| Skip the handshake of a device that has hung up | 3.34 CPU-ms a reconnect, against 3.21 | No gain, and not committed |
+| Hold every connection in an ordered queue | By estimate, the one-minute storm has 75,000 waiting: 25,000 on each of three survivors, which may open 14,000. A kill or a dropped link wastes the handshake anyway | Not built. A queue of two seconds is kept |
+| Close before the handshake | The device can neither be told when to return nor say how long it has waited, and without the latter some starved | Not built |
+| **Knock in the ClientHello, and answer with five bytes** | About 0.08 ms for a refusal, from a profile. The node keeps nothing for the device | Chosen |
 
-In the profile, handshakes were 23% of the CPU: 0.9 ms a reconnect, or about two each.
+A cheap refusal changes the rest. Devices can be called back three times as fast as they are served, so a misjudged rate no longer idles the node, and it can choose the oldest of those who come.
+It compares each with the last 128 arrivals, and admits a share that falls as its queue grows. Spreading needs no gossip: a newcomer is sent on at once, and every return is to the next node.
+Answering from the accept loop would save only the goroutine and the parsing, since most of a refusal is system calls. It was not built.
 
-**A wrong guess** was that the spare ones were for devices that had gone on to another node while their handshake queued. Polling the socket first gained nothing, and was not committed.
-The paced run is of that build; it queues few handshakes, so the change should not affect it.
+## How much to work on at once
 
-The likelier cause is that a crowded node closes the connection of a device that it sends away, so each return costs a handshake. Closing before the handshake would save that, but the device could then neither
-be told when to return nor say how long it has waited, and [without the latter some starved](scale.md). It was not tried.
+The count of waiting requests cannot tell a node's own shortage from a peer's. The time that ready goroutines wait for a core can, and it also sees a shared core and the collector.
+
+**The first version collapsed on separate machines** (`ded34fc`), though it had passed every run on one. All five servers were saturated for 180 s, and counted 460,000 finished requests for 120,000 tablets. Three mistakes fed each other:
+
+1. A turn ended after a second, whatever the request was waiting for. So about 2,400 requests on each node queued for commits, and some timed out.
+2. Uploads for a leader that was behind were refused inside the reply, after the other tables had been sent. Such a request counted as served, so the rate looked high and the door opened further.
+3. The limit moved by 15% every 50 ms, and swung between 64 and 860, probably with the garbage collections.
+
+The runs on one machine had missed it: in them only a fifth of the tablets had edits, and no server had more than one core. Giving every tablet edits did not reproduce it either.
+Since `fad0b21` a request keeps its turn while it waits for the cluster, a leader that is behind refuses the whole request before any work, and the limit is a constant over a smoothed delay, with no memory of its own.
+The one-minute storm on a shortened preparation then ended at 165 s with no failed tablet.
+
+## On one machine
+
+Five servers and 12,000 tablets at scale 0.02, with the four kills. One run each, on a busy machine, where the same run's CPU varies by a fifth. The figure is the p99 over the region floor, in seconds.
+
+| Servers | Load | 0.1.0's admission | This one |
+|---|---|--:|--:|
+| Sharing two cores | Every tablet has edits, in 25 s | 61.7, at 11.0 CPU-ms | 34.5, at 8.7 (`fad0b21`); 40.5, at 8.7 (first version) |
+| Four sharing a core, and one with a seventh of another | A fifth have edits, in 75 s | 9.0 | First version, aiming at a delay of 10, 50 and 200 ms: 8.9, 1.8, 5.3 |
+| A core each, slowed by the race detector | A fifth have edits, in 30 s | 53.9, with 2.5 GB | First version: 25.5, with 1.5 GB. With 0.1.0's tablets: 43.5 |
+| The same, one with half a core | A fifth have edits, in 120 s | 5.8 | First version: **14.9** at 10 ms, and **25.5** at 50 ms |
+
+The last row is a loss, and was not repeated with the final version. The slow server finished 50 requests a second with a long queue for its core, and 15 to 30 with a short one.
+The likely cause is that a short queue makes Raft's batches small, and the race detector multiplies what each batch costs. The run at 50 ms also overlapped another.
+At 200 ms, in the second row, the slow server fell so far behind that it refused every token.
+
+## Two more wastes
+
+- **A restarted node** shook hands with 700 tablets only to say that it was starting. It now takes a few, so that a lone caller still learns why.
+- **Rival handshakes.** A client gives a late node a rival after 0.3 s, and the rival's notice ended the first handshake, which had been paid for. A client now waits a little for it, and starts rivals later once it has been sent away.
+  In one overloaded run before and one after, refusals fell from 3.1 a tablet to 2.2.
+
+## The rate under overload
+
+[The runs](../docs/overload.md#measured) put three servers on one core. Seconds until all had finished, and CPU-ms a reconnect:
+
+| Build | Overloaded | Paced |
+|---|---|---|
+| `e953fbe`, with the simulator on the servers' core too | 85, 3.99 | 65, 2.75 |
+| Just after `8fd46ed`, likewise | 66, 3.21 | 52, 2.37 |
+| 0.1.0's admission, on `d416f27` | 66, 2.82 | 50, 2.14 |
+| First version, three pairs | 66, 2.96; 56, 2.68; 57, 2.63 | 46, 1.88; 44, 1.66; 52, 2.33 |
+| `fad0b21`, profiled | 62, 2.68 | 50, 2.13 |
+| With fewer rivals, before other changes were merged | 56, 2.47 | |
+| `440d31b`, three pairs | 66, 2.61; 56, 2.05; 66, 2.11 | 47, 1.86; 48, 2.01; 44, 1.60 |
+
+The overloaded runs became cheaper, but so did the paced ones, and 80% is not shown. What remains is two refusals for each tablet, about 0.16 ms, and uploads that are forwarded because a tablet got in away from its leader.
+Every later return avoids the first node, so it may be better to go back to the leader once all nodes are busy. That was not tried.
+
+## What the real one-minute storm showed
+
+At `7ca4047` the last tablet ended at 162 s, and all five servers were busy until 125 s. But 11 tablets gave up, and the p99 was 109 s where the median was 53.
+On four cores of its own, a saturated server's mean wait for a core was only about 5 ms, against 30 to 50 on one shared core. So the limit stood at 700 to 1,400 turns, nearly all waiting for commits.
+The floor under a leader's rate, 120 a second, was also above the real 50, so a slow leader's queue could reach 14 s before it refused, and uploads timed out. That leader's tablets probably made the tail.
