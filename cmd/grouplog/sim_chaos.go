@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -15,11 +16,15 @@ import (
 	"grouplog/internal/check/chaos"
 )
 
-const wideUsage = "also check the JSON interface and its feed, moves between regions, revocation"
+const (
+	wideUsage  = "also check the JSON interface and its feed, moves between regions, revocation"
+	crowdUsage = "add devices that knock, and crews that make the same requests"
+)
 
 func simChaosCommand() *cobra.Command {
 	var o chaos.Options
 	var seeds, parallel int
+	var oldTree string
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Check every promise on local servers while they fail",
@@ -36,6 +41,8 @@ func simChaosCommand() *cobra.Command {
 	flags.IntVar(&o.Rounds, "rounds", 6, "rounds of up to three overlapping faults")
 	flags.StringSliceVar(&o.Faults, "faults", nil, "only these `kinds`: "+strings.Join(chaos.Faults(), ", "))
 	flags.BoolVar(&o.Wide, "wide", true, wideUsage+", and trims by age and size")
+	flags.BoolVar(&o.Strained, "strained", false, "have the nodes act as if short of CPU, add a relay, and "+crowdUsage)
+	flags.StringVar(&oldTree, "upgrade-from", "", "start on the release whose source is in this `folder`, and upgrade a node between rounds")
 	flags.StringVar(&o.Dir, "dir", os.TempDir(), "the `folder` to work in")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if seeds < 1 || parallel < 1 || o.Rounds < 1 {
@@ -46,8 +53,17 @@ func simChaosCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = os.RemoveAll(build) }() // a leftover does no harm
-		if o.Server, err = chaos.BuildServer(cmd.Context(), build); err != nil {
+		var patches []chaos.Patch
+		if o.Strained {
+			patches = chaos.Strain
+		}
+		if o.Server, err = chaos.BuildServer(cmd.Context(), "", build, patches...); err != nil {
 			return err
+		}
+		if oldTree != "" {
+			if o.OldServer, err = chaos.BuildServer(cmd.Context(), oldTree, filepath.Join(build, "old")); err != nil {
+				return err
+			}
 		}
 		if seeds == 1 {
 			o.Log = cmd.ErrOrStderr()
@@ -78,6 +94,7 @@ func simCheckCommand() *cobra.Command {
 	flags.IntVar(&o.Probes, "probes", 24, "devices that speak the protocol themselves")
 	flags.IntVar(&o.Tablets, "tablets", 4, "processes that use the client library")
 	flags.BoolVar(&o.Wide, "wide", false, wideUsage)
+	flags.BoolVar(&o.Crowd, "crowd", false, crowdUsage)
 	flags.BoolVar(&o.Trim, "trim", false, "trim the log now and then, in every region of the cluster")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Regions < 1 || o.Probes < 1 || o.Tablets < 0 {

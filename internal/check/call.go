@@ -42,6 +42,7 @@ type identity struct {
 	device, token string
 	regions       []string
 	revocation    *revocation // nil if it is never revoked
+	knocks        bool
 }
 
 type frame struct {
@@ -129,6 +130,7 @@ type call struct {
 type refusal struct {
 	status int
 	body   []byte
+	notice []byte // if it came in place of the handshake
 
 	Code         string `json:"code"`
 	RetryAfterMS int    `json:"retry_after_ms"`
@@ -149,7 +151,11 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	request.Header.Set("Authorization", "Bearer "+who.token)
 	request.Header.Set("Content-Type", "application/x-grouplog")
 	revoked := who.revocation.binds(time.Now())
-	response, err := w.transport.RoundTrip(request)
+	transport := w.transport
+	if who.knocks {
+		transport = w.knocking
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,8 @@ type tablet struct {
 	needs  []client.Need
 	backup *store
 	parked map[string]bool
+	// old says that it runs OldApp, and upgrades that it will change to App.
+	old, upgrades bool
 	// lastRead is what the app saw after the last order, if the store has not changed since.
 	lastRead *appAnswer
 
@@ -73,7 +75,15 @@ func (w *Workload) newTablet(who identity, random *rand.Rand) (*tablet, error) {
 }
 
 func (t *tablet) start() error {
-	app := exec.Command(t.App[0], t.App[1:]...)
+	if t.old && t.upgrades && t.appsUpgraded.Load() {
+		t.old = false
+		t.history.count("tablets upgraded", 1)
+	}
+	command := t.App
+	if t.old {
+		command = t.OldApp
+	}
+	app := exec.Command(command[0], command[1:]...)
 	app.Env = append(os.Environ(), "GOMAXPROCS=2")
 	// An interrupt meant for the checker must not reach the app, whose end would count as a failure. It ends with its input.
 	app.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -268,7 +278,7 @@ func (t *tablet) clone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.forked, twin.needs = true, t.needs
+	t.forked, twin.needs, twin.old = true, t.needs, t.old
 	if twin.store, err = t.copyTo(twin.dir); err == nil {
 		t.workers.Go(func() error { return twin.work(ctx, false) })
 	}

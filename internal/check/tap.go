@@ -36,6 +36,7 @@ type tap struct {
 	random  *rand.Rand
 	steps   int
 	current *tapped
+	notice  []byte // for the tablet's next knock
 }
 
 // tapped is what passed through a tap during one sync. The tap's mutex guards it.
@@ -64,7 +65,7 @@ func (w *Workload) newTap(who identity, random *rand.Rand) (*tap, error) {
 	}
 	t.address = listener.Addr().String()
 	t.server = &http.Server{Handler: t, ErrorLog: log.New(io.Discard, "", 0)} // killed tablets leave broken handshakes
-	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{t.certificate}, PrivateKey: private}}}
+	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{t.certificate}, PrivateKey: private}}, GetConfigForClient: t.passNotice}
 	t.running.Go(func() { _ = t.server.Serve(tls.NewListener(listener, config)) }) // it ends with close
 	return t, nil
 }
@@ -123,7 +124,12 @@ func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	c, err := t.send(ctx, t.who, r.Host, body)
-	if refused, ok := errors.AsType[*refusal](err); ok {
+	if refused, ok := errors.AsType[*refusal](err); ok && refused.notice != nil {
+		t.mu.Lock()
+		t.notice = refused.notice
+		t.mu.Unlock()
+		panic(http.ErrAbortHandler)
+	} else if ok {
 		http.Error(w, string(refused.body), refused.status)
 		return
 	} else if err != nil {

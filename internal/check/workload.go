@@ -32,13 +32,17 @@ type Options struct {
 	Pause   time.Duration // a probe's mean wait between syncs; default 40 ms
 	Tablets int
 	App     []string // the command that calls RunApp
-	Dir     string   // for the tablets' stores
+	// OldApp, if set, is App of an earlier release. Half of the tablets begin with it, and half of those change at UpgradeApps.
+	OldApp []string
+	Dir    string // for the tablets' stores
 	// Trim has the log trimmed now and then. That affects the whole cluster; all else stays in regions of the run's own.
 	Trim bool
 	// Retention, if set, becomes the whole cluster's policy, and must trim the log within the run.
 	Retention *Retention
 	// Wide adds the JSON interface and its feed, moves between regions, revocation, and copies of tablets that are running.
 	Wide bool
+	// Crowd has every other device knock, and adds crews whose requests are alike.
+	Crowd bool
 	// Deadline is how long everyone may take to finish once the faults have stopped. The default is a minute.
 	Deadline time.Duration
 }
@@ -46,12 +50,14 @@ type Options struct {
 // Workload is a running load.
 type Workload struct {
 	Options
-	progress   io.Writer // is told how a timed run is going; may be nil
-	history    *history
-	transport  *http.Transport
-	prefix     string // of its regions and devices, so that runs can share a cluster
-	allRegions []string
-	appEdits   atomic.Int64
+	progress     io.Writer // is told how a timed run is going; may be nil
+	history      *history
+	transport    *http.Transport
+	knocking     *http.Transport
+	prefix       string // of its regions and devices, so that runs can share a cluster
+	allRegions   []string
+	appEdits     atomic.Int64
+	appsUpgraded atomic.Bool
 
 	devices  map[string]identity
 	auditor  identity // may read and write every region
@@ -82,6 +88,7 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 		TLSClientConfig: w.TLS, DialContext: (&net.Dialer{Timeout: silence}).DialContext, TLSHandshakeTimeout: silence,
 		MaxIdleConnsPerHost: w.Probes, DisableCompression: true,
 	}
+	w.knocking = w.knockingTransport()
 	for i := range w.Regions {
 		w.allRegions = append(w.allRegions, fmt.Sprint(w.prefix, i))
 	}
@@ -131,9 +138,11 @@ func (w *Workload) prepare(ctx context.Context, random *rand.Rand) (err error) {
 		w.watchers = append(w.watchers, w.newProbe(enrol("watcher", region), child(random)))
 	}
 	for i := range w.Tablets {
-		if _, err := w.newTablet(enrol("tablet", w.allRegions[i/2%w.Regions]), child(random)); err != nil {
+		t, err := w.newTablet(enrol("tablet", w.allRegions[i/2%w.Regions]), child(random))
+		if err != nil {
 			return err
 		}
+		t.old, t.upgrades = w.OldApp != nil && i%4 < 2, i%4 == 0
 	}
 	if err != nil {
 		return fmt.Errorf("issue tokens: %w", err)
@@ -157,6 +166,9 @@ func (w *Workload) prepare(ctx context.Context, random *rand.Rand) (err error) {
 	if w.Wide {
 		err = w.widen(ctx)
 	}
+	if err == nil && w.Crowd {
+		err = w.addCrews(ctx)
+	}
 	if err == nil && w.Retention != nil {
 		err = w.setRetention(ctx)
 	}
@@ -165,7 +177,7 @@ func (w *Workload) prepare(ctx context.Context, random *rand.Rand) (err error) {
 
 // enrol makes a device that may read and write these regions.
 func (w *Workload) enrol(ctx context.Context, kind string, regions ...string) (identity, error) {
-	who := identity{device: fmt.Sprint(w.prefix, kind, len(w.devices)), regions: regions}
+	who := identity{device: fmt.Sprint(w.prefix, kind, len(w.devices)), regions: regions, knocks: w.Crowd && len(w.devices)%2 == 1}
 	claims := auth.Claims{Device: who.device}
 	for _, region := range regions {
 		claims.Read = append(claims.Read, region+"/*")
@@ -196,7 +208,13 @@ func (w *Workload) Violate(promise Promise, format string, args ...any) {
 }
 
 // Count adds one to a count in the report.
-func (w *Workload) Count(what string) { w.history.count(what, 1) }
+func (w *Workload) Count(what string) { w.Add(what, 1) }
+
+// Add adds to a count in the report.
+func (w *Workload) Add(what string, n int) { w.history.count(what, n) }
+
+// UpgradeApps has some tablets open their stores with App in place of OldApp, when they next start.
+func (w *Workload) UpgradeApps() { w.appsUpgraded.Store(true) }
 
 // Progress gives the uploads acknowledged and the violations found so far.
 func (w *Workload) Progress() (acknowledged, violations int) {

@@ -49,10 +49,11 @@ type Options struct {
 
 // NodeOptions are one node's settings.
 type NodeOptions struct {
-	Env  []string // added to this process's environment
-	Args []string // added to the serve command
-	CPUs []int    // the cores that it may run on (Linux); default: all
-	Zone string   // read once, when the node is created
+	Binary string   // in place of the cluster's
+	Env    []string // added to this process's environment
+	Args   []string // added to the serve command
+	CPUs   []int    // the cores that it may run on (Linux); default: all
+	Zone   string   // read once, when the node is created
 }
 
 // Cluster is a running cluster. Its methods may be called concurrently.

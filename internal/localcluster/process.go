@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -86,7 +87,7 @@ func (c *Cluster) command(i int) (*exec.Cmd, []int, error) {
 		}
 		args = append(args, "--via", via)
 	}
-	cmd := exec.Command(c.options.Binary, append(args, options.Args...)...)
+	cmd := exec.Command(cmp.Or(options.Binary, c.options.Binary), append(args, options.Args...)...)
 	cmd.Env = append(os.Environ(), options.Env...)
 	// Its own process group keeps the terminal's Ctrl-C from reaching it ahead of its parent.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -30,14 +30,14 @@ var (
 	packageClause = regexp.MustCompile(`(?m)^package \w+`)
 )
 
-// BuildServer builds the test build of grouplog into a folder, from the source tree around the working directory,
-// and returns its path. The compiler reads patched copies, so the tree stays as it is shipped.
-func BuildServer(ctx context.Context, dir string, patches ...Patch) (string, error) {
+// BuildServer builds the test build of grouplog into a folder, and returns its path. The source is
+// the tree around a folder, or around the working directory if that is empty. The compiler reads patched copies, so the tree stays as it is shipped.
+func BuildServer(ctx context.Context, tree, dir string, patches ...Patch) (string, error) {
 	dir, err := filepath.Abs(dir)
-	if err != nil {
+	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
 		return "", err
 	}
-	root, err := goCommand(ctx, "", "list", "-m", "-f", "{{.Dir}}", "grouplog")
+	root, err := goCommand(ctx, tree, "list", "-m", "-f", "{{.Dir}}", "grouplog")
 	if err != nil {
 		return "", fmt.Errorf("the test build needs Go, and grouplog's source tree as the working directory: %w", err)
 	}

@@ -24,8 +24,10 @@ import (
 // Options describe one run.
 type Options struct {
 	Server string // from BuildServer
-	Dir    string // an empty folder for the nodes, the tablets and their logs
-	Seed   uint64
+	// OldServer, if set, is the test build of an earlier release. The cluster and some tablets start on it, and are upgraded between rounds.
+	OldServer string
+	Dir       string // an empty folder for the nodes, the tablets and their logs
+	Seed      uint64
 	// Servers is the number of storage nodes. The default is 3 for odd seeds and 5 for even ones.
 	Servers int
 	Rounds  int      // of up to three overlapping faults each; default 6
@@ -36,7 +38,9 @@ type Options struct {
 	NoTrim   bool // leaves no excuse for a snapshot but its size
 	// Wide adds the clients of check.Options.Wide. A third of such runs are trimmed by age and a third by size, in place of the operator's trims.
 	Wide bool
-	Log  io.Writer // is told of each fault
+	// Strained is for a Server with the Strain patches. It adds a relay and the clients of check.Options.Crowd, and reports the nodes' counters.
+	Strained bool
+	Log      io.Writer // is told of each fault
 }
 
 // run is a cluster under test.
@@ -50,8 +54,9 @@ type run struct {
 	// loaded and idle are the rounds of faults with and without writes.
 	loaded, idle [][]injection
 
-	mu      sync.Mutex // guards each seat's node and conditions, and the field below
-	joining []int      // nodes that are about to take a seat
+	mu       sync.Mutex // guards each seat's node and conditions, and the fields below
+	joining  []int      // nodes that are about to take a seat
+	upgraded map[int]bool
 }
 
 // Run plays one seed. An error means that the run could not be carried out.
@@ -72,15 +77,23 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
 	retention := r.retention()
-	r.work, err = check.Start(ctx, check.Options{
+	load := check.Options{
 		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, Seed: r.Seed, Deadline: r.Deadline,
 		Wide: r.Wide, Trim: !r.NoTrim && retention == nil, Retention: retention,
-		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir,
-	})
-	if err != nil {
+		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir, Crowd: r.Strained,
+	}
+	if r.OldServer != "" {
+		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
+	}
+	if r.work, err = check.Start(ctx, load); err != nil {
 		return report, err
 	}
+	stopCounting := func() {}
+	if r.Strained {
+		stopCounting = r.followCounters(ctx)
+	}
 	err = r.play(ctx, r.loaded)
+	stopCounting()
 	r.log.Print("the faults have stopped")
 	// Traffic hides a lost wake-up, so the last round has none.
 	if err == nil && r.work.Quiesce(ctx) {
@@ -104,7 +117,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	options := localcluster.Options{
 		Binary: r.Server, Dir: filepath.Join(r.Dir, "cluster"), Nodes: r.Servers, Relays: len(r.seats) - r.Servers, Shards: 2, Copies: r.copies,
 		Memory: "192MiB", Partitionable: true,
-		Node: func(int) localcluster.NodeOptions { return localcluster.NodeOptions{Env: []string{"GOMAXPROCS=2"}} },
+		Node: func(node int) localcluster.NodeOptions {
+			return localcluster.NodeOptions{Binary: r.binary(node), Env: []string{"GOMAXPROCS=2"}}
+		},
 	}
 	if r.copies < r.Servers {
 		options.DeadAfter = 2 * time.Second // so that replicas move to the spare nodes during a fault

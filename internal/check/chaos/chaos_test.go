@@ -42,10 +42,10 @@ func play(t *testing.T, options Options, patches ...Patch) check.Report {
 	t.Parallel()
 	slots <- struct{}{}
 	defer func() { <-slots }()
-	soundBuild.Do(func() { soundServer, soundErr = BuildServer(t.Context(), buildDir) })
+	soundBuild.Do(func() { soundServer, soundErr = BuildServer(t.Context(), "", buildDir) })
 	err := soundErr
 	if options.Server = soundServer; patches != nil && err == nil {
-		options.Server, err = BuildServer(t.Context(), t.TempDir(), patches...)
+		options.Server, err = BuildServer(t.Context(), "", t.TempDir(), patches...)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -123,6 +123,23 @@ func TestWideSeedsKeepEveryPromise(t *testing.T) {
 			keepsPromises(t, Options{Seed: seed, Wide: true}, "office receipts", "office reads", "feed changes compared", "moves between regions", "refused as revoked")
 		})
 	}
+}
+
+// The seed has three copies on five servers, and a relay.
+func TestStrainedNodesKeepEveryPromise(t *testing.T) {
+	report := play(t, Options{Seed: strainedSeed, Wide: true, Strained: true}, Strain...)
+	requirePass(t, report, ReadsShed, KeptSent, LeadersMoved, "turned away before the handshake")
+}
+
+const strainedSeed = 6
+
+// Both releases are this tree here. The command takes an earlier one.
+func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
+	old, err := BuildServer(t.Context(), "", t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	keepsPromises(t, Options{Seed: 1, OldServer: old, Rounds: 1, Faults: []string{"pause"}}, "fault: upgrade", "tablets upgraded")
 }
 
 func TestEveryoneConvergesOnceFaultsAndWritesStop(t *testing.T) {

@@ -78,7 +78,7 @@ type injection struct {
 // newRun draws a run from its seed. A third of the clusters have a relay, and a third of those with over three
 // servers keep only three copies.
 func newRun(options Options) (*run, error) {
-	r := &run{Options: options}
+	r := &run{Options: options, upgraded: map[int]bool{}}
 	r.Servers, r.Deadline = cmp.Or(r.Servers, 5-2*int(r.Seed%2)), cmp.Or(r.Deadline, time.Minute)
 	if r.Servers < 3 {
 		return nil, errors.New("a cluster needs three servers to survive a fault")
@@ -89,7 +89,7 @@ func newRun(options Options) (*run, error) {
 	}
 	random := rand.New(rand.NewPCG(r.Seed, 0))
 	nodes := r.Servers
-	if random.IntN(3) == 0 {
+	if random.IntN(3) == 0 || r.Strained {
 		nodes++
 	}
 	for i := range nodes {
@@ -98,7 +98,14 @@ func newRun(options Options) (*run, error) {
 	if r.copies = 5; random.IntN(3) == 0 || r.Servers < 5 {
 		r.copies = 3
 	}
-	r.loaded, r.idle = r.plan(random, kinds, cmp.Or(r.Rounds, 6)), r.plan(random, kinds, 1)
+	rounds := cmp.Or(r.Rounds, 6)
+	if r.OldServer != "" {
+		rounds = max(rounds, nodes+1)
+	}
+	r.loaded, r.idle = r.plan(random, kinds, rounds), r.plan(random, kinds, 1)
+	if r.OldServer != "" {
+		r.loaded = r.withUpgrades(r.loaded)
+	}
 	return r, nil
 }
 

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,11 +75,22 @@ var widePlantedFaults = map[string]plantedFault{
 	},
 }
 
+var strainedPlantedFaults = map[string]plantedFault{
+	"a kept reply sent after its table changed": {
+		Patch{"internal/route/replies.go", "(k.stamp == checked.stamp || ", "(true || "}, "clock-jump", check.Equal,
+	},
+	"a read passed to a node that is behind": {
+		Patch{"internal/route/readers.go", "passed.Applied = local.Applied()", "passed.Applied = min(local.Applied(), 1)"}, "slow-disk", check.Fresh,
+	},
+}
+
 // It takes a moment, and runs with -short too, so that a change to a patched line shows without playing anything.
 func TestEveryPatchStillApplies(t *testing.T) {
-	patches := slices.Concat(hookPatches, []Patch{cramped})
-	for _, planted := range slices.AppendSeq(slices.Collect(maps.Values(plantedFaults)), maps.Values(widePlantedFaults)) {
-		patches = append(patches, planted.patch)
+	patches := slices.Concat(hookPatches, Strain, []Patch{cramped})
+	for _, set := range []map[string]plantedFault{plantedFaults, widePlantedFaults, strainedPlantedFaults} {
+		for _, planted := range set {
+			patches = append(patches, planted.patch)
+		}
 	}
 	for _, p := range patches {
 		text, err := os.ReadFile(filepath.Join("../../..", p.File))
@@ -114,6 +124,20 @@ func TestWideCheckerCatchesPlantedFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			report := play(t, Options{Seed: 3, Wide: true, Rounds: 6, Faults: []string{planted.fault}, Deadline: 30 * time.Second}, planted.patch)
 			if report.Broken[planted.want] == 0 {
+				t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)
+			}
+		})
+	}
+}
+
+func TestStrainedCheckerCatchesPlantedFaults(t *testing.T) {
+	t.Parallel()
+	for name, planted := range strainedPlantedFaults {
+		t.Run(name, func(t *testing.T) {
+			// A stale read ends the rounds, and needs a slow node to be chosen for it. A wrong copy shows only after them.
+			rounds := map[check.Promise]int{check.Fresh: 20, check.Equal: 4}[planted.want]
+			options := Options{Seed: strainedSeed, Strained: true, Rounds: rounds, Faults: []string{planted.fault}, Deadline: 30 * time.Second}
+			if report := play(t, options, append(slices.Clone(Strain), planted.patch)...); report.Broken[planted.want] == 0 {
 				t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)
 			}
 		})

@@ -1,0 +1,81 @@
+package chaos
+
+import (
+	"bufio"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Strain are the patches for a server of Options.Strained. Each node says for seconds at a time that its CPU is saturated,
+// works on only four syncs at once, and turns tablets away as soon as a few more are waiting.
+var Strain = []Patch{
+	{"internal/node/busy_feigned.go", "//go:build feignbusy", ""},
+	// Faults come so often that no node would ever be past these waits.
+	{"internal/cluster/balance.go", "probation = 10 * time.Second", "probation = 500 * time.Millisecond"},
+	{"internal/cluster/ballast.go", "ballastKept = 30 * time.Second", "ballastKept = 2 * time.Second"},
+	{"internal/admission/turns.go", "= 16, 1024", "= 2, 2"},
+	{"internal/admission/door.go", "500 * time.Millisecond, 2 * time.Second", "5 * time.Millisecond, 200 * time.Millisecond"},
+}
+
+// What the nodes count of the paths that a client cannot tell from the usual ones.
+const (
+	ReadsShed    = "nodes: reads passed to a less busy node"
+	KeptSent     = "nodes: kept replies sent"
+	KeptFetched  = "nodes: kept replies fetched"
+	LeadersMoved = "nodes: leaders handed over"
+)
+
+var counters = map[string]string{
+	"grouplog_reads_shed_total":                     ReadsShed,
+	`grouplog_kept_replies_total{result="sent"}`:    KeptSent,
+	`grouplog_kept_replies_total{result="fetched"}`: KeptFetched,
+	"grouplog_raft_handovers_total":                 LeadersMoved,
+}
+
+// followCounters adds the nodes' counters to the report until it is stopped. A crash loses a node's last second.
+func (r *run) followCounters(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var all sync.WaitGroup
+	for _, s := range r.seats {
+		all.Go(func() {
+			last := map[string]int{}
+			for ; ctx.Err() == nil; pause(ctx, time.Second) {
+				for what, now := range s.readCounters(ctx) {
+					if now < last[what] { // the node has restarted
+						last[what] = 0
+					}
+					r.work.Add(what, now-last[what])
+					last[what] = now
+				}
+			}
+		})
+	}
+	return func() { cancel(); all.Wait() }
+}
+
+// readCounters returns nothing while the node does not answer.
+func (s *seat) readCounters(ctx context.Context) map[string]int {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	s.run.mu.Lock()
+	node := s.node
+	s.run.mu.Unlock()
+	c := s.run.cluster
+	response, err := c.Admin().At(c.Member(node).Address).Do(ctx, http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close() //nolint:errcheck // it has only been read
+	values := map[string]int{}
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		series, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil && counters[series] != "" {
+			values[counters[series]] = int(value)
+		}
+	}
+	return values
+}
