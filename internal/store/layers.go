@@ -106,6 +106,11 @@ func (s *Shard) recordsAt(t *Table, g *Group, version uint64) (*layers, error) {
 
 // recordsOver starts from a snapshot of g, or from its parents if that is nil.
 func (s *Shard) recordsOver(t *Table, g *Group, snapshot *Snapshot, version uint64) (*layers, error) {
+	return s.stackLayers(t, g, snapshot, version, map[uint64]*layers{})
+}
+
+// stackLayers makes each ancestor's layers once, since every split that was merged again doubles the paths to it.
+func (s *Shard) stackLayers(t *Table, g *Group, snapshot *Snapshot, version uint64, ancestors map[uint64]*layers) (*layers, error) {
 	at := GroupKey{t.Name, g.ID}
 	l, from := &layers{shard: s, keys: g.Range, from: source{at, snapshot}}, g.Start
 	if snapshot != nil {
@@ -114,11 +119,14 @@ func (s *Shard) recordsOver(t *Table, g *Group, snapshot *Snapshot, version uint
 		return nil, ErrGone
 	} else {
 		for _, id := range g.Parents {
-			parent, err := s.recordsAt(t, t.Group(id), t.Group(id).Version)
-			if err != nil {
-				return nil, err
+			if parent := t.Group(id); ancestors[id] == nil {
+				stacked, err := s.stackLayers(t, parent, parent.Snapshot(parent.Version), parent.Version, ancestors)
+				if err != nil {
+					return nil, err
+				}
+				ancestors[id] = stacked
 			}
-			l.parents = append(l.parents, parent)
+			l.parents = append(l.parents, ancestors[id])
 		}
 	}
 	if l.log = new(netLog); g.Closed() && from < version {

@@ -135,9 +135,14 @@ func (s *Shard) settle(at GroupKey, g *Group, next holdings, rows *writes, patie
 
 // superseded reports whether every descendant of a closed group can do without its snapshots. g may be newer than t, which then lacks its children.
 func (t *Table) superseded(g *Group) bool {
-	for _, id := range g.Children {
-		if child := t.Group(id); child == nil || len(child.snapshots) == 0 && (!child.Closed() || !t.superseded(child)) {
+	seen := map[uint64]bool{} // many paths may lead to one descendant
+	for next := slices.Clone(g.Children); len(next) > 0; next = next[1:] {
+		child := t.Group(next[0])
+		if child == nil || len(child.snapshots) == 0 && !child.Closed() {
 			return false
+		}
+		if len(child.snapshots) == 0 && !seen[child.ID] {
+			seen[child.ID], next = true, append(next, child.Children...)
 		}
 	}
 	return true
