@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -118,5 +120,61 @@ func TestALateHandshakeIsNotGivenUpForARivalsNotice(t *testing.T) {
 	late.knocked.Store(func() { <-knocked })
 	if err := clientOf(t, late, full)(); err != nil || late.handshakes.Load() != 1 {
 		t.Errorf("%v, after %d handshakes", err, late.handshakes.Load())
+	}
+}
+
+// deaf is the link of a client that sends its ClientHello, or the start of it, and reads nothing.
+type deaf struct {
+	net.Conn
+	withheld int
+}
+
+func (d deaf) Write(p []byte) (int, error) {
+	_, err := d.Conn.Write(p[:max(len(p)-d.withheld, 0)])
+	return len(p), err
+}
+
+func (deaf) Read([]byte) (int, error) { return 0, io.EOF }
+
+func TestOddAndAbandonedHandshakesKeepNobodyOut(t *testing.T) {
+	d := openDoor(t)
+	for _, protocols := range [][]string{
+		{wire.Knock(0)},
+		{"http/1.1", wire.Knock(0), wire.Knock(time.Hour)},
+		{"http/1.1", "grouplog-knock/1/"},
+		{"http/1.1", "grouplog-knock/1/-1"},
+		{"http/1.1", "grouplog-knock/1/4294967295"},
+		{"http/1.1", "grouplog-knock/1/99999999999999999999"},
+		{"http/1.1", "grouplog-knock/2/5"},
+	} {
+		for i := range 6 {
+			link, err := net.Dial("tcp", d.Listener.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer link.Close() //nolint:errcheck // it stays open until the end, and carries nothing more
+			config := &tls.Config{ServerName: "node", NextProtos: protocols, MaxVersion: tls.VersionTLS13 - uint16(i%2)}
+			if tls.Client(deaf{link, i % 3 / 2 * 20}, config).Handshake() == nil {
+				t.Fatal("shook hands without an answer")
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var releases []func()
+	for range 4 * cores.All {
+		release, err := d.budgets.Handshakes.Take(ctx, 1)
+		if err != nil {
+			t.Fatalf("only %d turns to shake hands are left", len(releases))
+		}
+		releases = append(releases, release)
+	}
+	for _, release := range releases {
+		release()
+	}
+	for get := clientOf(t, d); get() != nil; time.Sleep(10 * time.Millisecond) { // the last of them may still be queued
+		if ctx.Err() != nil {
+			t.Fatal("a sound client does not get in")
+		}
 	}
 }
