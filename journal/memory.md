@@ -43,7 +43,7 @@ Once the live heap met the limit, collecting took over half the CPU, requests pi
 a process needs about 60 MB before any cache, and at this rate the eight cores were full. The ring was a wrong guess, that the cache's admission made each group read its table's pages again. It was not kept.
 
 **So data ten times larger than memory costs 6.3 times the CPU, or 2.8 times with room to collect. The aim is 1.5.** The small budget overstates that, but the largest part is real, and is 16% of a profile at scale 1 too:
-reading pages. A checkpoint gives each table a page of its own, so the less memory there is for each table, the more and smaller pages a reader must fetch. Merging a table's small pages at checkpoints should help. It is not built.
+reading pages. A checkpoint gives each table a page of its own, so the less memory there is for each table, the more and smaller pages a reader must fetch. Merging a table's small pages seemed the cure, but [it was not](cold-reads.md).
 
 ## Disk
 
