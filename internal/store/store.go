@@ -98,13 +98,15 @@ func Open(options Options) (*Store, error) {
 	s.closed.logs = map[stretchKey]weak.Pointer[netLog]{}
 	s.served.times = map[snapshotKey]int64{}
 	s.pebble = s.pebbleOptions()
-	db, err := pebble.Open(options.Dir, s.pebble)
+	err := checkManifest(options.FS, options.Dir)
+	if err == nil {
+		s.db, err = pebble.Open(options.Dir, s.pebble)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the data store in %s: %w", options.Dir, err)
 	}
-	s.db = db
 	if err := errors.Join(options.FS.RemoveAll(s.incomingDir()), options.FS.MkdirAll(s.incomingDir(), 0o700)); err != nil {
-		return nil, errors.Join(err, db.Close())
+		return nil, errors.Join(err, s.db.Close())
 	}
 	return s, nil
 }
