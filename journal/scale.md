@@ -3,7 +3,98 @@
 **Problem.** The aims are stated for separate machines, at scales 1 and 10, and everything before had run on one machine at a tenth of that or less. The results are in `docs/scale.md`.
 The machines had 24 GB of free disk and 20,000 open files a process. Both limits found faults that no smaller run had.
 
-## Disk: three failed runs before the first window
+## After 0.1.0
+
+0.1.0 missed the 60 s window, 2 GiB, every tablet a process and one patch an upload, and had not run scale 10. The changes are in [overload](overload.md), [slow machines](slow-machine.md), [memory](memory.md) and [the ceiling](ceiling.md).
+This section has the runs that steered them. None that left a record had a violation. Those marked * took CPU profiles throughout, which costs some CPU.
+
+### The 60 s window: one server, repeated work, then every core
+
+All on the same five machines.
+
+| Commit | The last ended at | Gave up | Median | CPU-ms | Each server's CPU-s |
+|---|--:|--:|--:|--:|---|
+| `1b95f42`*, the server of 0.1.0 | 226 s | 5,702 | 64 s | 13.4 | 388, 240, 235, 299, 442 |
+| `ded34fc`* | Failed | | | | All saturated for 180 s |
+| `fad0b21`*, a shortened preparation | 165 s | 0 | 34 s | 13.3 | 322, 331, 323, 306, 315 |
+| `7ca4047`* | 162 s | 11 | 53 s | 12.3 | 284, 300, 289, 296, 304 |
+| `864822e` | 183 s | 296 | 57 s | 13.9 | 329, 332, 327, 324, 358 |
+
+1. **In 0.1.0, two servers were the limit.** They stayed saturated for most of 150 s, while the others sat near half. That run's tablet machines were too few, and started tablets 4 s late at p99.
+2. **The first new door made it worse.** At `ded34fc` a back-office write waited 180 s, which ends a run and leaves no record. The servers had counted 460,000 syncs as done, for 120,000 tablets, and served half the bytes.
+   A sync was let in, had its uploads refused inside the reply, and came back to pay for a handshake and a plan again. `fad0b21` refuses before any work.
+3. **The shortened preparation is not the scenario.** It had half the records and seven distinct last syncs, to give an answer in nine minutes and not seventeen. Many snapshots were then smaller than their logs, and 140,000 were sent in place of about 30.
+4. **Now the work is even, and the cores are the limit.** The storm needs 1,500 to 1,700 CPU-s. Five machines have about 16 cores beside their tunnels, less the kills, so 90 s is out of reach at this cost.
+   What fails the run is a tablet's own limit of about 120 s, when the queue is nearly that long. Why `864822e` cost 13% more than `7ca4047` is not known. It ran while 720 other machines of ours were up, which may have shared its hosts.
+
+### The ten-minute storm
+
+| Run | Commit | Over the floor | CPU-ms | Written to disk |
+|---|---|--:|--:|--:|
+| Scale 1 | `1b95f42`* | 0.39 s | 12.7 | 32 GB |
+| The same, on other machines | `864822e` | 0.69 s | 11.2 | 34 GB |
+| Scale 1 with 2 GiB, on the first row's machines | `0e84aa2`* | 0.40 s | 16.9 | 42 GB |
+| The same | `864822e` | 0.61 s | 16.3 | 36 GB |
+| Scale 3 on 15 servers | `ded34fc`* | 0.42 s | 11.4 | 88 GB |
+| `return-after-21-days` on 15 servers | `467577b` | -0.01 s | 80.3 | 414 GB |
+
+- **With the default memory, nothing was gained that one run can show.** The wait was longer than 0.1.0's, and the CPU lower, on other machines and without profiling.
+- **2 GiB now meets the aim, at about a third more CPU on the same machines.** With two down, the other three were two thirds busy. 0.1.0 was not run at 2 GiB on these machines, so how much of the change from 38 s is the code and how much the machines is not known.
+- **Scale 10 found no new limit.** CPU per reconnect was no higher than at scale 1. The servers made 6,477 splits of their own during the window.
+- **The next limit is compaction after folds, it seems.** In `first-sync` and `return-after-21-days`, every server kept a little over one core busy for minutes whatever the arrivals, and wrote three to four times what it served. That was not profiled.
+
+### One region's ceiling
+
+Three runs each, in thousands of patches a second. The middle two rows had other machines than the rest.
+
+| Commit | Uploads of 30 | Uploads of 1 | A million records |
+|---|---|---|---|
+| `8e09387` | 250, 188, 241 | 131, 91, 92 | 149, 177, 152 |
+| `ce40c78` | 301, 216, 273 | 117, 120, 119 | 200, 164, 168 |
+| `7ca4047` | | 188, 176, 139 | |
+| `864822e` | 345, 337, 328 | 143, 154, 146 | 187, 171, 147 |
+
+## Up to 0.1.0
+
+These runs had `--memory 2GiB` unless they say otherwise. Waits are p99, in seconds.
+
+| Run | Servers | Commit | All tablets | Worst cohort over the floor | On servers | CPU-ms a reconnect | Memory, GiB | Disk, GB |
+|---|--:|---|--:|--:|--:|--:|--:|--:|
+| `shift-change`, `--memory 3584MiB` | 5 | `efe713b` | 14.8 | 0.48 | 0.50 | 12.0 | 3.19 | 15.8 |
+| `shift-change` | 5 | `efe713b` | 42.4 | 38.29 | 35.59 | 17.8 | 1.83 | 15.8 |
+| `shift-change`, before caches could shrink | 5 | `8c23da4` | 14.8 | 0.44 | 0.50 | 15.0 | 2.08 | 16.6 |
+| `shift-change`, every tablet a process | 5 | `77858ba` | 72.2 | 68.07 | 62.61 | 21.8 | 1.83 | 15.8 |
+| `shift-change` at scale 3.6 | 18 | `7de97e2` | 37.3 | 34.71 | 32.50 | 20.8 | 1.83 | 16.9 |
+| `storm-region` | 5 | `124371e` | 34.1 | 0.20 | 0.37 | 21.3 | 2.09 | 18.0 |
+| `return-after-21-days` | 18 | `cc651c3` | 98.4 | 0.21 | 0.38 | 96.5 | 1.84 | 12.0 |
+| `first-sync` | 5 | `124371e` | 74.1 | -0.50 | 0.25 | 112.2 | 2.10 | 16.3 |
+
+The 60 s window:
+
+| Commit | `--memory` | Result |
+|---|---|---|
+| `dc4a73d` | 2 GiB | **Failed.** The servers were swamped, and one ran out of files and stopped |
+| `e953fbe` | 2 GiB | **Failed.** Memory stayed under 1.9 GiB, but a back-office write waited 180 s, which ends a run |
+| `8fd46ed` | 4 GiB | **Missed.** The last tablet ended at 196 s, and 419 of 120,000 gave up at the simulator's limit of about two minutes, still being told `overloaded` |
+
+The same load on more servers, at `1ba62c1`:
+
+| Servers | Scale | Reconnects | CPU-ms a reconnect | Worst cohort over the floor | On servers | Tablets started late by |
+|--:|--:|--:|--:|--:|--:|--:|
+| 5 | 0.1 | 12,000 | 7.41 | 0.21 | 0.41 | 0.12 |
+| 10 | 0.2 | 24,000 | 7.89 | 0.67 | 0.78 | 0.29 |
+| 20 | 0.4 | 48,000 | 8.01 | 0.12 | 0.30 | 0.03 |
+| 40 | 0.8 | 96,000 | 8.03 | 0.65 | 0.72 | 0.10 |
+
+The write ceiling, at `cc651c3`:
+
+| Records | Patches in an upload | Uploads in flight | Patches a second | Acknowledged, p99 |
+|--:|--:|--:|--:|--:|
+| 12,000 | 30 | 512 | 217,000 (186,000-235,000) | 0.28 s (0.21-0.36) |
+| 12,000 | 1 | 8,192 | 91,000 (73,000-92,000) | 0.24 s (0.23-0.28) |
+| 1,000,000, loaded a moment before | 30 | 512 | 148,000 (70,000-156,000) | 0.84 s (0.74-5.11) |
+
+### Disk: three failed runs before the first window
 
 1. **At `367f4e6` three of five servers filled their disks,** with about 14 GB of live data. The load took 399 s, and one trim finished in that time. Space was reclaimed only after a pass over all shards.
 2. **A wrong fix** (`d68d22b`): load in rounds that wait for the trims, and reclaim after each shard. Four of twelve rounds took 310 s, with the servers a third busy, and the run was stopped.
@@ -25,7 +116,7 @@ The machines had 24 GB of free disk and 20,000 open files a process. Both limits
 3. **At `124371e` one server of fifteen still filled its disk:** from 14.9 to 23.3 GB in 30 s. The likely cause is a small file that spans all chunks, and so draws them all into one compaction.
    `8c23da4` ends files at every eighth shard. The worst peak on five servers was then 19.2 GB, and no later run filled a disk.
 
-## The 60 s window: files, the collector, fairness, then CPU
+### The 60 s window: files, the collector, fairness, then CPU
 
 120,000 reconnects in a minute are about three times what five such machines finish, so this run is a test of overload.
 
@@ -41,7 +132,7 @@ The machines had 24 GB of free disk and 20,000 open files a process. Both limits
    which is low while caches are cold and peers are dead, so it soon reaches its cap of a minute. The tablets then come back together, and one that is refused twice is out of time.
    A lower cap, now that the oldest get in first, is the next thing to try. It was not tried.
 
-## Every tablet a process, and scale 3.6: one server's CPU
+### Every tablet a process, and scale 3.6: one server's CPU
 
 The run at `77858ba` waited 68 s over the floor, all of it for link-ups between 130 and 320 s. One tablet machine sat at 95% for three minutes, which explains up to about 11 s.
 The rest came while two servers were down. One of the three that were left sat at 91%, and the other two at 35 to 88%; the least busy refused 4,203 requests, probably with its queue full of uploads for the busiest.
@@ -50,7 +141,7 @@ Moving leaders off a node whose queue is long, whatever its bytes, would help he
 
 Scale 3.6 on eighteen servers (`7de97e2`) had light tablets, on time, and the same shape: 35 s over the floor, at 20.8 CPU-ms. One server sat at 84 to 90% for nearly three minutes, and most others near half.
 
-## The first row again: a regression at 2 GiB
+### The first row again: a regression at 2 GiB
 
 Those two misses cast doubt on the 0.44 s of `8c23da4`, so that row was run twice more at `efe713b`, with light tablets that were on time.
 
@@ -63,13 +154,13 @@ At 2 GiB the live heap is near 1 GB in an ordinary storm, which is about where t
 The extra misses probably tip the slowest machine over, and refusing at the door then spreads its queue to every tablet. Both mechanisms were added for the 60 s window, and the ordinary storm was not rerun before they were kept.
 The machines differed too, so this is not proven, and neither mechanism was tried without the other. Neither is changed. The default went from 2 to 3.5 GiB (e49a8bf), because the wait counts first and that is the setting that met the aim. It gives up the goal of 2 GiB a server.
 
-## CPU at scale 1
+### CPU at scale 1
 
 At `8c23da4` a reconnect cost twice as much at scale 1 as at 0.1, at the same rate. In a 10 s profile from the storm's rise, reads from Pebble were 18% of a server's CPU, collecting 13% and allocating 18%.
 The scale 1 run also had the kills, and 1,703 splits that the servers chose themselves. These shares were not separated.
 In `first-sync` the servers wrote 170 GB to their disks to serve 57 GB. That was not profiled; it ran before compactions were bounded.
 
-## More servers
+### More servers
 
 At a quarter of the scenario's rate, CPU per reconnect rose with the cluster: 11.8, 13.3 and 16.3 ms on 5, 10 and 20 processes of one machine. Forty did not fit it.
 On separate machines at `dc4a73d`, four one-core servers to each, it was 8.3, 12.1 and 13.0. That build opened a peer connection for each reconnect that needed a table from another node, which `c42a6ba` ended.
@@ -81,7 +172,7 @@ where the real scenario sends 5. Those runs gave 15.9 CPU-ms on five servers and
 
 **Scale 10: the machines.** It needs about sixty. Three requests for more were refused, and in most others some machines did not start. At most 43 with four cores and 8 with eight were held, and the other runs shared them.
 
-## One region's ceiling
+### One region's ceiling
 
 These profiles are from one machine at `a336c7e`, where the three cases gave 208,000, 63,000 and 15,000 a second. `cab7f68`, `4a9384b`, `a6be369` and `80eed26` have since worked on all three.
 
@@ -94,7 +185,7 @@ the entry 27%. The benchmark's sender has many uploads in flight under one write
 **One large region, just loaded: folding.** 15,000 a second. Folds took 58% of the leader's three busy cores. The decider spent 64% of its time in them, because its first lookup in a group
 that has just been split folds that group.
 
-## The checker on separate machines
+### The checker on separate machines
 
 **Two machines destroyed: the check failed.** It reported "upload 146 of tablet33 got no final answer" at its deadline of two minutes. Afterwards the three survivors had no lag, and a new region took writes and read them back.
 The step that failed is the checker's own. It sends each upload that a restored store abandoned, one at a time, to a random one of all five addresses. A killed process refuses at once, but a machine that is gone

@@ -21,6 +21,13 @@ from counts would avoid that, but is wrong as soon as the server regroups, and g
 through a counter in the cluster under test. The cost is one stop per distinct minute: 242 stops took 34 s in one process at scale 0.1, and 81 s in 12 parts at 0.02,
 both on a machine with a load average above 50. A scenario whose `offline_h` spans days within retention has thousands of stops, and prepares slowly.
 
+**600 parts.** At first every part polled the counter that every part added to. A read of a record goes through its group's whole log, which here grows to 290,000 entries, and it took 80% of the servers' CPU.
+In a rehearsal at scale 0.05 on two machines, a stop slowed from 1.8 to 3.5 s, and the run was ended. Now one part reads the arrivals, and ends each meeting in another table. A stop then took 1.3 s throughout, in a rehearsal on nine machines, and 1.4 s on 600.
+
+**Where preparation's time goes.** At scale 1 on five servers, of 750 s: loading 264, showing the needs 37, the trim after the advice 102, full copies 31, the 242 stops 245, the last eight hours of history 35, and the restart 30. At scale 10 on fifty it took 1,345 s.
+The servers are saturated for the first 400 s, and a seventh busy during the stops, which wait for a chain of commits. It was not made shorter.
+A saved preparation would not fit beside a running store on 24 GB disks, and a SQLite copy has to be made on the machine that plays it. What was built is `--loaders`: the first half leaves nothing on a part's machine, so a few parts can do it while the others start.
+
 **The simulator's own cost.** `shift-change` at scale 0.1 took 14.7 CPU-ms a reconnect (load average 75), of which the shaper was about a quarter and collection a seventh.
 With segments that grow during a burst, and fewer collections, two runs at 0.02 took 10.0 and 10.7. The scales differ, so that is no exact comparison.
 A tablet in a process of its own took 54.
