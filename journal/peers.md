@@ -143,3 +143,7 @@ The storms' windows were meant to coincide, but grouplog's start was timed only 
 
 The plot against devices was not redrawn. For 1,200 and 3,600 devices grouplog took 3.94 and 3.02 CPU-ms each, and per-device diffing 23.36 and 17.93, and 15.31 for 12,000.
 grouplog's run with 12,000 met the time limit that we had set, after a preparation of 181 s with one core for the tablets.
+
+The storm with uploads was run again at 3cdc95e, three times. grouplog took 4.06, 3.92 and 3.96 CPU-ms, with a p99 of 14.74, 14.77 and 14.72 s, and PostgreSQL 9.41, 9.64 and 9.97, with 14.79, 14.79 and 14.84.
+The starts were not timed, so PostgreSQL's window fell within grouplog's preparation, while grouplog's had the machine to itself. The ratio's rise from 2.3 to 2.4 may be only that.
+grouplog's p99 fell by 0.16 s, as it sends 315 kB for 320.
