@@ -134,7 +134,7 @@ func TestAMildOverloadCostsAMildWait(t *testing.T) {
 func TestABusyNodesDevicesGoToOneWithRoom(t *testing.T) {
 	withOneCore(t)
 	synctest.Test(t, func(t *testing.T) {
-		visits := storm(t.Context(), []*model{newModel(150), newModel(500)}, 6000, 20*time.Second)
+		visits := storm(t.Context(), []*model{newModel(50), newModel(500)}, 6000, 20*time.Second)
 		if i := slices.IndexFunc(visits, func(v visit) bool { return v.refusals > 1 }); i >= 0 {
 			t.Errorf("device %d was sent away %d times", i, visits[i].refusals)
 		}
