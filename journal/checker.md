@@ -183,6 +183,45 @@ Seed 1004's "the feed has more" was read the same way. Its consumer committed a 
 On separate machines, a power loss of all took the five in turn within 1.7 s. In the second run, two of the three survivors were the nodes whose disks the first had emptied. One of them was cut off from 7 s before the two
 machines were destroyed until 7 s after, so no shard could commit until it had caught up. No server logged an error or a panic; the destroyed machines' logs were last read 9 s before their end.
 
+## The check after 0.1.0
+
+By a reader who wrote none of the server. The checker as it stood could hardly reach what had been added since the release:
+
+| Path | Why it was missed | Now |
+|---|---|---|
+| The door | Probes did not knock, and a tablet's knock ended at its proxy. Nine probes never fill a queue of turns. | Half of the devices knock. The strained build has four turns. |
+| Kept replies | They need one request three times, and each probe has its own cursors. | Crews. |
+| Passed-on reads, leaders that move for CPU | Nodes on one machine are equally busy. | They feign it. |
+| Mixed releases | Never played. | `--upgrade-from`. |
+
+Feigning was not enough. The first two strained seeds passed with only 2 reads passed on, because nothing goes to a peer within ten seconds of a new connection, and the faults leave no such gap.
+With half a second, the next four passed on 859. The report now gives the nodes' counters, so that an empty pass shows. A stale kept reply and a read passed to a lagging node were planted, and both are caught.
+The old seeds keep their draws, clients and verdicts.
+
+| Commit | Run, always wide | Result |
+|---|---|---|
+| 864822e | Seeds 6001 to 6100 | All 100 passed: 1,092 faults of all 21 kinds, 183,812 acknowledged uploads. |
+| e0721bf | `--strained`, 6101 to 6180 | All 80 passed, with 122,898 uploads. |
+| e0721bf | `--upgrade-from` 0.1.0, five servers, 6403 to 6432 | 29 passed. **6419 failed:** a node panicked. |
+| d8a51ba, with the fix | Seeds 6601 to 6700 | All 100 passed: 1,088 faults of all 21 kinds, 165,899 uploads. |
+| d8a51ba | `--strained`, 6701 to 6760 | All 60 passed: 663 faults, 88,778 uploads, 13,553 knocks turned away, 16,524 reads passed on, 1,249 kept replies sent, 418 hand-overs. |
+| d8a51ba | `--upgrade-from` 0.1.0, five servers, 6441 to 6470 | All 30 passed, with 75,671 uploads. So did 6419, which shows little: its damage fell on other files. |
+| d8a51ba | `sim check --crowd`, seeds 6801 and 6802, [on separate machines](../docs/scale.md#faults-on-separate-machines) | Every promise held in both. |
+
+**The failure was the server's, and 0.1.0 has it too.** A bit was flipped at byte 600 of the store's manifest of 612. The node started, replayed its Raft log, and at entry 111 met a table that lacked two of its groups.
+The fault had since emptied that disk, so the cause was found on a new store. Pebble takes any bad record of its manifest for a torn end, and opens what came before. Mostly that is an older store, which replay repairs.
+But the first record lists the files, and only the second gives the last sequence number. Without it the store looks empty, and each old row reappears when new writes reach its number.
+The panic was luck: such a node could as well have answered wrongly. The store now refuses a manifest that lacks either record, unless it is the database's first.
+`TestDamagedManifestHidesNoStoredRow` flips a bit in every byte and cuts at every byte, and fails without the change. No check was changed. It needs a restart, no compaction since, and damage to a few dozen bytes, which is why no earlier seed had met it.
+
+**The upgrade was also played with the shipped builds,** at e0721bf and at d8a51ba. 0.1.0 formed five nodes and imported 200,000 records. Each release's `sim check --wide` then ran at once, while the nodes were upgraded in turn.
+While they were mixed, one of each release was killed, one of each had its disk emptied, and then all were killed. Every promise held for both checkers both times, with 25,994 and 23,721 uploads.
+The records exported through each node equalled those from before. A 0.1.0 tablet's queued edit applied once under the new library, and a 0.1.0 backup verified.
+
+**On separate machines** other programs took all the cores of two servers, so the real meter acted: in the first run the nodes passed on 11,792 reads and sent 454 kept replies.
+Those two still led between 7 and 24 of the 66 shards at 99% of their CPU, where the guide had said that a third leave every two seconds. The balancer leaves idle shards where they are, and the checker uses eight regions.
+The guide now says so. Which shards had moved was not recorded. No server logged an error; the destroyed machines' logs were last read about 45 s before their end.
+
 ## Fuzzing
 
 At 367f4e6, each of the eight fuzz targets, five in `internal/wire` and three in `internal/replica`, ran for ten minutes with no failure. The format of bundles has changed since.
