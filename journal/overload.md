@@ -76,3 +76,4 @@ Every later return avoids the first node, so it may be better to go back to the 
 At `7ca4047` the last tablet ended at 162 s, and all five servers were busy until 125 s. But 11 tablets gave up, and the p99 was 109 s where the median was 53.
 On four cores of its own, a saturated server's mean wait for a core was only about 5 ms, against 30 to 50 on one shared core. So the limit stood at 700 to 1,400 turns, nearly all waiting for commits.
 The floor under a leader's rate, 120 a second, was also above the real 50, so a slow leader's queue could reach 14 s before it refused, and uploads timed out. That leader's tablets probably made the tail.
+The limit now falls with the square root of the wait, from 64 a core at 5 ms, which fits both kinds of machine, and the floor is 40 a second.

@@ -11,6 +11,8 @@ const (
 	// The youngest are sent away once the uploads that wait for a leader would take it slowCommit, and all are at twice that.
 	// That outlasts an election, and is far from any time limit.
 	slowCommit = 3 * time.Second
+	// leastCommitsPerCore a second are assumed of a leader. It gets only a part of this node's uploads.
+	leastCommitsPerCore = 10
 	// A call that takes longer than this is waiting for an election, not working, and gives up its share of the bytes.
 	longestCall = 500 * time.Millisecond
 )
@@ -34,7 +36,7 @@ func (c *Control) EnterFor(node uint64, waited time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, l := time.Now(), c.leaderLocked(node)
-	pressure := float64(l.waiting)/l.line.rate(now, 3)/slowCommit.Seconds() - 1
+	pressure := float64(l.waiting)/max(l.line.served.mean(now, 3), float64(leastCommitsPerCore*cores.All))/slowCommit.Seconds() - 1
 	if ahead := l.line.arrive(waited); !admits(ahead, pressure) {
 		return l.line.sendAway(now, ahead, "the region's leader has more uploads than it can take")
 	}

@@ -45,11 +45,7 @@ func admits(ahead, pressure float64) bool { return ahead < 1-pressure }
 
 // rate returns how many were served a second, over the last few whole ones.
 func (l *line) rate(now time.Time, seconds int64) float64 {
-	var served int64
-	for s := now.Unix() - seconds; s < now.Unix(); s++ {
-		served += l.served.in(s)
-	}
-	return max(float64(served)/float64(seconds), float64(leastRatePerCore*cores.All))
+	return max(l.served.mean(now, seconds), float64(leastRatePerCore*cores.All))
 }
 
 // backlog is how long it would take to serve all that have been sent away and are not back yet.
@@ -79,6 +75,14 @@ func (t *tally) add(at time.Time) {
 		s.second, s.events = at.Unix(), 0
 	}
 	s.events++
+}
+
+func (t *tally) mean(now time.Time, seconds int64) float64 {
+	var events int64
+	for s := now.Unix() - seconds; s < now.Unix(); s++ {
+		events += t.in(s)
+	}
+	return float64(events) / float64(seconds)
 }
 
 func (t *tally) in(second int64) int64 {

@@ -3,6 +3,7 @@ package admission
 import (
 	"container/list"
 	"context"
+	"math"
 	"time"
 
 	"grouplog/internal/cores"
@@ -11,9 +12,12 @@ import (
 const (
 	// longestTurn ends the turn of a request that is held up by its link. One that waits for the cluster keeps it.
 	longestTurn = time.Second
-	// The turns for each core are turnsTimesDelay over the mean wait for a core: 96 at 15 ms. Raft's goroutines queue for the same
-	// cores, so a long wait slows every commit that needs this node. A very short one makes their batches small and costly.
-	turnsTimesDelay                     = 96 * 15 * time.Millisecond
+	// Each core has usualTurns while ready goroutines wait usualDelay for one, and half as many at four times that. Raft's goroutines
+	// queue for the same cores, so a long wait slows every commit that needs this node. A very short one makes their batches small and costly.
+	usualTurns, usualDelay = 64, 5 * time.Millisecond
+	// busyDelay is when the cores count as busy.
+	busyDelay = 10 * time.Millisecond
+
 	leastTurnsPerCore, mostTurnsPerCore = 16, 1024
 
 	adjustPeriod = 50 * time.Millisecond
@@ -128,8 +132,8 @@ func (q *turns) adjust(now time.Time) {
 	}
 	q.adjusted = now
 	q.delay += (q.cpuDelay().Seconds() - q.delay) * min(passed.Seconds()/delayMemory.Seconds(), 1)
-	q.limit = int(min(max(turnsTimesDelay.Seconds()/q.delay, leastTurnsPerCore), mostTurnsPerCore) * float64(cores.All))
+	q.limit = int(min(max(usualTurns*math.Sqrt(usualDelay.Seconds()/q.delay), leastTurnsPerCore), mostTurnsPerCore) * float64(cores.All))
 }
 
 // coresBusy reports whether ready goroutines have lately queued for a core.
-func (q *turns) coresBusy() bool { return q.limit < mostTurnsPerCore*cores.All/8 }
+func (q *turns) coresBusy() bool { return q.delay > busyDelay.Seconds() }

@@ -43,7 +43,7 @@ func TestOnlyBusyCoresHoldRequestsBack(t *testing.T) {
 			t.Errorf("%d began once the first had stalled", begun.Load())
 		}
 		delay.Store(0) // they are waiting for a peer
-		if time.Sleep(15 * time.Second); begun.Load() != 1000 || c.Knock(0, true) != nil {
+		if time.Sleep(10 * delayMemory); begun.Load() != 1000 || c.Knock(0, true) != nil {
 			t.Errorf("with idle cores %d began, and a device got %v", begun.Load(), c.Knock(0, true))
 		}
 		cancel()
@@ -93,7 +93,7 @@ func TestRequestsThatWaitForTheClusterKeepTheirTurns(t *testing.T) {
 func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
 	withOneCore(t)
 	synctest.Test(t, func(t *testing.T) {
-		const slow, healthy, bound = 1, 2, 2 * leastRatePerCore * int(slowCommit/time.Second)
+		const slow, healthy, bound = 1, 2, 2 * leastCommitsPerCore * int(slowCommit/time.Second)
 		c := New(2 << 30)
 		c.turns.cpuDelay = func() time.Duration { return 0 }
 		var calls []func()
@@ -113,11 +113,11 @@ func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
 		if start := time.Now(); commit(healthy, 0) != nil || c.Knock(0, true) != nil || c.Enter(0) != nil || time.Since(start) > 0 {
 			t.Error("a device of another leader was refused or held up")
 		}
-		for _, done := range calls[:bound/4] {
+		for _, done := range calls[:bound/6] {
 			done()
 		}
 		if commit(slow, 0) == nil || commit(slow, time.Minute) != nil {
-			t.Error("half way to the bound, the oldest do not get in first")
+			t.Error("short of the bound, the oldest do not get in first")
 		}
 	})
 }
