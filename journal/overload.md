@@ -77,3 +77,6 @@ At `7ca4047` the last tablet ended at 162 s, and all five servers were busy unti
 On four cores of its own, a saturated server's mean wait for a core was only about 5 ms, against 30 to 50 on one shared core. So the limit stood at 700 to 1,400 turns, nearly all waiting for commits.
 The floor under a leader's rate, 120 a second, was also above the real 50, so a slow leader's queue could reach 14 s before it refused, and uploads timed out. That leader's tablets probably made the tail.
 The limit now falls with the square root of the wait, from 64 a core at 5 ms, which fits both kinds of machine, and the floor is 40 a second.
+
+That is `a0b25ec`. On the same five servers, the commit before it (`864822e`) ended at 183 s, with 296 tablets giving up and 13.9 CPU-ms a reconnect. With it, the last ended at 142 s, none gave up, the p99 was 76 s, and a reconnect cost 9.9 CPU-ms.
+Each is one run, and the pool of machines was far less busy during the second, so the gain may not all be the change's. [Scale](scale.md) lists every run.

@@ -19,13 +19,16 @@ All on the same five machines.
 | `fad0b21`*, a shortened preparation | 165 s | 0 | 34 s | 13.3 | 322, 331, 323, 306, 315 |
 | `7ca4047`* | 162 s | 11 | 53 s | 12.3 | 284, 300, 289, 296, 304 |
 | `864822e` | 183 s | 296 | 57 s | 13.9 | 329, 332, 327, 324, 358 |
+| `a0b25ec`, on top of `864822e` | 142 s | 0 | 40 s | 9.9 | 228, 236, 231, 233, 257 |
 
 1. **In 0.1.0, two servers were the limit.** They stayed saturated for most of 150 s, while the others sat near half. That run's tablet machines were too few, and started tablets 4 s late at p99.
 2. **The first new door made it worse.** At `ded34fc` a back-office write waited 180 s, which ends a run and leaves no record. The servers had counted 460,000 syncs as done, for 120,000 tablets, and served half the bytes.
    A sync was let in, had its uploads refused inside the reply, and came back to pay for a handshake and a plan again. `fad0b21` refuses before any work.
 3. **The shortened preparation is not the scenario.** It had half the records and seven distinct last syncs, to give an answer in nine minutes and not seventeen. Many snapshots were then smaller than their logs, and 140,000 were sent in place of about 30.
-4. **Now the work is even, and the cores are the limit.** The storm needs 1,500 to 1,700 CPU-s. Five machines have about 16 cores beside their tunnels, less the kills, so 90 s is out of reach at this cost.
-   What fails the run is a tablet's own limit of about 120 s, when the queue is nearly that long. Why `864822e` cost 13% more than `7ca4047` is not known. It ran while 720 other machines of ours were up, which may have shared its hosts.
+4. **Now the work is even, and the cores are the limit.** At `7ca4047` and `864822e` the storm took 1,500 to 1,700 CPU-s, and five machines have about 16 cores beside their tunnels, less the kills.
+   What failed those runs was a tablet's own limit of about 120 s, when the queue is nearly that long. Why `864822e` cost 13% more than `7ca4047` is not known. It ran while 720 other machines of ours were up, which may have shared its hosts.
+5. **Fewer uploads waiting met the aim, in one run.** `a0b25ec` took 1,185 CPU-s. Only about 50 other machines were up by then, so `7ca4047` is the fairer comparison, though that was profiled.
+   The servers were still saturated until about 115 s, and the slowest links then need 25 s. The goal of 90 s would need about half the CPU again.
 
 ### The ten-minute storm
 
@@ -41,6 +44,8 @@ All on the same five machines.
 - **With the default memory, nothing was gained that one run can show.** The wait was longer than 0.1.0's, and the CPU lower, on other machines and without profiling.
 - **2 GiB now meets the aim, at about a third more CPU on the same machines.** With two down, the other three were two thirds busy. 0.1.0 was not run at 2 GiB on these machines, so how much of the change from 38 s is the code and how much the machines is not known.
 - **Scale 10 found no new limit.** CPU per reconnect was no higher than at scale 1. The servers made 6,477 splits of their own during the window.
+- **From 5 to 40 servers, CPU per reconnect rose by 21%,** against 8% at `1ba62c1`. The default is now eight shards a node, so forty servers had 320 and not 64, and each wrote nearly twice as much to disk as one of five.
+  That is a likely cause, and was not tried apart. It does not show at scale 10, where each server has ten times the data.
 - **The next limit is compaction after folds, it seems.** In `first-sync` and `return-after-21-days`, every server kept a little over one core busy for minutes whatever the arrivals, and wrote three to four times what it served. That was not profiled.
 
 ### One region's ceiling
