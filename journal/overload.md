@@ -80,3 +80,6 @@ The limit now falls with the square root of the wait, from 64 a core at 5 ms, wh
 
 That is `a0b25ec`. On the same five servers, the commit before it (`864822e`) ended at 183 s, with 296 tablets giving up and 13.9 CPU-ms a reconnect. With it, the last ended at 142 s, none gave up, the p99 was 76 s, and a reconnect cost 9.9 CPU-ms.
 Each is one run, and the pool of machines was far less busy during the second, so the gain may not all be the change's. [Scale](scale.md) lists every run.
+
+`a0b25ec` came after the other full-scale runs, so the ordinary storm was timed with and without it: scale 0.1 with its kills, in turn, three times, on a quiet machine.
+The worst cohort was 0.15 to 0.16 s over the floor with both. A reconnect cost 4.74, 4.39 and 4.56 CPU-ms with it, and 4.57, 4.22 and 4.34 at `864822e`: more in each pair, though the ranges overlap.
