@@ -206,9 +206,17 @@ The old seeds keep their draws, clients and verdicts.
 | d8a51ba, with the fix | Seeds 6601 to 6700 | All 100 passed: 1,088 faults of all 21 kinds, 165,899 uploads. |
 | d8a51ba | `--strained`, 6701 to 6760 | All 60 passed: 663 faults, 88,778 uploads, 13,553 knocks turned away, 16,524 reads passed on, 1,249 kept replies sent, 418 hand-overs. |
 | d8a51ba | `--upgrade-from` 0.1.0, five servers, 6441 to 6470 | All 30 passed, with 75,671 uploads. So did 6419, which shows little: its damage fell on other files. |
-| d8a51ba | `sim check --crowd`, seeds 6801 and 6802, [on separate machines](../docs/scale.md#faults-on-separate-machines) | Every promise held in both. |
+| d8a51ba | `sim check --crowd`, seeds 6801 and 6802, [on separate machines](../docs/scale.md#faults-on-separate-machines) | Every promise held in both. They were not repeated on the next commit. |
+| a0b25ec, with new limits on turns and waiting uploads | `--strained`, 7001 to 7070 | All 70 passed, with 101,239 uploads. That build fixes the number of turns, so only the next row meets the new formula. |
+| a0b25ec | Seeds 7101 to 7140 | 39 passed. **7128 failed:** a node did not stop within 30 s. |
+| a0b25ec | `--strained --upgrade-from` 0.1.0, five servers, 7201 to 7212 | All 12 passed, with 29,684 uploads. |
+| a0b25ec, with the test disk mended | 7128, and 7401 to 7413 with 20 rounds of only stops, slow disks and blackouts | All passed. The thirteen had 218 stops and 236 slow disks. |
 
-**The failure was the server's, and 0.1.0 has it too.** A bit was flipped at byte 600 of the store's manifest of 612. The node started, replayed its Raft log, and at entry 111 met a table that lacked two of its groups.
+**Seed 7128 was the checker's.** Its node got SIGTERM 34 ms after its fsyncs were slowed to 2.56 s. That fault ended 1.5 s later, but the test disk stopped following its conditions at the signal, so it stayed slow through the store's last flush.
+A dump of another such stop showed that flush asleep in the test disk's fsync, 15 s after the signal. The disk now follows its conditions until the process ends; the seed's faults, times and verdicts are the same, and its stop takes 5 s.
+A disk that really stays that slow still ends a stop after 30 s with exit status 1, as is meant for a hung one.
+
+**Seed 6419's failure was the server's, and 0.1.0 has it too.** A bit was flipped at byte 600 of the store's manifest of 612. The node started, replayed its Raft log, and at entry 111 met a table that lacked two of its groups.
 The fault had since emptied that disk, so the cause was found on a new store. Pebble takes any bad record of its manifest for a torn end, and opens what came before. Mostly that is an older store, which replay repairs.
 But the first record lists the files, and only the second gives the last sequence number. Without it the store looks empty, and each old row reappears when new writes reach its number.
 The panic was luck: such a node could as well have answered wrongly. The store now refuses a manifest that lacks either record, unless it is the database's first.

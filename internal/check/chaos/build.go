@@ -18,7 +18,8 @@ type Patch struct{ File, Old, New string }
 
 var hookPatches = []Patch{
 	{"cmd/grouplog/serve.go", "\nimport (", "\nimport (\n\"grouplog/internal/check/hooks\""},
-	{"cmd/grouplog/serve.go", "return node.Run(ctx, config)", "config.FS = hooks.Install(ctx, config.Dir)\nreturn node.Run(ctx, config)"},
+	// The hooks outlive SIGTERM, or a node that is stopping would never learn that a fault has ended.
+	{"cmd/grouplog/serve.go", "return node.Run(ctx, config)", "config.FS = hooks.Install(context.WithoutCancel(ctx), config.Dir)\nreturn node.Run(ctx, config)"},
 	// A run is short and its groups are small. These make it compact its Raft log, cut snapshots into chunks and apply its retention policy all the same.
 	{"internal/replica/open.go", "512 << 20", "2 << 20"},
 	{"internal/store/fold.go", "128 << 10", "4 << 10"},
