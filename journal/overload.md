@@ -83,3 +83,4 @@ Each is one run, and the pool of machines was far less busy during the second, s
 
 `a0b25ec` came after the other full-scale runs, so the ordinary storm was timed with and without it: scale 0.1 with its kills, in turn, three times, on a quiet machine.
 The worst cohort was 0.15 to 0.16 s over the floor with both. A reconnect cost 4.74, 4.39 and 4.56 CPU-ms with it, and 4.57, 4.22 and 4.34 at `864822e`: more in each pair, though the ranges overlap.
+It also gives turns back more slowly once the cores are idle. From a wait of a second, the unit test's thousand requests had all begun within 15 s, and now need 16, so its deadline is 16 s.

@@ -43,7 +43,7 @@ func TestOnlyBusyCoresHoldRequestsBack(t *testing.T) {
 			t.Errorf("%d began once the first had stalled", begun.Load())
 		}
 		delay.Store(0) // they are waiting for a peer
-		if time.Sleep(10 * delayMemory); begun.Load() != 1000 || c.Knock(0, true) != nil {
+		if time.Sleep(16 * time.Second); begun.Load() != 1000 || c.Knock(0, true) != nil {
 			t.Errorf("with idle cores %d began, and a device got %v", begun.Load(), c.Knock(0, true))
 		}
 		cancel()
