@@ -19,5 +19,11 @@ func installTestHooks(ctx context.Context, config *node.Config) error {
 	config.FS = hooks.Install(context.WithoutCancel(ctx), config.Dir)
 	settings := json.NewDecoder(strings.NewReader(cmp.Or(os.Getenv(hooks.SettingsVariable), "{}")))
 	settings.DisallowUnknownFields()
-	return settings.Decode(config)
+	var load hooks.Load
+	err := settings.Decode(&struct {
+		*node.Config
+		*hooks.Load
+	}{config, &load})
+	config.Busy = load.Meter()
+	return err
 }

@@ -57,7 +57,7 @@ func simChaosCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = os.RemoveAll(build) }() // a leftover does no harm
-		o.Server, err = (chaos.Build{Dir: build, Race: o.Race, Strained: o.Strained}).Run(cmd.Context())
+		o.Server, err = (chaos.Build{Dir: build, Race: o.Race}).Run(cmd.Context())
 		if err != nil {
 			return err
 		}

@@ -37,9 +37,13 @@ func NewClient(p *profile.Profile) (*Client, error) {
 	if p.Operator == "" {
 		return nil, errors.New("this command needs the operator's profile, and this profile holds no operator credential")
 	}
+	dial := (&net.Dialer{Timeout: 2 * time.Second}).DialContext
+	if p.Dial != nil {
+		dial = func(ctx context.Context, _, address string) (net.Conn, error) { return p.Dial(ctx, address) }
+	}
 	return &Client{profile: p, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     p.TLS(),
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         dial,
 		TLSHandshakeTimeout: 3 * time.Second,
 		// A new connection for each call finds a paused node in the handshake, before anything is sent.
 		DisableKeepAlives: true,

@@ -6,6 +6,7 @@ package pki
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -33,6 +34,9 @@ type Charter struct {
 
 // Authority holds a cluster's keys. Changes take effect with Save.
 type Authority struct {
+	// Dial, if set, is that of its profiles. It is not saved.
+	Dial func(ctx context.Context, address string) (net.Conn, error) `json:"-"`
+
 	Cluster Charter `json:"cluster"`
 	// Formed stops a second init from starting another history under the same epoch.
 	Formed bool `json:"formed"`
@@ -243,7 +247,7 @@ func (a *Authority) CAPath() string { return filepath.Join(a.dir, "ca.pem") }
 
 // Profile returns the operator's connection profile.
 func (a *Authority) Profile() *profile.Profile {
-	p := &profile.Profile{Operator: a.Operator.Current}
+	p := &profile.Profile{Operator: a.Operator.Current, Dial: a.Dial}
 	for _, root := range a.Roots.accepted() {
 		p.CA += root.Certificate
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
 	"github.com/grouplog/grouplog/internal/data/planner"
@@ -20,17 +20,6 @@ func closing(rng *rand.Rand, records int) *pb.Edit {
 		{Name: "crew", Value: fmt.Appendf(nil, `"north-%d"`, rng.IntN(20))},
 		{Name: "status", Value: []byte([]string{`"closed"`, `"deferred"`, `"needs parts"`}[rng.IntN(3)])},
 	}}
-}
-
-func preparedBytes(t testing.TB) float64 {
-	families, err := prometheus.DefaultGatherer.Gather()
-	for _, family := range families {
-		if family.GetName() == "grouplog_prepared_bytes_total" {
-			return family.Metric[0].Counter.GetValue()
-		}
-	}
-	t.Fatal("no count of prepared bytes: ", err)
-	return 0
 }
 
 // textStorm has devices catch up on one group of text patches, at one node. Their cursors lie in the first third of its
@@ -46,8 +35,13 @@ func textStorm(t testing.TB, seed uint64, versions, devices int) (prepared, sent
 		s.Check(err)
 		return p
 	}
+	preparedBytes := func() float64 {
+		var metric dto.Metric
+		s.Check(s.Replicas[0].Shard.Metrics().PreparedBytes.Write(&metric))
+		return metric.Counter.GetValue()
+	}
 	first := plan().Next().Cursors[0]
-	before, written, total := preparedBytes(t), 0, versions+rng.IntN(versions/4)
+	before, written, total := preparedBytes(), 0, versions+rng.IntN(versions/4)
 	for device := range devices {
 		for ; written < total+total*(device+1)/devices/4; written++ {
 			s.Edit(table.Region, closing(rng, records))
@@ -56,7 +50,7 @@ func textStorm(t testing.TB, seed uint64, versions, devices int) (prepared, sent
 		snapshots, log := plan(&pb.Cursor{Group: first.Group, Version: first.Version + cursors.Uint64N(uint64(total/3))}).Size()
 		sent, planning = sent+float64(snapshots+log), planning+time.Since(start)
 	}
-	return preparedBytes(t) - before, sent, planning
+	return preparedBytes() - before, sent, planning
 }
 
 func TestMoreReadersPrepareNothingMore(t *testing.T) {

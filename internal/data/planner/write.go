@@ -4,20 +4,8 @@ import (
 	"bufio"
 	"slices"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
-)
-
-var (
-	servedBytes = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "grouplog_served_bytes_total", Help: "Bytes of log blocks and snapshots sent from this node's replicas.",
-	})
-	snapshotsSent = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "grouplog_snapshots_sent_total", Help: "Group snapshots that this node began to send.",
-	})
 )
 
 // Size returns the bytes of snapshots and of log that the plan sends.
@@ -76,7 +64,7 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 			}
 		}
 	}
-	servedBytes.Add(float64(snapshots + log))
+	p.shard.Metrics().ServedBytes.Add(float64(snapshots + log))
 	return wire.WriteFrame(w, wire.TableEnd, &pb.TableEnd{Table: number})
 }
 
@@ -98,7 +86,7 @@ func (p *Plan) writePart(w *bufio.Writer, part *part, waits bool, frame *pb.Part
 	}
 	if part.snapshot != nil {
 		if !part.resumes {
-			snapshotsSent.Inc()
+			p.shard.Metrics().SnapshotsSent.Inc()
 		}
 		if err := part.snapshot.Send(part.run.Offset, send); err != nil {
 			return err

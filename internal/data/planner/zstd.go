@@ -57,6 +57,6 @@ func (p *Plan) asZstd(log store.Log) (blockLog, error) {
 		return nil
 	})
 	endBlock()
-	store.Prepared(len(blocks))
+	p.shard.Metrics().PreparedBytes.Add(float64(len(blocks)))
 	return blockLog{recoded: blocks, size: uint64(len(blocks))}, err
 }

@@ -85,7 +85,7 @@ func (s *Shard) compact(t *Table, g *Group, version record.Version, willDo func(
 		return nil, err
 	}
 	built.LogBytes, built.shardLogBytes = g.LogBytes-after.Size(), s.Counters().LogBytes
-	preparedBytes.Add(float64(built.Size))
+	s.Metrics().PreparedBytes.Add(float64(built.Size))
 
 	next := *now.localState
 	next.snapshots = append(slices.Clone(next.snapshots), built)

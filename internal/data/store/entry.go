@@ -105,7 +105,7 @@ func (e *Entry) AppendLog(t record.Table, group record.GroupID, head *Head, bloc
 	e.set(e.shard.groupKey(kindBlock, t, group), block, tags)
 	head.LogBytes += uint64(len(block))
 	e.LogBytes += uint64(len(block))
-	preparedBytes.Add(float64(len(block)))
+	e.shard.Metrics().PreparedBytes.Add(float64(len(block)))
 }
 
 // SetHead writes a group's head.

@@ -104,7 +104,7 @@ func (s *Shard) readPage(k key) ([]byte, error) {
 		if !found || at == previous {
 			return nil, ErrGone
 		}
-		pageBytesRead.Add(float64(at.size))
+		s.Metrics().logBytesRead.Add(float64(at.size))
 		if runs, err := s.store.segments.get(nil, at); !errors.Is(err, ErrGone) {
 			return runs, err
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -161,14 +160,12 @@ func (o *Outgoing) AsZstd(ctx context.Context, within func(context.Context, func
 	return err
 }
 
-// transcoding admits one download for each core. With a hundred runnable at once, the node's own loops would miss their deadlines.
-var transcoding = make(chan struct{}, cores.All)
-
 func (o *Outgoing) eachZstdChunk(visit func([]byte) error) error {
+	transcoding := o.shard.store.transcoding
 	transcoding <- struct{}{}
 	defer func() { <-transcoding }()
 	chunks := chunker{emit: func(chunk []byte, _, _ record.Key) error {
-		preparedBytes.Add(float64(len(chunk)))
+		o.shard.Metrics().PreparedBytes.Add(float64(len(chunk)))
 		<-transcoding // visit waits for the link
 		defer func() { transcoding <- struct{}{} }()
 		return visit(chunk)
@@ -187,6 +184,3 @@ func (o *Outgoing) eachZstdChunk(visit func([]byte) error) error {
 	}
 	return chunks.end()
 }
-
-// Prepared counts bytes that another package has coded for a reply.
-func Prepared(bytes int) { preparedBytes.Add(float64(bytes)) }

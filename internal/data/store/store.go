@@ -15,8 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/grouplog/grouplog/internal/base/cache"
 	"github.com/grouplog/grouplog/internal/base/cores"
@@ -35,14 +33,6 @@ const (
 // ErrGone means that a log entry or snapshot is no longer stored. A newer view of the table does not need it.
 var ErrGone = errors.New("the log or snapshot is no longer stored")
 
-var preparedBytes = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "grouplog_prepared_bytes_total", Help: "Compressed bytes of the log blocks and snapshots built on this node.",
-})
-
-var pageBytesRead = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "grouplog_log_read_bytes_total", Help: "Bytes of log that were read from the store, and not from its cache.",
-})
-
 // Options describe a store.
 type Options struct {
 	Dir       string
@@ -53,6 +43,8 @@ type Options struct {
 	Space func() (free, reserve uint64)
 	// Fatal is called when the disk fails or holds bad bytes, and must not return. The default logs the cause and exits.
 	Fatal func(error)
+	// Metrics default to counters that are registered nowhere.
+	Metrics *Metrics
 }
 
 // Limits are the operator's bounds on what the store keeps after it has been trimmed.
@@ -81,6 +73,8 @@ type Store struct {
 	served   servedTimes
 	closed   closedLogs
 	wake     chan struct{} // wakes Run
+	// transcoding admits one download for each core. With a hundred runnable at once, the node's own loops would miss their deadlines.
+	transcoding chan struct{}
 
 	groupLocks [1024]sync.Mutex // one compaction or trim at a time in a group
 
@@ -110,6 +104,9 @@ func Open(options Options) (*Store, error) {
 		options.FS = vfs.Default
 	}
 	options.OpenFiles = cmp.Or(options.OpenFiles, 2000)
+	if options.Metrics == nil {
+		options.Metrics = NewMetrics(nil)
+	}
 	if options.Fatal == nil {
 		options.Fatal = func(err error) {
 			slog.Error("stopping: the data store has failed; "+advice(err), "dir", options.Dir, "cause", err)
@@ -117,6 +114,7 @@ func Open(options Options) (*Store, error) {
 		}
 	}
 	s := &Store{options: options, opened: time.Now().Truncate(time.Millisecond), wake: make(chan struct{}, 1), shards: map[uint16]*Shard{}}
+	s.transcoding = make(chan struct{}, cores.All)
 	s.SetLimits(Limits{ShardLogBytes: math.MaxUint64})
 	s.tables = cache.New[tableKey](options.Memory/2, func(t *residentTable) int { return t.current.size() })
 	s.logs = cache.New[logKey](options.Memory*2/3, func(l *cachedLog) int { return l.size() })

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -81,6 +83,7 @@ type content struct {
 	ctx     context.Context
 	size    int64
 	offset  int64
+	served  prometheus.Counter
 	sources []func(offset int64) (io.ReadCloser, error)
 	open    io.ReadCloser // the first source, at offset
 	reading func()        // if set, is called before each read
@@ -89,7 +92,7 @@ type content struct {
 var errOutOfReach = wire.Refuse(wire.CodeUnavailable, "%v", errLost)
 
 func (s *Service) content(ctx context.Context, hash string, file *pb.StoredFile, verify bool) (*content, error) {
-	c := &content{ctx: ctx, size: file.Size}
+	c := &content{ctx: ctx, size: file.Size, served: s.servedBytes}
 	if file.Object != "" {
 		bucket, err := s.bucket()
 		if bucket == nil {
@@ -140,7 +143,7 @@ func (c *content) Read(p []byte) (n int, err error) {
 		n, _ = fill(c.open, p[:min(int64(len(p)), c.size-c.offset)])
 		if n > 0 { // an error will come again
 			c.offset += int64(n)
-			servedBytes.Add(float64(n))
+			c.served.Add(float64(n))
 			return n, nil
 		}
 		c.close()

@@ -21,13 +21,6 @@ import (
 	"github.com/grouplog/grouplog/internal/server/route"
 )
 
-var (
-	transferred = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "grouplog_file_bytes_total", Help: "Bytes of attachments: received from clients, served to them, or copied from other nodes.",
-	}, []string{"way"})
-	receivedBytes, servedBytes, copiedBytes = transferred.WithLabelValues("received"), transferred.WithLabelValues("served"), transferred.WithLabelValues("copied")
-)
-
 const (
 	// transferBytes is the share of a node's memory that it must have for each transfer, which uses about a third of that.
 	transferBytes = 256 << 10
@@ -50,6 +43,8 @@ type Service struct {
 	deciding hashLocks
 	pulls    sync.Map // a semaphore for each source
 
+	receivedBytes, servedBytes, copiedBytes prometheus.Counter
+
 	maxTransfers int
 	bucketSwept  time.Time // only the sweep uses it
 
@@ -59,7 +54,7 @@ type Service struct {
 }
 
 // New returns a service that keeps its files in dir. Call it before the transport starts.
-func New(router *route.Router, dir string, memory int64) (*Service, error) {
+func New(router *route.Router, dir string, memory int64, metrics prometheus.Registerer) (*Service, error) {
 	d, err := openDisk(dir, router.Cluster.Disk)
 	if err != nil {
 		return nil, err
@@ -70,6 +65,10 @@ func New(router *route.Router, dir string, memory int64) (*Service, error) {
 	}
 	transfers := min(uint64(memory)/transferBytes, openFiles.Cur/openFilesPerTransfer)
 	s := &Service{router: router, disk: d, maxTransfers: int(transfers), bySubject: map[string]int{}}
+	transferred := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "grouplog_file_bytes_total", Help: "Bytes of attachments: received from clients, served to them, or copied from other nodes.",
+	}, []string{"way"})
+	s.receivedBytes, s.servedBytes, s.copiedBytes = transferred.WithLabelValues("received"), transferred.WithLabelValues("served"), transferred.WithLabelValues("copied")
 	s.registerCatalog()
 	s.registerNodeCalls()
 	s.watchNodes()

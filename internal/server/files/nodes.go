@@ -161,7 +161,7 @@ func (s *Service) copyPartial(ctx context.Context, p *pb.FilePart) error {
 	defer func() { _ = from.Close() }()
 	err = s.disk.extend(p, offset, readerFunc(func(buffer []byte) (int, error) {
 		n, err := fill(from, buffer)
-		copiedBytes.Add(float64(n))
+		s.copiedBytes.Add(float64(n))
 		return n, err
 	}), buffer[:], nil)
 	if err != nil {

@@ -133,7 +133,7 @@ func (s *Service) write(ctx context.Context, u upload) error {
 	buffer := buffers.Get().(*[bufferBytes]byte)
 	defer buffers.Put(buffer)
 	err := s.disk.extend(u.FilePart, u.offset, u.body, buffer[:], func(now int64) {
-		receivedBytes.Add(float64(now - length))
+		s.receivedBytes.Add(float64(now - length))
 		u.arrived(now)
 		length = now
 		if length-shared >= step && length < u.Size {

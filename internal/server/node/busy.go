@@ -6,9 +6,6 @@ import (
 	"github.com/grouplog/grouplog/internal/base/cores"
 )
 
-// measureBusy is replaced in builds for tests.
-var measureBusy = func() func() float64 { return newBusyMeter().read }
-
 // busyMeter measures how much of the node's CPU is taken.
 type busyMeter struct {
 	at    time.Time

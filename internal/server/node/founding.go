@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -59,10 +58,10 @@ func (n *Node) awaitCluster(ctx context.Context, front *front, peers net.Listene
 	}
 	genesis := state.Genesis
 	if genesis == nil {
-		slog.Info("joining the cluster with an empty disk")
+		n.Logger.Info("joining the cluster with an empty disk")
 		return nil
 	}
-	slog.Info("founding the cluster")
+	n.Logger.Info("founding the cluster")
 	if err := genesis.Save(n.clusterDir()); err != nil {
 		return err
 	}
@@ -124,9 +123,9 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 	const reason = "the data folder is empty: waiting for `grouplog init` or `restore`, or for a member of the cluster to call"
 	routes.Handle("/", admin.Action(func(context.Context, any) error { return errors.New(reason) }))
 	front.route(nil, routes, func() cluster.Health { return cluster.Health{Faults: []string{reason}} })
-	slog.Info(reason)
+	n.Logger.Info(reason)
 
-	if err := n.awaitPeer(waiting, begin, peers.(*net.TCPListener)); err != nil || ctx.Err() != nil {
+	if err := n.awaitPeer(waiting, begin, peers.(interruptible)); err != nil || ctx.Err() != nil {
 		return err
 	}
 	mu.Lock()
@@ -158,7 +157,7 @@ func (n *Node) checkGenesis(genesis *cluster.Genesis, landing *backup.Landing) e
 
 // awaitPeer calls found when a member of the cluster connects, and returns once ctx has ended. Only
 // members of a formed cluster dial. They are hung up on, and dial again.
-func (n *Node) awaitPeer(ctx context.Context, found func(), listener *net.TCPListener) error {
+func (n *Node) awaitPeer(ctx context.Context, found func(), listener interruptible) error {
 	var greetings sync.WaitGroup
 	greetings.Go(func() {
 		<-ctx.Done()

@@ -82,7 +82,7 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: auth.MaxTokenBytes + 16<<10,
 		// Tablets drop in mid-handshake all day, and net/http reports each one.
-		ErrorLog: slog.NewLogLogger(quietHandshakes{slog.Default().Handler(), failedHandshakes}, slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(quietHandshakes{n.Logger.Handler(), failedHandshakes}, slog.LevelWarn),
 	}
 	f.server.Protocols.SetHTTP1(true)
 	for _, listener := range listeners {
@@ -106,11 +106,11 @@ func (n *Node) listenForClients(self pki.Member) ([]net.Listener, error) {
 	if self.OperatorAddress == "" && n.OperatorListen != "" {
 		return nil, errors.New("--operator-listen needs an identity with an address for operators: give it one with `grouplog node readdress`")
 	}
-	tablets, err := listen(config, n.Listen, self.Address)
+	tablets, err := n.listen(config, n.Listen, self.Address)
 	if err != nil || self.OperatorAddress == "" {
 		return []net.Listener{tablets}, err
 	}
-	operators, err := listen(config, n.OperatorListen, self.OperatorAddress)
+	operators, err := n.listen(config, n.OperatorListen, self.OperatorAddress)
 	if err != nil {
 		return nil, errors.Join(err, tablets.Close())
 	}

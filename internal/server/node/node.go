@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
@@ -59,6 +61,12 @@ type Config struct {
 	Via map[peer.NodeID]string
 	// FS holds the Raft log and the store. The default is the operating system's.
 	FS vfs.FS
+	// Network, if set, replaces TCP.
+	Network Network
+	// Logger takes what the node, its transport and its replicas report. The default is slog's.
+	Logger *slog.Logger
+	// Busy, if set, replaces the measure of the CPU's load: cluster.Config.Busy.
+	Busy func() float64
 	// Admission replaces default limits, in tests.
 	Admission admission.Limits
 	// OwnsProcess lets the node choose how many cores and how much memory the whole process uses.
@@ -83,13 +91,14 @@ type Node struct {
 	// Metrics holds this node's metrics, apart from those of any other in the process.
 	Metrics *prometheus.Registry
 
-	keyring     *pki.Keyring
-	public      *pki.PublicCertificate // nil without TLSCert
-	syncMetrics *gateway.Metrics
-	storeFiles  int
-	audit       *admin.Audit
-	loops       []func(context.Context) error
-	closers     []func() error
+	keyring      *pki.Keyring
+	public       *pki.PublicCertificate // nil without TLSCert
+	syncMetrics  *gateway.Metrics
+	storeMetrics *store.Metrics
+	storeFiles   int
+	audit        *admin.Audit
+	loops        []func(context.Context) error
+	closers      []func() error
 	// scaleCaches, once set, bounds the services' caches to a share of their sizes.
 	scaleCaches atomic.Pointer[func(share float64)]
 }
@@ -107,8 +116,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	n := &Node{Config: config, Public: http.NewServeMux(), Operator: http.NewServeMux(), Budgets: admission.NewWithLimits(config.Memory, config.Admission), Metrics: prometheus.NewRegistry()}
-	n.syncMetrics = gateway.NewMetrics(n.Metrics)
+	n.syncMetrics, n.storeMetrics = gateway.NewMetrics(n.Metrics), store.NewMetrics(n.Metrics)
 	stuck := time.AfterFunc(math.MaxInt64, func() { config.Stuck(stopTimeout) })
 	defer stuck.Stop()
 	defer func() {
@@ -136,7 +146,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := n.claimDir(); err != nil {
 		return err
 	}
-	peers, err := listen(net.ListenConfig{}, n.PeerListen, self.PeerAddress)
+	peers, err := n.listen(net.ListenConfig{}, n.PeerListen, self.PeerAddress)
 	if err != nil {
 		return err
 	}
@@ -161,7 +171,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if n.public != nil {
 		group.Go(func() error { n.public.Follow(life); return nil })
 	}
-	slog.Info("starting", "version", Version(), "cluster", n.keyring.Identity().Cluster.ID, "address", self.Address, "data", n.Dir, "memory", n.Memory)
+	n.Logger.Info("starting", "version", Version(), "cluster", n.keyring.Identity().Cluster.ID, "address", self.Address, "data", n.Dir, "memory", n.Memory)
 
 	if err := n.awaitCluster(ctx, front, peers); err != nil || ctx.Err() != nil {
 		return err
@@ -182,7 +192,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	select {
 	case <-life.Done():
-		slog.Error("stopping after a failure", "error", context.Cause(life))
+		n.Logger.Error("stopping after a failure", "error", context.Cause(life))
 	case <-ctx.Done():
 		n.handOver(life, front)
 	}
@@ -193,25 +203,25 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (n *Node) handOver(ctx context.Context, front *front) {
-	slog.Info("handing over leadership")
+	n.Logger.Info("handing over leadership")
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	if err := n.Cluster.HandOver(ctx); err != nil {
-		slog.Warn("could not hand over every shard", "error", err)
+		n.Logger.Warn("could not hand over every shard", "error", err)
 	}
 	front.finish(requestGrace)
-	slog.Info("stopping")
+	n.Logger.Info("stopping")
 }
 
 // assemble builds the layers, each on those before it.
 func (n *Node) assemble(peers net.Listener) (err error) {
 	config := cluster.Config{Dir: n.clusterDir(), AccessPath: filepath.Join(n.Dir, cluster.AccessFile), Keyring: n.keyring, Relay: n.Relay, Version: Version(), Disk: n.measureDisk}
-	config.Probation = n.Probation
+	config.Probation, config.Busy = n.Probation, n.Busy
 	if n.public != nil {
 		config.PublicExpires = func() time.Time { return n.public.Certificate().Leaf.NotAfter }
 	}
-	if n.OwnsProcess {
-		config.Busy = measureBusy()
+	if n.OwnsProcess && n.Busy == nil {
+		config.Busy = newBusyMeter().read
 	}
 	n.Cluster, err = cluster.Open(config)
 	if err != nil {
@@ -222,20 +232,26 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		return err
 	}
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
-	n.Transport = peer.New(peer.Config{
-		Self: n.Cluster.Self().ID, TLS: n.keyring.PeerTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers,
+	transport := peer.Config{
+		Self: n.Cluster.Self().ID, TLS: n.keyring.PeerTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers, Logger: n.Logger,
 		Address: func(id peer.NodeID) string {
 			if via, ok := n.Via[id]; ok {
 				return via
 			}
 			return n.Cluster.Address(id)
 		},
-	})
+	}
+	if n.Network != nil {
+		transport.Dial = func(ctx context.Context, _ peer.NodeID, address string) (net.Conn, error) {
+			return n.Network.Dial(ctx, address)
+		}
+	}
+	n.Transport = peer.New(transport)
 	n.OnClose(n.Transport.Close)
 	n.Host, err = replica.Open(replica.Config{
 		Dir: n.raftDir(), FS: n.FS, MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
-		Transport: n.Transport,
-		Machine:   n.Cluster.Machines(services.machine),
+		Transport: n.Transport, Logger: n.Logger,
+		Machine: n.Cluster.Machines(services.machine),
 	})
 	if err != nil {
 		return err
@@ -265,18 +281,3 @@ func (n *Node) watchHost(ctx context.Context) error {
 
 func (n *Node) raftDir() string    { return filepath.Join(n.Dir, "raft") }
 func (n *Node) clusterDir() string { return filepath.Join(n.Dir, "cluster") }
-
-// listen opens the address given, or else the port of the advertised one.
-func listen(config net.ListenConfig, address, advertised string) (net.Listener, error) {
-	if address == "" {
-		host, port, err := net.SplitHostPort(advertised)
-		if err != nil {
-			return nil, err
-		}
-		if host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			host = ""
-		}
-		address = net.JoinHostPort(host, port)
-	}
-	return config.Listen(context.Background(), "tcp", address)
-}

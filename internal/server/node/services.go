@@ -37,7 +37,7 @@ func (n *Node) openServices() (*services, error) {
 }
 
 func (n *Node) openStore() (*store.Store, error) {
-	return store.Open(store.Options{Dir: filepath.Join(n.Dir, "store"), FS: n.FS, Memory: n.Memory / 2, OpenFiles: n.storeFiles, Space: n.diskSpace})
+	return store.Open(store.Options{Dir: filepath.Join(n.Dir, "store"), FS: n.FS, Memory: n.Memory / 2, OpenFiles: n.storeFiles, Space: n.diskSpace, Metrics: n.storeMetrics})
 }
 
 // machine returns the state machine of a shard other than meta.
@@ -49,7 +49,7 @@ func (s *services) machine(id replica.ShardID) (replica.StateMachine, error) {
 // and registers loops with n.Go.
 func (s *services) start(n *Node) error {
 	n.Go(untilStopped(s.store.Run))
-	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: decide.NewLeader(), Memory: n.replyMemory()})
+	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: decide.NewLeader(), Memory: n.replyMemory(), Metrics: n.Metrics})
 	router.Leader.Upgraded, router.Leader.SettingsCurrent = n.Cluster.Upgraded, n.Cluster.SettingsCurrent
 	n.scaleCaches.Store(new(func(share float64) {
 		s.store.ScaleCaches(share)
@@ -75,7 +75,7 @@ func (s *services) start(n *Node) error {
 	back.Mount(n.Public)
 	router.Leader.KeepServer, router.Leader.KeepPrevious, keeper.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds
 
-	attachments, err := files.New(router, filepath.Join(n.Dir, "files"), n.Memory)
+	attachments, err := files.New(router, filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
 	if err != nil {
 		return err
 	}

@@ -37,19 +37,14 @@ const (
 	cachedNumber = 0
 )
 
-var (
-	errNotCacheable = errors.New("the reply cannot be cached")
-
-	cachedReplies = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "grouplog_kept_replies_total", Help: "Popular tables of shards that this node does not hold: sent from its memory, or fetched first.",
-	}, []string{"result"})
-)
+var errNotCacheable = errors.New("the reply cannot be cached")
 
 // Config says how a cache reaches the shards' holders.
 type Config struct {
 	Memory       int64
 	Shards       int // every shard's id is below it
 	FetchTimeout time.Duration
+	Metrics      prometheus.Registerer
 	// Check asks a holder, which passes a barrier first, for the ETags of some tables. Each attempt should ask another holder.
 	Check func(ctx context.Context, shard, attempt int, tables []*pb.TableRequest) (*pb.TableETags, error)
 	// Fetch asks a holder for the reply to one table.
@@ -73,6 +68,7 @@ type Cache struct {
 	fetches  singleflight.Group
 	fetching *semaphore.Weighted
 	pinned   pinnedBytes
+	replies  *prometheus.CounterVec
 
 	// hits counts recent requests: a hash in the high bits, and the count in the low byte. A collision starts a count again.
 	hits [4096]atomic.Uint64
@@ -94,6 +90,9 @@ func New(config Config) *Cache {
 		config: config, seed: maphash.MakeSeed(), fetching: semaphore.NewWeighted(parallelFetches),
 		pinned: pinnedBytes{limit: config.Memory}, checkers: make([]checker, config.Shards),
 	}
+	c.replies = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "grouplog_kept_replies_total", Help: "Popular tables of shards that this node does not hold: sent from its memory, or fetched first.",
+	}, []string{"result"})
 	c.cached = cache.New[string](config.Memory, func(k *cachedReply) int {
 		return len(k.key) + cap(k.parts) + proto.Size(k.start) + 8*proto.Size(k.header) + 512
 	})
@@ -135,7 +134,7 @@ func (c *Cache) Answer(ctx context.Context, call *pb.TablesCall) *Answer {
 		now := checked.tableVersion(request)
 		reply, ok := c.cached.GetIfPresent(keys[i])
 		if ok && reply.current(now) {
-			cachedReplies.WithLabelValues("sent").Inc()
+			c.replies.WithLabelValues("sent").Inc()
 		} else {
 			reply = c.fetchShared(ctx, keys[i], alone(call, i), checked)
 			if reply == nil || !reply.current(now) {
@@ -193,7 +192,7 @@ func (c *Cache) fetchShared(ctx context.Context, key string, call *pb.TablesCall
 		if err == nil {
 			reply.key = key
 			c.cached.Set(key, reply)
-			cachedReplies.WithLabelValues("fetched").Inc()
+			c.replies.WithLabelValues("fetched").Inc()
 		}
 		return reply, err
 	})

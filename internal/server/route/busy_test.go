@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device"
@@ -22,9 +23,9 @@ func TestANodeShortOfCPUGivesUpItsLeadersAndStillAnswers(t *testing.T) {
 	dir := t.TempDir()
 	busyFile := func(node int) string { return filepath.Join(dir, fmt.Sprint(node)) }
 	s := newSite(t, localcluster.Options{
-		Shards: 6, Binary: localcluster.Binary(t, "feignbusy"),
+		Shards: 6, Binary: localcluster.Binary(t, "testhooks"),
 		Node: func(i int) localcluster.NodeOptions {
-			return localcluster.NodeOptions{Env: []string{"GROUPLOG_BUSY_FILE=" + busyFile(i)}}
+			return localcluster.NodeOptions{Env: []string{fmt.Sprintf(`%s={"BusyFile": %q}`, hooks.SettingsVariable, busyFile(i))}}
 		},
 	})
 	// Only leaders that have work are moved.

@@ -13,7 +13,7 @@ import (
 func (r *Router) newReplyCache() *replycache.Cache {
 	etags := OnReplica(r, "stamps", readETags)
 	return replycache.New(replycache.Config{
-		Memory: r.Memory, Shards: len(r.Shards()) + 1, FetchTimeout: Timeout, Fetch: r.fetchForCache,
+		Memory: r.Memory, Shards: len(r.Shards()) + 1, FetchTimeout: Timeout, Fetch: r.fetchForCache, Metrics: r.Metrics,
 		Check: func(ctx context.Context, shard, attempt int, tables []*pb.TableRequest) (*pb.TableETags, error) {
 			id := replica.ShardID(shard)
 			holders := r.otherHolders(id)

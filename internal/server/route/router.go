@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/grouplog/grouplog/internal/control/cluster"
@@ -27,7 +28,8 @@ type Config struct {
 	Store     *store.Store
 	Leader    *decide.Leader
 	// Memory bounds the replies that are cached for shards which this node does not hold.
-	Memory int64
+	Memory  int64
+	Metrics prometheus.Registerer
 }
 
 // Router is one node's way to every shard.

@@ -2,11 +2,13 @@
 package profile
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
@@ -25,6 +27,9 @@ type Profile struct {
 	CA        string   `json:"ca,omitempty"`       // PEM certificates that the nodes' certificates chain to; default: the system's
 	Token     string   `json:"token,omitempty"`    // a device token
 	Operator  string   `json:"operator,omitempty"` // the operator credential
+
+	// Dial, if set, replaces TCP for the operator's client. It is not saved.
+	Dial func(ctx context.Context, address string) (net.Conn, error) `json:"-"`
 }
 
 // Load reads a profile.

@@ -18,11 +18,10 @@ type Patch struct{ File, Old, New string }
 
 // Build describes a test build of grouplog. It has the tag testhooks, and reads a clock that can jump.
 type Build struct {
-	Tree     string // a folder of the source; default: the working directory
-	Dir      string // to build in
-	Race     bool   // run under the race detector
-	Strained bool   // for Options.Strained
-	Bugs     []Patch
+	Tree string // a folder of the source; default: the working directory
+	Dir  string // to build in
+	Race bool   // run under the race detector
+	Bugs []Patch
 }
 
 // firstModule is the module's name in the first release, which has neither the tag nor the settings.
@@ -52,12 +51,9 @@ func (b Build) Run(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("the test build needs Go, and grouplog's source tree as the working directory: %w", err)
 	}
 	module, root, _ := strings.Cut(found, " ")
-	patches, tags := b.Bugs, "testhooks"
+	patches := b.Bugs
 	if module == firstModule {
 		patches = slices.Concat(firstReleaseHooks, patches)
-	}
-	if b.Strained {
-		tags += ",feignbusy"
 	}
 	sources, err := patchedSources(ctx, module, root, patches)
 	if err != nil {
@@ -73,7 +69,7 @@ func (b Build) Run(ctx context.Context) (string, error) {
 	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return "", err
 	}
-	_, err = goCommand(ctx, root, "build", "-buildvcs=false", fmt.Sprint("-race=", b.Race), "-tags", tags, "-overlay", overlayPath, "-o", binary, "./cmd/grouplog")
+	_, err = goCommand(ctx, root, "build", "-buildvcs=false", fmt.Sprint("-race=", b.Race), "-tags", "testhooks", "-overlay", overlayPath, "-o", binary, "./cmd/grouplog")
 	return binary, err
 }
 

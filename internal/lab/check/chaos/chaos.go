@@ -39,7 +39,7 @@ type Options struct {
 	NoTrim   bool // leaves no excuse for a snapshot but its size
 	// Wide adds the clients of check.Options.Wide. A third of such runs are trimmed by age and a third by size, in place of the operator's trims.
 	Wide bool
-	// Strained is for a Server with Build.Strained, which says for seconds at a time that its CPU is saturated. It adds a relay and the clients of check.Options.Crowd, and reports the nodes' counters.
+	// Strained has each node say for seconds at a time that its CPU is saturated. It adds a relay and the clients of check.Options.Crowd, and reports the nodes' counters.
 	Strained bool
 	// LeastCachedReplies has a strained run play its rounds again, up to mostRepeats times, until the nodes have sent so many replies from memory.
 	LeastCachedReplies int

@@ -44,8 +44,8 @@ func play(t *testing.T, options Options, bugs ...Patch) check.Report {
 	soundBuild.Do(func() { soundServer, soundErr = Build{Dir: buildDir}.Run(t.Context()) })
 	err := soundErr
 	options.Server = soundServer
-	if (bugs != nil || options.Strained || options.Race) && err == nil {
-		options.Server, err = Build{Dir: t.TempDir(), Strained: options.Strained, Race: options.Race, Bugs: bugs}.Run(t.Context())
+	if (bugs != nil || options.Race) && err == nil {
+		options.Server, err = Build{Dir: t.TempDir(), Race: options.Race, Bugs: bugs}.Run(t.Context())
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 func (r *run) environment() []string {
 	settings := map[string]any{"RaftRetainBytes": 2 << 20, "TrimPeriod": 500 * time.Millisecond}
 	if r.Strained {
+		settings["BusyByTurns"] = true
 		settings["Probation"] = 500 * time.Millisecond // faults come so often that no node would ever be past the usual one
 		// It works on only four syncs at once, and sheds tablets as soon as a few more are waiting.
 		settings["Admission"] = map[string]any{"SlotsPerCore": 2, "ShortQueue": 5 * time.Millisecond, "LongQueue": 200 * time.Millisecond}
@@ -18,6 +19,6 @@ func (r *run) environment() []string {
 	if r.Cramped {
 		settings["Admission"] = map[string]any{"MaxBuffers": 3 << 20}
 	}
-	text, _ := json.Marshal(settings) // it holds only numbers
+	text, _ := json.Marshal(settings) // it holds only plain values
 	return []string{"GOMAXPROCS=2", hooks.SettingsVariable + "=" + string(text)}
 }
