@@ -9,7 +9,7 @@
 | Silence ends a connection after 0.8 s, not 1.8 (now 0.7 s: see the end) | The longest write with a node cut off takes 1.03 s; in a split, 1.15 s | An idle link carries 5 keepalives a second each way, not 3.3 at most. A process that sends nothing for 0.6 to 0.8 s loses its shards |
 | Each lost node draws the order of candidates again | A split: 1.31 s before, 1.08 s after | Nothing |
 | A link that is 2 s late and carries under 250 kB/s is dropped | At 2 or 50 kB/s the node loses its shards in 2.0 s, and its backlog is freed | The node reconnects and is dropped again every few seconds |
-| Followers replace a leader whose link is late and under 2 MB/s, if their other links are not | At 300 kB/s: 1.7 to 2.2 s | On a network slower than 2 MB/s, load on one node can move its shards |
+| Followers replace a leader whose link is late and under 2 MB/s, if their other links are not | At 300 kB/s: 1.7 to 2.2 s | On a network slower than 2 MB/s, load on one node moved its shards, until [links were compared](#a-thin-network-or-a-slow-node) |
 | A disk three times slower than most peers' | Fsyncs of 250 ms or 1 s, or a hung one: 1.5 to 2.2 s | One stall of 1.3 s moves the node's shards for 30 s. A suspect disk gets empty writes until it is cleared |
 | A cut link is tunnelled through a third node | The longest write takes 1.19 s with one link cut, and 1.3 s with only one node reaching the others | The third node copies the bytes. Each node asks up to eight others about a dead peer, twice a second |
 | A node without a majority fails barriers and forwarded calls after 0.3 s | Its tablets move on after 1.1 s, not 2.5 s or more | When the whole cluster has no quorum, tablets are refused sooner and retry |
@@ -25,6 +25,20 @@ On real processes, a frozen node's shards had no leader for 0.94 to 0.97 s, agai
 - **Reading a lagging follower's entries under the host's lock.** A hung read froze the host while its connections stayed up, so no rule could act. The sender now reads them.
 - **Dropping every late link** was rejected on paper: on a thin network a large entry would never arrive.
 - **A fixed limit for disks** was rejected too: near saturation some nodes would cross it and others not, and leaders would move back and forth.
+
+## A thin network or a slow node
+
+The 2 MB/s left a hole. With every link at 300 kB/s and all uploads at one node, only that node's links are full, and it lost its shards. The test of that case had been raised to 2.5 MB/s to pass, and is now back, with 50 kB/s and 1 MB/s beside it.
+
+| Option | Verdict |
+|---|---|
+| Lower the limit | It moves the hole, and a node behind 300 kB/s would keep its shards |
+| Compare with what the other links have carried | They are idle, or remember a network that was faster a moment ago |
+| Time only this node's other links | The slow node finds all of them slow, excuses them, and keeps its tablets |
+| **Time the other links at both ends, on connections of their own** | Chosen. A link is blamed if either end's median is four times what it carries |
+
+Nothing is timed until a link has been late for 0.4 s. A measurement that fails, as it does with a peer of an earlier release or on links too thin for a handshake, excuses nothing.
+A node behind slow links now loses its shards in 1.7 to 2.6 s, where it took 1.7 to 2.2.
 
 ## Around a cut link
 

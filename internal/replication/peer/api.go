@@ -2,7 +2,7 @@
 //
 // Two nodes keep one connection between them for messages and calls. Within one connection nothing is lost
 // or reordered, and watchers are told whenever it is replaced. Keepalives on it decide whether a peer is
-// alive and its link quick enough (health.go). A link that is cut or stalled goes through a third node (detour.go).
+// alive and its link quick enough (health.go, capacity.go). A link that is cut or stalled goes through a third node (detour.go).
 // Streams use connections of their own, so that bulk bytes never delay a small message.
 package peer
 

@@ -18,6 +18,7 @@ const (
 	// The peer is late while its newest timestamp is older than this.
 	lateAfter = 500 * time.Millisecond
 	// After slowPulses of that the link counts as slow at both ends, unless it has carried fullBytes a pulse: that is load.
+	// So is what the other links would hardly beat (capacity.go).
 	slowPulses, fullBytes = 12, 200 << 10
 	// After stalledPulses the connection ends, unless it has carried usefulBytes a pulse. A new one would have to start
 	// again, so on a network that is merely thin a large message would never arrive.
@@ -94,11 +95,15 @@ func (s *session) judge() error {
 	} else if s.sock.awaitsNetwork() {
 		s.late++
 	}
-	s.slow.Store(s.late >= slowPulses && s.lateBytes < int64(s.late)*fullBytes)
+	var least int64
+	if s.late >= comparePulses && s.lateBytes < int64(s.late)*fullBytes {
+		least = s.link.leastThroughput()
+	}
+	s.slow.Store(s.late >= slowPulses && s.lateBytes < int64(s.late)*least)
 	if s.slow.Load() {
 		s.link.slowAt.Store(new(time.Now()))
 	}
-	if s.late >= stalledPulses && s.lateBytes < int64(s.late)*usefulBytes {
+	if s.late >= stalledPulses && s.lateBytes < int64(s.late)*min(least, usefulBytes) {
 		return errStalled
 	}
 	return nil

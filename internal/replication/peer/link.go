@@ -36,6 +36,11 @@ type link struct {
 	kick    chan struct{} // asks for a dial now
 	serving chan struct{} // a lock, held from a session's up notice to its down notice
 
+	others    atomic.Pointer[measurement] // of the other links at its two ends
+	comparing atomic.Bool                 // those are being measured
+	measuring chan struct{}               // a lock, which guards measured
+	measured  *measurement
+
 	registered atomic.Uint64 // the instance that last answered at the peer's address
 	twin       atomic.Uint64 // the instance last found to be another
 
@@ -46,7 +51,10 @@ type link struct {
 }
 
 func newLink(t *Transport, node NodeID) *link {
-	return &link{t: t, node: node, kick: make(chan struct{}, 1), serving: make(chan struct{}, 1), settled: make(chan struct{})}
+	return &link{
+		t: t, node: node, settled: make(chan struct{}),
+		kick: make(chan struct{}, 1), serving: make(chan struct{}, 1), measuring: make(chan struct{}, 1),
+	}
 }
 
 func (l *link) address() string {

@@ -66,6 +66,8 @@ func New(cfg Config) *Transport {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.Handle(methodReaches, t.serveReaches)
+	t.HandleStream(methodFill, serveFill)
+	t.HandleStream(methodOtherLinks, t.serveOtherLinks)
 	return t
 }
 

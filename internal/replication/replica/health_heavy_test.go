@@ -85,17 +85,23 @@ func TestASlowNodeLosesItsShardsWithinFiveSecondsAndStaysWithout(t *testing.T) {
 
 func TestLoadAloneMovesNoLeader(t *testing.T) {
 	longtest.Only(t)
+	fullLinks := func(rate int) func(*testCluster) {
+		return func(c *testCluster) {
+			c.startLoad(2, 2<<20, 300*time.Millisecond)
+			for _, id := range c.ids {
+				c.network.Slow(rate, id, c.others(id)...)
+			}
+		}
+	}
 	loads := map[string]func(*testCluster){
 		"every disk takes about a second": func(c *testCluster) {
 			c.startLoad(2, 1000, 100*time.Millisecond)
 			c.slowSyncs(func(NodeID) time.Duration { return 500*time.Millisecond + rand.N(time.Second) })
 		},
-		"every link is full": func(c *testCluster) {
-			c.startLoad(2, 2<<20, 300*time.Millisecond)
-			for _, id := range c.ids {
-				c.network.Slow(2500_000, id, c.others(id)...)
-			}
-		},
+		"every link is full at 50 kB/s":  fullLinks(50_000),
+		"every link is full at 300 kB/s": fullLinks(300_000),
+		"every link is full at 1 MB/s":   fullLinks(1000_000),
+		"every link is full at 2.5 MB/s": fullLinks(2500_000),
 		"a disk hiccups now and then": func(c *testCluster) {
 			c.startLoad(2, 1000, 100*time.Millisecond)
 			var syncs atomic.Int64

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -253,6 +254,76 @@ func TestANodeWinsNoTermThatIsNotOnItsDisk(t *testing.T) {
 		release()
 		c.put(0, "a", 0)
 		c.expect(1, c.ids...)
+	})
+}
+
+// The whole fault: A stands while its fsync hangs, and B takes entries that only A's memory holds. If A won, it would crash,
+// win the same term again with C's vote, and write other entries that B could not tell from those.
+func TestReplicasAgreeAfterACandidateCrashesInASlowFsync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1, nil)
+		const A, B, C NodeID = 1, 2, 3
+		c.must(c.node(B).TransferLeader(c.ctx, 0, B))
+		c.put(0, "base", 0)
+		c.expect(1, c.ids...)
+		old := c.state(B).Term
+
+		stuck := make(chan struct{})
+		release := sync.OnceFunc(func() { close(stuck) })
+		defer release()
+		var cutting, onlyAStands atomic.Bool
+		cutting.Store(true)
+		c.onSync(func(id NodeID) {
+			if id == A {
+				<-stuck
+			}
+			if n := c.node(C); id == C && cutting.Load() && n != nil && n.Status().Shards[0].Term > old {
+				c.network.CutOneWay(A, C) // C's vote gets out, but it hears nothing of the winner
+			}
+		})
+		onlyAStands.Store(true)
+		go func() {
+			for onlyAStands.Load() && sleep(c.ctx, 2*time.Millisecond) {
+				for _, n := range c.nodes() {
+					if n.self != A {
+						_ = n.locked(func() { n.raftGroups[0].election.campaignAt, n.raftGroups[0].election.attempts = n.now.Add(time.Second), 1 })
+					}
+				}
+			}
+		}()
+
+		c.put(0, "x", 0) // A's writer is now inside its fsync
+		c.kill(C)
+		for _, item := range []string{"!unknown-1", "!unknown-2"} {
+			_ = c.propose(B, item, 50*time.Millisecond) // no majority has it on disk
+		}
+		c.kill(B)
+		c.start(C, B)
+		for deadline := time.Now().Add(time.Second); c.state(A).State != "leader" && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(50 * time.Millisecond) // B takes whatever A sends
+
+		cutting.Store(false)
+		c.kill(B)
+		c.node(A).stop(ErrStopped)
+		release() // the fsync ends, and the process is dead before the next batch
+		c.kill(A)
+		time.Sleep(time.Second)
+		c.network.Heal()
+		c.start(A)
+		for _, item := range []string{"acked-1", "acked-2", "acked-3"} {
+			c.put(0, item, 0)
+		}
+		onlyAStands.Store(false)
+		c.must(c.node(C).TransferLeader(c.ctx, 0, C))
+		c.start(B)
+		c.waitHealthy(c.ids...)
+		for _, id := range c.ids {
+			if got := c.read(id, 0); !slices.Equal(got, []string{"base", "x", "acked-1", "acked-2", "acked-3"}) {
+				t.Errorf("node %d has %q", id, got)
+			}
+		}
 	})
 }
 
