@@ -17,7 +17,9 @@ import (
 // collectedRow holds when a shard's files were last collected, so that restarts and elections do not put that off.
 const collectedRow = "files/collected"
 
-func (s *Service) collectLoop(ctx context.Context) {
+// collectLoop tells of each sweep, if that is awaited.
+func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
+	defer close(sweeps)
 	var swept time.Time
 	for pause(ctx, time.Second) {
 		settings, err := s.settings()
@@ -33,6 +35,10 @@ func (s *Service) collectLoop(ctx context.Context) {
 			slog.Warn("could not collect unused attachments, and will try again", "cause", err)
 		}
 		swept = time.Now()
+		select {
+		case sweeps <- settings:
+		default:
+		}
 	}
 }
 

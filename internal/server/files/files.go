@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -54,8 +55,8 @@ type Service struct {
 }
 
 // New returns a service that keeps its files in dir. Call it before the transport starts.
-func New(router *route.Router, dir string, memory int64, metrics prometheus.Registerer) (*Service, error) {
-	d, err := openDisk(dir, router.Cluster.Disk)
+func New(router *route.Router, system vfs.FS, dir string, memory int64, metrics prometheus.Registerer) (*Service, error) {
+	d, err := openDisk(system, dir, router.Cluster.Disk)
 	if err != nil {
 		return nil, err
 	}
@@ -141,8 +142,9 @@ func (s *Service) release(subject string) {
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.repairLoop(ctx) })
-	loops.Go(func() { s.collectLoop(ctx) })
+	sweeps := make(chan Settings)
+	loops.Go(func() { s.collectLoop(ctx, sweeps) })
 	loops.Go(func() { s.expireLoop(ctx) })
-	loops.Go(func() { s.scrubLoop(ctx) })
+	loops.Go(func() { s.scrubLoop(ctx, sweeps) })
 	loops.Wait()
 }

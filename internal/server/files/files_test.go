@@ -163,6 +163,30 @@ func TestARetryStartsAgainOnlyOnceEveryHolderSaysThatItLacksTheFile(t *testing.T
 	}
 }
 
+func TestARetryWaitsForAHolderThatIsAwayPastDeadAfter(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3, DeadAfter: time.Second})
+	p, link := newPhoto(1<<20), new(devicetest.Link)
+	s.user("ana").upload(p)
+	holders := s.holders(p)
+	must(t, errors.Join(s.Kill(holders[0]), os.Remove(s.path(holders[1], p))))
+	s.Eventually("the cluster has given the holder up", func() bool {
+		var status cluster.Status
+		return s.Admin().Call(s.Ctx, http.MethodGet, "/admin/v1/status", nil, &status) == nil &&
+			slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Files.Lost > 0 })
+	})
+	moves := s.user("ana").over(link).client().Files()
+	moves.Patience = 3 * time.Second
+	if err := moves.Upload(s.Ctx, p.File, bytes.NewReader(p.content), nil); err == nil {
+		t.Error("it was acknowledged with no copy within reach")
+	}
+	must(t, s.Start(holders[0]))
+	s.user("ana").over(link).upload(p)
+	if link.Up.Load() > p.Size/2 || len(s.holders(p)) < 2 {
+		t.Errorf("the retries sent %d bytes, and it is on nodes %v", link.Up.Load(), s.holders(p))
+	}
+}
+
 func TestDrainingWaitsForANodesFiles(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, localcluster.Options{Nodes: 4})
@@ -270,6 +294,25 @@ func TestDamagedCopyIsReplaced(t *testing.T) {
 	must(t, ana.client().Files().Download(s.Ctx, source, 0, &got, nil))
 	if !bytes.Equal(got.Bytes(), p.content) || len(s.holders(p)) != 2 {
 		t.Errorf("sound copies are on nodes %v", s.holders(p))
+	}
+}
+
+func TestScrubReplacesACopyThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3})
+	flipped, cut, ana := newPhoto(100_000), newPhoto(100_000), s.user("ana").at(0)
+	for id, p := range map[string]photo{"flipped": flipped, "cut": cut} {
+		ana.name("north", id, p)
+		ana.upload(p)
+	}
+	damaged := slices.Clone(flipped.content)
+	damaged[50_000] ^= 1
+	must(t, errors.Join(os.WriteFile(s.path(0, flipped), damaged, 0o600), os.Truncate(s.path(0, cut), 10)))
+	s.set(shortGrace)
+	s.Eventually("each file has two sound copies", func() bool { return len(s.holders(flipped)) == 2 && len(s.holders(cut)) == 2 })
+	for node := range s.Size() {
+		ana.at(node).wants("", "north", "flipped", flipped)
+		ana.at(node).wants("", "north", "cut", cut)
 	}
 }
 

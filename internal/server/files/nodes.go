@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -74,41 +73,26 @@ func (s *Service) serveRead(_ context.Context, _ peer.NodeID, request []byte, w 
 	if err := proto.Unmarshal(request, p); err != nil {
 		return err
 	}
-	from, err := s.openHere(p)
+	from, err := s.disk.open(p)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = from.Close() }()
 	if p.Size == 0 { // it is for a download, which goes at its client's pace
-		_, err = io.CopyBuffer(w, readerFunc(from.Read), make([]byte, bufferBytes))
+		_, err = io.CopyBuffer(w, from, make([]byte, bufferBytes))
 		return err
 	}
 	buffer := copyBuffers.Get().(*[copyBytes]byte)
 	defer copyBuffers.Put(buffer)
-	_, err = io.CopyBuffer(w, readerFunc(from.Read), buffer[:])
+	_, err = io.CopyBuffer(w, from, buffer[:])
 	return err
-}
-
-func (s *Service) openHere(p *pb.FilePart) (*os.File, error) {
-	path := s.disk.storedPath(p.Hash)
-	if p.Uploader != "" {
-		path = s.disk.partialPath(p)
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := file.Seek(p.Offset, io.SeekStart); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // open reads a partial or a stored file on any node, from an offset.
 func (s *Service) open(ctx context.Context, node peer.NodeID, p *pb.FilePart, offset int64) (io.ReadCloser, error) {
 	p = &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Offset: offset}
 	if node == s.self() {
-		return s.openHere(p)
+		return s.disk.open(p)
 	}
 	request, err := proto.Marshal(p)
 	if err != nil {
@@ -128,7 +112,7 @@ func (s *Service) pullTo(ctx context.Context, node peer.NodeID, p *pb.FilePart) 
 // pull brings this node's partial up to the source's.
 func (s *Service) pull(ctx context.Context, p *pb.FilePart) error {
 	err := s.pullOnce(ctx, p)
-	if errors.Is(err, errWrongHash) { // the start may have been lost in a power cut, or come from an attempt that was wrong
+	if errors.Is(err, errWrongHash) { // the start may have come from an attempt that was wrong
 		err = s.pullOnce(ctx, p)
 	}
 	if err == nil && p.Uploader == "" {
@@ -159,12 +143,16 @@ func (s *Service) copyPartial(ctx context.Context, p *pb.FilePart) error {
 		return err
 	}
 	defer func() { _ = from.Close() }()
-	err = s.disk.extend(p, offset, readerFunc(func(buffer []byte) (int, error) {
+	to, err := s.disk.appendTo(p, offset)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyBuffer(to, io.LimitReader(readerFunc(func(buffer []byte) (int, error) {
 		n, err := fill(from, buffer)
 		s.copiedBytes.Add(float64(n))
 		return n, err
-	}), buffer[:], nil)
-	if err != nil {
+	}), p.Size-offset), buffer[:])
+	if err := errors.Join(err, to.Close()); err != nil {
 		return err
 	}
 	_, _ = from.Read(make([]byte, 1)) // a stream's connection is used again only if its end was read

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,10 +39,9 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, aut
 		return err
 	}
 	ctx, control := r.Context(), http.NewResponseController(w)
-	var unread, arrived atomic.Int64
-	unread.Store(u.length)
+	var arrived atomic.Int64
+	u.body = newBody(r, control, u.length)
 	if u.length > 0 {
-		u.body = bodyOf(r, control, &unread)
 		defer context.AfterFunc(ctx, func() { _ = control.SetReadDeadline(time.Now()) })()
 	} else {
 		_ = control.SetReadDeadline(time.Time{})
@@ -58,12 +55,24 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, aut
 	}
 	w.Header().Set("Content-Type", "application/json")
 
-	if _, watching := wire.AskedHeartbeat(r.Header); !watching {
-		progress, err := s.receive(ctx, u)
+	_, watching := wire.AskedHeartbeat(r.Header)
+	if watching {
+		w.Header().Set("X-Accel-Buffering", "no")
+	}
+	stop := every(wire.FileHeartbeat, func() {
+		u.body.wake()
+		if watching {
+			answer(wire.FileProgress{Offset: arrived.Load(), More: true})
+		}
+	})
+	progress, err := s.receive(ctx, u)
+	stop()
+
+	if !watching {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if unread.Load() > 0 {
+		if u.body.unread.Load() > 0 {
 			w.Header().Set("Connection", "close")
 		}
 		if !progress.Stored {
@@ -73,15 +82,11 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, aut
 		return nil
 	}
 
-	w.Header().Set("X-Accel-Buffering", "no")
-	stop := every(wire.FileHeartbeat, func() { answer(wire.FileProgress{Offset: arrived.Load(), More: true}) })
-	progress, err := s.receive(ctx, u)
-	stop()
 	if err != nil {
 		progress.Error = gateway.TokenRefusal(cmp.Or(context.Cause(ctx), err))
 	}
 	answer(progress)
-	if unread.Load() > 0 {
+	if u.body.unread.Load() > 0 {
 		panic(http.ErrAbortHandler) // the rest of the request must not be taken for the next
 	}
 	return nil
@@ -119,42 +124,4 @@ func parseUpload(r *http.Request, uploader string) (u upload, err error) {
 		err = wire.Refuse(wire.CodeMalformed, "the bytes go past the file's size")
 	}
 	return u, err
-}
-
-func bodyOf(r *http.Request, control *http.ResponseController, unread *atomic.Int64) io.Reader {
-	return readerFunc(func(p []byte) (int, error) {
-		if unread.Load() == 0 {
-			return 0, io.EOF
-		}
-		_ = control.SetReadDeadline(time.Now().Add(stallLimit)) // fails only once the read would
-		if err := r.Context().Err(); err != nil {
-			return 0, err
-		}
-		n, err := r.Body.Read(p)
-		if unread.Add(int64(-n)) == 0 {
-			// net/http goes on reading to notice a closed connection, and would take the deadline for one.
-			_ = control.SetReadDeadline(time.Time{})
-		}
-		return n, err
-	})
-}
-
-// every calls do at each period, until stop has returned.
-func every(period time.Duration, do func()) (stop func()) {
-	stopped := make(chan struct{})
-	var running sync.WaitGroup
-	running.Go(func() {
-		for ticks := time.Tick(period); ; {
-			select {
-			case <-ticks:
-				do()
-			case <-stopped:
-				return
-			}
-		}
-	})
-	return func() {
-		close(stopped)
-		running.Wait()
-	}
 }

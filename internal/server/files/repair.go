@@ -193,14 +193,6 @@ func (s *Service) repairLoop(ctx context.Context) {
 	}
 }
 
-func pause(ctx context.Context, period time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(period):
-	}
-	return ctx.Err() == nil
-}
-
 // current reports whether this node's settings and view may be acted on.
 func (s *Service) current() bool {
 	return s.router.Cluster.Upgraded() && s.router.Cluster.Verifier().Current()

@@ -24,7 +24,6 @@ const (
 	// partialLifetime outlasts a weekend without a link.
 	partialLifetime = 4 * 24 * time.Hour
 	scrubRate       = 4 << 20 // bytes a second
-	scrubPause      = 24 * time.Hour
 )
 
 // sweep deletes what the catalog does not name: this node's stray copies, and on one node the bucket's stray objects.
@@ -116,8 +115,9 @@ func (s *Service) sweepBucket(ctx context.Context, grace time.Duration) error {
 	return flush()
 }
 
-// scrubLoop reads this node's files slowly, over and over, and replaces those that are damaged.
-func (s *Service) scrubLoop(ctx context.Context) {
+// scrubLoop reads this node's files slowly, and replaces those that are damaged. It starts after the second sweep,
+// which spares a node that has just started, and then again whenever a period of collection has passed.
+func (s *Service) scrubLoop(ctx context.Context, sweeps <-chan Settings) {
 	limit := rate.NewLimiter(scrubRate, bufferBytes)
 	paced := func(from io.Reader) io.Reader {
 		return readerFunc(func(p []byte) (int, error) {
@@ -128,7 +128,12 @@ func (s *Service) scrubLoop(ctx context.Context) {
 			return n, err
 		})
 	}
-	for wait := time.Hour; pause(ctx, wait); wait = scrubPause {
+	<-sweeps
+	var ended time.Time
+	for settings := range sweeps {
+		if time.Since(ended) < settings.period() {
+			continue
+		}
 		// It starts anywhere, so that a node which is often restarted still gets to every file.
 		err := s.disk.eachFolder(uint8(rand.Uint32()), func(hashes []string) error {
 			for _, hash := range hashes {
@@ -141,6 +146,7 @@ func (s *Service) scrubLoop(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("could not check this node's attachments", "cause", err)
 		}
+		ended = time.Now()
 	}
 }
 

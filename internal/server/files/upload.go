@@ -5,9 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
@@ -17,17 +18,17 @@ import (
 // upload is one request's part of an upload.
 type upload struct {
 	*pb.FilePart
-	offset, length int64
-	body           io.Reader // nil if the request only asks how far the upload has got
-	staged         bool      // it is the content of a sync's upload, and is never stored as a file
-	author         string    // set if a device that is to be erased hands the file in for another of its users
+	offset, length int64 // a request of no length only asks how far the upload has got
+	body           *body
+	staged         bool   // it is the content of a sync's upload, and is never stored as a file
+	author         string // set if a device that is to be erased hands the file in for another of its users
 	arrived        func(length int64)
 }
 
 // receive adds a request's bytes to their upload, and stores the file if that makes it whole.
 func (s *Service) receive(ctx context.Context, u upload) (progress wire.FileProgress, err error) {
 	length := s.disk.received(u.FilePart)
-	if u.body == nil || u.offset > length {
+	if u.length == 0 || u.offset > length {
 		if !u.staged && u.author == "" {
 			if stored, err := s.acknowledged(ctx, u.FilePart); stored || err != nil {
 				return wire.FileProgress{Offset: u.Size, Stored: stored}, asRetryable(err)
@@ -36,7 +37,7 @@ func (s *Service) receive(ctx context.Context, u upload) (progress wire.FileProg
 		length = s.gather(ctx, u.FilePart)
 	}
 	u.arrived(length)
-	if u.offset <= length && (u.body != nil || u.Size == 0) {
+	if u.offset <= length && (u.length > 0 || u.Size == 0) {
 		if err := s.write(ctx, u); err != nil {
 			return progress, err
 		}
@@ -72,21 +73,25 @@ func (s *Service) acknowledged(ctx context.Context, p *pb.FilePart) (bool, error
 	if !errors.Is(err, errLost) {
 		return err == nil, err
 	}
-	if s.surelyLost(ctx, p.Hash, found.File) {
+	if s.surelyLost(ctx, p, found.File) {
 		return false, nil
 	}
 	return false, err
 }
 
-// surelyLost reports whether every holder that still counts has answered that it lacks a sound copy. Silence is no such answer.
-func (s *Service) surelyLost(ctx context.Context, hash string, file *pb.StoredFile) bool {
+// surelyLost reports whether every holder that has not been removed has answered that it lacks a sound copy. Silence is no such answer,
+// however long: the node may return. Only the operator, who is restoring the file, does not wait for those that count as dead.
+func (s *Service) surelyLost(ctx context.Context, p *pb.FilePart, file *pb.StoredFile) bool {
+	view := s.router.Cluster.View()
 	counted, _ := s.situation()
-	holders := slices.DeleteFunc(convert[peer.NodeID](file.Holders), func(id peer.NodeID) bool { return !slices.Contains(counted, id) })
+	holders := slices.DeleteFunc(convert[peer.NodeID](file.Holders), func(id peer.NodeID) bool {
+		return slices.Contains(view.Removed, id) || p.Uploader == operator && !slices.Contains(counted, id)
+	})
 	_, err := onEach(holders, func(node peer.NodeID) error {
 		if !s.alive(node) {
 			return peer.ErrUnreachable
 		}
-		reply, err := s.nodes.check(ctx, node, &pb.FileCheck{Hashes: []string{hash}, Verify: true})
+		reply, err := s.nodes.check(ctx, node, &pb.FileCheck{Hashes: []string{p.Hash}, Verify: true})
 		if err == nil && reply.Flags[0] {
 			return errors.New("the node has a copy")
 		}
@@ -119,8 +124,9 @@ func (s *Service) gather(ctx context.Context, p *pb.FilePart) int64 {
 
 // write takes the request's bytes. Another node that is to store the file follows a step behind, so that losing this one costs little.
 func (s *Service) write(ctx context.Context, u upload) error {
-	if u.body == nil {
-		u.body = readerFunc(func([]byte) (int, error) { return 0, io.EOF })
+	to, err := s.disk.appendTo(u.FilePart, u.offset)
+	if err != nil {
+		return err
 	}
 	step, due := min(max(u.Size/12, 128<<10), 8<<20), make(chan struct{}, 1)
 	var following sync.WaitGroup
@@ -130,12 +136,11 @@ func (s *Service) write(ctx context.Context, u upload) error {
 		}
 	})
 	shared, length := u.offset, u.offset
-	buffer := buffers.Get().(*[bufferBytes]byte)
-	defer buffers.Put(buffer)
-	err := s.disk.extend(u.FilePart, u.offset, u.body, buffer[:], func(now int64) {
-		s.receivedBytes.Add(float64(now - length))
-		u.arrived(now)
-		length = now
+	err = u.body.copyTo(writerFunc(func(data []byte) (int, error) {
+		n, err := to.Write(data)
+		s.receivedBytes.Add(float64(n))
+		length += int64(n)
+		u.arrived(length)
 		if length-shared >= step && length < u.Size {
 			shared = length
 			select {
@@ -143,7 +148,9 @@ func (s *Service) write(ctx context.Context, u upload) error {
 			default:
 			}
 		}
-	})
+		return n, err
+	}), func() int64 { return shared + step - length })
+	err = errors.Join(err, to.Close())
 	close(due)
 	following.Wait()
 	if length > u.offset && (length < u.Size || u.staged) {
@@ -181,7 +188,7 @@ func (s *Service) finish(ctx context.Context, p *pb.FilePart, writer string) err
 	}
 	change := &pb.FileChange{Hash: p.Hash, Uploader: writer}
 	if found.File != nil && s.secure(ctx, p.Hash, found.File) == nil {
-		if err := s.disk.withWhole(ctx, p, func(*os.File) error { return nil }); err != nil {
+		if err := s.disk.checkWhole(ctx, p); err != nil {
 			return err
 		}
 		return s.change(ctx, change)
@@ -204,14 +211,14 @@ func (s *Service) place(ctx context.Context, p *pb.FilePart) (*pb.StoredFile, er
 		return nil, err
 	}
 	if bucket != nil {
-		return file, s.disk.withWhole(ctx, p, func(whole *os.File) (err error) {
+		return file, s.disk.withWhole(ctx, p, func(whole vfs.File, _ string) (err error) {
 			file.Object, err = bucket.put(ctx, p.Hash, io.NewSectionReader(whole, 0, p.Size), p.Size)
 			return err
 		})
 	}
 	// A node that will hold the file checks it as it stores it. Any other must, or it would blame the holders for a wrong hash.
 	if self, _ := s.router.Cluster.View().Node(s.self()); !takesFiles(self) {
-		if err := s.disk.withWhole(ctx, p, func(*os.File) error { return nil }); err != nil {
+		if err := s.disk.checkWhole(ctx, p); err != nil {
 			return nil, err
 		}
 	}
@@ -226,7 +233,7 @@ func (s *Service) Staged(ctx context.Context, writer, hash string, size int64) (
 	if s.disk.received(p) < size && s.gather(ctx, p) < size {
 		return nil, errors.New("no node within reach has all of it")
 	}
-	err = s.disk.withWhole(ctx, p, func(whole *os.File) error {
+	err = s.disk.withWhole(ctx, p, func(whole vfs.File, _ string) error {
 		content = make([]byte, size)
 		_, err := whole.ReadAt(content, 0)
 		return err

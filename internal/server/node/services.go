@@ -75,7 +75,7 @@ func (s *services) start(n *Node) error {
 	back.Mount(n.Public)
 	router.Leader.KeepServer, router.Leader.KeepPrevious, keeper.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds
 
-	attachments, err := files.New(router, filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
+	attachments, err := files.New(router, n.FS, filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
 	if err != nil {
 		return err
 	}
