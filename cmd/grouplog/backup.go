@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -30,9 +29,12 @@ func backupCommand() *cobra.Command {
 			return errors.New("--rate must be from 1 to 1048576")
 		}
 		options := backup.Options{Since: since, Rate: mebibytes << 20, Retrying: func(err error) { say(cmd, "Starting again: %v", err) }}
+		options.Folder, err = filepath.Abs(filepath.Dir(conn.profilePath()))
+		if err != nil {
+			return err
+		}
 		if !withoutCA {
-			dir = cmp.Or(dir, filepath.Dir(cmp.Or(conn.path, os.Getenv("GROUPLOG_PROFILE"), defaultProfile)))
-			options.Authority, err = pki.LoadAuthority(dir)
+			options.Authority, err = pki.LoadAuthority(cmp.Or(dir, filepath.Dir(conn.profilePath())))
 			if err != nil {
 				return fmt.Errorf("%w; name it with --dir, or keep it safe yourself and pass --without-ca", err)
 			}
@@ -40,6 +42,7 @@ func backupCommand() *cobra.Command {
 		began := time.Now()
 		b, err := backup.Take(cmd.Context(), client, args[0], options)
 		if err == nil {
+			warnUnlogged(cmd, backup.AccessLogIn(options.Folder).NoteBackup(b))
 			say(cmd, "Wrote %s in %.1f s. It holds the cluster's secrets.", describeBackup(b), time.Since(began).Seconds())
 			err = reportFiles(cmd, b)
 		}

@@ -11,6 +11,53 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
+func TestRestoreWithoutANodesFilesKeepsRevocationsOrRefuses(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1})
+	shell.Run(`$ grouplog token issue ana --read '*/*' --out ana.json && grouplog device revoke found
+$ grouplog backup first > /dev/null
+$ grouplog device revoke stolen && grouplog device erase lost && grouplog device reinstate found
+$ old=$(grouplog token keys | cut -d' ' -f2); grouplog token rotate-key > /dev/null && grouplog token retire-key "$old"
+$ mkdir other && cp grouplog-cluster/operator.json other && grouplog device revoke elsewhere --profile other/operator.json
+$ grouplog backup second > /dev/null
+`)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
+	node := shell.Member(0).Address + "/" + shell.Member(0).PeerAddress
+	shell.Run(`$ grouplog restore second ` + node + ` --dir refused --keys-only
+grouplog: the new cluster could accept ...access.log lacks the revocation of "elsewhere"...
+$ mv grouplog-cluster away && grouplog restore first ` + node + ` --dir refused --keys-only
+grouplog: the new cluster could accept ...nothing tells which devices were revoked...
+$ grouplog restore first ` + node + ` --dir accepted --keys-only --accept-outdated-access
+Restoring backup ...
+$ grouplog restore first ` + node + ` --dir restored --old-dir away --keys-only
+Token keys and revocations are the backup's, with the later changes in away/access.log...
+`)
+	serveIn(t, shell, "restored/nodes/n1.json", "new")
+	shell.Run(`$ grouplog restore first --dir restored
+...Formed cluster ...
+$ grouplog device revoked --profile restored/operator.json && grouplog device erased --profile restored/operator.json
+stolen
+lost
+$ grouplog device --profile ana.json sync north/orders
+...unauthorized...
+$ grouplog restore first ` + node + ` --dir again --old-dir away --keys-only
+grouplog: the new cluster could accept ...has since been restored into restored...
+`)
+}
+
+// serveIn starts a node in the shell's folder.
+func serveIn(t *testing.T, shell *doctest.Shell, identity, data string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), localcluster.Binary(t), "serve", "--identity", identity, "--data", data, "--mark-dir", "mark", "--memory", "256MiB")
+	cmd.Dir = filepath.Dir(shell.Dir())
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test kills it
+	return cmd
+}
+
 func TestBackupAndRestoreCommands(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -48,7 +95,7 @@ grouplog: grouplog-cluster holds the keys of a cluster that has been formed: nam
 $ (mkdir away && cd away && grouplog restore ../keyless ` + node + ` --dir other)
 grouplog: this backup was taken without the CA's key: name the old cluster's folder with --old-dir
 $ grouplog restore keyless ` + node + ` --dir other --old-dir grouplog-cluster --keys-only
-Token keys and revocations are the backup's. ...
+Token keys and revocations are the backup's, with the later changes in ...
 Restoring backup ...
 $ grouplog restore backups/monday --dir other
 grouplog: the folder holds the keys of another cluster or restore: name a new one with --dir
@@ -62,21 +109,12 @@ grouplog: these are the keys of an unfinished restore: ...
 $ grouplog serve --identity restored/nodes/n1.json --data grouplog-cluster/n1/data
 ...belongs to node n1 (id 1) of cluster ... in epoch 1, and this is ...
 `)
-	serve := func(identity, data string) *exec.Cmd {
-		cmd := exec.CommandContext(t.Context(), localcluster.Binary(t), "serve", "--identity", identity, "--data", data, "--mark-dir", "mark", "--memory", "256MiB")
-		cmd.Dir = filepath.Dir(shell.Dir())
-		if err := cmd.Start(); err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test kills it
-		return cmd
-	}
-	stale := serve("grouplog-cluster/nodes/n1.json", "stale")
+	stale := serveIn(t, shell, "grouplog-cluster/nodes/n1.json", "stale")
 	shell.Run("$ " + restore + "\n...its identity file is not from this restore...\n")
 	if err := stale.Process.Kill(); err != nil || stale.Wait() == nil {
 		t.Fatal("cannot stop the node", err)
 	}
-	serve("restored/nodes/n1.json", "new")
+	serveIn(t, shell, "restored/nodes/n1.json", "new")
 	// The second run needs no flags. The office's late write comes before the tablet's edit that was made on top of it.
 	shell.Run(tools + `$ grouplog restore backups/monday --dir restored
 ...Formed cluster ...

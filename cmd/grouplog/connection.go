@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
 
@@ -37,9 +40,13 @@ const (
 	defaultProfile = defaultDir + "/operator.json"
 )
 
+func (c *connection) profilePath() string {
+	return cmp.Or(c.path, os.Getenv("GROUPLOG_PROFILE"), defaultProfile)
+}
+
 // load reads the profile and applies the flags that override it.
 func (c *connection) load() (*profile.Profile, error) {
-	p, err := profile.Load(cmp.Or(c.path, os.Getenv("GROUPLOG_PROFILE"), defaultProfile))
+	p, err := profile.Load(c.profilePath())
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +93,21 @@ func (c *connection) asOperator(run func(cmd *cobra.Command, client *admin.Clien
 			return err
 		}
 		return run(cmd, client, args)
+	}
+}
+
+// changeAccess makes a call that a restore must not undo, and logs it beside the profile.
+func (c *connection) changeAccess(cmd *cobra.Command, client *admin.Client, route string, in any) error {
+	path := "/admin/v1/" + route
+	err := client.Call(cmd.Context(), http.MethodPost, path, in, nil)
+	warnUnlogged(cmd, backup.AccessLogIn(filepath.Dir(c.profilePath())).NoteCall(path, in, err))
+	return err
+}
+
+// warnUnlogged reports a failure to write the access log. The command has still done its work.
+func warnUnlogged(cmd *cobra.Command, err error) {
+	if err != nil {
+		cmd.PrintErrf("This is not in the access log, so a restore needs --audit: %v\n", err)
 	}
 }
 

@@ -73,6 +73,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err := options.carryOver(dir); err != nil {
 				return err
 			}
+			options.OldFolder = cmp.Or(oldDir, options.OldFolder, latestFolder(b), b.Folder)
 			if err := enrolFounders(authority, args[1:], nil, dir); err != nil {
 				return err
 			}
@@ -108,6 +109,9 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err := form(cmd, authority, genesis); err != nil {
 				return err
 			}
+			if !unrelated {
+				warnUnlogged(cmd, backup.AccessLogIn(options.OldFolder).NoteRestore(dir))
+			}
 			if b.Files != nil {
 				client, err := admin.NewClient(authority.Profile())
 				if err != nil {
@@ -125,7 +129,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", defaultDir, "new `folder` for the cluster's keys")
-	flags.StringVar(&oldDir, "old-dir", "", "the old cluster's `folder`, whose CA and operator credential are used if they are later than the backup's (default "+defaultDir+", if it is that cluster's)")
+	flags.StringVar(&oldDir, "old-dir", "", "the old cluster's `folder`, for its access log, and its CA and operator credential if they are later than the backup's (default "+defaultDir+", if it is that cluster's)")
 	flags.IntVar(&copies, "copies", 0, "most copies of each shard (default: the backup's, or as many as the nodes allow)")
 	flags.Uint64Var(&epoch, "epoch", 0, "the new epoch, if an earlier restore had a clock that ran ahead (default: the time in milliseconds)")
 	flags.StringArrayVar(&options.Audits, "audit", nil, "an old node's data `folder` or audit.log, for the keys and revocations since the backup; may be repeated")
@@ -147,6 +151,7 @@ const (
 // restoreOptions are the flags that shape a restored cluster's first state.
 type restoreOptions struct {
 	Audits      []string `json:"audits"`
+	OldFolder   string   `json:"old_dir"`
 	Revoked     string   `json:"revoked"`
 	AcceptDoubt bool     `json:"accept_outdated_access"`
 	HoldTablets bool     `json:"hold_tablets"`
@@ -161,7 +166,7 @@ func (s *restoreOptions) carryOver(dir string) error {
 	if len(s.Audits) == 0 {
 		s.Audits = earlier.Audits
 	}
-	s.Revoked = cmp.Or(s.Revoked, earlier.Revoked)
+	s.Revoked, s.OldFolder = cmp.Or(s.Revoked, earlier.Revoked), earlier.OldFolder
 	s.AcceptDoubt, s.HoldTablets = s.AcceptDoubt || earlier.AcceptDoubt, s.HoldTablets || earlier.HoldTablets
 	return nil
 }
@@ -170,6 +175,11 @@ func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, autho
 	var remains backup.Remains
 	for _, path := range s.Audits {
 		if err := remains.Read(path); err != nil {
+			return err
+		}
+	}
+	if len(s.Audits) == 0 {
+		if err := remains.ReadAccessLog(backup.AccessLogIn(s.OldFolder), b, genesis); err != nil {
 			return err
 		}
 	}
@@ -183,10 +193,12 @@ func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, autho
 	if !carried.AsOf.IsZero() {
 		say(cmd, "Token keys and revocations are those of %s, from an old node's %s.", carried.AsOf.Format(time.RFC3339), cluster.AccessFile)
 	}
-	if len(s.Audits) > 0 {
+	switch {
+	case len(s.Audits) > 0:
 		say(cmd, "Devices revoked or reinstated from the audit log: %d", carried.Devices)
-	} else {
-		say(cmd, "Token keys and revocations are the backup's. If an old node's data folder is left, name it with --audit.")
+	case len(carried.Doubts) == 0:
+		say(cmd, "Token keys and revocations are the backup's, with the later changes in %s. If other operators made any, name an old node's data folder with --audit.",
+			filepath.Join(s.OldFolder, backup.AccessLogFile))
 	}
 	for _, e := range carried.Others {
 		say(cmd, "Done after the backup, and not applied: %s %s %s", e.Time.Format(time.RFC3339), e.Action, oneLine(e.Request))

@@ -17,7 +17,7 @@ func revocationCommands(conn *connection) []*cobra.Command {
 			Short: short,
 			Args:  cobra.MinimumNArgs(1),
 			RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, devices []string) error {
-				return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/devices/"+verb, devices, nil)
+				return conn.changeAccess(cmd, client, "devices/"+verb, devices)
 			}),
 		}
 	}

@@ -72,7 +72,7 @@ func tokenCommand() *cobra.Command {
 		Short: "Refuse every token that an older key signed",
 		Args:  cobra.ExactArgs(1),
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/keys/retire", args[0], nil)
+			return conn.changeAccess(cmd, client, "keys/retire", args[0])
 		}),
 	})
 	return cmd
@@ -159,7 +159,7 @@ One {} in a role stands for any text, and puts that text in its scope.`,
 		Args: cobra.NoArgs,
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 			if none {
-				return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/provider", nil, nil)
+				return conn.changeAccess(cmd, client, "provider", nil)
 			}
 			for i, text := range slices.Concat(reads, writes) {
 				at := strings.LastIndex(text, "=") // a directory's group names hold = too
@@ -179,7 +179,7 @@ One {} in a role stands for any text, and puts that text in its scope.`,
 				}
 				config.CA = ca
 			}
-			return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/provider", config, nil)
+			return conn.changeAccess(cmd, client, "provider", config)
 		}),
 	}
 	flags := cmd.Flags()

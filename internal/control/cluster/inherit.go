@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
@@ -52,6 +53,18 @@ func (g *Genesis) setRevocation(key string, at time.Time) {
 	if g.Settings[key] == nil {
 		g.Settings[key] = revocationValue(at)
 	}
+}
+
+// Barred lists the names that are revoked or ordered to erase.
+func (g *Genesis) Barred() (names []string) {
+	for _, key := range slices.Sorted(maps.Keys(g.Settings)) {
+		for _, prefix := range []string{revokedPrefix, erasePrefix} {
+			if name, found := strings.CutPrefix(key, prefix); found {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // Reinstate undoes Revoke and OrderErase.

@@ -45,6 +45,8 @@ type Manifest struct {
 	Files     *Attachments `json:"files,omitempty"`
 	// Sum is the SHA-256 of the fields above.
 	Sum string `json:"sum"`
+	// Folder is where the operator's profile was. A restore looks there for later keys and for an AccessLog.
+	Folder string `json:"folder,omitempty"`
 }
 
 // File is what one of a backup's files must hold.

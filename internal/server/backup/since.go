@@ -22,10 +22,12 @@ import (
 // clockSlack makes up for nodes' clocks that differ. Withdrawing again what the backup has withdrawn changes nothing.
 const clockSlack = time.Minute
 
-// Remains is what the old nodes' disks tell of access after a backup.
+// Remains is what the old nodes' disks, or else the operator's own log, tell of access after a backup.
 type Remains struct {
 	states []*cluster.AccessState
 	audit  []admin.AuditEntry
+	ownLog bool // audit is an AccessLog that reaches back to the backup
+	doubts []string
 }
 
 // Read adds one node's audit log and, if it lies beside that, its access file. path names the log or its folder.
@@ -75,7 +77,8 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 		return carried, err
 	}
 	latest := &cluster.AccessState{Cluster: b.Cluster, Index: saved.Index, Time: b.Time}
-	generation, complete := 0, false
+	generation, complete := 0, remains.ownLog
+	carried.Doubts = slices.Clone(remains.doubts)
 	for _, state := range remains.states {
 		if state.Cluster.ID != b.Cluster.ID {
 			return carried, fmt.Errorf("an access file is from cluster %s, and the backup is of cluster %s", state.Cluster.ID, b.Cluster.ID)
@@ -94,6 +97,10 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 	}
 
 	audit := slices.SortedStableFunc(slices.Values(remains.audit), func(x, y admin.AuditEntry) int { return x.Time.Compare(y.Time) })
+	if !complete && len(audit) == 0 {
+		carried.Doubts = append(carried.Doubts, "nothing tells which devices were revoked, or keys retired, after the backup: "+
+			"name an old node's data folder with --audit, or the folder that the backup was taken from with --old-dir")
+	}
 	// Taking the backup was itself logged, just before its time.
 	if !complete && len(audit) > 0 && audit[0].Time.After(b.Time) {
 		carried.Doubts = append(carried.Doubts, fmt.Sprintf("the audit log begins at %s, after the backup, so it may lack revocations: give its %s too", audit[0].Time.Format(time.RFC3339), cluster.AccessFile))

@@ -41,6 +41,8 @@ type Options struct {
 	Rate      int // default DefaultRate
 	// Since is an earlier backup to take attachments from. The default is any in the same parent folder.
 	Since string
+	// Folder is for the manifest.
+	Folder string
 	// Retrying, if set, is told why an attempt has failed.
 	Retrying func(error)
 }
@@ -68,7 +70,7 @@ func Take(ctx context.Context, client *admin.Client, dir string, options Options
 	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
 		return nil, cmp.Or(err, fmt.Errorf("%s is not empty: each backup needs a folder of its own", dir))
 	}
-	t := &taker{Options: options, client: client, backup: &Backup{dir: dir}}
+	t := &taker{Options: options, client: client, backup: &Backup{Manifest: Manifest{Folder: options.Folder}, dir: dir}}
 	// A wrong credential, address or folder is reported at once.
 	if err := t.readSettings(ctx); err != nil {
 		return nil, err
