@@ -3,10 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/lab/sim"
+	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
 func simPartCommand() *cobra.Command {
@@ -37,12 +39,14 @@ func simServeCommand() *cobra.Command {
 		Short: "Run one server of a scenario on many machines",
 		Long: "Run `grouplog serve --data FOLDER FLAGS` as server I of M, play its kills, wipes and pauses on schedule,\n" +
 			"and write its record for `grouplog sim merge`. Server I is the I-th address of the profile, from 0.\n" +
-			"The server then runs on until this command is interrupted.",
+			"The server then runs on until this command is interrupted.\n" +
+			"If the machine loses power in the window, run the same command again.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	load := machineFlags(cmd, &o.MachineOptions, "node", &o.Servers, "parts", &o.Parts)
 	pageCacheFlag(cmd, &o.Options)
 	cmd.Flags().StringVar(&o.Data, "data", "", "the server's data `folder`; a wipe event empties it")
+	cmd.Flags().StringVar(&o.Device, "network-device", "", "play partitions, cuts and slow links with tc on this `device`, which leads to the other servers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if o.Data == "" {
 			return errors.New("--data is required")
@@ -64,9 +68,11 @@ func machineFlags(cmd *cobra.Command, o *sim.MachineOptions, kind string, ofKind
 	cmd.Flags().IntVar(&o.Loaders, "loaders", 0, "how many of the parts load the starting records; the others may start later (default: all)")
 	cmd.Flags().StringVar(&o.Out, "out", ".", "write this machine's record in this `folder`")
 	return func(path string) (err error) {
-		if _, err := fmt.Sscanf(*place+"\n", "%d/%d\n", &o.Number, ofKind); err != nil {
-			return fmt.Errorf("--%s must be like 0/5, not %q", kind, *place)
+		share, err := parseShare(kind, *place)
+		if err != nil {
+			return err
 		}
+		o.Number, *ofKind = share.Index, share.Count
 		o.Profile, err = conn.load()
 		if err != nil {
 			return err
@@ -82,6 +88,21 @@ func simMergeCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	output := reportFlags(cmd)
-	cmd.RunE = func(_ *cobra.Command, dirs []string) error { return output(sim.Merge(dirs...)) }
+	share := cmd.Flags().String("check", "0/1", "check only share I of N of the regions and tablets, as `I/N`; the run has passed if all N do")
+	cmd.RunE = func(_ *cobra.Command, dirs []string) error {
+		checked, err := parseShare("check", *share)
+		if err != nil {
+			return err
+		}
+		debug.SetGCPercent(gcPercent)
+		return output(sim.Merge(checked, dirs...))
+	}
 	return cmd
+}
+
+func parseShare(flag, text string) (share workload.Part, err error) {
+	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &share.Index, &share.Count); err != nil || share.Index < 0 || share.Index >= share.Count {
+		return share, fmt.Errorf("--%s must be from 0/5 to 4/5, or the like, not %q", flag, text)
+	}
+	return share, nil
 }

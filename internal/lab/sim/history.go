@@ -151,11 +151,11 @@ func (h history) play(ctx context.Context) error {
 // advance writes the history up to a moment, each write as an upload. Where no tablet will read the log, the uploads
 // are large. Where the log will be trimmed, only each record's last write is sent.
 func (h history) advance(ctx context.Context, feeds map[int]*workload.Feed, moment time.Duration, trimmed, unread bool) error {
-	cut := single
+	cut, atOnce := single, h.shareOf(regionsAtOnce)
 	if unread {
-		cut = h.office.large
+		cut, atOnce = h.office.large, h.shareOf(largeRegionsAtOnce)
 	}
-	return forEach(ctx, h.shareOf(regionsAtOnce), h.regions, func(ctx context.Context, region int) error {
+	return forEach(ctx, atOnce, h.regions, func(ctx context.Context, region int) error {
 		return inBatches(feeds[region].Until(moment), func(writes []workload.Write) error {
 			if trimmed {
 				writes = lastOfEach(writes)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -43,11 +44,17 @@ type keeper struct {
 	meter                *usage.Meter
 	down, paused, slowed int   // faults in force; they may overlap
 	counted              int64 // the present process's prepared bytes that are in the record
-	record               serverRecord
+
+	mu     sync.Mutex // guards record while the window is played
+	record serverRecord
+
+	resumedAt    time.Duration            // after an outage of the machine; otherwise 0
+	saveProgress func(serverRecord) error // may be nil
 }
 
 const (
-	cpuInterval = 250 * time.Millisecond
+	cpuInterval    = 250 * time.Millisecond
+	samplesPerSave = 4
 
 	// A server is quiet when it uses less than quietShare of a core for a second.
 	quietShare   = 0.2
@@ -119,26 +126,34 @@ func playChanges(ctx context.Context, start time.Time, list []change, apply func
 	return nil
 }
 
+// changesAhead leaves out the faults that began before the keeper resumed.
+func (k *keeper) changesAhead(matches func(scenario.Event) bool) []change {
+	return changes(k.Scenario, func(e scenario.Event) bool { return matches(e) && k.Scenario.InWindow(max(e.At, 0)) >= k.resumedAt })
+}
+
 // keep plays and measures from start until the context over ends, and leaves the server running.
 func (k *keeper) keep(over context.Context, start time.Time) (*serverRecord, error) {
-	k.record = serverRecord{Run: fingerprint(k.Scenario), Number: k.number, Servers: k.servers}
-	link.SleepUntil(over, start.Add(-cpuInterval))
-	k.countPrepared(over)
-	k.record.PreparedBytes = 0
-	link.SleepUntil(over, start.Add(-play.MeterLead))
-	k.meter = usage.NewMeter(k.PID)
+	if k.resumedAt == 0 {
+		k.record = serverRecord{Run: fingerprint(k.Scenario), Number: k.number, Servers: k.servers}
+		link.SleepUntil(over, start.Add(-cpuInterval))
+		k.countPrepared(over)
+		k.record.PreparedBytes = 0
+		link.SleepUntil(over, start.Add(-play.MeterLead))
+		k.meter = usage.NewMeter(k.PID)
+	}
 	stopMeter := background(over, k.meter.Run)
-	diskBefore := usage.DeviceWrittenBytes(k.Dir())
-	var dropErr error
+	var dropErr, saveErr error
 	stopDropping := background(over, func(ctx context.Context) { dropErr = k.dropPageCache(ctx) })
-	var cpu []time.Duration
+	sample := k.newSampler()
 	stopSeries := background(over, func(ctx context.Context) {
-		for link.SleepUntil(ctx, start.Add(time.Duration(len(cpu))*cpuInterval)) {
-			cpu = append(cpu, k.meter.Sample().CPU)
+		for n := len(k.record.CPUSeries); link.SleepUntil(ctx, start.Add(time.Duration(n)*cpuInterval)); n++ {
+			if record := sample(); k.saveProgress != nil && n%samplesPerSave == 0 {
+				saveErr = cmp.Or(saveErr, k.saveProgress(record))
+			}
 		}
 	})
 
-	err := playChanges(over, start, changes(k.Scenario, func(e scenario.Event) bool {
+	err := playChanges(over, start, k.changesAhead(func(e scenario.Event) bool {
 		return !isOfNetwork(e) && slices.Contains(e.Targets(k.servers), k.number)
 	}), k.apply)
 	if err == nil {
@@ -147,16 +162,31 @@ func (k *keeper) keep(over context.Context, start time.Time) (*serverRecord, err
 	stopMeter()
 	stopSeries()
 	stopDropping()
-	used := k.meter.Sample()
-	k.countPrepared(over)
-	k.record.CPUSeries = append(cpu, used.CPU)
-	k.record.PeakRSS, k.record.DiskBytes = used.PeakRSS, usage.DiskBytes(k.Dir())
 	if !k.sharesDisk {
 		usage.Sync()
-		k.record.DiskWrittenBytes = usage.DeviceWrittenBytes(k.Dir()) - diskBefore
 	}
+	sample()
+	k.countPrepared(over)
+	k.record.DiskBytes = usage.DiskBytes(k.Dir())
 	k.checkAlive()
-	return &k.record, errors.Join(err, dropErr)
+	return &k.record, errors.Join(err, dropErr, saveErr)
+}
+
+// newSampler returns a function that adds to the record what the server has used since now, and returns the record.
+func (k *keeper) newSampler() func() serverRecord {
+	before := k.record.Server
+	diskBefore := usage.DeviceWrittenBytes(k.Dir())
+	return func() serverRecord {
+		used := k.meter.Sample()
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.record.CPU, k.record.PeakRSS = before.CPU+used.CPU, max(before.PeakRSS, used.PeakRSS)
+		k.record.CPUSeries = append(k.record.CPUSeries, k.record.CPU)
+		if !k.sharesDisk {
+			k.record.DiskWrittenBytes = before.DiskWrittenBytes + usage.DeviceWrittenBytes(k.Dir()) - diskBefore
+		}
+		return k.record
+	}
 }
 
 // dropPageCache keeps the server's files out of memory until ctx ends, if the run asks for that.
@@ -175,6 +205,8 @@ func (k *keeper) dropPageCache(ctx context.Context) error {
 // checkAlive notes a server that has ended though no event killed it.
 func (k *keeper) checkAlive() {
 	if k.down == 0 && k.PID() == 0 {
+		k.mu.Lock()
+		defer k.mu.Unlock()
 		k.record.Crashes++
 	}
 }
@@ -263,6 +295,8 @@ func (k *keeper) countPrepared(ctx context.Context) {
 		k.logf("server %d's prepared bytes may be undercounted: %v", k.number, err)
 		return
 	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	k.record.PreparedBytes, k.counted = k.record.PreparedBytes+total-k.counted, total
 }
 

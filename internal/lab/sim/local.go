@@ -87,7 +87,7 @@ func Run(ctx context.Context, o LocalOptions) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r := merge(l.part.w, []*partRecord{record}, servers, 0)
+	r := merge(l.part.w, []*partRecord{record}, servers, workload.Part{}, 0)
 	l.addDeferred(r, servers, left)
 	return r, nil
 }
@@ -240,7 +240,9 @@ func (l *local) play(ctx context.Context, w *window) ([]*serverRecord, error) {
 	for i, k := range l.keepers {
 		group.Go(func() (err error) { records[i], err = k.keep(over, start); return err })
 	}
-	group.Go(func() error { return l.playNetworkFaults(over, start) })
+	group.Go(func() error {
+		return l.playNetworkFaults(over, start, changes(l.Scenario, isOfNetwork), l.options.Servers, l.impose)
+	})
 	group.Go(func() error { return l.takeProfiles(over, start) })
 	group.Go(func() error {
 		defer end()

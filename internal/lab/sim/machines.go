@@ -9,14 +9,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
-	"github.com/grouplog/grouplog/internal/lab/sim/usage"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
@@ -48,19 +47,16 @@ func (o *MachineOptions) check(among int) error {
 	if o.Loaders < 1 || o.Loaders > o.Parts {
 		return fmt.Errorf("%d of %d parts cannot be loaders", o.Loaders, o.Parts)
 	}
-	if slices.ContainsFunc(o.Scenario.Events, isOfNetwork) {
-		return errors.New("a partition, a cut or a slow server can be played only on one machine; take it out, and impair the real network instead")
-	}
 	return os.MkdirAll(o.Out, 0o755)
 }
 
-func (o *MachineOptions) join(ctx context.Context, role string) (*operator, *rendezvous, error) {
+func (o *MachineOptions) join(ctx context.Context, name string) (*operator, *rendezvous, error) {
 	operator, err := newOperator(ctx, o.Profile)
 	if err != nil {
 		return nil, nil, err
 	}
 	run := crc32.ChecksumIEEE(fmt.Append(nil, fingerprint(o.Scenario), o.Parts, o.Servers, o.Loaders))
-	steps, err := join(ctx, operator, fmt.Sprint(role, o.Number), run, o.Parts+o.Servers)
+	steps, err := join(ctx, operator, name, run, o.Parts+o.Servers)
 	return operator, steps, err
 }
 
@@ -88,7 +84,7 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	operator, steps, err := o.join(ctx, "part")
+	operator, steps, err := o.join(ctx, fmt.Sprint("part", o.Number))
 	if err != nil {
 		return err
 	}
@@ -96,6 +92,7 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 
 	p := newPart(r, workload.Part{Index: o.Number, Count: o.Parts}, operator, dir)
 	p.meet = steps.meetings(partsMet, o.Parts, p.leads())
+	go p.schedule() // while the servers are busy with the load; it ends by itself
 	var w *window
 	var start time.Time
 	var record *partRecord
@@ -148,77 +145,9 @@ func (r *run) save(dir, name string, record any) error {
 	return nil
 }
 
-// ServerOptions say how RunServer runs its server.
-type ServerOptions struct {
-	MachineOptions
-	Args []string // further flags of grouplog serve
-	Data string   // its data folder
-}
-
-// RunServer runs one server for a run on many machines. It restarts the server before time 0, plays its kills, wipes and
-// pauses, and writes its record. Then it keeps the server running until ctx ends, since the parts still need it.
-func RunServer(ctx context.Context, o ServerOptions) (err error) {
-	if err := o.check(o.Servers); err != nil {
-		return err
-	}
-	if len(o.Profile.Addresses) != o.Servers {
-		return fmt.Errorf("the profile lists %d servers, not %d", len(o.Profile.Addresses), o.Servers)
-	}
-	r, err := newRun(o.Options)
-	if err != nil {
-		return err
-	}
-	process := &serverProcess{binary: r.Binary, args: o.Args, dir: o.Data, output: r.Log}
-	if err := process.Start(); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, process.Stop()) }()
-	operator, steps, err := o.join(ctx, "server")
-	if err != nil {
-		return err
-	}
-	defer func() { steps.close(err) }()
-
-	k := &keeper{run: r, server: process, number: o.Number, servers: o.Servers, admin: operator.admin.At(o.Profile.Addresses[o.Number])}
-	var start time.Time
-	var record *serverRecord
-	err = inOrder(
-		func() error { _, err := steps.await(ctx, partsPrepared, o.Parts); return err },
-		func() error { return k.awaitQuiet(ctx) },
-		func() error { r.logf("restarting the server"); return process.Stop() },
-		process.Start,
-		func() error { return k.awaitReady(ctx) },
-		func() error { return steps.meet(ctx, serversRestarted, o.Servers) },
-		func() error { return k.awaitQuiet(ctx) },
-		func() error { usage.Sync(); return steps.add(serversQuiet, 1) },
-		func() (err error) { start, err = steps.awaitStart(ctx); return err },
-		func() (err error) { record, err = k.keepUntilPlayed(ctx, steps, start, o.Parts); return err },
-		func() error { return r.save(o.Out, fmt.Sprint("server", o.Number, serverExtension), record) },
-		func() error { return steps.add(serversKept, 1) },
-	)
-	if err == nil {
-		<-ctx.Done()
-	}
-	return err
-}
-
-func (k *keeper) keepUntilPlayed(ctx context.Context, steps *rendezvous, start time.Time, parts int) (record *serverRecord, err error) {
-	k.logf("time 0 is at %s", start.UTC().Format(time.RFC3339Nano))
-	group, ctx := errgroup.WithContext(ctx)
-	over, end := context.WithCancel(ctx)
-	group.Go(func() (err error) { record, err = k.keep(over, start); return err })
-	group.Go(func() error {
-		defer end()
-		link.SleepUntil(ctx, start.Add(k.Scenario.Window+cpuInterval))
-		_, err := steps.await(ctx, partsPlayed, parts)
-		return err
-	})
-	err = group.Wait()
-	return record, err
-}
-
 // Merge reads the records of a run on many machines from anywhere under these folders, checks the promises and makes the report.
-func Merge(dirs ...string) (*report.Report, error) {
+// The check covers a share of the regions and tablets, so that machines can divide it; the zero share is all of them.
+func Merge(checked workload.Part, dirs ...string) (*report.Report, error) {
 	parts, err := readRecords[partRecord](dirs, partExtension)
 	if err != nil {
 		return nil, err
@@ -239,19 +168,23 @@ func Merge(dirs ...string) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return merge(workload.New(s), parts, servers, clockError), nil
+	return merge(workload.New(s), parts, servers, checked, clockError), nil
 }
 
 func readRecords[R any](dirs []string, extension string) (records []*R, err error) {
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, dir := range dirs {
 		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || filepath.Ext(path) != extension {
 				return err
 			}
-			records = append(records, new(R))
-			return readFile(path, records[len(records)-1])
+			record := new(R)
+			records = append(records, record)
+			readers.Go(func() error { return readFile(path, record) })
+			return nil
 		})
-		if err != nil {
+		if err := errors.Join(err, readers.Wait()); err != nil {
 			return nil, err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
+	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
 func TestPartsAndServersKeepInStepAndMerge(t *testing.T) {
@@ -47,13 +48,15 @@ func TestPartsAndServersKeepInStepAndMerge(t *testing.T) {
 			t.Fatal(err)
 		}
 		args := []string{"--identity", authority.IdentityPath(formed.Name(i)), "--mark-dir", formed.MarkDir(i), "--memory", "256MiB", "--log-level", "error"}
-		keepers.Go(func() error { return RunServer(serving, ServerOptions{machine(i), args, formed.DataDir(i)}) })
+		keepers.Go(func() error {
+			return RunServer(serving, ServerOptions{MachineOptions: machine(i), Args: args, Data: formed.DataDir(i)})
+		})
 	}
 	err = forEach(t.Context(), -1, []int{0, 1, 2}, func(ctx context.Context, i int) error { return RunPart(ctx, machine(i)) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Merge(out)
+	r, err := Merge(workload.Part{}, out)
 	requirePassed(t, r, err, 300, 3)
 
 	if err := RunPart(t.Context(), machine(1)); err == nil || !strings.Contains(err.Error(), "needs a new cluster") {
@@ -62,7 +65,7 @@ func TestPartsAndServersKeepInStepAndMerge(t *testing.T) {
 	if err := os.Remove(filepath.Join(out, "part1"+partExtension)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Merge(out); err == nil || !strings.Contains(err.Error(), "0 records of part 1") {
+	if _, err := Merge(workload.Part{}, out); err == nil || !strings.Contains(err.Error(), "0 records of part 1") {
 		t.Errorf("a merge without one part: %v", err)
 	}
 }

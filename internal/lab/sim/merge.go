@@ -43,6 +43,7 @@ type serverRecord struct {
 	Number, Servers int
 	CPUSeries       []time.Duration // since time 0, at every cpuInterval
 	Crashes         int             // times that it ended by itself
+	Outages         []report.Event  // times that its machine went down
 }
 
 // cpuUntil is the CPU time used between time 0 and a moment, which is rounded up.
@@ -50,8 +51,8 @@ func (s *serverRecord) cpuUntil(moment time.Duration) time.Duration {
 	return s.CPUSeries[min(int(moment/cpuInterval)+1, len(s.CPUSeries)-1)]
 }
 
-// merge checks the promises and makes the report. The parts' clocks may be apart by up to clocks.
-func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, clocks time.Duration) *report.Report {
+// merge checks a share of the promises and makes the report. The parts' clocks may be apart by up to clocks.
+func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, checked workload.Part, clocks time.Duration) *report.Report {
 	var tablets []report.Tablet
 	evidence := audit.Evidence{Tablets: map[int]*audit.Trace{}, Office: map[int][]audit.Receipt{}}
 	for _, p := range parts {
@@ -61,7 +62,10 @@ func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, c
 		evidence.Before, evidence.After = append(evidence.Before, p.Evidence.Before...), append(evidence.After, p.Evidence.After...)
 	}
 	r := report.New(w, tablets)
-	for _, violation := range audit.Check(w, &evidence, clocks) {
+	if checked.Count > 1 {
+		r.Checked = fmt.Sprint(checked.Index, "/", checked.Count)
+	}
+	for _, violation := range audit.Check(w, &evidence, checked, clocks) {
 		r.AddViolation(violation)
 	}
 	for _, p := range parts {
@@ -103,11 +107,13 @@ func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, c
 		if p := r.Photos; p != nil {
 			p.CPUMsPerMB += s.cpuUntil(time.Duration(p.LastFinishS*float64(time.Second))).Seconds() * 1000 / (float64(p.Bytes) / 1e6)
 		}
+		r.Events, r.FaultsInjected = append(r.Events, s.Outages...), r.FaultsInjected+len(s.Outages)
 		if s.Crashes > 0 {
 			r.AddViolation(fmt.Sprintf("server %d crashed by itself", s.Number))
 		}
 	}
 	addFaults(r, w, len(servers), max(lastFinish, w.Window))
+	r.TimeEvents(tablets)
 	return r
 }
 

@@ -14,23 +14,31 @@ const slowRate = 2000
 
 func isOfNetwork(e scenario.Event) bool { return e.Kind.IsOfNetwork() }
 
-func (l *local) playNetworkFaults(over context.Context, start time.Time) error {
+// playNetworkFaults makes the changes on time, and tells impose of each, and of the faults that are then in force.
+func (r *run) playNetworkFaults(over context.Context, start time.Time, list []change, servers int, impose func(change, []scenario.Event) error) error {
 	var inForce []scenario.Event
-	return playChanges(over, start, changes(l.Scenario, isOfNetwork), func(c change) (err error) {
-		if !c.ends {
-			l.logf("%s of servers %v", c.Kind, c.Targets(l.options.Servers))
+	return playChanges(over, start, list, func(c change) error {
+		if c.ends {
+			r.logf("ending the %s of servers %v", c.Kind, c.Targets(servers))
+			i := slices.IndexFunc(inForce, c.sameFault)
+			inForce = slices.Delete(inForce, i, i+1)
+		} else {
+			r.logf("%s of servers %v", c.Kind, c.Targets(servers))
 			inForce = append(inForce, c.Event)
-			return l.impair(c.Event)
 		}
-		l.logf("ending the %s of servers %v", c.Kind, c.Targets(l.options.Servers))
-		i := slices.IndexFunc(inForce, c.sameFault)
-		inForce = slices.Delete(inForce, i, i+1)
-		l.cluster.Heal()
-		for _, e := range inForce {
-			err = errors.Join(err, l.impair(e))
-		}
-		return err
+		return impose(c, inForce)
 	})
+}
+
+func (l *local) impose(c change, inForce []scenario.Event) (err error) {
+	if !c.ends {
+		return l.impair(c.Event)
+	}
+	l.cluster.Heal()
+	for _, e := range inForce {
+		err = errors.Join(err, l.impair(e))
+	}
+	return err
 }
 
 func (l *local) impair(e scenario.Event) (err error) {

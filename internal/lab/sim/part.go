@@ -13,6 +13,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/lab/sim/audit"
 	"github.com/grouplog/grouplog/internal/lab/sim/mapping"
+	"github.com/grouplog/grouplog/internal/lab/sim/play"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/tablet"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
@@ -28,6 +29,8 @@ type part struct {
 	operator *operator
 	routes   tablet.Routes
 	dir      string // holds the SQLite stores
+	// schedule generates the window, once.
+	schedule func() *play.Window
 	// meet returns when every part has called it as often.
 	meet func(context.Context) error
 	// serverCPU returns what the servers have used so far, where the part can tell.
@@ -48,12 +51,14 @@ type preparation struct {
 
 func newPart(r *run, share workload.Part, o *operator, dir string) *part {
 	w := workload.New(r.Scenario)
-	return &part{
+	p := &part{
 		run: r, w: w, share: share, regions: w.Regions(share), tablets: w.TabletsOf(share), operator: o, dir: dir,
 		meet:      func(context.Context) error { return nil },
 		serverCPU: func() time.Duration { return 0 },
 		left:      preparation{Memories: map[int]tablet.Memory{}},
 	}
+	p.schedule = sync.OnceValue(func() *play.Window { return play.NewWindow(w, p.tablets, p.regions) })
+	return p
 }
 
 // leads reports whether this is the part that does what is done once in a run.

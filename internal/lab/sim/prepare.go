@@ -16,6 +16,7 @@ const (
 	preparationRequests = 13 // in flight
 	preparationSyncs    = 64
 	regionsAtOnce       = 1024
+	largeRegionsAtOnce  = 32 // each holds a large upload, which takes over 10 MB until it is encoded
 )
 
 // loadCluster is the first half of preparation: the starting records, in the groups that the servers choose. It leaves

@@ -41,7 +41,7 @@ type window struct {
 // newWindow does all that a part does between preparation and the restart of the servers.
 func (p *part) newWindow(ctx context.Context) (*window, error) {
 	p.logf("working out the floors, and surveying the groups")
-	w := &window{part: p, schedule: play.NewWindow(p.w, p.tablets, p.regions), receipts: map[workload.Write]audit.Receipt{}}
+	w := &window{part: p, schedule: p.schedule(), receipts: map[workload.Write]audit.Receipt{}}
 	w.record = partRecord{
 		Run: fingerprint(p.Scenario), Part: p.share, Events: p.left.Events, WrittenBytes: w.schedule.WrittenBytes(),
 		Evidence: audit.Evidence{Tablets: map[int]*audit.Trace{}, Office: map[int][]audit.Receipt{}},

@@ -66,15 +66,16 @@ type Evidence struct {
 	Before, After []Copy
 }
 
-// Check returns the broken promises. A write counts as acknowledged before a link-up only if it was so by more than
+// Check returns the broken promises of a share of the regions and tablets. A write counts as acknowledged before a link-up only if it was so by more than
 // clockError, which allows for parts on different machines.
-func Check(w *workload.Workload, e *Evidence, clockError time.Duration) []string {
+func Check(w *workload.Workload, e *Evidence, share workload.Part, clockError time.Duration) []string {
 	var found violations
 	sightings := map[int][]*sighting{}
 	see := func(copies []Copy, who string, tablet int, since time.Duration) {
 		for i := range copies {
-			c := &copies[i]
-			sightings[c.Region] = append(sightings[c.Region], &sighting{Copy: c, who: who, tablet: tablet, since: since})
+			if c := &copies[i]; share.Has(max(c.Region, 0)) {
+				sightings[c.Region] = append(sightings[c.Region], &sighting{Copy: c, who: who, tablet: tablet, since: since})
+			}
 		}
 	}
 	see(e.Before, "the survey before time 0", nobody, -workload.Forever)
@@ -82,7 +83,9 @@ func Check(w *workload.Workload, e *Evidence, clockError time.Duration) []string
 	for index, trace := range e.Tablets {
 		who := fmt.Sprint("tablet ", index)
 		for _, violation := range trace.Violations {
-			found.add("%s: %s", who, violation)
+			if share.Has(index) {
+				found.add("%s: %s", who, violation)
+			}
 		}
 		see(trace.Copies, who, index, trace.LinkUp-clockError)
 	}

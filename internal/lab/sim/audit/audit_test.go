@@ -138,7 +138,7 @@ func plantErrors(t *testing.T, samples *records.Samples) {
 		t.Fatal(err)
 	}
 	w := workload.New(s)
-	if found := Check(w, stored(t, serve(w, nil)), 0); len(found) > 0 {
+	if found := Check(w, stored(t, serve(w, nil)), workload.Part{}, 0); len(found) > 0 {
 		t.Fatalf("a correct server broke promises:\n%s", strings.Join(found, "\n"))
 	}
 	then := func(spoil func(*Trace)) func(*plainServer, *workload.Tablet, []Copy) *Trace {
@@ -195,11 +195,28 @@ func plantErrors(t *testing.T, samples *records.Samples) {
 			}
 			return trace
 		}, "out of order"},
+		"an edit of another record overtakes the first": {func(s *plainServer, t *workload.Tablet, _ []Copy) *Trace {
+			edits, trace := w.Edits(t), &Trace{LinkUp: t.LinkUp}
+			other := slices.IndexFunc(edits, func(e workload.Write) bool { return e.Key != edits[0].Key })
+			for _, i := range append([]int{other}, slices.Delete(numbers(0, len(edits)), other, other+1)...) {
+				trace.Receipts = append(trace.Receipts, s.upload(edits[i:i+1], i, t.LinkUp+1))
+			}
+			return trace
+		}, "out of order"},
 		"shared position":  {then(func(t *Trace) { t.Receipts[0].Position += 7 }), "two uploads"},
 		"tablet's finding": {then(func(t *Trace) { t.Violations = []string{"a gap"} }), "tablet 20: a gap"},
 	} {
-		if found := strings.Join(Check(w, stored(t, serve(w, c.faulty)), 0), "\n"); !strings.Contains(found, c.want) {
+		evidence := stored(t, serve(w, c.faulty))
+		all := Check(w, evidence, workload.Part{}, 0)
+		if found := strings.Join(all, "\n"); !strings.Contains(found, c.want) {
 			t.Errorf("%s: want %q among the violations, got:\n%s", name, c.want, found)
+		}
+		var shared []string
+		for i := range 3 {
+			shared = append(shared, Check(w, evidence, workload.Part{Index: i, Count: 3}, 0)...)
+		}
+		if len(shared) != len(all) {
+			t.Errorf("%s: three shares of the check found %d violations, and the whole %d", name, len(shared), len(all))
 		}
 	}
 }

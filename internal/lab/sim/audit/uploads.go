@@ -35,8 +35,8 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 			}
 			uploads = append(uploads, u)
 		}
-		if tablet != nobody && len(positions) == len(writes) && !inOrder(writes, positions) {
-			found.add("tablet %d: its edits to one record were applied out of order", tablet)
+		if tablet != nobody && len(positions) == len(writes) && !inOrder(w, writes, positions) {
+			found.add("tablet %d: its edits were applied out of order", tablet)
 		}
 		return len(positions) == len(writes)
 	}
@@ -68,14 +68,23 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 	return uploads, known
 }
 
-// inOrder reports whether each record's writes have positions that never fall.
-func inOrder(writes []workload.Write, positions map[int]uint64) bool {
-	last := map[workload.Key]uint64{}
+// largeEdit is a size that an edit must have for the library to send it apart from the others. It allows for the encoding.
+const largeEdit = 60 << 10
+
+// inOrder reports whether a tablet's writes applied in the order in which it made them. Others may overtake only a write
+// that the library holds back: a large one, and those after it on its record. Nothing overtakes a write to the same record.
+func inOrder(w *workload.Workload, writes []workload.Write, positions map[int]uint64) bool {
+	var reached uint64 // by the writes that none may overtake
+	last, heldBack := map[workload.Key]uint64{}, map[workload.Key]bool{}
 	for i, write := range writes {
-		if positions[i] < last[write.Key] {
+		if positions[i] < max(reached, last[write.Key]) {
 			return false
 		}
-		last[write.Key] = positions[i]
+		large := 2*w.TypicalSize(int(write.Type)) > largeEdit && w.ValueSize(write) > largeEdit
+		last[write.Key], heldBack[write.Key] = positions[i], heldBack[write.Key] || large
+		if !heldBack[write.Key] {
+			reached = positions[i]
+		}
 	}
 	return true
 }

@@ -39,6 +39,8 @@ type Event struct {
 	AtS     float64 `json:"at_s"`
 	UntilS  float64 `json:"until_s"`
 	Refusal string  `json:"refusal,omitempty"`
+	// Worst5sServerWaitP99S covers the link-ups from eventMargin before the event until as long after its end.
+	Worst5sServerWaitP99S float64 `json:"worst_5s_server_wait_p99_s"`
 }
 
 // Report is the result of a run.
@@ -58,7 +60,8 @@ type Report struct {
 	Splits         int     `json:"splits"`
 	Merges         int     `json:"merges"`
 	SnapshotsSent  int     `json:"snapshots_sent"`
-	Groups         int     `json:"groups,omitempty"` // at time 0
+	Groups         int     `json:"groups,omitempty"`  // at time 0
+	Checked        string  `json:"checked,omitempty"` // the share whose violations are counted, if not all
 
 	SlowestCohortP99S     float64 `json:"slowest_cohort_p99_s"`
 	WorstOverLinkP99S     float64 `json:"worst_over_link_p99_s"` // of any cohort
@@ -183,6 +186,23 @@ func New(w *workload.Workload, tablets []Tablet) *Report {
 	r.Simulator.StartLateP99S = quantile(all, 0.99, func(t *Tablet) float64 { return t.Late.Seconds() })
 	r.Simulator.DeliveryLateP99S = quantile(all, 0.99, func(t *Tablet) float64 { return t.Link.Late.Seconds() })
 	return r
+}
+
+// eventMargin takes in the tablets that were under way when an event began, and those that met its recovery.
+const eventMargin = 5 * time.Second
+
+// TimeEvents notes the worst wait around each event.
+func (r *Report) TimeEvents(tablets []Tablet) {
+	for i := range r.Events {
+		e := &r.Events[i]
+		var around []*Tablet
+		for j := range tablets {
+			if t := &tablets[j]; (t.LinkUp+eventMargin).Seconds() >= e.AtS && (t.LinkUp-eventMargin).Seconds() < e.UntilS {
+				around = append(around, t)
+			}
+		}
+		e.Worst5sServerWaitP99S = worstWait(around)
+	}
 }
 
 // worstWait is the highest p99 of the wait on servers among the tablets whose links came up in any five seconds.

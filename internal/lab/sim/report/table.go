@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
 )
 
 const maxProblems = 20
@@ -44,11 +46,16 @@ func (r *Report) Print(to io.Writer) error {
 	for _, e := range r.Events {
 		if e.Refusal != "" {
 			fmt.Fprintf(&text, "           %s %s at %.1f s: %s\n", e.Kind, e.Target, e.AtS, e.Refusal)
+		} else if scenario.Kind(e.Kind).IsFault() {
+			fmt.Fprintf(&text, "           %s %s from %.1f to %.1f s: %.2f s in the worst five seconds\n", e.Kind, e.Target, e.AtS, e.UntilS, e.Worst5sServerWaitP99S)
 		}
 	}
 	fmt.Fprintf(&text, "simulator  %.1f CPU-s; p99 lateness %.0f ms at link-up and %.0f ms on the links; %d tablets kept full copies\n",
 		sim.CPUS, sim.StartLateP99S*1000, sim.DeliveryLateP99S*1000, sim.FullCopies)
 	fmt.Fprintf(&text, "promises   %d violations, %d failed tablets, %d digest repairs\n", r.Violations, r.Failed, r.DigestRepairs)
+	if r.Checked != "" {
+		fmt.Fprintf(&text, "           only share %s was checked for violations\n", r.Checked)
+	}
 	for _, problem := range r.Problems {
 		fmt.Fprintf(&text, "           %s\n", problem)
 	}
