@@ -28,6 +28,8 @@ const (
 	// The servers' own clocks are not sped up. These stand for their defaults, of a day and an hour.
 	agedEraseWithin   = 20 * time.Second
 	agedEntryLifetime = 10 * time.Second
+	// Past this many records a played day takes longer, and so does an erasure. At the same period they would never rest.
+	agedRecords = 240_000
 )
 
 // aging is a cluster that lives through many days, each as fast as it can.
@@ -90,7 +92,7 @@ func (a *aging) prepare(ctx context.Context) (err error) {
 	a.part = newPart(a.run, workload.Part{Count: 1}, nil, filepath.Join(a.dir, "tablets"))
 	p := a.part
 	policy := retention.DefaultPolicy
-	policy.EraseWithin = agedEraseWithin
+	policy.EraseWithin = time.Duration(float64(agedEraseWithin) * max(1, float64(a.Scenario.Data.Records)/agedRecords))
 	err = inOrder(
 		func() error { return a.startCluster(ctx, false) },
 		func() error { return p.loadCluster(ctx) },
