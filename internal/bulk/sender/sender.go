@@ -55,6 +55,7 @@ type Sender struct {
 	room    *semaphore.Weighted // bytes that are queued or in flight
 	workers sync.WaitGroup
 	ledger  ledger
+	link    linkQuality
 }
 
 type lane struct {
@@ -66,6 +67,7 @@ type lane struct {
 type job struct {
 	upload *pb.Upload
 	done   func(*pb.Receipt) error
+	staged *pb.Upload // what is sent in its place, once its content has gone ahead
 }
 
 func (j *job) weight() int64 { return int64(min(len(j.upload.Content), requestBytes)) }
@@ -135,7 +137,7 @@ func (s *Sender) SendUpload(upload *pb.Upload, done func(*pb.Receipt) error) (er
 }
 
 func (s *Sender) enqueue(upload *pb.Upload, sum uint64, done func(*pb.Receipt) error) error {
-	j := &job{upload, done}
+	j := &job{upload: upload, done: done}
 	if j.done == nil {
 		j.done = firstRejection
 	}
@@ -223,7 +225,7 @@ func (s *Sender) release() {
 	for uploads := range slices.Chunk(s.ledger.releases(s.writer), requestUploads) {
 		jobs := make([]*job, len(uploads))
 		for i, upload := range uploads {
-			jobs[i] = &job{upload, firstRejection}
+			jobs[i] = &job{upload: upload, done: firstRejection}
 		}
 		if w.deliver(jobs) != nil {
 			return // the data is saved, and all that stays behind is a few small receipts

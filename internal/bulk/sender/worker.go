@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -59,19 +60,26 @@ func (w *worker) take() []*job {
 
 // deliver sends uploads until each is acknowledged.
 func (w *worker) deliver(jobs []*job) error {
-	for {
-		err := w.attempt(jobs)
+	for len(jobs) > 0 {
+		request, err := w.prepare(jobs)
+		if err != nil {
+			return err
+		}
+		err = w.attempt(request)
 		if stop, ok := err.(stopError); ok {
 			return stop.error
 		}
+		w.link.noteFailure(err)
+		before := len(jobs)
 		jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j == nil })
-		if len(jobs) == 0 {
-			return nil
+		if before-len(jobs) == len(request) {
+			continue
 		}
 		if err := w.backoff.Wait(w.ctx, err); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // stopError is a failure that ends the sender, whatever it wraps.
@@ -81,7 +89,7 @@ type stopError struct{ error }
 func (w *worker) attempt(jobs []*job) error {
 	frames, err := wire.AppendFrame(nil, wire.SyncRequest, &pb.SyncRequest{Roster: w.roster})
 	for i := 0; i < len(jobs) && err == nil; i++ {
-		frames, err = wire.AppendFrame(frames, wire.Upload, jobs[i].upload)
+		frames, err = wire.AppendFrame(frames, wire.Upload, cmp.Or(jobs[i].staged, jobs[i].upload))
 	}
 	if err != nil {
 		return err
@@ -122,6 +130,7 @@ func (w *worker) attempt(jobs []*job) error {
 			if refusal.RetryAfterMS >= delay.RetryAfterMS {
 				delay = refusal
 			}
+			j.staged = nil // the cluster may have lost the content. If it has not, staging it again only asks
 			reply.Body.Avoid()
 			continue
 		}
@@ -129,6 +138,7 @@ func (w *worker) attempt(jobs []*job) error {
 		w.backoff.Reset()
 		w.ledger.settle(j.upload)
 		w.room.Release(j.weight())
+		w.link.noteDelivery(len(j.upload.Content))
 		if err := j.done(receipt); err != nil {
 			return stopError{err}
 		}

@@ -11,6 +11,9 @@ const (
 	CodeWrongHash   = "wrong_hash"
 )
 
+// MaxJSONBody is the largest body of a JSON request: an upload's 16 MiB in base64. No content that is staged is larger.
+const MaxJSONBody = 24 << 20
+
 // FileHeartbeat is the time between the lines of an upload's reply, for a client that sends HeartbeatHeader.
 const FileHeartbeat = time.Second
 

@@ -31,6 +31,7 @@ import (
 	"github.com/grouplog/grouplog/internal/server/files"
 	"github.com/grouplog/grouplog/internal/server/office"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/internal/tablet/transfer"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -498,4 +499,39 @@ func TestFrozenOrCutOffNodeHoldsUpNoUpload(t *testing.T) {
 		}
 	}
 	must(t, s.Resume(4))
+}
+
+func TestLargeOfficeRequestResumesAndAppliesOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3})
+	link := &devicetest.Link{Allow: func(string) (int, int, error) { return 0, 1 << 20, nil }}
+	value := fmt.Sprintf(`{"scan":"%x"}`, newPhoto(3<<19).content)
+	put := office.Call{Method: http.MethodPut, Path: []string{"tables", "north", "orders", "records", "1"}, Key: "once", Body: office.Content{Fields: []byte(value)}}
+	var first, again office.Receipt
+	must(t, s.user("ana").over(link).client().Do(s.Ctx, put, &first))
+	must(t, s.user("ana").over(link).client().Do(s.Ctx, put, &again))
+	var stored office.Content
+	must(t, s.user("ben").client().Do(s.Ctx, office.Call{Path: put.Path}, &stored))
+	if string(stored.Fields) != value || first.Position != again.Position || link.Up.Load() > int64(len(value))*11/10 {
+		t.Errorf("%d bytes took %d, and %d are stored; the receipts are %+v and %+v", len(value), link.Up.Load(), len(stored.Fields), first, again)
+	}
+
+	// A staged body is its sender's alone, and one that is missing is never taken for an empty one.
+	body, err := transfer.Describe(strings.NewReader(`{"fields":` + value + `}`))
+	must(t, err)
+	name := fmt.Sprintf("%s.%d", body.Hash, body.Size)
+	for _, c := range []struct{ user, staged, code string }{
+		{"ana", name, ""}, {"eve", name, wire.CodeUnavailable}, {"ana", body.Hash, wire.CodeMalformed}, {"ana", body.Hash + ".0", wire.CodeMalformed},
+		{"ana", "../x.1", wire.CodeMalformed}, {"ana", body.Hash + ".999999999", wire.CodeTooLarge},
+	} {
+		nodes := exchange.New(s.user(c.user).options)
+		reply, err := nodes.Do(s.Ctx, exchange.Request{Method: http.MethodPut, Path: "/v1/tables/north/orders/records/2?staged=" + c.staged})
+		if err == nil {
+			reply.Close()
+		}
+		nodes.Close()
+		if (err == nil) != (c.code == "") || err != nil && wire.RefusalFor(err).Code != c.code {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/gateway"
-	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -118,8 +117,8 @@ func parseUpload(r *http.Request, uploader string) (u upload, err error) {
 		err = wire.Refuse(wire.CodeMalformed, "an upload needs a Content-Length, or ?size=BYTES")
 	case max(u.Size, u.offset, u.length) > record.MaxFileSize:
 		err = wire.Refuse(wire.CodeTooLarge, "a file may be at most %d bytes", record.MaxFileSize)
-	case u.staged && u.Size > route.MaxStaged:
-		err = wire.Refuse(wire.CodeTooLarge, "staged content may be at most %d bytes", route.MaxStaged)
+	case u.staged && u.Size > wire.MaxJSONBody:
+		err = wire.Refuse(wire.CodeTooLarge, "staged content may be at most %d bytes", wire.MaxJSONBody)
 	case u.offset+u.length > u.Size:
 		err = wire.Refuse(wire.CodeMalformed, "the bytes go past the file's size")
 	}

@@ -3,6 +3,7 @@ package office
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -46,13 +47,12 @@ type Call struct {
 	Body   any
 }
 
-func (call Call) target() string {
+func (call Call) target(query url.Values) string {
 	target := "/v1"
 	for _, segment := range call.Path {
 		// A segment of dots would be taken for a step in the path.
 		target += "/" + strings.ReplaceAll(url.PathEscape(segment), ".", "%2E")
 	}
-	query := url.Values{}
 	for name, value := range call.Query {
 		if value != "" {
 			query.Set(name, value)
@@ -61,9 +61,12 @@ func (call Call) target() string {
 	return strings.TrimSuffix(target+"?"+query.Encode(), "?")
 }
 
+// largeBody is the size above which a body is staged, so that it resumes after a drop.
+const largeBody = 64 << 10
+
 // Do makes a call and decodes its reply. It tries again through retryable faults for half a minute.
 func (c *Client) Do(ctx context.Context, call Call, reply any) (err error) {
-	request := exchange.Request{Method: cmp.Or(call.Method, http.MethodGet), Path: call.target(), Header: http.Header{}}
+	request := exchange.Request{Method: cmp.Or(call.Method, http.MethodGet), Path: call.target(url.Values{}), Header: http.Header{}}
 	if call.Key != "" {
 		request.Header.Set("Idempotency-Key", call.Key)
 	}
@@ -73,8 +76,19 @@ func (c *Client) Do(ctx context.Context, call Call, reply any) (err error) {
 		if err != nil {
 			return wire.Refuse(wire.CodeMalformed, "%s", describeJSONError(err))
 		}
+		if len(request.Body) > maxBodyBytes {
+			return errBodySize
+		}
 	}
+	whole := request
 	for backoff := (exchange.Backoff{Patience: 30 * time.Second}); ; {
+		if len(whole.Body) > largeBody { // on a retry this only asks whether the cluster still has it
+			file, err := c.Files().Stage(ctx, whole.Body)
+			if err != nil {
+				return err
+			}
+			request.Path, request.Body = call.target(url.Values{stagedParameter: {fmt.Sprintf("%s.%d", file.Hash, file.Size)}}), nil
+		}
 		text, err := c.attempt(ctx, request)
 		if err == nil {
 			return jsonv2.Unmarshal(text, reply, asStored)

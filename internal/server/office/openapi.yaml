@@ -13,7 +13,7 @@ paths:
       operationId: upload
       summary: Apply edits to one region, in order and in one commit
       description: An edit that is rejected or meets a conflict has an outcome in the receipt. The others still apply, unless the upload is atomic.
-      parameters: [$ref: "#/components/parameters/key"]
+      parameters: [$ref: "#/components/parameters/key", $ref: "#/components/parameters/staged"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Upload"}}}
@@ -94,10 +94,11 @@ paths:
     put:
       operationId: putRecord
       summary: Create or replace a record
-      parameters: &conditions
-        - $ref: "#/components/parameters/key"
-        - {name: If-Match, in: header, description: The hash that the record must have., schema: {type: string}}
-        - {name: If-None-Match, in: header, description: Only if there is no record., schema: {type: string, enum: ["*"]}}
+      parameters: &writing
+        - &key {$ref: "#/components/parameters/key"}
+        - &ifMatch {name: If-Match, in: header, description: The hash that the record must have., schema: {type: string}}
+        - &ifNoneMatch {name: If-None-Match, in: header, description: Only if there is no record., schema: {type: string, enum: ["*"]}}
+        - $ref: "#/components/parameters/staged"
       requestBody: &change
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}
@@ -106,13 +107,13 @@ paths:
       operationId: patchRecord
       summary: Set or remove fields, or change the place
       description: A patch of a record that does not exist is answered with not_found, and is kept as a conflict.
-      parameters: *conditions
+      parameters: *writing
       requestBody: *change
       responses: *receipt
     delete:
       operationId: deleteRecord
       summary: Delete a record, if there is one
-      parameters: *conditions
+      parameters: [*key, *ifMatch, *ifNoneMatch]
       responses: *receipt
   /v1/tables/{region}/{type}/records/{id}/move:
     parameters: *record
@@ -122,7 +123,7 @@ paths:
       description: >
         The record ends in exactly one region. The token must be able to read and write it here, and write it there.
         If the target refuses it, for example with id_taken, it stays where it is.
-      parameters: *conditions
+      parameters: *writing
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
@@ -153,6 +154,7 @@ paths:
         - *hash
         - {name: size, in: query, description: Of the whole file. The default is where this part ends., schema: {type: integer, minimum: 0}}
         - {name: offset, in: query, description: Where this part starts., schema: {type: integer, minimum: 0, default: 0}}
+        - {name: staged, in: query, description: "The bytes are the body of a later request, and no file. They are whole once `offset` is `size`.", schema: {type: string}}
       requestBody: {content: *bytes}
       responses:
         "200":
@@ -258,7 +260,10 @@ paths:
       operationId: resolveConflict
       summary: Edit the record and drop the conflict, in one commit
       description: The token must be able to read and write the table. A second resolution gets not_found, and changes nothing.
-      parameters: *conflict
+      parameters:
+        - $ref: "#/components/parameters/region"
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/staged"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Resolution"}}}
@@ -306,6 +311,13 @@ components:
       in: query
       description: A page also ends at about 4 MiB.
       schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+    staged:
+      name: staged
+      in: query
+      description: >
+        `SHA256.SIZE` of a body that was sent ahead to `/v1/files/SHA256?staged`, where it resumes after a drop.
+        The request's own body is then empty. If the cluster no longer has it, the answer is unavailable.
+      schema: {type: string}
     key:
       name: Idempotency-Key
       in: header

@@ -5,6 +5,7 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -24,7 +25,7 @@ import (
 
 // Limits on one request and one reply.
 const (
-	maxBodyBytes = 24 << 20 // an upload's 16 MiB in base64
+	maxBodyBytes = wire.MaxJSONBody
 	maxFields    = 1_000_000
 	defaultLimit = 1000
 	maxLimit     = 10_000
@@ -62,16 +63,16 @@ type endpoint struct {
 func (s *Server) endpoints() []endpoint {
 	const table = "/v1/tables/{region}/{type}"
 	return []endpoint{
-		{"POST /v1/uploads", s.upload, "", requestBytes},
+		{"POST /v1/uploads", s.upload, stagedParameter, requestBytes},
 		{"GET /v1/tables", s.listTables, "region type access", readBytes},
 		{"GET " + table + "/groups", s.listGroups, "", requestBytes},
 		{"GET " + table + "/groups/{group}", s.readGroup, "from epoch", 4 * readBytes},
 		{"GET " + table + "/records", s.listRecords, "place after limit", readBytes},
 		{"GET " + table + "/records/{id}", s.getRecord, "", requestBytes},
-		{"PUT " + table + "/records/{id}", s.editRecord, "", requestBytes},
-		{"PATCH " + table + "/records/{id}", s.editRecord, "", requestBytes},
+		{"PUT " + table + "/records/{id}", s.editRecord, stagedParameter, requestBytes},
+		{"PATCH " + table + "/records/{id}", s.editRecord, stagedParameter, requestBytes},
 		{"DELETE " + table + "/records/{id}", s.editRecord, "", requestBytes},
-		{"POST " + table + "/records/{id}/move", s.moveRecord, "", requestBytes},
+		{"POST " + table + "/records/{id}/move", s.moveRecord, stagedParameter, requestBytes},
 		{"GET /v1/feed", s.readFeed, "cursor consumer region type limit wait", readBytes},
 		{"GET /v1/consumers", s.listConsumers, "", requestBytes},
 		{"PUT /v1/consumers/{name}", s.putConsumer, "", requestBytes},
@@ -79,7 +80,7 @@ func (s *Server) endpoints() []endpoint {
 		{"POST /v1/consumers/{name}/commit", s.commitConsumer, "", requestBytes},
 		{"GET /v1/conflicts", s.listConflicts, "region type after limit", readBytes},
 		{"GET /v1/conflicts/{region}/{id}", s.getConflict, "", 4 * readBytes},
-		{"POST /v1/conflicts/{region}/{id}/resolve", s.resolveConflict, "", requestBytes},
+		{"POST /v1/conflicts/{region}/{id}/resolve", s.resolveConflict, stagedParameter, requestBytes},
 		{"GET /v1/refused", s.listRefused, "region type after limit", readBytes},
 		{"POST /v1/refused/{region}/{id}/apply", s.applyRefused, "", 4 * readBytes},
 		{"DELETE /v1/refused/{region}/{id}", s.dismissRefused, "", 4 * readBytes},
@@ -127,11 +128,15 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline)); err != nil {
 		return err
 	}
-	r.size = r.bodySize()
+	staged, err := r.stagedBody()
+	if err != nil {
+		return err
+	}
+	r.size = cmp.Or(staged.Size, r.bodySize())
 	if r.size > maxBodyBytes {
 		return errBodySize
 	}
-	r.release, err = s.busy.take(r.Context(), e.weight+r.size)
+	r.release, err = s.busy.take(r.Context(), e.weight+r.size+staged.Size)
 	if err != nil {
 		return err
 	}
@@ -141,6 +146,9 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	}
 	ctx, stop := s.cluster.Verifier().Watch(r.Context(), r.grant)
 	defer stop()
+	if err := s.loadStaged(ctx, r, staged); err != nil {
+		return err
+	}
 	reply, err := e.serve(ctx, r)
 	if cause := context.Cause(ctx); cause != nil {
 		return gateway.TokenRefusal(cause)

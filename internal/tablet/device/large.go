@@ -1,7 +1,6 @@
 package device
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -10,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/transfer"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -176,7 +174,7 @@ func (r *run) transferOne(ctx context.Context, large largeUpload) (u *Upload, er
 		u, err = r.device.seal([]Call{large.call})
 	}
 	if err == nil {
-		err = r.stage(ctx, u.frame)
+		u.frame, err = r.stage(ctx, u.frame)
 	}
 	if err != nil {
 		return nil, err
@@ -184,21 +182,14 @@ func (r *run) transferOne(ctx context.Context, large largeUpload) (u *Upload, er
 	return u, nil
 }
 
-// stage sends a frame's content ahead of it, resuming at the byte, and names it in the frame.
-func (r *run) stage(ctx context.Context, frame *pb.Upload) error {
+// stage sends a frame's content ahead of it, resuming at the byte, and returns a frame that names it.
+func (r *run) stage(ctx context.Context, frame *pb.Upload) (*pb.Upload, error) {
 	if len(frame.Content) <= LargeCall { // once compressed
-		return context.Cause(ctx)
+		return frame, context.Cause(ctx)
 	}
 	nodes := r.device.Connect()
 	defer nodes.Close()
 	moves := transfer.New(nodes)
 	moves.Patience = r.device.config.Patience
-	file, _ := transfer.Describe(bytes.NewReader(frame.Content)) // reading memory cannot fail
-	switch err := moves.Stage(ctx, file, bytes.NewReader(frame.Content), nil); {
-	case err == nil:
-		frame.Content, frame.Staged = nil, &pb.StagedContent{Sha256: file.Hash, Size: uint32(file.Size)}
-	case wire.RefusalFor(err).Code != wire.CodeForbidden: // which the upload is to be told itself, so that its edits become problems
-		return err
-	}
-	return nil
+	return moves.StageUpload(ctx, frame)
 }

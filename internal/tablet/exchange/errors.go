@@ -22,6 +22,12 @@ func (e *LinkError) Error() string { return e.Address + ": " + e.Err.Error() }
 
 func (e *LinkError) Unwrap() error { return e.Err }
 
+// Cut reports whether a request was under way when the link failed.
+func Cut(err error) bool {
+	link, broke := errors.AsType[*LinkError](err)
+	return broke && !link.AllNodes
+}
+
 // ClockError is a certificate that is not valid at this device's time.
 type ClockError struct {
 	Now, NotBefore, NotAfter time.Time

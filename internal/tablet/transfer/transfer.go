@@ -3,6 +3,7 @@ package transfer
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,9 +16,12 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 const (
@@ -46,6 +50,8 @@ type Client struct {
 	Patience time.Duration
 	// Wake, if set, ends a pause between attempts.
 	Wake <-chan struct{}
+	// Failed, if set, is told of each attempt that fails.
+	Failed func(error)
 
 	nodes   *exchange.Client
 	piece   int64 // the most that one request carries
@@ -70,6 +76,9 @@ func (c *Client) persist(ctx context.Context, attempt func(patience time.Duratio
 		if failure == nil {
 			continue
 		}
+		if c.Failed != nil {
+			c.Failed(failure)
+		}
 		pause, err := backoff.Next(failure)
 		if err != nil {
 			return err
@@ -93,9 +102,24 @@ func (c *Client) Surrender(ctx context.Context, file File, author string, conten
 	return c.upload(ctx, &upload{Client: c, File: file, content: content, progress: progress, author: author})
 }
 
-// Stage sends the content of a sync's upload ahead of it.
-func (c *Client) Stage(ctx context.Context, file File, content io.ReaderAt, progress func(int64)) error {
-	return c.upload(ctx, &upload{Client: c, File: file, content: content, progress: progress, staged: true})
+// Stage sends content ahead of the request that needs it, and returns its name.
+func (c *Client) Stage(ctx context.Context, content []byte) (File, error) {
+	file := File{fmt.Sprintf("%x", sha256.Sum256(content)), int64(len(content))}
+	return file, c.upload(ctx, &upload{Client: c, File: file, content: bytes.NewReader(content), staged: true})
+}
+
+// StageUpload stages the content of a sync's upload, and returns a copy of the upload that names it.
+// For a token that may write nothing it returns the upload itself, so that the edits are told so.
+func (c *Client) StageUpload(ctx context.Context, whole *pb.Upload) (*pb.Upload, error) {
+	file, err := c.Stage(ctx, whole.Content)
+	if wire.RefusalFor(err).Code == wire.CodeForbidden {
+		return whole, nil
+	} else if err != nil {
+		return nil, err
+	}
+	named := proto.CloneOf(whole)
+	named.Content, named.Staged = nil, &pb.StagedContent{Sha256: file.Hash, Size: uint32(file.Size)}
+	return named, nil
 }
 
 type upload struct {
@@ -132,17 +156,11 @@ func (c *Client) upload(ctx context.Context, u *upload) error {
 			c.piece, err = c.ceiling, nil
 		case code == wire.CodeWrongHash && u.restarts == 0: // a node may have lost the start in a power cut
 			u.restarts, u.offset, u.furthest, err = 1, 0, 0, nil
-		case length > 0 && !progressed && isCut(err):
+		case length > 0 && !progressed && exchange.Cut(err):
 			c.piece = max(min(length/2, firstPiece), leastPiece)
 		}
 		return err == nil && u.known && (last.Stored || u.staged && last.Offset == u.Size), progressed, err
 	})
-}
-
-// isCut reports whether a request was under way when the link failed.
-func isCut(err error) bool {
-	link, broke := errors.AsType[*exchange.LinkError](err)
-	return broke && !link.AllNodes
 }
 
 // put sends so many bytes from the offset, and returns the reply's last line.
