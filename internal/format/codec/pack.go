@@ -2,9 +2,10 @@ package codec
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/grouplog/grouplog/internal/base/heavypool"
 )
 
 // The first byte of what no model coded. A modelled code starts with an even byte.
@@ -20,12 +21,12 @@ const window = 512 << 10
 
 // Pools keep only as many as are used at once; the library would keep megabytes for every core. Only wrong options can fail.
 var (
-	compressors = sync.Pool{New: func() any {
+	compressors = heavypool.Pool{New: func() any {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true),
 			zstd.WithWindowSize(window), zstd.WithAllLitEntropyCompression(true))
 		return e
 	}}
-	decompressors = sync.Pool{New: func() any {
+	decompressors = heavypool.Pool{New: func() any {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 		return d
 	}}

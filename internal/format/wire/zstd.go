@@ -2,9 +2,10 @@ package wire
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/grouplog/grouplog/internal/base/heavypool"
 )
 
 // MaxBlockSize bounds a log block or a snapshot chunk, uncompressed.
@@ -19,10 +20,10 @@ var (
 )
 
 // An encoderPool keeps only as many as are used at once. The library would keep megabytes for every core.
-type encoderPool struct{ sync.Pool }
+type encoderPool struct{ heavypool.Pool }
 
 func encoders(level zstd.EncoderLevel) *encoderPool {
-	return &encoderPool{sync.Pool{New: func() any { return newEncoder(level) }}}
+	return &encoderPool{heavypool.Pool{New: func() any { return newEncoder(level) }}}
 }
 
 func (p *encoderPool) EncodeAll(raw, dst []byte) []byte {
@@ -68,11 +69,11 @@ func compressColumns(raw []byte, sizes []int) []byte {
 	return must(frame, e.Close()).Bytes()
 }
 
-type decoderPool struct{ sync.Pool }
+type decoderPool struct{ heavypool.Pool }
 
 func decoders(options ...zstd.DOption) *decoderPool {
 	options = append(options, zstd.WithDecoderConcurrency(1))
-	return &decoderPool{sync.Pool{New: func() any { return must(zstd.NewReader(nil, options...)) }}}
+	return &decoderPool{heavypool.Pool{New: func() any { return must(zstd.NewReader(nil, options...)) }}}
 }
 
 func (p *decoderPool) DecodeAll(frames, dst []byte) ([]byte, error) {

@@ -1,0 +1,8 @@
+//go:build !race
+
+package heavypool
+
+import "sync"
+
+// Pool is sync.Pool.
+type Pool = sync.Pool
