@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/codec"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -29,7 +30,7 @@ const (
 )
 
 type reviewer struct {
-	reviewing sync.Mutex // one table at a time
+	reviewing longlock.Mutex // one table at a time
 
 	mu      sync.Mutex
 	usage   map[record.Table]usage // since each table's last look for drift

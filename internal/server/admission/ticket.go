@@ -1,8 +1,9 @@
 package admission
 
 import (
-	"sync"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/longlock"
 )
 
 const (
@@ -24,7 +25,7 @@ type device struct {
 type Ticket struct {
 	control  *Control
 	name     string
-	queueing sync.Mutex // held by the one of its goroutines that waits for its slot
+	queueing longlock.Mutex // held by the one of its goroutines that waits for its slot
 
 	// The control's mutex guards the rest.
 	device        *device

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -24,8 +25,8 @@ type lane struct {
 	queue       []queued         // one for each
 	gathering   *time.Timer      // nil unless a goroutine will take what is queued
 
-	committing sync.Mutex // held while the queue is being emptied
-	preparing  sync.Once
+	committing longlock.Mutex // held while the queue is being emptied
+	preparing  longlock.Once
 
 	// These are written under one of those two, and read once the lane is prepared.
 	applied uint64 // a Raft index that holds the uploads

@@ -5,12 +5,12 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -40,7 +40,7 @@ type reply struct {
 
 	sent, writing atomic.Int64 // bytes and nanoseconds
 
-	mu        sync.Mutex
+	mu        longlock.Mutex
 	hello     *pb.Hello     // until there is something to send with it
 	buffer    *bufio.Writer // nil while there is nothing to flush, so that a waiting reply holds no memory
 	whole     bool          // the buffer holds all of the response
