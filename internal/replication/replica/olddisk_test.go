@@ -286,7 +286,9 @@ func TestReplicasAgreeAfterACandidateCrashesInASlowFsync(t *testing.T) {
 			for onlyAStands.Load() && sleep(c.ctx, 2*time.Millisecond) {
 				for _, n := range c.nodes() {
 					if n.self != A {
-						_ = n.locked(func() { n.raftGroups[0].election.campaignAt, n.raftGroups[0].election.attempts = n.now.Add(time.Second), 1 })
+						_ = n.locked(func() {
+							n.raftGroups[0].election.campaignAt, n.raftGroups[0].election.attempts = n.now.Add(time.Second), 1
+						})
 					}
 				}
 			}
