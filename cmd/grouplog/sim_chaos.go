@@ -136,7 +136,7 @@ func simCheckAppCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "check-app", Short: "Play one tablet for the checker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return check.RunApp(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+			return check.RunApp(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout(), check.DialTCP)
 		},
 	}
 }

@@ -50,8 +50,10 @@ type appAnswer struct {
 	Claim   string          // the status of the anchor that apps compete for
 }
 
+type dialer = func(ctx context.Context, address string) (net.Conn, error)
+
 // RunApp is a tablet's process: an app on the public client library that does as it is told, and says what it sees.
-func RunApp(ctx context.Context, in io.Reader, out io.Writer) (err error) {
+func RunApp(ctx context.Context, in io.Reader, out io.Writer, dial dialer) (err error) {
 	orders := json.NewDecoder(in)
 	var setup appSetup
 	if err := orders.Decode(&setup); err != nil {
@@ -59,7 +61,7 @@ func RunApp(ctx context.Context, in io.Reader, out io.Writer) (err error) {
 	}
 	var step atomic.Value
 	step.Store("")
-	c, err := openApp(setup, func(context.Context, bool) (string, error) { return step.Load().(string), nil })
+	c, err := openApp(setup, dial, func(context.Context, bool) (string, error) { return step.Load().(string), nil })
 	if err != nil {
 		return err
 	}
@@ -84,7 +86,7 @@ func RunApp(ctx context.Context, in io.Reader, out io.Writer) (err error) {
 	return nil
 }
 
-func openApp(setup appSetup, token func(context.Context, bool) (string, error)) (*client.Client, error) {
+func openApp(setup appSetup, dial dialer, token func(context.Context, bool) (string, error)) (*client.Client, error) {
 	certificate, err := x509.ParseCertificate(setup.Certificate)
 	if err != nil {
 		return nil, err
@@ -94,7 +96,7 @@ func openApp(setup appSetup, token func(context.Context, bool) (string, error)) 
 	return client.Open(setup.Store, client.Config{
 		Servers: setup.Servers, Token: token, TLS: &tls.Config{RootCAs: roots, ServerName: tapName},
 		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", setup.Tap)
+			return dial(ctx, setup.Tap)
 		},
 	})
 }

@@ -133,18 +133,23 @@ func (r *reader) body() map[string]value {
 	return fields
 }
 
-var zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
-	decoder, _ := zstd.NewReader(nil) // only options can fail
-	return decoder
-})
+// Only their options can fail. Neither may keep a channel that was made in one test's virtual time.
+var (
+	zstdDecoder, _ = zstd.NewReader(nil)
+	zstdEncoder    = sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+		return encoder
+	}}
+)
 
-var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false)) // only options can fail
-	return encoder
-})
+func zstdSize(plain []byte) int {
+	encoder := zstdEncoder.Get().(*zstd.Encoder)
+	defer zstdEncoder.Put(encoder)
+	return len(encoder.EncodeAll(plain, nil))
+}
 
 func (r *reader) unzstd(frame []byte) *reader {
-	plain, err := zstdDecoder().DecodeAll(frame, nil)
+	plain, err := zstdDecoder.DecodeAll(frame, nil)
 	*r.failed = *r.failed || err != nil
 	return r.over(plain)
 }

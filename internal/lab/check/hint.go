@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,12 +22,12 @@ func (w *Workload) hintingTransport() *http.Transport {
 }
 
 // dialWithHint comes as a newcomer, or claims to have waited. A node's notice is returned as a refusal.
-func (w *Workload) dialWithHint(ctx context.Context, network, address string) (net.Conn, error) {
+func (w *Workload) dialWithHint(ctx context.Context, _, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
 	config := w.TLS.Clone()
 	config.NextProtos = []string{"http/1.1", fmt.Sprint(hintProtocol, rand.N(2)*rand.N(5000))}
-	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, network, address)
+	conn, err := w.dialTLS(ctx, address, config)
 	notTLS, ok := errors.AsType[tls.RecordHeaderError](err)
 	if !ok {
 		return conn, err
@@ -39,6 +40,24 @@ func (w *Workload) dialWithHint(ctx context.Context, network, address string) (n
 	}
 	w.Count("turned away before the handshake")
 	return nil, &refusal{status: http.StatusServiceUnavailable, notice: notice[:], Code: "overloaded", RetryAfterMS: ms}
+}
+
+func (w *Workload) dialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	config.ServerName = cmp.Or(config.ServerName, host)
+	raw, err := w.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close() // the handshake's error says more
+		return nil, err
+	}
+	return conn, nil
 }
 
 // passNotice answers a tablet's hint with the notice that its last request got. The tap learns which node

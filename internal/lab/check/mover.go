@@ -28,7 +28,7 @@ type mover struct {
 func (m *mover) session(lossy bool, use func(*client.Client) error) (err error) {
 	step := m.tap.begin(lossy)
 	setup := appSetup{Store: filepath.Join(m.Dir, m.who.device+".db"), Servers: m.Addresses(), Tap: m.tap.address, Certificate: m.tap.certificate}
-	app, err := openApp(setup, func(context.Context, bool) (string, error) { return step, nil })
+	app, err := openApp(setup, m.dial, func(context.Context, bool) (string, error) { return step, nil })
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func TestLostReceiptIsSettledUnderARestoredStoresMark(t *testing.T) {
 	edit := func(dir, id string, then func(*client.Client)) {
 		step := link.begin(false)
 		setup := appSetup{filepath.Join(dir, "store.db"), c.Addrs(), link.address, link.certificate, nil}
-		app, err := openApp(setup, func(context.Context, bool) (string, error) { return step, nil })
+		app, err := openApp(setup, DialTCP, func(context.Context, bool) (string, error) { return step, nil })
 		must(err)
 		must(app.Apply(client.Put(client.Ref{Region: w.allRegions[0], Type: types[0], ID: id}, client.Fields{statusField: id})))
 		then(app)

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,12 +8,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/grouplog/grouplog/client"
@@ -53,10 +50,9 @@ type tablet struct {
 	// lastRead is what the app saw after the last order, if the store has not changed since.
 	lastRead *appAnswer
 
-	app     *exec.Cmd // nil while it is not running
+	app     App // nil while it is not running
 	orders  *json.Encoder
 	answers *json.Decoder
-	stderr  bytes.Buffer
 }
 
 func (w *Workload) newTablet(who identity, random *rand.Rand) (*tablet, error) {
@@ -87,33 +83,22 @@ func (t *tablet) start() error {
 	if t.old {
 		command = t.OldApp
 	}
-	app := exec.Command(command[0], command[1:]...)
-	app.Env = append(os.Environ(), "GOMAXPROCS=2")
-	// An interrupt meant for the checker must not reach the app, whose end would count as a failure. It ends with its input.
-	app.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	t.stderr.Reset()
-	app.Stderr = &t.stderr
-	in, err := app.StdinPipe()
+	app, err := t.startApp(command, t.dir)
 	if err != nil {
 		return err
 	}
-	out, err := app.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	if err := app.Start(); err != nil {
-		return err
-	}
-	t.app, t.orders, t.answers = app, json.NewEncoder(in), json.NewDecoder(out)
+	t.app, t.orders, t.answers = app, json.NewEncoder(app), json.NewDecoder(app)
 	return t.orders.Encode(appSetup{filepath.Join(t.dir, "store.db"), t.Addresses(), t.tap.address, t.tap.certificate, t.needs})
 }
 
-func (t *tablet) kill() {
+// kill returns why the app ended, which is of interest only if it had ended already.
+func (t *tablet) kill() (why string) {
 	if t.app != nil {
-		_ = t.app.Process.Kill() // it may have ended already
-		_ = t.app.Wait()         // and its status says only that it was killed
+		_ = t.app.Kill() // it may have ended already
+		why = fmt.Sprint(t.app.Wait())
 		t.app = nil
 	}
+	return why
 }
 
 // ask gives the app an order and checks its answer. If ctx ends first, the app is killed and there is none.
@@ -126,14 +111,14 @@ func (t *tablet) ask(ctx context.Context, order appOrder, lossy bool) (*appAnswe
 	order.Step = t.tap.begin(lossy)
 	before := t.lastRead
 	t.lastRead = nil
-	process := t.app.Process
+	process := t.app
 	spare := context.AfterFunc(ctx, func() { _ = process.Kill() })
 	answer := new(appAnswer)
 	err := errors.Join(t.orders.Encode(order), t.answers.Decode(answer))
 	if killed := !spare(); killed || err != nil {
-		t.kill()
+		why := t.kill()
 		if !killed {
-			t.history.violate(NothingVanishes, "the app on %s failed: %v: %s", t.who.device, err, &t.stderr)
+			t.history.violate(NothingVanishes, "the app on %s failed: %v: %s", t.who.device, err, why)
 		}
 		t.history.count("tablets killed", 1)
 		return nil, tapped{}, errors.Join(err, ctx.Err())

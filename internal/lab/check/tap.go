@@ -12,7 +12,6 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -61,7 +60,7 @@ func (w *Workload) newTap(who identity, random *rand.Rand) (*tap, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := w.listen()
 	if err != nil {
 		return nil, err
 	}

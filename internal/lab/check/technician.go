@@ -45,7 +45,7 @@ func (t *technician) session(only string, use func(*client.Client) error) (err e
 			} else if !slices.Contains(now, address) {
 				address = now[xxhash.Sum64String(address)%uint64(len(now))]
 			}
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			return t.dial(ctx, address)
 		},
 	})
 	if err != nil {

@@ -152,7 +152,7 @@ func (h *history) verifyRedownload(acked []*upload, again redownload) {
 		log = appendString(log, string(updates))
 	}
 	// These versions are measured by themselves. Amid others, in a long log that another device was sent, they may cost far less.
-	logBytes := min(len(log), len(zstdEncoder().EncodeAll(log, nil)))
+	logBytes := min(len(log), zstdSize(log))
 	if 2*logBytes >= again.size {
 		return
 	}

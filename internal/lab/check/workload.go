@@ -26,6 +26,8 @@ type Options struct {
 	TLS       *tls.Config
 	Addresses func() []string // the nodes that belong to the cluster now, up or not
 	Seed      uint64
+	// Platform, if set, replaces TCP and App.
+	Platform Platform
 
 	Regions int           // default 4
 	Probes  int           // default 12
@@ -89,7 +91,12 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	w.Regions, w.Probes = cmp.Or(w.Regions, 4), cmp.Or(w.Probes, 12)
 	w.Pause, w.Deadline = cmp.Or(w.Pause, 40*time.Millisecond), cmp.Or(w.Deadline, time.Minute)
 	w.transport = &http.Transport{
-		TLSClientConfig: w.TLS, DialContext: (&net.Dialer{Timeout: silence}).DialContext, TLSHandshakeTimeout: silence,
+		TLSClientConfig: w.TLS, TLSHandshakeTimeout: silence,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, silence)
+			defer cancel()
+			return w.dial(ctx, address)
+		},
 		MaxIdleConnsPerHost: w.Probes, DisableCompression: true,
 	}
 	w.hinting = w.hintingTransport()

@@ -1,5 +1,6 @@
 // Package localcluster runs a cluster of real `grouplog serve` processes on loopback, and injects
 // faults into it. Nodes are numbered from 0. They die with the process that started them.
+// With Options.Machines, the same cluster runs inside a test's own process.
 package localcluster
 
 import (
@@ -47,6 +48,8 @@ type Options struct {
 	// Partitionable sends the traffic between nodes through proxies in this process, which
 	// Partition, Cut, Slow and Heal need.
 	Partitionable bool
+	// Machines, if set, replace real processes. Binary, BasePort, Relocate and Partitionable then do not apply.
+	Machines Machines
 	// Node, if set, is asked for node i's settings each time that it starts.
 	Node func(i int) NodeOptions
 }
@@ -65,6 +68,7 @@ type Cluster struct {
 	options Options
 	ports   Ports
 	network *network // nil unless Partitionable
+	links   Links    // the network or the Machines, if there are any
 	key     auth.Key
 
 	mu        sync.Mutex // guards the fields below
@@ -88,8 +92,11 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 		options.Node = func(int) NodeOptions { return NodeOptions{} }
 	}
 	c := &Cluster{options: options}
-	if options.Partitionable {
+	if options.Machines != nil {
+		c.links = options.Machines
+	} else if options.Partitionable {
 		c.network = newNetwork(c.peerAddress)
+		c.links = c.network
 	}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -101,6 +108,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	genesis, err := c.prepare()
 	if err != nil {
 		return err
+	}
+	if c.options.Machines != nil {
+		c.authority.Dial = c.options.Machines.Dial
 	}
 	for _, m := range c.authority.Members {
 		node := newProcess(m)
@@ -177,7 +187,7 @@ func (c *Cluster) prepare() (*cluster.Genesis, error) {
 }
 
 func (c *Cluster) reserveOldPorts() (err error) {
-	if c.options.Relocate {
+	if c.options.Relocate || c.options.Machines != nil {
 		return nil
 	}
 	for _, m := range c.authority.Members {
@@ -195,6 +205,10 @@ func (c *Cluster) genesis() (*cluster.Genesis, error) {
 
 func (c *Cluster) enrol(i int, relay bool) (m pki.Member, err error) {
 	m = pki.Member{Relay: relay, Zone: c.options.Node(i).Zone}
+	if c.options.Machines != nil {
+		m.Address, m.PeerAddress = c.options.Machines.Addresses(int(c.authority.LastID) + 1)
+		return c.authority.Enrol(m)
+	}
 	for j, address := range []*string{&m.Address, &m.PeerAddress} {
 		if c.options.BasePort != 0 {
 			*address = loopback(c.options.BasePort + 2*int(c.authority.LastID) + j)

@@ -20,6 +20,7 @@ func TestAOneWayCutHoldsOneDirectionUntilHealed(t *testing.T) {
 	c := &Cluster{nodes: []*process{{}, {}}}
 	c.nodes[0].member.ID, c.nodes[1].member.ID, c.nodes[1].peerAddress = 1, 2, listener.Addr().String()
 	c.network = newNetwork(c.peerAddress)
+	c.links = c.network
 	defer c.network.close()
 	if _, err := c.network.routes(1, 2); err != nil {
 		t.Fatal(err)

@@ -21,7 +21,7 @@ import (
 // A node that panicked fails the test.
 func ForTest(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	if options.Binary == "" {
+	if options.Binary == "" && options.Machines == nil {
 		options.Binary = Binary(t)
 	}
 	if options.Dir == "" {

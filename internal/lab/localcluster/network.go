@@ -2,7 +2,6 @@ package localcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -166,57 +165,23 @@ func (n *network) await(ctx context.Context, l link) bool {
 	}
 }
 
-var errNoNetwork = errors.New("the cluster was started without Partitionable")
-
-// Cut silently drops what node from sends to node to, and not the other way.
-func (c *Cluster) Cut(from, to int) error {
-	if c.network == nil {
-		return errNoNetwork
-	}
-	l := link{int(c.node(from).member.ID), int(c.node(to).member.ID)}
-	c.network.mu.Lock()
-	defer c.network.mu.Unlock()
-	c.network.cut[l] = true
-	return nil
+func (n *network) Cut(from, to int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut[link{from, to}] = true
 }
 
-// Partition silently drops all traffic between nodes on different sides, on top of earlier cuts.
-// Nodes on no side reach all. Tablets still reach every node.
-func (c *Cluster) Partition(sides ...[]int) (err error) {
-	var earlier []int
-	for _, side := range sides {
-		for _, a := range side {
-			for _, b := range earlier {
-				err = errors.Join(err, c.Cut(a, b), c.Cut(b, a))
-			}
-		}
-		earlier = append(earlier, side...)
-	}
-	return err
+func (n *network) Slow(from, to int, bytesPerSecond float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.slow[link{from, to}] = &throttle{rate: bytesPerSecond}
 }
 
-// Slow limits each link between node i and another to so many bytes a second, each way.
-func (c *Cluster) Slow(i int, rate float64) error {
-	if c.network == nil {
-		return errNoNetwork
-	}
-	for j := range c.Size() {
-		a, b := int(c.node(i).member.ID), int(c.node(j).member.ID)
-		c.network.mu.Lock()
-		c.network.slow[link{a, b}], c.network.slow[link{b, a}] = &throttle{rate: rate}, &throttle{rate: rate}
-		c.network.mu.Unlock()
-	}
-	return nil
-}
-
-// Heal ends every Partition, Cut and Slow.
-func (c *Cluster) Heal() {
-	if n := c.network; n != nil {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		clear(n.cut)
-		clear(n.slow)
-		close(n.healed)
-		n.healed = make(chan struct{})
-	}
+func (n *network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.cut)
+	clear(n.slow)
+	close(n.healed)
+	n.healed = make(chan struct{})
 }

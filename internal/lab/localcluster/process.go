@@ -41,11 +41,12 @@ func (p *process) relocate(ports *Ports) (err error) {
 
 // run is one start of a node.
 type run struct {
-	process *os.Process
-	done    chan struct{}
-	err     error         // why it ended; read after done
-	cpu     time.Duration // likewise
-	asked   bool          // Kill or Stop was called; guarded by process.mu
+	signal func(os.Signal) error
+	pid    int // 0 on Machines
+	done   chan struct{}
+	err    error         // why it ended; read after done
+	cpu    time.Duration // likewise
+	asked  bool          // Kill or Stop was called; guarded by process.mu
 }
 
 func (r *run) running() bool {
@@ -61,21 +62,10 @@ func (r *run) running() bool {
 }
 
 // Start starts node i again, without waiting for it to be ready.
-func (c *Cluster) Start(i int) error {
-	cmd, cpus, err := c.command(i)
-	if err != nil {
-		return err
-	}
+func (c *Cluster) Start(i int) (err error) {
 	if err := os.MkdirAll(filepath.Dir(c.LogPath(i)), 0o700); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(c.LogPath(i), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = log.Close() }() // only the child writes to it
-	cmd.Stdout, cmd.Stderr = log, log
-
 	p := c.node(i)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -89,8 +79,26 @@ func (c *Cluster) Start(i int) error {
 	if p.run != nil {
 		p.spent += p.run.cpu
 	}
-	p.run, err = launch(cmd, cpus)
+	if c.options.Machines != nil {
+		p.run, err = c.launchOnMachines(i)
+	} else {
+		p.run, err = c.launchProcess(i)
+	}
 	return err
+}
+
+func (c *Cluster) launchProcess(i int) (*run, error) {
+	cmd, cpus, err := c.command(i)
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.OpenFile(c.LogPath(i), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }() // only the child writes to it
+	cmd.Stdout, cmd.Stderr = log, log
+	return launch(cmd, cpus)
 }
 
 func (c *Cluster) command(i int) (*exec.Cmd, []int, error) {
@@ -133,7 +141,9 @@ func launch(cmd *exec.Cmd, cpus []int) (*run, error) {
 		if err == nil {
 			err = cmd.Start()
 		}
-		r.process = cmd.Process
+		if err == nil {
+			r.signal, r.pid = cmd.Process.Signal, cmd.Process.Pid
+		}
 		started <- err
 		if err == nil {
 			r.err = cmd.Wait()
@@ -159,7 +169,7 @@ func (c *Cluster) end(i int, signals ...os.Signal) (exit, err error) {
 		return nil, nil
 	}
 	for _, signal := range signals {
-		if err := r.process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		if err := r.signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
 			return nil, err
 		}
 	}
@@ -187,6 +197,9 @@ func (c *Cluster) Wipe(i int) error {
 	if err := c.Kill(i); err != nil {
 		return err
 	}
+	if c.options.Machines != nil {
+		c.options.Machines.Wipe(c.DataDir(i))
+	}
 	return errors.Join(os.RemoveAll(c.DataDir(i)), os.RemoveAll(c.MarkDir(i)))
 }
 
@@ -203,7 +216,15 @@ func (p *process) setPaused(paused bool, signal os.Signal) error {
 		return fmt.Errorf("node %s is not running", p.member.Name)
 	}
 	p.paused = paused
-	return p.run.process.Signal(signal)
+	return p.run.signal(signal)
+}
+
+// Running reports whether node i has been started and has not ended.
+func (c *Cluster) Running(i int) bool {
+	p := c.node(i)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.run.running()
 }
 
 // PID is node i's process id, or 0 while it is not running.
@@ -214,7 +235,7 @@ func (c *Cluster) PID(i int) int {
 	if !p.run.running() {
 		return 0
 	}
-	return p.run.process.Pid
+	return p.run.pid
 }
 
 // SpentCPU is the CPU time of node i's processes that have ended.

@@ -42,6 +42,11 @@ var (
 
 // Run builds the server, and returns its path. The compiler reads changed copies of the source, so the tree stays as it is shipped.
 func (b Build) Run(ctx context.Context) (string, error) {
+	return b.compile(ctx, "./cmd/grouplog", "build", "-tags", "testhooks")
+}
+
+// compile runs a go command that makes an executable of a package.
+func (b Build) compile(ctx context.Context, pkg string, command ...string) (string, error) {
 	dir, err := filepath.Abs(b.Dir)
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
 		return "", err
@@ -69,7 +74,7 @@ func (b Build) Run(ctx context.Context) (string, error) {
 	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return "", err
 	}
-	_, err = goCommand(ctx, root, "build", "-buildvcs=false", fmt.Sprint("-race=", b.Race), "-tags", "testhooks", "-overlay", overlayPath, "-o", binary, "./cmd/grouplog")
+	_, err = goCommand(ctx, root, append(command, "-buildvcs=false", fmt.Sprint("-race=", b.Race), "-overlay", overlayPath, "-o", binary, pkg)...)
 	return binary, err
 }
 

@@ -1,4 +1,5 @@
-// Package chaos runs the promise checker against real server processes while it injects faults.
+// Package chaos runs the promise checker against a cluster while it injects faults. The nodes are real processes,
+// or run on the Machines of package memcluster, in one process and in virtual time.
 //
 // A seed fixes the cluster's shape, the faults and their timing. It does not fix how processes are scheduled,
 // so a failure may take several runs of its seed to come back. A failed run's folder is its evidence.
@@ -25,6 +26,8 @@ import (
 // Options describe one run.
 type Options struct {
 	Server string // from Build
+	// Machines, if set, replace Server and all processes. Faults that need a process are then left out.
+	Machines Machines
 	// OldServer, if set, is the test build of an earlier release. The cluster and some tablets start on it, and are upgraded between rounds.
 	OldServer string
 	Dir       string // an empty folder for the nodes, the tablets and their logs
@@ -66,7 +69,7 @@ type run struct {
 	backup       *backup.Backup
 	restores     int
 
-	mu       sync.Mutex // guards each seat's node and conditions, the change of cluster at a restore, and the fields below
+	mu       sync.Mutex // guards each seat's node, the change of cluster at a restore, and the fields below
 	joining  []int      // nodes that are about to take a seat
 	upgraded map[int]bool
 }
@@ -93,7 +96,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, Seed: r.Seed, Deadline: r.Deadline,
 		Wide: r.Wide, Trim: !r.NoTrim && retention == nil, Retention: retention,
 		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir, Crowd: r.Strained,
-		Restores: r.Restores,
+		Restores: r.Restores, Platform: r.Machines,
 	}
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
@@ -133,7 +136,7 @@ func (r *run) retention() *check.Retention {
 func (r *run) startCluster(ctx context.Context) (err error) {
 	options := localcluster.Options{
 		Binary: r.Server, Dir: r.clusterDir(), Backup: r.backup, Nodes: r.Servers, Relays: len(r.seats) - r.Servers, Shards: 2, Copies: r.copies,
-		Memory: "192MiB", Partitionable: true,
+		Memory: "192MiB", Partitionable: true, Machines: r.Machines,
 		Node: func(node int) localcluster.NodeOptions {
 			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment()}
 		},

@@ -50,17 +50,7 @@ func play(t *testing.T, options Options, bugs ...Patch) check.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options.Dir, err = os.MkdirTemp("", "grouplog-chaos-run-")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log("the logs are in", options.Dir)
-		} else if err := os.RemoveAll(options.Dir); err != nil {
-			t.Error(err)
-		}
-	})
+	options.Dir = runDir(t)
 	options.Log = t.Output()
 	report, err := Run(t.Context(), options)
 	t.Log("\n", report)
@@ -74,18 +64,6 @@ func play(t *testing.T, options Options, bugs ...Patch) check.Report {
 func keepsPromises(t *testing.T, options Options, happened ...string) {
 	t.Helper()
 	requirePass(t, play(t, options), happened...)
-}
-
-func requirePass(t *testing.T, report check.Report, happened ...string) {
-	t.Helper()
-	if !report.Passed() {
-		t.Errorf("promises were broken: %v", report.Broken)
-	}
-	for _, what := range append(happened, check.Acknowledged, "versions compared", "tablet copies compared", "tablet groups compared") {
-		if report.Counts[what] == 0 {
-			t.Errorf("the run had no %q", what)
-		}
-	}
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {

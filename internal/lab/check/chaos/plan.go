@@ -19,12 +19,14 @@ type fault struct {
 	everyNode bool
 	losesDisk bool
 	alone     bool // it is a script that other faults would spoil
+	// needsProcess faults act on a whole process, or make it exit.
+	needsProcess bool
 }
 
 var faults = []fault{
 	{name: "kill", inject: each(kill), exclusive: true},
 	{name: "stop", inject: each(stop), exclusive: true},
-	{name: "pause", inject: each(freeze), exclusive: true},
+	{name: "pause", inject: each(freeze), exclusive: true, needsProcess: true},
 	{name: "power-loss", inject: each(losePower), exclusive: true},
 	{name: "kill-all", inject: each(kill), exclusive: true, everyNode: true},
 	{name: "power-loss-all", inject: blackout, exclusive: true, everyNode: true},
@@ -32,10 +34,10 @@ var faults = []fault{
 	{name: "one-way-partition", inject: oneWayPartition},
 	{name: "tangled-partition", inject: tangledPartition},
 	{name: "slow-disk", inject: each(slowDisk)},
-	{name: "clock-jump", inject: each(jumpClock)},
-	{name: "full-disk", inject: each(fillDisk), exclusive: true},
-	{name: "failed-fsync", inject: each(failSync), exclusive: true},
-	{name: "corrupt-file", inject: each(corruptFile), exclusive: true, losesDisk: true},
+	{name: "clock-jump", inject: each(jumpClock), needsProcess: true},
+	{name: "full-disk", inject: each(fillDisk), exclusive: true, needsProcess: true},
+	{name: "failed-fsync", inject: each(failSync), exclusive: true, needsProcess: true},
+	{name: "corrupt-file", inject: each(corruptFile), exclusive: true, losesDisk: true, needsProcess: true},
 	{name: "empty-disk", inject: each(emptyDisk), exclusive: true, losesDisk: true},
 	{name: "old-disk", inject: each(oldDisk), exclusive: true, losesDisk: true},
 	{name: "old-disk-election", inject: election(true), alone: true},
@@ -88,6 +90,9 @@ func newRun(options Options) (*run, error) {
 	kinds, err := faultsNamed(r.Faults)
 	if err != nil {
 		return nil, err
+	}
+	if r.Machines != nil && r.Faults == nil {
+		kinds = faultsOnMachines()
 	}
 	random := rand.New(rand.NewPCG(r.Seed, 0))
 	nodes := r.Servers

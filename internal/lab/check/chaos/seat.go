@@ -7,9 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/lab/check"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 )
@@ -21,9 +21,10 @@ const usualSyncTime = time.Millisecond
 
 // seat is a place in the cluster. A node that replaces another takes its seat, so a plan can be drawn in advance.
 type seat struct {
-	run   *run
-	relay bool
-	busy  sync.Mutex // held by the fault that starts and stops it
+	run      *run
+	relay    bool
+	busy     longlock.Mutex // held by the fault that starts and stops it
+	imposing longlock.Mutex // guards conditions
 
 	node       int
 	conditions conditions
@@ -48,10 +49,16 @@ func (r *run) occupy(seats []*seat) (free func()) {
 func (s *seat) dataDir() string { return s.run.cluster.DataDir(s.node) }
 
 func (s *seat) impose(change func(*conditions)) error {
+	s.imposing.Lock()
+	defer s.imposing.Unlock()
 	s.run.mu.Lock()
-	defer s.run.mu.Unlock()
+	dir := s.dataDir()
+	s.run.mu.Unlock()
 	change(&s.conditions)
-	return s.conditions.Impose(s.dataDir())
+	if s.run.Machines != nil {
+		return s.run.Machines.Impose(dir, s.conditions)
+	}
+	return s.conditions.Impose(dir)
 }
 
 // expectRunning records a node that has stopped for no reason, and starts it again.
@@ -73,7 +80,7 @@ func (s *seat) reboot() error { return os.RemoveAll(s.run.cluster.MarkDir(s.node
 // cutPower ends the node, and loses its unsynced writes and its machine's memory.
 func (s *seat) cutPower(ctx context.Context, seed uint64) error {
 	err := s.impose(func(c *conditions) { c.PowerOff = max(seed, 1) })
-	for err == nil && s.run.cluster.PID(s.node) != 0 && ctx.Err() == nil {
+	for err == nil && s.run.cluster.Running(s.node) && ctx.Err() == nil {
 		pause(ctx, 5*time.Millisecond)
 	}
 	return errors.Join(err, s.kill(), s.reboot(), s.impose(func(c *conditions) { c.PowerOff = 0 }))
@@ -81,6 +88,9 @@ func (s *seat) cutPower(ctx context.Context, seed uint64) error {
 
 // saveDisk copies the data folder as it is at one moment, as a snapshot of a virtual machine's disk would.
 func (s *seat) saveDisk(ctx context.Context) error {
+	if s.run.Machines != nil {
+		return s.run.Machines.SaveDisk(s.dataDir())
+	}
 	c := s.run.cluster
 	if err := c.Pause(s.node); err != nil {
 		return err
@@ -92,6 +102,9 @@ func (s *seat) saveDisk(ctx context.Context) error {
 
 // restoreDisk kills the node, and puts back what saveDisk copied.
 func (s *seat) restoreDisk() error {
+	if s.run.Machines != nil {
+		return errors.Join(s.kill(), s.run.Machines.RestoreDisk(s.dataDir()))
+	}
 	return errors.Join(s.kill(), os.RemoveAll(s.dataDir()), os.Rename(s.dataDir()+".old", s.dataDir()))
 }
 

@@ -9,8 +9,8 @@ import (
 
 // Nodes that share one machine's cores are all equally busy, so tests have them pretend otherwise, through node.Config.Busy.
 
-// BusyByTurns returns a meter that says for seconds at a time that the CPU is saturated, or idle.
-func BusyByTurns() func() float64 {
+// busyByTurns returns a meter that says for seconds at a time that the CPU is saturated, or idle.
+func busyByTurns() func() float64 {
 	var share float64
 	var until time.Time
 	return func() float64 {
@@ -21,8 +21,8 @@ func BusyByTurns() func() float64 {
 	}
 }
 
-// BusyFromFile returns a meter that reads the share from a file. No file means idle.
-func BusyFromFile(path string) func() float64 {
+// busyFromFile returns a meter that reads the share from a file. No file means idle.
+func busyFromFile(path string) func() float64 {
 	return func() float64 {
 		text, _ := os.ReadFile(path)
 		share, _ := strconv.ParseFloat(string(text), 64)

@@ -19,26 +19,6 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/check/hooks/clock"
 )
 
-// SettingsVariable names the environment variable that holds fields of node.Config and of Load, as JSON.
-const SettingsVariable = "GROUPLOG_TEST_SETTINGS"
-
-// Load makes a node pretend that its CPU is busy.
-type Load struct {
-	BusyByTurns bool
-	BusyFile    string // for BusyFromFile
-}
-
-// Meter returns the node.Config.Busy that plays the load, or nil if there is none.
-func (l Load) Meter() func() float64 {
-	switch {
-	case l.BusyFile != "":
-		return BusyFromFile(l.BusyFile)
-	case l.BusyByTurns:
-		return BusyByTurns()
-	}
-	return nil
-}
-
 // Conditions are what a node's machine is going through. They last across restarts.
 type Conditions struct {
 	SyncTime  time.Duration // how long an fsync takes

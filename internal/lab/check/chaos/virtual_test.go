@@ -1,0 +1,76 @@
+package chaos
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/check"
+	"github.com/grouplog/grouplog/internal/lab/memcluster"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeedsInVirtualTime")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds it plays")
+)
+
+// playVirtual runs a whole cluster and its clients in this process. A failed run keeps its folder.
+func playVirtual(t *testing.T, options Options) (report check.Report) {
+	t.Helper()
+	options.Dir = runDir(t)
+	memcluster.Test(t, func(t *testing.T, machines *memcluster.Machines) {
+		options.Machines, options.Log = machines, t.Output()
+		began := time.Now()
+		var err error
+		report, err = Run(t.Context(), options)
+		t.Logf("after %v of virtual time:\n%v", time.Since(began), report)
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+	return report
+}
+
+func runDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "grouplog-chaos-run-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the logs are in", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
+
+func requirePass(t *testing.T, report check.Report, happened ...string) {
+	t.Helper()
+	if !report.Passed() {
+		t.Errorf("promises were broken: %v", report.Broken)
+	}
+	for _, what := range append(happened, check.Acknowledged, "versions compared", "tablet copies compared", "tablet groups compared") {
+		if report.Counts[what] == 0 {
+			t.Errorf("the run had no %q", what)
+		}
+	}
+}
+
+func TestAClusterInOneProcessKeepsEveryPromise(t *testing.T) {
+	options := Options{Seed: 5, Wide: true, Rounds: 2, Faults: []string{"kill", "power-loss", "partition"}}
+	requirePass(t, playVirtual(t, options), "fault: kill", "fault: power-loss", "fault: partition", "office receipts", "files compared")
+}
+
+// Every other pair of seeds has the wide workload.
+func TestSeedsInVirtualTime(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("say how many with -seeds")
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePass(t, playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2})) })
+	}
+}

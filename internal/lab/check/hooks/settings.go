@@ -1,0 +1,30 @@
+package hooks
+
+import (
+	"encoding/json"
+	"strings"
+
+	"github.com/grouplog/grouplog/internal/server/node"
+)
+
+// SettingsVariable names the environment variable that holds a test's settings for Configure.
+const SettingsVariable = "GROUPLOG_TEST_SETTINGS"
+
+// Configure applies settings in JSON: any fields of node.Config, and BusyByTurns or BusyFile for a load that the node pretends to have.
+func Configure(config *node.Config, settings string) error {
+	all := struct {
+		*node.Config
+		BusyByTurns bool
+		BusyFile    string
+	}{Config: config}
+	decoder := json.NewDecoder(strings.NewReader(settings))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&all)
+	switch {
+	case all.BusyFile != "":
+		config.Busy = busyFromFile(all.BusyFile)
+	case all.BusyByTurns:
+		config.Busy = busyByTurns()
+	}
+	return err
+}
