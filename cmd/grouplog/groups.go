@@ -182,7 +182,7 @@ func (f *groupsFlags) adviseCommand() *cobra.Command {
 
 func sayListing(cmd *cobra.Command, listing regroup.Listing) {
 	sayTable(cmd, "REGION\tTYPE\tGROUP\tFROM\tUP TO\tRECORDS\tSIZE\tWRITES\tSUBSCRIBERS\tWASTED", listing.Groups, func(g regroup.GroupInfo) []any {
-		name := strconv.FormatUint(g.Group, 10)
+		name := strconv.FormatUint(uint64(g.Group), 10)
 		if g.Pinned {
 			name += " (pinned)"
 		}

@@ -17,24 +17,24 @@ const maxGroupBytes = 16 << 20
 
 // Group is a group's newest state.
 type Group struct {
-	Group    uint64   `json:"group"`
-	Low      string   `json:"low"`
-	High     string   `json:"high"`
-	Version  uint64   `json:"version"`
-	Digest   Hash     `json:"digest"`
-	Count    uint64   `json:"count"`             // of records
-	Children []uint64 `json:"children,omitzero"` // once it has been split or merged
+	Group    record.GroupID   `json:"group"`
+	Low      string           `json:"low"`
+	High     string           `json:"high"`
+	Version  record.Version   `json:"version"`
+	Digest   Hash             `json:"digest"`
+	Count    uint64           `json:"count"`             // of records
+	Children []record.GroupID `json:"children,omitzero"` // once it has been split or merged
 }
 
 func groupOf(g *store.Group) Group {
-	return Group{uint64(g.ID), string(g.Range.Low), string(g.Range.High), uint64(g.Version), Hash(g.Digest), g.Records, record.Numbers[uint64](g.Children)}
+	return Group{g.ID, string(g.Range.Low), string(g.Range.High), g.Version, Hash(g.Digest), g.Records, g.Children}
 }
 
 // Groups is a table's live groups, in key order.
 type Groups struct {
-	Epoch    uint64  `json:"epoch"`
-	Position uint64  `json:"position"`
-	Groups   []Group `json:"groups"`
+	Epoch    uint64          `json:"epoch"`
+	Position record.Position `json:"position"`
+	Groups   []Group         `json:"groups"`
 }
 
 func (s *Server) listGroups(ctx context.Context, r *request) (any, error) {
@@ -50,7 +50,7 @@ func (s *Server) groupsOn(shard *store.Shard, name record.Table) (Groups, error)
 	if err != nil {
 		return Groups{}, err
 	}
-	list := Groups{Epoch: s.epoch(), Position: uint64(position)}
+	list := Groups{Epoch: s.epoch(), Position: position}
 	for _, g := range t.Live(record.Range{}) {
 		list.Groups = append(list.Groups, groupOf(g))
 	}
@@ -59,8 +59,8 @@ func (s *Server) groupsOn(shard *store.Shard, name record.Table) (Groups, error)
 
 // Catchup brings a copy of a group to its newest version. It has either Snapshot or Log.
 type Catchup struct {
-	Epoch    uint64 `json:"epoch"`
-	Position uint64 `json:"position"`
+	Epoch    uint64          `json:"epoch"`
+	Position record.Position `json:"position"`
 	Group
 	Snapshot []Record  `json:"snapshot,omitzero"`
 	Log      []Version `json:"log,omitzero"`
@@ -68,14 +68,14 @@ type Catchup struct {
 
 // Version is one upload's effect on a group.
 type Version struct {
-	Version uint64   `json:"version"`
-	Updates []Update `json:"updates"`
+	Version record.Version `json:"version"`
+	Updates []Update       `json:"updates"`
 }
 
 type groupQuery struct {
 	Table record.Table
-	Group uint64
-	From  *uint64
+	Group record.GroupID
+	From  *record.Version
 }
 
 func (s *Server) readGroup(ctx context.Context, r *request) (any, error) {
@@ -88,10 +88,10 @@ func (s *Server) readGroup(ctx context.Context, r *request) (any, error) {
 	if epoch != s.epoch() {
 		return nil, s.epochChanged()
 	}
-	q := groupQuery{Table: t}
-	q.Group, _ = strconv.ParseUint(r.PathValue("group"), 10, 64) // there is no group 0
+	group, _ := strconv.ParseUint(r.PathValue("group"), 10, 64) // there is no group 0
+	q := groupQuery{Table: t, Group: record.GroupID(group)}
 	if r.query.Has("from") {
-		q.From = &from
+		q.From = new(record.Version(from))
 	}
 	return s.group(ctx, s.router.ShardOf(t.Region), q)
 }
@@ -105,12 +105,12 @@ func (s *Server) groupOn(shard *store.Shard, q groupQuery) (Catchup, error) {
 	if err != nil {
 		return Catchup{}, err
 	}
-	g := t.Group(record.GroupID(q.Group))
+	g := t.Group(q.Group)
 	if g == nil {
 		return Catchup{}, wire.Refuse(wire.CodeNotFound, "%s has no such group", q.Table)
 	}
-	reply := Catchup{Epoch: s.epoch(), Position: uint64(position), Group: groupOf(g)}
-	if q.From != nil && (record.Version(*q.From) > g.Version || record.Version(*q.From) < g.Start) {
+	reply := Catchup{Epoch: s.epoch(), Position: position, Group: groupOf(g)}
+	if q.From != nil && (*q.From > g.Version || *q.From < g.Start) {
 		return reply, wire.Refuse(wire.CodeCursorAhead, "group %d has had the versions from %d to %d", g.ID, g.Start, g.Version)
 	}
 	if q.From != nil {
@@ -133,10 +133,10 @@ func (s *Server) groupOn(shard *store.Shard, q groupQuery) (Catchup, error) {
 	return reply, err
 }
 
-func readLog(shard *store.Shard, t *store.Table, g *store.Group, from uint64) ([]Version, error) {
+func readLog(shard *store.Shard, t *store.Table, g *store.Group, from record.Version) ([]Version, error) {
 	log, size := []Version{}, 0
-	err := shard.Versions(t, g, record.Version(from), g.Version, func(updates []record.Update) error {
-		v := Version{Version: from + uint64(len(log)) + 1}
+	err := shard.Versions(t, g, from, g.Version, func(updates []record.Update) error {
+		v := Version{Version: from + record.Version(len(log)) + 1}
 		for _, u := range updates {
 			v.Updates, size = append(v.Updates, updateOf(u)), size+updateSize(u)
 		}

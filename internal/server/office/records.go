@@ -114,9 +114,9 @@ func missing(id, movedTo string) string {
 
 // Records is one page of a table, in order of place and id.
 type Records struct {
-	Position uint64   `json:"position"`
-	Records  []Record `json:"records"`
-	Next     string   `json:"next,omitzero"`
+	Position record.Position `json:"position"`
+	Records  []Record        `json:"records"`
+	Next     string          `json:"next,omitzero"`
 }
 
 type pageQuery struct {
@@ -155,7 +155,7 @@ func recordsOn(shard *store.Shard, q pageQuery) (Records, error) {
 	if err != nil {
 		return Records{}, err
 	}
-	page := Records{Position: uint64(position), Records: []Record{}}
+	page := Records{Position: position, Records: []Record{}}
 	within := record.Range{Low: record.Key(q.Low), High: record.Key(q.High)}
 	var last record.Key
 	size := 0

@@ -16,20 +16,20 @@ import (
 )
 
 type upload struct {
-	Region        string `json:"region"`
-	Writer        uint64 `json:"writer"`
-	Sequence      uint64 `json:"sequence"`
-	StoredThrough uint64 `json:"stored_through"`
-	Atomic        bool   `json:"atomic"`
-	Edits         edits  `json:"edits"`
+	Region        string          `json:"region"`
+	Writer        uint64          `json:"writer"`
+	Sequence      record.Sequence `json:"sequence"`
+	StoredThrough record.Sequence `json:"stored_through"`
+	Atomic        bool            `json:"atomic"`
+	Edits         edits           `json:"edits"`
 }
 
 // Receipt acknowledges an upload.
 type Receipt struct {
-	Position       uint64    `json:"position"`
-	TargetPosition uint64    `json:"target_position,omitzero"` // after a move
-	Changed        uint32    `json:"changed"`
-	Outcomes       []Outcome `json:"outcomes"`
+	Position       record.Position `json:"position"`
+	TargetPosition record.Position `json:"target_position,omitzero"` // after a move
+	Changed        uint32          `json:"changed"`
+	Outcomes       []Outcome       `json:"outcomes"`
 }
 
 // Outcome tells of an edit that did not simply apply.
@@ -146,7 +146,7 @@ func (r *request) prepare(u upload, key string) (write, error) {
 	if err != nil {
 		return write{}, err
 	}
-	sealed.Writer, sealed.Sequence, sealed.StoredThrough = u.Writer, u.Sequence, u.StoredThrough
+	sealed.Writer, sealed.Sequence, sealed.StoredThrough = u.Writer, uint64(u.Sequence), uint64(u.StoredThrough)
 	return write{Submission: route.Submit(r.grant, sealed), Keyed: key != ""}, nil
 }
 
@@ -190,7 +190,7 @@ func (s *Server) commit(ctx context.Context, w write) (*Receipt, error) {
 	if stored.Error != nil {
 		return nil, wire.ErrorOf(stored.Error)
 	}
-	receipt := &Receipt{Position: stored.Position, TargetPosition: stored.TargetPosition, Changed: stored.Changed, Outcomes: []Outcome{}}
+	receipt := &Receipt{Position: record.Position(stored.Position), TargetPosition: record.Position(stored.TargetPosition), Changed: stored.Changed, Outcomes: []Outcome{}}
 	for o := range wire.EachOutcome(stored.Outcomes) {
 		outcome := Outcome{Edit: o.Edit}
 		if o.Rejection != nil {

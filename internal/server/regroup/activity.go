@@ -43,7 +43,7 @@ type tableActivity struct {
 }
 
 type groupActivity struct {
-	id                 uint64
+	id                 record.GroupID
 	logBytes, rawBytes float64
 	rates
 }
@@ -97,15 +97,15 @@ func (a *activity) note(name record.Table, groups []Group, written float64, now 
 }
 
 // cursor returns a function that finds a group's entry: at the same index, unless the layout has changed.
-func (t *tableActivity) cursor() func(index int, id uint64) *groupActivity {
-	var byID map[uint64]*groupActivity
+func (t *tableActivity) cursor() func(index int, id record.GroupID) *groupActivity {
+	var byID map[record.GroupID]*groupActivity
 	groups := t.groups
-	return func(index int, id uint64) *groupActivity {
+	return func(index int, id record.GroupID) *groupActivity {
 		if index < len(groups) && groups[index].id == id {
 			return &groups[index]
 		}
 		if byID == nil {
-			byID = make(map[uint64]*groupActivity, len(groups))
+			byID = make(map[record.GroupID]*groupActivity, len(groups))
 			for i := range groups {
 				byID[groups[i].id] = &groups[i]
 			}

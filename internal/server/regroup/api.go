@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/data/costmodel"
+	"github.com/grouplog/grouplog/internal/format/record"
 )
 
 // Scope selects tables. An empty region or type matches all.
@@ -28,7 +29,7 @@ type Order struct {
 	// Request is chosen by the caller. Orders to one table with the same Request act once.
 	Request string `json:"request"`
 	// Group, if set, names the group by its number, in place of Place and ID. The order is refused if that group has closed.
-	Group uint64 `json:"group,omitempty"`
+	Group record.GroupID `json:"group,omitempty"`
 }
 
 // Bound is a boundary between groups, as text: the start of a place, or an id within it.
@@ -98,18 +99,18 @@ type ListRequest struct {
 
 // GroupInfo describes one live group.
 type GroupInfo struct {
-	Region string `json:"region"`
-	Type   string `json:"type"`
-	Group  uint64 `json:"group"`
+	Region string         `json:"region"`
+	Type   string         `json:"type"`
+	Group  record.GroupID `json:"group"`
 	// Index counts the groups before it in its table.
 	Index int `json:"index"`
 	// Low is included and High is not. Nil is the table's start or end.
-	Low       *Bound  `json:"low"`
-	High      *Bound  `json:"high"`
-	Version   uint64  `json:"version"`
-	Records   uint64  `json:"records"`
-	Bytes     uint64  `json:"bytes"`
-	WriteRate float64 `json:"write_bytes_per_s"`
+	Low       *Bound         `json:"low"`
+	High      *Bound         `json:"high"`
+	Version   record.Version `json:"version"`
+	Records   uint64         `json:"records"`
+	Bytes     uint64         `json:"bytes"`
+	WriteRate float64        `json:"write_bytes_per_s"`
 	// Subscribers counts the sampled syncs that asked for the group, and Wasted the bytes that they did not need.
 	Subscribers float64 `json:"subscribers"`
 	Wasted      float64 `json:"wasted_bytes"`

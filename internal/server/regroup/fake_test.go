@@ -28,7 +28,7 @@ type fake struct {
 	settings map[string][]byte
 	keys     []record.Key
 	groups   []fakeGroup
-	lastID   uint64
+	lastID   record.GroupID
 	ordered  map[string]record.Key
 	totals   Totals
 	// reads counts the looks at the table, scans those at its keys, and messages the calls between nodes.
@@ -36,7 +36,7 @@ type fake struct {
 }
 
 type fakeGroup struct {
-	id       uint64
+	id       record.GroupID
 	low      record.Key
 	logBytes float64
 	created  time.Time
@@ -177,7 +177,7 @@ func (f *fake) Groups(record.Table) (groups []Group, _ error) {
 		keys := slices.DeleteFunc(slices.Clone(f.keys), func(k record.Key) bool { return !r.Contains(k) })
 		size := float64(len(keys) * recordBytes)
 		groups = append(groups, Group{
-			ID: g.id, Version: uint64(len(f.keys)), Created: g.created, Merged: g.merged,
+			ID: g.id, Version: record.Version(len(f.keys)), Created: g.created, Merged: g.merged,
 			Group: costmodel.Group{Range: r, Records: len(keys), Bytes: size, RawBytes: size, LogBytes: g.logBytes, Versions: g.logBytes / recordBytes},
 			Scan: func(_ bool, visit func(record.Key, int) bool) error {
 				f.scans++
@@ -222,6 +222,6 @@ func (f *fake) Ordered(_ record.Table, order string) (record.Key, bool, error) {
 	return boundary, done, nil
 }
 
-func (f *fake) Relative(record.Table, uint64) (Relative, error) {
+func (f *fake) Relative(record.Table, record.GroupID) (Relative, error) {
 	return Relative{}, errors.ErrUnsupported
 }

@@ -114,7 +114,7 @@ func (r routed) Groups(name record.Table) ([]Group, error) {
 			return nil, err
 		}
 		groups[i] = Group{
-			ID: uint64(g.ID), Version: uint64(g.Version), Created: g.Created, Merged: len(g.Parents) > 1,
+			ID: g.ID, Version: g.Version, Created: g.Created, Merged: len(g.Parents) > 1,
 			Group: costmodel.Group{
 				Range: g.Range, Records: int(g.Records), Bytes: bytes, RawBytes: float64(g.RawBytes),
 				LogBytes: float64(g.LogBytes), Versions: float64(g.Version - g.Start),

@@ -54,7 +54,7 @@ func (s *Service) getLineage(w http.ResponseWriter, r *http.Request) {
 		admin.Reply(w, nil, wire.Refuse(wire.CodeMalformed, "name the group with ?region=REGION&type=TYPE&group=NUMBER"))
 		return
 	}
-	lineage, err := s.lineage.call(r.Context(), s.shards.Of(target.Region), lineageRequest{target.table(), group})
+	lineage, err := s.lineage.call(r.Context(), s.shards.Of(target.Region), lineageRequest{target.table(), record.GroupID(group)})
 	admin.Reply(w, lineage, err)
 }
 

@@ -42,7 +42,7 @@ type Shards interface {
 	// Groups returns a table's live groups in order.
 	Groups(name record.Table) ([]Group, error)
 	// Relative describes a live or closed group.
-	Relative(name record.Table, group uint64) (Relative, error)
+	Relative(name record.Table, group record.GroupID) (Relative, error)
 	// Regroup commits changes to different tables of a shard together.
 	Regroup(ctx context.Context, shard replica.ShardID, changes ...Change) error
 	// Ordered returns the boundary that an order added or removed, if it has been carried out.
@@ -63,7 +63,8 @@ type ShardCall = rpc.Func[replica.ShardID, []byte, []byte]
 
 // Group is a live group.
 type Group struct {
-	ID, Version uint64
+	ID      record.GroupID
+	Version record.Version
 	// Group lacks what the service works out itself: Seconds, Rate, Keys and the permissions.
 	costmodel.Group
 	// Created is zero for a table's first group. Merged tells that it has several parents.

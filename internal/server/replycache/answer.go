@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -14,7 +15,7 @@ import (
 type Answer struct {
 	call      *pb.TablesCall
 	replies   []*cachedReply
-	positions []uint64
+	positions []record.Position
 	pinned    *pinnedBytes
 }
 
@@ -44,7 +45,7 @@ func (a *Answer) Write(w *bufio.Writer) error {
 			continue
 		}
 		start := proto.CloneOf(reply.start)
-		start.Table, start.Position = a.call.Numbers[i], a.positions[i]
+		start.Table, start.Position = a.call.Numbers[i], uint64(a.positions[i])
 		if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
 			return err
 		}

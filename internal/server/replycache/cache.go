@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/base/cache"
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -234,7 +235,7 @@ func (c *Cache) fetch(ctx context.Context, call *pb.TablesCall) (*cachedReply, e
 	if err != nil || !ended {
 		return nil, errNotCacheable
 	}
-	reply.parts, reply.position = parts, reply.start.Position
+	reply.parts, reply.position = parts, record.Position(reply.start.Position)
 	return reply, nil
 }
 

@@ -19,7 +19,10 @@ const (
 )
 
 // tableVersion is a table at one position. Two with the same ETag are the same table, on any replica.
-type tableVersion struct{ etag, position uint64 }
+type tableVersion struct {
+	etag     uint64
+	position record.Position
+}
 
 func tableOf(request *pb.TableRequest) record.Table {
 	return record.Table{Region: request.Region, Type: request.Type}
@@ -38,7 +41,7 @@ func (c *check) index(request *pb.TableRequest) int {
 
 func (c *check) tableVersion(request *pb.TableRequest) tableVersion {
 	i := c.index(request)
-	return tableVersion{c.reply.Etags[i], c.reply.Positions[i]}
+	return tableVersion{c.reply.Etags[i], record.Position(c.reply.Positions[i])}
 }
 
 // checker makes one shard's checks.
