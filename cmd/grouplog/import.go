@@ -41,6 +41,7 @@ func importCommand() *cobra.Command {
 	flags.StringSliceVar(&job.Numbers, "number", nil, "`columns` to store as numbers; other CSV cells are stored as text")
 	flags.StringVar(&job.Decimal, "decimal", "", "the decimal `mark` of those numbers: point (1,234.5) or comma (1.234,5)")
 	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace each record by its row, even where another writer has changed or deleted it")
+	flags.StringVar(&job.IDs, "ids", "", "`unique`: a row whose id is in another region moves that record; per-region: it is another record (default: it is rejected)")
 	flags.BoolVar(&job.Verbatim, "verbatim", false, "keep empty cells, spaces around a cell, its line breaks, and the spelling of ids, regions and places")
 	flags.StringVar(&job.Encoding, "encoding", "", "the file's `encoding`, such as windows-1252 (default: UTF-8, or as its byte order mark says)")
 	flags.StringVar(&job.RejectsPath, "rejects", "", "write bad rows to this `file`, to mend and import")
@@ -89,4 +90,15 @@ func (t importTarget) Tables() ([]record.Table, error) {
 	client := office.NewClient(t.access)
 	defer client.Close()
 	return client.WritableTables(t.Context())
+}
+
+func (t importTarget) Find(typ string, ids map[string][]string) ([]importer.Holder, error) {
+	client := office.NewClient(t.access)
+	defer client.Close()
+	found, err := client.Find(t.Context(), typ, ids)
+	holders := make([]importer.Holder, len(found))
+	for i, f := range found {
+		holders[i] = importer.Holder(f)
+	}
+	return holders, err
 }

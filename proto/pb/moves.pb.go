@@ -175,6 +175,7 @@ type Arrival struct {
 	Move          *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // in the source; empty if the move has ended there
 	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Imprint       []byte                 `protobuf:"bytes,4,opt,name=imprint,proto3" json:"imprint,omitempty"` // what imports have given it, if any has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +227,13 @@ func (x *Arrival) GetKey() []byte {
 func (x *Arrival) GetBody() []byte {
 	if x != nil {
 		return x.Body
+	}
+	return nil
+}
+
+func (x *Arrival) GetImprint() []byte {
+	if x != nil {
+		return x.Imprint
 	}
 	return nil
 }
@@ -368,6 +376,7 @@ type Location struct {
 	Hash            uint64                 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	HashAtSeenPlace uint64                 `protobuf:"fixed64,5,opt,name=hash_at_seen_place,json=hashAtSeenPlace,proto3" json:"hash_at_seen_place,omitempty"` // the hash that it would have there
 	Place           string                 `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
+	Deleted         bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"` // it has a tombstone, and is neither here nor moved
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -444,6 +453,179 @@ func (x *Location) GetPlace() string {
 	return ""
 }
 
+func (x *Location) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+// Retraction deletes the copy that a version 1 client has made of a record, after the rest of its move has failed.
+type Retraction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Submission    *Submission            `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`                       // of the delete
+	Departure     uint64                 `protobuf:"fixed64,2,opt,name=departure,proto3" json:"departure,omitempty"`                       // names the delete that failed
+	KeepsValues   bool                   `protobuf:"varint,3,opt,name=keeps_values,json=keepsValues,proto3" json:"keeps_values,omitempty"` // as a conflict
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retraction) Reset() {
+	*x = Retraction{}
+	mi := &file_moves_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retraction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retraction) ProtoMessage() {}
+
+func (x *Retraction) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
+func (*Retraction) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Retraction) GetSubmission() *Submission {
+	if x != nil {
+		return x.Submission
+	}
+	return nil
+}
+
+func (x *Retraction) GetDeparture() uint64 {
+	if x != nil {
+		return x.Departure
+	}
+	return 0
+}
+
+func (x *Retraction) GetKeepsValues() bool {
+	if x != nil {
+		return x.KeepsValues
+	}
+	return false
+}
+
+// WhereaboutsCall asks a replica about some records of a table.
+type WhereaboutsCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Ids           []string               `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhereaboutsCall) Reset() {
+	*x = WhereaboutsCall{}
+	mi := &file_moves_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhereaboutsCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhereaboutsCall) ProtoMessage() {}
+
+func (x *WhereaboutsCall) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhereaboutsCall.ProtoReflect.Descriptor instead.
+func (*WhereaboutsCall) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WhereaboutsCall) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *WhereaboutsCall) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *WhereaboutsCall) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type Whereabouts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MovedTo       map[string]string      `protobuf:"bytes,1,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by id. It is empty for a record that is here, and missing for one that is unknown
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts) Reset() {
+	*x = Whereabouts{}
+	mi := &file_moves_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts) ProtoMessage() {}
+
+func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
+func (*Whereabouts) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Whereabouts) GetMovedTo() map[string]string {
+	if x != nil {
+		return x.MovedTo
+	}
+	return nil
+}
+
 var File_moves_proto protoreflect.FileDescriptor
 
 const file_moves_proto_rawDesc = "" +
@@ -462,11 +644,12 @@ const file_moves_proto_rawDesc = "" +
 	"\x05place\x18\a \x01(\tR\x05place\x12\x17\n" +
 	"\amade_ms\x18\b \x01(\x03R\x06madeMs\"0\n" +
 	"\x05Moves\x12'\n" +
-	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"V\n" +
+	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"p\n" +
 	"\aArrival\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.grouplog.v1.MoveR\x04move\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"k\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x12\x18\n" +
+	"\aimprint\x18\x04 \x01(\fR\aimprint\"k\n" +
 	"\aVerdict\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -477,14 +660,31 @@ const file_moves_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"seen_place\x18\x04 \x01(\tR\tseenPlace\"\xaa\x01\n" +
+	"seen_place\x18\x04 \x01(\tR\tseenPlace\"\xc4\x01\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04here\x18\x01 \x01(\bR\x04here\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12+\n" +
 	"\x12hash_at_seen_place\x18\x05 \x01(\x06R\x0fhashAtSeenPlace\x12\x14\n" +
-	"\x05place\x18\x06 \x01(\tR\x05placeB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"\x05place\x18\x06 \x01(\tR\x05place\x12\x18\n" +
+	"\adeleted\x18\a \x01(\bR\adeleted\"\x86\x01\n" +
+	"\n" +
+	"Retraction\x127\n" +
+	"\n" +
+	"submission\x18\x01 \x01(\v2\x17.grouplog.v1.SubmissionR\n" +
+	"submission\x12\x1c\n" +
+	"\tdeparture\x18\x02 \x01(\x06R\tdeparture\x12!\n" +
+	"\fkeeps_values\x18\x03 \x01(\bR\vkeepsValues\"O\n" +
+	"\x0fWhereaboutsCall\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03ids\"\x8b\x01\n" +
+	"\vWhereabouts\x12@\n" +
+	"\bmoved_to\x18\x01 \x03(\v2%.grouplog.v1.Whereabouts.MovedToEntryR\amovedTo\x1a:\n" +
+	"\fMovedToEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_moves_proto_rawDescOnce sync.Once
@@ -498,27 +698,33 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_moves_proto_goTypes = []any{
-	(*Move)(nil),       // 0: grouplog.v1.Move
-	(*Moves)(nil),      // 1: grouplog.v1.Moves
-	(*Arrival)(nil),    // 2: grouplog.v1.Arrival
-	(*Verdict)(nil),    // 3: grouplog.v1.Verdict
-	(*LocateCall)(nil), // 4: grouplog.v1.LocateCall
-	(*Location)(nil),   // 5: grouplog.v1.Location
-	(*Submission)(nil), // 6: grouplog.v1.Submission
-	(*Error)(nil),      // 7: grouplog.v1.Error
+	(*Move)(nil),            // 0: grouplog.v1.Move
+	(*Moves)(nil),           // 1: grouplog.v1.Moves
+	(*Arrival)(nil),         // 2: grouplog.v1.Arrival
+	(*Verdict)(nil),         // 3: grouplog.v1.Verdict
+	(*LocateCall)(nil),      // 4: grouplog.v1.LocateCall
+	(*Location)(nil),        // 5: grouplog.v1.Location
+	(*Retraction)(nil),      // 6: grouplog.v1.Retraction
+	(*WhereaboutsCall)(nil), // 7: grouplog.v1.WhereaboutsCall
+	(*Whereabouts)(nil),     // 8: grouplog.v1.Whereabouts
+	nil,                     // 9: grouplog.v1.Whereabouts.MovedToEntry
+	(*Submission)(nil),      // 10: grouplog.v1.Submission
+	(*Error)(nil),           // 11: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
-	6, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	0, // 1: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
-	0, // 2: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	7, // 3: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	10, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	0,  // 1: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
+	0,  // 2: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
+	11, // 3: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	10, // 4: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
+	9,  // 5: grouplog.v1.Whereabouts.moved_to:type_name -> grouplog.v1.Whereabouts.MovedToEntry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }
@@ -534,7 +740,7 @@ func file_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

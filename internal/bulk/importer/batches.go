@@ -48,14 +48,14 @@ type batches struct {
 	outbox   chan *batch
 	rejects  *rejects
 
-	changed, kept, conflicts, refused atomic.Int64 // records
+	changed, moved, kept, conflicts, refused atomic.Int64 // records
 
 	held    int      // bytes in batches that have not left
 	full    []*batch // have not left
 	byAge   []*batch // from the oldest that has not left
 	mu      sync.Mutex
-	unsaved []*batch // guarded by mu: from the oldest that is not saved
-	rows    int64    // guarded by mu: how many are in batches, or need none
+	unsaved []*batch // guarded by mu: in order of their first rows, from the oldest that is not saved
+	rows    int64    // guarded by mu: how many from the file's start are in batches, or need none
 }
 
 func newBatches(sender Sender, progress *Progress, rejects *rejects) *batches {
@@ -63,15 +63,13 @@ func newBatches(sender Sender, progress *Progress, rejects *rejects) *batches {
 }
 
 func (b *batches) add(t *table, p *put, from origin, row int64) {
-	if t.batch != nil && !t.batch.left {
+	if t.batch != nil && !t.batch.left && row >= t.batch.first {
 		t.batch.unsaved.Add(1)
 	} else {
 		t.batch = &batch{table: t, first: row}
 		t.batch.unsaved.Add(1) // before it is listed, or it would pass for saved
 		b.byAge = append(b.byAge, t.batch)
-		b.mu.Lock()
-		b.unsaved = append(b.unsaved, t.batch)
-		b.mu.Unlock()
+		b.listUnsaved(t.batch)
 	}
 	// Each page is half as large as all before it, so a rare table wastes little and nothing is copied twice.
 	next, size := t.batch, len(p.encoded)
@@ -85,6 +83,22 @@ func (b *batches) add(t *table, p *put, from origin, row int64) {
 	if next.size >= batchBytes {
 		b.full, t.batch = append(b.full, t.batch), nil
 	}
+}
+
+// listUnsaved keeps the list in order, since a row that has waited comes after later ones.
+func (b *batches) listUnsaved(next *batch) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	at, _ := slices.BinarySearchFunc(b.unsaved, next.first, func(listed *batch, first int64) int { return cmp.Compare(listed.first, first) })
+	b.unsaved = slices.Insert(b.unsaved, at, next)
+}
+
+// withhold counts a good row as refused, so that a resumed import does not skip it.
+func (b *batches) withhold(row int64) {
+	never := &batch{first: row}
+	never.unsaved.Add(1)
+	b.listUnsaved(never)
+	b.refused.Add(1)
 }
 
 func (b *batches) underPressure() bool { return b.held > heldBytes }
@@ -184,7 +198,7 @@ func (b *batches) acknowledged(done *batch, rows []origin, receipt *pb.Receipt) 
 		b.unsaved = b.unsaved[1:]
 	}
 	if len(b.unsaved) > 0 {
-		b.progress.Saved.Store(b.unsaved[0].first)
+		b.progress.Saved.Store(min(b.unsaved[0].first, b.rows))
 	} else {
 		b.progress.Saved.Store(b.rows)
 	}

@@ -62,3 +62,5 @@ func BenchmarkImport(b *testing.B) {
 type newCluster struct{ *sender.Sender }
 
 func (newCluster) Tables() ([]record.Table, error) { return nil, nil }
+
+func (newCluster) Find(string, map[string][]string) ([]Holder, error) { return nil, nil }

@@ -22,6 +22,7 @@ type collector struct {
 	batches *batches
 	rejects *rejects
 	regions spellings
+	check   regionCheck
 	tables  map[record.Table]*table // under each spelling that the file has
 	seed    maphash.Seed
 	seen    []bool // for each of the mapping's columns, whether some row has it
@@ -36,6 +37,8 @@ type table struct {
 	ids   map[uint64]firstUse
 	bytes int64
 	batch *batch // being filled
+
+	begun, checked bool // it has had a row; its rows go through the regionCheck
 }
 
 type firstUse struct{ number, sum uint32 }
@@ -64,6 +67,13 @@ func (c *collector) collect(ctx context.Context, chunk *chunk) error {
 			if err != nil {
 				return err
 			}
+			if c.options.Sender != nil && !t.begun {
+				t.begun = true
+				t.checked, err = c.needsCheck(t)
+			}
+			if err != nil {
+				return err
+			}
 			r.err = c.accept(r, t, &chunk.puts[i])
 		}
 		c.counts.Rows++
@@ -76,12 +86,19 @@ func (c *collector) collect(ctx context.Context, chunk *chunk) error {
 	c.options.Progress.Rows.Store(c.counts.Rows)
 	// A misspelt member would quietly send every JSON row to the default region, so nothing leaves before each is seen.
 	if err := c.checkColumns(); err != nil {
-		if c.batches.underPressure() {
+		if c.batches.underPressure() || c.check.unchecked.bytes > heldBytes {
 			return err
 		}
 		return nil
 	}
-	return c.batches.release(ctx, c.counts.Rows, false)
+	return c.release(ctx, false)
+}
+
+func (c *collector) release(ctx context.Context, end bool) error {
+	if err := c.checkRegions(ctx, end); err != nil {
+		return err
+	}
+	return c.batches.release(ctx, c.firstWaiting(), end)
 }
 
 func (c *collector) tableOf(p *put) (_ *table, err error) {
@@ -103,13 +120,16 @@ func (c *collector) tableOf(p *put) (_ *table, err error) {
 	return c.tables[name], nil
 }
 
+func (c *collector) idKey(p *put) uint64 {
+	if p.respelt {
+		return maphash.String(c.seed, norm.NFC.String(p.id)) // the two spellings may name one record
+	}
+	return maphash.String(c.seed, p.id)
+}
+
 // accept keeps the first row with each id. Were the last kept, a second import would write each of them again.
 func (c *collector) accept(r *row, t *table, p *put) error {
-	name := p.id
-	if p.respelt {
-		name = norm.NFC.String(name) // the two spellings may name one record
-	}
-	id := maphash.String(c.seed, name)
+	id := c.idKey(p)
 	if first, again := t.ids[id]; again {
 		if first.sum != uint32(p.sum) {
 			return fmt.Errorf("%s %d has the id %q too, with other values; that one is kept", c.source.unit(), first.number, p.id)
@@ -125,6 +145,8 @@ func (c *collector) accept(r *row, t *table, p *put) error {
 	}
 	if c.counts.Rows < c.options.Skip {
 		c.counts.Skipped++
+	} else if t.checked {
+		c.check.unchecked.add(waiting{table: t, put: *p, from: c.rejects.origin(r), index: c.counts.Rows})
 	} else if c.options.Sender != nil {
 		c.batches.add(t, p, c.rejects.origin(r), c.counts.Rows)
 	}
@@ -155,5 +177,5 @@ func (c *collector) finish(ctx context.Context) error {
 	if err := c.checkColumns(); err != nil {
 		return err
 	}
-	return c.batches.release(ctx, c.counts.Rows, true)
+	return c.release(ctx, true)
 }

@@ -25,11 +25,15 @@ import (
 // Sender takes uploads to a cluster. Close waits for their acknowledgements.
 type Sender interface {
 	SendUpload(upload *pb.Upload, done func(*pb.Receipt) error) error
+	// Do sends edits, and waits for their acknowledgement.
+	Do(region string, edits []*pb.Edit) (*pb.Receipt, error)
 	Close() error
 	// Identity tells the cluster from all others, and from its own restored backups.
 	Identity() (string, error)
 	// Tables lists the tables that have been written, of those that the token may write.
 	Tables() ([]record.Table, error)
+	// Find looks for ids of a type, which are given by region, or under "" for any.
+	Find(typ string, ids map[string][]string) ([]Holder, error)
 }
 
 // Options describe one import.

@@ -31,7 +31,7 @@ type memory struct {
 	mu       sync.Mutex
 	records  map[address]record.Record
 	uploads  int
-	limit    int // if set, how many uploads it takes before it fails
+	limit    int // if set, how many uploads it takes before it fails, for all but the first region
 	restores int
 	refuse   string // the id of a record that it rejects
 }
@@ -51,6 +51,10 @@ func (m *memory) Tables() (tables []record.Table, _ error) {
 	return tables, nil
 }
 
+func (m *memory) Find(string, map[string][]string) ([]Holder, error) { return nil, nil }
+
+func (m *memory) Do(string, []*pb.Edit) (*pb.Receipt, error) { return nil, errors.ErrUnsupported }
+
 func (m *memory) SendUpload(upload *pb.Upload, done func(*pb.Receipt) error) error {
 	list, _, err := wire.DecodeUpload(upload)
 	if err != nil {
@@ -60,7 +64,7 @@ func (m *memory) SendUpload(upload *pb.Upload, done func(*pb.Receipt) error) err
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.uploads++
-	if m.limit > 0 && m.uploads > m.limit {
+	if m.limit > 0 && m.uploads > m.limit && upload.Region != "r0" {
 		return errors.New("the cluster is down")
 	}
 	receipt := new(pb.Receipt)
@@ -292,7 +296,7 @@ func TestResumeSkipsOnlyWhatWasSaved(t *testing.T) {
 	if err := os.WriteFile(job.Path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	m.limit = 12 // more than are sent at once, so the first is among them
+	m.limit = 12
 	if _, err := job.Run(t.Context()); err == nil {
 		t.Fatal("the import outlived its cluster")
 	}

@@ -31,6 +31,7 @@ type Mapping struct {
 	Verbatim     bool     // keep empty cells, spaces around a cell, its line breaks, and the spelling of ids, regions and places
 	Encoding     string   // of a file without a byte order mark; default UTF-8
 	Overwrite    bool     // replace records, even where another writer has changed them
+	IDs          string   // IDsUnique or IDsPerRegion; without either, a row whose id is in another region is rejected
 
 	// bind sets these.
 	key         []string    // the id's columns, be they named or the default
@@ -45,6 +46,8 @@ func (m *Mapping) check() error {
 		return errors.New("--lat and --lon go together")
 	case m.Latitude != "" && m.PlaceColumn != "":
 		return errors.New("the place comes from --place-column or from --lat and --lon, not both")
+	case m.IDs != "" && m.IDs != IDsUnique && m.IDs != IDsPerRegion:
+		return fmt.Errorf("--ids must be %s or %s", IDsUnique, IDsPerRegion)
 	case m.Geohash < 0 || m.Geohash > 12:
 		return errors.New("--geohash must be 1 to 12")
 	case m.Decimal != "" && (m.Decimal != DecimalPoint && m.Decimal != DecimalComma || len(m.Numbers) == 0):

@@ -20,6 +20,7 @@ type Report struct {
 	Repeated  int64 `json:"repeated"` // rows that are the same as an earlier one
 	Records   int64 `json:"records"`  // the other rows
 	Changed   int64 `json:"changed"`
+	Moved     int64 `json:"moved"` // records that were taken to their rows' regions
 	Unchanged int64 `json:"unchanged"`
 	Kept      int64 `json:"kept"`      // records that differ from their rows, and were left as they are
 	Conflicts int64 `json:"conflicts"` // records, changed or kept, of which some new value of the file lost to another writer's
@@ -43,6 +44,7 @@ func (c *collector) report() *Report {
 	r := c.counts
 	r.DryRun, r.Changed = c.options.Sender == nil, c.batches.changed.Load()
 	r.Kept, r.Conflicts, r.Rejected = c.batches.kept.Load(), c.batches.conflicts.Load(), c.rejects.count()
+	r.Moved = c.batches.moved.Load()
 	r.Records -= c.batches.refused.Load()
 	r.Unchanged = max(c.options.Progress.Sent.Load()-r.Changed-r.Kept, 0)
 	r.Regions = []Region{}
@@ -104,6 +106,7 @@ func (r *Report) Print(w io.Writer) error {
 	} else {
 		fmt.Fprintf(&text, "%d written, %d unchanged", r.Changed, r.Unchanged)
 	}
+	count(r.Moved, "moved from other regions")
 	count(r.Kept, "kept as others have edited them")
 	count(r.Conflicts, "with conflicts")
 	count(r.Skipped, "saved by an earlier run")

@@ -229,7 +229,7 @@ func (c *Cluster) adoptView(old *placement.View) {
 			slog.Info("a node changed state", "name", n.Name, "state", n.State)
 		}
 	}
-	if upgraded(view) && len(old.Nodes) > 0 && !upgraded(old) {
+	if current(view) && len(old.Nodes) > 0 && !current(old) {
 		slog.Info("the upgrade is complete", "format", view.Format)
 	}
 	for _, id := range view.Removed {

@@ -25,7 +25,7 @@ type Status struct {
 	Settled bool `json:"settled"`
 	// MovesDue means that replicas will move to repair shards or to fill a node that has none.
 	MovesDue bool `json:"moves_due"`
-	// Upgraded is Cluster.Upgraded. Until then, NotUpgraded names the nodes that are down or run an earlier release.
+	// Upgraded is Cluster.Current. Until then, NotUpgraded names the nodes that are down or run an earlier release.
 	Upgraded    bool     `json:"upgraded"`
 	NotUpgraded []string `json:"not_upgraded,omitempty"`
 	// TabletsHeld means that syncs wait for `grouplog tablets release`.
@@ -112,7 +112,7 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 func summarize(view *placement.View, seen reports) *Status {
 	status := &Status{Copies: view.Copies(), DeadAfter: view.DeadAfter, SpareFailures: view.MaxCopies}
 	status.MovesDue = placement.MovesDue(view, seen.up)
-	status.Upgraded = upgraded(view)
+	status.Upgraded = current(view)
 	if !status.Upgraded {
 		status.NotUpgraded = view.Names(seen.notUpgraded(view))
 	}

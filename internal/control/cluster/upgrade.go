@@ -11,21 +11,36 @@ import (
 )
 
 // Format numbers what this release's nodes send each other and write to Raft logs. A node of format 1 reports none.
-const Format = 2
+const Format = 3
 
-// Upgraded reports whether every member runs this release, so that nodes may use its formats. Once true it stays
-// true, and a node of an earlier release is refused. Nodes learn it at slightly different times, so each must accept
+// Upgraded reports whether every member runs release 0.2.0 or later, so that nodes may use format 2. Once true it stays
+// true, and a node of the first release is refused. Nodes learn it at slightly different times, so each must accept
 // the new formats from its start. It costs one atomic load.
 func (c *Cluster) Upgraded() bool { return upgraded(c.View()) }
 
-func upgraded(v *placement.View) bool { return v.Format >= Format }
+func upgraded(v *placement.View) bool { return v.Format >= 2 }
 
-// RequireUpgraded returns the refusal for a feature that needs this release's formats, or nil once they may be used.
+// Current is Upgraded for format 3, in which a tombstone stands for a deleted record's imprint, and a verdict may have a hashed key.
+func (c *Cluster) Current() bool { return current(c.View()) }
+
+func current(v *placement.View) bool { return v.Format >= Format }
+
+var errNotUpgraded = wire.Refuse(wire.CodeUnavailable, "this needs every node to run the new release: `grouplog status` names those that do not")
+
+// RequireCurrent is RequireUpgraded for format 3.
+func (c *Cluster) RequireCurrent() error {
+	if c.Current() {
+		return nil
+	}
+	return errNotUpgraded
+}
+
+// RequireUpgraded returns the refusal for a feature that needs format 2, or nil once that may be used.
 func (c *Cluster) RequireUpgraded() error {
 	if c.Upgraded() {
 		return nil
 	}
-	return wire.Refuse(wire.CodeUnavailable, "this needs every node to run the new release: `grouplog status` names those that do not")
+	return errNotUpgraded
 }
 
 // notUpgraded lists the members that are down or run an earlier release.
@@ -41,7 +56,7 @@ func (r reports) notUpgraded(view *placement.View) (nodes []peer.NodeID) {
 // completeUpgrade raises the flag once every member reports this release. It runs on every node, since the meta shard's
 // leader may be the last to be upgraded, or unable to reach all.
 func (c *Cluster) completeUpgrade(ctx context.Context) {
-	for !c.Upgraded() && sleep(ctx, pullEvery) {
+	for !c.Current() && sleep(ctx, pullEvery) {
 		view := c.View()
 		if len(view.Nodes) == 0 || slices.ContainsFunc(view.Nodes, func(n placement.Node) bool { return c.runsEarlierRelease(n.ID) }) {
 			continue

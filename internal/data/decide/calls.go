@@ -40,7 +40,8 @@ type editing struct {
 	owners       map[store.Writer]string // new ones, by region and number
 	writerCounts map[store.Writer]uint64 // by region and subject
 	moves        movesDraft
-	imprints     map[imprintName][]byte // that it has written
+	imprints     map[imprintName][]byte    // that it has written
+	tombstones   map[record.Table][]string // likewise, their ids
 	refused      refusedDraft
 
 	// These are of the upload being decided, and are kept for their memory.

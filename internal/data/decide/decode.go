@@ -44,6 +44,7 @@ type preparedEdit struct {
 	body        record.Body // of a put that replaces whatever is there
 	speculation *speculation
 	lastImport  *imprint // of an imported row's record, if there is one
+	tombstone   []byte   // likewise
 	livesOn     bool     // a delete only ends a move, so no rule applies
 }
 

@@ -222,6 +222,9 @@ func (r *run) logChanges(call uint32) {
 		if before.Hash == after.Hash {
 			continue
 		}
+		if !after.Exists() && after.movedTo == "" {
+			r.setTombstone(t.Name, after.ID)
+		}
 		r.receipt.Changed++
 		r.noteInHistory(&r.touched[i], call)
 		if before.Exists() {

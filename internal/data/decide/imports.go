@@ -47,6 +47,10 @@ func (b *Batch) readImprints(u *Upload) error {
 		if err != nil {
 			return err
 		}
+		deleted, err := b.tombstonesOf(table, slices.DeleteFunc(ids, func(id string) bool { return stored[id] != nil })...)
+		if err != nil {
+			return err
+		}
 		last := func(id string) []byte {
 			if newer := b.imprints[imprintName{table, id}]; newer != nil {
 				return newer
@@ -57,10 +61,11 @@ func (b *Batch) readImprints(u *Upload) error {
 			if e.Import == nil || e.Type != typ || u.rejections[i] != nil {
 				continue
 			}
-			e.Id, err = b.importedID(table, e, last)
+			e.Id, err = b.importedID(table, e, func(id string) bool { return last(id) != nil || deleted[id] != nil })
 			if err != nil {
 				return err
 			}
+			u.prepared[i].tombstone = deleted[e.Id]
 			u.prepared[i].lastImport, err = parseImprint(last(e.Id))
 			if err != nil {
 				return fmt.Errorf("the last import of %s/%s: %w", table, e.Id, err)
@@ -71,13 +76,13 @@ func (b *Batch) readImprints(u *Upload) error {
 }
 
 // importedID returns a row's own id, unless only the composed spelling has been in use. Release 0.1.0 stored that one.
-func (b *Batch) importedID(table record.Table, e *pb.Edit, last func(id string) []byte) (string, error) {
+func (b *Batch) importedID(table record.Table, e *pb.Edit, remembered func(id string) bool) (string, error) {
 	if e.Import.ComposedId == "" {
 		return e.Id, nil
 	}
 	for _, id := range []string{e.Id, e.Import.ComposedId} {
 		where, err := b.Shard.Locate(table, id)
-		if err != nil || where.Exists || where.MovedTo != "" || last(id) != nil {
+		if err != nil || where.Exists || where.MovedTo != "" || remembered(id) {
 			return id, err
 		}
 	}
@@ -89,13 +94,16 @@ func (r *run) importRow(i int, current recordState) (result record.Result) {
 	e, row, last := r.u.edits[i], r.u.prepared[i].body, r.u.prepared[i].lastImport
 	next := newImprint(row, e.Place, last)
 	repeats := last != nil && bytes.Equal(next.row(), last.row())
+	tombstone := r.u.prepared[i].tombstone
 	switch {
-	case current.movedTo == "" && (e.Import.Overwrite || last == nil && !current.Exists()):
+	case current.movedTo == "" && (e.Import.Overwrite || last == nil && tombstone == nil && !current.Exists()):
 		result = record.EvaluatePut(current.Record, e, row)
 		if repeats {
 			next.earlier = last.earlier
 		}
-	case repeats && !e.Import.Overwrite:
+	case repeats && last.carried && !e.Import.Overwrite:
+		result, next = record.Result{Record: current.Record}, &imprint{last.entries, last.earlier, last.edited, false}
+	case repeats && !e.Import.Overwrite, last == nil && !current.Exists() && bytes.Equal(tombstone, next.rowSum()):
 		result, next = record.Result{Record: current.Record}, nil
 	case e.Import.Exported && isRow(current.Record, row, e.Place) && !r.u.blind(e.Type):
 		// An export has the record's values whoever wrote them, so its agreement says nothing.
@@ -142,10 +150,24 @@ func (r *run) rememberImports() {
 			r.receipt.Kept++
 		}
 		if e := r.u.edits[row.edit]; row.imprint != nil {
-			name := imprintName{record.Table{Region: r.u.Upload.Region, Type: e.Type}, e.Id}
-			r.Entry.SetImprint(name.table, name.id, row.imprint)
-			put(&r.imprints, name, row.imprint)
+			r.setImprint(imprintName{record.Table{Region: r.u.Upload.Region, Type: e.Type}, e.Id}, row.imprint)
 		}
 	}
 	r.imported = r.imported[:0]
+}
+
+func (b *Batch) setImprint(name imprintName, imprint []byte) {
+	b.Entry.SetImprint(name.table, name.id, imprint)
+	put(&b.imprints, name, imprint)
+}
+
+// carryImprint gives a record that has arrived the imprint that it had in its source, so that its next row is merged as it would be there.
+func (b *Batch) carryImprint(a *pb.Arrival) error {
+	p, err := parseImprint(a.Imprint)
+	if p == nil {
+		return err
+	}
+	p.carried = true
+	b.setImprint(imprintName{record.Table{Region: a.Move.Target, Type: a.Move.Type}, a.Move.Id}, p.encode())
+	return nil
 }

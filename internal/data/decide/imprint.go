@@ -14,17 +14,20 @@ import (
 
 // imprint is what imports have given a record, without the values. It is the common ancestor when the next row is merged.
 //
-// Stored, it is a format byte, a byte that is 1 if edited is set, earlier with its length, and the entries.
+// Stored, it is a format byte, a byte of flags, earlier with its length, and the entries.
 type imprint struct {
 	entries []byte // of the last row: its place, and then each field
 	earlier []byte // hashes of the rows before that one, oldest first
 	edited  bool   // another writer has changed or removed a value that an import gave
+	carried bool   // it came with its record from another region, and no row has named this one yet
 }
 
 const (
 	imprintFormat = 1
 	rowHashSize   = 4
 	earlierRows   = 32
+
+	flagEdited, flagCarried = 1, 2
 )
 
 // entry is a byte of a name's hash, and five of the hash of name and value.
@@ -56,17 +59,20 @@ func parseImprint(stored []byte) (*imprint, error) {
 		return nil, nil
 	}
 	s := record.NewScanner(stored)
-	format, edited, earlier := s.Uvarint(), s.Uvarint(), s.Bytes()
+	format, flags, earlier := s.Uvarint(), s.Uvarint(), s.Bytes()
 	if format != imprintFormat || len(s.Rest()) == 0 || len(s.Rest())%entrySize != 0 {
 		return nil, record.ErrMalformed
 	}
-	return &imprint{s.Rest(), earlier, edited == 1}, nil
+	return &imprint{s.Rest(), earlier, flags&flagEdited != 0, flags&flagCarried != 0}, nil
 }
 
 func (p *imprint) encode() []byte {
 	stored := append(make([]byte, 0, 4+len(p.earlier)+len(p.entries)), imprintFormat, 0)
 	if p.edited {
-		stored[1] = 1
+		stored[1] |= flagEdited
+	}
+	if p.carried {
+		stored[1] |= flagCarried
 	}
 	return append(record.AppendBytes(stored, p.earlier), p.entries...)
 }
@@ -100,6 +106,20 @@ func (p *imprint) row() []byte {
 
 func (p *imprint) rowHash() []byte {
 	return binary.LittleEndian.AppendUint32(nil, uint32(xxhash.Sum64(p.row())))
+}
+
+// rowSum is what a tombstone keeps of an imprint, which may be nil.
+func (p *imprint) rowSum() []byte {
+	if p == nil {
+		return nil
+	}
+	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(p.row()))
+}
+
+// ImportedElsewhere reports whether a stored imprint is of rows that named another region than its record is in now.
+func ImportedElsewhere(stored []byte) bool {
+	p, _ := parseImprint(stored) // an import of the record reports any damage
+	return p != nil && p.carried
 }
 
 // repeatsEarlier reports whether the row has been imported before.

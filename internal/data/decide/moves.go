@@ -190,6 +190,8 @@ func (b *Batch) Arrive(a *pb.Arrival) (_ *pb.Verdict, awaits *pb.Move, err error
 	verdict = &pb.Verdict{Move: m.Position, Position: receipt.Position}
 	if len(receipt.Outcomes) > 0 {
 		verdict.Position, verdict.Rejection = 0, receipt.Outcomes[0].Rejection
+	} else if err := b.carryImprint(a); err != nil {
+		return nil, nil, err
 	}
 	if verdict.Rejection.GetCode() == record.CodePrecondition {
 		verdict.Rejection = &pb.Error{Code: record.CodeIDTaken, Message: fmt.Sprintf("region %.60s has another record with this id", m.Target)}

@@ -1,6 +1,11 @@
 package decide
 
 import (
+	"fmt"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -46,13 +51,56 @@ func (b *Batch) Locate(call *pb.LocateCall) (*pb.Location, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := run{Batch: b, u: newUpload(nil, []*pb.Edit{{Op: pb.Edit_PATCH, Type: call.Type, Id: call.Id}}, nil)}
-	current, _, err := r.read(t, t.records[call.Id], 0)
-	if err != nil || !current.Exists() {
+	current, err := b.readByID(t, call.Id)
+	if err != nil || current.movedTo != "" {
 		return &pb.Location{MovedTo: current.movedTo}, err
+	}
+	if !current.Exists() {
+		deleted, err := b.tombstonesOf(t.Name, call.Id)
+		return &pb.Location{Deleted: deleted[call.Id] != nil}, err
 	}
 	return &pb.Location{
 		Here: true, Leaving: b.moveOf(call.Region, recordName{call.Type, call.Id}) != nil,
 		Place: current.Key.Place(), Hash: current.Hash, HashAtSeenPlace: record.Hash(record.MakeKey(call.SeenPlace, call.Id), current.Body),
 	}, nil
+}
+
+func (b *Batch) readByID(t *tableDraft, id string) (recordState, error) {
+	r := run{Batch: b, u: newUpload(nil, []*pb.Edit{{Op: pb.Edit_PATCH, Type: t.Name.Type, Id: id}}, nil)}
+	current, _, err := r.read(t, t.records[id], 0)
+	return current, err
+}
+
+// Retract applies an upload that deletes the copy of a failed move, unless that has been done before: the id may be in use again.
+// It must run alone.
+func (b *Batch) Retract(u *Upload, call *pb.Retraction) (*pb.Receipt, error) {
+	e, row := u.edits[0], fmt.Sprintf("retracted/%016x", call.Departure)
+	t, err := b.table(record.Table{Region: u.Upload.Region, Type: e.Type})
+	if err != nil {
+		return nil, err
+	}
+	if done, err := b.Shard.Row(row, new(emptypb.Empty)); done || err != nil {
+		return new(pb.Receipt), err
+	}
+	copied, err := b.readByID(t, e.Id)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := b.Upload(u)
+	if err != nil || receipt.Changed == 0 {
+		return receipt, err
+	}
+	b.Entry.SetRow(row, new(emptypb.Empty))
+	if call.KeepsValues {
+		id := store.ConflictID{Position: b.Entry.Position}
+		c := &pb.Conflict{
+			Id: id.String(), Type: e.Type, Record: e.Id, Op: pb.Edit_PUT, Device: u.machine(), User: u.user(), TimeMs: b.Now.UnixMilli(),
+			Code: record.ConflictDeleted, MovedTo: e.MovedTo, Lost: fieldsOf(e, copied.Body), LostPlace: new(copied.Key.Place()),
+		}
+		if c.MovedTo != "" {
+			c.Code = record.ConflictMoved
+		}
+		b.Entry.SetConflict(u.Upload.Region, id, c)
+	}
+	return receipt, nil
 }

@@ -1,17 +1,13 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
-// imprintRows starts the rows that remember, by table and id, what an import last gave a record. They outlive the record,
-// so that importing again does not bring it back. Only imports read or write them.
+// imprintRows starts the rows that remember, by table and id, what an import last gave a record. One outlives its record until
+// a sweep leaves only the tombstone.
 const imprintRows = "import/"
 
 // SetImprint remembers an import of a record.
@@ -19,26 +15,19 @@ func (e *Entry) SetImprint(t record.Table, id string, imprint []byte) {
 	e.set(append(e.shard.rowKey(imprintRows).table(t), id...), imprint)
 }
 
-// Imprints returns those of these ids that have one. It sorts the ids, and passes each run that has none with one seek.
+// DeleteImprint forgets a record's imports.
+func (e *Entry) DeleteImprint(t record.Table, id string) {
+	e.delete(append(e.shard.rowKey(imprintRows).table(t), id...))
+}
+
+// Imprints returns those of these ids that have one. It sorts the ids.
 func (s *Shard) Imprints(t record.Table, ids []string) (map[string][]byte, error) {
-	table := s.rowKey(imprintRows).table(t)
-	rows, err := s.store.db.NewIter(&pebble.IterOptions{LowerBound: table, UpperBound: table.end()})
-	if err != nil {
-		return nil, err
-	}
 	slices.Sort(ids)
-	found, k := map[string][]byte{}, slices.Clone(table)
-	for i, id := range ids {
-		k = append(k[:len(table)], id...)
-		if i == 0 || bytes.Compare(rows.Key(), k) < 0 {
-			rows.SeekGE(k)
-		}
-		if !rows.Valid() {
-			break
-		}
-		if bytes.Equal(rows.Key(), k) {
-			found[id] = slices.Clone(rows.Value())
-		}
-	}
-	return found, errors.Join(rows.Error(), rows.Close())
+	found := map[string][]byte{}
+	return found, s.seekSorted(s.rowKey(imprintRows).table(t), ids, func(id string, value []byte) { found[id] = slices.Clone(value) })
+}
+
+// ImportedIDs returns, in order, the first ids above one that have an imprint.
+func (s *Shard) ImportedIDs(t record.Table, after string, limit int) ([]string, error) {
+	return s.namesAfter(s.rowKey(imprintRows).table(t), after, limit)
 }

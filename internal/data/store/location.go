@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -20,15 +21,42 @@ func (s *Shard) placeKey(t record.Table, id string) key {
 // Locate looks a record up by its id. Places are so small that a file of them has a filter of megabytes, which the cache does not keep.
 func (s *Shard) Locate(t record.Table, id string) (w Location, err error) {
 	err = s.seek(s.placeKey(t, id), func(value []byte) error {
-		w.Exists = value[0] == 'p'
-		if w.Exists {
-			w.Place = string(value[1:])
-		} else {
-			w.MovedTo = string(value[1:])
-		}
+		w = parseLocation(value)
 		return nil
 	})
 	return w, err
+}
+
+func parseLocation(value []byte) Location {
+	if value[0] == 'p' {
+		return Location{Exists: true, Place: string(value[1:])}
+	}
+	return Location{MovedTo: string(value[1:])}
+}
+
+// Locations returns those of these ids whose records exist or have moved. It sorts the ids.
+func (s *Shard) Locations(t record.Table, ids []string) (map[string]Location, error) {
+	if !slices.IsSorted(ids) {
+		slices.Sort(ids)
+	}
+	found := map[string]Location{}
+	return found, s.seekSorted(s.key(kindPlace).table(t), ids, func(id string, value []byte) { found[id] = parseLocation(value) })
+}
+
+// Redirects returns the first ids above one whose records have moved, each with its region, and the last of those ids.
+func (s *Shard) Redirects(t record.Table, after string, limit int) (movedTo map[string]string, last string, err error) {
+	all, movedTo := s.key(kindPlace).table(t), map[string]string{}
+	err = scan(s.store.db, s.placeKey(t, after+"\x00"), all.end(), func(k, value []byte) error {
+		if value[0] != 'p' {
+			last = string(k[len(all):])
+			movedTo[last] = parseLocation(value).MovedTo
+		}
+		if len(movedTo) == limit {
+			return io.EOF
+		}
+		return nil
+	})
+	return movedTo, last, err
 }
 
 // FreeIDs returns a span of ids from this one on that have no location: it ends before end, or nowhere if last is true.

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"crypto/sha256"
+	"io"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/proto/pb"
@@ -10,6 +13,8 @@ const (
 	// Every batch reads the moves under way, so they share one row: a range of rows would fill with tombstones.
 	movesRow    = "moves"
 	verdictRows = "move-verdict/" // source region, type, id: the answer to the record's latest move from there to this shard
+	// The same under a hash of those three. A verdict stays for good, so a sweep moves it here, where release 0.2.0 does not look.
+	hashedVerdictRows = "hashed-verdict/"
 )
 
 // Moves returns the moves that this shard has begun and not ended.
@@ -30,8 +35,33 @@ func (s *Shard) verdictKey(m *pb.Move) key {
 
 // Verdict returns this shard's answer to the latest move of m's record from m's source. It is empty if there has been none.
 func (s *Shard) Verdict(m *pb.Move) (*pb.Verdict, error) {
-	v := new(pb.Verdict)
-	return v, s.seek(s.verdictKey(m), func(value []byte) error { return proto.Unmarshal(value, v) })
+	v, k := new(pb.Verdict), s.verdictKey(m)
+	parse := func(value []byte) error { return proto.Unmarshal(value, v) }
+	if err := s.seek(k, parse); err != nil || v.Move != 0 {
+		return v, err
+	}
+	return v, s.seek(s.hashedVerdictKey(k), parse)
+}
+
+func (s *Shard) hashedVerdictKey(plain key) key {
+	sum := sha256.Sum256(plain[prefixSize:])
+	return append(s.rowKey(hashedVerdictRows), sum[:16]...)
+}
+
+// HashVerdicts takes the ids out of the keys of up to limit verdicts, and reports whether any are left.
+func (e *Entry) HashVerdicts(limit int) (left bool, err error) {
+	all := e.shard.rowKey(verdictRows)
+	err = scan(e.shard.store.db, all, all.end(), func(k, value []byte) error {
+		left = limit == 0
+		if left {
+			return io.EOF
+		}
+		limit--
+		e.set(e.shard.hashedVerdictKey(k), value)
+		e.delete(k)
+		return nil
+	})
+	return left, err
 }
 
 // SetVerdict writes what Verdict returns.

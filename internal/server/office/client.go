@@ -128,6 +128,19 @@ func (c *Client) tables(ctx context.Context, query map[string]string) ([]record.
 	return tables, err
 }
 
+// Find looks for ids of a type, which are given by region, or under "" for any.
+func (c *Client) Find(ctx context.Context, typ string, ids map[string][]string) ([]Find, error) {
+	search := Search{Type: typ, Anywhere: ids[""]}
+	for region, ids := range ids {
+		if region != "" {
+			search.In = append(search.In, RegionIDs{region, ids})
+		}
+	}
+	var reply Finds
+	err := c.Do(ctx, Call{Method: http.MethodPost, Path: []string{"find"}, Body: search}, &reply)
+	return reply.Found, err
+}
+
 // Query returns the filter as a call's query.
 func (f Filter) Query() map[string]string {
 	return map[string]string{"region": f.Region, "type": f.Type}

@@ -18,6 +18,8 @@ type importTarget struct{ *sender.Sender }
 
 func (importTarget) Tables() ([]record.Table, error) { return nil, nil }
 
+func (importTarget) Find(string, map[string][]string) ([]importer.Holder, error) { return nil, nil }
+
 // Each import of a changed file meets a fault of another node, once its first rows are saved.
 func TestImportsMergeExactlyOnceThroughFaults(t *testing.T) {
 	const rows, regions, edited = 60_000, 20, 100

@@ -55,7 +55,7 @@ func TestInterface(t *testing.T) {
 		{"records", records}, {"names", oddNames}, {"pages", pages}, {"uploads", uploads}, {"keys", idempotencyKeys}, {"limits", limits},
 		{"empty guards", emptyGuards}, {"atomic uploads", atomicUploads}, {"moves and revisions", moves}, {"calls in the feed", callsInTheFeed},
 		{"previous and appended values", previousAndAppendedValues}, {"both sides of a conflict", bothSidesOfAConflict},
-		{"refused edits", refusedEdits}, {"conflicts", conflicts}, {"feed", feed}, {"groups", groups}, {"consumers", consumers}, // the last two trim
+		{"find", findsIDs}, {"refused edits", refusedEdits}, {"conflicts", conflicts}, {"feed", feed}, {"groups", groups}, {"consumers", consumers}, // the last two trim
 	}
 	ran := 0
 	for _, c := range cases {
@@ -90,6 +90,30 @@ func records(u user) {
 	u.shows(`"changed":0`, "DELETE"+at, "")
 	u.refused("404 not_found", "PATCH"+at, `{"fields":{"x":3}}`)
 	u.refused("404 not_found", "GET"+at, "")
+}
+
+func findsIDs(u user) {
+	for _, id := range []string{"stays", "moves", "goes"} {
+		u.ok("PUT /v1/tables/north/meter/records/"+id, `{"fields":{}}`)
+	}
+	u.ok("POST /v1/tables/north/meter/records/moves/move", `{"to":"south"}`)
+	u.ok("DELETE /v1/tables/north/meter/records/goes", "")
+	const ids = `["stays","moves","goes","never"]`
+	find := func(u user, search, want string) {
+		var got []string
+		for _, f := range get[Finds](u, "POST /v1/find", `{"type":"meter",`+search+`}`).Found {
+			got = append(got, f.ID+" "+f.State+" in "+f.Region)
+		}
+		slices.Sort(got)
+		if strings.Join(got, ", ") != want {
+			u.Errorf("%s: %q", search, got)
+		}
+	}
+	find(u, `"in":[{"region":"north","ids":`+ids+`}]`, "goes deleted in north, moves moved in north, stays present in north")
+	find(u, `"anywhere":`+ids, "goes deleted in north, moves present in south, stays present in north")
+	outsider := u.bed.user(u.T, "outsider", []string{"south/*"}, everything)
+	find(outsider, `"in":[{"region":"north","ids":`+ids+`}],"anywhere":`+ids, "moves present in south")
+	u.refused("413 too_large", "POST /v1/find", `{"type":"meter","anywhere":[`+strings.Repeat(`"a",`, maxFindIDs)+`"a"]}`)
 }
 
 func oddNames(u user) {

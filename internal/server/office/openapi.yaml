@@ -35,6 +35,21 @@ paths:
           description: In order of region and type.
           content: {application/json: {schema: {$ref: "#/components/schemas/Tables"}}}
         default: *refusal
+  /v1/find:
+    post:
+      operationId: findIDs
+      summary: Find which regions have some ids of a type
+      description: >
+        It takes up to 50,000 ids, and looks only in the tables that the token may read. `anywhere` reads every table of the type.
+        It gives at least two of an id's records if there are several, some regions where it was deleted, and none that it has moved out of.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Search"}}}
+      responses:
+        "200":
+          description: In no order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Finds"}}}
+        default: *refusal
   /v1/tables/{region}/{type}/groups:
     parameters: &table [$ref: "#/components/parameters/region", $ref: "#/components/parameters/type"]
     get:
@@ -424,6 +439,32 @@ components:
         tables:
           type: array
           items: {type: object, additionalProperties: false, required: [region, type], properties: {region: {type: string}, type: {type: string}}}
+    Search:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {type: string}
+        in:
+          type: array
+          items: {type: object, additionalProperties: false, required: [region, ids], properties: {region: {type: string}, ids: {type: array, items: {type: string}}}}
+        anywhere: {type: array, items: {type: string}}
+    Finds:
+      type: object
+      additionalProperties: false
+      required: [found]
+      properties:
+        found:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, id, state]
+            properties:
+              region: {type: string}
+              id: {type: string}
+              state: {type: string, enum: [present, moved, deleted]}
+              imported: {type: string, enum: [here, elsewhere], description: 'With `anywhere`, the region that the last import of the record named.'}
     Record:
       type: object
       additionalProperties: false

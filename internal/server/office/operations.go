@@ -24,6 +24,7 @@ type operation[In, Out any] func(context.Context, replica.ShardID, In) (Out, err
 type operations struct {
 	counters    operation[struct{}, store.Counters]
 	tables      operation[tableScope, []Table]
+	search      operation[searchQuery, []Find]
 	record      operation[recordQuery, Record]
 	records     operation[pageQuery, Records]
 	groups      operation[record.Table, Groups]
@@ -44,6 +45,7 @@ func New(router *route.Router, budgets *admission.Control, settings *Settings, m
 	s.operations = operations{
 		counters:        onReplica(router, "counters", func(shard *store.Shard, _ struct{}) (store.Counters, error) { return shard.Counters(), nil }),
 		tables:          onReplica(router, "tables", s.tablesOn),
+		search:          onReplica(router, "search", s.searchOn),
 		record:          onReplica(router, "record", recordOn),
 		records:         onReplica(router, "records", recordsOn),
 		groups:          onReplica(router, "groups", s.groupsOn),

@@ -65,6 +65,7 @@ func (s *Server) endpoints() []endpoint {
 	return []endpoint{
 		{"POST /v1/uploads", s.upload, stagedParameter, requestBytes},
 		{"GET /v1/tables", s.listTables, "region type access", readBytes},
+		{"POST /v1/find", s.find, "", 4 * readBytes},
 		{"GET " + table + "/groups", s.listGroups, "", requestBytes},
 		{"GET " + table + "/groups/{group}", s.readGroup, "from epoch", 4 * readBytes},
 		{"GET " + table + "/records", s.listRecords, "place after limit", readBytes},

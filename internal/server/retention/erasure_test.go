@@ -63,6 +63,15 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 	}
 	site.Write(orders.Region, append(puts, edit(pb.Edit_PUT, "a", secret("deleted from a snapshot")), edit(pb.Edit_PUT, "b", secret("overwritten")),
 		edit(pb.Edit_PUT, "c", secret("lost in a conflict")), devicetest.Edit(pb.Edit_PUT, orders.Type, "d", "", "owner", `"Umbervale"`))...)
+	id := func(what string) string {
+		planted[what] = []byte(rand.Text())
+		return string(planted[what])
+	}
+	plain, imported, moved := id("an id"), id("an imported id"), id("an id that has moved")
+	row := edit(pb.Edit_PUT, imported)
+	row.Import = new(pb.Import)
+	site.Write(orders.Region, edit(pb.Edit_PUT, plain), row, edit(pb.Edit_PUT, moved))
+	site.Write(orders.Region, &pb.Edit{Op: pb.Edit_MOVE, Type: orders.Type, Id: moved, MovedTo: "south"})
 	site.Trim()
 	site.Write(orders.Region, edit(pb.Edit_PUT, "e", secret("deleted from the log")))
 	rival := &pb.Field{Name: "secret", Value: []byte("1"), Seen: new(uint64(0))}
@@ -92,6 +101,8 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 	})
 
 	site.Write(orders.Region, append(deletes, edit(pb.Edit_DELETE, "a"), edit(pb.Edit_DELETE, "d"), edit(pb.Edit_DELETE, "e"))...)
+	site.Write(orders.Region, edit(pb.Edit_DELETE, plain), edit(pb.Edit_DELETE, imported))
+	site.Write("south", edit(pb.Edit_DELETE, moved))
 	config := site.Config("clerk")
 	clerk := office.NewClient(exchange.Options{Addresses: config.Addresses, TLS: config.TLS, Token: config.Token})
 	defer clerk.Close()
@@ -108,6 +119,10 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 			t.Fatalf("still in the files: %q", left)
 		}
 	}
+	if again := site.Write(orders.Region, row); again.Changed != 0 || len(again.Outcomes) > 0 {
+		t.Errorf("the deleted record's row, imported again, gave %v", again)
+	}
+	delete(planted, "an imported id") // which has just been sent again
 	taken := t.TempDir()
 	_, err := backup.Take(site.Ctx, site.Admin(), taken, backup.Options{})
 	must(t, err)

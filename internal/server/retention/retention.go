@@ -83,6 +83,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer reviewing.Wait()
 	reviewing.Go(func() { k.reviewWritten(ctx) })
 	reviewing.Go(func() { k.auditModels(ctx) })
+	reviewing.Go(func() { k.sweepIDs(ctx) })
 	type trimmed struct {
 		at       time.Time
 		logBytes uint64

@@ -9,11 +9,13 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// mover is a node's part in moves between regions. shard/moves.go describes their steps.
+// mover is a node's part in moves between regions. decide/moves.go describes their steps.
 type mover struct {
 	moveGate
-	arrive *Op[*pb.Arrival, *pb.Verdict]
-	locate *Op[*pb.LocateCall, *pb.Location]
+	arrive      *Op[*pb.Arrival, *pb.Verdict]
+	locate      *Op[*pb.LocateCall, *pb.Location]
+	retract     *Op[*pb.Retraction, *pb.Receipt]
+	whereabouts *Op[*pb.WhereaboutsCall, *pb.Whereabouts]
 
 	leavingMu sync.Mutex
 	leaving   map[recordName]int // counts the departures of version 1 clients that this node's leaders are about to commit
@@ -21,6 +23,7 @@ type mover struct {
 
 func (r *Router) registerMoves() {
 	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", r.decideLocation)
+	r.moves.retract, r.moves.whereabouts = OnLeader(r, "move-retract", r.decideRetraction), OnReplica(r, "move-whereabouts", whereabouts)
 	r.moves.leaving = map[recordName]int{}
 }
 
@@ -28,11 +31,16 @@ func (r *Router) registerMoves() {
 func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (receipt *pb.Receipt, err error) {
 	region := m.Submission.Upload.Region
 	// If the record is no longer as the move locked it, the target has given its verdict already, and ignores what it is sent.
-	moving, _, err := source.Get(record.Table{Region: region, Type: m.Type}, m.Id)
+	table := record.Table{Region: region, Type: m.Type}
+	moving, _, err := source.Get(table, m.Id)
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := r.moves.arrive.Call(ctx, r.ShardOf(m.Target), &pb.Arrival{Move: m, Key: []byte(moving.Key), Body: moving.Body})
+	imprints, err := source.Imprints(table, []string{m.Id})
+	if err != nil {
+		return nil, err
+	}
+	verdict, err := r.moves.arrive.Call(ctx, r.ShardOf(m.Target), &pb.Arrival{Move: m, Key: []byte(moving.Key), Body: moving.Body, Imprint: imprints[m.Id]})
 	if err != nil {
 		return nil, err
 	}

@@ -141,6 +141,54 @@ func (w writer) copies(id string) (found []string) {
 	return found
 }
 
+// conflictOf returns the code of a record's conflict, and its lost n.
+func (w writer) conflictOf(region, id string) string {
+	var page struct {
+		Conflicts []struct {
+			Record, Code string
+			Lost         struct{ Fields struct{ N json.Number } }
+		}
+	}
+	must(w.t, json.Unmarshal([]byte(w.Office("/v1/conflicts?region="+region)), &page))
+	for _, c := range page.Conflicts {
+		if c.Record == id {
+			return c.Code + " " + c.Lost.Fields.N.String()
+		}
+	}
+	return ""
+}
+
+// The steps of a version 1 client's move.
+func (w writer) copyTo(id, region string) *pb.Upload {
+	put := order(pb.Edit_PUT, id, "n", "1")
+	put.RequireHash = new(uint64(0))
+	return w.seal(region, false, put)
+}
+
+func (w writer) depart(id, region, to string) *pb.Upload {
+	seen := record.Record{Key: record.MakeKey("", id), Body: record.MakeBody(order(pb.Edit_PUT, id, "n", "1").Fields)}
+	return w.seal(region, false, &pb.Edit{Op: pb.Edit_DELETE, Type: "order", Id: id, SeenPlace: new(""), RequireHash: new(seen.Hash()), MovedTo: to})
+}
+
+func TestAfterARestoreAReleasedMoveLosesItsCopyOnlyToADelete(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 1, Shards: 4})
+	s.Write("a", order(pb.Edit_PUT, "deleted", "n", "1"))
+	s.Write("a", order(pb.Edit_DELETE, "deleted"))
+	authority, err := pki.LoadAuthority(s.Dir())
+	must(t, err)
+	b, err := backup.Take(s.Ctx, s.Admin(), filepath.Join(t.TempDir(), "backup"), backup.Options{Authority: authority})
+	must(t, err)
+	w := newSite(t, localcluster.Options{Nodes: 1, Backup: b}).writer()
+	for id, want := range map[string]string{"deleted": "[]", "made after the backup": "[b=1]"} {
+		w.send(w.copyTo(id, "b"))
+		w.send(w.depart(id, "a", "b"))
+		if got := w.copies(id); fmt.Sprint(got) != want {
+			t.Errorf("the record that was %s is at %q", id, got)
+		}
+	}
+}
+
 func TestMoves(t *testing.T) {
 	s := newSite(t, localcluster.Options{Nodes: 3, Shards: 4})
 	w := s.writer()
@@ -222,16 +270,7 @@ func TestMoves(t *testing.T) {
 		}
 	})
 
-	// The two steps of a version 1 client.
-	copyTo := func(id, region string) *pb.Upload {
-		put := order(pb.Edit_PUT, id, "n", "1")
-		put.RequireHash = new(uint64(0))
-		return w.seal(region, false, put)
-	}
-	depart := func(id, region, to string) *pb.Upload {
-		seen := record.Record{Key: record.MakeKey("", id), Body: record.MakeBody(order(pb.Edit_PUT, id, "n", "1").Fields)}
-		return w.seal(region, false, &pb.Edit{Op: pb.Edit_DELETE, Type: "order", Id: id, SeenPlace: new(""), RequireHash: new(seen.Hash()), MovedTo: to})
-	}
+	copyTo, depart := w.copyTo, w.depart
 	t.Run("released rivals", func(t *testing.T) {
 		for range 5 {
 			id := fresh("a")
@@ -261,6 +300,56 @@ func TestMoves(t *testing.T) {
 				t.Errorf("the record is at %q", got)
 			}
 		}
+	})
+	t.Run("a released move of a deleted record", func(t *testing.T) {
+		for _, changed := range []bool{false, true} {
+			id := fresh("a")
+			s.Write("a", order(pb.Edit_DELETE, id))
+			w.send(copyTo(id, "b"))
+			if changed {
+				s.Write("b", order(pb.Edit_PATCH, id, "n", "77"))
+			}
+			departure := depart(id, "a", "b")
+			w.send(departure)
+			want(t, id, "")
+			if kept := w.conflictOf("b", id); kept != map[bool]string{false: "deleted 1", true: "deleted 77"}[changed] {
+				t.Errorf("the copy is kept as %q", kept)
+			}
+			s.Write("b", order(pb.Edit_PUT, id, "n", "1"))
+			w.send(departure)
+			want(t, id, "b=1")
+		}
+	})
+	t.Run("a released move of a record that a rival has moved and deleted", func(t *testing.T) {
+		id := fresh("a")
+		w.call("a", move(id, "c"))
+		s.Write("c", order(pb.Edit_DELETE, id))
+		w.send(copyTo(id, "b"))
+		w.send(depart(id, "a", "b"))
+		want(t, id, "")
+	})
+	t.Run("a released loser that has changed its copy, and moved it on", func(t *testing.T) {
+		id := fresh("a")
+		w.call("a", move(id, "c"))
+		for _, upload := range []*pb.Upload{copyTo(id, "b"), copyTo(id, "d"), depart(id, "b", "d"), w.seal("d", false, order(pb.Edit_PATCH, id, "n", "5")), depart(id, "a", "b")} {
+			w.send(upload)
+		}
+		want(t, id, "c=1")
+		if kept := w.conflictOf("d", id); kept != "moved 5" {
+			t.Errorf("the copy is kept as %q", kept)
+		}
+	})
+	t.Run("an id is free again once its record has been deleted", func(t *testing.T) {
+		id := fresh("a")
+		w.call("a", move(id, "b"))
+		w.call("b", move(id, "c"))
+		got := []string{outcome(w.call("a", order(pb.Edit_PUT, id, "n", "2")))}
+		s.Write("c", order(pb.Edit_DELETE, id))
+		got = append(got, outcome(w.call("a", order(pb.Edit_PUT, id, "n", "3"))))
+		if fmt.Sprint(got) != "[moved b ]" {
+			t.Errorf("got %q", got)
+		}
+		want(t, id, "a=3")
 	})
 	t.Run("a released move that has lost its target or its source", func(t *testing.T) {
 		id := fresh("a")

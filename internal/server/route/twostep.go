@@ -3,10 +3,12 @@ package route
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
@@ -18,7 +20,8 @@ import (
 
 // A version 1 client moves a record by itself: it puts a copy in the target, and then deletes the original, naming the target.
 // The server cannot tell that put from a create, but it can guard the delete. It lets the original go only while the record is
-// somewhere else. If the delete fails for good, because a rival has moved the record or the writer may not delete it, it takes the copy back.
+// somewhere else. If the delete fails for good, because a rival has moved or deleted the record or the writer may not delete it,
+// it takes the copy back.
 
 const (
 	maxHops          = 16 // of a record's trail through regions
@@ -26,8 +29,9 @@ const (
 )
 
 var (
-	errLeaving = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
-	notArrived = &pb.Error{Code: wire.CodeImpossible, Message: "the record is not in the region that it is said to have moved to, so it stays"}
+	errLeaving     = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
+	errCopyChanged = errors.New("the copy changed while it was being taken back")
+	notArrived     = &pb.Error{Code: wire.CodeImpossible, Message: "the record is not in the region that it is said to have moved to, so it stays"}
 )
 
 type recordName struct{ region, typ, id string }
@@ -81,12 +85,16 @@ func (r *Router) locate(ctx context.Context, region string, d departure) (*pb.Lo
 	return r.moves.locate.Call(ctx, r.ShardOf(region), call)
 }
 
-// follow returns the region that holds a departure's record, on its trail from a region. It returns none if the trail ends or comes to avoid.
+// follow returns the region that holds a departure's record, on its trail from a region. It returns none if the trail comes to avoid,
+// and only the last location if it ends.
 func (r *Router) follow(ctx context.Context, d departure, from, avoid string) (region string, _ *pb.Location, _ error) {
 	for hops := 0; from != "" && from != avoid && hops < maxHops; hops++ {
 		location, err := r.locate(ctx, from, d)
 		if err != nil || location.Here {
 			return from, location, err
+		}
+		if location.MovedTo == "" {
+			return "", location, nil
 		}
 		from = location.MovedTo
 	}
@@ -146,7 +154,7 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 	return done, nil
 }
 
-// retractCopies deletes the copies whose departures have failed for good, if nobody has changed them. A retry of the upload does it again.
+// retractCopies deletes the copies whose departures have failed for good. A retry of the upload sees to those that are left.
 func (r *Router) retractCopies(ctx context.Context, departures []departure, receipts []*pb.Receipt) error {
 	if !r.Leader.Upgraded() {
 		return nil
@@ -160,25 +168,54 @@ func (r *Router) retractCopies(ctx context.Context, departures []departure, rece
 		if code != record.CodePrecondition && code != record.CodeForbidden && code != record.CodeRule {
 			return nil
 		}
-		source := d.upload.Upload.Region
-		original, _, err := r.follow(ctx, d, source, d.Target)
-		// A client whose original has only changed sends the changes after the copy, and then departs again.
-		if err != nil || original == "" || original == source && code == record.CodePrecondition {
-			return err
-		}
-		copied, err := r.locate(ctx, d.Target, d)
-		if err != nil || !copied.Here || copied.HashAtSeenPlace != *d.SeenHash {
-			return err
-		}
-		retraction := &pb.Edit{Op: pb.Edit_DELETE, Type: d.Type, Id: d.ID, SeenPlace: &copied.Place, RequireHash: &copied.Hash, MovedTo: original}
-		upload, _, err := wire.SealUpload(d.Target, 0, []*pb.Edit{retraction})
-		if err != nil {
-			return err
-		}
-		s := d.upload.Submission
-		_, err = r.Upload(ctx, r.ShardOf(d.Target), []*pb.Submission{{Device: s.Device, Machine: s.Machine, User: s.User, Claims: s.Claims, Upload: upload}})
-		return err
+		return r.retractCopy(ctx, d, code)
 	})
+}
+
+func (r *Router) retractCopy(ctx context.Context, d departure, code string) error {
+	source := d.upload.Upload.Region
+	original, end, err := r.follow(ctx, d, source, d.Target)
+	// Deletes before release 0.3.0 left no tombstone. Without one, a restore may have lost the original, and the copy is then the record.
+	deleted := original == "" && end != nil && (end.Deleted || r.Cluster.Charter().Epoch == 1 && code == record.CodePrecondition)
+	// A client whose original has only changed sends the changes after the copy, and then departs again.
+	if err != nil || original == "" && !deleted || original == source && code == record.CodePrecondition {
+		return err
+	}
+	holder, copied, err := r.follow(ctx, d, d.Target, source)
+	if err != nil || holder == "" || holder == original || !auth.ScopesCover(d.upload.WriteScopes, holder, d.Type) {
+		return err
+	}
+	edit := &pb.Edit{Op: pb.Edit_DELETE, Type: d.Type, Id: d.ID, SeenPlace: &copied.Place, RequireHash: &copied.Hash, MovedTo: original}
+	upload, _, err := wire.SealUpload(holder, 0, []*pb.Edit{edit})
+	if err != nil {
+		return err
+	}
+	s := d.upload.Submission
+	receipt, err := r.moves.retract.Call(ctx, r.ShardOf(holder), &pb.Retraction{
+		Submission: &pb.Submission{Device: s.Device, Machine: s.Machine, User: s.User, Claims: s.Claims, Upload: upload},
+		Departure:  xxhash.Sum64String(fmt.Sprintf("%q %q %q %d %d %d", source, d.Type, d.ID, s.Upload.Writer, s.Upload.Sequence, *d.SeenHash)),
+		// Someone who saw both may have deleted the original as the spare one.
+		KeepsValues: deleted || copied.HashAtSeenPlace != *d.SeenHash,
+	})
+	if err == nil && rejectionOf(receipt, 0) == record.CodePrecondition {
+		return errCopyChanged
+	}
+	return err
+}
+
+func (r *Router) decideRetraction(ctx context.Context, local *Local, call *pb.Retraction) (*pb.Receipt, error) {
+	uploads, release, err := r.Leader.Decode(ctx, []*pb.Submission{call.Submission})
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	uploads[0].Alone = true
+	uploads[0].LivesOn(0) // no rule against deletes may leave two records
+	receipts, err := r.Commit(ctx, local, uploads, func(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) { return b.Retract(u, call) })
+	if err != nil {
+		return nil, err
+	}
+	return receipts[0], nil
 }
 
 // rejectionOf returns the code with which an edit or its whole upload was refused, or "".

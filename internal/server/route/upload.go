@@ -85,6 +85,9 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 	if err := r.referFor(ctx, uploads); err != nil {
 		return nil, err
 	}
+	if err := r.freeIDs(ctx, local, uploads); err != nil {
+		return nil, err
+	}
 	departures := departuresOf(uploads)
 	if len(departures) == 0 {
 		return r.commitPastMoves(ctx, local, uploads, decide)

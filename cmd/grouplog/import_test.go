@@ -1,0 +1,62 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/grouplog/grouplog/internal/lab/doctest"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+)
+
+// importTools gives load its rows as arguments, and where lists every record.
+const importTools = `$ load() { printf '%s\n' id,area,status,note $1 | grouplog import - --type order --region-column area "${@:2}" 2>&1 | grep -v '^regions'; }
+$ where() { grouplog export --format csv 2> /dev/null | tail -n +2 | cut -d, -f1,3,6- | sort | paste -sd' '; }
+`
+
+func TestAnImportRevivesNoDeletedRecord(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ for id in 1 2; do grouplog office put north order $id '{"status":"open"}'; done > /dev/null
+$ grouplog export all.jsonl > /dev/null 2>&1 && grouplog office delete north order 1 > /dev/null && grouplog office delete north order 2 > /dev/null
+$ grouplog import all.jsonl
+2 rows: 0 written, ... 2 with conflicts, 0 rejected...
+$ load 1,north,open,
+1 rows: 0 written, ...
+$ load 2,south,open, --ids unique
+line 2: its record was deleted in the region "north": --overwrite brings it back...
+$ where
+$ grouplog import all.jsonl --overwrite
+2 rows: 2 written, ...
+`)
+}
+
+func TestARowWhoseRegionHasChangedMakesNoSecondRecord(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ load '1,north,open,a 2,north,open,b'
+2 rows: 2 written, 0 unchanged, 0 rejected
+$ grouplog office patch north order 1 '{"note":"edited"}' > /dev/null
+$ load '1,south,done,a 2,north,open,b 3,south,open,c'
+line 2: the id "1" is in the region "north": give --ids unique if the row is that record, or --ids per-region if it is another
+3 rows: 1 written, 1 unchanged, 1 rejected
+grouplog: 1 of 3 rows were rejected
+$ load 1,south,done,a --ids unique; where
+1 rows: 1 written, 0 unchanged, 1 moved from other regions, 0 rejected
+north,2,2,b,open south,1,1,edited,done south,3,3,c,open
+$ load 1,north,open,a
+line 2: the id "1" is in the region "south": ...
+$ load 1,north,open,a --ids unique; where
+1 rows: 1 written, 0 unchanged, 1 moved from other regions, 0 rejected
+north,1,1,edited,open north,2,2,b,open south,3,3,c,open
+$ grouplog office move north order 2 west > /dev/null
+$ load 2,north,open,b --ids unique
+1 rows: 0 written, 0 unchanged, 1 kept as others have edited them, 0 rejected
+$ load 2,south,open,b --ids unique
+line 2: another writer has moved its record to the region "west": ...
+$ load 2,west,done,b
+1 rows: 1 written, 0 unchanged, 0 rejected
+$ load '3,east,open,x 3,south,open,c'; load 3,west,open,y; load 1,east,open,z --ids per-region
+2 rows: 1 written, 1 unchanged, 0 rejected
+1 rows: 1 written, 0 unchanged, 0 rejected
+1 rows: 1 written, 0 unchanged, 0 rejected
+$ where
+east,1,1,z,open east,3,3,x,open north,1,1,edited,open south,3,3,c,open west,2,2,b,done west,3,3,y,open
+`)
+}

@@ -1,0 +1,240 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A row whose region has changed looks like a new record there. It also looks like a row of a file whose ids start afresh in each region.
+// So before a row creates a record, the other regions are searched for its id, and one that is found there needs the user's word.
+
+// What Mapping.IDs may say of a type's ids.
+const (
+	IDsUnique    = "unique"     // a row whose id is in another region moves that record
+	IDsPerRegion = "per-region" // it is another record
+)
+
+// Rows wait together, since a search costs a barrier in each shard, and a pass over each table.
+const (
+	searchRows  = 50_000
+	searchBytes = 32 << 20
+	movesAtOnce = 256
+)
+
+// Holder is a region that knows an id. State and Imported are as the office's search gives them.
+type Holder struct{ Region, ID, State, Imported string }
+
+// waiting is a good row that has not joined a batch.
+type waiting struct {
+	table *table
+	put
+	from  origin
+	index int64 // among the file's rows
+
+	leftOwn bool   // its record has moved out of the row's region
+	holder  Holder // of the same id elsewhere
+}
+
+// waitList is rows in the file's order.
+type waitList struct {
+	rows  []waiting
+	bytes int
+}
+
+func (l *waitList) add(w waiting) {
+	// A row must not keep its whole chunk in memory.
+	w.encoded, w.from.raw = slices.Clone(w.encoded), slices.Clone(w.from.raw)
+	l.rows, l.bytes = append(l.rows, w), l.bytes+len(w.encoded)+len(w.from.raw)
+}
+
+// take empties the list if it is full, or if the file has ended.
+func (l *waitList) take(end bool) (rows []waiting) {
+	if end || len(l.rows) >= searchRows || l.bytes >= searchBytes {
+		rows, *l = l.rows, waitList{}
+	}
+	return rows
+}
+
+// regionCheck is the rows at each step of the check.
+type regionCheck struct {
+	storedTypes map[string]bool // that had a table when the import began
+	unchecked   waitList        // may be in their own region
+	unknown     waitList        // are not, and may be in another
+	disputed    waitList        // are, unless the rest of the file has a row for that record too
+}
+
+// needsCheck reports whether a row's region may have changed.
+func (c *collector) needsCheck(t *table) (bool, error) {
+	if m := &c.options.Mapping; m.IDs == IDsPerRegion || m.IDs == "" && m.RegionColumn == "" && m.Region != "" {
+		return false, nil
+	}
+	if c.check.storedTypes == nil {
+		if err := c.regions.readStored(); err != nil {
+			return false, err
+		}
+		c.check.storedTypes = map[string]bool{}
+		for stored := range c.regions.stored {
+			c.check.storedTypes[stored.Type] = true
+		}
+	}
+	return c.check.storedTypes[t.Type], nil
+}
+
+// firstWaiting returns the index of the first row that has not joined a batch.
+func (c *collector) firstWaiting() int64 {
+	first := c.counts.Rows
+	for _, list := range []waitList{c.check.unchecked, c.check.unknown, c.check.disputed} {
+		if len(list.rows) > 0 {
+			first = min(first, list.rows[0].index)
+		}
+	}
+	return first
+}
+
+func (c *collector) pass(w *waiting) { c.batches.add(w.table, &w.put, w.from, w.index) }
+
+// checkRegions takes each full list of rows a step further, or at the file's end all of them to the last.
+func (c *collector) checkRegions(ctx context.Context, end bool) error {
+	err := c.search(c.check.unchecked.take(end), false, func(w *waiting, holders []Holder) {
+		own := slices.IndexFunc(holders, func(h Holder) bool { return h.Region == w.table.Region })
+		if own >= 0 && holders[own].State != "moved" {
+			c.pass(w)
+			return
+		}
+		w.leftOwn = own >= 0
+		c.check.unknown.add(*w)
+	})
+	if err != nil {
+		return err
+	}
+	err = c.search(c.check.unknown.take(end), true, func(w *waiting, holders []Holder) {
+		w.holder = formerHome(w, holders)
+		if w.holder.Region == "" || c.listsToo(w) {
+			c.pass(w)
+		} else {
+			c.check.disputed.add(*w)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return c.settle(ctx, c.check.disputed.take(end))
+}
+
+// search looks for the rows' ids, in their own regions or anywhere, and visits the rows in order.
+func (c *collector) search(all []waiting, anywhere bool, visit func(*waiting, []Holder)) error {
+	type name struct{ typ, id string }
+	for rows := range slices.Chunk(all, searchRows) {
+		wanted, found := map[string]map[string][]string{}, map[name][]Holder{} // by type and region
+		for _, w := range rows {
+			region := w.table.Region
+			if anywhere {
+				region = ""
+			} else if !c.regions.stored[w.table.Table] {
+				continue
+			}
+			if wanted[w.typ] == nil {
+				wanted[w.typ] = map[string][]string{}
+			}
+			wanted[w.typ][region] = append(wanted[w.typ][region], w.id)
+		}
+		for typ, ids := range wanted {
+			holders, err := c.options.Sender.Find(typ, ids)
+			if err != nil {
+				return fmt.Errorf("look for the rows' ids in other regions, which --ids %s leaves out: %w", IDsPerRegion, err)
+			}
+			for _, h := range holders {
+				found[name{typ, h.ID}] = append(found[name{typ, h.ID}], h)
+			}
+		}
+		for i := range rows {
+			visit(&rows[i], found[name{rows[i].typ, rows[i].id}])
+		}
+	}
+	return nil
+}
+
+// formerHome returns the region that a row's record may have been in until now, if there is one. An id that has two records shows that ids repeat.
+func formerHome(w *waiting, holders []Holder) Holder {
+	present := slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.State != "present" })
+	switch {
+	case len(holders) == 0 || len(present) > 1 || slices.ContainsFunc(holders, func(h Holder) bool { return h.Region == w.table.Region }):
+		return Holder{}
+	case w.leftOwn && (len(present) == 0 || present[0].Imported != "here"):
+		return Holder{} // another writer has moved it, and no file has named its new region: the server keeps that
+	case len(present) == 1:
+		return present[0]
+	}
+	return holders[0]
+}
+
+// listsToo reports whether the file has had a row for the holder's record as well.
+func (c *collector) listsToo(w *waiting) bool {
+	other := c.tables[record.Table{Region: w.holder.Region, Type: w.typ}]
+	if other == nil {
+		return false
+	}
+	_, listed := other.ids[c.idKey(&w.put)]
+	return listed
+}
+
+// settle moves the rows' records to their new regions, or rejects the rows.
+func (c *collector) settle(ctx context.Context, rows []waiting) error {
+	refusals := make([]error, len(rows))
+	moves, ctx := errgroup.WithContext(ctx)
+	moves.SetLimit(movesAtOnce)
+	for i := 0; i < len(rows) && ctx.Err() == nil; i++ {
+		switch w := &rows[i]; {
+		case c.listsToo(w):
+		case c.options.IDs != IDsUnique:
+			refusals[i] = fmt.Errorf("the id %q is %s the region %q: give --ids %s if the row is that record, or --ids %s if it is another",
+				w.id, map[string]string{"present": "in", "deleted": "that of a deleted record of"}[w.holder.State], w.holder.Region, IDsUnique, IDsPerRegion)
+		case w.holder.State == "deleted" && c.options.Overwrite:
+		case w.holder.State == "deleted":
+			refusals[i] = fmt.Errorf("its record was deleted in the region %q: --overwrite brings it back", w.holder.Region)
+		case w.holder.Imported == "elsewhere" && !c.options.Overwrite:
+			refusals[i] = fmt.Errorf("another writer has moved its record to the region %q: --overwrite moves it again", w.holder.Region)
+		default:
+			moves.Go(func() (err error) {
+				refusals[i], err = c.move(w)
+				return err
+			})
+		}
+	}
+	if err := errors.Join(ctx.Err(), moves.Wait()); err != nil {
+		return err
+	}
+	for i := range rows {
+		if refusals[i] == nil {
+			c.pass(&rows[i])
+			continue
+		}
+		c.batches.withhold(rows[i].index)
+		if err := c.rejects.add(&row{number: rows[i].from.number, raw: rows[i].from.raw}, refusals[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collector) move(w *waiting) (refusal, _ error) {
+	receipt, err := c.options.Sender.Do(w.holder.Region, []*pb.Edit{{Op: pb.Edit_MOVE, Type: w.typ, Id: w.id, MovedTo: w.table.Region}})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(receipt.Outcomes) == 0:
+		c.batches.moved.Add(1)
+		return nil, nil
+	case receipt.Outcomes[0].Rejection != nil:
+		return fmt.Errorf("its record cannot be moved from the region %q: %w", w.holder.Region, wire.ErrorOf(receipt.Outcomes[0].Rejection)), nil
+	}
+	return fmt.Errorf("its record left the region %q during the import", w.holder.Region), nil
+}

@@ -1,0 +1,71 @@
+package decide
+
+import (
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A delete leaves a tombstone, so that no import or two-step move brings its record back. Other rows can outlive the record under its id:
+// its imprints, and the redirects in the regions that it has passed through. Those are replaced by tombstones later.
+
+func (b *Batch) setTombstone(table record.Table, id string) {
+	b.Entry.SetTombstone(table, id, nil)
+	put(&b.tombstones, table, append(b.tombstones[table], id))
+}
+
+// tombstonesOf returns those of these ids that have a tombstone, the batch's own included.
+func (b *Batch) tombstonesOf(table record.Table, ids ...string) (map[string][]byte, error) {
+	found := map[string][]byte{}
+	stored, err := b.Shard.HasTombstones(table)
+	if stored {
+		found, err = b.Shard.Tombstones(table, store.HashIDs(ids...))
+	}
+	for _, id := range b.tombstones[table] {
+		found[id] = []byte{}
+	}
+	return found, err
+}
+
+// Remnant is an id whose record has been deleted, here or in the region that it went on to from MovedTo.
+type Remnant struct{ ID, MovedTo string }
+
+// Forget replaces the rows that hold these ids by tombstones, but for ids that have been used again. Its job must run alone.
+func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
+	ids := make([]string, len(remnants))
+	for i, r := range remnants {
+		ids[i] = r.ID
+	}
+	imprints, err := b.Shard.Imprints(table, ids)
+	if err != nil {
+		return err
+	}
+	locations, err := b.Shard.Locations(table, ids)
+	if err != nil {
+		return err
+	}
+	for _, r := range remnants {
+		last, err := parseImprint(imprints[r.ID])
+		if err != nil {
+			return err
+		}
+		if locations[r.ID] != (store.Location{MovedTo: r.MovedTo}) || last == nil && r.MovedTo == "" {
+			continue
+		}
+		b.Entry.SetLocation(table, r.ID, store.Location{})
+		b.Entry.DeleteImprint(table, r.ID)
+		b.Entry.SetTombstone(table, r.ID, last.rowSum())
+	}
+	return nil
+}
+
+// Creates returns, by table, the ids that the upload would create records under if they were free and had no redirect.
+func (u *Upload) Creates() (ids map[record.Table][]string) {
+	for i, e := range u.edits {
+		if e.Op == pb.Edit_PUT && e.Import == nil && e.GetSeenHash() == 0 && u.prepared[i].hint == "" && u.rejections[i] == nil {
+			table := record.Table{Region: u.Upload.Region, Type: e.Type}
+			put(&ids, table, append(ids[table], e.Id))
+		}
+	}
+	return ids
+}

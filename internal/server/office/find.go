@@ -1,0 +1,186 @@
+package office
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+)
+
+const (
+	maxFindIDs = 50_000
+	// Ids may repeat in thousands of regions, so a search for one ends with this many records, and a few shards are asked at a time.
+	enoughRecords, searchedAtOnce = 2, 8
+)
+
+// Search asks which regions have some ids of a type.
+type Search struct {
+	Type     string      `json:"type"`
+	In       []RegionIDs `json:"in,omitzero"`
+	Anywhere []string    `json:"anywhere,omitzero"`
+}
+
+// RegionIDs is ids to look for in one region.
+type RegionIDs struct {
+	Region string   `json:"region"`
+	IDs    []string `json:"ids"`
+}
+
+// Finds is what a Search has found, in no order.
+type Finds struct {
+	Found []Find `json:"found"`
+}
+
+// Find is an id that a region knows.
+type Find struct {
+	Region string `json:"region"`
+	ID     string `json:"id"`
+	State  string `json:"state"` // present, moved or deleted
+	// Imported is here or elsewhere, for a record that was found anywhere and has been imported: where its last row put it.
+	Imported string `json:"imported,omitzero"`
+}
+
+type searchQuery struct {
+	Search
+	Token string
+}
+
+func (s *Server) find(ctx context.Context, r *request) (any, error) {
+	var search Search
+	if err := r.decode(&search); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(checkName("type", search.Type), s.cluster.RequireCurrent()); err != nil {
+		return nil, err
+	}
+	count, byShard := len(search.Anywhere), map[replica.ShardID][]RegionIDs{}
+	for _, in := range search.In {
+		shard := s.router.ShardOf(in.Region)
+		count, byShard[shard] = count+len(in.IDs), append(byShard[shard], in)
+	}
+	if count > maxFindIDs {
+		return nil, wire.Refuse(wire.CodeTooLarge, "a search may name at most %d ids", maxFindIDs)
+	}
+	ask := func(ctx context.Context, shard replica.ShardID, anywhere []string) ([]Find, error) {
+		if len(anywhere)+len(byShard[shard]) == 0 {
+			return nil, nil
+		}
+		return s.search(ctx, shard, searchQuery{Search{search.Type, byShard[shard], anywhere}, r.token})
+	}
+	reply, records := Finds{Found: []Find{}}, map[string]int{}
+	for shards := range slices.Chunk(s.router.Shards(), searchedAtOnce) {
+		search.Anywhere = slices.DeleteFunc(search.Anywhere, func(id string) bool { return records[id] >= enoughRecords })
+		found, err := onEach(ctx, shards, ask, search.Anywhere)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range slices.Concat(found...) {
+			if f.State == "present" && len(search.Anywhere) > 0 {
+				records[f.ID]++
+			}
+			reply.Found = append(reply.Found, f)
+		}
+	}
+	return reply, nil
+}
+
+func (s *Server) searchOn(shard *store.Shard, q searchQuery) (all []Find, _ error) {
+	shows, err := s.open(tableScope{Filter: Filter{Type: q.Type}, Token: q.Token})
+	if err != nil {
+		return nil, err
+	}
+	for _, in := range q.In {
+		if shows(in.Region, q.Type) {
+			found, err := findIn(shard, record.Table{Region: in.Region, Type: q.Type}, in.IDs)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, found...)
+		}
+	}
+	if len(q.Anywhere) == 0 {
+		return all, nil
+	}
+	tables, err := shard.Tables()
+	if err != nil {
+		return nil, err
+	}
+	found, err := findAnywhere(shard, slices.DeleteFunc(tables, func(t record.Table) bool { return !shows(t.Region, t.Type) }), q.Anywhere)
+	return append(all, found...), err
+}
+
+func findIn(shard *store.Shard, t record.Table, ids []string) (found []Find, _ error) {
+	locations, err := shard.Locations(t, ids)
+	if err != nil {
+		return nil, err
+	}
+	var missing []string
+	for _, id := range slices.Compact(ids) {
+		switch location, known := locations[id]; {
+		case location.Exists:
+			found = append(found, Find{Region: t.Region, ID: id, State: "present"})
+		case known:
+			found = append(found, Find{Region: t.Region, ID: id, State: "moved"})
+		default:
+			missing = append(missing, id)
+		}
+	}
+	tombstones, err := shard.Tombstones(t, store.HashIDs(missing...))
+	if err != nil {
+		return nil, err
+	}
+	// Before release 0.3.0 a delete left no tombstone.
+	imprints, err := shard.Imprints(t, missing)
+	for _, id := range missing {
+		if tombstones[id] != nil || imprints[id] != nil {
+			found = append(found, Find{Region: t.Region, ID: id, State: "deleted"})
+		}
+	}
+	return found, err
+}
+
+// findAnywhere gives each id's first records in these tables, and its first tombstone.
+func findAnywhere(shard *store.Shard, tables []record.Table, ids []string) (found []Find, _ error) {
+	slices.Sort(ids)
+	hashed, records, deleted := store.HashIDs(ids...), map[string]int{}, map[string]bool{}
+	for _, t := range tables {
+		locations, err := shard.Locations(t, ids)
+		if err != nil {
+			return nil, err
+		}
+		var present []string
+		for id, location := range locations {
+			if location.Exists && records[id] < enoughRecords {
+				present, records[id] = append(present, id), records[id]+1
+			}
+		}
+		imprints, err := shard.Imprints(t, present)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range present {
+			f := Find{Region: t.Region, ID: id, State: "present"}
+			if decide.ImportedElsewhere(imprints[id]) {
+				f.Imported = "elsewhere"
+			} else if imprints[id] != nil {
+				f.Imported = "here"
+			}
+			found = append(found, f)
+		}
+		tombstones, err := shard.Tombstones(t, hashed)
+		if err != nil {
+			return nil, err
+		}
+		for id := range tombstones {
+			if _, known := locations[id]; !known && !deleted[id] {
+				found, deleted[id] = append(found, Find{Region: t.Region, ID: id, State: "deleted"}), true
+			}
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,41 @@
+package retention
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/route"
+)
+
+// sweptRow holds the time of a shard's last sweep of ids.
+const sweptRow = "ids-swept"
+
+// sweepIDs has deleted records' ids taken out of the rows that outlive them. A sweep reads all of a shard's ids, so it runs only
+// as often as it takes for them to leave with the log.
+func (k *Keeper) sweepIDs(ctx context.Context) {
+	looked := time.Now()
+	k.every(ctx, reviewPeriod, "could not sweep the ids of deleted records, and will try again", func(policy Policy) error {
+		if time.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !k.router.Cluster.Current() {
+			return nil
+		}
+		looked = time.Now()
+		return k.eachLed(func(_ replica.ShardID, local *route.Local) error {
+			var swept timestamppb.Timestamp
+			if _, err := local.Row(sweptRow, &swept); err != nil || time.Since(swept.AsTime()).Abs() < policy.MaxAge/2 {
+				return err
+			}
+			began := timestamppb.New(time.Now())
+			if err := k.router.SweepIDs(ctx, local); err != nil {
+				return err
+			}
+			return local.Do(ctx, decide.Job{Decide: func(b *decide.Batch) error {
+				b.Entry.SetRow(sweptRow, began)
+				return nil
+			}})
+		})
+	})
+}

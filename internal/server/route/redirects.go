@@ -1,0 +1,140 @@
+package route
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A record that moves leaves a redirect under its id. The region that later deletes it does not know of those, so each is
+// checked from its own side: when an upload would use the id again, and in a sweep.
+
+// idsAtOnce bounds a lookup in another shard, and a job that all of a shard's regions wait for.
+const idsAtOnce = 1000
+
+func whereabouts(_ context.Context, local *Local, call *pb.WhereaboutsCall) (*pb.Whereabouts, error) {
+	found, err := local.Locations(record.Table{Region: call.Region, Type: call.Type}, call.Ids)
+	reply := &pb.Whereabouts{MovedTo: map[string]string{}}
+	for id, location := range found {
+		reply.MovedTo[id] = location.MovedTo
+	}
+	return reply, err
+}
+
+// forgetDeadRedirects follows a table's redirects, given by id, and drops those that lead to no record.
+func (r *Router) forgetDeadRedirects(ctx context.Context, local *Local, table record.Table, redirects map[string]string) error {
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(redirects)), idsAtOnce) {
+		var dead []decide.Remnant
+		trails := map[string][]string{} // by the region to ask next
+		for _, id := range ids {
+			trails[redirects[id]] = append(trails[redirects[id]], id)
+		}
+		for range maxHops {
+			next := map[string][]string{}
+			for region, ids := range trails {
+				reply, err := r.moves.whereabouts.Call(ctx, r.ShardOf(region), &pb.WhereaboutsCall{Region: region, Type: table.Type, Ids: ids})
+				if err != nil {
+					return err
+				}
+				for _, id := range ids {
+					if to, known := reply.MovedTo[id]; !known {
+						dead = append(dead, decide.Remnant{ID: id, MovedTo: redirects[id]})
+					} else if to != "" && to != table.Region {
+						next[to] = append(next[to], id)
+					}
+				}
+			}
+			trails = next
+		}
+		if err := forget(ctx, local, table, dead); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func forget(ctx context.Context, local *Local, table record.Table, remnants []decide.Remnant) error {
+	if len(remnants) == 0 {
+		return nil
+	}
+	return local.Do(ctx, decide.Job{Region: table.Region, Alone: true, Decide: func(b *decide.Batch) error { return b.Forget(table, remnants) }})
+}
+
+// freeIDs lets the uploads create records under ids whose earlier records have moved away and been deleted.
+func (r *Router) freeIDs(ctx context.Context, local *Local, uploads []*decide.Upload) error {
+	if !r.Cluster.Current() {
+		return nil
+	}
+	for _, u := range uploads {
+		for table, ids := range u.Creates() {
+			found, err := local.Locations(table, ids)
+			redirects := map[string]string{}
+			for id, location := range found {
+				if !location.Exists {
+					redirects[id] = location.MovedTo
+				}
+			}
+			if err == nil {
+				err = r.forgetDeadRedirects(ctx, local, table, redirects)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// SweepIDs takes the ids of deleted records out of the rows that have outlived them, in a shard that this node leads.
+// Cluster.Current must be true.
+func (r *Router) SweepIDs(ctx context.Context, local *Local) error {
+	tables, err := local.Tables()
+	for i := 0; i < len(tables) && err == nil; i++ {
+		err = r.sweepTable(ctx, local, tables[i])
+	}
+	for left := true; left && err == nil; {
+		err = local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) (err error) {
+			left, err = b.Entry.HashVerdicts(idsAtOnce)
+			return err
+		}})
+	}
+	return err
+}
+
+func (r *Router) sweepTable(ctx context.Context, local *Local, table record.Table) error {
+	for after, more := "", true; more; {
+		redirects, last, err := local.Redirects(table, after, idsAtOnce)
+		if err == nil {
+			err = r.forgetDeadRedirects(ctx, local, table, redirects)
+		}
+		if err != nil {
+			return err
+		}
+		after, more = last, len(redirects) == idsAtOnce
+	}
+	for after := ""; ctx.Err() == nil; {
+		ids, err := local.ImportedIDs(table, after, idsAtOnce)
+		if err != nil || len(ids) == 0 {
+			return err
+		}
+		after = ids[len(ids)-1]
+		found, err := local.Locations(table, ids)
+		if err != nil {
+			return err
+		}
+		var gone []decide.Remnant
+		for _, id := range ids {
+			if _, known := found[id]; !known {
+				gone = append(gone, decide.Remnant{ID: id})
+			}
+		}
+		if err := forget(ctx, local, table, gone); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
