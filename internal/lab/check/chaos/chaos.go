@@ -138,7 +138,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		Binary: r.Server, Dir: r.clusterDir(), Backup: r.backup, Nodes: r.Servers, Relays: len(r.seats) - r.Servers, Shards: 2, Copies: r.copies,
 		Memory: "192MiB", Partitionable: true, Machines: r.Machines,
 		Node: func(node int) localcluster.NodeOptions {
-			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment()}
+			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment(node)}
 		},
 	}
 	if r.copies < r.Servers {
