@@ -110,9 +110,8 @@ func DecodeUploadWithin(upload *pb.Upload, fits func(bytes int) bool) (*DecodedU
 	if err := record.CheckName("region", upload.Region); err != nil {
 		return nil, Refuse(CodeMalformed, "%v", err)
 	}
-	content, err := upload.Content, error(nil)
+	content, err, borrowed := upload.Content, error(nil), true
 	if upload.Compressed {
-		// Decoding the edits copies what it keeps.
 		scratch := uploadScratch.Get().(*[128 << 10]byte)
 		defer uploadScratch.Put(scratch)
 		content, err = smallUploadDecoder.DecodeAll(upload.Content, scratch[:0])
@@ -121,6 +120,7 @@ func DecodeUploadWithin(upload *pb.Upload, fits func(bytes int) bool) (*DecodedU
 				return nil, ErrNoRoom
 			}
 			content, err = uploadDecoder.DecodeAll(upload.Content, nil)
+			borrowed = false
 		}
 	}
 	if len(content) > MaxUploadSize || errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded) {
@@ -129,18 +129,22 @@ func DecodeUploadWithin(upload *pb.Upload, fits func(bytes int) bool) (*DecodedU
 	if err != nil {
 		return nil, Refuse(CodeMalformed, "the upload does not decompress: %v", err)
 	}
-	edits, calls, fields := countParts(content)
-	if edits > MaxUploadEdits || calls > MaxUploadEdits || fields > maxUploadFields {
+	n := countParts(content)
+	if n.edits > MaxUploadEdits || n.calls > MaxUploadEdits || n.fields > maxUploadFields {
 		return nil, Refuse(CodeTooLarge, "an upload may hold at most %d edits and %d fields", MaxUploadEdits, maxUploadFields)
 	}
-	if !fits(3*len(content) + edits*editMemory + calls*callMemory + min(fields, maxDecodedFields)*fieldMemory) {
+	if !fits(3*len(content) + n.edits*editMemory + n.calls*callMemory + min(n.fields, maxDecodedFields)*fieldMemory) {
 		return nil, ErrNoRoom
 	}
-	t := &DecodedUpload{EditList: new(pb.EditList), Sum: xxhash.Sum64(content)}
-	if fields > maxDecodedFields {
+	t := &DecodedUpload{Sum: xxhash.Sum64(content)}
+	switch {
+	case n.fields > maxDecodedFields:
+		t.EditList = new(pb.EditList)
 		err = t.outline(content)
-	} else {
-		err = decoding.Unmarshal(content, t.EditList)
+	case borrowed:
+		t.EditList, err = parseList(slices.Clone(content), n, upload.Types)
+	default:
+		t.EditList, err = parseList(content, n, upload.Types)
 	}
 	if err != nil {
 		return nil, Refuse(CodeMalformed, "the upload does not decode: %v", err)
@@ -175,19 +179,21 @@ const (
 // What one decoded part takes besides its text, with the leader's notes on it.
 const editMemory, callMemory, fieldMemory = 500, 80, 140
 
+type partCounts struct{ edits, calls, fields int }
+
 // countParts counts before decoding, because two bytes of an empty message decode to a hundred.
-func countParts(content []byte) (edits, calls, fields int) {
+func countParts(content []byte) (n partCounts) {
 	EachField(content, func(number protowire.Number, part []byte) {
 		if number != listEdits {
-			calls++
+			n.calls++
 			return
 		}
-		edits++
+		n.edits++
 		EachField(part, func(number protowire.Number, _ []byte) {
 			if number == editFields || number == editRequire {
-				fields++
+				n.fields++
 			}
 		})
 	})
-	return edits, calls, fields
+	return n
 }

@@ -57,13 +57,21 @@ func EachOutcome(outcomes []*pb.Outcome) iter.Seq[*pb.Outcome] {
 // EachField visits the length-delimited fields of an encoded message, up to the first malformed one.
 func EachField(message []byte, visit func(protowire.Number, []byte)) {
 	for len(message) > 0 {
-		number, kind, size := protowire.ConsumeField(message)
+		number, kind, size := protowire.ConsumeTag(message)
+		if size < 0 {
+			return
+		}
+		var value []byte
+		message = message[size:]
+		if kind == protowire.BytesType {
+			value, size = protowire.ConsumeBytes(message)
+		} else {
+			size = protowire.ConsumeFieldValue(number, kind, message)
+		}
 		if size < 0 {
 			return
 		}
 		if kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(message)
-			value, _ := protowire.ConsumeBytes(message[tag:])
 			visit(number, value)
 		}
 		message = message[size:]
