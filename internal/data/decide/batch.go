@@ -135,7 +135,7 @@ func (b *Batch) find(t *tableDraft, u *Upload, edit int, where *store.Location) 
 
 func (b *Batch) findAt(t *tableDraft, key record.Key) (recordState, error) {
 	g := b.group(t, t.GroupAt(key))
-	found, err := b.Shard.Find(t.Table, g.stored, key)
+	found, err := b.Shard.Find(t.Table, g.stored, key, nil)
 	return recordState{Current: store.CurrentOf(found), group: g}, err
 }
 

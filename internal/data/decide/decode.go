@@ -29,6 +29,7 @@ type Upload struct {
 	sum        uint64 // that names the upload
 	contentSum uint64
 	refusal    error
+	arena      *record.Arena // of a small upload
 
 	records    *reservation // for the records that deciding holds; nil if there is no limit
 	heldBefore int          // of that, by the caller's earlier uploads in this batch
@@ -48,6 +49,9 @@ type preparedEdit struct {
 	livesOn     bool     // a delete only ends a move, so no rule applies
 }
 
+// An arena frees nothing before its upload ends, and what it holds beyond the records is not counted. So only a small upload has one.
+const mostArenaEdits, arenaBytesEach = 256, 2 << 10
+
 // Decode prepares a submission for Batch.Upload.
 func Decode(s *pb.Submission) *Upload { return decode(s, func(int) bool { return true }) }
 
@@ -58,11 +62,14 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
+	if len(u.edits) > 1 && len(u.edits) <= mostArenaEdits {
+		u.arena = record.NewArena(len(u.edits) * arenaBytesEach)
+	}
 	for i, e := range u.edits {
 		whole := list.Whole(i)
 		u.rejections[i] = u.check(whole)
 		if u.rejections[i] == nil && replaces(e) {
-			u.prepared[i].body, e.Fields = record.MakeBody(whole.Fields), nil
+			u.prepared[i].body, e.Fields = u.arena.MakeBody(whole.Fields), nil
 		}
 		if place := placeHint(e); place != nil {
 			u.prepared[i].hint = record.MakeKey(*place, e.Id)
@@ -124,7 +131,7 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 }
 
 func (u *Upload) policy(e *pb.Edit, keep record.KeepServer) record.Policy {
-	return record.Policy{Keep: keep, Blind: keep != nil && u.blind(e.Type)}
+	return record.Policy{Keep: keep, Blind: keep != nil && u.blind(e.Type), Arena: u.arena}
 }
 
 // evaluate is record.Evaluate of edit i.

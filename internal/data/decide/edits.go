@@ -295,5 +295,5 @@ func (t *touch) update(appends bool) record.Update {
 	if t.speculation != nil && t.speculation.after.Hash == t.now.Hash {
 		return t.speculation.update
 	}
-	return shortestUpdate(t.before.Record, t.now.Record, appends)
+	return shortestUpdate(t.before.Record, t.now.Record, appends, nil)
 }

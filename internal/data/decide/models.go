@@ -31,6 +31,10 @@ func (b *Batch) chooseModels() (err error) {
 		if err != nil {
 			return err
 		}
+		if len(t.records) > 1 {
+			t.coder.Prefetch()
+			t.coder.PrefetchIndex()
+		}
 	}
 	return nil
 }

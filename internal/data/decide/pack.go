@@ -20,9 +20,9 @@ type version struct {
 func (v *version) updates() []record.Update { return v.group.updates[v.from:v.to] }
 
 // shortestUpdate sends only the fields that have changed and, if appends is set, only the new items of a long list.
-func shortestUpdate(before, after record.Record, appends bool) record.Update {
+func shortestUpdate(before, after record.Record, appends bool, arena *record.Arena) record.Update {
 	if before.Key == after.Key {
-		patch := before.Body.Diff(after.Body)
+		patch := arena.Diff(before.Body, after.Body)
 		if appends {
 			patch = before.Body.WithAppends(patch)
 		}

@@ -13,6 +13,9 @@ import (
 // prefetchBytes bounds the records that one call reads ahead.
 const prefetchBytes = 4 << 20
 
+// severalEdits is how many make it worth prefetching a table and its model.
+const severalEdits = 4
+
 const largeRecordBytes = 64 << 10
 
 // speculation is what an edit makes of its record as of one version of a group, without a conflict or a rejection.
@@ -33,7 +36,7 @@ func (d *Decider) Prefetch(uploads []*Upload) {
 			if u.rejections[i] != nil || e.Op == pb.Edit_PUT && u.prepared[i].hint == "" {
 				continue
 			}
-			t := d.tableAmong(&tables, record.Table{Region: u.Upload.Region, Type: e.Type})
+			t := d.tableAmong(&tables, record.Table{Region: u.Upload.Region, Type: e.Type}, len(u.edits) >= severalEdits)
 			if t == nil || room <= 0 {
 				return
 			}
@@ -45,7 +48,7 @@ func (d *Decider) Prefetch(uploads []*Upload) {
 			if g.RawBytes > g.Records*largeRecordBytes {
 				continue // any number of callers may be here at once, and the decider reads one record at a time
 			}
-			found, err := d.shard.Find(t, g, key)
+			found, err := d.shard.Find(t, g, key, u.arena)
 			room -= found.Size()
 			if err != nil || !found.Exists() || room < 0 {
 				continue
@@ -62,7 +65,7 @@ func (d *Decider) Prefetch(uploads []*Upload) {
 			}
 			f := speculation{group: g.ID, version: g.Version, before: store.CurrentOf(found), after: store.CurrentOf(result.Record)}
 			if f.after.Exists() {
-				f.update = shortestUpdate(found, result.Record, appends)
+				f.update = shortestUpdate(found, result.Record, appends, u.arena)
 			}
 			speculations = append(speculations, f)
 			u.prepared[i].speculation = &speculations[len(speculations)-1]
@@ -71,7 +74,7 @@ func (d *Decider) Prefetch(uploads []*Upload) {
 }
 
 // tableAmong returns a table from those lately used, or else reads it. It returns nil if that fails.
-func (d *Decider) tableAmong(tables *[]*store.Table, name record.Table) *store.Table {
+func (d *Decider) tableAmong(tables *[]*store.Table, name record.Table, several bool) *store.Table {
 	const remembered = 8
 	for _, t := range (*tables)[max(len(*tables)-remembered, 0):] {
 		if t.Name == name {
@@ -82,7 +85,11 @@ func (d *Decider) tableAmong(tables *[]*store.Table, name record.Table) *store.T
 	if err != nil {
 		return nil
 	}
-	t = t.ForOneReader()
+	if several {
+		t = t.Prefetched()
+	} else {
+		t = t.ForOneReader()
+	}
 	*tables = append(*tables, t)
 	return t
 }

@@ -14,7 +14,7 @@ import (
 // Finding a record keeps no state for its group: it searches the tags of the log since the snapshot, and reads one chunk.
 // Only a record that has many updates to replay, that is large, or whose group has a long log, is remembered.
 const (
-	costlyUpdates = 4
+	costlyUpdates = 8
 	costlyBytes   = 64 << 10
 )
 
@@ -49,13 +49,15 @@ type finder struct {
 	plain   []byte
 	patches []record.Body // newest first
 	older   []hit         // the patches before those, likewise, if they are too large to hold
+	net     record.Patches
 	key     []byte
 }
 
 var finders = sync.Pool{New: func() any { return new(finder) }}
 
 // Find returns g's record with key's id, if it lies at key or has been put since g's snapshot. Otherwise it returns no record.
-func (s *Shard) Find(t *Table, g *Group, key record.Key) (record.Record, error) {
+// The arena, which may be nil, holds its body.
+func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (record.Record, error) {
 	if g.Records == 0 {
 		return record.Record{}, nil
 	}
@@ -98,7 +100,7 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key) (record.Record, error) 
 	if err != nil || !found.Exists() {
 		return record.Record{}, err
 	}
-	var patches record.Patches
+	patches := &f.net
 	if len(f.older) > 0 {
 		s.compactSoon(GroupKey{t.Name, g.ID})
 	}
@@ -114,9 +116,12 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key) (record.Record, error) 
 	for _, patch := range slices.Backward(f.patches) {
 		patches.Add(patch)
 	}
-	found.Body = patches.Apply(found.Body)
+	if costly {
+		arena = nil // the cache would keep all of it
+	}
+	found.Body = patches.Apply(found.Body, arena)
 	if len(f.patches) == 0 {
-		found.Body = slices.Clone(found.Body) // it may be in f's memory
+		found.Body = arena.Clone(found.Body) // it may be in f's memory
 	}
 	if costly {
 		s.store.records.Set(at, recordAt{found, g.Version})
@@ -128,6 +133,7 @@ func (f *finder) release() {
 	if cap(f.plain) <= 1<<20 { // and so older is empty
 		clear(f.hits[:cap(f.hits)])
 		clear(f.patches)
+		f.net.Reset()
 		f.hits, f.plain, f.patches = f.hits[:0], f.plain[:0], f.patches[:0]
 		finders.Put(f)
 	}
@@ -208,7 +214,7 @@ func (s *Shard) appendUpdate(dst []byte, t *Table, ref blockRef, nth int) ([]byt
 func (s *Shard) findInParent(t *Table, g *Group, key record.Key) (record.Record, error) {
 	for _, id := range g.Parents {
 		if parent := t.Group(id); parent != nil && parent.Range.Contains(key) {
-			found, err := s.Find(t, parent, key)
+			found, err := s.Find(t, parent, key, nil)
 			if !g.Range.Contains(found.Key) {
 				found = record.Record{}
 			}

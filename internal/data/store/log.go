@@ -94,7 +94,7 @@ func (s *Shard) Log(t *Table, g *Group, from, to record.Version, limit uint64) (
 	if from < paged {
 		log.spans[0], err = s.pagedLog(t, g, from, min(to, paged), limit)
 	}
-	if err == nil && log.Size() > limit {
+	if err == nil && limit < math.MaxUint64 && log.Size() > limit {
 		err = ErrLogTooLong
 	}
 	return log, err

@@ -72,12 +72,31 @@ func (s *Shard) Model(t *Table, id uint32) (*codec.Model, error) {
 	if stored == nil {
 		return nil, ErrGone
 	}
+	if t.inHand == nil {
+		return s.openModel(t, stored)
+	}
+	place := &t.inHand.models[id%uint32(len(t.inHand.models))]
+	if held := place.Load(); held != nil && held.id == id {
+		return held.Model, nil
+	}
+	model, err := s.openModel(t, stored)
+	if err != nil {
+		return nil, err
+	}
+	if t.inHand.prefetches {
+		model.Prefetch()
+	}
+	place.Store(&numberedModel{id, model})
+	return model, nil
+}
+
+func (s *Shard) openModel(t *Table, stored *pb.Model) (*codec.Model, error) {
 	if model, ok := s.store.models.GetIfPresent(stored); ok {
 		return model, nil
 	}
 	model, err := codec.Open(stored.Content)
 	if err != nil {
-		return nil, fmt.Errorf("model %d of %s: %w", id, t.Name, err)
+		return nil, fmt.Errorf("model %d of %s: %w", stored.Id, t.Name, err)
 	}
 	s.store.models.Set(stored, model)
 	return model, nil

@@ -127,7 +127,7 @@ func (l *layers) apply(c *change, body record.Body) (record.Body, error) {
 			patches.Add(fields)
 		}
 	}
-	return patches.Apply(body), nil
+	return patches.Apply(body, nil), nil
 }
 
 func (l *layers) fields(u loggedUpdate) (_ record.Body, err error) {

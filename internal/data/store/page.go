@@ -48,24 +48,11 @@ func (r run) append(dst []byte) []byte {
 
 func (r run) inSkipIndex() bool { return r.from/skipIndexVersions != r.to/skipIndexVersions }
 
-// pagesInHand are the pages that one reader has lately used, each in the place that its number gives.
-type pagesInHand [32]atomic.Pointer[page]
-
-// ForOneReader returns a view of t that reads a page once, and not once for each group.
-func (t *Table) ForOneReader() *Table {
-	own := &struct {
-		Table
-		pages pagesInHand
-	}{Table: *t}
-	own.inHand = &own.pages
-	return &own.Table
-}
-
 // run returns a group's run in a page.
 func (s *Shard) run(t *Table, number uint64, group record.GroupID) (run, error) {
 	held := new(atomic.Pointer[page])
 	if t.inHand != nil {
-		held = &t.inHand[number%uint64(len(t.inHand))]
+		held = &t.inHand.pages[number%uint64(len(t.inHand.pages))]
 	}
 	p := held.Load()
 	if p == nil || p.number != number {

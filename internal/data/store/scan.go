@@ -24,7 +24,7 @@ func (s *Shard) Get(name record.Table, id string) (found record.Record, movedTo 
 			return found, where.MovedTo, err
 		}
 		key := record.MakeKey(where.Place, id)
-		found, err = s.Find(t, t.GroupAt(key), key)
+		found, err = s.Find(t, t.GroupAt(key), key, nil)
 		if err != nil || found.Exists() {
 			return found, "", err
 		}

@@ -85,7 +85,7 @@ type Table struct {
 	identity    uint64           // names it in caches, from when it is loaded until it is dropped
 	forgotten   uint64           // the sum of the forgotten groups' versions
 	live        []record.GroupID // in key order
-	inHand      *pagesInHand     // only in a view for one reader
+	inHand      *inHand          // only in a view for one reader
 }
 
 const bucketSize = 64

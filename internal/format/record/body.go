@@ -36,7 +36,10 @@ func fieldOf(f *pb.Field) Field {
 }
 
 // MakeBody encodes fields, which must have distinct names.
-func MakeBody(fields []*pb.Field) Body {
+func MakeBody(fields []*pb.Field) Body { return (*Arena)(nil).MakeBody(fields) }
+
+// MakeBody is the function of that name, in the arena.
+func (a *Arena) MakeBody(fields []*pb.Field) Body {
 	byName := func(a, b *pb.Field) int { return strings.Compare(a.Name, b.Name) }
 	if !slices.IsSortedFunc(fields, byName) {
 		fields = slices.SortedFunc(slices.Values(fields), byName)
@@ -45,7 +48,7 @@ func MakeBody(fields []*pb.Field) Body {
 	for _, f := range fields {
 		size += len(f.Name) + len(f.Value) + 4
 	}
-	body := make(Body, 0, size)
+	body := a.make(size)
 	for _, f := range fields {
 		body = body.With(fieldOf(f))
 	}
@@ -85,8 +88,12 @@ func (b Body) Get(name string) Field {
 }
 
 // Patched returns b with the fields of patch set, those that it marks absent removed, and its appends made.
-func (b Body) Patched(patch Body) Body {
-	out := make(Body, 0, len(b)+len(patch))
+func (b Body) Patched(patch Body) Body { return (*Arena)(nil).Patched(b, patch) }
+
+// Patched is Body.Patched, in the arena.
+func (a *Arena) Patched(b, patch Body) Body { return b.appendPatched(a.make(len(b)+len(patch)), patch) }
+
+func (b Body) appendPatched(out, patch Body) Body {
 	for name, size, kind := patch.first(); size > 0; name, size, kind = patch.first() {
 		before, after := b.around(name)
 		out = append(out, before...)
@@ -104,7 +111,10 @@ func (b Body) Patched(patch Body) Body {
 }
 
 // Diff returns the patch that turns b into next.
-func (b Body) Diff(next Body) Body {
+func (b Body) Diff(next Body) Body { return (*Arena)(nil).Diff(b, next) }
+
+// Diff is Body.Diff, in the arena. It is nil if they are the same.
+func (a *Arena) Diff(b, next Body) Body {
 	var room [512]byte
 	patch := Body(room[:0])
 	remove := func(gone Body) {
@@ -126,7 +136,10 @@ func (b Body) Diff(next Body) Body {
 		name, size, _ := next.first()
 		if size == 0 {
 			remove(b)
-			return append(Body(nil), patch...)
+			if len(patch) == 0 {
+				return nil
+			}
+			return a.Clone(patch)
 		}
 		gone, after := b.around(name)
 		remove(gone)

@@ -44,6 +44,8 @@ type Policy struct {
 	// Blind is for a writer that may not read the record, and so must not be able to test guesses at its values.
 	// Wherever the server would win a conflict, such a writer always meets one.
 	Blind bool
+	// Arena, which may be nil, holds the results.
+	Arena *Arena
 }
 
 // HasPrecondition reports whether the edit requires something of its record.
@@ -75,7 +77,7 @@ func (p Policy) Evaluate(current Record, e *pb.Edit) Result {
 	case e.Op == pb.Edit_DELETE || e.Op == pb.Edit_MOVE:
 		return Result{}
 	case e.Op == pb.Edit_PUT && !(merges && current.Exists()):
-		return replace(current, e, MakeBody(e.Fields))
+		return replace(current, e, p.Arena.MakeBody(e.Fields))
 	}
 	var m merger
 	get := current.Body.getter(e.Fields)
@@ -85,7 +87,7 @@ func (p Policy) Evaluate(current Record, e *pb.Edit) Result {
 		return Result{Record: current, Rejection: rejection}
 	}
 	key := m.place(p, current.Key, e)
-	return sized(current, Record{key, current.Body.Patched(MakeBody(m.winners))}, m.conflicts())
+	return sized(current, Record{key, p.Arena.Patched(current.Body, p.Arena.MakeBody(m.winners))}, m.conflicts())
 }
 
 // EvaluatePut is Evaluate for a put without a seen hash, whose fields have already been made into a body.

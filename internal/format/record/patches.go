@@ -53,38 +53,67 @@ func appendItems(list, items []byte) []byte {
 // Patches is the net effect of a run of patches on one record. Applying each in turn would copy the record once for each.
 // The zero value changes nothing.
 type Patches struct {
-	few    []Body
+	few    [8]Body
+	count  int              // of few
 	merged map[string]Field // by name, once there are more than a few; it owns its values
+	steps  [2]Body          // memory for the records between one patch and the next
+}
+
+// Reset forgets the patches, and keeps a little memory for the next ones.
+func (p *Patches) Reset() {
+	clear(p.few[:p.count])
+	p.count, p.merged = 0, nil
+	if cap(p.steps[0])+cap(p.steps[1]) > arenaBlock {
+		clear(p.steps[:])
+	}
 }
 
 // Add takes the next patch, which must not change afterwards.
 func (p *Patches) Add(patch Body) {
-	const few = 4
-	if p.merged == nil && len(p.few) < few {
-		p.few = append(p.few, patch)
+	if p.merged == nil && p.count < len(p.few) {
+		p.few[p.count] = patch
+		p.count++
 		return
 	}
+	p.mergeFew()
+	p.merge(patch)
+}
+
+func (p *Patches) mergeFew() {
 	if p.merged == nil {
 		p.merged = map[string]Field{}
 	}
-	for _, next := range append(p.few, patch) {
-		for f := range next.Fields() {
-			held, found := p.merged[string(f.Name)]
-			if found && f.Kind == pb.Field_APPENDED {
-				held.Value = appendItems(held.Value, f.Value)
-			} else {
-				held.Kind, held.Value = f.Kind, append(held.Value[:0], f.Value...)
-			}
-			p.merged[string(f.Name)] = held
-		}
+	for _, patch := range p.few[:p.count] {
+		p.merge(patch)
 	}
-	p.few = nil
+	clear(p.few[:p.count])
+	p.count = 0
 }
 
-// Apply returns b with all the patches.
-func (p *Patches) Apply(b Body) Body {
-	for _, patch := range p.few {
-		b = b.Patched(patch)
+func (p *Patches) merge(patch Body) {
+	for f := range patch.Fields() {
+		held, found := p.merged[string(f.Name)]
+		if found && f.Kind == pb.Field_APPENDED {
+			held.Value = appendItems(held.Value, f.Value)
+		} else {
+			held.Kind, held.Value = f.Kind, append(held.Value[:0], f.Value...)
+		}
+		p.merged[string(f.Name)] = held
+	}
+}
+
+// Apply returns b with all the patches. The arena may be nil.
+func (p *Patches) Apply(b Body, arena *Arena) Body {
+	// Each patch copies the record, so a large one takes them all at once.
+	if len(b) > arenaBlock && p.count > 1 {
+		p.mergeFew()
+	}
+	for i, patch := range p.few[:p.count] {
+		if i == p.count-1 {
+			return arena.Patched(b, patch)
+		}
+		b = b.appendPatched(slices.Grow(p.steps[i%2][:0], len(b)+len(patch)), patch)
+		p.steps[i%2] = b
 	}
 	if p.merged == nil {
 		return b
@@ -95,5 +124,5 @@ func (p *Patches) Apply(b Body) Body {
 		f.Name = []byte(name)
 		net = net.With(f)
 	}
-	return b.Patched(net)
+	return arena.Patched(b, net)
 }

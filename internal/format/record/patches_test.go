@@ -46,7 +46,7 @@ func TestPatchesWithAppendsGiveTheSameRecordOneByOneAndMerged(t *testing.T) {
 			}
 			all.Add(patch)
 			body = body.Patched(patch)
-			if !bytes.Equal(body, next) || !bytes.Equal(all.Apply(first), next) {
+			if !bytes.Equal(body, next) || !bytes.Equal(all.Apply(first, nil), next) {
 				t.Fatalf("after step %d the record is not %q", step, next)
 			}
 		}

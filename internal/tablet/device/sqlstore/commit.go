@@ -171,7 +171,7 @@ func (a *applier) save(keys record.Range, drafts map[string]*draft) error {
 	defer clear(drafts)
 	for _, d := range drafts {
 		a.touch(a.table)
-		d.Body = d.patches.Apply(d.Body)
+		d.Body = d.patches.Apply(d.Body, nil)
 		if d.rowid != 0 && d.Key == d.key {
 			a.exec("UPDATE stored SET body = ? WHERE rowid = ?", d.Body, d.rowid)
 			continue

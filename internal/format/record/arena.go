@@ -1,0 +1,33 @@
+package record
+
+// An Arena gives short-lived bodies their memory from a few allocations. Bodies come in many sizes, and the runtime keeps separate
+// memory for each size, which is slow to reach when it has left the processor's caches. A body keeps its whole block alive.
+//
+// A nil Arena allocates each body by itself. An Arena is for one goroutine.
+type Arena struct {
+	free     []byte
+	expected int
+}
+
+// arenaBlock is the largest allocation that the runtime makes without a lock.
+const arenaBlock = 32<<10 - 8
+
+// NewArena returns an arena for about this many bytes.
+func NewArena(expected int) *Arena { return &Arena{expected: expected} }
+
+// make returns an empty body with room for size bytes.
+func (a *Arena) make(size int) Body {
+	if a == nil || size > arenaBlock/8 {
+		return make(Body, 0, size)
+	}
+	if size > len(a.free) {
+		a.free = make([]byte, min(max(a.expected, 2*size), arenaBlock))
+		a.expected = max(a.expected-len(a.free), len(a.free)/4)
+	}
+	body := a.free[:0:size]
+	a.free = a.free[size:]
+	return body
+}
+
+// Clone copies a body.
+func (a *Arena) Clone(b Body) Body { return append(a.make(len(b)), b...) }
