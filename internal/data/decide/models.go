@@ -74,6 +74,7 @@ func (b *Batch) trainFirstModel(t *tableDraft) (err error) {
 
 // usage is what some updates came to: puts, and all the others.
 type usage struct {
+	versions   int
 	updates    int
 	put, patch struct{ plain, coded int }
 }
@@ -91,11 +92,11 @@ func (u *usage) add(updates []record.Update, block int) {
 		}
 		kind.plain, kind.coded = kind.plain+update.Size(), kind.coded+int(int64(block)*int64(update.Size())/int64(total))
 	}
-	u.updates += len(updates)
+	u.versions, u.updates = u.versions+1, u.updates+len(updates)
 }
 
 func (u *usage) join(other usage) {
-	u.updates += other.updates
+	u.versions, u.updates = u.versions+other.versions, u.updates+other.updates
 	u.put.plain, u.put.coded = u.put.plain+other.put.plain, u.put.coded+other.put.coded
 	u.patch.plain, u.patch.coded = u.patch.plain+other.patch.plain, u.patch.coded+other.patch.coded
 }

@@ -16,12 +16,12 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// A leader reviews its tables' models in the background. It trains again when a table has outgrown its samples, has had its first
-// patches, or has drifted from them. And it audits a model once the log has been trimmed past its last review: one that holds text
+// A leader reviews its tables' models in the background. It trains again when a table has outgrown its samples, has had enough
+// patches to pay for a new model, or has drifted. And it audits a model once the log has been trimmed past its last review: one that holds text
 // which no live record has is replaced. journal/models.md has the reasons.
 const (
 	growth        = 8 // of a table's records or patches, between trainings
-	firstPatches  = 48
+	leastPatches  = 48
 	enoughPatches = 200
 	// A table has drifted if so many updates take this many times the bytes expected.
 	driftUpdates, driftRatio = 256, 1.5
@@ -66,15 +66,26 @@ func (r *reviewer) take() (busiest record.Table, updates int) {
 	return busiest, updates
 }
 
-func (r *reviewer) drifted(t *store.Table) bool {
+// recent returns a table's usage since its last look for drift. If that is enough for a look, it starts afresh.
+func (r *reviewer) recent(name record.Table) usage {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	u := r.usage[t.Name]
-	if u.updates < driftUpdates {
-		return false
+	u := r.usage[name]
+	if u.updates >= driftUpdates {
+		delete(r.usage, name)
 	}
-	delete(r.usage, t.Name)
-	return float64(u.coded()) > driftRatio*u.expected(t.Review)
+	return u
+}
+
+func (u usage) drifted(review *pb.ModelReview) bool {
+	return u.updates >= driftUpdates && float64(u.coded()) > driftRatio*u.expected(review)
+}
+
+// wasteEach estimates the bytes that each version would save if the model were trained on its patches. Patches that fit a model
+// take up to twice the share of their plain size that records do.
+func (u usage) wasteEach(review *pb.ModelReview) float64 {
+	coded, fitting := float64(u.patch.coded), 2*float64(review.PutRatio)*float64(u.patch.plain)
+	return max(leastGain*coded, coded-fitting) / float64(max(u.versions, 1))
 }
 
 // ReviewBusiest looks at the table that has been written most since its last look.
@@ -137,11 +148,14 @@ func (d *Decider) review(ctx context.Context, name record.Table, audit bool) err
 	}
 	versions := logged(t)
 	outgrown := records >= max(leastSamples, growth*review.Records)
-	// The last term spaces out the tries for a table that is written but never patched.
-	patched := records >= leastSamples && review.Patches < enoughPatches && versions >= review.Logged+max(firstPatches, growth*review.Patches, review.Logged/2)
+	// Every reader of the table downloads a new model. So it waits until the lack of one has cost each of them as much.
+	recent, since := d.reviewer.recent(name), versions-min(review.Logged, versions)
+	paysOff := float64(since)*recent.wasteEach(review) > float64(len(t.StoredModel(t.NewestModel()).GetContent()))
+	// The last term spaces out the tries for a table whose patches the samples miss.
+	patched := records >= leastSamples && review.Patches < enoughPatches && paysOff && since >= max(leastPatches, growth*review.Patches, review.Logged/2)
 
 	var model *pb.Model
-	if d.reviewer.drifted(t) || replace || outgrown || patched {
+	if recent.drifted(review) || replace || outgrown || patched {
 		review.Records, review.Logged = records, versions
 		model, err = d.train(t.ForOneReader(), review, replace)
 		if err != nil {
