@@ -47,9 +47,9 @@ func (s *Shard) Select(t *Table, g *Group, within record.Range, wanted func(reco
 	return nil
 }
 
-// Keys visits g's keys in order, each with about its record's size, until visit returns false. It decodes only what the log has changed.
-func (s *Shard) Keys(t *Table, g *Group, visit func(key record.Key, size int) bool) error {
-	records, err := s.recordsAt(t, g, g.Version)
+// Keys visits g's keys at a version in order, each with about its record's size, until visit returns false. It decodes only what the log has changed.
+func (s *Shard) Keys(t *Table, g *Group, version record.Version, visit func(key record.Key, size int) bool) error {
+	records, err := s.recordsAt(t, g, version)
 	if err != nil {
 		return err
 	}

@@ -120,10 +120,10 @@ func (r routed) Groups(name record.Table) ([]Group, error) {
 				LogBytes: float64(g.LogBytes), Versions: float64(g.Version - g.Start),
 			},
 			Scan: func(exact bool, visit func(record.Key, int) bool) error {
-				if !exact && sketchKeys(g, visit) {
-					return nil
+				if exact {
+					return local.Keys(t, g, g.Version, visit)
 				}
-				return local.Keys(t, g, visit)
+				return sketchKeys(local.Shard, t, g, visit)
 			},
 		}
 	}
@@ -158,21 +158,24 @@ func snapshotBytes(s *store.Shard, t *store.Table, g *store.Group) (float64, err
 	return scaled(compacted), nil
 }
 
-// sketchKeys visits the ends of g's snapshot, if they are in one place and g has not grown much since. It reads no disk,
-// so a well-divided table costs next to nothing to examine, as every table is once after its leader has restarted.
-func sketchKeys(g *store.Group, visit func(record.Key, int) bool) (done bool) {
+// sketchKeys takes g's snapshot for g, if g has not grown much since, and so decodes nothing. If the snapshot is of one place it visits only
+// its ends, and reads no disk. So a well-divided table costs next to nothing to examine, as every table is once after its leader has restarted.
+func sketchKeys(s *store.Shard, t *store.Table, g *store.Group, visit func(record.Key, int) bool) error {
 	snapshot := g.Snapshot(g.Version)
-	if snapshot == nil || g.RawBytes > snapshot.RawBytes*3/2 {
-		return false
+	if snapshot == nil || snapshot.RawBytes == 0 || g.RawBytes > snapshot.RawBytes*3/2 {
+		return s.Keys(t, g, g.Version, visit)
 	}
 	first, last := snapshot.Ends()
-	if last == "" || first.Place() != last.Place() {
-		return false
+	switch {
+	case first.Place() == last.Place():
+		if half := int(g.RawBytes / 2); visit(first, half) {
+			visit(last, half)
+		}
+		return nil
+	case g.RawBytes > snapshot.RawBytes*5/4 || g.RawBytes < snapshot.RawBytes*3/4:
+		return s.Keys(t, g, g.Version, visit)
 	}
-	if half := int(g.RawBytes / 2); visit(first, half) {
-		visit(last, half)
-	}
-	return true
+	return s.Keys(t, g, snapshot.Version, visit)
 }
 
 func orderRow(name record.Table, order string) string {

@@ -70,8 +70,8 @@ type Group struct {
 	// Created is zero for a table's first group. Merged tells that it has several parents.
 	Created time.Time
 	Merged  bool
-	// Scan visits its keys in order, with the sizes of their records. Unless it is to be exact, it may describe a
-	// group that lately held only one place by two keys of that place.
+	// Scan visits its keys in order, with the sizes of their records. Unless it is to be exact, it may describe the
+	// group as it lately was, and one that held only one place by two keys of that place.
 	Scan func(exact bool, visit func(record.Key, int) bool) error
 }
 
