@@ -19,6 +19,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Segments](segments.md) | Where do bytes lie, how is a record found, and how far is the floor? |
 | [Folds, memory and disk](memory.md) | What does a storm of snapshots cost? |
 | [An aged cluster](aging.md) | What grows over five weeks? |
+| [Cold caches](cold-caches.md) | Why is the same code twice as slow in a storm as in a loop, and what helps? |
 | [Cold reads](cold-reads.md) | What does a reconnect cost when the data outgrows the caches? |
 
 ## Deciding edits

@@ -19,8 +19,14 @@ const (
 
 // Moves returns the moves that this shard has begun and not ended.
 func (s *Shard) Moves() ([]*pb.Move, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.noMoves.Load() {
+		return nil, nil
+	}
 	var row pb.Moves
 	err := s.seek(s.rowKey(movesRow), func(value []byte) error { return proto.Unmarshal(value, &row) })
+	s.noMoves.Store(err == nil && len(row.Moves) == 0)
 	return row.Moves, err
 }
 
