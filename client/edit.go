@@ -145,7 +145,10 @@ func decodeEdit(e sqlstore.Edit) Edit {
 func (c *Client) Apply(edits ...Edit) error { return c.apply(edits) }
 
 func (c *Client) apply(edits []Edit, dismiss ...int64) error {
-	author := c.author()
+	return c.asAuthor(func(author string) error { return c.applyAs(author, edits, dismiss) })
+}
+
+func (c *Client) applyAs(author string, edits []Edit, dismiss []int64) error {
 	return c.use(func(o *opening) error {
 		encoded := make([]sqlstore.Edit, len(edits))
 		for i, e := range edits {

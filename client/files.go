@@ -98,7 +98,20 @@ func (c *Client) AddFile(name string, content io.Reader) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	added, err := o.files.Add(content, c.author())
+	var author string
+	err = c.asAuthor(func(user string) (err error) {
+		if user != sqlstore.Undecided {
+			author, err = o.store.Attribute(user)
+		}
+		return err
+	})
+	if err != nil {
+		return File{}, err
+	}
+	added, err := o.files.Add(content, author)
+	if err == nil && author == "" && c.users.overdue.Load() == 0 { // the answer has come while the file was being copied
+		err = o.attribute("")
+	}
 	if err != nil {
 		return File{}, err
 	}

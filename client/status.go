@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 )
 
 // Status is how the device stands.
@@ -33,7 +34,7 @@ func (c *Client) Status() (status Status, err error) {
 		status = Status{Progress: progressOf(o.device.Status()), User: summary.User, Problems: summary.Problems, LastSync: summary.Synced}
 		for author, edits := range summary.Unsaved {
 			status.Unsaved += edits
-			if author != summary.User {
+			if author != summary.User && author != sqlstore.Undecided {
 				if status.Waiting == nil {
 					status.Waiting = map[string]int{}
 				}

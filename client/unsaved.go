@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+)
 
 // Call is the edits of one Apply to one region, while they are not saved.
 type Call struct {
@@ -18,6 +22,9 @@ func (c *Client) Unsaved() (calls []Call, err error) {
 		calls = make([]Call, len(stored))
 		for i, call := range stored {
 			calls[i] = Call{ID: call.Number, Author: call.Author, Sent: call.Sent}
+			if call.Author == sqlstore.Undecided {
+				calls[i].Author = ""
+			}
 			if call.Time.UnixMilli() != 0 {
 				calls[i].Time = call.Time
 			}

@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -90,6 +92,38 @@ func TestApplyDoesNotWaitForASlowToken(t *testing.T) {
 	}
 	if asked.Load() > 1 {
 		t.Errorf("it asked %d times", asked.Load())
+	}
+}
+
+func TestAnEditBelongsToTheUserThatASlowTokenNames(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	config, user, slow := configFor(site, "unused"), new(signedIn), new(sync.RWMutex)
+	config.Token = func(ctx context.Context, expired bool) (string, error) {
+		slow.RLock()
+		defer slow.RUnlock()
+		return user.token(ctx, expired)
+	}
+	user.Store(site.Token("ana"))
+	a := newApp(t, config, north).apply(client.Put(seventeen, client.Fields{})).sync()
+
+	user.Store(site.Token("ben"))
+	slow.Lock()
+	a.apply(client.Patch(seventeen, client.Fields{"by": "ben"}))
+	_, err := a.Attach(seventeen, "photo", "", strings.NewReader("ben's photo"))
+	must(t, err)
+	slow.Unlock()
+	site.Eventually("the answer has come", func() bool { return a.status().User == "ben" })
+
+	user.Store(site.Token("ana"))
+	must(t, a.Sync(t.Context()))
+	if s := a.status(); s.Waiting["ben"] != 2 || s.UnsentFiles != 1 {
+		t.Errorf("after the previous user's sync: %+v", s)
+	}
+	user.Store(site.Token("ben"))
+	a.sync()
+	if feed := site.Office("/v1/feed?cursor=oldest"); strings.Count(feed, `"author":"ben"`) != 2 || strings.Count(feed, `"author":"ana"`) != 1 {
+		t.Errorf("the feed has %s", feed)
 	}
 }
 

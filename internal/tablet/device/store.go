@@ -14,6 +14,9 @@ var (
 	ErrDiskFull = errors.New("the device's disk is full")
 )
 
+// ErrRemoves is a Store's answer to a Commit that is Early.
+var ErrRemoves = errors.New("the commit would remove a record")
+
 // Store keeps what the engine decides. Each call is atomic, and keeps nothing that it is given but content.
 // The engine holds its own State in memory, so a store serves one engine at a time.
 type Store interface {
@@ -61,6 +64,10 @@ type Commit struct {
 	Unstage []record.GroupID // groups whose staging is over
 	Purge   bool             // the table is gone altogether
 	Denied  bool             // with Purge: the user has lost access to it, so their saved edits go too
+	// Early says that more of the table is to come. If Apply leaves no copy of some record, the commit may fail with ErrRemoves.
+	Early bool
+	// Live says that the parts may be newer than any edit that is queued, so another copy of the store may have sent it.
+	Live bool
 }
 
 // QueueChange is one atomic change to the queue.

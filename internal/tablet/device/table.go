@@ -21,6 +21,8 @@ type arrival struct {
 	behind   map[record.GroupID]bool // groups that the reply does not bring to the table's position
 	stage    *Stage                  // the latest part's
 	ignored  bool                    // the table is older than a receipt
+
+	postponed []replacement
 }
 
 func (a *arrival) inSnapshot() bool { return a.stage != nil && a.stage.Size < a.stage.SnapshotSize }
@@ -108,7 +110,7 @@ func (x *reading) part(part *pb.Part) error {
 	if part.Waits {
 		return nil
 	}
-	return x.replace([]*Stage{stage}, []record.GroupID{record.GroupID(part.Group)}, nil)
+	return x.replaceOrPostpone(replacement{apply: []*Stage{stage}, keep: []record.GroupID{record.GroupID(part.Group)}})
 }
 
 // stageFor describes what will be staged for a part before its first byte, and checks that the part continues what the device has.
@@ -207,16 +209,25 @@ func (x *reading) commitParts(commit *pb.Commit) error {
 			return x.repair(apply[:i], fmt.Errorf("group %d is to be committed but has no part: %w", group, ErrMismatch))
 		}
 	}
-	return x.replace(apply, record.Numbers[record.GroupID](commit.Keep), commit.Clear)
+	return x.replaceOrPostpone(replacement{apply, record.Numbers[record.GroupID](commit.Keep), commit.Clear})
 }
 
 func (x *reading) tableEnd(end *pb.TableEnd) error {
 	t := x.table
-	x.table = nil
 	if int(end.Table) >= len(x.plan.needs) || t == nil && end.Error == nil || t != nil && t.index != end.Table {
 		return fmt.Errorf("the reply closes table %d, which is not open", end.Table)
 	}
+	if end.Error == nil && x.catchUpFirst(t) {
+		x.table = nil
+		return nil
+	}
+	if end.Error == nil {
+		if err := x.replacePostponed(); err != nil {
+			return err
+		}
+	}
 	name := x.plan.needs[end.Table].Table
+	x.table = nil
 	if end.Error == nil && t.ignored {
 		x.fault(wire.Refuse(wire.CodeUnavailable, "%s is out of step with the receipts", name))
 		return nil

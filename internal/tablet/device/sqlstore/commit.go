@@ -49,8 +49,20 @@ func (s *Store) commit(c *device.Commit) error {
 		for _, g := range append(c.Add[:len(c.Add):len(c.Add)], c.Remove...) {
 			maps.Copy(a.dirty, t.tangled(table, g.Range))
 		}
+		if c.Early {
+			a.removed = ids{}
+		}
 		for _, stage := range c.Apply {
 			a.apply(stage)
+		}
+		for id := range a.removed {
+			if t.number("SELECT 1 FROM stored INDEXED BY stored_by_id WHERE region = ? AND type = ? AND id = ? AND layer = 0", table, id) == 0 {
+				t.fail(device.ErrRemoves)
+				return
+			}
+		}
+		if c.Live {
+			s.waiting = t.lastEdit()
 		}
 		for _, keys := range c.Drop {
 			a.clear(keys)
@@ -83,9 +95,10 @@ func (s *Store) commit(c *device.Commit) error {
 // applier changes one table's copy.
 type applier struct {
 	*tx
-	table  record.Table
-	dirty  ids // whose shown row must be worked out again
-	models wire.Models
+	table   record.Table
+	dirty   ids // whose shown row must be worked out again
+	removed ids // that may have left their group; nil if nobody asks
+	models  wire.Models
 }
 
 func (a *applier) apply(stage *device.Stage) {
@@ -93,8 +106,10 @@ func (a *applier) apply(stage *device.Stage) {
 	var digest uint64
 	var err error
 	if stage.HasSnapshot {
+		a.noteRemoved(keys, true)
 		a.clear(keys)
 		digest, err = a.load(keys, data[:stage.SnapshotSize])
+		a.noteRemoved(keys, false)
 	}
 	if log := data[stage.SnapshotSize:]; err == nil && (len(log) > 0 || !stage.HasSnapshot) {
 		err = a.replay(keys, log)
@@ -106,6 +121,20 @@ func (a *applier) apply(stage *device.Stage) {
 	}
 	if err != nil {
 		a.fail(fmt.Errorf("group %d at version %d: %w: %w", stage.Goal.ID, stage.Goal.Version, device.ErrMismatch, err))
+	}
+}
+
+// noteRemoved adds the ids in a range to those that are removed, or takes them off.
+func (a *applier) noteRemoved(keys record.Range, removed bool) {
+	if a.removed == nil || !removed && len(a.removed) == 0 {
+		return
+	}
+	for r := range a.rows("SELECT id FROM stored WHERE "+inRange+" AND layer = 0", a.table, keys) {
+		if removed {
+			a.removed[r.ColumnText(0)] = true
+		} else {
+			delete(a.removed, r.ColumnText(0))
+		}
 	}
 }
 
@@ -178,6 +207,9 @@ func (a *applier) save(keys record.Range, drafts map[string]*draft) error {
 		}
 		if d.rowid != 0 {
 			a.exec("DELETE FROM stored WHERE rowid = ?", d.rowid)
+			if a.removed != nil {
+				a.removed[d.key.ID()] = true
+			}
 		}
 		if d.Exists() {
 			if err := a.insert(keys, []record.Record{d.Record}); err != nil {

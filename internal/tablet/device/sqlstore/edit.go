@@ -89,7 +89,12 @@ type writer struct {
 }
 
 func (t *tx) newWriter(user string) *writer {
-	if user != "" {
+	switch {
+	case user == Undecided && t.user == "":
+		user = "" // the first user to be known gets all edits anyway
+	case user == Undecided:
+		t.saveSetting("undecided", true)
+	case user != "":
 		t.signIn(user)
 	}
 	return &writer{tx: t, author: cmp.Or(user, t.user), now: time.Now(), next: t.lastEdit() + 1, records: map[device.RecordName]*editing{}}

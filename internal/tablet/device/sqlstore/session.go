@@ -34,6 +34,9 @@ func (s *Store) beginSession() error {
 func (t *tx) guard(session uint64) {
 	types := map[device.ChainID][]string{}
 	for _, call := range t.calls(math.MaxInt64) {
+		if call.Author == Undecided {
+			call.Author = t.user // the likeliest, and a chain of its own would never be sent
+		}
 		if typ := call.Records[0].Type; len(types[call.ChainID]) < 16 && !slices.Contains(types[call.ChainID], typ) {
 			types[call.ChainID] = append(types[call.ChainID], typ)
 		}

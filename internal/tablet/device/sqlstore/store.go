@@ -74,7 +74,7 @@ type Store struct {
 
 	mu         sync.Mutex
 	inherited  int64 // the last edit that another copy of the store may have
-	waiting    int64 // the last edit when uploads were last sent. A copy of the open store may have sent those that were left out
+	waiting    int64 // the last edit when uploads were last sent, or a live reply was read. A copy of the open store may have sent those that were left out
 	user       string
 	erasing    bool // it is about to be erased
 	adopted    bool // edits have got their author since the engine last asked
