@@ -176,12 +176,7 @@ func (s *Store) collect(ctx context.Context, waste float64) error {
 	s.freedBytes.Store(0)
 	s.uncountedWaste.Store(false)
 	victims, pinned, err := s.chooseVictims(ctx, waste)
-	// A few at a time, since their copies take space before they give any back.
-	together := 16
-	if s.nearlyFull() {
-		together = 1
-	}
-	for batch := range slices.Chunk(victims, together) {
+	for batch := range slices.Chunk(victims, s.evacuatedTogether()) {
 		if err == nil {
 			err = s.evacuate(ctx, batch)
 		}
@@ -201,6 +196,16 @@ func (s *Store) collect(ctx context.Context, waste float64) error {
 		err = s.flush()
 	}
 	return err
+}
+
+// evacuatedTogether is how many segments are copied before any is removed. The copies take space meanwhile, so they are
+// a small share of the store. Each batch scans every address, so they are not fewer than that.
+func (s *Store) evacuatedTogether() int {
+	const most, share = 16, 16
+	if s.nearlyFull() {
+		return 1
+	}
+	return min(1+len(s.segments.all())/share, most)
 }
 
 func (s *Store) chooseVictims(ctx context.Context, waste float64) (victims []*segment, pinned bool, _ error) {

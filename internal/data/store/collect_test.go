@@ -51,3 +51,22 @@ func TestDeadSegmentsAreCollected(t *testing.T) {
 		})
 	}
 }
+
+func TestACollectionCopiesASmallShareOfTheStoreAtOnce(t *testing.T) {
+	s, err := Open(Options{Dir: "store", FS: vfs.NewMem(), Memory: 16 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close() //nolint:errcheck // it is in memory
+	var held pins
+	defer held.release()
+	for segments := 1; segments <= 300; segments++ {
+		if _, err := s.segments.write(chunkStream, []byte("live"), &held); err != nil {
+			t.Fatal(err)
+		}
+		s.segments.seal()
+		if together := s.evacuatedTogether(); together > min(1+segments/16, 16) || segments == 300 && together != 16 {
+			t.Fatalf("%d of %d segments are copied before any is removed", together, segments)
+		}
+	}
+}
