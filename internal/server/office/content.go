@@ -26,7 +26,13 @@ type Content struct {
 }
 
 func contentOf(body record.Body) Content {
-	c := Content{Fields: append(make([]byte, 0, len(body)+len(body)/4+2), '{')}
+	size := 2
+	for f := range body.Fields() {
+		if f.Kind == pb.Field_JSON {
+			size += len(f.Name) + len(f.Value) + 4
+		}
+	}
+	c := Content{Fields: append(make([]byte, 0, size), '{')}
 	for f := range body.Fields() {
 		switch f.Kind {
 		case pb.Field_ABSENT:

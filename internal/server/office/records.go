@@ -161,7 +161,7 @@ func recordsOn(shard *store.Shard, q pageQuery) (Records, error) {
 	size := 0
 	for _, g := range t.Live(within) {
 		err := shard.Scan(t, g, within, func(r record.Record) error {
-			if len(page.Records) == q.Limit || size >= pageBytes {
+			if len(page.Records) == q.Limit || size > 0 && size+r.Size() > pageBytes {
 				page.Next = base64.RawURLEncoding.EncodeToString([]byte(last))
 				return io.EOF
 			}

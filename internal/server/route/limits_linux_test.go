@@ -3,7 +3,10 @@
 package route_test
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -18,21 +21,25 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-const memoryCap = 256 << 20
+// capped starts one node with one shard for all regions.
+func capped(t *testing.T) writer { return cappedAt(t, 256, localcluster.Options{Nodes: 1, Shards: 1}) }
 
-// capped starts one node with one shard for all regions, and fails the test if its resident memory ever passes --memory.
-func capped(t *testing.T) writer {
-	s := newSite(t, localcluster.Options{Nodes: 1, Shards: 1, Memory: "256MiB"})
+// cappedAt starts a cluster, and fails the test if a node's resident memory ever passes --memory.
+func cappedAt(t *testing.T, mebibytes int, options localcluster.Options) writer {
+	options.Memory = fmt.Sprint(mebibytes, "MiB")
+	s := newSite(t, options)
 	t.Cleanup(func() {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.PID(0)))
-		must(t, err)
-		_, line, _ := strings.Cut(string(status), "VmHWM:")
-		var peak int
-		_, err = fmt.Sscan(line, &peak)
-		must(t, err)
-		t.Logf("the peak was %d MiB", peak>>10)
-		if peak<<10 > memoryCap {
-			t.Fail()
+		for node := range s.Size() {
+			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.PID(node)))
+			must(t, err)
+			_, line, _ := strings.Cut(string(status), "VmHWM:")
+			var peak int
+			_, err = fmt.Sscan(line, &peak)
+			must(t, err)
+			t.Logf("the peak was %d MiB", peak>>10)
+			if peak > mebibytes<<10 {
+				t.Fail()
+			}
 		}
 	})
 	return s.writer()
@@ -113,6 +120,83 @@ func addToHugeRecords(w writer, records int, put func(id string) *pb.Edit) {
 	if got := w.copies(fmt.Sprint(records - 1)); fmt.Sprint(got) != "[a=3]" {
 		w.t.Errorf("got %q", got)
 	}
+}
+
+func TestOfficeReadsOfALargeRecordStayWithinMemory(t *testing.T) {
+	for name, put := range map[string]*pb.Edit{"noise": devicetest.Noise("order", "big", "", 3<<20), "text": huge("big", 3<<20)} {
+		for _, path := range []string{"tables/a/order/records/big", "tables/a/order/records", "tables/a/order/groups/1", "feed?cursor=oldest"} {
+			t.Run(name+" "+path, func(t *testing.T) {
+				w := capped(t)
+				w.call("a", put)
+				var readers sync.WaitGroup
+				for range 100 {
+					readers.Go(func() {
+						if size := w.download(path); size < 3<<20 {
+							t.Errorf("the reply has %d bytes", size)
+						}
+					})
+				}
+				readers.Wait()
+			})
+		}
+	}
+}
+
+// download repeats a request until it is not told to retry, and returns the reply's size.
+func (w writer) download(path string) (size int64) {
+	for status := http.StatusServiceUnavailable; status == http.StatusServiceUnavailable && w.Ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		request, _ := http.NewRequestWithContext(w.Ctx, http.MethodGet, "https://"+w.Addrs()[0]+"/v1/"+path, nil)
+		request.Header.Set("Authorization", "Bearer "+w.token)
+		if response, err := w.client.Do(request); err == nil {
+			status = response.StatusCode
+			size, _ = io.Copy(io.Discard, response.Body) // a reply that is cut shows in its size
+			_ = response.Body.Close()
+		}
+	}
+	return size
+}
+
+// Each node in turn has slow links, is frozen, and is cut off, while 24 writers replace records of 1 MiB.
+func TestLargeRecordsStayWithinMemoryWhileNodesAreSlowOrMuted(t *testing.T) {
+	w := cappedAt(t, 512, localcluster.Options{Nodes: 3, Shards: 16, Partitionable: true})
+	var stopped atomic.Bool
+	var saved atomic.Int64
+	var writers sync.WaitGroup
+	for n := range 24 {
+		writers.Go(func() {
+			for i := 0; !stopped.Load() && w.Ctx.Err() == nil; i++ {
+				upload, receipt := w.seal(fmt.Sprint("r", n), true, devicetest.Noise("order", fmt.Sprint(i%8), "", 1<<20)), (*pb.Receipt)(nil)
+				for receipt == nil || receipt.Error != nil {
+					ctx, cancel := context.WithTimeout(w.Ctx, 3*time.Second) // as a tablet leaves a node that is silent
+					receipt, _ = w.post(ctx, upload)
+					cancel()
+					if stopped.Load() || w.Ctx.Err() != nil {
+						return
+					}
+					time.Sleep(20 * time.Millisecond)
+				}
+				saved.Add(1)
+			}
+		})
+	}
+	defer writers.Wait()
+	defer stopped.Store(true)
+	for node, fault := range []func(int) error{
+		func(node int) error { return w.Slow(node, 400_000) }, w.Pause, func(node int) error { return w.Partition([]int{node}, []int{0, 1}) },
+	} {
+		must(t, fault(node))
+		began, before := time.Now(), saved.Load()
+		w.Eventually("200 MiB are saved under the fault", func() bool { return time.Since(began) > 6*time.Second && saved.Load() >= before+200 })
+		w.Heal()
+		if node == 1 {
+			must(t, w.Resume(node))
+		}
+		before = saved.Load()
+		w.Eventually("100 MiB are saved while it catches up", func() bool { return saved.Load() >= before+100 })
+	}
+	stopped.Store(true)
+	must(t, w.WaitSettled(w.Ctx))
+	t.Logf("%d records were saved", saved.Load())
 }
 
 // BenchmarkNeighbourOfALargeRecord reports the longest that another region of the shard waits during 50,000 edits to one record of 3 MiB.
