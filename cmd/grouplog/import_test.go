@@ -60,3 +60,13 @@ $ where
 east,1,1,z,open east,3,3,x,open north,1,1,edited,open south,3,3,c,open west,2,2,b,done west,3,3,y,open
 `)
 }
+
+func TestALargeFileIsCheckedForRowsThatChangedRegion(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(`$ rows() { echo id,area; seq 60000 | awk -v moved=$1 '{ print "order-" $1 ",r" ($1 + ($1 % 20000 == moved)) % 7 }'; }
+$ rows -1 | grouplog import - --type order --region-column area 2> /dev/null
+60000 rows: 60000 written, ...
+$ rows 1 | grouplog import - --type order --region-column area --ids unique 2> /dev/null
+60000 rows: 3 written, 59997 unchanged, 3 moved from other regions, 0 rejected...
+`)
+}

@@ -160,7 +160,7 @@ func TestATabletFollowsARotationOfTheCAWithoutANewFile(t *testing.T) {
 		tablet, err := client.Open(path, client.Config{Servers: p.Addresses, TLS: p.TLS(), Token: client.FixedToken(p.Token), Dial: dial, Patience: 3 * time.Second})
 		must(t, err)
 		defer func() { must(t, tablet.Close()) }()
-		must(t, tablet.Apply(client.Put(order("north", "1"), client.Fields{})))
+		must(t, tablet.Apply(client.Put(client.Ref{Region: "north", Type: "order", ID: "1"}, client.Fields{})))
 		return tablet.Sync(within(t))
 	}
 	for range 3 {

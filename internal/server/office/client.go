@@ -45,6 +45,8 @@ type Call struct {
 	Query  map[string]string // empty values are left out
 	Key    string            // the Idempotency-Key, which an edit needs, since it may be sent again
 	Body   any
+
+	search bool // its body is never staged, since a token that only reads may store nothing
 }
 
 func (call Call) target(query url.Values) string {
@@ -82,7 +84,7 @@ func (c *Client) Do(ctx context.Context, call Call, reply any) (err error) {
 	}
 	whole := request
 	for backoff := (exchange.Backoff{Patience: 30 * time.Second}); ; {
-		if len(whole.Body) > largeBody { // on a retry this only asks whether the cluster still has it
+		if len(whole.Body) > largeBody && !call.search { // on a retry this only asks whether the cluster still has it
 			file, err := c.Files().Stage(ctx, whole.Body)
 			if err != nil {
 				return err
@@ -137,7 +139,7 @@ func (c *Client) Find(ctx context.Context, typ string, ids map[string][]string) 
 		}
 	}
 	var reply Finds
-	err := c.Do(ctx, Call{Method: http.MethodPost, Path: []string{"find"}, Body: search}, &reply)
+	err := c.Do(ctx, Call{Method: http.MethodPost, Path: []string{"find"}, Body: search, search: true}, &reply)
 	return reply.Found, err
 }
 

@@ -29,13 +29,13 @@ const (
 	maxFields    = 1_000_000
 	defaultLimit = 1000
 	maxLimit     = 10_000
-	pageBytes    = 4 << 20 // of records, uncompressed; a page ends with the item that passes it
+	pageBytes    = 4 << 20 // of records, uncompressed; one item, or one call in the feed, may pass it
 	timeout      = 10 * time.Second
 )
 
 const (
 	requestBytes = 256 << 10 // what a request counts as, besides its body
-	readBytes    = 2 << 20   // and a request for a page
+	readBytes    = pageBytes // and a request for a page
 )
 
 // OpenAPI describes the interface.
@@ -65,9 +65,9 @@ func (s *Server) endpoints() []endpoint {
 	return []endpoint{
 		{"POST /v1/uploads", s.upload, stagedParameter, requestBytes},
 		{"GET /v1/tables", s.listTables, "region type access", readBytes},
-		{"POST /v1/find", s.find, "", 4 * readBytes},
+		{"POST /v1/find", s.find, "", 2 * readBytes},
 		{"GET " + table + "/groups", s.listGroups, "", requestBytes},
-		{"GET " + table + "/groups/{group}", s.readGroup, "from epoch", 4 * readBytes},
+		{"GET " + table + "/groups/{group}", s.readGroup, "from epoch", 2 * readBytes},
 		{"GET " + table + "/records", s.listRecords, "place after limit", readBytes},
 		{"GET " + table + "/records/{id}", s.getRecord, "", requestBytes},
 		{"PUT " + table + "/records/{id}", s.editRecord, stagedParameter, requestBytes},
@@ -80,11 +80,11 @@ func (s *Server) endpoints() []endpoint {
 		{"DELETE /v1/consumers/{name}", s.deleteConsumer, "", requestBytes},
 		{"POST /v1/consumers/{name}/commit", s.commitConsumer, "", requestBytes},
 		{"GET /v1/conflicts", s.listConflicts, "region type after limit", readBytes},
-		{"GET /v1/conflicts/{region}/{id}", s.getConflict, "", 4 * readBytes},
+		{"GET /v1/conflicts/{region}/{id}", s.getConflict, "", 2 * readBytes},
 		{"POST /v1/conflicts/{region}/{id}/resolve", s.resolveConflict, stagedParameter, requestBytes},
 		{"GET /v1/refused", s.listRefused, "region type after limit", readBytes},
-		{"POST /v1/refused/{region}/{id}/apply", s.applyRefused, "", 4 * readBytes},
-		{"DELETE /v1/refused/{region}/{id}", s.dismissRefused, "", 4 * readBytes},
+		{"POST /v1/refused/{region}/{id}/apply", s.applyRefused, "", 2 * readBytes},
+		{"DELETE /v1/refused/{region}/{id}", s.dismissRefused, "", 2 * readBytes},
 	}
 }
 
