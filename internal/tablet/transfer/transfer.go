@@ -97,6 +97,11 @@ func (c *Client) Upload(ctx context.Context, file File, content io.ReaderAt, pro
 	return c.upload(ctx, &upload{Client: c, File: file, content: content, progress: progress})
 }
 
+// UploadNew is Upload for a file of which nothing has been sent yet. It saves the round trip that asks where to resume.
+func (c *Client) UploadNew(ctx context.Context, file File, content io.ReaderAt, progress func(int64)) error {
+	return c.upload(ctx, &upload{Client: c, File: file, content: content, progress: progress, known: true})
+}
+
 // Surrender is Upload for a device that has been ordered to erase itself, which hands in the files of all its users.
 func (c *Client) Surrender(ctx context.Context, file File, author string, content io.ReaderAt, progress func(int64)) error {
 	return c.upload(ctx, &upload{Client: c, File: file, content: content, progress: progress, author: author})
@@ -134,10 +139,11 @@ type upload struct {
 	known    bool  // nothing has been sent since
 	furthest int64
 	restarts int
+	cutEnd   int64 // where the last request that was cut would have ended
 }
 
 func (c *Client) upload(ctx context.Context, u *upload) error {
-	u.known = u.Size <= askAbove
+	u.known = u.known || u.Size <= askAbove
 	return c.persist(ctx, func(patience time.Duration) (done, progressed bool, err error) {
 		from, furthest, length := u.offset, u.furthest, int64(0)
 		if u.known {
@@ -150,6 +156,8 @@ func (c *Client) upload(ctx context.Context, u *upload) error {
 			c.piece = min(2*c.piece, c.ceiling)
 		case err == nil && !last.Stored && (length > 0 || last.Offset == u.Size && !u.staged):
 			err = wire.Refuse(wire.CodeUnavailable, "the node did not keep the file's bytes")
+		case err == nil && progressed && last.Offset < u.cutEnd: // part of it arrived, so no proxy holds requests back
+			c.piece = c.ceiling
 		case err == nil:
 		case code == wire.CodeTooLarge && length > leastPiece && u.Size <= record.MaxFileSize:
 			c.ceiling = min(length/2, firstPiece)
@@ -157,7 +165,7 @@ func (c *Client) upload(ctx context.Context, u *upload) error {
 		case code == wire.CodeWrongHash && u.restarts == 0: // a node may have lost the start in a power cut
 			u.restarts, u.offset, u.furthest, err = 1, 0, 0, nil
 		case length > 0 && !progressed && exchange.Cut(err):
-			c.piece = max(min(length/2, firstPiece), leastPiece)
+			c.piece, u.cutEnd = max(min(length/2, firstPiece), leastPiece), from+length
 		}
 		return err == nil && u.known && (last.Stored || u.staged && last.Offset == u.Size), progressed, err
 	})

@@ -218,7 +218,7 @@ func (r *reconnect) uploadPhotos(ctx context.Context, linkBack <-chan struct{}) 
 	files := transfer.New(nodes)
 	files.Wake = linkBack
 	for _, photo := range r.photos {
-		if err := files.Upload(ctx, photo.File, photo.Photo, nil); err != nil {
+		if err := files.UploadNew(ctx, photo.File, photo.Photo, nil); err != nil {
 			return fmt.Errorf("upload a photo: %w", err)
 		}
 	}

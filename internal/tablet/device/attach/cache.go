@@ -156,7 +156,7 @@ func (c *Cache) Add(content io.Reader, author string) (file transfer.File, err e
 			d.exec("UPDATE files SET hash = NULL WHERE id = ?", old.id)
 			d.exec("UPDATE files SET hash = ?, size = held, whole = 1, used = "+nextUse+" WHERE id = ?", file.Hash, id)
 		}
-		d.exec("INSERT OR REPLACE INTO uploads (hash, author) VALUES (?, ?)", file.Hash, author)
+		d.exec("INSERT INTO uploads (hash, author) VALUES (?, ?) ON CONFLICT DO UPDATE SET acknowledged_ms = NULL", file.Hash, author)
 	})
 	if err != nil {
 		return file, err

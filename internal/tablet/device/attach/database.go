@@ -19,7 +19,8 @@ import (
 const (
 	format = 1
 	// A file's row is there from its first byte. It has no hash while it is being added or deleted, and such rows do not outlive a restart.
-	// An upload's row outlives its file's, so that a device does not prefetch what it has sent.
+	// An upload's row outlives its file's, so that a device does not prefetch what it has sent. Its epoch is that of its first attempt,
+	// and then of its acknowledgement.
 	schema = `PRAGMA page_size = 32768; PRAGMA auto_vacuum = FULL; BEGIN;
 		CREATE TABLE files (id INTEGER PRIMARY KEY AUTOINCREMENT, hash TEXT UNIQUE, size INTEGER NOT NULL DEFAULT 0, held INTEGER NOT NULL DEFAULT 0,
 			whole INTEGER NOT NULL DEFAULT 0, used INTEGER NOT NULL DEFAULT 0,

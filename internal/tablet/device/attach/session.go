@@ -80,7 +80,7 @@ func (c *Cache) due() (due []owed, err error) {
 	epoch := int64(c.config.Epoch())
 	err = c.transact(ifAny, func(d *db) {
 		d.exec("UPDATE uploads SET epoch = ? WHERE epoch = 0", epoch)
-		d.exec(`UPDATE uploads SET acknowledged_ms = NULL, epoch = NULL WHERE epoch < ? AND acknowledged_ms > ?
+		d.exec(`UPDATE uploads SET acknowledged_ms = NULL WHERE epoch < ? AND acknowledged_ms > ?
 			AND hash IN (SELECT hash FROM files WHERE whole)`, epoch, c.retainedSince())
 		d.each("SELECT hash, size, author FROM uploads JOIN files USING (hash) WHERE acknowledged_ms IS NULL ORDER BY size, id", func(s *sqlite3.Stmt) {
 			due = append(due, owed{transfer.File{Hash: s.ColumnText(0), Size: s.ColumnInt64(1)}, s.ColumnText(2)})
@@ -129,7 +129,7 @@ func (s *Session) send(ctx context.Context, all bool) error {
 				next := slices.IndexFunc(due, sendable)
 				return next < 0 || due[next] != file
 			}
-			err = c.background(ctx, file.Size, overtaken, func(ctx context.Context) error { return s.upload(ctx, file, s.moves.Upload) })
+			err = c.background(ctx, file.Size, overtaken, func(ctx context.Context) error { return s.upload(ctx, file, s.uploader(file)) })
 		}
 		switch {
 		case err == nil || errors.Is(err, errInterrupted) || errors.Is(err, ErrNotHeld) && !c.owes(file):
@@ -151,7 +151,22 @@ func (c *Cache) owes(file owed) bool {
 	return err != nil || slices.Contains(due, file)
 }
 
-func (s *Session) upload(ctx context.Context, file owed, send func(context.Context, transfer.File, io.ReaderAt, func(int64)) error) (err error) {
+type sendFunc func(ctx context.Context, file transfer.File, content io.ReaderAt, progress func(int64)) error
+
+// uploader notes that an upload has begun, and returns the way to send it. Only one that has begun before asks where to resume.
+func (s *Session) uploader(file owed) sendFunc {
+	var first bool
+	epoch := int64(s.cache.config.Epoch())
+	err := s.cache.transact(lazy, func(d *db) {
+		first = d.number("UPDATE uploads SET epoch = ? WHERE hash = ? AND author = ? AND epoch IS NULL RETURNING 1", epoch, file.Hash, file.author) == 1
+	})
+	if first && err == nil {
+		return s.moves.UploadNew
+	}
+	return s.moves.Upload
+}
+
+func (s *Session) upload(ctx context.Context, file owed, send sendFunc) (err error) {
 	c := s.cache
 	progress, end, err := c.claim(ctx, Status{Hash: file.Hash, State: Uploading, Size: file.Size})
 	if err != nil {
