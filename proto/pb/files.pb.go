@@ -224,10 +224,12 @@ func (x *FileUses) GetReads() []string {
 
 // FileTime is the row of a reference, with when it was first found gone, and that of a shard's last collection.
 type FileTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs         int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Sponsors       []string               `protobuf:"bytes,2,rep,name=sponsors,proto3" json:"sponsors,omitempty"`                                      // if a reference has any, it counts only once one of these writers has uploaded the file
+	CountedUntilMs int64                  `protobuf:"varint,3,opt,name=counted_until_ms,json=countedUntilMs,proto3" json:"counted_until_ms,omitempty"` // when the record lost an earlier reference to the file, which did count
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileTime) Reset() {
@@ -267,6 +269,163 @@ func (x *FileTime) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *FileTime) GetSponsors() []string {
+	if x != nil {
+		return x.Sponsors
+	}
+	return nil
+}
+
+func (x *FileTime) GetCountedUntilMs() int64 {
+	if x != nil {
+		return x.CountedUntilMs
+	}
+	return 0
+}
+
+// DroppedFiles is the row of a change that took references out of a record.
+type DroppedFiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Hashes        []uint64               `protobuf:"fixed64,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"` // the first eight bytes of each
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedFiles) Reset() {
+	*x = DroppedFiles{}
+	mi := &file_files_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedFiles) ProtoMessage() {}
+
+func (x *DroppedFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_files_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedFiles.ProtoReflect.Descriptor instead.
+func (*DroppedFiles) Descriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DroppedFiles) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *DroppedFiles) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+// Reader is the row that says since when a subject has been seen with each of its read scopes.
+type Reader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceMs       map[string]int64       `protobuf:"bytes,1,rep,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reader) Reset() {
+	*x = Reader{}
+	mi := &file_files_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reader) ProtoMessage() {}
+
+func (x *Reader) ProtoReflect() protoreflect.Message {
+	mi := &file_files_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reader.ProtoReflect.Descriptor instead.
+func (*Reader) Descriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Reader) GetSinceMs() map[string]int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return nil
+}
+
+// Readers are those rows, by subject.
+type Readers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subjects      map[string]*Reader     `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readers) Reset() {
+	*x = Readers{}
+	mi := &file_files_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readers) ProtoMessage() {}
+
+func (x *Readers) ProtoReflect() protoreflect.Message {
+	mi := &file_files_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readers.ProtoReflect.Descriptor instead.
+func (*Readers) Descriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Readers) GetSubjects() map[string]*Reader {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // FileQuery asks the catalog about files: those named, or else a page of all after a hash.
 type FileQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -275,13 +434,14 @@ type FileQuery struct {
 	Uploader      string                 `protobuf:"bytes,3,opt,name=uploader,proto3" json:"uploader,omitempty"`
 	Region        string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,5,opt,name=type,proto3" json:"type,omitempty"`
+	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileQuery) Reset() {
 	*x = FileQuery{}
-	mi := &file_files_proto_msgTypes[4]
+	mi := &file_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +453,7 @@ func (x *FileQuery) String() string {
 func (*FileQuery) ProtoMessage() {}
 
 func (x *FileQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[4]
+	mi := &file_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +466,7 @@ func (x *FileQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
 func (*FileQuery) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{4}
+	return file_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileQuery) GetHashes() []string {
@@ -344,19 +504,26 @@ func (x *FileQuery) GetType() string {
 	return ""
 }
 
+func (x *FileQuery) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 type FileAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          string                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	File          *StoredFile            `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`          // unset if there is none
 	Uploaded      bool                   `protobuf:"varint,3,opt,name=uploaded,proto3" json:"uploaded,omitempty"` // by the query's uploader
-	Counts        bool                   `protobuf:"varint,4,opt,name=counts,proto3" json:"counts,omitempty"`     // in the query's table
+	Counts        bool                   `protobuf:"varint,4,opt,name=counts,proto3" json:"counts,omitempty"`     // in the query's record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileAnswer) Reset() {
 	*x = FileAnswer{}
-	mi := &file_files_proto_msgTypes[5]
+	mi := &file_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +535,7 @@ func (x *FileAnswer) String() string {
 func (*FileAnswer) ProtoMessage() {}
 
 func (x *FileAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[5]
+	mi := &file_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +548,7 @@ func (x *FileAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswer.ProtoReflect.Descriptor instead.
 func (*FileAnswer) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{5}
+	return file_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileAnswer) GetHash() string {
@@ -421,7 +588,7 @@ type FileAnswers struct {
 
 func (x *FileAnswers) Reset() {
 	*x = FileAnswers{}
-	mi := &file_files_proto_msgTypes[6]
+	mi := &file_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +600,7 @@ func (x *FileAnswers) String() string {
 func (*FileAnswers) ProtoMessage() {}
 
 func (x *FileAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[6]
+	mi := &file_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +613,7 @@ func (x *FileAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswers.ProtoReflect.Descriptor instead.
 func (*FileAnswers) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{6}
+	return file_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileAnswers) GetAnswers() []*FileAnswer {
@@ -469,7 +636,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_files_proto_msgTypes[7]
+	mi := &file_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +648,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[7]
+	mi := &file_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +661,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{7}
+	return file_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileChange) GetHash() string {
@@ -540,7 +707,7 @@ type FilePart struct {
 
 func (x *FilePart) Reset() {
 	*x = FilePart{}
-	mi := &file_files_proto_msgTypes[8]
+	mi := &file_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +719,7 @@ func (x *FilePart) String() string {
 func (*FilePart) ProtoMessage() {}
 
 func (x *FilePart) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[8]
+	mi := &file_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +732,7 @@ func (x *FilePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePart.ProtoReflect.Descriptor instead.
 func (*FilePart) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{8}
+	return file_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FilePart) GetHash() string {
@@ -622,7 +789,7 @@ type FileCheck struct {
 
 func (x *FileCheck) Reset() {
 	*x = FileCheck{}
-	mi := &file_files_proto_msgTypes[9]
+	mi := &file_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +801,7 @@ func (x *FileCheck) String() string {
 func (*FileCheck) ProtoMessage() {}
 
 func (x *FileCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[9]
+	mi := &file_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +814,7 @@ func (x *FileCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileCheck.ProtoReflect.Descriptor instead.
 func (*FileCheck) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{9}
+	return file_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileCheck) GetHashes() []string {
@@ -674,13 +841,14 @@ func (x *FileCheck) GetVerify() bool {
 type FileFlags struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Flags         []bool                 `protobuf:"varint,1,rep,packed,name=flags,proto3" json:"flags,omitempty"`
+	DroppedMs     []int64                `protobuf:"varint,2,rep,packed,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"` // for uses: when a record that does not name its file last did, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileFlags) Reset() {
 	*x = FileFlags{}
-	mi := &file_files_proto_msgTypes[10]
+	mi := &file_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +860,7 @@ func (x *FileFlags) String() string {
 func (*FileFlags) ProtoMessage() {}
 
 func (x *FileFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[10]
+	mi := &file_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,12 +873,19 @@ func (x *FileFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileFlags.ProtoReflect.Descriptor instead.
 func (*FileFlags) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{10}
+	return file_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileFlags) GetFlags() []bool {
 	if x != nil {
 		return x.Flags
+	}
+	return nil
+}
+
+func (x *FileFlags) GetDroppedMs() []int64 {
+	if x != nil {
+		return x.DroppedMs
 	}
 	return nil
 }
@@ -735,15 +910,31 @@ const file_files_proto_rawDesc = "" +
 	"\bFileUses\x12(\n" +
 	"\x04uses\x18\x01 \x03(\v2\x14.grouplog.v1.FileUseR\x04uses\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x14\n" +
-	"\x05reads\x18\x03 \x03(\tR\x05reads\"#\n" +
+	"\x05reads\x18\x03 \x03(\tR\x05reads\"i\n" +
 	"\bFileTime\x12\x17\n" +
-	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\"\x81\x01\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
+	"\bsponsors\x18\x02 \x03(\tR\bsponsors\x12(\n" +
+	"\x10counted_until_ms\x18\x03 \x01(\x03R\x0ecountedUntilMs\"?\n" +
+	"\fDroppedFiles\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\"\x81\x01\n" +
+	"\x06Reader\x12;\n" +
+	"\bsince_ms\x18\x01 \x03(\v2 .grouplog.v1.Reader.SinceMsEntryR\asinceMs\x1a:\n" +
+	"\fSinceMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9b\x01\n" +
+	"\aReaders\x12>\n" +
+	"\bsubjects\x18\x01 \x03(\v2\".grouplog.v1.Readers.SubjectsEntryR\bsubjects\x1aP\n" +
+	"\rSubjectsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.grouplog.v1.ReaderR\x05value:\x028\x01\"\x91\x01\n" +
 	"\tFileQuery\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\tR\x06hashes\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1a\n" +
 	"\buploader\x18\x03 \x01(\tR\buploader\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x12\n" +
-	"\x04type\x18\x05 \x01(\tR\x04type\"\x81\x01\n" +
+	"\x04type\x18\x05 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\tR\x02id\"\x81\x01\n" +
 	"\n" +
 	"FileAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12+\n" +
@@ -768,9 +959,11 @@ const file_files_proto_rawDesc = "" +
 	"\tFileCheck\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\tR\x06hashes\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\bR\x03pin\x12\x16\n" +
-	"\x06verify\x18\x03 \x01(\bR\x06verify\"!\n" +
+	"\x06verify\x18\x03 \x01(\bR\x06verify\"@\n" +
 	"\tFileFlags\x12\x14\n" +
-	"\x05flags\x18\x01 \x03(\bR\x05flagsB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"\x05flags\x18\x01 \x03(\bR\x05flags\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x02 \x03(\x03R\tdroppedMsB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_files_proto_rawDescOnce sync.Once
@@ -784,31 +977,39 @@ func file_files_proto_rawDescGZIP() []byte {
 	return file_files_proto_rawDescData
 }
 
-var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_files_proto_goTypes = []any{
-	(*StoredFile)(nil),  // 0: grouplog.v1.StoredFile
-	(*FileUse)(nil),     // 1: grouplog.v1.FileUse
-	(*FileUses)(nil),    // 2: grouplog.v1.FileUses
-	(*FileTime)(nil),    // 3: grouplog.v1.FileTime
-	(*FileQuery)(nil),   // 4: grouplog.v1.FileQuery
-	(*FileAnswer)(nil),  // 5: grouplog.v1.FileAnswer
-	(*FileAnswers)(nil), // 6: grouplog.v1.FileAnswers
-	(*FileChange)(nil),  // 7: grouplog.v1.FileChange
-	(*FilePart)(nil),    // 8: grouplog.v1.FilePart
-	(*FileCheck)(nil),   // 9: grouplog.v1.FileCheck
-	(*FileFlags)(nil),   // 10: grouplog.v1.FileFlags
+	(*StoredFile)(nil),   // 0: grouplog.v1.StoredFile
+	(*FileUse)(nil),      // 1: grouplog.v1.FileUse
+	(*FileUses)(nil),     // 2: grouplog.v1.FileUses
+	(*FileTime)(nil),     // 3: grouplog.v1.FileTime
+	(*DroppedFiles)(nil), // 4: grouplog.v1.DroppedFiles
+	(*Reader)(nil),       // 5: grouplog.v1.Reader
+	(*Readers)(nil),      // 6: grouplog.v1.Readers
+	(*FileQuery)(nil),    // 7: grouplog.v1.FileQuery
+	(*FileAnswer)(nil),   // 8: grouplog.v1.FileAnswer
+	(*FileAnswers)(nil),  // 9: grouplog.v1.FileAnswers
+	(*FileChange)(nil),   // 10: grouplog.v1.FileChange
+	(*FilePart)(nil),     // 11: grouplog.v1.FilePart
+	(*FileCheck)(nil),    // 12: grouplog.v1.FileCheck
+	(*FileFlags)(nil),    // 13: grouplog.v1.FileFlags
+	nil,                  // 14: grouplog.v1.Reader.SinceMsEntry
+	nil,                  // 15: grouplog.v1.Readers.SubjectsEntry
 }
 var file_files_proto_depIdxs = []int32{
-	1, // 0: grouplog.v1.FileUses.uses:type_name -> grouplog.v1.FileUse
-	0, // 1: grouplog.v1.FileAnswer.file:type_name -> grouplog.v1.StoredFile
-	5, // 2: grouplog.v1.FileAnswers.answers:type_name -> grouplog.v1.FileAnswer
-	0, // 3: grouplog.v1.FileChange.file:type_name -> grouplog.v1.StoredFile
-	0, // 4: grouplog.v1.FileChange.was:type_name -> grouplog.v1.StoredFile
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: grouplog.v1.FileUses.uses:type_name -> grouplog.v1.FileUse
+	14, // 1: grouplog.v1.Reader.since_ms:type_name -> grouplog.v1.Reader.SinceMsEntry
+	15, // 2: grouplog.v1.Readers.subjects:type_name -> grouplog.v1.Readers.SubjectsEntry
+	0,  // 3: grouplog.v1.FileAnswer.file:type_name -> grouplog.v1.StoredFile
+	8,  // 4: grouplog.v1.FileAnswers.answers:type_name -> grouplog.v1.FileAnswer
+	0,  // 5: grouplog.v1.FileChange.file:type_name -> grouplog.v1.StoredFile
+	0,  // 6: grouplog.v1.FileChange.was:type_name -> grouplog.v1.StoredFile
+	5,  // 7: grouplog.v1.Readers.SubjectsEntry.value:type_name -> grouplog.v1.Reader
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_files_proto_init() }
@@ -822,7 +1023,7 @@ func file_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_files_proto_rawDesc), len(file_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

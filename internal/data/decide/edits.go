@@ -229,6 +229,7 @@ func (r *run) logChanges(call uint32) {
 		r.noteInHistory(&r.touched[i], call)
 		if before.Exists() {
 			before.group.head.Remove(before.Current)
+			r.noteDropped(t.Name, after.ID, before.Body, after.Body)
 			if before.group != after.group {
 				r.emit(before.group, record.Update{Op: record.Delete, ID: after.ID})
 			}

@@ -1,6 +1,13 @@
 package decide
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -34,4 +41,49 @@ func (u *Upload) Files() (uses []*pb.FileUse) {
 		}
 	}
 	return uses
+}
+
+// DroppedRows starts the rows that say when a record stopped naming files. Who could read them until then may name them again.
+const DroppedRows = "files/d/"
+
+func droppedRowsOf(t record.Table, id string) string {
+	return DroppedRows + t.Region + "\x00" + t.Type + "\x00" + id + "\x00"
+}
+
+// shortHash keeps the row of a record that held nothing but references much smaller than the record.
+func shortHash(hash string) uint64 {
+	n, _ := strconv.ParseUint(hash[:16], 16, 64) // a reference's hash has been checked
+	return n
+}
+
+// noteDropped adds a row if a change takes references out of a record.
+func (r *run) noteDropped(t record.Table, id string, before, after record.Body) {
+	if !record.MayNameFiles(before) || !r.Entry.Upgraded {
+		return
+	}
+	passed, row := map[string]bool{}, &pb.DroppedFiles{TimeMs: r.Now.UnixMilli()}
+	for hash := range after.Files() {
+		passed[hash] = true
+	}
+	for hash := range before.Files() {
+		if !passed[hash] {
+			passed[hash], row.Hashes = true, append(row.Hashes, shortHash(hash))
+		}
+	}
+	if len(row.Hashes) > 0 {
+		r.Entry.SetRow(fmt.Sprintf("%s%016x%016x", droppedRowsOf(t, id), row.TimeMs, row.Hashes[0]), row)
+	}
+}
+
+// LastDropped returns when a record last stopped naming a file, or 0.
+func LastDropped(shard *store.Shard, use *pb.FileUse) (ms int64, err error) {
+	err = shard.Rows(droppedRowsOf(record.Table{Region: use.Region, Type: use.Type}, use.Id), "", func(_ string, value []byte) error {
+		var row pb.DroppedFiles
+		err := proto.Unmarshal(value, &row)
+		if slices.Contains(row.Hashes, shortHash(use.Hash)) {
+			ms = row.TimeMs
+		}
+		return err
+	})
+	return ms, err
 }

@@ -55,7 +55,9 @@ func (r *run) endSeries(draft *recordDraft) {
 	if editor := r.series[draft]; editor != nil {
 		delete(r.series, draft)
 		draft.group.head.Remove(draft.Current)
+		before := draft.Body
 		draft.Current = store.CurrentOf(editor.Record())
+		r.noteDropped(draft.group.table.Name, draft.ID, before, draft.Body)
 		draft.group.head.Add(draft.Current)
 		r.work += openingCost * draft.Size
 	}

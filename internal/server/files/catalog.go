@@ -29,9 +29,9 @@ import (
 const (
 	fileRows      = "files/f/" // StoredFile
 	uploaderRows  = "files/u/" // writer: it has shown the bytes
-	tableRows     = "files/t/" // table: references there count
-	promiseRows   = "files/p/" // writer, table: they will, once that writer has shown the bytes
-	referenceRows = "files/r/" // table, record id: FileTime; a record to look at before the file is collected
+	tableRows     = "files/t/" // table: a reference there counts, or did within the grace
+	promiseRows   = "files/p/" // writer, table: one will, once that writer has shown the bytes
+	referenceRows = "files/r/" // table, record id: FileTime; a record that names the file, or did within the grace
 )
 
 const (
@@ -64,30 +64,21 @@ type catalog struct {
 func (s *Service) registerCatalog() {
 	s.catalog = catalog{
 		query:  route.OnReplica(s.router, "files.query", answerQuery),
-		change: route.OnLeader(s.router, "files.change", deciding(&s.deciding, func(c *pb.FileChange) []string { return []string{c.Hash} }, decideChange)),
-		refer:  route.OnLeader(s.router, "files.refer", deciding(&s.deciding, hashesOf, decideReferences)),
+		change: route.OnLeader(s.router, "files.change", s.changeFile),
+		refer:  route.OnLeader(s.router, "files.refer", s.noteReferences),
 		named:  route.OnReplica(s.router, "files.named", answerNamed),
 	}
 }
 
-func hashesOf(uses *pb.FileUses) (hashes []string) {
-	for _, use := range uses.Uses {
-		hashes = append(hashes, use.Hash)
-	}
-	return hashes
-}
-
-// deciding shares a commit with the shard's uploads and with other files. A batch does not show a job the rows that it has written,
+// changeFile shares a commit with the shard's uploads and with other files. A batch does not show a job the rows that it has written,
 // so two jobs about one file take turns.
-func deciding[Q proto.Message](locks *hashLocks, about func(Q) []string, evaluate func(*decide.Batch, Q) error) route.Handler[Q, *emptypb.Empty] {
-	return func(ctx context.Context, local *route.Local, request Q) (*emptypb.Empty, error) {
-		unlock, err := locks.lock(ctx, about(request))
-		if err != nil {
-			return nil, err
-		}
-		defer unlock()
-		return new(emptypb.Empty), local.Do(ctx, decide.Job{Decide: func(b *decide.Batch) error { return evaluate(b, request) }})
+func (s *Service) changeFile(ctx context.Context, local *route.Local, c *pb.FileChange) (*emptypb.Empty, error) {
+	unlock, err := s.deciding.lock(ctx, []string{c.Hash})
+	if err != nil {
+		return nil, err
 	}
+	defer unlock()
+	return new(emptypb.Empty), local.Do(ctx, decide.Job{Decide: func(b *decide.Batch) error { return decideChange(b, c) }})
 }
 
 // shardOf returns the shard with a file's rows. The hash function is part of the stored format.
@@ -168,7 +159,9 @@ func answerQuery(_ context.Context, local *route.Local, q *pb.FileQuery) (_ *pb.
 			a.Uploaded, err = hasRow(local.Shard, uploaderRows+a.Hash+writerKey(q.Uploader))
 		}
 		if err == nil && q.Region != "" {
-			a.Counts, err = hasRow(local.Shard, tableRows+a.Hash+tableKey(q.Region, q.Type))
+			var found standing
+			found, _, err = standingOf(local.Shard, a.Hash, tableKey(q.Region, q.Type), q.Id)
+			a.Counts = found.counts
 		}
 		reply.Answers = append(reply.Answers, a)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
@@ -70,6 +69,11 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 			}
 			return noRows(local.Shard, tableRows+hash)
 		}, forgetUploaders),
+		prune(ctx, local, decide.DroppedRows, func(name string) (bool, error) {
+			var dropped pb.DroppedFiles
+			found, err := local.Row(decide.DroppedRows+name, &dropped)
+			return found && now.Sub(time.UnixMilli(dropped.TimeMs)) > settings.Grace+3*settings.period(), err // its references are gone by then
+		}, nil),
 	)
 	if err != nil {
 		return err
@@ -140,7 +144,6 @@ func prune(ctx context.Context, local *route.Local, prefix string, unused func(n
 // reference is a row under referenceRows, as a collection found it.
 type reference struct {
 	name    string
-	use     *pb.FileUse
 	goneMS  int64
 	isNamed bool
 }
@@ -160,9 +163,11 @@ func (s *Service) collectReferences(ctx context.Context, local *route.Local, exp
 					return err
 				case !found || row.TimeMs != r.goneMS: // it has been written again meanwhile
 				case r.isNamed:
-					b.Entry.SetRow(r.name, new(pb.FileTime))
+					row.TimeMs = 0
+					b.Entry.SetRow(r.name, &row)
 				case r.goneMS == 0:
-					b.Entry.SetRow(r.name, &pb.FileTime{TimeMs: b.Now.UnixMilli()})
+					row.TimeMs = b.Now.UnixMilli()
+					b.Entry.SetRow(r.name, &row)
 				default:
 					b.Entry.DeleteRow(r.name)
 				}
@@ -173,32 +178,23 @@ func (s *Service) collectReferences(ctx context.Context, local *route.Local, exp
 }
 
 func (s *Service) changedReferences(ctx context.Context, rows *store.Shard, names []string, expired func(ms int64) bool) (changed []reference, _ error) {
-	references := make([]reference, len(names))
+	references, uses := make([]reference, len(names)), make([]*pb.FileUse, len(names))
 	for i, name := range names {
 		var row pb.FileTime
 		if _, err := rows.Row(referenceRows+name, &row); err != nil {
 			return nil, err
 		}
-		table, id := parseTableKey(name[hashSize:])
-		references[i] = reference{name: referenceRows + name, goneMS: row.TimeMs, use: &pb.FileUse{Hash: name[:hashSize], Region: table.Region, Type: table.Type, Id: id}}
+		references[i], uses[i] = reference{name: referenceRows + name, goneMS: row.TimeMs}, parseReference(name)
 	}
-	var mu sync.Mutex
-	shardOf := func(r reference) replica.ShardID { return s.router.ShardOf(r.use.Region) }
-	err := byShard(ctx, references, shardOf, func(ctx context.Context, id replica.ShardID, page []reference) error {
-		uses := new(pb.FileUses)
-		for _, r := range page {
-			uses.Uses = append(uses.Uses, r.use)
+	found, err := s.histories(ctx, uses)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range references {
+		r.isNamed = found[i].named
+		if r.isNamed == (r.goneMS != 0) || !r.isNamed && expired(r.goneMS) {
+			changed = append(changed, r)
 		}
-		named, err := s.catalog.named.Call(ctx, id, uses)
-		mu.Lock()
-		defer mu.Unlock()
-		for i, isNamed := range named.GetFlags() {
-			if r := page[i]; isNamed == (r.goneMS != 0) || !isNamed && expired(r.goneMS) {
-				r.isNamed = isNamed
-				changed = append(changed, r)
-			}
-		}
-		return err
-	})
-	return changed, err
+	}
+	return changed, nil
 }

@@ -42,7 +42,7 @@ func (s *Service) serveDownload(w http.ResponseWriter, r *http.Request, grant *a
 		return err
 	})
 	asking.Go(func() (err error) {
-		found, err = s.find(ctx, use.Hash, &pb.FileQuery{Region: use.Region, Type: use.Type})
+		found, err = s.find(ctx, use.Hash, &pb.FileQuery{Region: use.Region, Type: use.Type, Id: use.Id})
 		return err
 	})
 	switch err := asking.Wait(); {

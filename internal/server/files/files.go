@@ -42,6 +42,7 @@ type Service struct {
 	buckets  buckets
 	repairs  repairs
 	deciding hashLocks
+	readers  readers
 	pulls    sync.Map // a semaphore for each source
 
 	receivedBytes, servedBytes, copiedBytes prometheus.Counter
@@ -72,6 +73,7 @@ func New(router *route.Router, system vfs.FS, dir string, memory int64, metrics 
 	s.receivedBytes, s.servedBytes, s.copiedBytes = transferred.WithLabelValues("received"), transferred.WithLabelValues("served"), transferred.WithLabelValues("copied")
 	s.registerCatalog()
 	s.registerNodeCalls()
+	s.registerReaders()
 	s.watchNodes()
 	return s, nil
 }
@@ -146,5 +148,6 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.collectLoop(ctx, sweeps) })
 	loops.Go(func() { s.expireLoop(ctx) })
 	loops.Go(func() { s.scrubLoop(ctx, sweeps) })
+	loops.Go(func() { s.readersLoop(ctx) })
 	loops.Wait()
 }

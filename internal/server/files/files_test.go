@@ -21,6 +21,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -246,6 +247,45 @@ func TestKnowingAHashGivesNothing(t *testing.T) {
 	ana.wants(wire.CodeNotFound, "north", "1", p)
 	must(t, s.Admin().Revoke(s.Ctx, "wes"))
 	wes.wants(wire.CodeRevoked, "west", "moving", p)
+}
+
+func TestARemovedFileCanBeNamedAgainOnlyByThoseWhoCouldReadIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3})
+	ana, clerk, offline := s.user("ana", "north/*"), s.user("clerk"), s.user("offline", "north/*", "east/*")
+	p, live := newPhoto(1000), newPhoto(1000)
+	for id, p := range map[string]photo{"1": p, "live": live} {
+		ana.name("north", id, p)
+		ana.upload(p)
+	}
+	offline.at(1).call(http.MethodGet, "north", "1", nil)
+	s.user("promoted", "east/*").name("east", "own", newPhoto(1))
+	clerk.call(http.MethodDelete, "north", "1", nil)
+	time.Sleep(2 * time.Millisecond) // the times are kept in milliseconds
+
+	writeOnly := s.user("sensor")
+	token, err := s.IssueToken(auth.Claims{Device: "sensor", Write: []string{"north/*"}})
+	must(t, err)
+	writeOnly.options.Token = exchange.FixedToken(token)
+	for name, stranger := range map[string]user{"new": s.user("new"), "promoted": s.user("promoted"), "sensor": writeOnly} {
+		for _, id := range []string{name, "1"} { // a record of its own, and the one that had the file
+			stranger.name("north", id, p)
+			clerk.wants(wire.CodeNotUploaded, "north", id, p)
+		}
+	}
+	s.user("new").call(http.MethodDelete, "north", "1", nil) // removing one's own gives nothing either
+	s.user("new").name("east", "copy", p)
+	clerk.wants(wire.CodeNotUploaded, "east", "copy", p)
+	writeOnly.name("north", "guess", live)
+	clerk.wants(wire.CodeNotUploaded, "north", "guess", live)
+	writeOnly.name("north", "live", live) // which takes nothing from the record that has it
+	clerk.wants("", "north", "live", live)
+
+	offline.at(2).name("east", "2", p)
+	clerk.wants("", "east", "2", p)
+	clerk.wants(wire.CodeNotUploaded, "east", "copy", p)
+	s.user("new").name("north", "3", p) // now that it can read the file
+	clerk.wants("", "north", "3", p)
 }
 
 func TestOnlyFilesThatNothingNamesAreCollected(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -28,60 +27,59 @@ func (s *Service) Refer(ctx context.Context, uses *pb.FileUses) error {
 	})
 }
 
-func decideReferences(b *decide.Batch, uses *pb.FileUses) error {
-	decided := map[string]bool{}
+// noteReferences decides on the catalog's leader. What it has to know of other shards' records it asks between two attempts.
+func (s *Service) noteReferences(ctx context.Context, local *route.Local, uses *pb.FileUses) (*emptypb.Empty, error) {
+	var hashes []string
 	for _, use := range uses.Uses {
-		table := tableKey(use.Region, use.Type)
-		b.Entry.SetRow(referenceRows+use.Hash+table+use.Id, new(pb.FileTime))
-		if decided[use.Hash+table] {
-			continue
+		hashes = append(hashes, use.Hash)
+	}
+	unlock, err := s.deciding.lock(ctx, hashes)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	for c := newAccessCheck(uses); ; {
+		if err := local.Do(ctx, decide.Job{Decide: c.decide}); err != nil || !c.waiting() {
+			return new(emptypb.Empty), err
 		}
-		decided[use.Hash+table] = true
-		counts, sponsors, err := checkReference(b.Shard, use.Hash, table, writerKey(uses.Writer), uses.Reads)
-		if err != nil {
-			return err
-		}
-		if counts {
-			b.Entry.SetRow(tableRows+use.Hash+table, new(emptypb.Empty))
-		}
-		for _, sponsor := range sponsors {
-			b.Entry.SetRow(promiseRows+use.Hash+sponsor+table, new(emptypb.Empty))
+		if err := s.answerOpen(ctx, c); err != nil {
+			return nil, err
 		}
 	}
-	return nil
 }
 
-// checkReference reports whether a writer's reference in a table counts. If not yet, it returns the writers whose upload would make it:
-// this one, and those who have promised the file to a table that this one reads. So a record may be copied or moved before its photo arrives.
-func checkReference(rows *store.Shard, hash, table, writer string, reads []string) (counts bool, sponsors []string, err error) {
-	readable := func(key string) bool {
-		name, _ := parseTableKey(key)
-		return name.Region == record.FleetRegion || auth.ScopesCover(reads, name.Region, name.Type)
-	}
-	for _, name := range []string{tableRows + hash + table, uploaderRows + hash + writer} {
-		if found, err := hasRow(rows, name); found || err != nil {
-			return found, nil, err
-		}
-	}
-	tables, err := rowsUnder(rows, tableRows+hash, "", allRows)
-	if err != nil || slices.ContainsFunc(tables, readable) {
-		return err == nil, nil, err
-	}
-	promises, err := rowsUnder(rows, promiseRows+hash, "", maxPromises)
-	for _, promise := range promises {
-		if to := promise[writerKeySize:]; to != table && readable(to) {
-			sponsors = append(sponsors, promise[:writerKeySize])
-		}
-	}
-	return false, append(slices.Compact(sponsors), writer), err
+// history is what a record's shard says of a reference.
+type history struct {
+	named     bool
+	droppedMS int64 // or else when it last was, if that is known
 }
 
-// maxPromises bounds the work for a file that a great many have named and none has uploaded. Any one of them is enough.
-const maxPromises = 256
+// histories asks the records' shards about each use.
+func (s *Service) histories(ctx context.Context, uses []*pb.FileUse) ([]history, error) {
+	found, indexes := make([]history, len(uses)), make([]int, len(uses))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	shardOf := func(i int) replica.ShardID { return s.router.ShardOf(uses[i].Region) }
+	return found, byShard(ctx, indexes, shardOf, func(ctx context.Context, id replica.ShardID, page []int) error {
+		question := new(pb.FileUses)
+		for _, i := range page {
+			question.Uses = append(question.Uses, uses[i])
+		}
+		reply, err := s.catalog.named.Call(ctx, id, question)
+		for at, flag := range reply.GetFlags() {
+			found[page[at]].named = flag
+		}
+		for at, ms := range reply.GetDroppedMs() {
+			found[page[at]].droppedMS = ms
+		}
+		return err
+	})
+}
 
 // answerNamed tells for each use whether its record names the file, or a conflict or a refused edit of that record does.
 func answerNamed(_ context.Context, local *route.Local, uses *pb.FileUses) (*pb.FileFlags, error) {
-	reply := &pb.FileFlags{Flags: make([]bool, len(uses.Uses))}
+	reply := &pb.FileFlags{Flags: make([]bool, len(uses.Uses)), DroppedMs: make([]int64, len(uses.Uses))}
 	unnamed, regions := map[keptUse][]int{}, map[string]bool{}
 	for i, use := range uses.Uses {
 		found, _, err := local.Get(record.Table{Region: use.Region, Type: use.Type}, use.Id)
@@ -90,6 +88,10 @@ func answerNamed(_ context.Context, local *route.Local, uses *pb.FileUses) (*pb.
 		}
 		reply.Flags[i] = slices.Contains(slices.Collect(found.Body.Files()), use.Hash)
 		if !reply.Flags[i] {
+			reply.DroppedMs[i], err = decide.LastDropped(local.Shard, use)
+			if err != nil {
+				return nil, err
+			}
 			key := keptUse{use.Region, use.Type, use.Id, use.Hash}
 			unnamed[key], regions[use.Region] = append(unnamed[key], i), true
 		}

@@ -94,6 +94,7 @@ type pass struct {
 	situation string
 	ended     time.Time
 	due, lost int
+	hasFiles  bool
 }
 
 func (s *Service) watchNodes() {
@@ -146,7 +147,9 @@ func (s *Service) led() (shards []*route.Local) {
 		if err != nil {
 			continue
 		}
-		if first, _ := rowsUnder(local.Shard, fileRows, "", 1); len(first) > 0 { // a store that cannot be read stops the node
+		if s.lastPass(local).hasFiles {
+			shards = append(shards, local)
+		} else if first, _ := rowsUnder(local.Shard, fileRows, "", 1); len(first) > 0 { // a store that cannot be read stops the node
 			shards = append(shards, local)
 		}
 	}
@@ -216,6 +219,7 @@ func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted [
 	var mu sync.Mutex
 	var first error
 	err = s.eachPage(ctx, id, func(page []*pb.FileAnswer) error {
+		done.hasFiles = true
 		short, err := s.shortOfCopies(ctx, page, counted)
 		var copying errgroup.Group
 		copying.SetLimit(repairsAtOnce)

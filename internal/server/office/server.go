@@ -119,6 +119,7 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 		return err
 	}
 	defer r.ticket.Close()
+	s.router.Reading(r.grant)
 	gateway.WatchLink(r.Request, r.ticket)
 	r.token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if err := r.checkParameters(strings.Fields(e.query)); err != nil {

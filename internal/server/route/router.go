@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/data/decide"
@@ -39,6 +40,8 @@ type Router struct {
 	Observe func(request *pb.TableRequest, bytesSent uint64)
 	// Refer, likewise, is told of the references to attachments that are about to be written. Its error holds them back.
 	Refer func(context.Context, *pb.FileUses) error
+	// Reading, likewise, is told of each token that is served, since who could read a file may name it again.
+	Reading func(*auth.Grant)
 	// Staged, likewise, returns the content that a writer has sent ahead of an upload.
 	Staged func(ctx context.Context, writer, hash string, size int64) ([]byte, error)
 
@@ -65,6 +68,7 @@ func New(config Config) *Router {
 	r.builds = semaphore.NewWeighted(int64(max(r.Store.Parallelism()/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)
 	r.upload.Repeatable = sequenced
+	r.Reading = func(*auth.Grant) {}
 	r.staged = semaphore.NewWeighted(MaxStaged)
 	r.registerMoves()
 	r.replies = r.newReplyCache()
