@@ -11,11 +11,11 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -39,7 +39,7 @@ type partial struct {
 	disk *disk
 	path string
 
-	mu        sync.Mutex
+	mu        longlock.Mutex // held while the disk syncs
 	size      int64
 	recovered bool
 	dropped   bool
