@@ -41,11 +41,15 @@ func (p paced) ReadAt(buffer []byte, offset int64) (int, error) {
 	return p.ReaderAt.ReadAt(buffer, offset)
 }
 
-// BenchmarkUploads gives the CPU of five servers for each megabyte that is acknowledged, their idle work included.
+// BenchmarkUploads gives the CPU of five servers for each megabyte that is acknowledged, with their idle work and net of it.
 func BenchmarkUploads(b *testing.B) {
 	for _, c := range []struct{ tablets, size, rate int }{{1, 1 << 30, 0}, {100, 5_000_000, 1_000_000}, {200, 3_000_000, 100_000}, {2000, 10_000, 0}} {
 		b.Run(fmt.Sprintf("%dx%dB@%dB/s", c.tablets, c.size, c.rate), func(b *testing.B) {
 			s := newSite(b, localcluster.Options{Nodes: 5})
+			time.Sleep(3 * time.Second) // for the start's work to end
+			idleFrom, _ := s.usage()
+			time.Sleep(5 * time.Second)
+			idleTo, _ := s.usage()
 			var spent float64
 			for b.Loop() {
 				b.StopTimer()
@@ -60,7 +64,7 @@ func BenchmarkUploads(b *testing.B) {
 				for i, p := range photos {
 					moves := s.user(fmt.Sprint("tablet", i)).at(i % s.Size()).client().Files()
 					uploads.Go(func() error {
-						return moves.Upload(s.Ctx, p.File, paced{bytes.NewReader(p.content), time.Now(), int64(c.rate)}, nil)
+						return moves.UploadNew(s.Ctx, p.File, paced{bytes.NewReader(p.content), time.Now(), int64(c.rate)}, nil)
 					})
 				}
 				must(b, uploads.Wait())
@@ -69,6 +73,7 @@ func BenchmarkUploads(b *testing.B) {
 				b.ReportMetric(float64(resident)/1e6, "MB-resident")
 			}
 			b.ReportMetric(spent*1e9/float64(b.N*c.tablets*c.size), "CPU-ms/MB")
+			b.ReportMetric((spent-(idleTo-idleFrom)/5*b.Elapsed().Seconds())*1e9/float64(b.N*c.tablets*c.size), "net-CPU-ms/MB")
 			b.ReportMetric(spent*1e3/float64(b.N*c.tablets), "CPU-ms/file")
 		})
 	}
