@@ -698,9 +698,11 @@ type FilePart struct {
 	Hash          string                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Uploader      string                 `protobuf:"bytes,3,opt,name=uploader,proto3" json:"uploader,omitempty"`
-	Offset        int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"` // in a read: where to start. In a reply: how much the node has
-	Source        uint64                 `protobuf:"varint,5,opt,name=source,proto3" json:"source,omitempty"` // in a pull: the node to read from
-	Keep          bool                   `protobuf:"varint,6,opt,name=keep,proto3" json:"keep,omitempty"`     // in a pull: then check the whole file and store it
+	Offset        int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`    // in a read: where to start. In a reply: how much the node has
+	Source        uint64                 `protobuf:"varint,5,opt,name=source,proto3" json:"source,omitempty"`    // in a pull: the node to read from
+	Keep          bool                   `protobuf:"varint,6,opt,name=keep,proto3" json:"keep,omitempty"`        // in a pull: then check the whole file and store it
+	Lineage       uint64                 `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"` // in a pull and its read: if set, that of the source's partial
+	Crc           *uint32                `protobuf:"fixed32,8,opt,name=crc,proto3,oneof" json:"crc,omitempty"`   // in a pull that keeps: the source has checked the hash, and this is the CRC of those bytes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +777,20 @@ func (x *FilePart) GetKeep() bool {
 		return x.Keep
 	}
 	return false
+}
+
+func (x *FilePart) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *FilePart) GetCrc() uint32 {
+	if x != nil && x.Crc != nil {
+		return *x.Crc
+	}
+	return 0
 }
 
 // FileCheck asks a node which of these files it stores.
@@ -948,14 +964,17 @@ const file_files_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12+\n" +
 	"\x04file\x18\x02 \x01(\v2\x17.grouplog.v1.StoredFileR\x04file\x12\x1a\n" +
 	"\buploader\x18\x03 \x01(\tR\buploader\x12)\n" +
-	"\x03was\x18\x04 \x01(\v2\x17.grouplog.v1.StoredFileR\x03was\"\x92\x01\n" +
+	"\x03was\x18\x04 \x01(\v2\x17.grouplog.v1.StoredFileR\x03was\"\xcb\x01\n" +
 	"\bFilePart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\buploader\x18\x03 \x01(\tR\buploader\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\x04R\x06source\x12\x12\n" +
-	"\x04keep\x18\x06 \x01(\bR\x04keep\"M\n" +
+	"\x04keep\x18\x06 \x01(\bR\x04keep\x12\x18\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\x12\x15\n" +
+	"\x03crc\x18\b \x01(\aH\x00R\x03crc\x88\x01\x01B\x06\n" +
+	"\x04_crc\"M\n" +
 	"\tFileCheck\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\tR\x06hashes\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\bR\x03pin\x12\x16\n" +
@@ -1017,6 +1036,7 @@ func file_files_proto_init() {
 	if File_files_proto != nil {
 		return
 	}
+	file_files_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -68,31 +68,38 @@ var (
 	copyBuffers = sync.Pool{New: func() any { return new([copyBytes]byte) }}
 )
 
-// withWhole passes a partial to use if it has its hash, under a name that nothing else can replace. One that has not is dropped.
-func (d *disk) withWhole(ctx context.Context, p *pb.FilePart, use func(file vfs.File, path string) error) error {
-	private := filepath.Join(d.partialDir(), rand.Text())
-	if err := d.linkWhole(p, private); err != nil {
-		return err
-	}
-	defer func() { _ = d.fs.Remove(private) }()                            // unless use has renamed it
-	file, err := d.fs.OpenReadWrite(private, vfs.WriteCategoryUnspecified) // it may be synced
+// whole is a partial that has passed its check, under a name that nothing else can replace.
+type whole struct {
+	vfs.File
+	path    string
+	lineage uint64
+	crc     uint32
+}
+
+// withWhole passes a partial to use if it has its hash, or is a true copy of one that has. One that has not is dropped.
+func (d *disk) withWhole(ctx context.Context, p *pb.FilePart, use func(whole) error) (err error) {
+	w := whole{path: filepath.Join(d.partialDir(), rand.Text())}
+	w.lineage, w.crc, err = d.linkWhole(p, w.path)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }()
-	switch hash, _, err := hashOf(ctx, file); {
+	defer func() { _ = d.fs.Remove(w.path) }()                             // unless use has renamed it
+	w.File, err = d.fs.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified) // it may be synced
+	if err != nil {
+		return err
+	}
+	defer func() { _ = w.Close() }()
+	if p.Crc != nil && p.Lineage != 0 && w.lineage == p.Lineage && w.crc == *p.Crc {
+		return use(w)
+	}
+	switch hash, _, err := hashOf(ctx, w); {
 	case err != nil:
 		return err
 	case hash != p.Hash:
 		d.dropPartial(p)
 		return errWrongHash
 	}
-	return use(file, private)
-}
-
-// checkWhole fails unless a partial is whole and has its hash.
-func (d *disk) checkWhole(ctx context.Context, p *pb.FilePart) error {
-	return d.withWhole(ctx, p, func(vfs.File, string) error { return nil })
+	return use(w)
 }
 
 func hashOf(ctx context.Context, from io.Reader) (hash string, size int64, err error) {
@@ -115,24 +122,27 @@ type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
-// keep stores a whole partial, durably.
+// keep checks a whole partial, and stores it.
 func (d *disk) keep(ctx context.Context, p *pb.FilePart) error {
-	return d.withWhole(ctx, p, func(file vfs.File, private string) error {
-		if err := file.Sync(); err != nil {
-			d.dropPartial(p)
-			return err
-		}
-		path := d.storedPath(p.Hash)
-		if err := d.makeFolder(filepath.Dir(path)); err != nil {
-			return err
-		}
-		d.touch(p.Hash)
-		if err := d.fs.Rename(private, path); err != nil {
-			d.folders.Delete(filepath.Dir(path)) // somebody may have removed it
-			return err
-		}
-		return d.syncDir(filepath.Dir(path))
-	})
+	return d.withWhole(ctx, p, func(w whole) error { return d.store(p, w) })
+}
+
+// store makes a partial the stored file, durably.
+func (d *disk) store(p *pb.FilePart, w whole) error {
+	if err := w.Sync(); err != nil {
+		d.dropPartial(p)
+		return err
+	}
+	path := d.storedPath(p.Hash)
+	if err := d.makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	d.touch(p.Hash)
+	if err := d.fs.Rename(w.path, path); err != nil {
+		d.folders.Delete(filepath.Dir(path)) // somebody may have removed it
+		return err
+	}
+	return d.syncDir(filepath.Dir(path))
 }
 
 // makeFolder creates a folder, durably.

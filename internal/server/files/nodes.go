@@ -90,7 +90,7 @@ func (s *Service) serveRead(_ context.Context, _ peer.NodeID, request []byte, w 
 
 // open reads a partial or a stored file on any node, from an offset.
 func (s *Service) open(ctx context.Context, node peer.NodeID, p *pb.FilePart, offset int64) (io.ReadCloser, error) {
-	p = &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Offset: offset}
+	p = &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Offset: offset, Lineage: p.Lineage}
 	if node == s.self() {
 		return s.disk.open(p)
 	}
@@ -262,24 +262,25 @@ func convert[To, From ~uint64](ids []From) []To {
 }
 
 // spread has further nodes store a file from its source, until it has as many holders as it needs.
-func (s *Service) spread(ctx context.Context, p *pb.FilePart, source peer.NodeID, holders []peer.NodeID) ([]peer.NodeID, error) {
+// If that is an upload that this node has checked, it is given as own.
+func (s *Service) spread(ctx context.Context, p *pb.FilePart, source peer.NodeID, own *whole, holders []peer.NodeID) ([]peer.NodeID, error) {
 	view := s.router.Cluster.View()
 	pull := &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Source: uint64(source), Keep: true}
+	if own != nil {
+		pull.Lineage, pull.Crc = own.lineage, &own.crc
+	}
 	var failure error
-	for untried := s.candidates(view, p.Hash, holders, p.Uploader != ""); len(holders) < quorum(view); {
+	for untried := s.candidates(view, p.Hash, holders, own != nil); len(holders) < quorum(view); {
 		n := min(quorum(view)-len(holders), len(untried))
 		if n == 0 {
 			return holders, errors.Join(fmt.Errorf("only %d of the %d nodes that must store the file could", len(holders), quorum(view)), failure)
 		}
 		stored, err := onEach(untried[:n], func(node peer.NodeID) error {
-			if node == source && p.Uploader != "" {
-				return s.disk.keep(ctx, p)
+			if node == source && own != nil {
+				return s.disk.store(p, *own)
 			}
 			return s.pullTo(ctx, node, pull)
 		})
-		if errors.Is(err, errWrongHash) && p.Uploader != "" {
-			return nil, errWrongHash
-		}
 		holders, untried, failure = append(holders, stored...), untried[n:], cmp.Or(failure, err)
 	}
 	return holders, nil

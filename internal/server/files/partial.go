@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"time"
@@ -35,6 +36,9 @@ var (
 //
 // A power cut may leave holes in what was not synced. So each write adds a checksum to a file beside it, and after a restart
 // the partial ends at the last checksum that matches.
+//
+// Partials of one lineage are prefixes of each other: one began it, and the others have only copied from those.
+// So once that one has passed its hash, a CRC is check enough for them. Between others it is not, since an uploader can forge it.
 type partial struct {
 	disk *disk
 	path string
@@ -45,7 +49,10 @@ type partial struct {
 	dropped   bool
 	length    int64
 	crc       uint32
-	checksums int64 // where the next goes
+	checksums int64  // where the next goes
+	lineage   uint64 // 0 if an earlier process began it
+	copied    bool   // the lineage is another node's
+	wholeCRC  uint32 // of all its bytes, while it has a lineage
 }
 
 func partialName(p *pb.FilePart) string {
@@ -169,6 +176,9 @@ func (d *disk) open(p *pb.FilePart) (io.ReadCloser, error) {
 			return nil, errGap
 		}
 		defer part.mu.Unlock()
+		if p.Lineage != 0 && p.Lineage != part.lineage {
+			return nil, errGap
+		}
 		path, length = part.path, part.length
 	}
 	file, err := d.fs.Open(path)
@@ -181,26 +191,37 @@ func (d *disk) open(p *pb.FilePart) (io.ReadCloser, error) {
 	}{io.NewSectionReader(file, p.Offset, max(length-p.Offset, 0)), file}, nil
 }
 
-// linkWhole gives a whole partial a second name.
-func (d *disk) linkWhole(p *pb.FilePart, path string) error {
+// lineageOf returns that of an upload's partial, or 0.
+func (d *disk) lineageOf(p *pb.FilePart) uint64 {
 	part := d.lockPartial(p, false)
 	if part == nil {
-		return errGap
+		return 0
+	}
+	defer part.mu.Unlock()
+	return part.lineage
+}
+
+// linkWhole gives a whole partial a second name, and returns its lineage and CRC.
+func (d *disk) linkWhole(p *pb.FilePart, path string) (lineage uint64, crc uint32, _ error) {
+	part := d.lockPartial(p, false)
+	if part == nil {
+		return 0, 0, errGap
 	}
 	defer part.mu.Unlock()
 	if part.length < p.Size {
-		return errors.New("the upload is not whole")
+		return 0, 0, errors.New("the upload is not whole")
 	}
 	err := d.fs.Link(part.path, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		part.drop()
 	}
-	return err
+	return part.lineage, part.wholeCRC, err
 }
 
 // appender writes an upload's bytes from an offset on. It skips those that the partial has already.
 type appender struct {
 	*partial
+	from      *pb.FilePart // with the source's lineage, if the bytes are a copy
 	offset    int64
 	file, log vfs.File // log has the checksums, and is opened when it is first needed
 }
@@ -216,7 +237,7 @@ func (d *disk) appendTo(p *pb.FilePart, offset int64) (*appender, error) {
 		part.drop()
 		return nil, err
 	}
-	return &appender{partial: part, offset: offset, file: file}, nil
+	return &appender{partial: part, from: p, offset: offset, file: file}, nil
 }
 
 func (a *appender) Write(data []byte) (int, error) {
@@ -242,7 +263,8 @@ func (a *appender) Write(data []byte) (int, error) {
 // extend adds bytes that cross no multiple of syncEvery.
 func (a *appender) extend(data []byte) error {
 	length := a.length + int64(len(data))
-	if a.log == nil && (a.length > 0 || length < a.size) { // one that comes in one piece needs no checksums
+	// One that comes in one piece needs no checksums, nor does a short copy that is about to be stored.
+	if resumable := a.size > a.disk.syncEvery || length < a.size && !a.from.Keep; a.log == nil && resumable {
 		log, err := a.disk.fs.OpenReadWrite(a.path+checksumsSuffix, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
@@ -260,14 +282,30 @@ func (a *appender) extend(data []byte) error {
 	if _, err := a.file.WriteAt(data, a.length); err != nil {
 		return err
 	}
-	if length < a.size { // a whole one has its hash
+	if a.log != nil && length < a.size { // a whole one has its hash
 		entry := binary.LittleEndian.AppendUint32(make([]byte, 0, checksumBytes), uint32(length))
 		if _, err := a.log.WriteAt(binary.LittleEndian.AppendUint32(entry, crc), a.checksums*checksumBytes); err != nil {
 			return err
 		}
 	}
+	a.joinLineage()
+	if a.lineage != 0 && a.length < a.disk.syncEvery {
+		a.wholeCRC = crc
+	} else if a.lineage != 0 {
+		a.wholeCRC = crc32.Update(a.wholeCRC, castagnoli, data)
+	}
 	a.length, a.crc, a.checksums = length, crc, a.checksums+1
 	return nil
+}
+
+// joinLineage notes where the next bytes come from. A copy that takes any but its source's starts a lineage of its own.
+func (a *appender) joinLineage() {
+	switch source := a.from.Lineage; {
+	case a.length == 0 && source != 0:
+		a.lineage, a.copied = source, true
+	case a.length == 0, a.copied && source != a.lineage:
+		a.lineage, a.copied = rand.Uint64(), false
+	}
 }
 
 func (a *appender) Close() error {

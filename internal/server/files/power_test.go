@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -173,6 +174,36 @@ func TestUploadAfterARestartCannotChangeTheStoredFile(t *testing.T) {
 		must(t, resume(t, d, p, sent, func(int64) {}))
 		if !bytes.Equal(contentOf(t, d, &pb.FilePart{Hash: p.Hash}), content) {
 			t.Fatal("the stored file has changed")
+		}
+	}
+}
+
+// An uploader can give other bytes any CRC. Here the source claims that of the forged bytes, which comes to the same.
+func TestACRCStandsInForTheHashOnlyWithinOneLineage(t *testing.T) {
+	p, content := sample()
+	forged := slices.Concat(make([]byte, testWrite), content[testWrite:])
+	copyOf := func(lineage uint64) *pb.FilePart {
+		return &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Source: 1, Lineage: lineage, Crc: new(crc32.Checksum(forged, castagnoli))}
+	}
+	for name, c := range map[string]struct {
+		start, rest *pb.FilePart
+		trusted     bool
+	}{
+		"all from the source": {copyOf(7), copyOf(7), true}, "begun by a client": {p, copyOf(7), false}, "ended by a client": {copyOf(7), p, false},
+		"begun from an earlier attempt": {copyOf(6), copyOf(7), false}, "begun from an unknown one": {copyOf(0), copyOf(7), false},
+	} {
+		d, err := diskOn(vfs.NewMem())
+		must(t, err)
+		write := func(from *pb.FilePart, offset, end int64) {
+			to, err := d.appendTo(from, offset)
+			must(t, err)
+			_, err = to.Write(forged[offset:end])
+			must(t, errors.Join(err, to.Close()))
+		}
+		write(c.start, 0, testWrite)
+		write(c.rest, testWrite, p.Size)
+		if err := d.keep(t.Context(), copyOf(7)); c.trusted != (err == nil) || c.trusted != d.has(p.Hash) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

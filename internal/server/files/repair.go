@@ -56,7 +56,7 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 		if bucket != nil {
 			moved.Object, err = s.moveToBucket(ctx, bucket, hash, source)
 		} else {
-			staying, err = s.spread(ctx, &pb.FilePart{Hash: hash, Size: file.Size}, sources[i], staying)
+			staying, err = s.spread(ctx, &pb.FilePart{Hash: hash, Size: file.Size}, sources[i], nil, staying)
 			moved.Holders = convert[uint64](staying)
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -164,8 +162,9 @@ func (s *Service) write(ctx context.Context, u upload) error {
 
 // share has the file's next likely holder catch up with this node's partial. The others get the bytes at the end, which is cheaper.
 func (s *Service) share(ctx context.Context, p *pb.FilePart) {
+	pull := &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Source: uint64(s.self()), Lineage: s.disk.lineageOf(p)}
 	for _, node := range s.candidates(s.router.Cluster.View(), p.Hash, []peer.NodeID{s.self()}, false) {
-		if err := s.pullTo(ctx, node, &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Source: uint64(s.self())}); err == nil || ctx.Err() != nil {
+		if err := s.pullTo(ctx, node, pull); err == nil || ctx.Err() != nil {
 			return
 		}
 	}
@@ -188,7 +187,7 @@ func (s *Service) finish(ctx context.Context, p *pb.FilePart, writer string) err
 	}
 	change := &pb.FileChange{Hash: p.Hash, Uploader: writer}
 	if found.File != nil && s.secure(ctx, p.Hash, found.File) == nil {
-		if err := s.disk.checkWhole(ctx, p); err != nil {
+		if err := s.disk.withWhole(ctx, p, func(whole) error { return nil }); err != nil {
 			return err
 		}
 		return s.change(ctx, change)
@@ -210,21 +209,15 @@ func (s *Service) place(ctx context.Context, p *pb.FilePart) (*pb.StoredFile, er
 	if err != nil {
 		return nil, err
 	}
-	if bucket != nil {
-		return file, s.disk.withWhole(ctx, p, func(whole vfs.File, _ string) (err error) {
-			file.Object, err = bucket.put(ctx, p.Hash, io.NewSectionReader(whole, 0, p.Size), p.Size)
+	return file, s.disk.withWhole(ctx, p, func(own whole) (err error) {
+		if bucket != nil {
+			file.Object, err = bucket.put(ctx, p.Hash, io.NewSectionReader(own, 0, p.Size), p.Size)
 			return err
-		})
-	}
-	// A node that will hold the file checks it as it stores it. Any other must, or it would blame the holders for a wrong hash.
-	if self, _ := s.router.Cluster.View().Node(s.self()); !takesFiles(self) {
-		if err := s.disk.checkWhole(ctx, p); err != nil {
-			return nil, err
 		}
-	}
-	holders, err := s.spread(ctx, p, s.self(), nil)
-	file.Holders = convert[uint64](holders)
-	return file, err
+		holders, err := s.spread(ctx, p, s.self(), &own, nil)
+		file.Holders = convert[uint64](holders)
+		return err
+	})
 }
 
 // Staged returns the content that a writer has sent ahead for a sync's upload.
@@ -233,9 +226,9 @@ func (s *Service) Staged(ctx context.Context, writer, hash string, size int64) (
 	if s.disk.received(p) < size && s.gather(ctx, p) < size {
 		return nil, errors.New("no node within reach has all of it")
 	}
-	err = s.disk.withWhole(ctx, p, func(whole vfs.File, _ string) error {
+	err = s.disk.withWhole(ctx, p, func(staged whole) error {
 		content = make([]byte, size)
-		_, err := whole.ReadAt(content, 0)
+		_, err := staged.ReadAt(content, 0)
 		return err
 	})
 	if errors.Is(err, errWrongHash) {
