@@ -89,7 +89,6 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refusal.Write(w)
 		return
 	}
-	g.router.Reading(s.grant)
 	ctx, stop := g.router.Cluster.Verifier().Watch(r.Context(), s.grant)
 	defer stop()
 	ctx, giveUp := context.WithCancelCause(ctx)

@@ -38,6 +38,7 @@ type session struct {
 }
 
 func (s *session) run(ctx context.Context) error {
+	s.router.Reading(s.grant)
 	ctx, cancel := context.WithCancel(route.WithBuildGate(ctx, s.ticket.GoBulk))
 	defer s.workers.Wait()
 	defer cancel()
