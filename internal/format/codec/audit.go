@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -10,10 +11,19 @@ import (
 // An Audit finds out whether a model still holds only text that live records have. If not, it must be replaced,
 // so that deleted data leaves. An Audit is for one goroutine.
 type Audit struct {
-	texts  [][]byte
-	ranges []auditedRange
+	texts [][]byte // those of under four bytes
+	// The longer ones are listed by the hash of their first four, so that one pass over a record finds them all.
+	byStart [1 << startBits][][]byte
+	longer  int
+	ranges  []auditedRange
 
 	record, pattern []byte
+}
+
+const startBits = 11
+
+func startOf(text []byte) uint32 {
+	return binary.LittleEndian.Uint32(text) * 0x9e3779b1 >> (32 - startBits)
 }
 
 // An auditedRange is a number's range, which can be so narrow as to be text, with the pattern that it is in.
@@ -44,7 +54,13 @@ func (m *Model) Audit() *Audit {
 			}
 		}
 	}
-	a.texts = slices.DeleteFunc(a.texts, func(text []byte) bool { return len(text) == 0 })
+	a.texts = slices.DeleteFunc(a.texts, func(text []byte) bool {
+		if len(text) >= 4 {
+			a.byStart[startOf(text)] = append(a.byStart[startOf(text)], text)
+			a.longer++
+		}
+		return len(text) == 0 || len(text) >= 4
+	})
 	return a
 }
 
@@ -55,6 +71,12 @@ func withoutBrackets(text []byte) []byte { return bytes.Trim(text, "[]") }
 func (a *Audit) Add(r record.Record) {
 	a.record = append(append(a.record[:0], r.Key...), r.Body...)
 	a.texts = slices.DeleteFunc(a.texts, func(text []byte) bool { return bytes.Contains(a.record, text) })
+	for rest := a.record; len(rest) >= 4 && a.longer > 0; rest = rest[1:] {
+		if list := &a.byStart[startOf(rest)]; len(*list) > 0 {
+			left := slices.DeleteFunc(*list, func(text []byte) bool { return bytes.HasPrefix(rest, text) })
+			*list, a.longer = left, a.longer-len(*list)+len(left)
+		}
+	}
 	if len(a.ranges) > 0 {
 		a.pattern = append(a.pattern[:0], a.record...)
 		zeroDigits(a.pattern)
@@ -76,4 +98,4 @@ func (a *Audit) meets(r auditedRange) bool {
 }
 
 // Passed reports whether the records added so far have all of the model's text.
-func (a *Audit) Passed() bool { return len(a.texts)+len(a.ranges) == 0 }
+func (a *Audit) Passed() bool { return len(a.texts)+a.longer+len(a.ranges) == 0 }
