@@ -19,7 +19,8 @@ import (
 // across a crash.
 
 const (
-	collectPeriod = 2 * time.Second
+	collectPeriod   = 2 * time.Second
+	firstCollection = 15 * time.Minute // after a start, unless space is short
 	// A collection is due when this many bytes have been freed, and a tenth of all.
 	collectBytes = 32 << 20
 	// mostWaste is the share of a segment that may be dead before the rest is copied on.
@@ -33,8 +34,7 @@ var erasedKey = []byte("!erased")
 func (s *Store) collectInBackground(ctx context.Context) {
 	ticker := time.NewTicker(collectPeriod)
 	defer ticker.Stop()
-	// A crash may have left segments that nothing refers to.
-	err := s.collect(ctx, mostWaste)
+	var err error
 	for {
 		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrGone) && err != errPinned {
 			slog.Error("reclaiming disk space failed, and will be tried again", "cause", err)
@@ -57,7 +57,10 @@ func (s *Store) collectIfDue(ctx context.Context) (err error) {
 	for _, f := range s.segments.all() {
 		stored += f.size.Load()
 	}
-	if s.freedBytes.Load() > max(collectBytes, stored/10) || s.uncountedWaste.Load() && s.transfers.Load() == 0 {
+	// A crash may have left segments that nothing refers to. Finding them reads the whole catalog, which a node that has just
+	// come back into a storm can do without.
+	leftOver := !s.collected.Load() && (time.Since(s.opened) > firstCollection || s.nearlyFull())
+	if leftOver || s.freedBytes.Load() > max(collectBytes, stored/10) || s.uncountedWaste.Load() && s.transfers.Load() == 0 {
 		return cmp.Or(s.collect(ctx, mostWaste), err)
 	}
 	return err
@@ -175,6 +178,7 @@ func (s *Store) collect(ctx context.Context, waste float64) error {
 	s.segments.seal()
 	s.freedBytes.Store(0)
 	s.uncountedWaste.Store(false)
+	s.collected.Store(true)
 	victims, pinned, err := s.chooseVictims(ctx, waste)
 	for batch := range slices.Chunk(victims, s.evacuatedTogether()) {
 		if err == nil {

@@ -84,6 +84,7 @@ type Store struct {
 	shardCount     atomic.Int64
 	freedBytes     atomic.Int64 // deleted since space was last reclaimed
 	uncountedWaste atomic.Bool  // a shard has been replaced, or a collection has left dead segments
+	collected      atomic.Bool  // since the start
 	transfers      atomic.Int32 // Raft snapshots that are open
 	erased         atomic.Int64 // Unix ms
 	limits         atomic.Pointer[Limits]
