@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -56,7 +57,7 @@ func (s *Shard) run(t *Table, number uint64, group record.GroupID) (run, error) 
 	}
 	p := held.Load()
 	if p == nil || p.number != number {
-		runs, err := s.readPage(s.key(kindPageAddress).table(t.Name).number(number))
+		runs, err := s.readPage(t, number)
 		if err != nil {
 			return run{}, fmt.Errorf("log page %d of %s: %w", number, t.Name, err)
 		}
@@ -82,21 +83,51 @@ func (s *Shard) pageAddress(k key) (at extent, found bool, err error) {
 	return at, found, err
 }
 
-func (s *Shard) readPage(k key) ([]byte, error) {
-	for previous := (extent{}); ; {
-		at, found, err := s.pageAddress(k)
-		if err != nil {
-			return nil, err
-		}
-		if !found || at == previous {
-			return nil, ErrGone
-		}
-		s.Metrics().logBytesRead.Add(float64(at.size))
-		if runs, err := s.store.segments.get(nil, at); !errors.Is(err, ErrGone) {
-			return runs, err
-		}
-		previous = at // it has just been moved
+// pageAddresses are those of consecutive pages. One that has no row is zero.
+type pageAddresses struct {
+	first uint64
+	at    [32]extent
+}
+
+// likelyAddress returns where a page was a moment ago, or zero. A reader that wants a second page is walking back through a log
+// of many small ones, so it reads their addresses together.
+func (s *Shard) likelyAddress(t *Table, number uint64) (extent, error) {
+	if t.inHand == nil || !t.inHand.hasRead.Swap(true) {
+		return extent{}, nil
 	}
+	known := t.inHand.addresses.Load()
+	if known == nil || number-known.first >= uint64(len(known.at)) {
+		known = new(pageAddresses)
+		known.first = number - min(number, uint64(len(known.at)*7/8))
+		all := slices.Clip(s.key(kindPageAddress).table(t.Name))
+		err := scan(s.store.db, all.number(known.first), all.number(known.first+uint64(len(known.at))), func(k, value []byte) error {
+			known.at[lastNumber(k)-known.first] = parseExtent(value)
+			return nil
+		})
+		if err != nil {
+			return extent{}, err
+		}
+		t.inHand.addresses.Store(known)
+	}
+	return known.at[number-known.first], nil
+}
+
+func (s *Shard) readPage(t *Table, number uint64) ([]byte, error) {
+	at, err := s.likelyAddress(t, number)
+	for err == nil {
+		if at != (extent{}) {
+			s.Metrics().logBytesRead.Add(float64(at.size))
+			if runs, err := s.store.segments.get(nil, at); !errors.Is(err, ErrGone) {
+				return runs, err
+			}
+		}
+		tried, found := at, false // it may just have been moved
+		at, found, err = s.pageAddress(s.key(kindPageAddress).table(t.Name).number(number))
+		if err == nil && (!found || at == tried) {
+			err = ErrGone
+		}
+	}
+	return nil, err
 }
 
 // pageWriter moves groups' recent versions into a table's next pages.

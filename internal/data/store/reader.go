@@ -11,7 +11,9 @@ import (
 type inHand struct {
 	pages      [32]atomic.Pointer[page]
 	models     [2]atomic.Pointer[numberedModel]
-	prefetches bool // its models
+	addresses  atomic.Pointer[pageAddresses]
+	hasRead    atomic.Bool // a page
+	prefetches bool        // its models
 }
 
 type numberedModel struct {
