@@ -62,6 +62,7 @@ func (g *raftGroup) campaignIfDue() {
 		return
 	}
 	_ = g.raft.Campaign() // it cannot fail
+	g.h.groupCommit.rush(g.h.now)
 	g.touch()
 	g.election.attempts++
 	g.election.stoodAt = g.h.now
@@ -120,6 +121,7 @@ func (g *raftGroup) receiveVoteRequest(m *pb.Message) {
 		}
 	}
 	g.step(m)
+	g.h.groupCommit.rush(g.h.now)
 	// A candidate that is behind may need this vote, and cannot have it. Waiting for a turn would only add to the delay.
 	if e := &g.election; m.GetType() == pb.MsgPreVote && candidate.before(g.last()) && g.leader == 0 && e.attempts == 0 && e.backed == 0 && g.h.eligibility() != ineligible {
 		e.campaignAt = g.h.now
@@ -155,6 +157,7 @@ func (g *raftGroup) setRole(role raft.StateType, leader replicaID) {
 		g.scheduleCampaign(g.electionTimeout())
 	}
 	g.role, g.leader = role, leader
+	g.h.groupCommit.rush(g.h.now)
 	g.h.routingStale = true
 	g.reads.wantSent = 0
 	g.sendWant()

@@ -20,6 +20,9 @@ const (
 	hotBytes = 2 << 20
 	// slowSync is an fsync that frames do not wait for.
 	slowSync = 10 * time.Millisecond
+	// electionRush is how long nothing lingers after a step of an election or a hand-over. A new leader is six messages
+	// away, and each would otherwise wait for its sender's batch while the shard takes no writes.
+	electionRush = 100 * time.Millisecond
 )
 
 // groupCommit decides when gathered work is written and sent. A quiet node does both at once. A busy one does them once
@@ -36,6 +39,7 @@ type groupCommit struct {
 	barriers  int
 	askers    []NodeID
 	busyUntil time.Time
+	rushUntil time.Time
 }
 
 func (p *groupCommit) init() {
@@ -43,7 +47,12 @@ func (p *groupCommit) init() {
 	p.timer.Stop()
 }
 
-func (p *groupCommit) busy(now time.Time) bool { return now.Before(p.busyUntil) }
+func (p *groupCommit) busy(now time.Time) bool {
+	return now.Before(p.busyUntil) && !now.Before(p.rushUntil)
+}
+
+// rush notes that a shard is between leaders.
+func (p *groupCommit) rush(now time.Time) { p.rushUntil = now.Add(electionRush) }
 
 func (p *groupCommit) moveWindow(now time.Time) {
 	if now.Sub(p.window) > loadWindow {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -30,4 +31,28 @@ func TestOnlyAHotShardSkipsTheLinger(t *testing.T) {
 	if skips(hot, 100) {
 		t.Error("the shard has not cooled")
 	}
+}
+
+// In virtual time only lingering takes any, so this counts the batches that an election waits for.
+func TestAnElectionDoesNotLinger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5, 5, 20, nil)
+		c.spreadLeaders()
+		c.startLoad(2, 100, 50*time.Millisecond)
+		time.Sleep(2 * time.Second)
+		if !c.node(2).Busy() {
+			t.Fatal("the load is too light")
+		}
+		c.kill(1)
+		time.Sleep(defaultLinger / 2)
+		for _, shard := range c.shards {
+			if len(c.leading(shard)) == 0 {
+				t.Errorf("shard %d has no leader yet", shard)
+			}
+		}
+		time.Sleep(2 * electionRush)
+		if !c.node(2).Busy() {
+			t.Error("the node has not gone back to group commit")
+		}
+	})
 }

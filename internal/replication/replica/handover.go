@@ -35,6 +35,7 @@ func (g *raftGroup) successor(node NodeID) replicaID {
 func (g *raftGroup) startHandover(to replicaID) {
 	g.lead.handover = handover{to: to, deadline: g.h.now.Add(handoverTimeout + 4*g.h.writer.syncTime)}
 	g.h.routingStale = true
+	g.h.groupCommit.rush(g.h.now)
 	g.continueHandover()
 }
 
