@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -10,29 +11,87 @@ import (
 
 const (
 	tablesPerCall = 16
+	// lanesAhead bounds the streams from peers that one reply keeps waiting.
+	lanesAhead = 4
 	// smallAnswer fits the socket's own buffer, so that sending it holds nothing.
 	smallAnswer = 8 << 10
 	// More than this of snapshots or of log is a bulk download, which takes a slow link seconds.
 	bulkSnapshots, bulkLog = 64 << 10, 1 << 20
 )
 
+// A tableRun is consecutive tables of one lane, which are planned together.
+type tableRun struct {
+	tables []wantedTable
+	ahead  chan planned // nil unless it is being planned before its turn, and has not been taken
+}
+
+type planned struct {
+	answer route.Answer
+	err    error
+}
+
 // sendTables sends tables whose lanes are prepared, in order.
 func (s *session) sendTables(ctx context.Context, tables []wantedTable, onlyChanges bool) error {
+	var runs []tableRun
 	for len(tables) > 0 {
 		n := 1
 		for n < min(len(tables), tablesPerCall) && tables[n].lane == tables[0].lane {
 			n++
 		}
-		if err := tables[0].lane.send(ctx, tables[:n], onlyChanges); err != nil {
+		runs, tables = append(runs, tableRun{tables: tables[:n]}), tables[n:]
+	}
+	ctx, stop := s.planAhead(ctx, runs, onlyChanges)
+	defer stop()
+	for i := range runs {
+		run, l := &runs[i], runs[i].tables[0].lane
+		var p planned
+		if run.ahead != nil {
+			p, run.ahead = <-run.ahead, nil
+		} else {
+			p.answer, p.err = l.plan(ctx, run.tables, onlyChanges)
+		}
+		if err := l.send(ctx, run.tables, p); err != nil {
 			return err
 		}
-		tables = tables[n:]
 	}
 	return nil
 }
 
-func (l *lane) send(ctx context.Context, tables []wantedTable, onlyChanges bool) error {
-	answer, err := l.plan(ctx, tables, onlyChanges)
+// planAhead asks peers for their runs at once, since each must first pass a barrier of its own. It takes only a lane's first
+// run, so that a shard's tables are still read in order. stop closes the answers that were not taken.
+func (s *session) planAhead(ctx context.Context, runs []tableRun, onlyChanges bool) (_ context.Context, stop func()) {
+	if !slices.ContainsFunc(runs, func(run tableRun) bool { return !run.tables[0].lane.current }) {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	seen := []*lane{runs[0].tables[0].lane}
+	for i := 1; i < len(runs) && len(seen) <= lanesAhead; i++ {
+		tables, l := runs[i].tables, runs[i].tables[0].lane
+		if l.current || slices.Contains(seen, l) {
+			continue
+		}
+		ahead := make(chan planned, 1)
+		seen, runs[i].ahead = append(seen, l), ahead
+		s.workers.Go(func() {
+			answer, err := l.plan(ctx, tables, onlyChanges)
+			ahead <- planned{answer, err}
+		})
+	}
+	return ctx, func() {
+		cancel()
+		for _, run := range runs {
+			if run.ahead == nil {
+				continue
+			}
+			if p := <-run.ahead; p.err == nil {
+				_ = p.answer.Close() // it has only been read
+			}
+		}
+	}
+}
+
+func (l *lane) send(ctx context.Context, tables []wantedTable, p planned) error {
+	answer, err := p.answer, p.err
 	if err != nil {
 		for _, t := range tables {
 			if err := l.refuseTable(t.number, err); err != nil {
@@ -65,7 +124,8 @@ func (l *lane) plan(ctx context.Context, tables []wantedTable, onlyChanges bool)
 	}
 	call := &pb.TablesCall{
 		Shard: uint32(l.shard), HeadsOnly: l.request.HeadsOnly, OnlyChanges: onlyChanges, Live: l.request.Live, Encoding: l.encoding,
-		Tables: make([]*pb.TableRequest, len(tables)), Numbers: make([]uint32, len(tables)),
+		Applied: l.applied,
+		Tables:  make([]*pb.TableRequest, len(tables)), Numbers: make([]uint32, len(tables)),
 	}
 	for i, t := range tables {
 		call.Tables[i], call.Numbers[i] = l.request.Tables[t.number], uint32(t.number)
