@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/peek"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/admission"
 )
@@ -16,11 +18,17 @@ const (
 	hintedWait = 250 * time.Millisecond
 )
 
+var errHungUp = errors.New("the client left before its handshake began")
+
 // PaceHandshakes makes the TLS handshakes of a gathering listener queue, so that requests under way come before new ones.
 // A device that sends an admission hint, and that the node has no room for, is shed before any cryptography. So are most while the node is not serving.
 func PaceHandshakes(config *tls.Config, budgets *admission.Control, metrics *Metrics, serving func() bool) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		s := hello.Conn.(*socket)
+		// A device tries the next node when one is late. Answering those that have left would keep a late node late for good.
+		if peek.At(s.Conn) == peek.Closed {
+			return nil, errHungUp
+		}
 		waited, hinted := wire.FindAdmissionHint(hello.SupportedProtos)
 		s.hinted.Store(hinted)
 		if !hinted {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -28,12 +29,17 @@ type front struct {
 	handshakes atomic.Int64
 	waited     atomic.Value // the latest request's header
 	onHello    atomic.Value // a func() to call at each ClientHello
+	late       sync.Mutex   // while it is held, no connection is served
 }
 
 func openFront(t *testing.T) *front {
 	d := &front{budgets: admission.New(64 << 20)}
 	d.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { d.waited.Store(r.Header.Get(wire.WaitedHeader)) }))
 	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets.Connections), SocketContext, log.New(io.Discard, "", 0)
+	d.Config.ConnState = func(net.Conn, http.ConnState) {
+		d.late.Lock()
+		defer d.late.Unlock()
+	}
 	d.TLS = PaceHandshakes(&tls.Config{VerifyConnection: func(tls.ConnectionState) error { d.handshakes.Add(1); return nil }}, d.budgets, NewMetrics(nil), func() bool {
 		if onHello, ok := d.onHello.Load().(func()); ok {
 			onHello()
@@ -84,6 +90,36 @@ func TestAFullNodeSendsANewcomerOnBeforeTheHandshake(t *testing.T) {
 	}
 	if full.handshakes.Load() != 0 || free.handshakes.Load() != 1 {
 		t.Errorf("%d handshakes at the full node, and %d at the other", full.handshakes.Load(), free.handshakes.Load())
+	}
+}
+
+// leaving is a client that sends its ClientHello and hangs up. It still reads, to show what it is sent.
+type leaving struct {
+	*net.TCPConn
+	left     func()
+	answered bool
+}
+
+func (l *leaving) Read(p []byte) (int, error) {
+	_ = l.CloseWrite()
+	l.left()
+	n, err := l.TCPConn.Read(p)
+	const handshakeRecord = 22
+	l.answered = n > 0 && p[0] == handshakeRecord
+	return 0, cmp.Or(err, io.EOF)
+}
+
+func TestALateNodeSpendsNoHandshakeOnAClientThatHasLeft(t *testing.T) {
+	d := openFront(t)
+	d.late.Lock()
+	conn, err := net.Dial("tcp", d.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	client := &leaving{TCPConn: conn.(*net.TCPConn), left: sync.OnceFunc(d.late.Unlock)}
+	if tls.Client(client, &tls.Config{ServerName: "example.com"}).Handshake() == nil || client.answered {
+		t.Error("the node answered the handshake")
 	}
 }
 
