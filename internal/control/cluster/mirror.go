@@ -22,7 +22,10 @@ const (
 	pullEvery = 500 * time.Millisecond
 	// pullTimeout is short so that a silent node costs little of the time for which tokens are trusted.
 	pullTimeout = time.Second
-	retryEvery  = 50 * time.Millisecond
+	// ownPullTimeout is for a node's own replica, whose barrier goes around a silent node by itself. Were a slow one
+	// given up, a busy node would never finish any, and would refuse every token.
+	ownPullTimeout = 4 * time.Second
+	retryEvery     = 50 * time.Millisecond
 )
 
 // mirror is this node's copy of the meta shard's table. It never goes back. Only follow writes it.
@@ -114,12 +117,12 @@ func (c *Cluster) follow(ctx context.Context) error {
 
 // fetch gets what the mirror lacks, as of a moment after the call.
 func (c *Cluster) fetch(ctx context.Context, timeout time.Duration) (u update, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	since := c.mirror.table.Index
 	if c.host.Holds(placement.MetaShard) {
-		u, err = c.servePull(ctx, since)
+		u, err = c.readReplica(ctx, since, ownPullTimeout)
 	} else if source, ok := c.metaSource(); ok {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		u, err = call[update](ctx, c, source, methodPull, since)
 	} else {
 		err = peer.ErrUnreachable
@@ -146,7 +149,11 @@ func (c *Cluster) metaSource() (peer.NodeID, bool) {
 }
 
 func (c *Cluster) servePull(ctx context.Context, since uint64) (update, error) {
-	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	return c.readReplica(ctx, since, pullTimeout)
+}
+
+func (c *Cluster) readReplica(ctx context.Context, since uint64, timeout time.Duration) (update, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := c.host.Barrier(ctx, placement.MetaShard); err != nil {
 		return update{}, err
