@@ -9,7 +9,7 @@ const (
 	soonestRetry    = 250 * time.Millisecond
 	// A wait of up to cheapRetry costs little if it is too long, so devices in a short backlog are not told to retry early.
 	cheapRetry  = 2 * time.Second
-	latestRetry = 20 * time.Second
+	latestRetry = 40 * time.Second
 )
 
 // retries orders and paces the devices that want something scarce, without keeping anything for any one of them.

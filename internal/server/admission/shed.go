@@ -71,11 +71,15 @@ func (c *Control) RefuseEarly(waited time.Duration) error {
 }
 
 // refuseEarlyLocked sends a newcomer straight on to its next node, unless the backlog shows that others have tried that in vain.
+// It then stands behind them all, also in a burst whose latest arrivals are as new as it is.
 func (c *Control) refuseEarlyLocked(now time.Time, waited time.Duration, older float64) error {
-	if waited == 0 && c.retries.backlog(now) < smallBacklog {
+	switch {
+	case waited > 0:
+		return c.retries.refuse(now, older, nodeIsFull)
+	case c.retries.backlog(now) < smallBacklog:
 		return overloaded(0, nodeIsFull)
 	}
-	return c.retries.refuse(now, older, nodeIsFull)
+	return c.retries.refuse(now, 1, nodeIsFull)
 }
 
 // Shed decides on a sync that ShedEarly has not let in, before anything but its headers has been read.
