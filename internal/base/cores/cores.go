@@ -41,7 +41,7 @@ func Govern(ctx context.Context, used func() time.Duration, alone func(until tim
 		}
 		now, usedNow, inUse := time.Now(), used(), g.inUse
 		runtime.Gosched()
-		g.observe(float64(usedNow-usedBefore)/float64(now.Sub(before)), time.Since(now))
+		g.observe(float64(usedNow-usedBefore)/float64(now.Sub(before)), time.Since(now), gateFilled.Swap(false))
 		if g.inUse != inUse {
 			runtime.GOMAXPROCS(g.inUse)
 		}
@@ -54,9 +54,10 @@ type governor struct {
 	loads      []float64 // of the periods since inUse was last found too few, or judged
 }
 
-// observe takes one period's load, in cores, and how long a ready goroutine then waited.
-func (g *governor) observe(load float64, wait time.Duration) {
-	if load > crowded*float64(g.inUse) {
+// observe takes one period's load, in cores, how long a ready goroutine then waited, and whether requests queued for a core.
+// The load alone can mislead: it leaves out the time that the kernel, a hypervisor or a page fault takes from a core in use.
+func (g *governor) observe(load float64, wait time.Duration, queued bool) {
+	if queued || load > crowded*float64(g.inUse) {
 		// Cores are added faster than they are taken away, since too many cost only some CPU.
 		g.inUse, g.loads = min(4*g.inUse, g.all), g.loads[:0]
 		return

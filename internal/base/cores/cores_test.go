@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -29,11 +30,55 @@ func TestCoresFollowTheLoad(t *testing.T) {
 		{"and keep it, but get no more", 3 * calmPeriods, 0.5, 2 * longWait, 2},
 	} {
 		for range step.periods {
-			g.observe(step.load, step.wait)
+			g.observe(step.load, step.wait, false)
 		}
 		if g.inUse != step.want {
 			t.Fatalf("%s: %d cores in use, want %d", step.why, g.inUse, step.want)
 		}
+	}
+}
+
+func TestAServerKeepsItsCoresWhileRequestsQueue(t *testing.T) {
+	g := governor{all: 4, inUse: 1}
+	for period := range 5 * calmPeriods {
+		g.observe(0.7, 0, period%(calmPeriods/2) == 0)
+		if g.inUse != 4 {
+			t.Fatalf("%d cores in use after %d periods", g.inUse, period)
+		}
+	}
+}
+
+// Without the gate, the goroutine that yields would stand behind the whole crowd.
+func TestACrowdAtAGateHoldsUpOtherWorkOnlyByAFew(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	gate, crowd := make(Gate, 8), 2000
+	var arrived, begun atomic.Int64
+	var requests sync.WaitGroup
+	for range cap(gate) {
+		gate <- struct{}{}
+	}
+	for range crowd {
+		requests.Go(func() {
+			arrived.Add(1)
+			gate.Pass()
+			begun.Add(1)
+		})
+	}
+	for arrived.Load() < int64(crowd) {
+		runtime.Gosched()
+	}
+	for range cap(gate) {
+		<-gate
+	}
+	for before := int64(0); before < int64(crowd); before = begun.Load() {
+		runtime.Gosched()
+		if ahead := begun.Load() - before; ahead > int64(8*cap(gate)) {
+			t.Fatalf("%d requests went ahead", ahead)
+		}
+	}
+	requests.Wait()
+	if !gateFilled.Swap(false) {
+		t.Error("the governor would not hear of the queue")
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/admission"
@@ -25,11 +26,12 @@ type Gateway struct {
 	budgets *admission.Control
 	record  *synclog.Record
 	metrics *Metrics
+	gate    cores.Gate
 }
 
 // New returns the endpoint of the node that router belongs to.
 func New(router *route.Router, budgets *admission.Control, record *synclog.Record, metrics *Metrics) *Gateway {
-	return &Gateway{router: router, budgets: budgets, record: record, metrics: metrics}
+	return &Gateway{router: router, budgets: budgets, record: record, metrics: metrics, gate: cores.NewGate()}
 }
 
 // Authenticate returns what a request's token allows. It fails with a *wire.Refusal.

@@ -33,6 +33,7 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 	if s.large() {
 		release() // it is about to queue among its like
 	}
+	s.gate.Pass()
 	barrier := s.beginBarrier()
 	overtaken := make(chan error, 1)
 	late := time.AfterFunc(overtakeAfter, func() {

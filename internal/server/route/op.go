@@ -64,6 +64,7 @@ func OnHolder[Q, R any](r *Router, method string, handle Handler[Q, R]) *Op[Q, R
 func register[Q, R any](op *Op[Q, R]) *Op[Q, R] {
 	serve := rpc.Handler(rpc.Proto, op.runHere)
 	op.router.Transport.Handle(op.method, func(ctx context.Context, _ peer.NodeID, call []byte) ([]byte, error) {
+		op.router.gate.Pass()
 		result, err := serve(ctx, replica.ShardID(binary.BigEndian.Uint16(call)), call[2:])
 		reply := pb.CallReply{Reply: result, Elsewhere: err == errElsewhere}
 		if err != nil {

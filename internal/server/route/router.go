@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -45,6 +46,7 @@ type Router struct {
 	// Staged, likewise, returns the content that a writer has sent ahead of an upload.
 	Staged func(ctx context.Context, writer, hash string, size int64) ([]byte, error)
 
+	gate    cores.Gate // for peers' calls, which so need not queue behind requests that have yet to begin
 	builds  *semaphore.Weighted
 	staged  *semaphore.Weighted
 	moves   mover
@@ -63,7 +65,7 @@ type Local struct {
 
 // New returns a router. Call it before the transport starts.
 func New(config Config) *Router {
-	r := &Router{Config: config, locals: map[replica.ShardID]*Local{}}
+	r := &Router{Config: config, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
 	// Compactions for devices may use half the cores, so that those who only catch up never wait behind them.
 	r.builds = semaphore.NewWeighted(int64(max(r.Store.Parallelism()/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)

@@ -1,0 +1,29 @@
+package cores
+
+import (
+	"runtime"
+	"sync/atomic"
+)
+
+// gateFilled says that some gate has been full since the governor last looked.
+var gateFilled atomic.Bool
+
+// A Gate keeps the scheduler's queue short. Go has no priorities, so a Raft message or a keepalive waits behind every
+// request that is ready to run, and hundreds of those make a busy server look dead to its peers.
+//
+// Requests wait here instead. Only a few of them stand in the scheduler's queue at a time, so they start as fast as the
+// cores get through them. On a server with cores to spare nobody waits.
+type Gate chan struct{}
+
+// NewGate returns a gate. Its width leaves requests most of the time beside background work, which runs for 10 ms at a turn.
+func NewGate() Gate { return make(Gate, 8*All) }
+
+// Pass returns once the callers that came before have had their turn on a core.
+func (g Gate) Pass() {
+	if len(g) == cap(g) {
+		gateFilled.Store(true)
+	}
+	g <- struct{}{}
+	runtime.Gosched()
+	<-g
+}
