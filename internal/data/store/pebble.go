@@ -19,6 +19,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		MemTableSize:                uint64(min(max(s.options.Memory/24, 1<<20), 64<<20)),
 		MemTableStopWritesThreshold: 3,
 		L0StopWritesThreshold:       200,
+		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                s.options.OpenFiles / 2,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{s.options.Fatal},
@@ -28,8 +29,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		},
 	}
 	// A flush has places from all over the key space, so each compaction out of level 0 rewrites all of the level below.
-	// That level is therefore small, and waits for six flushes. journal/cold-caches.md has the figures.
-	o.LBaseMaxBytes, o.L0CompactionThreshold = 32<<20, 12
+	// So it waits for eight flushes, and not two. journal/cold-caches.md has the figures.
+	o.L0CompactionThreshold = 16
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0].BlockSize = 8 << 10
 	o.Levels[0].IndexBlockSize = 32 << 10
