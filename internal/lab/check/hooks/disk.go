@@ -63,6 +63,8 @@ func (d *Disk) LosePower(seed uint64) error {
 
 func inode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
+func links(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Nlink) }
+
 func (d *Disk) refuseIfFull(op, name string) error {
 	if d.conditions.Load().Full {
 		return &fs.PathError{Op: op, Path: name, Err: syscall.ENOSPC}
@@ -139,6 +141,7 @@ func (d *Disk) Rename(oldname, newname string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, absent := os.Lstat(newname)
+	d.forgetUnder(newname)
 	err := d.FS.Rename(oldname, newname)
 	if err == nil && absent != nil {
 		d.changed(newname, func() error { return os.Rename(newname, oldname) })
@@ -159,5 +162,16 @@ func (d *Disk) removing(name string, remove func(string) error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.entries, filepath.Dir(name))
+	d.forgetUnder(name)
 	return remove(name)
+}
+
+// forgetUnder drops the unsynced writes of the files that are about to lose their last name, since their inodes will be used again.
+func (d *Disk) forgetUnder(name string) {
+	_ = filepath.Walk(name, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && links(info) == 1 {
+			delete(d.files, inode(info))
+		}
+		return nil // what is not there has nothing to forget
+	})
 }

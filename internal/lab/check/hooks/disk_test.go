@@ -69,3 +69,36 @@ func TestBrokenDiskFailsAsLinuxDoes(t *testing.T) {
 		t.Errorf("after a failed sync and another, the file holds %q", got)
 	}
 }
+
+// File systems give a deleted file's inode number to the next new file, which may not be written through the disk.
+func TestPowerLossSparesAFileThatTookADeletedOnesInode(t *testing.T) {
+	ways := map[string]func(d *Disk, path string, f vfs.File) error{
+		"removed": func(d *Disk, path string, f vfs.File) error { return errors.Join(f.Close(), d.Remove(path)) },
+		"folder removed": func(d *Disk, path string, f vfs.File) error {
+			return errors.Join(f.Close(), d.RemoveAll(filepath.Dir(path)))
+		},
+		"replaced": func(d *Disk, path string, f vfs.File) error {
+			return errors.Join(f.Close(), d.Rename(filepath.Join(d.root, "other"), path))
+		},
+		"written after it": func(d *Disk, path string, f vfs.File) error {
+			removed := d.Remove(path)
+			_, written := f.Write([]byte("more"))
+			return errors.Join(removed, written, f.Close())
+		},
+	}
+	for name, remove := range ways {
+		t.Run(name, func(t *testing.T) {
+			d := NewDisk(t.TempDir())
+			path := filepath.Join(d.root, "folder", "unsynced")
+			must(t, os.Mkdir(filepath.Dir(path), 0o700))
+			create(t, d, "other", "synced")
+			f, err := d.Create(path, vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = f.Write([]byte("unsynced"))
+			must(t, err, remove(d, path, f))
+			if len(d.files) > 0 {
+				t.Error("a power loss would cut short whichever file next gets the inode")
+			}
+		})
+	}
+}

@@ -86,6 +86,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		if links(info) == 0 { // it has been removed
+			return f.File.WriteAt(p, offset)
+		}
 		u = &unsynced{info.Size(), map[int64][]byte{}}
 		d.files[f.inode] = u
 	}
