@@ -20,6 +20,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 )
@@ -93,6 +94,7 @@ func (c *camera) wantPhoto(ctx context.Context, id string, want []byte) {
 }
 
 func TestPhotoCrossesADroppingLinkWhileTheAppIsRestarted(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	site, photo := devicetest.NewSite(t, 3), noise(5<<20)
 	// start returns an app whose link drops each megabyte, and a context that ends at the third drop.

@@ -116,6 +116,7 @@ func (a *app) size() (size int64) {
 }
 
 func TestFileStaysNearItsDataAndShrinks(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	const photos, data = 10, 10_000_000

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -62,6 +63,7 @@ func TestMoveThatIsRefusedKeepsTheRecord(t *testing.T) {
 }
 
 func TestRivalMovesLeaveOneRecord(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	site, ana, ben := pair(t, north, south, east)
 	agrees := newApp(t, configFor(site, "cy"), north, south).sync()

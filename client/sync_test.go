@@ -15,6 +15,7 @@ import (
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/server/office"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -67,6 +68,7 @@ func TestPolicyThatKeepsTheServersValue(t *testing.T) {
 }
 
 func TestOneBadEditDoesNotBlockThreeWeeksOfOthers(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	_, ana, ben := pair(t, north)
 	// Each edit is fine on ben's copy, and cannot apply to the server's.

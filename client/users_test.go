@@ -10,6 +10,7 @@ import (
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 )
 
@@ -128,6 +129,7 @@ func TestAnEditBelongsToTheUserThatASlowTokenNames(t *testing.T) {
 }
 
 func TestLiveTakesTheAppsNewerToken(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	site.Write("east", devicetest.Noise("order", "1", "", 1))

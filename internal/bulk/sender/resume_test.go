@@ -9,11 +9,13 @@ import (
 
 	"github.com/grouplog/grouplog/internal/bulk/sender"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 func TestUploadsOfAnySizeRepeatLittleOnALinkThatDropsEachMegabyte(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	site := devicetest.NewSite(t, 3)
 	for _, c := range []struct{ uploads, records, size, inFlight int }{{1, 2, 3 << 20, 8}, {25, 1, 600_000, 2}, {1500, 1, 5000, 1}} {

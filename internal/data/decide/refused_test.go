@@ -9,6 +9,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -61,6 +62,7 @@ func TestRulesJudgeEachCallsNetEffect(t *testing.T) {
 }
 
 func TestTheListOfRefusedEditsIsCappedButKeepsWhatWasHandedIn(t *testing.T) {
+	longtest.Only(t)
 	s := decidetest.New(t, 1, 32<<20)
 	s.Edit(table.Region, edit(pb.Edit_PUT, "a", "0"))
 	tablet := newChain(randomWriter)

@@ -76,6 +76,7 @@ func TestACrashAtAnyWriteLosesNothing(t *testing.T) {
 }
 
 func TestAppendsCostOnlyTheirOwnBytes(t *testing.T) {
+	longtest.Only(t)
 	s, rng := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 1))
 	s.Edit(table.Region, &pb.Edit{Type: table.Type, Id: "r"})
 	add := func(count int) {
@@ -102,6 +103,7 @@ func TestAppendsCostOnlyTheirOwnBytes(t *testing.T) {
 }
 
 func TestDownloadsDoNotKeepAShardPastItsSizeLimit(t *testing.T) {
+	longtest.Only(t)
 	const limit = 1 << 20
 	s, rng := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 1))
 	s.Replicas[0].Store.SetLimits(store.Limits{ShardLogBytes: limit})

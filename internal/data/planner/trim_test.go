@@ -8,9 +8,11 @@ import (
 
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
 func TestStoredBytesLevelOffUnderSteadyWrites(t *testing.T) {
+	longtest.Only(t)
 	s, rng := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 1))
 	var sizes []int64
 	for round := range 30 {

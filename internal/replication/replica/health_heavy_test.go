@@ -30,6 +30,7 @@ func (c *testCluster) slowSyncs(delay func(NodeID) time.Duration) {
 }
 
 func TestASlowNodeLosesItsShardsWithinFiveSecondsAndStaysWithout(t *testing.T) {
+	longtest.Only(t)
 	links := func(rate int) func(*testCluster) {
 		return func(c *testCluster) { c.network.Slow(rate, 1, c.others(1)...) }
 	}
@@ -125,6 +126,7 @@ func TestLoadAloneMovesNoLeader(t *testing.T) {
 
 // The in-memory disks hold little, since the log is short. What else grows is waiting for the slow node, or in it.
 func TestLargeEntriesForASlowNodeStayWithinTheBuffers(t *testing.T) {
+	longtest.Only(t)
 	faults := map[string]func(*testCluster){
 		"a hung disk": func(c *testCluster) {
 			c.slowSyncs(func(id NodeID) time.Duration { return time.Hour * time.Duration(bit(id == 3)) })

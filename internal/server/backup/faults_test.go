@@ -191,6 +191,7 @@ func leaderOf(t *testing.T, site *devicetest.Site, shard int) (node int) {
 
 // The restored records are in no Raft log, so every new replica has to be sent a snapshot.
 func TestARestoredClusterSurvivesLosingEveryDiskInTurn(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	old := devicetest.NewSite(t, 1)
 	old.Write("north", put("order", "counter", "c", "n", "0"))

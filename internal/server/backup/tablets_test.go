@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -26,6 +27,7 @@ func put(typ, id, place string, pairs ...string) *pb.Edit {
 }
 
 func TestTabletsThatAreAheadOfTheBackup(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const assetBytes = 100 << 10
 	old := devicetest.NewSite(t, 3)

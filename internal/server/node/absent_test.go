@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
 func TestAfterAPowerCutStatusNamesTheCommandThatEndsTheWait(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{Nodes: 5, Shards: 4})
 	sh, load := shell{t, c.Dir()}, startLoad(t, fullAccess(t, c, "d"))

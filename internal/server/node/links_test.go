@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
 func TestWritesGoAroundACutLinkAndStatusNamesIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{Nodes: 3, Shards: 8, Partitionable: true})
 	sh, p := shell{t, c.Dir()}, fullAccess(t, c, "d")

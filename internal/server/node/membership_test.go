@@ -148,6 +148,7 @@ func TestLeadersSpreadAgainAfterARestart(t *testing.T) {
 }
 
 func TestARelayServesWithoutReplicas(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{Relays: 1, Partitionable: true})
 	p := fullAccess(t, c, "d")

@@ -26,6 +26,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/server/node"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -193,6 +194,7 @@ func TestACommandThatWaitsSaysForWhat(t *testing.T) {
 }
 
 func TestASettingIsInForceOnALeaderThatIsCutFromTheSettingsLeader(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{Shards: 8, Partitionable: true})
 	p := fullAccess(t, c, "office")

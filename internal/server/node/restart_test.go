@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
 func TestARollingRestartFailsNoUpload(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{Nodes: 3, Shards: 8})
 	load := startLoad(t, fullAccess(t, c, "d"))
@@ -26,6 +28,7 @@ func TestARollingRestartFailsNoUpload(t *testing.T) {
 }
 
 func TestNothingIsLostWhenEveryDiskIsReplacedInTurn(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{})
 	sh, load := shell{t, c.Dir()}, startLoad(t, fullAccess(t, c, "d"))

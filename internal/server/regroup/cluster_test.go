@@ -14,6 +14,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/costmodel"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/server/regroup"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -49,6 +50,7 @@ func (b *bed) eventually(what string, holds func() bool) {
 }
 
 func TestTheServerRegroupsByItself(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	b := newBed(t, localcluster.Options{Nodes: 3, Relays: 1})
 	b.put(puts(0, 800, 8, 200))
@@ -102,6 +104,7 @@ func TestTheServerRegroupsByItself(t *testing.T) {
 
 // Orders are retried under one name while each node in turn is killed, and tablets write and sync throughout.
 func TestAnOrderActsOnceAcrossCrashes(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	b := newBed(t, localcluster.Options{Nodes: 3})
 	b.freeze()

@@ -401,6 +401,7 @@ func traffic(w writer, records int) (stop func() []int64) {
 }
 
 func TestMovesLoseNothingWhileNodesCrash(t *testing.T) {
+	longtest.Only(t)
 	s := newSite(t, localcluster.Options{Nodes: 3, Shards: 4})
 	w := s.writer()
 	stop := traffic(w, 6)

@@ -93,6 +93,7 @@ func TestLiveDevicesOnARelayGetEveryChange(t *testing.T) {
 }
 
 func TestARelayThatIsCutOffStaleOrKilledCostsOnlyTime(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	s := newSite(t, localcluster.Options{Relays: 1, Partitionable: true})
 	s.put(codes, "a")

@@ -16,6 +16,7 @@ import (
 	"github.com/ncruces/go-sqlite3/vfs"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
@@ -72,6 +73,7 @@ func (f smallFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func TestDownloadThatFillsTheDisk(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	site, big := siteWithTally(t, 1), record.Table{Region: "north", Type: "big"}
 	load(site, big, 6000, 1000)

@@ -248,6 +248,7 @@ func cutPoints(t *testing.T, reply []byte) (points []int, kinds map[wire.Kind]bo
 var threeTables = []record.Table{orders, {Region: "north", Type: "note"}, {Region: "south", Type: "order"}}
 
 func TestReplyCutAnywhere(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	copyOfTablet := busyHistory(t, site, threeTables)

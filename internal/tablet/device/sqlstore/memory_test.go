@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -60,6 +61,7 @@ func countRows(t *testing.T, s *Store, query string) (n int, _ error) {
 }
 
 func TestQueriesOfLargeRecordsGiveRowsOrAnError(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const records = 150
 	s := storeWith(t, records, 1<<20)
