@@ -92,6 +92,9 @@ func Run(ctx context.Context, file io.Reader, options Options) (*Report, error) 
 			err = closeErr
 		}
 	}
+	for _, s := range c.check.searches { // left by a failure; closing the sender has ended them
+		<-s.done
+	}
 	return c.report(), err
 }
 

@@ -25,8 +25,10 @@ const (
 // Rows wait together, since a search costs a barrier in each shard, and a pass over each table.
 const (
 	searchRows  = 50_000
-	searchBytes = 32 << 20
-	movesAtOnce = 256
+	searchBytes = 16 << 20
+	// The file is read on meanwhile.
+	searchesAtOnce = 3
+	movesAtOnce    = 256
 )
 
 // Holder is a region that knows an id. State and Imported are as the office's search gives them.
@@ -57,7 +59,7 @@ func (l *waitList) add(w waiting) {
 
 // take empties the list if it is full, or if the file has ended.
 func (l *waitList) take(end bool) (rows []waiting) {
-	if end || len(l.rows) >= searchRows || l.bytes >= searchBytes {
+	if end || len(l.rows) > searchRows-chunkRows || l.bytes >= searchBytes {
 		rows, *l = l.rows, waitList{}
 	}
 	return rows
@@ -69,7 +71,20 @@ type regionCheck struct {
 	unchecked   waitList        // may be in their own region
 	unknown     waitList        // are not, and may be in another
 	disputed    waitList        // are, unless the rest of the file has a row for that record too
+	searches    []*search       // under way, for rows of the first two
 }
+
+// search looks for some rows' ids, in their own regions or anywhere.
+type search struct {
+	rows     []waiting
+	anywhere bool
+
+	done  chan struct{}
+	found map[typedID][]Holder
+	err   error
+}
+
+type typedID struct{ typ, id string }
 
 // needsCheck reports whether a row's region may have changed.
 func (c *collector) needsCheck(t *table) (bool, error) {
@@ -96,6 +111,9 @@ func (c *collector) firstWaiting() int64 {
 			first = min(first, list.rows[0].index)
 		}
 	}
+	for _, s := range c.check.searches {
+		first = min(first, s.rows[0].index)
+	}
 	return first
 }
 
@@ -103,60 +121,87 @@ func (c *collector) pass(w *waiting) { c.batches.add(w.table, &w.put, w.from, w.
 
 // checkRegions takes each full list of rows a step further, or at the file's end all of them to the last.
 func (c *collector) checkRegions(ctx context.Context, end bool) error {
-	err := c.search(c.check.unchecked.take(end), false, func(w *waiting, holders []Holder) {
-		own := slices.IndexFunc(holders, func(h Holder) bool { return h.Region == w.table.Region })
-		if own >= 0 && holders[own].State != "moved" {
-			c.pass(w)
-			return
+	k := &c.check
+	for c.startSearches(k.unchecked.take(end), false); ; k.searches = k.searches[1:] {
+		lastStep := end && !slices.ContainsFunc(k.searches, func(s *search) bool { return !s.anywhere })
+		c.startSearches(k.unknown.take(lastStep), true)
+		if len(k.searches) == 0 || !end && len(k.searches) < searchesAtOnce && !k.searches[0].ended() {
+			return c.settle(ctx, k.disputed.take(end))
 		}
+		s := k.searches[0]
+		<-s.done // the sender's context ends it
+		if s.err != nil {
+			return fmt.Errorf("look for the rows' ids in other regions, which --ids %s leaves out: %w", IDsPerRegion, s.err)
+		}
+		for i := range s.rows {
+			w := &s.rows[i]
+			c.sort(w, s.found[typedID{w.typ, w.id}], s.anywhere)
+		}
+		k.searches[0] = nil
+	}
+}
+
+// sort passes a row on, or lists it for the next step.
+func (c *collector) sort(w *waiting, holders []Holder, anywhere bool) {
+	own := slices.IndexFunc(holders, func(h Holder) bool { return h.Region == w.table.Region })
+	switch {
+	case own >= 0 && holders[own].State != "moved":
+		c.pass(w)
+	case !anywhere:
 		w.leftOwn = own >= 0
 		c.check.unknown.add(*w)
-	})
-	if err != nil {
-		return err
-	}
-	err = c.search(c.check.unknown.take(end), true, func(w *waiting, holders []Holder) {
+	default:
 		w.holder = formerHome(w, holders)
 		if w.holder.Region == "" || c.listsToo(w) {
 			c.pass(w)
 		} else {
 			c.check.disputed.add(*w)
 		}
-	})
-	if err != nil {
-		return err
 	}
-	return c.settle(ctx, c.check.disputed.take(end))
 }
 
-// search looks for the rows' ids, in their own regions or anywhere, and visits the rows in order.
-func (c *collector) search(all []waiting, anywhere bool, visit func(*waiting, []Holder)) error {
-	type name struct{ typ, id string }
+func (c *collector) startSearches(all []waiting, anywhere bool) {
 	for rows := range slices.Chunk(all, searchRows) {
-		wanted, found := map[string]map[string][]string{}, map[name][]Holder{} // by type and region
-		for _, w := range rows {
-			region := w.table.Region
-			if anywhere {
-				region = ""
-			} else if !c.regions.stored[w.table.Table] {
-				continue
-			}
-			if wanted[w.typ] == nil {
-				wanted[w.typ] = map[string][]string{}
-			}
-			wanted[w.typ][region] = append(wanted[w.typ][region], w.id)
+		s := &search{rows: rows, anywhere: anywhere, done: make(chan struct{}), found: map[typedID][]Holder{}}
+		c.check.searches = append(c.check.searches, s)
+		go func() {
+			defer close(s.done)
+			s.err = s.run(c.options.Sender, c.regions.stored)
+		}()
+	}
+}
+
+func (s *search) ended() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *search) run(cluster Sender, stored map[record.Table]bool) error {
+	wanted := map[string]map[string][]string{} // by type and region
+	for i := range s.rows {
+		w, region := &s.rows[i], ""
+		if !s.anywhere && !stored[w.table.Table] {
+			continue
 		}
-		for typ, ids := range wanted {
-			holders, err := c.options.Sender.Find(typ, ids)
-			if err != nil {
-				return fmt.Errorf("look for the rows' ids in other regions, which --ids %s leaves out: %w", IDsPerRegion, err)
-			}
-			for _, h := range holders {
-				found[name{typ, h.ID}] = append(found[name{typ, h.ID}], h)
-			}
+		if !s.anywhere {
+			region = w.table.Region
 		}
-		for i := range rows {
-			visit(&rows[i], found[name{rows[i].typ, rows[i].id}])
+		if wanted[w.typ] == nil {
+			wanted[w.typ] = map[string][]string{}
+		}
+		wanted[w.typ][region] = append(wanted[w.typ][region], w.id)
+	}
+	for typ, ids := range wanted {
+		holders, err := cluster.Find(typ, ids)
+		if err != nil {
+			return err
+		}
+		for _, h := range holders {
+			s.found[typedID{typ, h.ID}] = append(s.found[typedID{typ, h.ID}], h)
 		}
 	}
 	return nil
@@ -166,7 +211,7 @@ func (c *collector) search(all []waiting, anywhere bool, visit func(*waiting, []
 func formerHome(w *waiting, holders []Holder) Holder {
 	present := slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.State != "present" })
 	switch {
-	case len(holders) == 0 || len(present) > 1 || slices.ContainsFunc(holders, func(h Holder) bool { return h.Region == w.table.Region }):
+	case len(holders) == 0 || len(present) > 1:
 		return Holder{}
 	case w.leftOwn && (len(present) == 0 || present[0].Imported != "here"):
 		return Holder{} // another writer has moved it, and no file has named its new region: the server keeps that

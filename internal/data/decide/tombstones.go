@@ -16,11 +16,7 @@ func (b *Batch) setTombstone(table record.Table, id string) {
 
 // tombstonesOf returns those of these ids that have a tombstone, the batch's own included.
 func (b *Batch) tombstonesOf(table record.Table, ids ...string) (map[string][]byte, error) {
-	found := map[string][]byte{}
-	stored, err := b.Shard.HasTombstones(table)
-	if stored {
-		found, err = b.Shard.Tombstones(table, store.HashIDs(ids...))
-	}
+	found, err := b.Shard.Tombstones(table, store.HashIDs(ids...))
 	for _, id := range b.tombstones[table] {
 		found[id] = []byte{}
 	}

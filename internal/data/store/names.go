@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -20,15 +21,18 @@ func (s *Shard) seekSorted(prefix key, names []string, visit func(name string, v
 	k := slices.Clone(prefix)
 	for len(names) > 0 {
 		k = append(k[:len(prefix)], names[0]...)
-		if !rows.SeekGE(k) {
+		// Where the names lie closer together than the rows, the next row is the one, and a step costs far less than a seek.
+		if !rows.Valid() || rows.Next() && bytes.Compare(rows.Key(), k) < 0 {
+			rows.SeekGE(k)
+		}
+		if !rows.Valid() {
 			break
 		}
-		if bytes.Equal(rows.Key(), k) {
-			visit(names[0], rows.Value())
-			names = names[1:]
-			continue
+		name := rows.Key()[len(prefix):]
+		next := sort.Search(len(names), func(i int) bool { return names[i] >= string(name) })
+		for ; next < len(names) && names[next] == string(name); next++ {
+			visit(names[next], rows.Value())
 		}
-		next, _ := slices.BinarySearch(names, string(rows.Key()[len(prefix):]))
 		names = names[next:]
 	}
 	return errors.Join(rows.Error(), rows.Close())

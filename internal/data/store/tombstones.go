@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -18,19 +19,18 @@ func idHash(id string) string {
 	return string(sum[:8])
 }
 
-// HashedIDs is ids as tombstones are looked up. Preparing them once serves any number of tables.
-type HashedIDs struct {
-	hashes []string
-	ids    map[string]string
-}
+// HashedIDs is ids as tombstones are looked up. They are hashed at most once, for any number of tables.
+type HashedIDs func() (sorted []string, ids map[string]string)
 
 // HashIDs prepares ids for Tombstones.
 func HashIDs(ids ...string) HashedIDs {
-	byHash := make(map[string]string, len(ids))
-	for _, id := range ids {
-		byHash[idHash(id)] = id
-	}
-	return HashedIDs{slices.Sorted(maps.Keys(byHash)), byHash}
+	return sync.OnceValues(func() ([]string, map[string]string) {
+		byHash := make(map[string]string, len(ids))
+		for _, id := range ids {
+			byHash[idHash(id)] = id
+		}
+		return slices.Sorted(maps.Keys(byHash)), byHash
+	})
 }
 
 // SetTombstone records that a record was deleted. lastImport, which may be empty, identifies the last row that an import gave it.
@@ -38,16 +38,12 @@ func (e *Entry) SetTombstone(t record.Table, id string, lastImport []byte) {
 	e.set(append(e.shard.rowKey(tombstoneRows).table(t), idHash(id)...), lastImport)
 }
 
-// HasTombstones reports whether any of a table's records has been deleted.
-func (s *Shard) HasTombstones(t record.Table) (bool, error) {
-	first, err := s.namesAfter(s.rowKey(tombstoneRows).table(t), "", 1)
-	return len(first) > 0, err
-}
-
 // Tombstones returns those of these ids that have one, with a value that is not nil.
-func (s *Shard) Tombstones(t record.Table, ids HashedIDs) (map[string][]byte, error) {
-	found := map[string][]byte{}
-	return found, s.seekSorted(s.rowKey(tombstoneRows).table(t), ids.hashes, func(hash string, value []byte) {
-		found[ids.ids[hash]] = append([]byte{}, value...)
-	})
+func (s *Shard) Tombstones(t record.Table, hashed HashedIDs) (map[string][]byte, error) {
+	found, table := map[string][]byte{}, s.rowKey(tombstoneRows).table(t)
+	if first, err := s.namesAfter(table, "", 1); len(first) == 0 {
+		return found, err
+	}
+	hashes, ids := hashed()
+	return found, s.seekSorted(table, hashes, func(hash string, value []byte) { found[ids[hash]] = append([]byte{}, value...) })
 }

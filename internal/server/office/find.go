@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -14,8 +15,8 @@ import (
 
 const (
 	maxFindIDs = 50_000
-	// Ids may repeat in thousands of regions, so a search for one ends with this many records, and a few shards are asked at a time.
-	enoughRecords, searchedAtOnce = 2, 8
+	// Ids may repeat in thousands of regions. So a search for one ends with this many records, and shards are asked for so many ids at a time.
+	enoughRecords, searchedAtOnce = 2, 500_000
 )
 
 // Search asks which regions have some ids of a type.
@@ -46,8 +47,10 @@ type Find struct {
 }
 
 type searchQuery struct {
-	Search
-	Token string
+	Type     string
+	In       []RegionIDs
+	Anywhere []byte // sorted, with zero bytes between them, since every shard has to decode them
+	Token    string
 }
 
 func (s *Server) find(ctx context.Context, r *request) (any, error) {
@@ -66,16 +69,22 @@ func (s *Server) find(ctx context.Context, r *request) (any, error) {
 	if count > maxFindIDs {
 		return nil, wire.Refuse(wire.CodeTooLarge, "a search may name at most %d ids", maxFindIDs)
 	}
-	ask := func(ctx context.Context, shard replica.ShardID, anywhere []string) ([]Find, error) {
+	for _, id := range search.Anywhere {
+		if err := checkName("id", id); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(search.Anywhere)
+	ask := func(ctx context.Context, shard replica.ShardID, anywhere []byte) ([]Find, error) {
 		if len(anywhere)+len(byShard[shard]) == 0 {
 			return nil, nil
 		}
-		return s.search(ctx, shard, searchQuery{Search{search.Type, byShard[shard], anywhere}, r.token})
+		return s.search(ctx, shard, searchQuery{search.Type, byShard[shard], anywhere, r.token})
 	}
 	reply, records := Finds{Found: []Find{}}, map[string]int{}
-	for shards := range slices.Chunk(s.router.Shards(), searchedAtOnce) {
+	for shards := range slices.Chunk(s.router.Shards(), searchedAtOnce/max(len(search.Anywhere), 1)) {
 		search.Anywhere = slices.DeleteFunc(search.Anywhere, func(id string) bool { return records[id] >= enoughRecords })
-		found, err := onEach(ctx, shards, ask, search.Anywhere)
+		found, err := onEach(ctx, shards, ask, []byte(strings.Join(search.Anywhere, "\x00")))
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +119,7 @@ func (s *Server) searchOn(shard *store.Shard, q searchQuery) (all []Find, _ erro
 	if err != nil {
 		return nil, err
 	}
-	found, err := findAnywhere(shard, slices.DeleteFunc(tables, func(t record.Table) bool { return !shows(t.Region, t.Type) }), q.Anywhere)
+	found, err := findAnywhere(shard, slices.DeleteFunc(tables, func(t record.Table) bool { return !shows(t.Region, t.Type) }), strings.Split(string(q.Anywhere), "\x00"))
 	return append(all, found...), err
 }
 
@@ -146,7 +155,6 @@ func findIn(shard *store.Shard, t record.Table, ids []string) (found []Find, _ e
 
 // findAnywhere gives each id's first records in these tables, and its first tombstone.
 func findAnywhere(shard *store.Shard, tables []record.Table, ids []string) (found []Find, _ error) {
-	slices.Sort(ids)
 	hashed, records, deleted := store.HashIDs(ids...), map[string]int{}, map[string]bool{}
 	for _, t := range tables {
 		locations, err := shard.Locations(t, ids)
