@@ -13,6 +13,8 @@ const (
 	// Training a model takes about 15 ms, and a storm makes thousands of young tables due at once. None is urgent, so after
 	// each second's work the loop rests this many times as long. journal/models.md has the figures.
 	reviewRest = 200
+	// And longer in a storm, where a new model also adds to the wait of every tablet that is still to come.
+	busyReviewRest = 4000
 	// An audit has a deadline, which the policy sets.
 	auditRest = 4
 )
@@ -22,7 +24,11 @@ func (k *Keeper) reviewWritten(ctx context.Context) {
 	var credit time.Duration
 	next := 0 // the shards take turns
 	k.every(ctx, reviewPeriod, "could not review tables' models, and will try again", func(Policy) error {
-		credit = min(credit+reviewPeriod/reviewRest, 4*reviewPeriod/reviewRest)
+		earned := reviewPeriod / reviewRest
+		if k.router.Host.Busy() {
+			earned = reviewPeriod / busyReviewRest
+		}
+		credit = min(credit+earned, 4*earned)
 		var led []*route.Local
 		err := k.eachLed(func(_ replica.ShardID, local *route.Local) error {
 			led = append(led, local)
