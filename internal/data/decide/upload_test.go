@@ -173,3 +173,17 @@ func TestOnlyReleasedReceiptsAreDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIDThatWasSeenFreeIsFoundOnceItIsTaken(t *testing.T) {
+	s := decidetest.New(t, 2, 32<<20)
+	for _, r := range s.Replicas {
+		found, err := r.Locations(table, []string{"a"})
+		if len(found) > 0 || err != nil {
+			t.Fatal(found, err)
+		}
+	}
+	s.Edit(table.Region, edit(pb.Edit_PUT, "a", "1"))
+	if got := outcomes(s.Edit(table.Region, create("a", "2"))) + " " + value(s, "a"); got != "0 precondition_failed 1" {
+		t.Error(got)
+	}
+}

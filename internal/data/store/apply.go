@@ -93,6 +93,9 @@ func (s *Shard) commitLocked(rows writes) error {
 	err := rows.each(func(key, value []byte) error {
 		kind := key[0]
 		s.hasPending = s.hasPending || kind == kindPending && value != nil
+		if kind == kindPlace {
+			s.absent.remove(key)
+		}
 		if kind == kindOther && string(key[prefixSize:]) == movesRow {
 			s.noMoves.Store(false)
 		}

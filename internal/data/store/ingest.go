@@ -58,6 +58,7 @@ func (s *Shard) replace(next func() (key, value []byte, err error)) (err error) 
 	defer s.contents.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.absent.clear() // Locate takes no lock
 	if err := s.store.db.Ingest(context.Background(), in.paths); err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"hash/maphash"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -18,9 +20,46 @@ func (s *Shard) placeKey(t record.Table, id string) key {
 	return append(s.key(kindPlace).table(t), id...)
 }
 
+// absentKeys are the hashes of a few keys of places that were lately found to have no row, each in the slot that it gives.
+// A new record's id is looked up before its upload is decided, and again by the decider, for which the whole shard waits.
+// Slots are filled under the shard's read lock, and emptied under its write lock.
+type absentKeys [256]atomic.Uint64
+
+var absentSeed = maphash.MakeSeed()
+
+func (a *absentKeys) slot(k key) (_ *atomic.Uint64, hash uint64) {
+	hash = maphash.Bytes(absentSeed, k)
+	return &a[hash%uint64(len(a))], hash | 1
+}
+
+func (a *absentKeys) has(k key) bool {
+	slot, hash := a.slot(k)
+	return slot.Load() == hash
+}
+
+func (a *absentKeys) add(k key) {
+	slot, hash := a.slot(k)
+	slot.Store(hash)
+}
+
+func (a *absentKeys) remove(k key) {
+	slot, _ := a.slot(k)
+	slot.Store(0)
+}
+
+func (a *absentKeys) clear() {
+	for i := range a {
+		a[i].Store(0)
+	}
+}
+
 // Locate looks a record up by its id. Places are so small that a file of them has a filter of megabytes, which the cache does not keep.
 func (s *Shard) Locate(t record.Table, id string) (w Location, err error) {
-	err = s.seek(s.placeKey(t, id), func(value []byte) error {
+	k := s.placeKey(t, id)
+	if s.absent.has(k) {
+		return w, nil
+	}
+	err = s.seek(k, func(value []byte) error {
 		w = parseLocation(value)
 		return nil
 	})
@@ -40,7 +79,18 @@ func (s *Shard) Locations(t record.Table, ids []string) (map[string]Location, er
 		slices.Sort(ids)
 	}
 	found := map[string]Location{}
-	return found, s.seekSorted(s.key(kindPlace).table(t), ids, func(id string, value []byte) { found[id] = parseLocation(value) })
+	few := len(ids) <= 16 // more would hold up the shard's entries
+	if few {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+	}
+	err := s.seekSorted(s.key(kindPlace).table(t), ids, func(id string, value []byte) { found[id] = parseLocation(value) })
+	for i := 0; i < len(ids) && few && err == nil; i++ {
+		if _, exists := found[ids[i]]; !exists {
+			s.absent.add(s.placeKey(t, ids[i]))
+		}
+	}
+	return found, err
 }
 
 // Redirects returns the first ids above one whose records have moved, each with its region, and the last of those ids.

@@ -52,6 +52,7 @@ type Shard struct {
 	unsaved      map[record.Table]*residentTable // changed since the checkpoint, and so kept whatever the cache does
 	unsavedBytes int64
 	hasPending   bool
+	absent       absentKeys
 	noMoves      atomic.Bool // their row is known to be empty. A reader of it may set this
 	overgrown    map[GroupKey]lastGrowth
 	unswept      map[record.Table]struct{} // may have pages, models or groups to let go of
