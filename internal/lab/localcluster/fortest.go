@@ -86,7 +86,7 @@ func build(tags []string) (path string, err error) {
 		return "", err
 	}
 	path = filepath.Join(dir, "grouplog")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-tags", strings.Join(tags, ","), "-o", path, "github.com/grouplog/grouplog/cmd/grouplog").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", strings.Join(tags, ","), "-o", path, "github.com/grouplog/grouplog/cmd/grouplog").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build grouplog: %w\n%s", err, output)
 	}
 	return path, nil

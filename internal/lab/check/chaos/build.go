@@ -40,6 +40,9 @@ var (
 	packageClause = regexp.MustCompile(`(?m)^package \w+`)
 )
 
+// raceFreeSQLite is the flag of .ci/run, which explains it, so that both use the same compiled packages.
+const raceFreeSQLite = "-gcflags=github.com/ncruces/go-sqlite3-wasm/...=-race=false"
+
 // Run builds the server, and returns its path. The compiler reads changed copies of the source, so the tree stays as it is shipped.
 func (b Build) Run(ctx context.Context) (string, error) {
 	return b.compile(ctx, "./cmd/grouplog", "build", "-tags", "testhooks")
@@ -74,7 +77,11 @@ func (b Build) compile(ctx context.Context, pkg string, command ...string) (stri
 	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return "", err
 	}
-	_, err = goCommand(ctx, root, append(command, "-buildvcs=false", fmt.Sprint("-race=", b.Race), "-overlay", overlayPath, "-o", binary, pkg)...)
+	if b.Race {
+		command = append(command, "-race", raceFreeSQLite)
+	}
+	// Debugging data takes half of the linker's time, and stack traces do not need it.
+	_, err = goCommand(ctx, root, append(command, "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", binary, pkg)...)
 	return binary, err
 }
 
