@@ -20,7 +20,7 @@ through, keeps the old content of each unsynced page, and puts back all or a ran
 
 **Patched copies, not a build tag.** `go build -overlay` leaves no hook and no planted bug in the server's files. The cost is that a patch matches exact text, and
 fails by name when that changes. Overlaying Go's own `time` package would also move the clock of TLS, but Go refuses overlays in its module cache, where a
-downloaded toolchain lives. Only our own calls are rewritten.
+downloaded toolchain lives. Only our own calls were rewritten. They [now go through one package](cluster-in-one-process.md#what-it-took).
 
 ## What it found
 

@@ -17,7 +17,7 @@ import (
 
 const diskBytes = 100 << 30
 
-// disk holds one node's Raft log and store, across its starts. A node that is killed keeps the file system that it had, and the disk goes on with a copy.
+// disk holds one node's Raft log, store and attachments, across its starts. A node that is killed keeps the file system that it had, and the disk goes on with a copy.
 type disk struct {
 	dir      string
 	syncTime atomic.Int64
@@ -56,7 +56,7 @@ func (d *disk) format() (*vfs.MemFS, error) {
 	return fs, err
 }
 
-// mount returns the file system for one start of the node. Only the Raft log's syncs take time, since the store holds locks across some of its own.
+// mount returns the file system for one start of the node. Only the Raft log's syncs take time, since the store may hold a sync.Mutex across its own.
 func (d *disk) mount(user *server) (_ vfs.FS, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -1,7 +1,7 @@
 // Package memcluster runs whole nodes and tablet apps inside one test, in the virtual time of testing/synctest.
 // Its Machines give localcluster and chaos a network in memory, and for each node a disk in memory that can lose power.
 //
-// That disk holds the Raft log and the store. A node's small files, its attachments and a tablet's SQLite store
+// That disk holds the Raft log, the store and the attachments. A node's small files and a tablet's SQLite store
 // are in real folders, which a kill leaves as they were at that moment.
 //
 // Virtual time moves only while every goroutine waits on a channel, a timer or a condition. If one waits for a
