@@ -96,12 +96,16 @@ const (
 	operatorPause   = 100 * time.Millisecond
 )
 
-// persist repeats an operator's call until it is answered.
+// persist repeats an operator's call until it is answered. The time limit runs from the first failure, since a trim of a
+// large cluster can take longer than that by itself.
 func persist(ctx context.Context, what string, call func(context.Context) error) error {
-	for deadline := time.Now().Add(operatorTimeout); ; {
+	for deadline := (time.Time{}); ; {
 		err := call(ctx)
 		if err == nil {
 			return nil
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(operatorTimeout)
 		}
 		if admin.Refused(err) || time.Now().After(deadline) || !link.SleepUntil(ctx, time.Now().Add(operatorPause)) {
 			return fmt.Errorf("%s: %w", what, err)
