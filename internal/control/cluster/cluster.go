@@ -60,7 +60,7 @@ type Cluster struct {
 	served     []atomic.Uint64
 	stopping   atomic.Bool
 	busy       sync.Map // of peer.NodeID to busyNote
-	earlier    sync.Map // of peer.NodeID to whether it runs an earlier release
+	formats    sync.Map // of peer.NodeID to the format in its last handshake
 	conditions sync.Map // of peer.NodeID to conditionNote
 	disk       atomic.Pointer[Disk]
 	diskFull   atomic.Bool // this node has left replication for want of space
@@ -183,9 +183,8 @@ func (c *Cluster) VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) err
 	if c.diskFull.Load() {
 		return fmt.Errorf("the disk of node %s is full", c.Self().Name)
 	}
-	earlier := pki.EarlierRelease(state)
-	c.earlier.Store(claimed, earlier)
-	if earlier && c.Upgraded() {
+	c.formats.Store(claimed, pki.PeerFormat(state))
+	if c.lacksFormat(claimed, c.View().Format) {
 		return fmt.Errorf("node %d runs an earlier release of grouplog, and the cluster has been upgraded: start it with %s", claimed, c.config.Version)
 	}
 	return nil

@@ -226,7 +226,7 @@ func (c *Cluster) adoptView(old *placement.View) {
 		}
 	}
 	for _, n := range view.Nodes {
-		if upgraded(view) && c.runsEarlierRelease(n.ID) {
+		if c.lacksFormat(n.ID, view.Format) {
 			c.transport.Forget(n.ID) // it connected just before the upgrade, and is refused when it dials again
 		}
 		if n.ID != c.self {

@@ -58,7 +58,7 @@ func (r reports) notUpgraded(view *placement.View) (nodes []peer.NodeID) {
 func (c *Cluster) completeUpgrade(ctx context.Context) {
 	for !c.Current() && sleep(ctx, pullEvery) {
 		view := c.View()
-		if len(view.Nodes) == 0 || slices.ContainsFunc(view.Nodes, func(n placement.Node) bool { return c.runsEarlierRelease(n.ID) }) {
+		if len(view.Nodes) == 0 || slices.ContainsFunc(view.Nodes, func(n placement.Node) bool { return c.lacksFormat(n.ID, Format) }) {
 			continue
 		}
 		err := c.updateView(ctx, func(v *placement.View) error {
@@ -73,8 +73,8 @@ func (c *Cluster) completeUpgrade(ctx context.Context) {
 	}
 }
 
-// runsEarlierRelease goes by the node's last handshake.
-func (c *Cluster) runsEarlierRelease(id peer.NodeID) bool {
-	earlier, _ := c.earlier.Load(id)
-	return earlier == true
+// lacksFormat goes by the node's last handshake.
+func (c *Cluster) lacksFormat(id peer.NodeID, format int) bool {
+	has, known := c.formats.Load(id)
+	return known && has.(int) < min(format, Format)
 }

@@ -157,7 +157,10 @@ func (k *Keyring) PeerTLS() *tls.Config {
 	// A restored cluster has its predecessor's CA, and may have its addresses. TLS refuses a peer that names another protocol.
 	charter := k.Identity().Cluster
 	protocol := fmt.Sprintf("%s/%d", charter.ID, charter.Epoch)
-	config.NextProtos = []string{peerProtocol + protocol, firstPeerProtocol + protocol}
+	config.NextProtos = nil
+	for _, name := range slices.Backward(peerProtocols) {
+		config.NextProtos = append(config.NextProtos, name+protocol)
+	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &k.Identity().certificate, nil }
 	// The built-in checks fix their roots in the configuration, and ours rotate. So the accepting end
 	// makes a configuration for each connection, and the dialing end does the check itself.
@@ -186,13 +189,10 @@ func VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) error {
 	return nil
 }
 
-// The names of the protocol between nodes. This release offers both, and prefers its own.
-const (
-	peerProtocol      = "grouplog-peer-2/"
-	firstPeerProtocol = "grouplog-peer/"
-)
+// peerProtocols names the protocol between nodes in each of the cluster's formats, from 1. A node offers all, and prefers the newest.
+var peerProtocols = []string{"grouplog-peer/", "grouplog-peer-2/", "grouplog-peer-3/"}
 
-// EarlierRelease reports whether the peer of a connection accepted by PeerTLS runs an earlier release.
-func EarlierRelease(state tls.ConnectionState) bool {
-	return !strings.HasPrefix(state.NegotiatedProtocol, peerProtocol)
+// PeerFormat returns the newest format that both ends of a connection accepted by PeerTLS have.
+func PeerFormat(state tls.ConnectionState) int {
+	return 1 + slices.IndexFunc(peerProtocols, func(name string) bool { return strings.HasPrefix(state.NegotiatedProtocol, name) })
 }

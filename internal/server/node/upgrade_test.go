@@ -3,7 +3,9 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,7 +15,7 @@ import (
 
 func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testing.T) {
 	t.Parallel()
-	released := localcluster.ReleasedBinary(t)
+	released := localcluster.ReleasedBinary(t, "0.1.0")
 	var upgraded [3]atomic.Bool
 	c := localcluster.ForTest(t, localcluster.Options{Node: func(i int) localcluster.NodeOptions {
 		if upgraded[i].Load() {
@@ -54,4 +56,77 @@ func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testi
 	}
 	restart(2, true)
 	must(t, c.WaitSettled(within(t)))
+}
+
+func TestAnUpgradeFromTheSecondReleaseEndsByRefusingIt(t *testing.T) {
+	t.Parallel()
+	released := localcluster.ReleasedBinary(t, "0.2.0")
+	var upgraded [3]atomic.Bool
+	c := localcluster.ForTest(t, localcluster.Options{Shards: 4, Node: func(i int) localcluster.NodeOptions {
+		if upgraded[i].Load() {
+			return localcluster.NodeOptions{}
+		}
+		return localcluster.NodeOptions{Binary: released}
+	}})
+	sh := shell{t, c.Dir()}
+	restart := func(i int, upgrade bool) {
+		must(t, c.Stop(i))
+		upgraded[i].Store(upgrade)
+		must(t, c.Start(i))
+	}
+	for i := range 3 {
+		if i > 0 && status(t, c).Upgraded {
+			t.Fatalf("the upgrade is complete after %d nodes", i)
+		}
+		id := fmt.Sprint(i)
+		sh.ok("office", "put", "north", "order", id, "{}")
+		sh.ok("office", "move", "north", "order", id, "south")
+		sh.ok("office", "delete", "south", "order", id)
+		restart(i, true)
+		must(t, c.WaitSettled(within(t)))
+	}
+	eventually(t, func() string {
+		if !status(t, c).Upgraded {
+			return "the upgrade is not complete"
+		}
+		out, err := sh.command("office", "put", "north", "order", "0", "{}").CombinedOutput()
+		if err != nil {
+			return string(out)
+		}
+		return ""
+	})
+	restart(2, false)
+	awaitLog(t, c, 2, "runs an earlier release of grouplog, and the cluster has been upgraded")
+	restart(2, true)
+	must(t, c.WaitSettled(within(t)))
+}
+
+func TestAFirstReleaseTabletsMoveRevivesNoDeletedRecord(t *testing.T) {
+	t.Parallel()
+	released := localcluster.ReleasedBinary(t, "0.1.0")
+	c := localcluster.ForTest(t, localcluster.Options{Nodes: 1})
+	sh, dir := shell{t, c.Dir()}, t.TempDir()
+	sh.ok("token", "issue", "ana", "--read", "*/*", "--write", "*/*", "--out", dir+"/ana.json")
+	tablet := func(args ...string) string {
+		args = append([]string{"device", "--profile", dir + "/ana.json", "--store", dir + "/ana.db"}, args...)
+		output, err := exec.CommandContext(within(t), released, args...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %v\n%s", args, err, output)
+		}
+		return string(output)
+	}
+	sh.ok("office", "put", "north", "order", "17", `{"status":"open"}`)
+	tablet("sync", "north/order", "south/order")
+	tablet("move", "north", "order", "17", "south", "depot")
+	tablet("patch", "south", "order", "17", "status=done")
+	sh.ok("office", "delete", "north", "order", "17")
+	tablet("sync")
+	tablet("sync")
+	sh.refuses("no record", "office", "get", "south", "order", "17")
+	if text := sh.ok("office", "conflicts"); !strings.Contains(text, `"status":"done"`) {
+		t.Errorf("the tablet's edit is not among the conflicts:\n%s", text)
+	}
+	if shown, problems := tablet("list", "south", "order"), tablet("problems"); shown != "" || problems == "" {
+		t.Errorf("the tablet shows %q, and the problems %q", shown, problems)
+	}
 }
