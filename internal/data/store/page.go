@@ -83,24 +83,16 @@ func (s *Shard) pageAddress(k key) (at extent, found bool, err error) {
 	return at, found, err
 }
 
-type writtenPage struct {
-	number uint64
-	at     extent
-}
-
 // pageAddresses are those of consecutive pages. One that has no row is zero.
 type pageAddresses struct {
 	first uint64
 	at    [32]extent
 }
 
-// likelyAddress returns where a page was a moment ago, or zero. A reader that wants any but the newest page is walking back
-// through a log of many small ones, so it reads their addresses together.
+// likelyAddress returns where a page was a moment ago, or zero. A reader that wants a second page is walking back through a log
+// of many small ones, so it reads their addresses together.
 func (s *Shard) likelyAddress(t *Table, number uint64) (extent, error) {
-	if number == t.written.number {
-		return t.written.at, nil
-	}
-	if t.inHand == nil {
+	if t.inHand == nil || !t.inHand.hasRead.Swap(true) {
 		return extent{}, nil
 	}
 	known := t.inHand.addresses.Load()
@@ -176,7 +168,6 @@ func (w *pageWriter) end() error {
 	}
 	at, err := w.shard.store.segments.write(pageStream, w.open, &w.held)
 	w.table.lastPage++
-	w.table.written = writtenPage{w.table.lastPage, at}
 	w.rows.set(w.shard.key(kindPageAddress).table(w.table.Name).number(w.table.lastPage), at.append(nil))
 	w.open = w.open[:0]
 	return err

@@ -12,7 +12,8 @@ type inHand struct {
 	pages      [32]atomic.Pointer[page]
 	models     [2]atomic.Pointer[numberedModel]
 	addresses  atomic.Pointer[pageAddresses]
-	prefetches bool // its models
+	hasRead    atomic.Bool // a page
+	prefetches bool        // its models
 }
 
 type numberedModel struct {

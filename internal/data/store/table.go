@@ -81,7 +81,6 @@ type Table struct {
 
 	buckets     [][]*Group // by number; a change copies one bucket and this list. A forgotten bucket is nil
 	lastPage    uint64
-	written     writtenPage // the last since the table was loaded
 	incarnation uint64
 	identity    uint64           // names it in caches, from when it is loaded until it is dropped
 	forgotten   uint64           // the sum of the forgotten groups' versions
