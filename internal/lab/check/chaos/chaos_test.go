@@ -90,10 +90,7 @@ func TestRestoresNeitherInventNorDropWork(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{5, 6} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			report := play(t, Options{Seed: seed, Restores: true})
-			if !report.Passed() || report.Counts["fault: restore"] == 0 || report.Counts["edits looked for"] == 0 || report.Counts["moves asked for"] == 0 {
-				t.Errorf("promises were broken (%v), or the run was empty", report.Broken)
-			}
+			requireRestored(t, play(t, Options{Seed: seed, Restores: true}))
 		})
 	}
 }

@@ -37,6 +37,7 @@ func takeBackup(ctx context.Context, r *run, _ injection) error {
 			if err != nil {
 				return err
 			}
+			authority.Dial = r.cluster.Profile().Dial
 			r.backup, err = backup.Take(ctx, r.cluster.Admin(), dir, backup.Options{Authority: authority})
 			if err == nil || ctx.Err() != nil {
 				return err

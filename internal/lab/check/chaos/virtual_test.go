@@ -14,6 +14,8 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeedsInVirtualTime")
 	seedCount = flag.Uint64("seeds", 0, "how many seeds it plays")
+	strained  = flag.Bool("strained", false, "as for grouplog sim chaos")
+	restores  = flag.Bool("restores", false, "likewise")
 )
 
 // playVirtual runs a whole cluster and its clients in this process. A failed run keeps its folder.
@@ -60,6 +62,13 @@ func requirePass(t *testing.T, report check.Report, happened ...string) {
 	}
 }
 
+func requireRestored(t *testing.T, report check.Report) {
+	t.Helper()
+	if !report.Passed() || report.Counts["fault: restore"] == 0 || report.Counts["edits looked for"] == 0 || report.Counts["moves asked for"] == 0 {
+		t.Errorf("promises were broken (%v), or the run was empty", report.Broken)
+	}
+}
+
 func TestAClusterInOneProcessKeepsEveryPromise(t *testing.T) {
 	options := Options{Seed: 5, Wide: true, Rounds: 2, Faults: []string{"kill", "power-loss", "partition"}}
 	requirePass(t, playVirtual(t, options), "fault: kill", "fault: power-loss", "fault: partition", "office receipts", "files compared")
@@ -71,6 +80,13 @@ func TestSeedsInVirtualTime(t *testing.T) {
 		t.Skip("say how many with -seeds")
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePass(t, playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2})) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			report := playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2, Strained: *strained, Restores: *restores})
+			if *restores {
+				requireRestored(t, report)
+			} else {
+				requirePass(t, report)
+			}
+		})
 	}
 }
