@@ -40,6 +40,7 @@ type groupCommit struct {
 	askers    []NodeID
 	busyUntil time.Time
 	rushUntil time.Time
+	degraded  bool // most shards lack a voter
 }
 
 func (p *groupCommit) init() {
@@ -105,6 +106,23 @@ func (h *Host) shardsForBusy() int {
 	return min(busyShards, len(h.ordered)/2+1)
 }
 
+// linger is shorter while a node is down. A commit then waits for the slowest of the followers that are left, and the
+// uploads of that node's tablets take another hop.
+func (h *Host) linger() time.Duration {
+	if h.groupCommit.degraded {
+		return h.cfg.Linger / 2
+	}
+	return h.cfg.Linger
+}
+
+func (h *Host) tickGroupCommit() {
+	lacking := 0
+	for _, g := range h.ordered {
+		lacking += int(bit(slices.ContainsFunc(g.members.voters, func(id replicaID) bool { return !g.alive(id) })))
+	}
+	h.groupCommit.degraded = 2*lacking > len(h.ordered)
+}
+
 // begin is called as the writer wakes. Frames wait for its fsync, and then carry the acknowledgements too, unless
 // there is nothing to write or the disk is slow.
 func (p *groupCommit) begin(now time.Time, w *writer) {
@@ -121,7 +139,7 @@ func (h *Host) schedule() bool {
 		return false
 	}
 	writing := !w.since.IsZero()
-	next := p.last.Add(h.cfg.Linger)
+	next := p.last.Add(h.linger())
 	eager := !p.busy(h.now) || !h.now.Before(next) || w.bytes >= eagerBytes || p.hot
 	switch {
 	case eager && w.needed:

@@ -235,6 +235,7 @@ func (h *Host) tick() {
 		g.tickReach()
 		g.tickBarrier()
 	}
+	h.tickGroupCommit()
 	h.tickCatchUps()
 	h.tickExpiry()
 	if h.now.Sub(h.ringAt) > ringLife {
