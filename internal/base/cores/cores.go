@@ -16,11 +16,11 @@ var All = runtime.GOMAXPROCS(0)
 const (
 	period = 100 * time.Millisecond
 	// The cores in use are too few if they were busier than crowded.
-	crowded = 0.85
+	crowded = 0.65
 	// If a ready goroutine waits for longWait, one core is kept spare. More would not help on a machine that has none to give.
 	longWait = 15 * time.Millisecond
 	// After calmPeriods without that, they are cut to as few as would have been at most this busy.
-	targetLoad  = 0.6
+	targetLoad  = 0.45
 	calmPeriods = 10
 )
 

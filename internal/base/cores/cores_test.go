@@ -20,11 +20,11 @@ func TestCoresFollowTheLoad(t *testing.T) {
 	}{
 		{"a short lull changes nothing", calmPeriods - 1, 0.2, 0, 32},
 		{"a long one leaves one core", 1, 0.2, 0, 1},
-		{"which may be fairly busy", 3 * calmPeriods, 0.8, 0, 1},
+		{"which may be fairly busy", 3 * calmPeriods, 0.6, 0, 1},
 		{"a full core brings more at once", 1, 0.95, 0, 4},
 		{"and so on", 1, 3.9, 0, 16},
 		{"up to all", 1, 15.9, 0, 32},
-		{"a steady load keeps room above it", 3 * calmPeriods, 3.2, 0, 6},
+		{"a steady load keeps room above it", 3 * calmPeriods, 3.2, 0, 8},
 		{"an idle server keeps one", calmPeriods, 0, 0, 1},
 		{"goroutines that wait get a spare core", 1, 0.5, 2 * longWait, 2},
 		{"and keep it, but get no more", 3 * calmPeriods, 0.5, 2 * longWait, 2},
@@ -41,7 +41,7 @@ func TestCoresFollowTheLoad(t *testing.T) {
 func TestAServerKeepsItsCoresWhileRequestsQueue(t *testing.T) {
 	g := governor{all: 4, inUse: 1}
 	for period := range 5 * calmPeriods {
-		g.observe(0.7, 0, period%(calmPeriods/2) == 0)
+		g.observe(0.4, 0, period%(calmPeriods/2) == 0)
 		if g.inUse != 4 {
 			t.Fatalf("%d cores in use after %d periods", g.inUse, period)
 		}
