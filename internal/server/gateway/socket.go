@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -21,7 +22,7 @@ type socket struct {
 	release  func()       // gives its place to another connection
 	hinted   atomic.Bool  // its handshake had an admission hint, so the tablet library itself is at the other end
 	admitted atomic.Bool  // it was let in before its handshake, and has not made its first request yet
-	silenced atomic.Bool  // TLS may add nothing: it was shed before its handshake, or a write has failed
+	silenced atomic.Bool  // TLS may add nothing: it was shed before its handshake, a write has failed, or the device has gone
 	queued   atomic.Int64 // nanoseconds that the handshake waited
 
 	moved         atomic.Int64                       // bytes, either way
@@ -59,6 +60,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.moved.Add(int64(n))
 	if errors.Is(err, syscall.ECONNRESET) {
 		s.broke()
+	}
+	if err == io.EOF && s.hinted.Load() {
+		s.silenced.Store(true) // the tablet library never half-closes, so TLS's closing alert would only draw a reset
 	}
 	return n, err
 }
