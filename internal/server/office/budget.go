@@ -2,7 +2,10 @@ package office
 
 import (
 	"context"
+	"runtime"
+	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,12 +17,19 @@ import (
 type budget struct {
 	bytes *semaphore.Weighted
 	most  int64 // that one request is charged: two of the largest do not fit, and small ones fit beside one
+	large *largeReplies
+}
+
+// largeReplies is what a budget knows of them.
+type largeReplies struct {
+	bytes  atomic.Int64 // since the last collection that they caused
+	lastMS atomic.Int64 // the Unix time of the latest
 }
 
 // newBudget returns an eighth of a node's memory, up to 128 MiB.
 func newBudget(memory int64) budget {
 	size := min(max(memory/8, 32<<20), 128<<20)
-	return budget{semaphore.NewWeighted(size), size * 3 / 4}
+	return budget{semaphore.NewWeighted(size), size * 3 / 4, new(largeReplies)}
 }
 
 // take waits a second for room. release may be called more than once.
@@ -30,5 +40,31 @@ func (b budget) take(ctx context.Context, bytes int64) (release func(), err erro
 	if b.bytes.Acquire(ctx, bytes) != nil {
 		return func() {}, &wire.Refusal{Code: wire.CodeOverloaded, Message: "this node has too many JSON requests in hand", RetryAfterMS: 500}
 	}
+	// A page's size is known only once it has been read. Most are far from full, so each counts double only while some are large.
+	if bytes == readBytes && time.Since(time.UnixMilli(b.large.lastMS.Load())).Abs() < 10*time.Second {
+		b.bytes.Release(bytes)
+		return b.take(ctx, 2*bytes)
+	}
 	return sync.OnceFunc(func() { b.bytes.Release(bytes) }), nil
+}
+
+// largeReply is the size from which a reply's garbage counts.
+const largeReply = 1 << 20
+
+// collectAfter is called with a reply's size before its request's share is released. Building a reply copies it several times,
+// and large ones do that faster than the collector runs. So near the heap's limit, their requests wait for a collection now and then.
+func (b budget) collectAfter(reply int) {
+	if reply < largeReply {
+		return
+	}
+	b.large.lastMS.Store(time.Now().UnixMilli())
+	if b.large.bytes.Add(int64(reply)) < b.most/4 {
+		return
+	}
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(heap)
+	if heap[0].Value.Uint64()+8*uint64(b.most) > heap[1].Value.Uint64() {
+		runtime.GC()
+	}
+	b.large.bytes.Store(0)
 }

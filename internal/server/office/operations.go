@@ -46,7 +46,7 @@ func New(router *route.Router, budgets *admission.Control, settings *Settings, m
 		counters:        onReplica(router, "counters", func(shard *store.Shard, _ struct{}) (store.Counters, error) { return shard.Counters(), nil }),
 		tables:          onReplica(router, "tables", s.tablesOn),
 		search:          onReplica(router, "search", s.searchOn),
-		record:          onReplica(router, "record", recordOn),
+		record:          onReplica(router, "record", s.sizeOrRead),
 		records:         onReplica(router, "records", recordsOn),
 		groups:          onReplica(router, "groups", s.groupsOn),
 		group:           onReplica(router, "group", s.groupOn),

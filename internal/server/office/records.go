@@ -94,6 +94,16 @@ func (s *Server) readRecord(ctx context.Context, r *request, shard replica.Shard
 	return s.record(ctx, shard, q)
 }
 
+// sizeOrRead is recordOn. Only decoding a record tells its size, so among large ones the requests that are charged little take turns.
+func (s *Server) sizeOrRead(shard *store.Shard, q recordQuery) (Record, error) {
+	if q.Small && amongLargeRecords(shard, q) {
+		s.sizing.Lock()
+		defer s.sizing.Unlock()
+		defer s.busy.collectAfter(largeReply)
+	}
+	return recordOn(shard, q)
+}
+
 func recordOn(shard *store.Shard, q recordQuery) (Record, error) {
 	found, movedTo, err := shard.Get(q.Table, q.ID)
 	if err == nil && !found.Exists() {
@@ -103,6 +113,17 @@ func recordOn(shard *store.Shard, q recordQuery) (Record, error) {
 		return Record{}, errLargeRecord
 	}
 	return recordOf(found), err
+}
+
+// amongLargeRecords reports whether a record's group could hold a large one. The read that follows meets any failure.
+func amongLargeRecords(shard *store.Shard, q recordQuery) bool {
+	t, _, tableErr := shard.Table(q.Table)
+	where, err := shard.Locate(q.Table, q.ID)
+	if tableErr != nil || err != nil || !where.Exists {
+		return false
+	}
+	g := t.GroupAt(record.MakeKey(where.Place, q.ID))
+	return g.RawBytes > largeReply && g.RawBytes > g.Records*(requestBytes/16)
 }
 
 func missing(id, movedTo string) string {

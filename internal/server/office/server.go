@@ -5,6 +5,7 @@
 package office
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	_ "embed"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -51,6 +53,7 @@ type Server struct {
 	budgets *admission.Control // shared with the tablets
 	// A body is charged to the second only once it has arrived, so a slow client holds none of that.
 	busy, decoding budget
+	sizing         sync.Mutex // see sizeOrRead
 }
 
 type endpoint struct {
@@ -166,13 +169,15 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("Cache-Control", "no-store")
 	_, _ = r.response.Write(body) // the client has gone
+	s.busy.collectAfter(len(body))
 	return nil
 }
 
 // Marshal returns v as one line of JSON, in which records' values keep their text.
 func Marshal(v any) ([]byte, error) {
-	line, err := jsonv2.Marshal(v, asStored, jsonv1.FormatDurationAsNano(true))
-	return append(line, '\n'), err
+	var line bytes.Buffer // which the encoder writes straight into, so that a large reply is not copied again
+	err := jsonv2.MarshalWrite(&line, v, asStored, jsonv1.FormatDurationAsNano(true))
+	return append(line.Bytes(), '\n'), err
 }
 
 var errBodySize = wire.Refuse(wire.CodeTooLarge, "a request's body may be at most %d bytes", maxBodyBytes)
