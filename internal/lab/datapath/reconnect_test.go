@@ -87,13 +87,15 @@ func (f *fleet) shift(region uint64) *pb.Submission {
 	return &pb.Submission{Device: fmt.Sprint("tablet-", f.devices), Upload: upload, WriteScopes: []string{"*/*"}}
 }
 
-// needs returns the requests of a tablet that lacks the last fifteen versions of each group.
+// needs returns the requests of a tablet that holds half of a region, and lacks the last fifteen versions of each group.
 func (f *fleet) needs(region uint64) (requests []*pb.TableRequest) {
+	first := f.Uint64N(cells / 2)
 	for typ := range uint64(len(specs)) {
 		t, _, err := f.Replicas[0].Table(table(region, typ))
 		f.Check(err)
 		request := &pb.TableRequest{Region: t.Name.Region, Type: t.Name.Type, Models: []uint32{1, 2, 3, 4}}
-		for _, g := range t.Live(record.Range{}) {
+		request.Needs = []*pb.Range{record.Places(place(first), place(first+cells/2-1)).Proto()}
+		for _, g := range t.Live(record.RangeOf(request.Needs[0])) {
 			request.Cursors = append(request.Cursors, &pb.Cursor{Group: uint64(g.ID), Version: uint64(max(g.Version, g.Start+15) - 15)})
 		}
 		requests = append(requests, request)
@@ -153,7 +155,7 @@ func BenchmarkReconnect(b *testing.B) {
 			var bytes, objects uint64
 			for b.Loop() {
 				region := f.Uint64N(regions)
-				submission, needs := f.shift(region), f.needs(region)
+				submission, needs := f.shift(region), append(f.needs(region), f.needs(f.Uint64N(regions))...)
 				runtime.ReadMemStats(&before)
 				for i := 0; cold && i < len(other); i += 64 {
 					other[i]++
