@@ -56,12 +56,7 @@ func New(ctx context.Context, shard *store.Shard, request *pb.TableRequest, opti
 		if err != nil {
 			return nil, err
 		}
-		if len(request.Cursors) > 2 {
-			table = table.Prefetched()
-		} else {
-			table = table.ForOneReader()
-		}
-		p := &Plan{shard: shard, table: table, position: position, request: request, options: options, ctx: ctx}
+		p := &Plan{shard: shard, table: table.ForOneReader(), position: position, request: request, options: options, ctx: ctx}
 		// A compaction or trim may have overtaken this view of the table.
 		if err := p.plan(); !errors.Is(err, store.ErrGone) || attempt == 5 {
 			return p, err
