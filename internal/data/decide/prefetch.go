@@ -13,7 +13,7 @@ import (
 // prefetchBytes bounds the records that one call reads ahead.
 const prefetchBytes = 4 << 20
 
-// severalEdits is how many make it worth prefetching a table and its model.
+// severalEdits is how many make it worth prefetching a table's model.
 const severalEdits = 4
 
 const largeRecordBytes = 64 << 10

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/grouplog/grouplog/internal/base/prefetch"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -127,24 +126,6 @@ func parse(plain []byte) (*Model, error) {
 func (m *Model) Size() int {
 	return int(unsafe.Sizeof(*m)) + sizeOf(m.codes) + sizeOf(m.columns) + sizeOf(m.symbols) + sizeOf(m.tables) + sizeOf(m.numbers) +
 		sizeOf(m.strings) + sizeOf(m.dictionary) + sizeOf(m.segments) + m.indexSize()
-}
-
-// Prefetch readies m to decode several records or updates. Each would otherwise wait for memory dozens of times.
-func (m *Model) Prefetch() {
-	prefetch.Slice(m.codes)
-	prefetch.Slice(m.columns)
-	prefetch.Slice(m.tables)
-	prefetch.Slice(m.symbols)
-	prefetch.Slice(m.numbers)
-	prefetch.Slice(m.strings)
-}
-
-// PrefetchIndex readies m to encode, as well.
-func (m *Model) PrefetchIndex() {
-	m.indexOnce.Do(m.buildIndex)
-	prefetch.Slice(m.index.slots)
-	prefetch.Slice(m.index.ascii)
-	prefetch.Slice(m.index.ends)
 }
 
 func sizeOf[T any](s []T) int {
