@@ -49,9 +49,20 @@ Against PostgreSQL at scale 0.05 on four cores each, two runs gave 7.5 against 1
 | Train as soon as a table is due | Training was 12% of the first profile (8.3 ms a reconnect at scale 0.04, on a busy machine). The storm's first patches make thousands of young tables due at once | The loop rests in proportion to its work, and takes 0.5% of a core |
 | Sample the newest versions of the log | An import is one version with thousands of records. It filled the sample, so drift in the patches after it was not seen | Each version gets an equal share of the sample |
 | Survey groups for regrouping by decoding them | 6% of the same profile | Surveys read keys only |
+| Train again after 48 patches, and after 384 | Of 1,000 tables, 685 threw the new model away, since it saved under 12%. Training was a quarter of a day's CPU. The others made every tablet fetch 3.3 kB to save 1.2 kB in half a day: 18% of the bytes served | Train once the bytes that a better model would have saved are as many as the model has |
 
-Pacing has a price that is still being paid. A table that is retrained after a tablet's last sync costs that tablet a new model: 18% of the bytes served at scale 1, about 9 kB a reconnect. In the simulator every table is a day old, and has just had its first patches.
-An older fleet should see fewer, but that was not measured. Sending a model as a difference from the last was not built.
+That last rule is the one for renting or buying: it never costs a reader more than twice what hindsight would. A table whose patches the model fits badly gets there within a few kilobytes, and a busy table of work orders in about two days.
+
+| Single runs, at scales 0.05 and 0.1 | Before | After |
+|---|--:|--:|
+| Models' share of the bytes served | 18% | 0.3% |
+| kB served for each reconnect | 48.1 | 41.4 |
+
+**Part of the gain in CPU is only put off.** A simulated cluster is half a day old, so most of its tables now reach their one training after the run has ended. That training is 15 to 30 ms, once in a table's life, in place of two or three.
+For the whole fleet's 20,000 tables it is at most 600 CPU-seconds, or 5 ms for each reconnect of one day, and one download of 3 kB for each table that a tablet holds.
+
+The audit of a model searched each record once for every word, and was 10% of a day's history. It now lists the words by their first four bytes, and passes over a record once.
+Sending a model as a difference from the last was not built.
 
 ## Letting deleted text go
 
