@@ -49,7 +49,7 @@ Against PostgreSQL at scale 0.05 on four cores each, two runs gave 7.5 against 1
 | Train as soon as a table is due | Training was 12% of the first profile (8.3 ms a reconnect at scale 0.04, on a busy machine). The storm's first patches make thousands of young tables due at once | The loop rests in proportion to its work, and takes 0.5% of a core |
 | Sample the newest versions of the log | An import is one version with thousands of records. It filled the sample, so drift in the patches after it was not seen | Each version gets an equal share of the sample |
 | Survey groups for regrouping by decoding them | 6% of the same profile | Surveys read keys only |
-| Train again after 48 patches, and after 384 | Of 1,000 tables, 685 threw the new model away, since it saved under 12%. Training was a quarter of a day's CPU. The others made every tablet fetch 3.3 kB to save 1.2 kB in half a day: 18% of the bytes served | Train once the bytes that a better model would have saved are as many as the model has |
+| Train again after 48 patches, and after 384 | Of 1,000 tables, 685 kept their first model, since a new one must save 12%. Training was a quarter of a day's CPU. The others made every tablet fetch 3.3 kB to save 1.2 kB in half a day: 18% of the bytes served | Train once the bytes that a better model would have saved are as many as the model has |
 
 That last rule is the one for renting or buying: it never costs a reader more than twice what hindsight would. A table whose patches the model fits badly gets there within a few kilobytes, and a busy table of work orders in about two days.
 

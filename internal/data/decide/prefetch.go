@@ -16,6 +16,9 @@ const prefetchBytes = 4 << 20
 // severalEdits is how many make it worth prefetching a table's model.
 const severalEdits = 4
 
+// manyEdits is how many make it likely that some are of the same record.
+const manyEdits = 64
+
 const largeRecordBytes = 64 << 10
 
 // speculation is what an edit makes of its record as of one version of a group, without a conflict or a rejection.
@@ -32,9 +35,16 @@ func (d *Decider) Prefetch(uploads []*Upload) {
 	room, appends := prefetchBytes, d.shard.Upgraded()
 	for _, u := range uploads {
 		var speculations []speculation
+		var read map[recordName]bool // a later edit of a record starts from the earlier one's result
 		for i, e := range u.edits {
 			if u.rejections[i] != nil || e.Op == pb.Edit_PUT && u.prepared[i].hint == "" {
 				continue
+			}
+			if read[nameOf(e)] {
+				continue
+			}
+			if len(u.edits) >= manyEdits {
+				put(&read, nameOf(e), true)
 			}
 			t := d.tableAmong(&tables, record.Table{Region: u.Upload.Region, Type: e.Type}, len(u.edits) >= severalEdits)
 			if t == nil || room <= 0 {

@@ -79,7 +79,7 @@ func (s *Shard) Locations(t record.Table, ids []string) (map[string]Location, er
 		slices.Sort(ids)
 	}
 	found := map[string]Location{}
-	few := len(ids) <= 16 // more would hold up the shard's entries
+	few := len(ids) <= 64 // more would hold up the shard's entries
 	if few {
 		s.mu.RLock()
 		defer s.mu.RUnlock()
