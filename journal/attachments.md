@@ -29,52 +29,88 @@ A record syncs before its photo, so a reference cannot be refused when it is wri
 The case that shaped the rows: Ana attaches a photo, a dispatcher moves the order, and only then does the photo arrive. The dispatcher never uploads anything.
 So a reference that does not count yet records *whose* upload would make it, and a copy inherits that list.
 
-Rows are by table and not by record. By record, a tablet that moved a photo from one order to another in two offline edits would lose it, which is what the grace is there to prevent.
-The price is that a table's writer can name again a file that the table had within the grace.
+At first a reference counted by table, so that a tablet which moved a photo in two offline edits would keep it. But then any writer of the table could name a removed file by its hash, even one that came later or could not read.
+The two cases send the same edit, and differ only in whether the writer could read the file while it was there.
+
+| Option | Outcome |
+|---|---|
+| Only the uploader, and those who can read the file now | Not built. It has no leak, but an offline tablet's copy of a reference is lost when the office deletes the original meanwhile, which is what the grace is there to prevent. |
+| Anyone who can read the table now | Not built. It stops write-only tokens, and no newcomer. |
+| The token's time of issue | Not built. A tablet that returns after weeks has a new token. |
+| The tablet's cursor, or the time on its edit | Not built. A client can claim any. |
+| A signed ticket in each reply, which the tablet keeps | Not built. It changes the protocol and the tablet's store, and leaves out tablets that have not upgraded. |
+| **Compare when the subject was first served with the scope to when the reference was removed** | Built. |
+
+References now count by record. The leader writes a row when a change takes references out of a record, which costs other edits one search of the old body.
+The collector's own note of that comes up to a day late, and would have let in a day's newcomers. Each node notes subjects in memory and saves the new ones every 2 s, so a sync pays one look-up in a map.
+A subject that loses a scope and regains it counts as having had it throughout. Removals under 0.2.0 have no row, so only their uploaders can name those files again.
+
+A stranger who writes the hash into the very record that had it replaces that reference's row. The row keeps when the old one stopped counting, or she could take the file from an offline tablet.
 
 ## What it costs
 
-`BenchmarkUploads`: five servers, three copies, two shards. The machine had three times as many runnable threads as cores, and the servers' idle work is included. One run each.
+The aim is 10 CPU-ms a megabyte over all servers. [The scenario takes 10.8](../docs/attachments.md#measured), so **it is narrowly missed.**
 
-| Uploads | First version | Now |
-|---|--:|--:|
-| 200 of 3 MB, each at 100 kB/s: CPU-ms a megabyte over all servers | 28.6 | 22.8 |
-| 100 of 5 MB, each at 1 MB/s: the same | 18.0 | 14.1 |
-| 2,000 of 10 kB: seconds in all | 38.8 | 7.0 |
-| The same: CPU-ms a file | 14.4 | 9.7 |
-| One of 1 GiB: CPU-ms a megabyte, and the largest server's memory | 12.9, 67 MB | 8.9, 68 MB |
+**The floor** for three copies, from timing each step alone on the same kind of machine, with other work on it. TCP's share is read from profiles.
 
-**The aim of 10 CPU-ms a megabyte is met on that machine only by the large file.** In a profile of the first row's first version, system calls were 48% of the samples, AES 11%, SHA-256 7%, and handshakes of new streams between nodes 9%.
-These changes were made together, so their shares are not known:
+| Step | ms a megabyte | Times | In all |
+|---|--:|--:|--:|
+| AES-GCM: from the tablet, and two hops | 0.27 | 5 | 1.4 |
+| Write to the page cache, and sync | 0.6 to 0.9 | 3 | 2.2 |
+| TCP: three receives and two sends | about 0.3 | 5 | 1.5 |
+| SHA-256 | 0.65 | 1, and 3 in 0.2.0 | 0.7 |
+| Read from the page cache; CRC | 0.12; 0.04 | 3; 3 | 0.5 |
+| | | | **6.3** |
 
-- One node follows an upload in twelve steps, in place of two nodes in sixteen. The other copy is made at the end in one piece. Losing the receiving node still repeats under a twelfth of the file.
-- Copies use buffers of 256 kB, and at most eight run from one node at once, which is within the streams that peers keep open.
-- Each catalog row took a commit of its own, at about 25 a second in a shard, and uploads of edits waited behind them. Rows of different files now share commits with each other and with edits.
-- A stored file syncs one folder, in place of four.
+One large file comes within 10% of that. The rest is waking up: a thread that sleeps and wakes costs tens of microseconds in a virtual machine, and Go's monitor thread then polls.
+In 0.2.0 a server woke for each TLS record. While only slow links were left, the monitor and the scheduler were 40% of the scenario's profile, and SHA-256 under 4%.
 
-Checking the copies with XXH64 would save about 1 ms a megabyte. It is not done, since an uploader could then plant a false copy of another's file.
+`BenchmarkUploads` on a quiet machine, with the servers' idle work, in CPU-ms a megabyte:
 
-The scenario `photos` with its kills and `--harsh-links`, at scale 0.011 in a 60 s window, with photos on a twentieth of the tablets. One run, and one without photos, on the same busy machine:
+| | 1 GiB | 5 MB at 1 MB/s | 3 MB at 100 kB/s |
+|---|--:|--:|--:|
+| 0.2.0 | 13.3, in the machine's first run | 13.1 to 14.6 | 17.0 |
+| Reads in batches, and no question before a new file | 9.1 | 12.0 to 12.9 | 15.0 |
+| And copies checked by CRC | 7.1 | 10.5 | 14.0 to 14.9 |
+| And each batch in one write, which was rejected | 7.5 | 11.1 | 14.9 to 15.6 |
 
-| | With photos | Without |
-|---|--:|--:|
-| Records current, p50: good, weak and fringe links, s | 0.82, 1.51, 2.40 | 0.83, 1.52, 2.40 |
-| The same, p99 | 1.34, 2.36, 9.65 | 1.69, 2.79, 9.92 |
+- **Batches.** `SO_RCVLOWAT` leaves an upload's bytes in the kernel until the follower's next step is due, or the next heartbeat. All of a node's heartbeats fall on four moments a second.
+  The benchmark's uploads start together, and so shared their wake-ups before. The scenario's do not: with 3 GB of photos on a busy machine, the servers went from 367 to 280 CPU-s, reconnects included, which is 29 ms a megabyte less (one run each, partly under the profiler).
+- **CRC for the copies.** A cheap checksum was first refused, since an uploader could send a node false bytes with the right checksum, and so plant a false copy of another's file.
+  That needs bytes from two origins in one partial. So each partial has a random *lineage*, which a copy keeps only while it takes nothing else, and any other copy is hashed. A keyed GMAC needs no lineage, but costs 0.18 ms three times.
+- **[One write for each batch](../bench/experiments/upload-batch-in-one-write.patch)** asked the socket before each of TLS's reads, to flush exactly when it would wait. It was slower in all five pairs, and the cause was not found.
+- **Not built:** direct I/O for the third copy, worth perhaps 0.5 ms, which the replaceable file system does not offer; a slower heartbeat, worth about 0.3, which would delay noticing a dead link;
+  and no follower, worth about 1, after which losing a node would repeat the whole file.
 
-All 162 photos, 897 MB, arrived whole. They were sent 1.01 times, in 1.04 times what their links need (p99 1.27).
-Its CPU figure, 108 ms a megabyte, says little at that size: it includes all that five servers did in the eight minutes that the slowest link took.
+Earlier, these changes together took 200 slow uploads from 28.6 to 22.8 on a very busy machine, and 2,000 files of 10 kB from 38.8 to 7.0 s:
+one follower in twelve steps in place of two in sixteen, buffers of 256 kB, at most eight copies from a node at once, catalog rows that share commits, and one folder synced in place of four.
 
-With photos on a fifth of the tablets, as the scenario has it, and the public records:
-
-| Scale | Photos | Result |
-|---|--:|---|
-| 0.004, where links run 20 times faster | 261, 1.5 GB | All whole, with no violation, and sent 1.01 times. 29 CPU-ms a megabyte, the reconnects included |
-| 0.02 | 7.9 GB | Stopped for lack of disk as the last photos arrived, so nothing was checked |
-
-The second run's servers were sampled every 10 s, as the rate fell from 25 to 2 MB/s. A line through 24 samples gives **32 CPU-ms a megabyte, beside 0.23 cores that do not depend on the rate** (r = 0.98, at a load average of 75 to 230).
-A run at 0.014, stopped earlier, gave 13 over a narrower range (r = 0.83). Both miss the aim. In its profile, system calls were 53% of the samples.
+**Time.** Asking where to resume cost a new file a round trip. The tablet now notes that it has begun, and asks only after that. With 3 GB of photos, the p99 over the links' need went from 1.28 to 1.19, in one run each. With 16.6 GB it is 1.21.
+On a good link three photos take 1 s more than that need, and losing the server adds 1.5 s: a handshake, the question, slow start, and up to a twelfth of the file.
+Sending the next file while one awaits its acknowledgement would save about 0.7 s, but takes a second connection.
 
 An import of 100,000 records into one node took 4.1 s without references, 5.1 s with a different file in each, and 2.2 s with the same file in all. The noise is larger than the cost.
+
+## Power loss
+
+Files first went round the node's replaceable file system, so no test dropped their unsynced writes. Stored files were safe. But a cut may keep a partial upload's length and lose pages inside it.
+The tablet would then send the rest, be told `wrong_hash`, and start again.
+
+| Option | Outcome |
+|---|---|
+| Sync each write | Not built. A slow upload writes once a second, on the Raft log's disk. |
+| Trust only what was synced, every 8 MiB | Not built. Any restart would drop all of a photo. |
+| Drop partials after a reboot | Not built. Rolling reboots would drop both copies while the tablet is away. |
+| **A CRC for each write, in a file beside it, never synced by itself** | Built. It costs a second small write, and keeps every sound byte after a crash. |
+
+`TestPowerCutAtEveryWriteKeepsStoredFilesAndOnlySoundBytesOfUploads` failed the first version, which began the checksums afresh at each sync: a cut that left the file at exactly its synced length lost the 8 MiB before it too.
+A whole partial is judged by its hash, since the stored file may be a link to it, and resuming would write into that.
+
+## The importer and the office
+
+Both now stage content as tablets do. The office's client stages a body over 64 KiB. Staging everything would cost an import three round trips and two copies on disk for each upload.
+So the importer stages only uploads over 768 KiB until its link drops, and then all over 16 KiB, with requests no larger, until 16 MiB have passed without a drop. The first drop repeats what was in flight.
+On connections that each end after a megabyte, one upload of 9 MB was sent 1.02 times, 40 of 600 kB 1.05 times, and 4,000 of 5 kB 1.04 times.
 
 ## On the tablet
 
@@ -89,3 +125,6 @@ It is kept after use, because a tablet that missed its receipt would otherwise s
 ## Found by the checker
 
 With two of three nodes down, a node answered "offset 0" for a file that had been acknowledged, because it took a failed read of the catalog for a missing row. It now says `unavailable`.
+
+Seed 32414 met the same answer when the holders had been away past `--dead-after`. That was on purpose, so that an uploader could bring back a lost file, but the holders then returned.
+A tablet now waits until they answer or are removed. Only `grouplog files restore` does not.

@@ -281,7 +281,7 @@ Six faults of the product were fixed. Each has a test that fails without its fix
 
 **Still open.** None loses or doubles stored data.
 
-- Seed 32414: a retry of a stored file was told to start again, while its holders had been away for longer than the dead-after time, 2 s there. The server then asks for the bytes on purpose, which P2 does not allow for.
+- Seed 32414: a retry of a stored file was told to start again, while its holders had been away for longer than the dead-after time, 2 s there. The server then asked for the bytes on purpose, which P2 does not allow for. [It now waits for them](attachments.md#found-by-the-checker).
 - Two snapshots of about 1 kB went where logs of under half that would have done. Both were to devices that take whole replies in zstd. Their log is probably measured before it is compressed.
 - By the code, an edit that is made during a live reply and sent by a clone can show twice until the original's next request.
 
