@@ -44,13 +44,13 @@ What it gains is independence of the machine. A slow machine changes no timeout,
 | A skipped barrier | Partitions | P6 |
 | Voting from an old disk | An election with an old disk | P1 |
 
-Each was caught in the first run, in 4 to 10 s. Forty sound seeds in a row, twenty in each of two processes, kept every promise.
+Each was caught in the first run, in 4 to 10 s. Without a planted bug, 112 seeds kept every promise, four of them strained and four with restores. So it has found no fault in the server yet.
 
 ## Two findings on the way
 
 **The planner's tests under the race detector.** One test took 1.5 s without it and 100 s with it, most of that in the kernel. With the detector, `sync.Pool` drops a quarter of what it is given, and the codec takes a zstd encoder of several megabytes for each record.
 `heavypool` keeps them in such a build, and the test fell from 130 to 29 CPU-seconds. The rest is the detector's ordinary cost inside zstd.
-Leaving zstd out of the detector gave 9 s, but would hide a race on a buffer that it reads, so it stays in. SQLite's translated code touches only its own memory, and is left out: with both out, four tests of the tablet library ran two to five times as fast.
+Leaving zstd out of the detector gave 9 s, but would hide a race on a buffer that it reads, so it stays in. SQLite's translated code touches only its own memory, and is left out: four tests of the tablet library then took 10 to 26 s in place of 32 to 70 s.
 
 **The test disk of real processes** remembered unsynced writes by inode, and did not forget a deleted file's. A power loss could then cut short another file that had taken the inode.
 In one run a node found its mirror of the meta shard empty, although that file is synced before it gets its name. This is the only cause that the code allows. `TestPowerLossSparesAFileThatTookADeletedOnesInode` covers it.

@@ -25,7 +25,7 @@ Together with the short tests that is about 9,000 CPU-seconds, and 20 minutes of
 |---|---|---|
 | Run the parts that read no real clock throughout, at the lowest priority | The first phase shrinks to compiling, and the three slowest sequential packages leave the third | **Taken.** They get only idle cores, so the servers' tests keep their timing |
 | Share the explorer's 2,000 seeds among four processes | 239 s to 58 s | **Taken** |
-| Keep zstd's encoders pooled under the detector, and leave SQLite's translated code out of it | [Two to five times](cluster-in-one-process.md#two-findings-on-the-way) on the tests that they affect | **Taken.** Two planner tests that were skipped under the detector now run under it |
+| Keep zstd's encoders pooled under the detector, and leave SQLite's translated code out of it | [Two to four times](cluster-in-one-process.md#two-findings-on-the-way) on the tests that they affect | **Taken.** Two planner tests that were skipped under the detector now run under it |
 | Link test servers without debugging data | 6.9 s to 3.9 s for each of about twenty builds | **Taken** |
 | More chaos runs at once | Not measured | No. It changes the load that those fault tests run under |
 | Move the runs with planted bugs into virtual time | Little: [a run there costs as much CPU](cluster-in-one-process.md#what-it-gains) | No |
