@@ -64,6 +64,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Transport](transport.md) | TCP and TLS, or QUIC? |
 | [A reconnect's CPU](reconnect-cpu.md) | Where does it go? |
 | [Cores](cores.md) | Why does a light load run on fewer? |
+| [A request's cost](request-cost.md) | What is left outside the store, and what does a tablet wait for? |
 | [Runtime tuning](runtime-tuning.md) | Which overrides of Go's runtime pay under load? |
 | [Overload](overload.md) | Who is let in when there is no CPU for all? |
 | *[A head start](head-start.md)* | Should the download begin during the upload? It was removed |

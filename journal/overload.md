@@ -139,3 +139,35 @@ The guess had been that snapshots were what held ordinary tablets up. It was the
 **Slow links.** A lowest rate would drop a poor link on an idle node. Cutting off the slowest when a newcomer needs room would pick an honest slow
 link while a crowd is still too new to judge. So slow links have a share, and only beyond it are the slowest cut off. With 5,000 syncs that send or
 read nothing and 256 MiB, another tablet was served 0.6 s and 2.2 s after the last had connected, and a link of 500 bytes a second finished.
+
+## A long overload
+
+**Problem.** Every run so far had a backlog of a minute at most, mostly of tablets without edits. With 14,400 tablets that all have edits, arriving in about 10 s at five servers on one core, **the cluster fell apart**.
+Peers went silent and leaders moved, nodes lost touch with the settings and refused every token, a tablet was turned away 8.4 times, and the run failed on an office write. Five 2-core machines at scale 1 showed the same, with some 570 elections.
+
+| Cause | Change |
+|---|---|
+| A commit makes a hundred requests ready at once. Go has no priorities, so Raft's messages and keepalives stood behind them | Requests pass a gate, which lets eight for each core into the scheduler's queue. It has no measure and no limit that moves |
+| The governor saw two busy cores of four, since the kernel had the rest, and took one away | It takes none while a gate is full |
+| A node gave up its barrier for the settings after a second, so once barriers took longer it never finished one | It waits four |
+| A node that read ClientHellos late had no queue, and so shook hands with all. Their devices had long gone on | It looks for the connection's end first |
+| In a burst, a newcomer ranked with the oldest, since the latest arrivals were all new. And nobody waited over 20 s | A newcomer stands last, and the limit is 40 s |
+
+With the first three changes and fewer retries, the same load ended with no failure, and nearly no request was done twice.
+
+| Tried | Result |
+|---|---|
+| Yielding in the accept loop, to keep a flood of connections in the kernel | **Collapse.** Devices gave up on the late node and dialled again, and it made ten handshakes for each. Half were never served. That showed the fourth cause |
+| Fewer slots | Not built: 32 a core would cap a server whose commits cross a continent |
+| Sending a refused tablet back to its leader | Not built. By the profile it would save 3%, and it sends a slow leader more callers |
+
+Refusals for each device in the admission package's model of five nodes, and the seconds until the last was served:
+
+| Retries for each place; longest wait | 107 s of work | 32 s of work | 52 s of work, the first 15 at a third of the speed |
+|---|---|---|---|
+| 3; 20 s, as it was | 4.2, 107 | 2.5, 34 | 2.9, 54 |
+| 2; 40 s | 3.0, 107 | 2.1, 40 | 1.9, 67 |
+| 2; 48 s; newcomers last | 2.7, 107 | 1.9, 40 | 1.5, 71 |
+| **3; 40 s; newcomers last** | 3.6, 108 | 2.3, 34 | 1.9, 53 |
+
+Fewer retries leave servers idle whenever they turn out faster than they seemed, as they do when one returns.
