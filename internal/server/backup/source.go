@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -38,7 +39,9 @@ const (
 // passes a barrier and pins a snapshot, which counts only if it has led and held throughout. Every arrival or departure in it was
 // then sent before the first pass ended, and so the step before it is in the snapshots of the second.
 type Source struct {
-	router *route.Router
+	router  *route.Router
+	cluster *cluster.Cluster
+	host    *replica.Host
 
 	mu   sync.Mutex // guards cuts and their fields
 	cuts map[string]*cut
@@ -53,7 +56,9 @@ type cut struct {
 }
 
 // NewSource returns a source, to be mounted and run.
-func NewSource(router *route.Router) *Source { return &Source{router: router, cuts: map[string]*cut{}} }
+func NewSource(router *route.Router, c *cluster.Cluster, host *replica.Host) *Source {
+	return &Source{router: router, cluster: c, host: host, cuts: map[string]*cut{}}
+}
 
 // Mount adds the operator routes.
 func (s *Source) Mount(operator *http.ServeMux) {
@@ -102,7 +107,7 @@ var errNoCut = wire.Refuse(wire.CodeImpossible, "this node has restarted, or has
 
 func (s *Source) leading() map[replica.ShardID]uint64 {
 	terms := map[replica.ShardID]uint64{}
-	for _, shard := range s.router.Host.Status().Shards {
+	for _, shard := range s.host.Status().Shards {
 		if shard.State == "leader" {
 			terms[shard.Shard] = shard.Term
 		}
@@ -163,7 +168,7 @@ func (s *Source) pin(ctx context.Context, id string) (map[replica.ShardID]uint64
 func (s *Source) snapshot(ctx context.Context, shard replica.ShardID) (snapshot replica.Snapshot) {
 	local, err := s.router.Local(shard)
 	if err == nil {
-		err = s.router.Host.Barrier(ctx, shard)
+		err = s.host.Barrier(ctx, shard)
 	}
 	if err == nil {
 		snapshot, err = local.Snapshot()
@@ -185,7 +190,7 @@ type clusterState struct {
 func (s *Source) settings(ctx context.Context, _ struct{}) (clusterState, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
-	c, now := s.router.Cluster, time.Now().UTC()
+	c, now := s.cluster, time.Now().UTC()
 	err := c.Refresh(ctx)
 	settings, index := c.Snapshot()
 	return clusterState{c.Charter(), now, settings, index}, err

@@ -68,7 +68,7 @@ func (s *Service) openBucket(b Bucket) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	charter := s.router.Cluster.Charter()
+	charter := s.cluster.Charter()
 	return &bucket{b, fmt.Sprintf("%s-%d/", charter.ID, charter.Epoch), client}, nil
 }
 

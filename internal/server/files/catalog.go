@@ -83,7 +83,7 @@ func (s *Service) changeFile(ctx context.Context, local *route.Local, c *pb.File
 
 // shardOf returns the shard with a file's rows. The hash function is part of the stored format.
 func (s *Service) shardOf(hash string) replica.ShardID {
-	return placement.FirstRegionShard + replica.ShardID(xxhash.Sum64String(hash)%uint64(s.router.Cluster.Charter().Shards))
+	return placement.FirstRegionShard + replica.ShardID(xxhash.Sum64String(hash)%uint64(s.cluster.Charter().Shards))
 }
 
 // byShard calls do for pages of the items that belong to each shard, several shards at once.

@@ -26,7 +26,7 @@ func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 			continue
 		}
 		for _, id := range s.router.Shards() {
-			if s.router.Host.Leading(id) {
+			if s.host.Leading(id) {
 				err = errors.Join(err, s.collectIfDue(ctx, id, settings))
 			}
 		}

@@ -17,7 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/peer"
+	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/gateway"
 	"github.com/grouplog/grouplog/internal/server/route"
 )
@@ -35,15 +38,18 @@ type Service struct {
 	// Retention is how long the log is kept. Set it before Run. Staged content holds records, so no partial upload outlasts that.
 	Retention func() time.Duration
 
-	router   *route.Router
-	disk     *disk
-	catalog  catalog
-	nodes    nodeCalls
-	buckets  buckets
-	repairs  repairs
-	deciding hashLocks
-	readers  readers
-	pulls    sync.Map // a semaphore for each source
+	router    *route.Router
+	cluster   *cluster.Cluster
+	host      *replica.Host
+	transport *peer.Transport
+	disk      *disk
+	catalog   catalog
+	nodes     nodeCalls
+	buckets   buckets
+	repairs   repairs
+	deciding  hashLocks
+	readers   readers
+	pulls     sync.Map // a semaphore for each source
 
 	receivedBytes, servedBytes, copiedBytes prometheus.Counter
 
@@ -56,8 +62,8 @@ type Service struct {
 }
 
 // New returns a service that keeps its files in dir. Call it before the transport starts.
-func New(router *route.Router, system vfs.FS, dir string, memory int64, metrics prometheus.Registerer) (*Service, error) {
-	d, err := openDisk(system, dir, router.Cluster.Disk)
+func New(router *route.Router, c *cluster.Cluster, host *replica.Host, transport *peer.Transport, system vfs.FS, dir string, memory int64, metrics prometheus.Registerer) (*Service, error) {
+	d, err := openDisk(system, dir, c.Disk)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +72,7 @@ func New(router *route.Router, system vfs.FS, dir string, memory int64, metrics 
 		return nil, err
 	}
 	transfers := min(uint64(memory)/transferBytes, openFiles.Cur/openFilesPerTransfer)
-	s := &Service{router: router, disk: d, maxTransfers: int(transfers), bySubject: map[string]int{}}
+	s := &Service{router: router, cluster: c, host: host, transport: transport, disk: d, maxTransfers: int(transfers), bySubject: map[string]int{}}
 	transferred := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "grouplog_file_bytes_total", Help: "Bytes of attachments: received from clients, served to them, or copied from other nodes.",
 	}, []string{"way"})
@@ -86,7 +92,7 @@ func (s *Service) Mount(public *http.ServeMux) {
 
 // authenticated runs serve with a context that ends when the token is revoked. serve returns an error only before it has answered.
 func (s *Service) authenticated(serve func(http.ResponseWriter, *http.Request, *auth.Grant) error) http.Handler {
-	verifier := s.router.Cluster.Verifier()
+	verifier := s.cluster.Verifier()
 	run := func(w http.ResponseWriter, r *http.Request) error {
 		grant, err := gateway.Authenticate(verifier, r)
 		if err != nil && wire.RefusalFor(err).Code == wire.CodeEraseOrdered && r.Method == http.MethodPut {
@@ -96,7 +102,7 @@ func (s *Service) authenticated(serve func(http.ResponseWriter, *http.Request, *
 		if err != nil {
 			return err
 		}
-		if err := s.router.Cluster.RequireUpgraded(); err != nil {
+		if err := s.cluster.RequireUpgraded(); err != nil {
 			return err
 		}
 		if !s.admit(grant.Subject) {

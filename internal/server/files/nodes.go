@@ -40,7 +40,7 @@ type nodeCalls struct {
 }
 
 func (s *Service) registerNodeCalls() {
-	t := s.router.Transport
+	t := s.transport
 	s.nodes = nodeCalls{
 		received: register(t, "files.received", func(_ context.Context, p *pb.FilePart) (*pb.FilePart, error) {
 			return &pb.FilePart{Offset: s.disk.received(p)}, nil
@@ -98,7 +98,7 @@ func (s *Service) open(ctx context.Context, node peer.NodeID, p *pb.FilePart, of
 	if err != nil {
 		return nil, err
 	}
-	return s.router.Transport.Stream(ctx, node, readMethod, request)
+	return s.transport.Stream(ctx, node, readMethod, request)
 }
 
 // pullTo has a node pull a file. What it gets before it is given up on stays for the next attempt.
@@ -181,10 +181,10 @@ func (s *Service) check(ctx context.Context, c *pb.FileCheck) (_ *pb.FileFlags, 
 	return reply, err
 }
 
-func (s *Service) self() peer.NodeID { return s.router.Transport.Self() }
+func (s *Service) self() peer.NodeID { return s.transport.Self() }
 
 func (s *Service) alive(node peer.NodeID) bool {
-	return node == s.self() || s.router.Transport.Alive(node)
+	return node == s.self() || s.transport.Alive(node)
 }
 
 // quorum is how many nodes must have a file for any minority of a shard's copies to be lost without it.
@@ -228,7 +228,7 @@ func onEach(nodes []peer.NodeID, do func(peer.NodeID) error) (succeeded []peer.N
 
 // liveNodes lists every node within reach, this one included.
 func (s *Service) liveNodes() (nodes []peer.NodeID) {
-	for _, n := range s.router.Cluster.View().Nodes {
+	for _, n := range s.cluster.View().Nodes {
 		if s.alive(n.ID) {
 			nodes = append(nodes, n.ID)
 		}
@@ -264,7 +264,7 @@ func convert[To, From ~uint64](ids []From) []To {
 // spread has further nodes store a file from its source, until it has as many holders as it needs.
 // If that is an upload that this node has checked, it is given as own.
 func (s *Service) spread(ctx context.Context, p *pb.FilePart, source peer.NodeID, own *whole, holders []peer.NodeID) ([]peer.NodeID, error) {
-	view := s.router.Cluster.View()
+	view := s.cluster.View()
 	pull := &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Source: uint64(source), Keep: true}
 	if own != nil {
 		pull.Lineage, pull.Crc = own.lineage, &own.crc

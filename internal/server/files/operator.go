@@ -44,7 +44,7 @@ type Settings struct {
 func (s Settings) period() time.Duration { return min(s.Grace/4, 24*time.Hour) }
 
 func (s *Service) settings() (settings Settings, err error) {
-	if value, ok := s.router.Cluster.Get(settingKey); ok {
+	if value, ok := s.cluster.Get(settingKey); ok {
 		err = json.Unmarshal(value, &settings)
 	}
 	settings.Grace = cmp.Or(settings.Grace, DefaultGrace)
@@ -87,7 +87,7 @@ func asOperator(serve func(http.ResponseWriter, *http.Request) error) http.Handl
 }
 
 func (s *Service) showSettings(ctx context.Context, _ struct{}) (Settings, error) {
-	if err := s.router.Cluster.Refresh(ctx); err != nil {
+	if err := s.cluster.Refresh(ctx); err != nil {
 		return Settings{}, err
 	}
 	settings, err := s.settings()
@@ -110,7 +110,7 @@ func (s *Service) changeSettings(ctx context.Context, change Settings) error {
 			return wire.Refuse(wire.CodeMalformed, "%v", err)
 		}
 	}
-	return cluster.UpdateJSON(ctx, s.router.Cluster, settingKey, func(settings *Settings) error {
+	return cluster.UpdateJSON(ctx, s.cluster, settingKey, func(settings *Settings) error {
 		settings.Grace, settings.Bucket = cmp.Or(change.Grace, settings.Grace), cmp.Or(change.Bucket, settings.Bucket)
 		return nil
 	})
@@ -121,15 +121,15 @@ func (s *Service) list(r *http.Request) ([]Entry, error) {
 	if err != nil || !slices.Contains(s.router.Shards(), replica.ShardID(id)) {
 		return nil, wire.Refuse(wire.CodeMalformed, "name a shard that holds records with ?shard=N")
 	}
-	if !s.router.Cluster.Upgraded() { // or else this node has an old or empty disk, and has not heard yet
+	if !s.cluster.Upgraded() { // or else this node has an old or empty disk, and has not heard yet
 		ctx, cancel := context.WithTimeout(r.Context(), refreshTimeout)
 		defer cancel()
-		if err := s.router.Cluster.Refresh(ctx); err != nil {
+		if err := s.cluster.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
 	entries := []Entry{}
-	if !s.router.Cluster.Upgraded() {
+	if !s.cluster.Upgraded() {
 		return entries, nil
 	}
 	page, err := s.catalog.query.Call(r.Context(), replica.ShardID(id), &pb.FileQuery{After: r.FormValue("after")})

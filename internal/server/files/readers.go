@@ -62,7 +62,7 @@ func (s *Service) registerReaders() {
 		_, err := local.Row(readerRows+writerKey(of.Writer), reader)
 		return reader, err
 	})
-	r.flush = register(s.router.Transport, "files.readers.flush", func(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) { return nil, r.saveAll(ctx) })
+	r.flush = register(s.transport, "files.readers.flush", func(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) { return nil, r.saveAll(ctx) })
 }
 
 // Reading notes that a token is being served. It does not wait.

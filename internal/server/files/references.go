@@ -17,7 +17,7 @@ import (
 // Refer notes in the catalog the references that a writer is about to write. It comes first, so that no record names a file
 // without the collector knowing. A reference whose edit then fails is collected like any other that is gone.
 func (s *Service) Refer(ctx context.Context, uses *pb.FileUses) error {
-	if !s.router.Cluster.Upgraded() { // there are no files yet, and a released node would not know the call
+	if !s.cluster.Upgraded() { // there are no files yet, and a released node would not know the call
 		return nil
 	}
 	shardOf := func(use *pb.FileUse) replica.ShardID { return s.shardOf(use.Hash) }

@@ -36,7 +36,7 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 	if bucket != nil && bucket.owns(file.Object) {
 		return bucket.check(ctx, file)
 	}
-	view, moved := s.router.Cluster.View(), &pb.StoredFile{Size: file.Size}
+	view, moved := s.cluster.View(), &pb.StoredFile{Size: file.Size}
 	sources := s.holding(ctx, file, &pb.FileCheck{Hashes: []string{hash}, Pin: true})
 	staying := slices.DeleteFunc(slices.Clone(sources), func(id peer.NodeID) bool {
 		n, _ := view.Node(id)
@@ -99,7 +99,7 @@ type pass struct {
 
 func (s *Service) watchNodes() {
 	s.repairs.downSince, s.repairs.passes = map[peer.NodeID]time.Time{}, map[replica.ShardID]pass{}
-	s.router.Transport.Watch(func(node peer.NodeID, up bool) {
+	s.transport.Watch(func(node peer.NodeID, up bool) {
 		s.repairs.mu.Lock()
 		defer s.repairs.mu.Unlock()
 		if up {
@@ -112,7 +112,7 @@ func (s *Service) watchNodes() {
 // situation returns the nodes whose copies count, and a text that changes whenever a file may have come to need repair.
 // A node that is down counts until the cluster would move its replicas, so that a restart copies nothing.
 func (s *Service) situation() (counted []peer.NodeID, text string) {
-	view, r := s.router.Cluster.View(), &s.repairs
+	view, r := s.cluster.View(), &s.repairs
 	settings, _ := s.settings() // a pass reports the error
 	alive := s.liveNodes()
 	r.mu.Lock()
@@ -137,7 +137,7 @@ func (s *Service) situation() (counted []peer.NodeID, text string) {
 // led returns the shards that this node leads and that have files.
 func (s *Service) led() (shards []*route.Local) {
 	for _, id := range s.router.Shards() {
-		if !s.router.Host.Leading(id) {
+		if !s.host.Leading(id) {
 			s.repairs.mu.Lock()
 			delete(s.repairs.passes, id)
 			s.repairs.mu.Unlock()
@@ -198,7 +198,7 @@ func (s *Service) repairLoop(ctx context.Context) {
 
 // current reports whether this node's settings and view may be acted on.
 func (s *Service) current() bool {
-	return s.router.Cluster.Upgraded() && s.router.Cluster.Verifier().Current()
+	return s.cluster.Upgraded() && s.cluster.Verifier().Current()
 }
 
 // eachPage passes all of a shard's files to visit.
@@ -277,6 +277,6 @@ func (s *Service) shortOfCopies(ctx context.Context, page []*pb.FileAnswer, coun
 			}
 		}
 	}
-	needed := quorum(s.router.Cluster.View())
+	needed := quorum(s.cluster.View())
 	return slices.DeleteFunc(page, func(a *pb.FileAnswer) bool { return copies[a.Hash] >= needed }), nil
 }

@@ -53,7 +53,7 @@ func (s *Service) sweep(ctx context.Context) error {
 	})
 	err = errors.Join(err, flush())
 	s.disk.forgetTouches(settled)
-	if s.router.Host.Leading(placement.FleetShard) && time.Since(s.bucketSwept) > settings.period() {
+	if s.host.Leading(placement.FleetShard) && time.Since(s.bucketSwept) > settings.period() {
 		s.bucketSwept = time.Now()
 		err = errors.Join(err, s.sweepBucket(ctx, settings.Grace))
 	}

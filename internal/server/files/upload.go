@@ -80,7 +80,7 @@ func (s *Service) acknowledged(ctx context.Context, p *pb.FilePart) (bool, error
 // surelyLost reports whether every holder that has not been removed has answered that it lacks a sound copy. Silence is no such answer,
 // however long: the node may return. Only the operator, who is restoring the file, does not wait for those that count as dead.
 func (s *Service) surelyLost(ctx context.Context, p *pb.FilePart, file *pb.StoredFile) bool {
-	view := s.router.Cluster.View()
+	view := s.cluster.View()
 	counted, _ := s.situation()
 	holders := slices.DeleteFunc(convert[peer.NodeID](file.Holders), func(id peer.NodeID) bool {
 		return slices.Contains(view.Removed, id) || p.Uploader == operator && !slices.Contains(counted, id)
@@ -163,7 +163,7 @@ func (s *Service) write(ctx context.Context, u upload) error {
 // share has the file's next likely holder catch up with this node's partial. The others get the bytes at the end, which is cheaper.
 func (s *Service) share(ctx context.Context, p *pb.FilePart) {
 	pull := &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Source: uint64(s.self()), Lineage: s.disk.lineageOf(p)}
-	for _, node := range s.candidates(s.router.Cluster.View(), p.Hash, []peer.NodeID{s.self()}, false) {
+	for _, node := range s.candidates(s.cluster.View(), p.Hash, []peer.NodeID{s.self()}, false) {
 		if err := s.pullTo(ctx, node, pull); err == nil || ctx.Err() != nil {
 			return
 		}

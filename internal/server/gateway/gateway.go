@@ -13,7 +13,10 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/peer"
+	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/internal/server/synclog"
@@ -22,16 +25,19 @@ import (
 
 // Gateway is the sync endpoint.
 type Gateway struct {
-	router  *route.Router
-	budgets *admission.Control
-	record  *synclog.Record
-	metrics *Metrics
-	gate    cores.Gate
+	router    *route.Router
+	cluster   *cluster.Cluster
+	host      *replica.Host
+	transport *peer.Transport
+	budgets   *admission.Control
+	record    *synclog.Record
+	metrics   *Metrics
+	gate      cores.Gate
 }
 
 // New returns the endpoint of the node that router belongs to.
-func New(router *route.Router, budgets *admission.Control, record *synclog.Record, metrics *Metrics) *Gateway {
-	return &Gateway{router: router, budgets: budgets, record: record, metrics: metrics, gate: cores.NewGate()}
+func New(router *route.Router, c *cluster.Cluster, host *replica.Host, transport *peer.Transport, budgets *admission.Control, record *synclog.Record, metrics *Metrics) *Gateway {
+	return &Gateway{router: router, cluster: c, host: host, transport: transport, budgets: budgets, record: record, metrics: metrics, gate: cores.NewGate()}
 }
 
 // Authenticate returns what a request's token allows. It fails with a *wire.Refusal.
@@ -91,7 +97,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refusal.Write(w)
 		return
 	}
-	ctx, stop := g.router.Cluster.Verifier().Watch(r.Context(), s.grant)
+	ctx, stop := g.cluster.Verifier().Watch(r.Context(), s.grant)
 	defer stop()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -99,7 +105,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.reply = &reply{ctx: ctx, out: w, control: control, socket: socketOf(r), encoding: contentEncoding{s.encoding.GetPlain()}, hello: s.hello(), period: period}
 	s.reply.holding = throughProxy(r) // nginx stops sending a request once its reply has begun
 	s.reply.start(func() {
-		if !HasQuorum(g.router.Cluster, g.router.Transport) {
+		if !HasQuorum(g.cluster, g.transport) {
 			giveUp(errCutOff)
 		}
 	})
@@ -151,7 +157,7 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 	if err := s.shed(r); err != nil {
 		return err
 	}
-	s.grant, err = authenticate(s.router.Cluster.Verifier().VerifyOrSurrender, r)
+	s.grant, err = authenticate(s.cluster.Verifier().VerifyOrSurrender, r)
 	if err != nil {
 		return err
 	}
@@ -159,7 +165,7 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 	switch {
 	case err != nil:
 		return err
-	case !HasQuorum(s.router.Cluster, s.router.Transport):
+	case !HasQuorum(s.cluster, s.transport):
 		return errCutOff
 	case r.Header.Get("Content-Type") != wire.ContentType || r.ContentLength < 0:
 		return wire.Refuse(wire.CodeMalformed, "a sync needs a Content-Length and Content-Type: %s", wire.ContentType)
@@ -183,7 +189,7 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 	s.uploadsSize = r.ContentLength - s.attempt.BytesIn + int64(s.body.Buffered())
 	if r.URL.Path == wire.SyncPath {
 		// Until then a node of the first release might be asked for a table, or decide an upload.
-		if err := s.router.Cluster.RequireUpgraded(); err != nil {
+		if err := s.cluster.RequireUpgraded(); err != nil {
 			return err
 		}
 		model := slices.Contains(request.Codecs, pb.Codec_MODEL)
@@ -200,7 +206,7 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 // shedForLeader goes by the leader of the first region that the request uploads to, which holds the device's oldest edits.
 func (s *session) shedForLeader() error {
 	if regions := s.request.UploadsTo; len(regions) > 0 {
-		if leader, led := s.router.Host.Leader(s.router.ShardOf(regions[0])); led {
+		if leader, led := s.host.Leader(s.router.ShardOf(regions[0])); led {
 			return s.budgets.ShedForLeader(uint64(leader), s.waited)
 		}
 	}

@@ -6,24 +6,24 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/grouplog/grouplog/internal/server/route"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-func clusterSum(router *route.Router) uint64 { return xxhash.Sum64String(router.Cluster.Charter().ID) }
+func clusterSum(c *cluster.Cluster) uint64 { return xxhash.Sum64String(c.Charter().ID) }
 
 // hello lists the nodes, with those that hold the device's home region first, and their usual leader first of all.
 // The device may use the list weeks from now, when a node that is only standing in will long have handed the shard back.
 // If the operator has published addresses, it lists those alone.
 func (s *session) hello() *pb.Hello {
-	view := s.router.Cluster.View()
-	hello := &pb.Hello{Epoch: s.router.Cluster.Charter().Epoch, Cluster: clusterSum(s.router), TimeS: time.Now().Unix()}
+	view := s.cluster.View()
+	hello := &pb.Hello{Epoch: s.cluster.Charter().Epoch, Cluster: clusterSum(s.cluster), TimeS: time.Now().Unix()}
 	if region := s.request.Home; len(view.Published) == 0 && (region != "" || len(s.request.Tables) > 0) {
 		if region == "" {
 			region = s.request.Tables[0].Region
 		}
 		home := s.router.ShardOf(region)
-		leader := s.router.Cluster.UsualLeader(home)
+		leader := s.cluster.UsualLeader(home)
 		for _, id := range view.Holders(home) {
 			if node, ok := view.Node(id); ok {
 				hello.Addresses = append(hello.Addresses, node.Address)
@@ -43,7 +43,7 @@ func (s *session) hello() *pb.Hello {
 		hello.Roster = hello.Roster*31 + xxhash.Sum64String(address)
 	}
 	// The roster covers the CAs too, by the count of changes to the keys, so that they are sent only after one.
-	identity := s.router.Cluster.Identity()
+	identity := s.cluster.Identity()
 	if len(identity.Authorities) > 0 {
 		hello.Roster, hello.Authorities = hello.Roster*31+uint64(identity.Generation), identity.Authorities
 	}

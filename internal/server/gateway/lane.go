@@ -36,7 +36,7 @@ type lane struct {
 
 // holdSlot leaves out a shard that has no leader. Its requests queue for no work, and must not keep other shards' out.
 func (l *lane) holdSlot(ctx context.Context) (release func(), err error) {
-	if _, led := l.router.Host.Leader(l.shard); !led {
+	if _, led := l.host.Leader(l.shard); !led {
 		return func() {}, nil
 	}
 	return l.ticket.HoldSlot(ctx)
@@ -67,7 +67,7 @@ func (l *lane) catchUp(ctx context.Context, barrier replica.PendingBarrier) erro
 	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
 	defer cancel()
 	if l.writes {
-		return l.router.Host.WaitApplied(ctx, l.shard, l.applied)
+		return l.host.WaitApplied(ctx, l.shard, l.applied)
 	}
 	return barrier.Wait(ctx, l.shard)
 }

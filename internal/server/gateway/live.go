@@ -26,7 +26,7 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 	for _, n := range numbers {
 		table := s.request.Tables[n]
 		id := s.router.ShardOf(table.Region)
-		if !s.router.Host.Holds(id) {
+		if !s.host.Holds(id) {
 			period = livePoll
 			continue
 		}

@@ -60,5 +60,5 @@ func (s *session) noteReceipt(region string, receipt *pb.Receipt) {
 
 func (s *session) claimedDevice() string {
 	token, _ := auth.Bearer(s.http.Header.Get("Authorization"))
-	return s.router.Cluster.Verifier().ClaimedDevice(token)
+	return s.cluster.Verifier().ClaimedDevice(token)
 }

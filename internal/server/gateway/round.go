@@ -23,7 +23,7 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 	tables := make([]wantedTable, len(numbers))
 	for i, n := range numbers {
 		l := s.lane(s.router.ShardOf(s.request.Tables[n].Region))
-		l.local = s.router.Host.Holds(l.shard)
+		l.local = s.host.Holds(l.shard)
 		tables[i] = wantedTable{n, l}
 	}
 	release, err := s.ticket.HoldSlot(ctx)
@@ -77,13 +77,13 @@ func (s *session) anticipateBarrier() {
 	}
 	for _, table := range s.request.Tables {
 		id := s.router.ShardOf(table.Region)
-		if !skipped[id] && s.router.Host.Holds(id) {
+		if !skipped[id] && s.host.Holds(id) {
 			s.early.shards = append(s.early.shards, id)
 		}
 		skipped[id] = true
 	}
 	if len(s.early.shards) > 0 {
-		s.early.PendingBarrier = s.router.Host.BeginBarrier(s.early.shards...)
+		s.early.PendingBarrier = s.host.BeginBarrier(s.early.shards...)
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *session) beginBarrier() replica.PendingBarrier {
 	if !slices.ContainsFunc(shards, func(id replica.ShardID) bool { return !slices.Contains(early.shards, id) }) {
 		return early.PendingBarrier
 	}
-	return s.router.Host.BeginBarrier(shards...)
+	return s.host.BeginBarrier(shards...)
 }
 
 // sendAsReady sends each lane's receipts and tables as soon as it is prepared.

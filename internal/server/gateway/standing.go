@@ -8,9 +8,9 @@ import (
 
 // checkStanding refuses a request whose store, or whose device, this cluster may not serve now.
 func (s *session) checkStanding(request *pb.SyncRequest) error {
-	c := s.router.Cluster
+	c := s.cluster
 	// A restore keeps the cluster's id. This comes before the epoch, since a tablet that hears of a later one offers its edits again.
-	if request.Cluster != 0 && request.Cluster != clusterSum(s.router) {
+	if request.Cluster != 0 && request.Cluster != clusterSum(s.cluster) {
 		return wire.Refuse(wire.CodeOtherCluster, "this device's store belongs to another cluster: use a new store for this one")
 	}
 	if s.grant.Surrender && (!request.Surrender || len(request.Tables) > 0) {

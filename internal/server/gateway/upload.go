@@ -148,7 +148,7 @@ func (l *lane) upload(ctx context.Context, submissions []*pb.Submission, queue [
 }
 
 func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.UploadReply, error) {
-	leader, led := l.router.Host.Leader(l.shard)
+	leader, led := l.host.Leader(l.shard)
 	if led && l.large() {
 		release, err := l.budgets.LargeCommits.Take(ctx, 1)
 		if err != nil {
@@ -157,9 +157,9 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		// One that takes this long is waiting for a failed leader, and must not hold up other shards' commits.
 		defer time.AfterFunc(route.Timeout, release).Stop()
 		defer release()
-		leader, led = l.router.Host.Leader(l.shard)
+		leader, led = l.host.Leader(l.shard)
 	}
-	if led && leader != l.router.Transport.Self() {
+	if led && leader != l.transport.Self() {
 		size := 0
 		for _, submission := range submissions[:min(len(submissions), 64)] {
 			size += len(submission.Upload.Content)

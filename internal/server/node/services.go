@@ -49,33 +49,34 @@ func (s *services) machine(id replica.ShardID) (replica.StateMachine, error) {
 // and registers loops with n.Go.
 func (s *services) start(n *Node) error {
 	n.Go(untilStopped(s.store.Run))
-	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: decide.NewLeader(), Memory: n.replyMemory(), Metrics: n.Metrics})
-	router.Leader.Upgraded, router.Leader.SettingsCurrent = n.Cluster.Upgraded, n.Cluster.SettingsCurrent
+	leader := decide.NewLeader()
+	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: leader, Memory: n.replyMemory(), Metrics: n.Metrics})
+	leader.Upgraded, leader.SettingsCurrent = n.Cluster.Upgraded, n.Cluster.SettingsCurrent
 	n.scaleCaches.Store(new(func(share float64) {
 		s.store.ScaleCaches(share)
 		router.ScaleCaches(share)
 	}))
 	record := synclog.New(n.Memory)
 	record.Mount(n.Operator, n.Cluster)
-	syncs := gateway.New(router, n.Budgets, record, n.syncMetrics)
+	syncs := gateway.New(router, n.Cluster, n.Host, n.Transport, n.Budgets, record, n.syncMetrics)
 	n.Public.Handle("POST "+wire.SyncPath, syncs)
 	n.Public.Handle("POST "+wire.FirstSyncPath, syncs)
 
-	router.Leader.LimitMemory(n.Memory / 4)
+	leader.LimitMemory(n.Memory / 4)
 	n.Go(untilStopped(router.Run))
 
-	keeper := retention.New(router)
+	keeper := retention.New(router, n.Cluster, n.Host, s.store)
 	keeper.Period = n.TrimPeriod
 	keeper.Mount(n.Operator)
 	n.Go(untilStopped(keeper.Run))
 
 	settings := office.NewSettings(n.Cluster)
 	settings.MountOperator(n.Operator)
-	back := office.New(router, n.Budgets, settings, n.Memory)
+	back := office.New(router, n.Host, leader, n.Budgets, settings, n.Memory)
 	back.Mount(n.Public)
-	router.Leader.KeepServer, router.Leader.KeepPrevious, keeper.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds
+	leader.KeepServer, leader.KeepPrevious, keeper.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds
 
-	attachments, err := files.New(router, n.FS, filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
+	attachments, err := files.New(router, n.Cluster, n.Host, n.Transport, n.FS, filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
 	if err != nil {
 		return err
 	}
@@ -89,15 +90,15 @@ func (s *services) start(n *Node) error {
 	}
 	n.Go(untilStopped(attachments.Run))
 
-	book := rulebook.New(router)
+	book := rulebook.New(router, n.Cluster)
 	book.Mount(n.Operator)
-	router.Leader.Rules = book.Rules
+	leader.Rules = book.Rules
 
-	backups := backup.NewSource(router)
+	backups := backup.NewSource(router, n.Cluster, n.Host)
 	backups.Mount(n.Operator)
 	n.Go(untilStopped(backups.Run))
 
-	groups := regroup.Attach(router, n.Metrics)
+	groups := regroup.Attach(router, n.Cluster, n.Host, s.store, n.Metrics)
 	groups.Mount(n.Operator)
 	n.Go(untilStopped(groups.Run))
 

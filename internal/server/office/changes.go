@@ -42,7 +42,7 @@ func (s *Server) feedOn(ctx context.Context, local *route.Local, q feedQuery) (s
 	if q.Through == 0 || local.Counters().Position < max(q.Through, q.After) {
 		ctx, cancel := context.WithTimeout(ctx, route.Timeout)
 		defer cancel()
-		if err := s.router.Host.Barrier(ctx, replica.ShardID(local.ID())); err != nil {
+		if err := s.host.Barrier(ctx, replica.ShardID(local.ID())); err != nil {
 			return shardFeed{}, wire.Refuse(wire.CodeUnavailable, "a replica is behind: %v", err)
 		}
 	}

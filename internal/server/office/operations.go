@@ -40,8 +40,8 @@ type operations struct {
 }
 
 // New returns a node's server. Call it before the transport starts.
-func New(router *route.Router, budgets *admission.Control, settings *Settings, memory int64) *Server {
-	s := &Server{Settings: settings, router: router, budgets: budgets, busy: newBudget(memory), decoding: newBudget(memory)}
+func New(router *route.Router, host *replica.Host, leader *decide.Leader, budgets *admission.Control, settings *Settings, memory int64) *Server {
+	s := &Server{Settings: settings, router: router, host: host, leader: leader, budgets: budgets, busy: newBudget(memory), decoding: newBudget(memory)}
 	s.operations = operations{
 		counters:        onReplica(router, "counters", func(shard *store.Shard, _ struct{}) (store.Counters, error) { return shard.Counters(), nil }),
 		tables:          onReplica(router, "tables", s.tablesOn),
@@ -111,7 +111,7 @@ const keyLifetime = 7 * 24 * time.Hour
 const sweepEvery = 32
 
 func (s *Server) decideWrite(ctx context.Context, local *route.Local, w write) (*pb.Receipt, error) {
-	uploads, release, err := s.router.Leader.Decode(ctx, []*pb.Submission{w.Submission})
+	uploads, release, err := s.leader.Decode(ctx, []*pb.Submission{w.Submission})
 	if err != nil {
 		return nil, err
 	}

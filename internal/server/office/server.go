@@ -19,7 +19,9 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
+	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/internal/server/gateway"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -50,6 +52,8 @@ type Server struct {
 	*Settings
 	operations
 	router  *route.Router
+	host    *replica.Host
+	leader  *decide.Leader
 	budgets *admission.Control // shared with the tablets
 	// A body is charged to the second only once it has arrived, so a slow client holds none of that.
 	busy, decoding budget

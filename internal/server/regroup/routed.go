@@ -31,10 +31,10 @@ const (
 
 // Attach returns the service of the node that router belongs to, and has the router show it the syncs.
 // Call it before the transport starts.
-func Attach(router *route.Router, metrics prometheus.Registerer) *Service {
+func Attach(router *route.Router, c *cluster.Cluster, host *replica.Host, st *store.Store, metrics prometheus.Registerer) *Service {
 	splits := promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "grouplog_splits_total", Help: "Boundaries that this node has added, as a leader."})
 	merges := promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "grouplog_merges_total", Help: "Boundaries that this node has removed, as a leader."})
-	s := New(routed{router, splits, merges}, router.Cluster, router.Store.Parallelism())
+	s := New(routed{router, c, host, splits, merges}, c, st.Parallelism())
 	router.Observe = s.Observe
 	return s
 }
@@ -42,17 +42,19 @@ func Attach(router *route.Router, metrics prometheus.Registerer) *Service {
 // routed is Shards on a real node.
 type routed struct {
 	router         *route.Router
+	cluster        *cluster.Cluster
+	host           *replica.Host
 	splits, merges prometheus.Counter
 }
 
 func (r routed) All() []replica.ShardID           { return r.router.Shards() }
 func (r routed) Of(region string) replica.ShardID { return r.router.ShardOf(region) }
-func (r routed) Leading(id replica.ShardID) bool  { return r.router.Host.Leading(id) }
+func (r routed) Leading(id replica.ShardID) bool  { return r.host.Leading(id) }
 
 func (r routed) Barrier(ctx context.Context, id replica.ShardID) error {
 	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
 	defer cancel()
-	return r.router.Host.Barrier(ctx, id)
+	return r.host.Barrier(ctx, id)
 }
 
 func (r routed) Handle(method string, serve ShardCall) ShardCall {
@@ -67,7 +69,7 @@ func (r routed) Handle(method string, serve ShardCall) ShardCall {
 }
 
 func (r routed) HandleBroadcast(method string, serve func(context.Context)) func(context.Context) {
-	broadcast := cluster.Broadcast(r.router.Cluster, method, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) {
+	broadcast := cluster.Broadcast(r.cluster, method, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) {
 		serve(ctx)
 		return none, nil
 	})
@@ -87,7 +89,7 @@ func (r routed) Tables(id replica.ShardID) ([]record.Table, error) {
 }
 
 func (r routed) TakeWritten(id replica.ShardID) (map[record.Table]uint64, error) {
-	if !r.router.Host.Holds(id) {
+	if !r.host.Holds(id) {
 		return nil, nil
 	}
 	local, err := r.router.Local(id)

@@ -19,7 +19,7 @@ const sweptRow = "ids-swept"
 func (k *Keeper) sweepIDs(ctx context.Context) {
 	looked := time.Now()
 	k.every(ctx, reviewPeriod, "could not sweep the ids of deleted records, and will try again", func(policy Policy) error {
-		if time.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !k.router.Cluster.Current() {
+		if time.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !k.cluster.Current() {
 			return nil
 		}
 		looked = time.Now()

@@ -25,7 +25,7 @@ func (k *Keeper) reviewWritten(ctx context.Context) {
 	next := 0 // the shards take turns
 	k.every(ctx, reviewPeriod, "could not review tables' models, and will try again", func(Policy) error {
 		earned := reviewPeriod / reviewRest
-		if k.router.Host.Busy() {
+		if k.host.Busy() {
 			earned = reviewPeriod / busyReviewRest
 		}
 		credit = min(credit+earned, 4*earned)

@@ -54,22 +54,25 @@ type Keeper struct {
 	Holds func(context.Context, *route.Local) (held func(position record.Position, overdue time.Duration) bool, err error)
 
 	router   *route.Router
+	cluster  *cluster.Cluster
+	host     *replica.Host
+	store    *store.Store
 	trim     *route.Op[*pb.TrimCall, *pb.TrimReply]
 	maintain func(context.Context, struct{}) (map[string]struct{}, map[string]error)
 }
 
 // New returns a keeper. Call it before the transport starts.
-func New(router *route.Router) *Keeper {
-	k := &Keeper{router: router}
+func New(router *route.Router, c *cluster.Cluster, host *replica.Host, st *store.Store) *Keeper {
+	k := &Keeper{router: router, cluster: c, host: host, store: st}
 	k.trim = route.OnLeader(router, "trim", k.moveHorizon)
-	k.maintain = cluster.Broadcast(router.Cluster, maintainMethod, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) { return none, k.maintainHere(ctx) })
+	k.maintain = cluster.Broadcast(c, maintainMethod, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) { return none, k.maintainHere(ctx) })
 	return k
 }
 
 // Policy returns the policy in force.
 func (k *Keeper) Policy() (policy Policy, err error) {
 	policy = DefaultPolicy
-	if value, ok := k.router.Cluster.Get(settingKey); ok {
+	if value, ok := k.cluster.Get(settingKey); ok {
 		err = json.Unmarshal(value, &policy)
 	}
 	policy.EraseWithin = cmp.Or(policy.EraseWithin, DefaultPolicy.EraseWithin)
@@ -91,7 +94,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	last, started := map[replica.ShardID]trimmed{}, time.Now()
 	k.every(ctx, min(sizePeriod, period), "could not trim logs, and will try again", func(policy Policy) error {
 		// A value waits for a trim, for its replaced snapshot to go, and then for the next erasure.
-		k.router.Store.SetLimits(store.Limits{ShardLogBytes: policy.ShardBytes, ErasePeriod: policy.EraseWithin / 3})
+		k.store.SetLimits(store.Limits{ShardLogBytes: policy.ShardBytes, ErasePeriod: policy.EraseWithin / 3})
 		return k.eachLed(func(id replica.ShardID, local *route.Local) error {
 			written := local.Counters().LogBytes
 			if time.Since(cmp.Or(last[id].at, started)) < min(period, policy.EraseWithin/8) && written-last[id].logBytes < policy.ShardBytes/8 {
@@ -114,7 +117,7 @@ func (k *Keeper) every(ctx context.Context, period time.Duration, warning string
 		case <-ticker.C:
 		}
 		// Before the settings have arrived, the default might trim what the operator wants kept.
-		if !k.router.Cluster.Verifier().Current() {
+		if !k.cluster.Verifier().Current() {
 			continue
 		}
 		policy, err := k.Policy()
@@ -130,14 +133,14 @@ func (k *Keeper) every(ctx context.Context, period time.Duration, warning string
 // eachLed visits the shards that this node leads. One's failure does not stop the others.
 func (k *Keeper) eachLed(visit func(replica.ShardID, *route.Local) error) (failures error) {
 	for _, id := range k.router.Shards() {
-		if !k.router.Host.Leading(id) {
+		if !k.host.Leading(id) {
 			continue
 		}
 		local, err := k.router.Local(id)
 		if err == nil {
 			err = visit(id, local)
 		}
-		if k.router.Host.Leading(id) { // otherwise it is the next leader's work
+		if k.host.Leading(id) { // otherwise it is the next leader's work
 			failures = errors.Join(failures, err)
 		}
 	}
@@ -204,21 +207,21 @@ func (k *Keeper) maintainHere(ctx context.Context) error {
 	defer cancel()
 	var barriers errgroup.Group
 	for _, id := range k.router.Shards() {
-		if k.router.Host.Holds(id) {
-			barriers.Go(func() error { return k.router.Host.Barrier(catchUp, id) })
+		if k.host.Holds(id) {
+			barriers.Go(func() error { return k.host.Barrier(catchUp, id) })
 		}
 	}
 	if err := barriers.Wait(); err != nil {
 		return fmt.Errorf("cannot catch up with a majority of its shards' nodes: %w", err)
 	}
-	if err := k.router.Store.Maintain(ctx); err != nil {
+	if err := k.store.Maintain(ctx); err != nil {
 		return err
 	}
 	var reviews errgroup.Group
-	reviews.SetLimit(k.router.Store.Parallelism())
+	reviews.SetLimit(k.store.Parallelism())
 	err := k.eachLed(func(id replica.ShardID, local *route.Local) error {
 		reviews.Go(func() error {
-			if err := local.ReviewModels(ctx, nil); k.router.Host.Leading(id) {
+			if err := local.ReviewModels(ctx, nil); k.host.Leading(id) {
 				return err
 			}
 			return nil

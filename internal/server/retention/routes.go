@@ -28,7 +28,7 @@ type TrimRequest struct {
 func (k *Keeper) Mount(operator *http.ServeMux) {
 	operator.Handle("POST "+TrimPath, admin.Action(func(ctx context.Context, in TrimRequest) error { return k.Trim(ctx, in.Before) }))
 	operator.Handle("GET "+PolicyPath, admin.JSON(func(ctx context.Context, _ struct{}) (Policy, error) {
-		if err := k.router.Cluster.Refresh(ctx); err != nil {
+		if err := k.cluster.Refresh(ctx); err != nil {
 			return Policy{}, err
 		}
 		return k.Policy()
@@ -40,7 +40,7 @@ func (k *Keeper) Mount(operator *http.ServeMux) {
 		if in.EraseWithin != 0 && in.EraseWithin < leastEraseWithin {
 			return wire.Refuse(wire.CodeMalformed, "erase_within must be at least %v", leastEraseWithin)
 		}
-		return cluster.UpdateJSON(ctx, k.router.Cluster, settingKey, func(p *Policy) error {
+		return cluster.UpdateJSON(ctx, k.cluster, settingKey, func(p *Policy) error {
 			*p = in
 			return nil
 		})

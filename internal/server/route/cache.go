@@ -3,6 +3,8 @@ package route
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -10,10 +12,10 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-func (r *Router) newReplyCache() *replycache.Cache {
+func (r *Router) newReplyCache(memory int64, metrics prometheus.Registerer) *replycache.Cache {
 	etags := OnReplica(r, "stamps", readETags)
 	return replycache.New(replycache.Config{
-		Memory: r.Memory, Shards: len(r.Shards()) + 1, FetchTimeout: Timeout, Fetch: r.fetchForCache, Metrics: r.Metrics,
+		Memory: memory, Shards: len(r.Shards()) + 1, FetchTimeout: Timeout, Fetch: r.fetchForCache, Metrics: metrics,
 		Check: func(ctx context.Context, shard, attempt int, tables []*pb.TableRequest) (*pb.TableETags, error) {
 			id := replica.ShardID(shard)
 			holders := r.otherHolders(id)
@@ -21,7 +23,7 @@ func (r *Router) newReplyCache() *replycache.Cache {
 				return nil, errElsewhere
 			}
 			// Nodes keep to different holders, so that one which hangs holds up few of them.
-			return etags.runAt(ctx, holders[(int(r.Transport.Self())+attempt)%len(holders)], id, &pb.TablesCall{Tables: tables})
+			return etags.runAt(ctx, holders[(int(r.transport.Self())+attempt)%len(holders)], id, &pb.TablesCall{Tables: tables})
 		},
 	})
 }

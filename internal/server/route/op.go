@@ -63,7 +63,7 @@ func OnHolder[Q, R any](r *Router, method string, handle Handler[Q, R]) *Op[Q, R
 // A call between nodes is the shard's number in two bytes, and the request. Its answer is a CallReply.
 func register[Q, R any](op *Op[Q, R]) *Op[Q, R] {
 	serve := rpc.Handler(rpc.Proto, op.runHere)
-	op.router.Transport.Handle(op.method, func(ctx context.Context, _ peer.NodeID, call []byte) ([]byte, error) {
+	op.router.transport.Handle(op.method, func(ctx context.Context, _ peer.NodeID, call []byte) ([]byte, error) {
 		op.router.gate.Pass()
 		result, err := serve(ctx, replica.ShardID(binary.BigEndian.Uint16(call)), call[2:])
 		reply := pb.CallReply{Reply: result, Elsewhere: err == errElsewhere}
@@ -94,20 +94,20 @@ func (op *Op[Q, R]) Call(ctx context.Context, id replica.ShardID, request Q) (re
 		switch node := r.choose(id, op.onLeader); node {
 		case 0:
 			err = errElsewhere
-		case r.Transport.Self():
+		case r.transport.Self():
 			reply, err = op.runHere(ctx, id, request)
 		default:
 			reply, err = op.runAt(ctx, node, id, request)
 		}
 		again = err == errElsewhere || err != nil && wire.RefusalFor(err).Code == wire.CodeUnavailable && (op.Repeatable == nil || op.Repeatable(request))
-		return again && !r.Host.CutOff(id), err // the client does better on another node
+		return again && !r.host.CutOff(id), err // the client does better on another node
 	})
 	return reply, err
 }
 
 func (r *Router) retry(ctx context.Context, try func() (again bool, err error)) error {
 	for start := time.Now(); ; {
-		changed := r.Host.Changed()
+		changed := r.host.Changed()
 		again, err := try()
 		if !again || time.Since(start) > Timeout {
 			return err
@@ -124,7 +124,7 @@ func (r *Router) retry(ctx context.Context, try func() (again bool, err error)) 
 // choose returns the node to ask, or 0.
 func (r *Router) choose(id replica.ShardID, leader bool) peer.NodeID {
 	if leader {
-		node, _ := r.Host.Leader(id)
+		node, _ := r.host.Leader(id)
 		return node
 	}
 	return r.anyHolder(id)
@@ -132,8 +132,8 @@ func (r *Router) choose(id replica.ShardID, leader bool) peer.NodeID {
 
 // anyHolder returns this node if it has a replica, or else another that does, or 0.
 func (r *Router) anyHolder(id replica.ShardID) peer.NodeID {
-	if r.Host.Holds(id) {
-		return r.Transport.Self()
+	if r.host.Holds(id) {
+		return r.transport.Self()
 	}
 	if others := r.otherHolders(id); len(others) > 0 {
 		return others[rand.N(len(others))]
@@ -142,14 +142,14 @@ func (r *Router) anyHolder(id replica.ShardID) peer.NodeID {
 }
 
 func (r *Router) otherHolders(id replica.ShardID) []peer.NodeID {
-	return slices.DeleteFunc(slices.Clone(r.Cluster.Holders(id)), func(node peer.NodeID) bool {
-		return node == r.Transport.Self() || !r.Transport.Alive(node)
+	return slices.DeleteFunc(slices.Clone(r.cluster.Holders(id)), func(node peer.NodeID) bool {
+		return node == r.transport.Self() || !r.transport.Alive(node)
 	})
 }
 
 func (op *Op[Q, R]) runHere(ctx context.Context, id replica.ShardID, request Q) (reply R, err error) {
 	r := op.router
-	if op.onLeader && !r.Host.Leading(id) || op.asItIs && !r.Host.Holds(id) {
+	if op.onLeader && !r.host.Leading(id) || op.asItIs && !r.host.Holds(id) {
 		return reply, errElsewhere
 	}
 	if !op.onLeader && !op.asItIs {
@@ -163,7 +163,7 @@ func (op *Op[Q, R]) runHere(ctx context.Context, id replica.ShardID, request Q) 
 	}
 	reply, err = op.handle(ctx, local, request)
 	// A replica that was removed meanwhile has been read as empty.
-	if !op.onLeader && (!r.Host.Holds(id) || errors.Is(err, store.ErrGone)) || errors.Is(err, replica.ErrNotLeader) || errors.Is(err, decide.ErrOvertaken) {
+	if !op.onLeader && (!r.host.Holds(id) || errors.Is(err, store.ErrGone)) || errors.Is(err, replica.ErrNotLeader) || errors.Is(err, decide.ErrOvertaken) {
 		return reply, errElsewhere
 	}
 	return reply, err
@@ -172,7 +172,7 @@ func (op *Op[Q, R]) runHere(ctx context.Context, id replica.ShardID, request Q) 
 func (r *Router) barrier(ctx context.Context, id replica.ShardID) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	return r.Host.Barrier(ctx, id)
+	return r.host.Barrier(ctx, id)
 }
 
 func (op *Op[Q, R]) runAt(ctx context.Context, node peer.NodeID, id replica.ShardID, request Q) (R, error) {
@@ -180,7 +180,7 @@ func (op *Op[Q, R]) runAt(ctx context.Context, node peer.NodeID, id replica.Shar
 }
 
 func (op *Op[Q, R]) send(ctx context.Context, to target, request []byte) ([]byte, error) {
-	answer, err := op.router.Transport.Call(ctx, to.node, op.method, append(binary.BigEndian.AppendUint16(nil, uint16(to.shard)), request...))
+	answer, err := op.router.transport.Call(ctx, to.node, op.method, append(binary.BigEndian.AppendUint16(nil, uint16(to.shard)), request...))
 	if errors.Is(err, peer.ErrUnreachable) {
 		return nil, errElsewhere
 	}

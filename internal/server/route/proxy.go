@@ -27,7 +27,7 @@ func (r *Router) askPeer(ctx context.Context, node peer.NodeID, call *pb.TablesC
 	if err != nil {
 		return nil, err
 	}
-	stream, err := r.Transport.Stream(ctx, node, tablesMethod, request)
+	stream, err := r.transport.Stream(ctx, node, tablesMethod, request)
 	if err != nil {
 		return nil, err
 	}
@@ -105,5 +105,5 @@ func (r *Router) catchUp(ctx context.Context, call *pb.TablesCall) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	return r.Host.WaitApplied(ctx, id, call.Applied)
+	return r.host.WaitApplied(ctx, id, call.Applied)
 }

@@ -66,7 +66,7 @@ func forget(ctx context.Context, local *Local, table record.Table, remnants []de
 
 // freeIDs lets the uploads create records under ids whose earlier records have moved away and been deleted.
 func (r *Router) freeIDs(ctx context.Context, local *Local, uploads []*decide.Upload) error {
-	if !r.Cluster.Current() {
+	if !r.cluster.Current() {
 		return nil
 	}
 	for _, u := range uploads {

@@ -36,7 +36,6 @@ type Config struct {
 
 // Router is one node's way to every shard.
 type Router struct {
-	Config
 	// Observe, if set before the transport starts, is told of each table that a device asks this node's replicas for, but for retries and live rounds.
 	Observe func(request *pb.TableRequest, bytesSent uint64)
 	// Refer, likewise, is told of the references to attachments that are about to be written. Its error holds them back.
@@ -46,7 +45,13 @@ type Router struct {
 	// Staged, likewise, returns the content that a writer has sent ahead of an upload.
 	Staged func(ctx context.Context, writer, hash string, size int64) ([]byte, error)
 
-	gate    cores.Gate // for peers' calls, which so need not queue behind requests that have yet to begin
+	gate      cores.Gate // for peers' calls, which so need not queue behind requests that have yet to begin
+	cluster   *cluster.Cluster
+	host      *replica.Host
+	transport *peer.Transport
+	store     *store.Store
+	leader    *decide.Leader
+
 	builds  *semaphore.Weighted
 	staged  *semaphore.Weighted
 	moves   mover
@@ -65,27 +70,27 @@ type Local struct {
 
 // New returns a router. Call it before the transport starts.
 func New(config Config) *Router {
-	r := &Router{Config: config, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
+	r := &Router{cluster: config.Cluster, host: config.Host, transport: config.Transport, store: config.Store, leader: config.Leader, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
 	// Compactions for devices may use half the cores, so that those who only catch up never wait behind them.
-	r.builds = semaphore.NewWeighted(int64(max(r.Store.Parallelism()/2, 1)))
+	r.builds = semaphore.NewWeighted(int64(max(r.store.Parallelism()/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)
 	r.upload.Repeatable = sequenced
 	r.Reading = func(*auth.Grant) {}
 	r.staged = semaphore.NewWeighted(MaxStaged)
 	r.registerMoves()
-	r.replies = r.newReplyCache()
-	r.Transport.HandleStream(tablesMethod, r.serveTablesToPeer)
+	r.replies = r.newReplyCache(config.Memory, config.Metrics)
+	r.transport.HandleStream(tablesMethod, r.serveTablesToPeer)
 	return r
 }
 
 // ShardOf returns the shard that holds a region.
 func (r *Router) ShardOf(region string) replica.ShardID {
-	return placement.ShardOf(region, r.Cluster.Charter().Shards)
+	return placement.ShardOf(region, r.cluster.Charter().Shards)
 }
 
 // Shards lists the shards that hold records.
 func (r *Router) Shards() []replica.ShardID {
-	shards := make([]replica.ShardID, r.Cluster.Charter().Shards+1)
+	shards := make([]replica.ShardID, r.cluster.Charter().Shards+1)
 	for i := range shards {
 		shards[i] = placement.FleetShard + replica.ShardID(i)
 	}
@@ -99,15 +104,15 @@ func (r *Router) Local(id replica.ShardID) (*Local, error) {
 	if local := r.locals[id]; local != nil {
 		return local, nil
 	}
-	stored, err := r.Store.Shard(uint16(id))
+	stored, err := r.store.Shard(uint16(id))
 	if err != nil {
 		return nil, err
 	}
-	r.locals[id] = &Local{stored, r.Leader.Decider(stored, func(entry []byte) (bool, error) {
+	r.locals[id] = &Local{stored, r.leader.Decider(stored, func(entry []byte) (bool, error) {
 		// The entry is a whole batch's, so no one caller's context may end it.
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		defer cancel()
-		return r.Host.Propose(ctx, id, entry)
+		return r.host.Propose(ctx, id, entry)
 	})}
 	return r.locals[id], nil
 }

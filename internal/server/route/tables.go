@@ -37,7 +37,7 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) 
 		if answer, err := r.fromReplica(ctx, call); err != errElsewhere {
 			return answer, err
 		}
-	} else if !r.Host.Holds(id) {
+	} else if !r.host.Holds(id) {
 		if answer := r.replies.Answer(ctx, call); answer != nil {
 			return answer, nil
 		}
@@ -50,14 +50,14 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) 
 		switch node {
 		case 0:
 			err = errElsewhere
-		case r.Transport.Self():
+		case r.transport.Self():
 			if err = r.barrier(ctx, id); err == nil {
 				answer, err = r.plan(ctx, call)
 			}
 		default:
 			answer, err = r.askPeer(ctx, node, call)
 		}
-		return err != nil && !r.Host.CutOff(id), err
+		return err != nil && !r.host.CutOff(id), err
 	})
 	return answer, err
 }
@@ -101,7 +101,7 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 		a.abandoned += a.plans[i].Abandoned
 	}
 	// A replica that was removed meanwhile has been read as empty.
-	if !r.Host.Holds(id) {
+	if !r.host.Holds(id) {
 		return nil, errElsewhere
 	}
 	return a, nil
@@ -176,7 +176,7 @@ func (a *localAnswer) Write(w *bufio.Writer) (err error) {
 func (a *localAnswer) observe(i int) {
 	request := a.call.Tables[i]
 	snapshots, log := a.plans[i].Size()
-	a.router.Cluster.Served(replica.ShardID(a.call.Shard), snapshots+log)
+	a.router.cluster.Served(replica.ShardID(a.call.Shard), snapshots+log)
 	retried := len(request.Staged) > 0 || slices.ContainsFunc(request.Cursors, (*pb.Cursor).GetSettled)
 	if a.router.Observe != nil && !retried && !a.call.OnlyChanges {
 		a.router.Observe(request, snapshots+log)

@@ -115,7 +115,7 @@ func eachDeparture(departures []departure, do func(i int) error) error {
 func (r *Router) guardDepartures(ctx context.Context, departures []departure) (done func(), err error) {
 	// Tablets always name the record that they saw. A program that does not is deleting on purpose, and may put the copy afterwards.
 	departures = slices.DeleteFunc(slices.Clone(departures), func(d departure) bool { return d.Rejected || d.SeenHash == nil })
-	if !r.Leader.Upgraded() {
+	if !r.leader.Upgraded() {
 		return func() {}, r.moves.pass(ctx)
 	}
 	done = func() { r.moves.markLeaving(departures, -1) }
@@ -156,7 +156,7 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 
 // retractCopies deletes the copies whose departures have failed for good. A retry of the upload sees to those that are left.
 func (r *Router) retractCopies(ctx context.Context, departures []departure, receipts []*pb.Receipt) error {
-	if !r.Leader.Upgraded() {
+	if !r.leader.Upgraded() {
 		return nil
 	}
 	return eachDeparture(departures, func(i int) error {
@@ -176,7 +176,7 @@ func (r *Router) retractCopy(ctx context.Context, d departure, code string) erro
 	source := d.upload.Upload.Region
 	original, end, err := r.follow(ctx, d, source, d.Target)
 	// Deletes before release 0.3.0 left no tombstone. Without one, a restore may have lost the original, and the copy is then the record.
-	deleted := original == "" && end != nil && (end.Deleted || r.Cluster.Charter().Epoch == 1 && code == record.CodePrecondition)
+	deleted := original == "" && end != nil && (end.Deleted || r.cluster.Charter().Epoch == 1 && code == record.CodePrecondition)
 	// A client whose original has only changed sends the changes after the copy, and then departs again.
 	if err != nil || original == "" && !deleted || original == source && code == record.CodePrecondition {
 		return err
@@ -204,7 +204,7 @@ func (r *Router) retractCopy(ctx context.Context, d departure, code string) erro
 }
 
 func (r *Router) decideRetraction(ctx context.Context, local *Local, call *pb.Retraction) (*pb.Receipt, error) {
-	uploads, release, err := r.Leader.Decode(ctx, []*pb.Submission{call.Submission})
+	uploads, release, err := r.leader.Decode(ctx, []*pb.Submission{call.Submission})
 	if err != nil {
 		return nil, err
 	}

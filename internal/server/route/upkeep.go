@@ -35,7 +35,7 @@ func (r *Router) Run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		for _, id := range r.Shards() {
-			if _, working := busy.Load(id); working || !r.Host.Leading(id) || !r.Leader.Upgraded() {
+			if _, working := busy.Load(id); working || !r.host.Leading(id) || !r.leader.Upgraded() {
 				continue
 			}
 			local, moves, err := r.movesOf(id)

@@ -44,7 +44,7 @@ func Submit(grant *auth.Grant, upload *pb.Upload) *pb.Submission {
 // After an error, any number of them may have been applied.
 func (r *Router) Upload(ctx context.Context, id replica.ShardID, submissions []*pb.Submission) (*pb.UploadReply, error) {
 	// A released node would take such an upload for an empty one.
-	if err := r.Cluster.RequireUpgraded(); err != nil && slices.ContainsFunc(submissions, isStaged) {
+	if err := r.cluster.RequireUpgraded(); err != nil && slices.ContainsFunc(submissions, isStaged) {
 		return nil, err
 	}
 	n, size := 0, 0
@@ -64,7 +64,7 @@ func (r *Router) decideUploads(ctx context.Context, local *Local, call *pb.Uploa
 		return nil, err
 	}
 	defer unstage()
-	uploads, release, err := r.Leader.Decode(ctx, submissions)
+	uploads, release, err := r.leader.Decode(ctx, submissions)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (r *Router) decideUploads(ctx context.Context, local *Local, call *pb.Uploa
 func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
 	// Resolving a conflict, which runs alone, is one of the ways in which space comes back.
 	if !uploads[0].Alone {
-		if err := r.Cluster.CheckSpace(replica.ShardID(local.ID())); err != nil {
+		if err := r.cluster.CheckSpace(replica.ShardID(local.ID())); err != nil {
 			return nil, err
 		}
 	}

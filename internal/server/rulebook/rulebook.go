@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -33,6 +34,7 @@ const settingPrefix = "rules/"
 // Book is the rules as one node sees them.
 type Book struct {
 	router   *route.Router
+	cluster  *cluster.Cluster
 	trial    rpc.Func[replica.ShardID, Trial, Trial]
 	compiled sync.Map // type to *compiled
 }
@@ -43,14 +45,14 @@ type compiled struct {
 }
 
 // New returns a node's book. Call it before the transport starts.
-func New(router *route.Router) *Book {
+func New(router *route.Router, c *cluster.Cluster) *Book {
 	op := route.OnReplica(router, "rule-trial", rpc.Handler(rpc.JSON, tryOnShard))
-	return &Book{router: router, trial: rpc.Stub[Trial, Trial](rpc.JSON, op.Call)}
+	return &Book{router: router, cluster: c, trial: rpc.Stub[Trial, Trial](rpc.JSON, op.Call)}
 }
 
 // Rules returns the rules of a table's type, or nil.
 func (b *Book) Rules(t record.Table) *rules.Set {
-	stored, ok := b.router.Cluster.Get(settingPrefix + t.Type)
+	stored, ok := b.cluster.Get(settingPrefix + t.Type)
 	if !ok {
 		return nil
 	}
@@ -83,11 +85,11 @@ func (b *Book) Mount(operator *http.ServeMux) {
 }
 
 func (b *Book) list(ctx context.Context, _ struct{}) ([]rules.Rule, error) {
-	if err := b.router.Cluster.Refresh(ctx); err != nil {
+	if err := b.cluster.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	all := []rules.Rule{}
-	for _, stored := range b.router.Cluster.List(settingPrefix) {
+	for _, stored := range b.cluster.List(settingPrefix) {
 		var list []rules.Rule
 		if err := json.Unmarshal(stored, &list); err != nil {
 			return nil, err
@@ -103,7 +105,7 @@ func (b *Book) change(ctx context.Context, typ string, edit func([]rules.Rule) (
 	if err := record.CheckName("type", typ); err != nil {
 		return wire.Refuse(wire.CodeMalformed, "%v", err)
 	}
-	return b.router.Cluster.Update(ctx, settingPrefix+typ, func(stored []byte) (_ []byte, err error) {
+	return b.cluster.Update(ctx, settingPrefix+typ, func(stored []byte) (_ []byte, err error) {
 		var list []rules.Rule
 		if stored != nil {
 			if err := json.Unmarshal(stored, &list); err != nil {
@@ -120,7 +122,7 @@ func (b *Book) change(ctx context.Context, typ string, edit func([]rules.Rule) (
 
 // add replaces a rule of the same name in one step, so that the type is never without it.
 func (b *Book) add(ctx context.Context, rule rules.Rule) error {
-	if !b.router.Cluster.Upgraded() {
+	if !b.cluster.Upgraded() {
 		return wire.Refuse(wire.CodeImpossible, "a node of the last release would ignore rules: upgrade every node first")
 	}
 	return b.change(ctx, rule.Type, func(list []rules.Rule) ([]rules.Rule, error) {
