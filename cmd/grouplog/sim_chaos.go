@@ -18,7 +18,7 @@ import (
 
 const (
 	wideUsage  = "also check the JSON interface and its feed, moves between regions, revocation"
-	crowdUsage = "add devices that knock, and crews that make the same requests"
+	crowdUsage = "add devices that send admission hints, and crews that make the same requests"
 )
 
 func simChaosCommand() *cobra.Command {

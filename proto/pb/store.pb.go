@@ -432,8 +432,8 @@ func (x *History) GetChanges() []*History_Change {
 	return nil
 }
 
-// WriterMark is how far one writer has got in one region.
-type WriterMark struct {
+// Watermark is how far one writer has got in one region.
+type Watermark struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Last        uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	LastSum     uint64                 `protobuf:"fixed64,2,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
@@ -448,20 +448,20 @@ type WriterMark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WriterMark) Reset() {
-	*x = WriterMark{}
+func (x *Watermark) Reset() {
+	*x = Watermark{}
 	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WriterMark) String() string {
+func (x *Watermark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WriterMark) ProtoMessage() {}
+func (*Watermark) ProtoMessage() {}
 
-func (x *WriterMark) ProtoReflect() protoreflect.Message {
+func (x *Watermark) ProtoReflect() protoreflect.Message {
 	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -473,61 +473,61 @@ func (x *WriterMark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WriterMark.ProtoReflect.Descriptor instead.
-func (*WriterMark) Descriptor() ([]byte, []int) {
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *WriterMark) GetLast() uint64 {
+func (x *Watermark) GetLast() uint64 {
 	if x != nil {
 		return x.Last
 	}
 	return 0
 }
 
-func (x *WriterMark) GetLastSum() uint64 {
+func (x *Watermark) GetLastSum() uint64 {
 	if x != nil {
 		return x.LastSum
 	}
 	return 0
 }
 
-func (x *WriterMark) GetReleased() uint64 {
+func (x *Watermark) GetReleased() uint64 {
 	if x != nil {
 		return x.Released
 	}
 	return 0
 }
 
-func (x *WriterMark) GetLastReceipt() *Receipt {
+func (x *Watermark) GetLastReceipt() *Receipt {
 	if x != nil {
 		return x.LastReceipt
 	}
 	return nil
 }
 
-func (x *WriterMark) GetHighestRow() uint64 {
+func (x *Watermark) GetHighestRow() uint64 {
 	if x != nil {
 		return x.HighestRow
 	}
 	return 0
 }
 
-func (x *WriterMark) GetUnusedFrom() uint64 {
+func (x *Watermark) GetUnusedFrom() uint64 {
 	if x != nil {
 		return x.UnusedFrom
 	}
 	return 0
 }
 
-func (x *WriterMark) GetUnused() []byte {
+func (x *Watermark) GetUnused() []byte {
 	if x != nil {
 		return x.Unused
 	}
 	return nil
 }
 
-func (x *WriterMark) GetUnfinished() []*Progress {
+func (x *Watermark) GetUnfinished() []*Progress {
 	if x != nil {
 		return x.Unfinished
 	}
@@ -1849,9 +1849,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x03(\v2\x1a.grouplog.v1.History.TableR\x06tables\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x17\n" +
 	"\amade_ms\x18\x06 \x03(\x12R\x06madeMs\x125\n" +
-	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\"\xa1\x02\n" +
-	"\n" +
-	"WriterMark\x12\x12\n" +
+	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\"\xa0\x02\n" +
+	"\tWatermark\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x19\n" +
 	"\blast_sum\x18\x02 \x01(\x06R\alastSum\x12\x1a\n" +
 	"\breleased\x18\x03 \x01(\x04R\breleased\x127\n" +
@@ -1959,7 +1958,7 @@ var file_store_proto_goTypes = []any{
 	(*GroupInfo)(nil),           // 3: grouplog.v1.GroupInfo
 	(*LocalState)(nil),          // 4: grouplog.v1.LocalState
 	(*History)(nil),             // 5: grouplog.v1.History
-	(*WriterMark)(nil),          // 6: grouplog.v1.WriterMark
+	(*Watermark)(nil),           // 6: grouplog.v1.Watermark
 	(*Progress)(nil),            // 7: grouplog.v1.Progress
 	(*StoredReceipt)(nil),       // 8: grouplog.v1.StoredReceipt
 	(*Submission)(nil),          // 9: grouplog.v1.Submission
@@ -1987,8 +1986,8 @@ var file_store_proto_depIdxs = []int32{
 	23, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
 	19, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
 	22, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	24, // 3: grouplog.v1.WriterMark.last_receipt:type_name -> grouplog.v1.Receipt
-	7,  // 4: grouplog.v1.WriterMark.unfinished:type_name -> grouplog.v1.Progress
+	24, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
+	7,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
 	24, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
 	24, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
 	8,  // 7: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt

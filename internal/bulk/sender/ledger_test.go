@@ -22,7 +22,7 @@ func TestOnlyReceiptsBelowEveryOpenUploadAreReleased(t *testing.T) {
 	}{{second, 0}, {first, 2}, {first, 2}, {third, 3}} {
 		l.settle(step.settled)
 		if next("north").StoredThrough != step.want {
-			t.Errorf("after receipt %d the mark is not %d", step.settled.Sequence, step.want)
+			t.Errorf("after receipt %d the watermark is not %d", step.settled.Sequence, step.want)
 		}
 	}
 	if other := next("south"); other.Sequence != 1 || other.StoredThrough != 0 {

@@ -51,7 +51,7 @@ func (p *Policy) key(id any) *Key {
 
 var (
 	errKeyWithdrawn = fmt.Errorf("%w: the key that signed it is no longer accepted", ErrInvalid)
-	// The token may still be good, for other scopes, so its holder is told to come again.
+	// The token may still be valid with other scopes, so the refusal is retryable.
 	errProviderChanged = fmt.Errorf("%w: the identity provider's settings have changed", ErrUnavailable)
 )
 
@@ -150,7 +150,7 @@ func (v *Verifier) checkStillAllowed(g *Grant) error {
 		return errStale
 	}
 	policy := v.policy.Load()
-	// The order comes before a revocation, so that a lost tablet which was revoked at once still hears it.
+	// An erase order is checked before a revocation, so that a lost tablet which has both still gets the order.
 	switch ordered := policy.EraseOrdered != nil && policy.EraseOrdered(g.Device); {
 	case ordered && g.Surrender:
 		return policy.trusts(g.signer)
@@ -216,7 +216,7 @@ func (v *Verifier) read(token string) (*Grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Expiry comes first: after weeks away a token's key may be gone too, and the cure is the same.
+	// Expiry comes first: after weeks offline a token's key may be retired too, and either way the device needs a new token.
 	expires, _ := body.GetExpirationTime() // the validator reports a bad one
 	if expires != nil && !time.Now().Before(expires.Time) {
 		return nil, ErrExpired

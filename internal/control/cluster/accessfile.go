@@ -66,7 +66,7 @@ func (c *Cluster) saveAccess(ctx context.Context) {
 			continue
 		}
 		state := AccessState{Cluster: c.Charter(), Time: time.Now().UTC(), Generation: generation}
-		state.Settings, state.Index = c.Snapshot()
+		state.Settings, state.Index = c.AllSettings()
 		maps.DeleteFunc(state.Settings, func(key string, _ []byte) bool { return !governsAccess(key) })
 		if err := jsonfile.Write(c.config.AccessPath, accessFileFormat, state); err != nil {
 			slog.Error("cannot save the keys and revocations for a restore", "error", err)

@@ -17,7 +17,7 @@ const (
 	// balanceEvery is the pace while all is well, and busyEvery while nodes or replicas are changing.
 	balanceEvery = 2 * time.Second
 	busyEvery    = 200 * time.Millisecond
-	// A handover is cheap, so leaders follow load quickly. A replica is dear to move.
+	// Moving a leader is cheap, so leaders follow load quickly. Moving a replica copies its data.
 	leaderMemory     = 20 * time.Second
 	replicaMemory    = 5 * time.Minute
 	defaultProbation = 10 * time.Second
@@ -115,7 +115,7 @@ func (b *balancer) observe(view *placement.View, seen reports, led []replica.Sha
 		b.firstAt, b.penalty = now, inheritedPenalty(view, led, now.Add(b.probation))
 	}
 	elapsed := now.Sub(b.lastAt)
-	// A node that may not lead yet is no relief to the others, however idle it is.
+	// A node that may not lead yet cannot take load from the others, so its idle CPU does not count.
 	b.pressures = pressures(view, func(id peer.NodeID) bool { return seen.up(id) && now.Sub(b.returnedAt[id]) > b.probation }, seen.busy)
 	for id, cpuPressure := range b.pressures {
 		b.penalty[id] = b.penalty[id].adjusted(cpuPressure, now, elapsed, b.probation)
@@ -153,7 +153,7 @@ func (r reports) ratesSince(last reports, led []replica.ShardStatus, elapsed tim
 	return rates
 }
 
-// level gives the mean rate to every shard but those that stand out. Saturated nodes do what they can and not what is asked,
+// level gives the mean rate to every shard but those that stand out. A saturated node's rate shows its capacity and not the demand,
 // so the fewer shards one leads, the heavier each looks, and any spread of leaders would pass for even.
 func level(rates map[int]float64) {
 	const standsOut = 4
@@ -198,7 +198,7 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 	}
 	moves := b.leaderMoves(view, seen, leaders, func(shard int, id peer.NodeID) bool {
 		n, _ := view.Node(id)
-		// When the whole cluster has just started, no node is more suspect than this one.
+		// Probation does not apply to nodes that started with this one, or a new cluster would have no leaders.
 		trusted := time.Since(b.returnedAt[id]) > b.probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < b.probation/2
 		return n.TakesReplicas() && seen.up(id) && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
 			slices.ContainsFunc(led[shard].Members, func(m replica.Member) bool { return m.Node == id && m.Voter && m.Alive && m.Lag <= leaderLag })

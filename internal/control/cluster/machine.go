@@ -90,7 +90,7 @@ func (m *machine) save(t *table) error {
 	return nil
 }
 
-func (m *machine) Snapshot() (replica.Snapshot, error) { return snapshot{m.copy()}, nil }
+func (m *machine) RaftSnapshot() (replica.RaftSnapshot, error) { return snapshot{m.copy()}, nil }
 
 func (m *machine) Restore(index uint64, r io.Reader) error {
 	data, err := io.ReadAll(r)

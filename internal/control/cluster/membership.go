@@ -126,7 +126,7 @@ func (c *Cluster) removeNode(ctx context.Context, request NodeRequest) error {
 			return wire.Refuse(wire.CodeImpossible, "drain %s first", n.Name)
 		}
 		if held := seen.mayHold(v, id); held > 0 {
-			// Not a refusal: it passes as the drain goes on, or as a shard elects its leader.
+			// The error is retryable: the condition ends as the drain goes on, or when a shard elects its leader.
 			return fmt.Errorf("%s may still count towards the quorum of %d shards", n.Name, held)
 		}
 		v.Nodes = slices.DeleteFunc(v.Nodes, func(n placement.Node) bool { return n.ID == id })

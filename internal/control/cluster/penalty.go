@@ -9,7 +9,7 @@ import (
 )
 
 // Bytes do not show that a machine is slow, cold or shared. Its CPU does. So a node that is short of it is given a penalty:
-// load that is only counted, and that drives its leaders to others. It comes quickly and goes slowly.
+// a load that placement adds to its measured one, so that leaders move to other nodes. A penalty rises quickly and decays slowly.
 
 const (
 	// A node is short of CPU above shortFrom, if the others have shortGap more to spare. It has room again below unloadedBelow.
@@ -86,7 +86,7 @@ func (b penalty) adjusted(s cpuPressure, now time.Time, elapsed, probation time.
 	return b
 }
 
-// inheritedPenalty takes a node that leads less than usual to have been relieved by the last balancer.
+// inheritedPenalty assumes that a node which leads fewer shards than usual had a penalty under the previous meta leader.
 func inheritedPenalty(view *placement.View, led []replica.ShardStatus, keepUntil time.Time) map[peer.NodeID]penalty {
 	usual, actual := map[peer.NodeID]float64{}, map[peer.NodeID]float64{}
 	for shard, id := range placement.UsualLeaders(view) {

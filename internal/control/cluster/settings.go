@@ -62,8 +62,8 @@ func (c *Cluster) List(prefix string) map[string][]byte {
 	return found
 }
 
-// Snapshot returns every setting, and the index of the meta shard at which they stand.
-func (c *Cluster) Snapshot() (settings map[string][]byte, index uint64) { return c.list("") }
+// AllSettings returns every setting, and the index of the meta shard at which they stand.
+func (c *Cluster) AllSettings() (settings map[string][]byte, index uint64) { return c.list("") }
 
 func (c *Cluster) list(prefix string) (map[string][]byte, uint64) {
 	c.mirror.mu.RLock()

@@ -75,7 +75,7 @@ func TestTheMachineSurvivesRestartAndRefusesDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	var stream bytes.Buffer
-	view, _ := source.Snapshot()
+	view, _ := source.RaftSnapshot()
 	if _, err := view.WriteTo(&stream); err != nil {
 		t.Fatal(err)
 	}

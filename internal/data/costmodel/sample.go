@@ -61,7 +61,7 @@ func (s *Sample) Add(need []byte, d Demand) (served bool) {
 		}
 	}
 	both := lightest.Syncs() + d.Syncs()
-	// The draw is seeded by the contest itself, so that the same syncs always give the same sample.
+	// The random choice is seeded by the two needs and their weight, so that the same syncs always give the same sample.
 	draw := rand.NewPCG(xxhash.Sum64(need), math.Float64bits(both)^xxhash.Sum64String(string(lightest.Need))).Uint64()
 	if float64(draw)/(1<<64)*both < d.Syncs() {
 		d.Need = Need(need)

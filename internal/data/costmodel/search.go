@@ -72,7 +72,7 @@ func (s *Survey) search(tolls []float64) []int {
 			if cost < least[i] {
 				least[i], next[i] = cost, j+1
 			}
-			// Going on saves at most the price of a boundary here, so a run that is further behind never catches up.
+			// Extending the group saves at most the cost of one boundary, so once it costs more than that above the best, no longer group can win.
 			if j+1 < n && cost-least[i] > tolls[j+1]+s.Upkeep+r.syncs*(s.Asked+s.Frame+s.Changed)+r.all.full*s.context {
 				break
 			}

@@ -78,7 +78,7 @@ func (d *Decider) Commit(ctx context.Context, uploads []*Upload, decide Decide) 
 			}
 		}
 		if err != nil && (entries > 0 || unfinished != nil) {
-			// Its cause must not pass for one that says that nothing was done.
+			// Part of the upload has committed, so the error must not be one that means that nothing was done.
 			return nil, wire.Refuse(wire.CodeUnavailable, "the upload was interrupted: %v", err)
 		}
 		if err != nil {

@@ -31,13 +31,13 @@ type Upload struct {
 	refusal    error
 	arena      *record.Arena // of a small upload
 
-	records    *reservation // for the records that deciding holds; nil if there is no limit
-	heldBefore int          // of that, by the caller's earlier uploads in this batch
-	reached    *pb.Progress // set by Batch.Upload if the upload needs another entry
-	committed  *pb.Progress // how far earlier entries have got, for an upload that has no mark to say so
-	hasMark    bool         // its writer has had an upload applied
-	ownsMove   bool         // Awaits is the upload's own move
-	step       *moveStep    // set if the upload is the server's own, and carries out part of a move
+	records      *reservation // for the records that deciding holds; nil if there is no limit
+	heldBefore   int          // of that, by the caller's earlier uploads in this batch
+	reached      *pb.Progress // set by Batch.Upload if the upload needs another entry
+	committed    *pb.Progress // how far earlier entries have got, for an upload that has no watermark to say so
+	hasWatermark bool         // its writer has had an upload applied
+	ownsMove     bool         // Awaits is the upload's own move
+	step         *moveStep    // set if the upload is the server's own, and carries out part of a move
 }
 
 type preparedEdit struct {

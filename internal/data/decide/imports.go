@@ -106,7 +106,7 @@ func (r *run) importRow(i int, current recordState) (result record.Result) {
 	case repeats && !e.Import.Overwrite, last == nil && !current.Exists() && bytes.Equal(tombstone, next.rowSum()):
 		result, next = record.Result{Record: current.Record}, nil
 	case e.Import.Exported && isRow(current.Record, row, e.Place) && !r.u.blind(e.Type):
-		// An export has the record's values whoever wrote them, so its agreement says nothing.
+		// An exported row matches the record whoever wrote its values, so the match does not show that an import wrote them.
 		result, next = record.Result{Record: current.Record}, nil
 	case current.movedTo != "":
 		result = r.movedAway(e, current.movedTo, row)

@@ -141,7 +141,7 @@ func (b *Batch) shareLimit(u *Upload, reason *pb.Error) (uint64, error) {
 		return ruleShare, nil
 	}
 	writers, err := b.writerCount(u.writer())
-	if writers == 0 && !u.hasMark {
+	if writers == 0 && !u.hasWatermark {
 		return strangerShare, err
 	}
 	return forbiddenShare, err

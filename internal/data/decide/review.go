@@ -25,7 +25,7 @@ const (
 	enoughPatches = 200
 	// A table has drifted if so many updates take this many times the bytes expected.
 	driftUpdates, driftRatio = 256, 1.5
-	// Every tablet downloads a new model, so it must save this share. It is judged on its own samples, which flatters it.
+	// Every tablet downloads a new model, so it must save this share. The saving is measured on its training samples, which overstates it.
 	leastGain = 0.12
 )
 
@@ -148,7 +148,7 @@ func (d *Decider) review(ctx context.Context, name record.Table, audit bool) err
 	}
 	versions := logged(t)
 	outgrown := records >= max(leastSamples, growth*review.Records)
-	// Every reader of the table downloads a new model. So it waits until the lack of one has cost each of them as much.
+	// Every reader of the table downloads a new model. So training waits until the old model has wasted a model's size in bytes for each reader.
 	recent, since := d.reviewer.recent(name), versions-min(review.Logged, versions)
 	paysOff := float64(since)*recent.wasteEach(review) > float64(len(t.StoredModel(t.NewestModel()).GetContent()))
 	// The last term spaces out the tries for a table whose patches the samples miss.

@@ -72,7 +72,7 @@ func (m *rowMerge) decide(given, held record.Field) (applies, loses bool) {
 			applies = heldWritten || heldImported && !m.old && !m.blind
 		}
 		loses = !applies && (m.blind || !record.SameValue(given, held))
-		// Without an imprint, a value that is the file's is taken for an import's of release 0.1.0.
+		// Release 0.1.0 stored no imprint, so without one a value that equals the file's is assumed to come from an import.
 		written = applies || !loses && !m.known
 	}
 	if !written {

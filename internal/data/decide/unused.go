@@ -2,19 +2,19 @@ package decide
 
 import "github.com/grouplog/grouplog/proto/pb"
 
-// A writer with many uploads in flight sees them arrive out of order. Its mark remembers the numbers that were skipped, so that
+// A writer with many uploads in flight sees them arrive out of order. Its watermark remembers the numbers that were skipped, so that
 // the late ones need no search for an earlier receipt. Forgetting one is safe: it costs only that search.
 
-// maxUnusedBytes bounds the mark, at a bit a number.
+// maxUnusedBytes bounds the watermark, at a bit a number.
 const maxUnusedBytes = 4096
 
-func unused(m *pb.WriterMark, sequence uint64) bool {
+func unused(m *pb.Watermark, sequence uint64) bool {
 	n := sequence - m.UnusedFrom
 	return sequence >= m.UnusedFrom && n/8 < uint64(len(m.Unused)) && m.Unused[n/8]>>(n%8)&1 == 1
 }
 
-// noteUsed must come before the mark's Last moves. A writer that names each upload's predecessor never fills the numbers that it skips.
-func noteUsed(m *pb.WriterMark, sequence uint64, anyOrder bool) {
+// noteUsed must come before the watermark's Last moves. A writer that names each upload's predecessor never fills the numbers that it skips.
+func noteUsed(m *pb.Watermark, sequence uint64, anyOrder bool) {
 	if n := sequence - m.UnusedFrom; unused(m, sequence) {
 		m.Unused[n/8] &^= 1 << (n % 8)
 	}
@@ -33,7 +33,7 @@ func noteUsed(m *pb.WriterMark, sequence uint64, anyOrder bool) {
 }
 
 // trimUnused drops the oldest bits, if they are clear, released or too many.
-func trimUnused(m *pb.WriterMark) {
+func trimUnused(m *pb.Watermark) {
 	for len(m.Unused) > maxUnusedBytes || len(m.Unused) > 0 && (m.Unused[0] == 0 || m.UnusedFrom+7 <= m.Released) {
 		m.UnusedFrom, m.Unused = m.UnusedFrom+8, m.Unused[1:]
 	}

@@ -27,7 +27,7 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		if err != nil {
 			return nil, err
 		}
-		u.hasMark = w.known
+		u.hasWatermark = w.known
 	}
 	if u.Upload.Sequence != 0 {
 		if earlier, err := b.answerRepeat(w, u); earlier != nil || err != nil {
@@ -72,8 +72,8 @@ func refused(err error) *pb.Receipt { return &pb.Receipt{Error: wire.RefusalFor(
 // answerRepeat returns the answer to an upload that must not be applied now, or nil.
 func (b *Batch) answerRepeat(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	sequence, after := record.Sequence(u.Upload.Sequence), u.Upload.After
-	if sequence <= record.Sequence(w.mark.Released) {
-		return refused(wire.Refuse(wire.CodeBelowMark, "upload %d is among those whose receipts this writer has released", sequence)), nil
+	if sequence <= record.Sequence(w.watermark.Released) {
+		return refused(wire.Refuse(wire.CodeBelowWatermark, "upload %d is among those whose receipts this writer has released", sequence)), nil
 	}
 	stored, err := b.storedReceipt(w, sequence)
 	begun := w.progress(sequence)
@@ -88,9 +88,9 @@ func (b *Batch) answerRepeat(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 		return nil, nil
 	case record.Sequence(after.Sequence) >= sequence:
 		return refused(wire.Refuse(wire.CodeMalformed, "upload %d cannot follow upload %d", sequence, after.Sequence)), nil
-	case after.Sequence > w.mark.Last:
+	case after.Sequence > w.watermark.Last:
 		return refused(wire.Refuse(wire.CodeOutOfOrder, "upload %d follows upload %d, which has not arrived", sequence, after.Sequence)), nil
-	case after.Sequence != w.mark.Last || after.Sum != w.mark.LastSum || len(w.mark.Unfinished) > 0:
+	case after.Sequence != w.watermark.Last || after.Sum != w.watermark.LastSum || len(w.watermark.Unfinished) > 0:
 		return refused(wire.Refuse(wire.CodeSequenceReused, "upload %d does not follow this writer's last upload to the region", sequence)), nil
 	}
 	return nil, nil

@@ -48,7 +48,7 @@ func TestEachNumberAppliesOnce(t *testing.T) {
 		{"one that overtook", "4", 7, 0, 5, "2", wire.CodeOutOfOrder, "1"},
 		{"the second", "2", 5, 1, 1, "1", "", "3"},
 		{"the third", "4", 7, 1, 5, "2", "", "7"},
-		{"a late duplicate", "1", 1, 0, 0, "", wire.CodeBelowMark, "7"},
+		{"a late duplicate", "1", 1, 0, 0, "", wire.CodeBelowWatermark, "7"},
 		{"the second's retry", "2", 5, 1, 1, "1", "", "7"},
 	} {
 		upload, sum := s.Seal(table.Region, edit(pb.Edit_ADD, "a", step.add))
@@ -138,7 +138,7 @@ func TestShuffledNumbersApplyOnce(t *testing.T) {
 				upload := submissions[i].Upload
 				first, repeated := positions[upload.Sequence]
 				switch {
-				case receipt.Error.GetCode() == wire.CodeBelowMark && upload.Sequence <= released:
+				case receipt.Error.GetCode() == wire.CodeBelowWatermark && upload.Sequence <= released:
 				case receipt.Error != nil || repeated && receipt.Position != first:
 					t.Fatalf("upload %d got %v, and at first position %d", upload.Sequence, receipt, first)
 				default:

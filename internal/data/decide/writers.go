@@ -9,17 +9,17 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// maxWriters bounds the writers of one subject in one region. A mark is never forgotten, since its last upload could then apply twice.
+// maxWriters bounds the writers of one subject in one region. A watermark is never forgotten, since its last upload could then apply twice.
 const maxWriters = 100_000
 
-// writerDraft is a writer's mark and new receipts, as a batch leaves them.
+// writerDraft is a writer's watermark and new receipts, as a batch leaves them.
 type writerDraft struct {
-	name     store.Writer
-	mark     *pb.WriterMark
-	known    bool                    // it has been counted
-	storedTo record.Sequence         // the last number before this batch: the writer cannot have seen a later receipt
-	rows     []store.NumberedReceipt // to be written
-	changed  bool
+	name      store.Writer
+	watermark *pb.Watermark
+	known     bool                    // it has been counted
+	storedTo  record.Sequence         // the last number before this batch: the writer cannot have seen a later receipt
+	rows      []store.NumberedReceipt // to be written
+	changed   bool
 	// The stored rows of receipts have numbers above rowsAbove, up to rowsTo.
 	rowsAbove, rowsTo record.Sequence
 
@@ -29,7 +29,7 @@ type writerDraft struct {
 }
 
 // Whoever signs in on a tablet sends its pending uploads, and a token may name only the user. So a tablet's writer number, which is
-// random and stays in its store, belongs to the subject that first used it, and the mark is kept under that name.
+// random and stays in its store, belongs to the subject that first used it, and the watermark is kept under that name.
 // Other writers name no predecessors, or have small numbers that two subjects may well share.
 
 func isRandom(w store.Writer) bool { return w.Number >= 1<<32 }
@@ -64,12 +64,12 @@ func (b *Batch) writer(name store.Writer) (*writerDraft, error) {
 	}
 	w := b.writers[name]
 	if w == nil {
-		mark, err := b.Shard.WriterMark(name)
+		watermark, err := b.Shard.Watermark(name)
 		if err != nil {
 			return nil, err
 		}
-		known := mark.Last != 0 || len(mark.Unfinished) > 0
-		w = &writerDraft{name: name, mark: mark, known: known, storedTo: record.Sequence(mark.Last), rowsAbove: record.Sequence(mark.Released), rowsTo: record.Sequence(mark.HighestRow)}
+		known := watermark.Last != 0 || len(watermark.Unfinished) > 0
+		w = &writerDraft{name: name, watermark: watermark, known: known, storedTo: record.Sequence(watermark.Last), rowsAbove: record.Sequence(watermark.Released), rowsTo: record.Sequence(watermark.HighestRow)}
 	}
 	b.writers[name], b.lastWriter = w, w
 	return w, nil
@@ -126,19 +126,19 @@ func (w *writerDraft) release(up *pb.Upload) {
 	if up.Sequence != 0 {
 		through = min(through, record.Sequence(up.Sequence-1))
 	}
-	if through <= record.Sequence(w.mark.Released) {
+	if through <= record.Sequence(w.watermark.Released) {
 		return
 	}
-	w.mark.Released, w.changed = uint64(through), true
-	w.mark.Unfinished = slices.DeleteFunc(w.mark.Unfinished, func(p *pb.Progress) bool { return record.Sequence(p.Sequence) <= through })
-	if through == record.Sequence(w.mark.Last) {
-		w.mark.LastReceipt = nil
+	w.watermark.Released, w.changed = uint64(through), true
+	w.watermark.Unfinished = slices.DeleteFunc(w.watermark.Unfinished, func(p *pb.Progress) bool { return record.Sequence(p.Sequence) <= through })
+	if through == record.Sequence(w.watermark.Last) {
+		w.watermark.LastReceipt = nil
 	}
 }
 
 // progress returns how far earlier entries have got with an upload, or nil.
 func (w *writerDraft) progress(sequence record.Sequence) *pb.Progress {
-	for _, p := range w.mark.Unfinished {
+	for _, p := range w.watermark.Unfinished {
 		if record.Sequence(p.Sequence) == sequence {
 			return p
 		}
@@ -148,16 +148,16 @@ func (w *writerDraft) progress(sequence record.Sequence) *pb.Progress {
 
 // setProgress writes what progress returns.
 func (w *writerDraft) setProgress(sequence record.Sequence, p *pb.Progress) {
-	w.mark.Unfinished = slices.DeleteFunc(w.mark.Unfinished, func(p *pb.Progress) bool { return record.Sequence(p.Sequence) == sequence })
+	w.watermark.Unfinished = slices.DeleteFunc(w.watermark.Unfinished, func(p *pb.Progress) bool { return record.Sequence(p.Sequence) == sequence })
 	if p != nil {
-		w.mark.Unfinished = append(w.mark.Unfinished, p)
+		w.watermark.Unfinished = append(w.watermark.Unfinished, p)
 	}
 	w.changed = true
 }
 
-// keep puts the writer's latest receipt in its mark, and any other in a row.
+// keep puts the writer's latest receipt in its watermark, and any other in a row.
 func (w *writerDraft) keep(u *Upload, receipt *pb.Receipt) {
-	m, r := w.mark, store.NumberedReceipt{Sequence: record.Sequence(u.Upload.Sequence), Sum: u.sum, Receipt: receipt}
+	m, r := w.watermark, store.NumberedReceipt{Sequence: record.Sequence(u.Upload.Sequence), Sum: u.sum, Receipt: receipt}
 	w.setProgress(r.Sequence, nil)
 	noteUsed(m, uint64(r.Sequence), u.Upload.After == nil)
 	if r.Sequence > record.Sequence(m.Last) {
@@ -170,24 +170,24 @@ func (w *writerDraft) keep(u *Upload, receipt *pb.Receipt) {
 }
 
 func (w *writerDraft) last() store.NumberedReceipt {
-	return store.NumberedReceipt{Sequence: record.Sequence(w.mark.Last), Sum: w.mark.LastSum, Receipt: w.mark.LastReceipt}
+	return store.NumberedReceipt{Sequence: record.Sequence(w.watermark.Last), Sum: w.watermark.LastSum, Receipt: w.watermark.LastReceipt}
 }
 
 // write adds the writer's rows to the entry. A leader of the first release would not give a bare receipt its values back.
 func (w *writerDraft) write(e *store.Entry, bare bool) error {
-	rows := slices.DeleteFunc(w.rows, func(r store.NumberedReceipt) bool { return r.Sequence <= record.Sequence(w.mark.Released) })
+	rows := slices.DeleteFunc(w.rows, func(r store.NumberedReceipt) bool { return r.Sequence <= record.Sequence(w.watermark.Released) })
 	if bare {
-		w.mark.LastReceipt = store.WithoutValues(w.mark.LastReceipt)
+		w.watermark.LastReceipt = store.WithoutValues(w.watermark.LastReceipt)
 		for i := range rows {
 			rows[i].Receipt = store.WithoutValues(rows[i].Receipt)
 		}
 	}
 	if w.changed {
-		trimUnused(w.mark)
-		e.SetWriterMark(w.name, w.mark)
+		trimUnused(w.watermark)
+		e.SetWatermark(w.name, w.watermark)
 	}
 	e.SetReceipts(w.name, rows)
-	if through := min(record.Sequence(w.mark.Released), w.rowsTo); through > w.rowsAbove {
+	if through := min(record.Sequence(w.watermark.Released), w.rowsTo); through > w.rowsAbove {
 		return e.DeleteReceipts(w.name, w.rowsAbove, through)
 	}
 	return nil
@@ -195,10 +195,10 @@ func (w *writerDraft) write(e *store.Entry, bare bool) error {
 
 // storedReceipt returns the receipt that the writer's upload with this number has had, or nil.
 func (b *Batch) storedReceipt(w *writerDraft, sequence record.Sequence) (*store.NumberedReceipt, error) {
-	if sequence == record.Sequence(w.mark.Last) {
+	if sequence == record.Sequence(w.watermark.Last) {
 		return new(w.last()), nil
 	}
-	if sequence > record.Sequence(w.mark.HighestRow) || unused(w.mark, uint64(sequence)) {
+	if sequence > record.Sequence(w.watermark.HighestRow) || unused(w.watermark, uint64(sequence)) {
 		return nil, nil
 	}
 	if w.byNumber == nil {
@@ -213,7 +213,7 @@ func (b *Batch) storedReceipt(w *writerDraft, sequence record.Sequence) (*store.
 	return b.Shard.Receipt(w.name, sequence)
 }
 
-// ConvertReceipts brings some of the first release's marks and receipts to the present form. Its job must be alone.
+// ConvertReceipts brings some of the first release's watermarks and receipts to the present form. Its job must be alone.
 func (b *Batch) ConvertReceipts() error {
 	const rowsPerEntry = 2000
 	return b.Entry.ConvertReceipts(rowsPerEntry, isRandom)

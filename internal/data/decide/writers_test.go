@@ -38,7 +38,7 @@ func alone(t *testing.T, s *decidetest.Shard, evaluate func(*decide.Batch) error
 
 // stored returns all of the leader's rows.
 func stored(s *decidetest.Shard) []byte {
-	snapshot, err := s.Replicas[0].Snapshot()
+	snapshot, err := s.Replicas[0].RaftSnapshot()
 	s.Check(err)
 	var rows bytes.Buffer
 	_, err = snapshot.WriteTo(&rows)
@@ -129,8 +129,8 @@ func TestAReleasedMarkGetsAnOwner(t *testing.T) {
 	tablet := newChain(randomWriter)
 	upload := tablet.next(s, edit(pb.Edit_ADD, "a", "1"))
 	alone(t, s, func(b *decide.Batch) error {
-		mark := &pb.WriterMark{Last: 1, LastSum: tablet.last.Sum, LastReceipt: &pb.Receipt{Position: 1}}
-		b.Entry.SetWriterMark(store.Writer{Region: table.Region, Device: "ann", Number: randomWriter}, mark)
+		watermark := &pb.Watermark{Last: 1, LastSum: tablet.last.Sum, LastReceipt: &pb.Receipt{Position: 1}}
+		b.Entry.SetWatermark(store.Writer{Region: table.Region, Device: "ann", Number: randomWriter}, watermark)
 		return nil
 	})
 	alone(t, s, (*decide.Batch).ConvertReceipts)
@@ -165,11 +165,11 @@ func TestATokenStoresLittleWhereItMayNotWrite(t *testing.T) {
 			t.Errorf("a released tablet got %d outcomes", len(got.Outcomes))
 		}
 	}
-	mark, err := s.Replicas[0].WriterMark(store.Writer{Region: table.Region, Device: "reader", Number: 1})
+	watermark, err := s.Replicas[0].Watermark(store.Writer{Region: table.Region, Device: "reader", Number: 1})
 	s.Check(err)
 	// The rest is the subject's share of the office's list.
-	if grown := len(stored(s)) - before; mark.Last != 1 || proto.Size(mark) > 200 || grown > 1<<20 {
-		t.Errorf("forbidden edits take %d bytes, and their receipt %d", grown, proto.Size(mark))
+	if grown := len(stored(s)) - before; watermark.Last != 1 || proto.Size(watermark) > 200 || grown > 1<<20 {
+		t.Errorf("forbidden edits take %d bytes, and their receipt %d", grown, proto.Size(watermark))
 	}
 }
 

@@ -61,7 +61,7 @@ func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Without a measured snapshot, only a log that is short by any standard is taken unseen.
+	// While the snapshot's size is only an estimate, the log is chosen without building the snapshot only if it is very short.
 	if continued != nil && (continued.resumes || !guessed || continued.size() <= max(1024, g.RawBytes/64)) {
 		return continued, nil
 	}

@@ -193,7 +193,7 @@ func (d *device) expect(within record.Range, model map[string]record.Record) {
 }
 
 func copyReplica(s *decidetest.Shard, from, to int) {
-	snapshot, err := s.Replicas[from].Snapshot()
+	snapshot, err := s.Replicas[from].RaftSnapshot()
 	s.Check(err)
 	var stream bytes.Buffer
 	_, err = snapshot.WriteTo(&stream)

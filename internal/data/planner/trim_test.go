@@ -27,7 +27,7 @@ func TestStoredBytesLevelOffUnderSteadyWrites(t *testing.T) {
 		}
 		s.SetHorizon(horizon)
 		s.Check(s.Replicas[0].Store.Maintain(context.Background()))
-		whole, err := s.Replicas[0].Snapshot()
+		whole, err := s.Replicas[0].RaftSnapshot()
 		s.Check(err)
 		size, err := whole.WriteTo(io.Discard)
 		s.Check(err)

@@ -19,7 +19,7 @@ const (
 	kindPageAddress = 'k' // table, number: the page's extent
 	kindOther       = 'o' // rows of other packages; see Entry.SetRow
 	kindHistory     = 'p' // position: History
-	kindReceipt     = 'r' // region, device, writer: WriterMark. The same and a sequence number: StoredReceipt
+	kindReceipt     = 'r' // region, device, writer: Watermark. The same and a sequence number: StoredReceipt
 	kindState       = 's' // nothing: the format and the shard's counters
 	kindPending     = 'x' // table, group: empty; the group has snapshots to build or to drop
 )

@@ -245,7 +245,7 @@ func (s *Shard) oldRuns(t *Table, g *Group, from, to record.Version, limit uint6
 	if err != nil {
 		return nil, err
 	}
-	// Up to skipIndexVersions later versions comes first, and does not count.
+	// The walk first passes up to skipIndexVersions later versions, whose bytes must not count against the limit.
 	return s.runs(t, g, number, end, from, max(limit, math.MaxInt32))
 }
 

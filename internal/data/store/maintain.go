@@ -10,8 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/format/record"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/grouplog/grouplog/internal/format/record"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *Store) Run(ctx context.Context) {
 		case <-s.wake:
 		}
 		if err := s.maintain(ctx, max(s.Parallelism()/4, 1), fillingQuiet); err != nil && ctx.Err() == nil && err != ErrGone {
-			slog.Error("folding or trimming failed, and will be tried again", "cause", err)
+			slog.Error("compacting or trimming failed, and will be tried again", "cause", err)
 		}
 	}
 }

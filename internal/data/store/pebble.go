@@ -43,7 +43,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	compression.Levels[len(compression.Levels)-1] = &settled
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	o.Experimental.EnableColumnarBlocks = func() bool { return true }
-	// Only blocks that are mostly deletions are hurried down. By count, a storm's few would have every place on the node rewritten.
+	// Only blocks that are mostly deletions trigger a compaction. With a threshold by count, a storm's few deletions would rewrite every row of places.
 	o.Experimental.NumDeletionsThreshold = math.MaxInt32
 	o.Experimental.ReadSamplingMultiplier = -1
 	// Without a write-ahead log, an ingestion that waits in the memtable queue is not yet durable.

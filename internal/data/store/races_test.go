@@ -108,7 +108,7 @@ func TestAReadersLogIsRightOrGoneAfterARaftSnapshot(t *testing.T) {
 		}
 	}
 	stale := view(s, 1)
-	snapshot, err := source.Snapshot()
+	snapshot, err := source.RaftSnapshot()
 	s.Check(err)
 	var sent bytes.Buffer
 	_, err = snapshot.WriteTo(&sent)

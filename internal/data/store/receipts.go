@@ -22,11 +22,11 @@ func (s *Shard) writerKey(w Writer) key {
 	return s.key(kindReceipt).text(w.Region).text(w.Device).number(w.Number)
 }
 
-// WriterMark returns how far a writer has got.
-func (s *Shard) WriterMark(w Writer) (*pb.WriterMark, error) {
-	var mark pb.WriterMark
-	_, err := s.getMessage(s.writerKey(w), &mark)
-	return &mark, err
+// Watermark returns how far a writer has got.
+func (s *Shard) Watermark(w Writer) (*pb.Watermark, error) {
+	var watermark pb.Watermark
+	_, err := s.getMessage(s.writerKey(w), &watermark)
+	return &watermark, err
 }
 
 // A writer's receipts from one entry share a row, under their highest number, if they are in the same block of this many numbers.
@@ -79,9 +79,9 @@ func (s *Shard) Receipt(w Writer, sequence record.Sequence) (found *NumberedRece
 	return found, err
 }
 
-// SetWriterMark writes how far a writer has got.
-func (e *Entry) SetWriterMark(w Writer, mark *pb.WriterMark) {
-	e.setMessage(e.shard.writerKey(w), mark)
+// SetWatermark writes how far a writer has got.
+func (e *Entry) SetWatermark(w Writer, watermark *pb.Watermark) {
+	e.setMessage(e.shard.writerKey(w), watermark)
 }
 
 // SetReceipts writes some of a writer's receipts. It reorders them.

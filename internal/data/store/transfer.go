@@ -22,8 +22,8 @@ type transfer struct {
 	held   pins
 }
 
-// Snapshot returns the whole shard as it is now, to send to another replica.
-func (s *Shard) Snapshot() (replica.Snapshot, error) {
+// RaftSnapshot returns the whole shard as it is now, to send to another replica.
+func (s *Shard) RaftSnapshot() (replica.RaftSnapshot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.checkpointLocked(); err != nil {

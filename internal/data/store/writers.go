@@ -11,11 +11,11 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// Rows about writers, beside their marks.
+// Rows about writers, beside their watermarks.
 const (
-	ownerRows       = "writer-owner/"  // region, writer: the subject that its mark and receipts are kept under
+	ownerRows       = "writer-owner/"  // region, writer: the subject that its watermark and receipts are kept under
 	writerCountRows = "writer-count/"  // region, subject: how many writers it has
-	convertedRow    = "receipts-ready" // the last released mark or receipt that has been converted, or nothing once all have
+	convertedRow    = "receipts-ready" // the last released watermark or receipt that has been converted, or nothing once all have
 )
 
 // seek is get for a key that is often absent. A get would first read each file's whole filter.
@@ -60,7 +60,7 @@ func (e *Entry) SetWriterCount(w Writer, count uint64) {
 	e.set(e.shard.writerCountKey(w), binary.AppendUvarint(nil, count))
 }
 
-// unconverted returns the key from which marks and receipts may be as the first release wrote them, or nil.
+// unconverted returns the key from which watermarks and receipts may be as the first release wrote them, or nil.
 func (s *Shard) unconverted() (from key, err error) {
 	from = s.key(kindReceipt)
 	err = s.seek(s.rowKey(convertedRow), func(value []byte) error {
@@ -86,8 +86,8 @@ func (s *Shard) HasUnconvertedReceipts() (found bool, err error) {
 	return found, err
 }
 
-// ConvertReceipts takes the conflicts' values out of up to limit of the first release's marks and receipts, and gives an owner to
-// each of their writers for which owned is true. Nothing else in the entry may write marks or receipts.
+// ConvertReceipts takes the conflicts' values out of up to limit of the first release's watermarks and receipts, and gives an owner to
+// each of their writers for which owned is true. Nothing else in the entry may write watermarks or receipts.
 func (e *Entry) ConvertReceipts(limit int, owned func(Writer) bool) error {
 	s := e.shard
 	from, err := s.unconverted()
@@ -127,13 +127,13 @@ func (e *Entry) convertRow(k, value []byte, owned func(Writer) bool) error {
 		}
 		return nil
 	}
-	mark := new(pb.WriterMark)
-	if err := proto.Unmarshal(value, mark); err != nil {
+	watermark := new(pb.Watermark)
+	if err := proto.Unmarshal(value, watermark); err != nil {
 		return err
 	}
-	if bare := WithoutValues(mark.LastReceipt); bare != mark.LastReceipt {
-		mark.LastReceipt = bare
-		e.setMessage(k, mark)
+	if bare := WithoutValues(watermark.LastReceipt); bare != watermark.LastReceipt {
+		watermark.LastReceipt = bare
+		e.setMessage(k, watermark)
 	}
 	w.Number = lastNumber(k)
 	if !owned(w) {

@@ -42,7 +42,7 @@ type KeepServer func(field string) bool
 type Policy struct {
 	Keep KeepServer
 	// Blind is for a writer that may not read the record, and so must not be able to test guesses at its values.
-	// Wherever the server would win a conflict, such a writer always meets one.
+	// Where the policy keeps the server's value, such a writer gets a conflict even if its value is the same.
 	Blind bool
 	// Arena, which may be nil, holds the results.
 	Arena *Arena

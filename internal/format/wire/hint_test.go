@@ -13,7 +13,7 @@ func TestAHintTellsANewcomerFromOneThatHasWaited(t *testing.T) {
 	}
 	for _, name := range []string{"h2", "grouplog-knock/2/5", "grouplog-knock/1/-5", "grouplog-knock/1/99999999999"} {
 		if _, found := FindAdmissionHint([]string{name}); found {
-			t.Errorf("%q was taken for a knock", name)
+			t.Errorf("%q was taken for an admission hint", name)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// OwnValueBytes is the size above which a value is left out.
 	OwnValueBytes = 64 << 10
-	// MaxOwnValues is how many of a table's the server heeds.
+	// MaxOwnValues is how many of a table's the server uses.
 	MaxOwnValues = 1024
 )
 

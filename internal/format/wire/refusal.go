@@ -31,7 +31,7 @@ const (
 	CodeCursorAhead    = "cursor_ahead"
 	CodeCursorExpired  = "cursor_expired"
 	CodeSequenceReused = "sequence_reused"
-	CodeBelowMark      = "below_mark"
+	CodeBelowWatermark = "below_mark"
 	CodeOutOfOrder     = "predecessor_missing"
 	CodeOverloaded     = "overloaded"
 	CodeUnavailable    = "unavailable"

@@ -35,7 +35,7 @@ func (w *Workload) dialWithHint(ctx context.Context, _, address string) (net.Con
 	notice := notTLS.RecordHeader
 	ms := int(notice[2])<<16 | int(notice[3])<<8 | int(notice[4])
 	if notice[0] != 'W' || notice[1] != 1 || ms > 60_000 {
-		w.Violate(OnlyRetry, "%s answered a knock with %q", address, notice)
+		w.Violate(OnlyRetry, "%s answered an admission hint with %q", address, notice)
 		return nil, err
 	}
 	w.Count("turned away before the handshake")

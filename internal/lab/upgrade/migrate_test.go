@@ -110,7 +110,7 @@ func contents(t *testing.T, db *store.Store, released map[string]string) (text [
 	for id := range uint16(4) {
 		shard, err := db.Shard(id)
 		must(t, err)
-		snapshot, err := shard.Snapshot()
+		snapshot, err := shard.RaftSnapshot()
 		must(t, err)
 		var sent bytes.Buffer
 		_, err = snapshot.WriteTo(&sent)

@@ -60,16 +60,16 @@ type StateMachine interface {
 	Apply(index uint64, data []byte) (accepted bool, err error)
 	// Flush makes everything applied so far durable. It is called rarely, on all machines at once.
 	Flush() error
-	// Snapshot returns a cheap view of the present state, to be streamed later from another goroutine.
-	Snapshot() (Snapshot, error)
+	// RaftSnapshot returns a cheap view of the present state, to be streamed later from another goroutine.
+	RaftSnapshot() (RaftSnapshot, error)
 	// Restore replaces the state with a snapshot's: atomically and durably, or not at all if r fails.
 	Restore(index uint64, r io.Reader) error
 	// Destroy empties the state, so that Applied returns zero.
 	Destroy() error
 }
 
-// Snapshot is a state machine at one index.
-type Snapshot interface {
+// RaftSnapshot is a state machine at one index.
+type RaftSnapshot interface {
 	Index() uint64
 	io.WriterTo
 	io.Closer

@@ -209,8 +209,8 @@ func (m *chainMachine) current() (c chain) {
 	return c
 }
 
-func (m *chainMachine) Applied() uint64             { return m.current().Length }
-func (m *chainMachine) Snapshot() (Snapshot, error) { return m.current(), nil }
+func (m *chainMachine) Applied() uint64                     { return m.current().Length }
+func (m *chainMachine) RaftSnapshot() (RaftSnapshot, error) { return m.current(), nil }
 
 func (m *chainMachine) Destroy() error {
 	m.world.locked(func() { m.state = chain{} })

@@ -86,7 +86,7 @@ func (h *Host) judgeLinks() {
 		return r.ready || r.slowLink, r.slowLink
 	})
 	h.health.quickLinks = !slow
-	// If the whole network is full, there is no better node to send anyone to.
+	// If most peers are slow too, the whole network is saturated, and giving up leadership would not help.
 	h.health.slowLinks = slow && !h.mostPeers(func(r *remote) (counts, agrees bool) { return r.ready, r.eligibility == ineligible })
 }
 

@@ -101,7 +101,7 @@ func (m *listMachine) Flush() error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func (m *listMachine) Snapshot() (Snapshot, error) { return m.current(), nil }
+func (m *listMachine) RaftSnapshot() (RaftSnapshot, error) { return m.current(), nil }
 
 func (m *listMachine) Restore(index uint64, r io.Reader) error {
 	var s listState

@@ -235,7 +235,7 @@ func (h *Host) serveSnapshot(ctx context.Context, _ NodeID, req []byte, w io.Wri
 	return errors.Join(err, snapshot.Close())
 }
 
-func (h *Host) takeSnapshot(ctx context.Context, shard ShardID, to replicaID) (Snapshot, []byte, error) {
+func (h *Host) takeSnapshot(ctx context.Context, shard ShardID, to replicaID) (RaftSnapshot, []byte, error) {
 	var g *raftGroup
 	err := h.try(func() error {
 		g = h.raftGroups[shard]
@@ -253,7 +253,7 @@ func (h *Host) takeSnapshot(ctx context.Context, shard ShardID, to replicaID) (S
 		return nil, nil, ctx.Err()
 	}
 	defer g.machine.Unlock()
-	snapshot, err := g.machine.Snapshot()
+	snapshot, err := g.machine.RaftSnapshot()
 	if err != nil {
 		return nil, nil, err
 	}

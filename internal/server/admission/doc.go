@@ -11,7 +11,7 @@
 //  3. A slot (slots.go), which it holds while it waits for a commit or a barrier, and never while it waits for its link.
 //  4. A bulkhead (bulkhead.go), if another node leads its shard, so that one slow leader cannot take all the slots.
 //
-// A request with large uploads first queues among its like (Control.LargeCommits), so that few of the slots are theirs.
+// A request with large uploads first waits in a queue for such requests (Control.LargeCommits), so that few of the slots are theirs.
 //
 // # Why a fixed number of slots is enough
 //

@@ -46,7 +46,7 @@ func (c *Control) pressureLocked(now time.Time) float64 {
 // ShedEarly decides on a device that has sent an admission hint, before its handshake. waited is the time since it was first shed, or 0.
 // A false claim gains a place in the queue, and no more memory.
 //
-// A node that is not serving could only say why. It shakes hands with a few devices, so that a lone caller still learns that,
+// A node that is not serving could only say why. It completes the handshake with a few devices, so that a lone caller still learns that,
 // and a storm neither slows the node's recovery nor wastes its handshakes.
 func (c *Control) ShedEarly(waited time.Duration, serving bool) error {
 	c.mu.Lock()
@@ -70,7 +70,7 @@ func (c *Control) RefuseEarly(waited time.Duration) error {
 	return c.refuseEarlyLocked(time.Now(), waited, 0)
 }
 
-// refuseEarlyLocked sends a newcomer straight on to its next node, unless the backlog shows that others have tried that in vain.
+// refuseEarlyLocked tells a device on its first try to go to another node at once, unless the backlog shows that all nodes are full.
 // It then stands behind them all, also in a burst whose latest arrivals are as new as it is.
 func (c *Control) refuseEarlyLocked(now time.Time, waited time.Duration, older float64) error {
 	switch {
@@ -83,7 +83,7 @@ func (c *Control) refuseEarlyLocked(now time.Time, waited time.Duration, older f
 }
 
 // Shed decides on a sync that ShedEarly has not let in, before anything but its headers has been read.
-// The handshake has been paid for, so a newcomer is not sent on while it could wait here.
+// The handshake has been paid for, so a device on its first try is queued here if there is room, and not sent to another node.
 func (c *Control) Shed(waited time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// slotsPerCore keeps a core busy with commits of a tenth of a second, and on one ten times slower still lets them end in two.
+// slotsPerCore is enough to keep a core busy while commits take 0.1 s, and few enough that a core ten times slower finishes them in 2 s.
 const slotsPerCore = 128
 
 type waiter struct {

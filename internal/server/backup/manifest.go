@@ -1,6 +1,6 @@
 // Package backup copies a running cluster into a folder, checks that folder, and forms a new cluster from it.
 //
-// A backup is a manifest, the cluster's settings and keys, and one Raft snapshot for each shard. Source and Landing run
+// A backup is a manifest, the cluster's settings and keys, and one Raft snapshot for each shard. Source and Loader run
 // in the nodes; the rest runs in the operator's command, and reaches them through the operator routes.
 package backup
 

@@ -51,7 +51,7 @@ type Source struct {
 type cut struct {
 	endHold func() (lasted bool)
 	terms   map[replica.ShardID]uint64 // of the shards led when the hold began
-	pinned  map[replica.ShardID]replica.Snapshot
+	pinned  map[replica.ShardID]replica.RaftSnapshot
 	used    time.Time
 }
 
@@ -97,7 +97,7 @@ func (s *Source) drop(unwanted func(id string, c *cut) bool) {
 	}
 }
 
-func unpin(snapshot replica.Snapshot) {
+func unpin(snapshot replica.RaftSnapshot) {
 	if err := snapshot.Close(); err != nil {
 		slog.Warn("cannot release a backup's snapshot", "error", err)
 	}
@@ -116,7 +116,7 @@ func (s *Source) leading() map[replica.ShardID]uint64 {
 }
 
 func (s *Source) hold(_ context.Context, id string) error {
-	c := &cut{endHold: s.router.HoldMoves(longestHold), pinned: map[replica.ShardID]replica.Snapshot{}, used: time.Now()}
+	c := &cut{endHold: s.router.HoldMoves(longestHold), pinned: map[replica.ShardID]replica.RaftSnapshot{}, used: time.Now()}
 	c.terms = s.leading()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -139,7 +139,7 @@ func (s *Source) pin(ctx context.Context, id string) (map[replica.ShardID]uint64
 	ctx, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
 	shards := s.router.Shards()
-	snapshots := make([]replica.Snapshot, len(shards))
+	snapshots := make([]replica.RaftSnapshot, len(shards))
 	var pinning sync.WaitGroup
 	for i, shard := range shards {
 		if c.terms[shard] != 0 {
@@ -165,13 +165,13 @@ func (s *Source) pin(ctx context.Context, id string) (map[replica.ShardID]uint64
 }
 
 // snapshot returns nil if it fails. The command then misses the shard, and tries another cut.
-func (s *Source) snapshot(ctx context.Context, shard replica.ShardID) (snapshot replica.Snapshot) {
+func (s *Source) snapshot(ctx context.Context, shard replica.ShardID) (snapshot replica.RaftSnapshot) {
 	local, err := s.router.Local(shard)
 	if err == nil {
 		err = s.host.Barrier(ctx, shard)
 	}
 	if err == nil {
-		snapshot, err = local.Snapshot()
+		snapshot, err = local.RaftSnapshot()
 	}
 	if err != nil {
 		slog.Info("cannot pin a shard for a backup", "shard", shard, "error", err)
@@ -192,7 +192,7 @@ func (s *Source) settings(ctx context.Context, _ struct{}) (clusterState, error)
 	defer cancel()
 	c, now := s.cluster, time.Now().UTC()
 	err := c.Refresh(ctx)
-	settings, index := c.Snapshot()
+	settings, index := c.AllSettings()
 	return clusterState{c.Charter(), now, settings, index}, err
 }
 
@@ -201,7 +201,7 @@ func (s *Source) serveShard(w http.ResponseWriter, r *http.Request) {
 	number, err := strconv.ParseUint(r.FormValue("shard"), 10, 16)
 	shard := replica.ShardID(number)
 	s.mu.Lock()
-	var snapshot replica.Snapshot
+	var snapshot replica.RaftSnapshot
 	c := s.cuts[r.FormValue("cut")]
 	if c != nil && err == nil {
 		snapshot = c.pinned[shard]

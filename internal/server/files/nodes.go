@@ -130,11 +130,11 @@ func (s *Service) pullOnce(ctx context.Context, p *pb.FilePart) error {
 
 func (s *Service) copyPartial(ctx context.Context, p *pb.FilePart) error {
 	entry, _ := s.pulls.LoadOrStore(p.Source, semaphore.NewWeighted(pullsAtOnce))
-	turns := entry.(*semaphore.Weighted)
-	if err := turns.Acquire(ctx, 1); err != nil {
+	slots := entry.(*semaphore.Weighted)
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer turns.Release(1)
+	defer slots.Release(1)
 	buffer := copyBuffers.Get().(*[copyBytes]byte)
 	defer copyBuffers.Put(buffer)
 	offset := s.disk.received(p)

@@ -47,7 +47,7 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 	}
 	err = errLost
 	for i := 0; i < len(sources) && err != nil; i++ {
-		// A copy that is damaged must not spread, and is best found out where it lies.
+		// Each holder checks its own copy first, so that a damaged one is not copied.
 		source := &pb.StoredFile{Size: file.Size, Holders: []uint64{uint64(sources[i])}}
 		if len(s.holding(ctx, source, &pb.FileCheck{Hashes: []string{hash}, Verify: true})) == 0 {
 			staying = slices.DeleteFunc(staying, func(id peer.NodeID) bool { return id == sources[i] })

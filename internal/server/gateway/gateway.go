@@ -1,5 +1,5 @@
 // Package gateway serves the sync endpoint: it checks the token, passes uploads to their leaders, and streams receipts and tables back.
-// Once the reply has ended, nothing is left of it but a note for the operator.
+// Once the reply has ended, the node keeps only its entry in package synclog.
 package gateway
 
 import (
@@ -182,7 +182,7 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 	if err != nil {
 		return err
 	}
-	if err := s.checkStanding(request); err != nil {
+	if err := s.checkAllowed(request); err != nil {
 		return err
 	}
 	s.request = request

@@ -13,7 +13,7 @@ import (
 func clusterSum(c *cluster.Cluster) uint64 { return xxhash.Sum64String(c.Charter().ID) }
 
 // hello lists the nodes, with those that hold the device's home region first, and their usual leader first of all.
-// The device may use the list weeks from now, when a node that is only standing in will long have handed the shard back.
+// The device may use the list weeks from now, so it names the usual leader and not a temporary one.
 // If the operator has published addresses, it lists those alone.
 func (s *session) hello() *pb.Hello {
 	view := s.cluster.View()

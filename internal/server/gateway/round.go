@@ -31,7 +31,7 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 		return err
 	}
 	if s.large() {
-		release() // it is about to queue among its like
+		release() // it is about to wait in the queue for large uploads
 	}
 	s.gate.Pass()
 	barrier := s.beginBarrier()

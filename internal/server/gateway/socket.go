@@ -71,7 +71,7 @@ func (s *socket) SetDeadline(t time.Time) error {
 	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
 }
 
-// SetWriteDeadline leaves the deadline to send, which a deadline in the past has look at it now.
+// SetWriteDeadline stores the deadline for send to enforce. One in the past interrupts a blocked write at once.
 func (s *socket) SetWriteDeadline(t time.Time) error {
 	var deadline int64
 	if !t.IsZero() {

@@ -79,10 +79,10 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 		return err
 	}
 	waiting, begin := context.WithCancel(ctx)
-	landing := backup.NewLanding(waiting, st, n.keyring.Identity().Cluster.Epoch)
+	loader := backup.NewLoader(waiting, st, n.keyring.Identity().Cluster.Epoch)
 	defer func() {
 		begin()
-		err = errors.Join(err, landing.Close())
+		err = errors.Join(err, loader.Close())
 	}()
 	var mu sync.Mutex // guards state while waiting
 	update := func(next founding) error {
@@ -93,14 +93,14 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 		return err
 	}
 	routes := http.NewServeMux()
-	routes.Handle(backup.LoadPath, landing)
+	routes.Handle(backup.LoadPath, loader)
 	routes.Handle("POST "+cluster.PreparePath, admin.JSONUpTo(cluster.MaxGenesisBytes, func(_ context.Context, offered *cluster.Genesis) (none cluster.Prepared, _ error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if waiting.Err() != nil {
 			return none, errFormed
 		}
-		if err := n.checkGenesis(offered, landing); err != nil {
+		if err := n.checkGenesis(offered, loader); err != nil {
 			return none, err
 		}
 		return cluster.Prepared{Format: cluster.Format}, update(founding{Genesis: offered})
@@ -136,7 +136,7 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 	return update(founding{state.Genesis, true})
 }
 
-func (n *Node) checkGenesis(genesis *cluster.Genesis, landing *backup.Landing) error {
+func (n *Node) checkGenesis(genesis *cluster.Genesis, loader *backup.Loader) error {
 	id := n.keyring.Identity()
 	if genesis == nil || genesis.Cluster != id.Cluster || !slices.ContainsFunc(genesis.View.Nodes, func(m placement.Node) bool { return m.Member == id.Node }) ||
 		len(genesis.View.Placement) != int(placement.FirstRegionShard)+id.Cluster.Shards {
@@ -147,7 +147,7 @@ func (n *Node) checkGenesis(genesis *cluster.Genesis, landing *backup.Landing) e
 	}
 	for shard, holders := range genesis.Placement() {
 		if shard != placement.MetaShard && slices.Contains(holders, id.Node.ID) {
-			if err := landing.Holds(shard, genesis.Indexes[shard]); err != nil {
+			if err := loader.Holds(shard, genesis.Indexes[shard]); err != nil {
 				return err
 			}
 		}

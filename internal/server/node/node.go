@@ -53,10 +53,10 @@ type Config struct {
 	MarkDir string
 	// RaftEntryLifetime is replica.Config.EntryLifetime.
 	RaftEntryLifetime time.Duration
-	// These have no flags. A short test needs them small, and zero is the default.
+	// These have no flags. Tests set small values, and zero means the default.
 	RaftRetainBytes int64         // replica.Config.RetainBytes
 	Probation       time.Duration // cluster.Config.Probation
-	TrimPeriod      time.Duration // retention.Keeper.Period
+	TrimPeriod      time.Duration // retention.Service.Period
 	// Via replaces the addresses at which these peers are dialed.
 	Via map[peer.NodeID]string
 	// FS holds the Raft log and the store. The default is the operating system's.

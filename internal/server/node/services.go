@@ -65,16 +65,16 @@ func (s *services) start(n *Node) error {
 	leader.LimitMemory(n.Memory / 4)
 	n.Go(untilStopped(router.Run))
 
-	keeper := retention.New(router, n.Cluster, n.Host, s.store)
-	keeper.Period = n.TrimPeriod
-	keeper.Mount(n.Operator)
-	n.Go(untilStopped(keeper.Run))
+	trimmer := retention.New(router, n.Cluster, n.Host, s.store)
+	trimmer.Period = n.TrimPeriod
+	trimmer.Mount(n.Operator)
+	n.Go(untilStopped(trimmer.Run))
 
 	settings := office.NewSettings(n.Cluster)
 	settings.MountOperator(n.Operator)
 	back := office.New(router, n.Host, leader, n.Budgets, settings, n.Memory)
 	back.Mount(n.Public)
-	leader.KeepServer, leader.KeepPrevious, keeper.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds
+	leader.KeepServer, leader.KeepPrevious, trimmer.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds
 
 	attachments, err := files.New(router, n.Cluster, n.Host, n.Transport, n.FS, filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
 	if err != nil {
@@ -85,7 +85,7 @@ func (s *services) start(n *Node) error {
 	router.Refer, router.Staged, n.Cluster.Files = attachments.Refer, attachments.Staged, attachments.Health
 	router.Reading = attachments.Reading
 	attachments.Retention = func() time.Duration {
-		policy, _ := keeper.Policy() // it is the default if the setting cannot be read
+		policy, _ := trimmer.Policy() // it is the default if the setting cannot be read
 		return policy.MaxAge
 	}
 	n.Go(untilStopped(attachments.Run))

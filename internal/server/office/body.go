@@ -49,7 +49,7 @@ func (r *request) decode(v any) error {
 // maxMembers is above the members of any object that the interface defines.
 const maxMembers = 32
 
-// checkShape reads the value of a member, in little memory. It refuses what decoding would overlook, or would pay dearly for.
+// checkShape reads the value of a member, in little memory. It refuses what decoding would not notice, or would need too much memory for.
 func checkShape(d *jsontext.Decoder, member string) error {
 	kind := d.PeekKind()
 	switch {

@@ -29,10 +29,10 @@ func TestAKeyIsForgottenOnlyAfterItsLifetime(t *testing.T) {
 		t.Fatal("a key was forgotten early")
 	}
 	submit(2*sweepEvery, true, keyLifetime+time.Minute)
-	mark, err := s.Replicas[0].WriterMark(store.Writer{Region: "r", Device: "d", Number: old})
+	watermark, err := s.Replicas[0].Watermark(store.Writer{Region: "r", Device: "d", Number: old})
 	receipt, receiptErr := s.Replicas[0].Receipt(store.Writer{Region: "r", Device: "d", Number: old}, 1)
-	if err != nil || receiptErr != nil || mark.Last != 0 || receipt != nil {
-		t.Errorf("an old key's rows remain: %v %v %v %v", mark, receipt, err, receiptErr)
+	if err != nil || receiptErr != nil || watermark.Last != 0 || receipt != nil {
+		t.Errorf("an old key's rows remain: %v %v %v %v", watermark, receipt, err, receiptErr)
 	}
 	if submit(young, true, keyLifetime+time.Minute) != second || submit(tablet, false, keyLifetime+time.Minute) != third {
 		t.Error("the sweep took a younger key, or a tablet's receipt")

@@ -64,7 +64,7 @@ type recordQuery struct {
 	Small bool // the request has been charged only for a small record
 }
 
-// errLargeRecord stays within the servers. Most records are small, so a request is charged for a large one only once it has met it.
+// errLargeRecord never reaches a client. Most records are small, so a request reserves memory for a large one only after this error.
 var errLargeRecord = wire.Refuse(wire.CodeTooLarge, "the record is larger than its request was charged for")
 
 func (s *Server) getRecord(ctx context.Context, r *request) (any, error) {

@@ -29,7 +29,7 @@ type request struct {
 	decoded  func() // likewise, of decoding
 }
 
-// checkParameters refuses a misspelt filter, which would otherwise widen the answer without a word.
+// checkParameters refuses a misspelt filter, which would otherwise silently widen the answer.
 func (r *request) checkParameters(allowed []string) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -129,7 +129,7 @@ type tableScope struct {
 func (s *Server) open(v tableScope) (shows func(region, typ string) bool, err error) {
 	grant, err := s.cluster.Verifier().Verify(v.Token)
 	if err != nil {
-		// The node that took the request has the verdict on tokens. This one may just be behind.
+		// The node that took the request has accepted the token. This node's settings may be behind, so the error is retryable.
 		return nil, wire.Refuse(wire.CodeUnavailable, "a replica could not confirm the token: %v", err)
 	}
 	may := grant.CanRead

@@ -1,5 +1,5 @@
 // Package regroup keeps each table's groups at good boundaries. It samples what devices need, runs the loop that
-// splits and merges, and serves the operator's routes. The cost model is in package layout.
+// splits and merges, and serves the operator's routes. The cost model is in package costmodel.
 package regroup
 
 import (

@@ -167,7 +167,7 @@ func (s *Service) examine(ctx context.Context, name record.Table, how depth) (do
 	if how != limitsOnly {
 		v.state.evidence.conclude(name, sample, v.at)
 	}
-	// Pieces that are still young or warm get another look, even if nothing more is written.
+	// New groups that are too young to merge, or whose write rate is still high, are examined again, even if nothing more is written.
 	for i := range v.table {
 		if v.spare(i) && (v.table[i].KeepLow || v.table[i-1].Rate+v.table[i].Rate > s.model.HotRate/4) {
 			v.state.activity.reviewBy(name, v.at.Add(policy.Settle))

@@ -110,7 +110,7 @@ func (c *Cache) Scale(share float64) { c.cached.Scale(share) }
 
 // Answer returns nil unless every table of the call is popular and can be had.
 func (c *Cache) Answer(ctx context.Context, call *pb.TablesCall) *Answer {
-	// What a device has staged is its own, and the rest are rare, or must be seen by regrouping.
+	// Partial downloads differ for each device. The other cases are rare, or must reach a holder to be sampled for regrouping.
 	if call.HeadsOnly || slices.ContainsFunc(call.Tables, resumes) || slices.ContainsFunc(call.Tables, repairs) {
 		return nil
 	}

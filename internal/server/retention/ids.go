@@ -16,20 +16,20 @@ const sweptRow = "ids-swept"
 
 // sweepIDs has deleted records' ids taken out of the rows that outlive them. A sweep reads all of a shard's ids, so it runs only
 // as often as it takes for them to leave with the log.
-func (k *Keeper) sweepIDs(ctx context.Context) {
+func (s *Service) sweepIDs(ctx context.Context) {
 	looked := time.Now()
-	k.every(ctx, reviewPeriod, "could not sweep the ids of deleted records, and will try again", func(policy Policy) error {
-		if time.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !k.cluster.Current() {
+	s.every(ctx, reviewPeriod, "could not sweep the ids of deleted records, and will try again", func(policy Policy) error {
+		if time.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !s.cluster.Current() {
 			return nil
 		}
 		looked = time.Now()
-		return k.eachLed(func(_ replica.ShardID, local *route.Local) error {
+		return s.eachLed(func(_ replica.ShardID, local *route.Local) error {
 			var swept timestamppb.Timestamp
 			if _, err := local.Row(sweptRow, &swept); err != nil || time.Since(swept.AsTime()).Abs() < policy.MaxAge/2 {
 				return err
 			}
 			began := timestamppb.New(time.Now())
-			if err := k.router.SweepIDs(ctx, local); err != nil {
+			if err := s.router.SweepIDs(ctx, local); err != nil {
 				return err
 			}
 			return local.Do(ctx, decide.Job{Decide: func(b *decide.Batch) error {

@@ -20,17 +20,17 @@ const (
 )
 
 // reviewWritten has the models of the tables that are being written trained again when they are due, the busiest first.
-func (k *Keeper) reviewWritten(ctx context.Context) {
+func (s *Service) reviewWritten(ctx context.Context) {
 	var credit time.Duration
 	next := 0 // the shards take turns
-	k.every(ctx, reviewPeriod, "could not review tables' models, and will try again", func(Policy) error {
+	s.every(ctx, reviewPeriod, "could not review tables' models, and will try again", func(Policy) error {
 		earned := reviewPeriod / reviewRest
-		if k.host.Busy() {
+		if s.host.Busy() {
 			earned = reviewPeriod / busyReviewRest
 		}
 		credit = min(credit+earned, 4*earned)
 		var led []*route.Local
-		err := k.eachLed(func(_ replica.ShardID, local *route.Local) error {
+		err := s.eachLed(func(_ replica.ShardID, local *route.Local) error {
 			led = append(led, local)
 			return nil
 		})
@@ -49,9 +49,9 @@ func (k *Keeper) reviewWritten(ctx context.Context) {
 }
 
 // auditModels looks at every table now and then.
-func (k *Keeper) auditModels(ctx context.Context) {
+func (s *Service) auditModels(ctx context.Context) {
 	audited := time.Now()
-	k.every(ctx, reviewPeriod, "could not audit tables' models, and will try again", func(policy Policy) error {
+	s.every(ctx, reviewPeriod, "could not audit tables' models, and will try again", func(policy Policy) error {
 		if time.Since(audited) < min(auditPeriod, policy.EraseWithin/8) {
 			return nil
 		}
@@ -66,6 +66,6 @@ func (k *Keeper) auditModels(ctx context.Context) {
 				rested = time.Now()
 			}
 		}
-		return k.eachLed(func(_ replica.ShardID, local *route.Local) error { return local.ReviewModels(ctx, pause) })
+		return s.eachLed(func(_ replica.ShardID, local *route.Local) error { return local.ReviewModels(ctx, pause) })
 	})
 }

@@ -46,8 +46,8 @@ type Policy struct {
 // DefaultPolicy holds until an operator sets another.
 var DefaultPolicy = Policy{MaxAge: 7 * 24 * time.Hour, ShardBytes: 2 << 30, EraseWithin: 24 * time.Hour}
 
-// Keeper is one node's part in trimming.
-type Keeper struct {
+// Service is one node's part in trimming.
+type Service struct {
 	// Period is how often the policy is applied. It may be set before Run.
 	Period time.Duration
 	// Holds, if set before Run, says which of a shard's history is still needed, given how long it is overdue. The size limit overrides it.
@@ -61,18 +61,18 @@ type Keeper struct {
 	maintain func(context.Context, struct{}) (map[string]struct{}, map[string]error)
 }
 
-// New returns a keeper. Call it before the transport starts.
-func New(router *route.Router, c *cluster.Cluster, host *replica.Host, st *store.Store) *Keeper {
-	k := &Keeper{router: router, cluster: c, host: host, store: st}
-	k.trim = route.OnLeader(router, "trim", k.moveHorizon)
-	k.maintain = cluster.Broadcast(c, maintainMethod, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) { return none, k.maintainHere(ctx) })
-	return k
+// New returns a node's service. Call it before the transport starts.
+func New(router *route.Router, c *cluster.Cluster, host *replica.Host, st *store.Store) *Service {
+	s := &Service{router: router, cluster: c, host: host, store: st}
+	s.trim = route.OnLeader(router, "trim", s.moveHorizon)
+	s.maintain = cluster.Broadcast(c, maintainMethod, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) { return none, s.maintainHere(ctx) })
+	return s
 }
 
 // Policy returns the policy in force.
-func (k *Keeper) Policy() (policy Policy, err error) {
+func (s *Service) Policy() (policy Policy, err error) {
 	policy = DefaultPolicy
-	if value, ok := k.cluster.Get(settingKey); ok {
+	if value, ok := s.cluster.Get(settingKey); ok {
 		err = json.Unmarshal(value, &policy)
 	}
 	policy.EraseWithin = cmp.Or(policy.EraseWithin, DefaultPolicy.EraseWithin)
@@ -80,34 +80,34 @@ func (k *Keeper) Policy() (policy Policy, err error) {
 }
 
 // Run applies the policy to the shards that this node leads, and has their models reviewed, until ctx ends.
-func (k *Keeper) Run(ctx context.Context) {
-	period := cmp.Or(k.Period, defaultPeriod)
+func (s *Service) Run(ctx context.Context) {
+	period := cmp.Or(s.Period, defaultPeriod)
 	var reviewing sync.WaitGroup
 	defer reviewing.Wait()
-	reviewing.Go(func() { k.reviewWritten(ctx) })
-	reviewing.Go(func() { k.auditModels(ctx) })
-	reviewing.Go(func() { k.sweepIDs(ctx) })
+	reviewing.Go(func() { s.reviewWritten(ctx) })
+	reviewing.Go(func() { s.auditModels(ctx) })
+	reviewing.Go(func() { s.sweepIDs(ctx) })
 	type trimmed struct {
 		at       time.Time
 		logBytes uint64
 	}
 	last, started := map[replica.ShardID]trimmed{}, time.Now()
-	k.every(ctx, min(sizePeriod, period), "could not trim logs, and will try again", func(policy Policy) error {
-		// A value waits for a trim, for its replaced snapshot to go, and then for the next erasure.
-		k.store.SetLimits(store.Limits{ShardLogBytes: policy.ShardBytes, ErasePeriod: policy.EraseWithin / 3})
-		return k.eachLed(func(id replica.ShardID, local *route.Local) error {
+	s.every(ctx, min(sizePeriod, period), "could not trim logs, and will try again", func(policy Policy) error {
+		// Erasing a value has three steps, and each may take a third of the time: a trim, the deletion of the replaced snapshot, and an erasure pass.
+		s.store.SetLimits(store.Limits{ShardLogBytes: policy.ShardBytes, ErasePeriod: policy.EraseWithin / 3})
+		return s.eachLed(func(id replica.ShardID, local *route.Local) error {
 			written := local.Counters().LogBytes
 			if time.Since(cmp.Or(last[id].at, started)) < min(period, policy.EraseWithin/8) && written-last[id].logBytes < policy.ShardBytes/8 {
 				return nil
 			}
 			last[id] = trimmed{time.Now(), written}
-			_, err := k.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: time.Now().Add(-policy.MaxAge).UnixMilli(), KeepBytes: policy.ShardBytes})
+			_, err := s.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: time.Now().Add(-policy.MaxAge).UnixMilli(), KeepBytes: policy.ShardBytes})
 			return err
 		})
 	})
 }
 
-func (k *Keeper) every(ctx context.Context, period time.Duration, warning string, work func(Policy) error) {
+func (s *Service) every(ctx context.Context, period time.Duration, warning string, work func(Policy) error) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for {
@@ -117,10 +117,10 @@ func (k *Keeper) every(ctx context.Context, period time.Duration, warning string
 		case <-ticker.C:
 		}
 		// Before the settings have arrived, the default might trim what the operator wants kept.
-		if !k.cluster.Verifier().Current() {
+		if !s.cluster.Verifier().Current() {
 			continue
 		}
-		policy, err := k.Policy()
+		policy, err := s.Policy()
 		if err == nil {
 			err = work(policy)
 		}
@@ -131,28 +131,28 @@ func (k *Keeper) every(ctx context.Context, period time.Duration, warning string
 }
 
 // eachLed visits the shards that this node leads. One's failure does not stop the others.
-func (k *Keeper) eachLed(visit func(replica.ShardID, *route.Local) error) (failures error) {
-	for _, id := range k.router.Shards() {
-		if !k.host.Leading(id) {
+func (s *Service) eachLed(visit func(replica.ShardID, *route.Local) error) (failures error) {
+	for _, id := range s.router.Shards() {
+		if !s.host.Leading(id) {
 			continue
 		}
-		local, err := k.router.Local(id)
+		local, err := s.router.Local(id)
 		if err == nil {
 			err = visit(id, local)
 		}
-		if k.host.Leading(id) { // otherwise it is the next leader's work
+		if s.host.Leading(id) { // otherwise it is the next leader's work
 			failures = errors.Join(failures, err)
 		}
 	}
 	return failures
 }
 
-func (k *Keeper) moveHorizon(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
+func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
 	counters := local.Counters()
 	horizon, held := counters.Horizon, func(record.Position, time.Duration) bool { return false }
-	if k.Holds != nil {
+	if s.Holds != nil {
 		var err error
-		held, err = k.Holds(ctx, local)
+		held, err = s.Holds(ctx, local)
 		if err != nil {
 			return nil, err
 		}
@@ -174,11 +174,11 @@ func (k *Keeper) moveHorizon(ctx context.Context, local *route.Local, call *pb.T
 }
 
 // Trim drops the log written up to a moment, and returns once every node within reach has done so.
-func (k *Keeper) Trim(ctx context.Context, before time.Time) error {
+func (s *Service) Trim(ctx context.Context, before time.Time) error {
 	var shards errgroup.Group
-	for _, id := range k.router.Shards() {
+	for _, id := range s.router.Shards() {
 		shards.Go(func() error {
-			_, err := k.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: before.UnixMilli()})
+			_, err := s.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: before.UnixMilli()})
 			return err
 		})
 	}
@@ -186,14 +186,14 @@ func (k *Keeper) Trim(ctx context.Context, before time.Time) error {
 		return err
 	}
 	// The leaders review their models in the first round, and all let go of the old ones in the second.
-	if err := k.maintainAllNodes(ctx); err != nil {
+	if err := s.maintainAllNodes(ctx); err != nil {
 		return err
 	}
-	return k.maintainAllNodes(ctx)
+	return s.maintainAllNodes(ctx)
 }
 
-func (k *Keeper) maintainAllNodes(ctx context.Context) error {
-	_, failures := k.maintain(ctx, struct{}{})
+func (s *Service) maintainAllNodes(ctx context.Context) error {
+	_, failures := s.maintain(ctx, struct{}{})
 	for name, err := range failures {
 		if !errors.Is(err, peer.ErrUnreachable) { // such a node trims when it has caught up
 			return fmt.Errorf("node %s: %w", name, err)
@@ -202,26 +202,26 @@ func (k *Keeper) maintainAllNodes(ctx context.Context) error {
 	return nil
 }
 
-func (k *Keeper) maintainHere(ctx context.Context) error {
+func (s *Service) maintainHere(ctx context.Context) error {
 	catchUp, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	var barriers errgroup.Group
-	for _, id := range k.router.Shards() {
-		if k.host.Holds(id) {
-			barriers.Go(func() error { return k.host.Barrier(catchUp, id) })
+	for _, id := range s.router.Shards() {
+		if s.host.Holds(id) {
+			barriers.Go(func() error { return s.host.Barrier(catchUp, id) })
 		}
 	}
 	if err := barriers.Wait(); err != nil {
 		return fmt.Errorf("cannot catch up with a majority of its shards' nodes: %w", err)
 	}
-	if err := k.store.Maintain(ctx); err != nil {
+	if err := s.store.Maintain(ctx); err != nil {
 		return err
 	}
 	var reviews errgroup.Group
-	reviews.SetLimit(k.store.Parallelism())
-	err := k.eachLed(func(id replica.ShardID, local *route.Local) error {
+	reviews.SetLimit(s.store.Parallelism())
+	err := s.eachLed(func(id replica.ShardID, local *route.Local) error {
 		reviews.Go(func() error {
-			if err := local.ReviewModels(ctx, nil); k.host.Leading(id) {
+			if err := local.ReviewModels(ctx, nil); s.host.Leading(id) {
 				return err
 			}
 			return nil

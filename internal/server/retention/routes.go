@@ -25,13 +25,13 @@ type TrimRequest struct {
 }
 
 // Mount adds the operator routes.
-func (k *Keeper) Mount(operator *http.ServeMux) {
-	operator.Handle("POST "+TrimPath, admin.Action(func(ctx context.Context, in TrimRequest) error { return k.Trim(ctx, in.Before) }))
+func (s *Service) Mount(operator *http.ServeMux) {
+	operator.Handle("POST "+TrimPath, admin.Action(func(ctx context.Context, in TrimRequest) error { return s.Trim(ctx, in.Before) }))
 	operator.Handle("GET "+PolicyPath, admin.JSON(func(ctx context.Context, _ struct{}) (Policy, error) {
-		if err := k.cluster.Refresh(ctx); err != nil {
+		if err := s.cluster.Refresh(ctx); err != nil {
 			return Policy{}, err
 		}
-		return k.Policy()
+		return s.Policy()
 	}))
 	operator.Handle("PUT "+PolicyPath, admin.Action(func(ctx context.Context, in Policy) error {
 		if in.MaxAge <= 0 || in.ShardBytes == 0 {
@@ -40,7 +40,7 @@ func (k *Keeper) Mount(operator *http.ServeMux) {
 		if in.EraseWithin != 0 && in.EraseWithin < leastEraseWithin {
 			return wire.Refuse(wire.CodeMalformed, "erase_within must be at least %v", leastEraseWithin)
 		}
-		return cluster.UpdateJSON(ctx, k.cluster, settingKey, func(p *Policy) error {
+		return cluster.UpdateJSON(ctx, s.cluster, settingKey, func(p *Policy) error {
 			*p = in
 			return nil
 		})

@@ -26,7 +26,7 @@ func Submit(grant *auth.Grant, upload *pb.Upload) *pb.Submission {
 	if grant.User != grant.Subject {
 		s.User = grant.User
 	}
-	// Edits that are handed in take more room, so that needs an order. Without one they are refused, and never applied.
+	// Surrendered edits are stored for review, which takes disk space, so only a device with an erase order may send them. Others are refused.
 	unordered := upload.Surrender && !grant.Surrender
 	upload.Surrender = grant.Surrender
 	for _, typ := range upload.Types {

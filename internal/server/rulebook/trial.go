@@ -26,7 +26,7 @@ type Trial struct {
 	Claims json.RawMessage `json:"claims,omitempty"` // of the writer to assume: an object
 
 	Records int `json:"records"`
-	// How many of them the rule would refuse to have edited in a way that it does not look at, to have created as they are, or to have deleted.
+	// For how many of them the rule would refuse an edit of an unrelated field, a create of the record as it is, and a delete.
 	Edits    int       `json:"edits_refused"`
 	Creates  int       `json:"creates_refused"`
 	Deletes  int       `json:"deletes_refused"`

@@ -38,11 +38,11 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	chain := q.chain(u.ChainID)
 	first := !slices.ContainsFunc(q.pending[u.ChainID][:at], u.sameWriter)
 	code := receipt.Error.GetCode()
-	outOfTurn := code == wire.CodeOutOfOrder || code == wire.CodeSequenceReused || code == wire.CodeBelowMark
+	outOfTurn := code == wire.CodeOutOfOrder || code == wire.CodeSequenceReused || code == wire.CodeBelowWatermark
 
 	switch refusal := wire.ErrorOf(receipt.Error); {
-	case refusal == nil || code == wire.CodeBelowMark && u.Reoffered:
-		// A mark that was backed up above an upload once acknowledged shows that the backup holds the upload.
+	case refusal == nil || code == wire.CodeBelowWatermark && u.Reoffered:
+		// The upload was acknowledged before a restore. The restored watermark is above it, so the backup holds it.
 		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0 && !u.isGuard()
 		if x.run.surrender { // the office has the edits now, and those that depend on them are to follow
 			answer.Receipt, answer.Retain = &pb.Receipt{Position: receipt.Position}, false

@@ -27,7 +27,7 @@ func Retryable(err error) bool {
 type Backoff struct {
 	First, Longest time.Duration // bounds of the growing pause; default 20 ms and 2 s
 	Patience       time.Duration // if set, how long to go on without a Reset
-	// Roaming rides out certificates that cannot be verified, such as a Wi-Fi login page's.
+	// Roaming retries after a certificate that cannot be verified, such as a Wi-Fi login page's.
 	Roaming bool
 
 	failures int

@@ -135,7 +135,7 @@ func (r *race) stepped(s step) {
 		if !Distrusted(r.failure.Err) {
 			r.failure.Address, r.failure.Err = s.conn.address, s.err
 		}
-		// A dial that has timed out has had its rivals already.
+		// While a dial was timing out, the next addresses were dialed beside it, so its failure starts no further one.
 		if s.conn == r.current || r.current == nil && !errors.Is(s.err, context.DeadlineExceeded) {
 			r.advance()
 		}

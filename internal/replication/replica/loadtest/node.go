@@ -42,10 +42,10 @@ func (c *counter) Apply(index uint64, _ []byte) (bool, error) {
 	c.applied.Store(index)
 	return true, nil
 }
-func (c *counter) Flush() error                        { return nil }
-func (c *counter) Snapshot() (replica.Snapshot, error) { return nil, errors.ErrUnsupported }
-func (c *counter) Restore(uint64, io.Reader) error     { return errors.ErrUnsupported }
-func (c *counter) Destroy() error                      { return errors.ErrUnsupported }
+func (c *counter) Flush() error                                { return nil }
+func (c *counter) RaftSnapshot() (replica.RaftSnapshot, error) { return nil, errors.ErrUnsupported }
+func (c *counter) Restore(uint64, io.Reader) error             { return errors.ErrUnsupported }
+func (c *counter) Destroy() error                              { return errors.ErrUnsupported }
 
 func (l *load) open() error {
 	listener, err := net.FileListener(os.NewFile(3, "listener"))

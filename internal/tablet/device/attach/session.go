@@ -123,7 +123,7 @@ func (s *Session) send(ctx context.Context, all bool) error {
 				return s.moves.Surrender(ctx, f, file.author, content, progress)
 			})
 		} else {
-			// A signature does not wait for a video, and a file that has been removed stops.
+			// The upload stops if a file that goes ahead of it becomes due, such as a small one behind a video, or if its own file is removed.
 			overtaken := func() bool {
 				due, _ := c.due() // the next round reports the error
 				next := slices.IndexFunc(due, sendable)

@@ -195,7 +195,7 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 		}
 		now, serverNow := deviceTime.UnixMilli(), serverTime.UnixMilli()
 		t.exec("UPDATE uploads SET device_ms = ?, server_ms = ? WHERE retained = 1 AND server_ms IS NULL", now, serverNow)
-		// A clock that ran far ahead at the time must not keep an upload for ever. It starts again when the other says that the time is up.
+		// A clock that ran far ahead at the time must not keep an upload for ever. A time in the future is reset to now once the other clock (the device's or the server's) shows that the retention has passed.
 		t.exec(`UPDATE uploads SET device_ms = min(device_ms, ?1), server_ms = min(server_ms, ?2)
 			WHERE retained = 1 AND (device_ms > ?1 AND server_ms <= ?2 - ?3 OR server_ms > ?2 AND device_ms <= ?1 - ?3)`, now, serverNow, retain.Milliseconds())
 		for r := range t.rows("SELECT number FROM uploads WHERE retained = 1 AND server_ms <= ? AND device_ms <= ?", serverNow-retain.Milliseconds(), now-retain.Milliseconds()) {

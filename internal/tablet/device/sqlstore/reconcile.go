@@ -19,7 +19,7 @@ func (s *Store) reconcile() error {
 		t.exec("DELETE FROM dictionaries")
 		t.exec("DELETE FROM stages")
 		t.exec("DELETE FROM staged")
-		// Needs that are lost come back from their other form, but for their order.
+		// If the table of needs was lost, it is rebuilt from the ranges in needed. Their order is lost.
 		t.exec("INSERT INTO needs (region, type, low, high) SELECT region, type, nullif(low, x''), nullif(high, x'ff') FROM needed WHERE NOT EXISTS (SELECT 1 FROM needs)")
 		t.exec("UPDATE needs SET low = coalesce(low, x''), high = coalesce(high, x'ff') WHERE low IS NOT NULL OR high IS NOT NULL")
 		needs := t.loadNeeds()
@@ -75,7 +75,7 @@ func (t *tx) recheckQueue() {
 	q.Sequence = max(q.Sequence, record.Sequence(t.number("SELECT max(number) FROM uploads WHERE number > 0")))
 	t.saveSetting("queue", q)
 
-	// Of an edit that has lost its values, the app can at least be told the record. Of one that has lost the rest, the values.
+	// A damaged edit becomes a problem with whatever is left of it: the name of its record, or its values.
 	v, why := t.newVerdicts(), &pb.Error{Code: CodeDamaged, Message: "the edit or its call lay on a damaged page of the store, and may be incomplete"}
 	var broken []int64
 	var emptied []*editRow

@@ -225,7 +225,7 @@ func (s *Store) checkFormat() error {
 	if err != nil {
 		return err
 	}
-	// Without room to rewrite a file of format 1, it works as it is until an opening that has.
+	// If the disk has no room to rewrite a file of format 1, the store is used as it is, and a later Open tries again.
 	if err := s.tune(); !errors.Is(err, device.ErrDiskFull) {
 		return err
 	}

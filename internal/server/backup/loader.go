@@ -20,23 +20,23 @@ import (
 // LoadPath takes a shard's file by PUT, and by GET says whether the node has it. Its query has the new epoch, and the Shard as JSON.
 const LoadPath = "/admin/v1/init/shard"
 
-// Landing takes a backup's shards into the store of a node that is not yet part of a cluster.
-type Landing struct {
+// Loader takes a backup's shards into the store of a node that is not yet part of a cluster.
+type Loader struct {
 	ctx   context.Context
 	store *store.Store
 	epoch uint64
 	// loading is read-locked by each request, and locked for good by Close.
 	loading sync.RWMutex
-	turns   sync.Map // replica.ShardID to *sync.Mutex: a retry may arrive before its first attempt has ended
+	locks   sync.Map // replica.ShardID to *sync.Mutex: a retry may arrive before its first attempt has ended
 }
 
-// NewLanding returns a landing that serves until ctx ends.
-func NewLanding(ctx context.Context, into *store.Store, epoch uint64) *Landing {
-	return &Landing{ctx: ctx, store: into, epoch: epoch}
+// NewLoader returns a loader that serves until ctx ends.
+func NewLoader(ctx context.Context, into *store.Store, epoch uint64) *Loader {
+	return &Loader{ctx: ctx, store: into, epoch: epoch}
 }
 
 // Close waits for the requests, which end with the context, and closes the store.
-func (l *Landing) Close() error {
+func (l *Loader) Close() error {
 	l.loading.Lock()
 	return l.store.Close()
 }
@@ -44,7 +44,7 @@ func (l *Landing) Close() error {
 var errFormed = wire.Refuse(wire.CodeImpossible, "it is already part of a formed cluster")
 
 // Holds fails unless the store has a shard at this Raft index. At 0 the shard must be empty.
-func (l *Landing) Holds(id replica.ShardID, index uint64) error {
+func (l *Loader) Holds(id replica.ShardID, index uint64) error {
 	if !l.loading.TryRLock() {
 		return errFormed
 	}
@@ -56,7 +56,7 @@ func (l *Landing) Holds(id replica.ShardID, index uint64) error {
 	return err
 }
 
-func (l *Landing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var shard Shard
 	err := json.Unmarshal([]byte(r.URL.Query().Get("shard")), &shard)
 	switch {
@@ -73,14 +73,14 @@ func (l *Landing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	admin.Reply(w, struct{}{}, err)
 }
 
-func (l *Landing) load(w http.ResponseWriter, r *http.Request, shard Shard) error {
+func (l *Loader) load(w http.ResponseWriter, r *http.Request, shard Shard) error {
 	if !l.loading.TryRLock() {
 		return errFormed
 	}
 	defer l.loading.RUnlock()
-	turn, _ := l.turns.LoadOrStore(shard.ID, new(sync.Mutex))
-	turn.(*sync.Mutex).Lock()
-	defer turn.(*sync.Mutex).Unlock()
+	lock, _ := l.locks.LoadOrStore(shard.ID, new(sync.Mutex))
+	lock.(*sync.Mutex).Lock()
+	defer lock.(*sync.Mutex).Unlock()
 
 	control := http.NewResponseController(w)
 	defer context.AfterFunc(l.ctx, func() { _ = control.SetReadDeadline(time.Now()) })() // fails only on a closed connection

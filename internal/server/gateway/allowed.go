@@ -6,8 +6,8 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// checkStanding refuses a request whose store, or whose device, this cluster may not serve now.
-func (s *session) checkStanding(request *pb.SyncRequest) error {
+// checkAllowed refuses a request whose store, or whose device, this cluster may not serve now.
+func (s *session) checkAllowed(request *pb.SyncRequest) error {
 	c := s.cluster
 	// A restore keeps the cluster's id. This comes before the epoch, since a tablet that hears of a later one offers its edits again.
 	if request.Cluster != 0 && request.Cluster != clusterSum(s.cluster) {
