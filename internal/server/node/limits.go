@@ -12,8 +12,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/shirou/gopsutil/v4/mem"
-
-	"github.com/grouplog/grouplog/internal/control/cluster"
 )
 
 // The bounds of a node's memory budget.
@@ -79,19 +77,4 @@ func storeFiles() (int, error) {
 		return 0, fmt.Errorf("this process's limit of open files is %d, and a node needs %d, or 20,000 for a storm: raise it with `ulimit -n` or LimitNOFILE", limit.Cur, minOpenFiles)
 	}
 	return int(min(limit.Cur/4, 4000)), nil
-}
-
-// measureDisk reserves room for the writes that wait in memory, and for a compaction.
-func (n *Node) measureDisk() (cluster.Disk, error) {
-	usage, err := n.FS.GetDiskUsage(n.Dir)
-	return cluster.Disk{Free: usage.AvailBytes, Total: usage.TotalBytes, Reserve: min(usage.TotalBytes/4, uint64(n.Memory)/2+256<<20)}, err
-}
-
-// diskSpace measures afresh, since compactions can write faster than the disk is watched. A disk that cannot be measured limits nothing.
-func (n *Node) diskSpace() (free, reserve uint64) {
-	disk, err := n.measureDisk()
-	if err != nil {
-		return math.MaxInt64, 0
-	}
-	return disk.Free, disk.Reserve
 }

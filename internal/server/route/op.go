@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -119,32 +117,6 @@ func (r *Router) retry(ctx context.Context, try func() (again bool, err error)) 
 		case <-time.After(retryPause):
 		}
 	}
-}
-
-// choose returns the node to ask, or 0.
-func (r *Router) choose(id replica.ShardID, leader bool) peer.NodeID {
-	if leader {
-		node, _ := r.host.Leader(id)
-		return node
-	}
-	return r.anyHolder(id)
-}
-
-// anyHolder returns this node if it has a replica, or else another that does, or 0.
-func (r *Router) anyHolder(id replica.ShardID) peer.NodeID {
-	if r.host.Holds(id) {
-		return r.transport.Self()
-	}
-	if others := r.otherHolders(id); len(others) > 0 {
-		return others[rand.N(len(others))]
-	}
-	return 0
-}
-
-func (r *Router) otherHolders(id replica.ShardID) []peer.NodeID {
-	return slices.DeleteFunc(slices.Clone(r.cluster.Holders(id)), func(node peer.NodeID) bool {
-		return node == r.transport.Self() || !r.transport.Alive(node)
-	})
 }
 
 func (op *Op[Q, R]) runHere(ctx context.Context, id replica.ShardID, request Q) (reply R, err error) {

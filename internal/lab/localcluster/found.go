@@ -1,0 +1,84 @@
+package localcluster
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/control/placement"
+)
+
+// prepare loads the cluster's keys, or makes them.
+func (c *Cluster) prepare() (*cluster.Genesis, error) {
+	o := c.options
+	var err error
+	c.authority, err = pki.LoadAuthority(o.Dir)
+	if err == nil {
+		if err := c.reserveOldPorts(); err != nil || c.authority.Formed {
+			return nil, err
+		}
+		return c.genesis()
+	}
+	if !errors.Is(err, pki.ErrNoAuthority) {
+		return nil, err
+	}
+	if o.Backup != nil {
+		c.authority, err = o.Backup.NewAuthority(o.Dir, "", time.Now())
+	} else {
+		c.authority, err = pki.NewAuthority(o.Dir, cmp.Or(o.Epoch, 1), cmp.Or(o.Shards, placement.ShardsFor(o.Nodes)), []string{"localhost"})
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.authority.Copies, c.authority.DeadAfter = o.Copies, o.DeadAfter
+	storage := cmp.Or(o.Nodes, 3)
+	for i := range storage + o.Relays {
+		if _, err := c.enrol(i, i >= storage); err != nil {
+			return nil, err
+		}
+	}
+	genesis, err := c.genesis()
+	if err != nil {
+		return nil, err
+	}
+	return genesis, c.authority.Save()
+}
+
+func (c *Cluster) reserveOldPorts() (err error) {
+	if c.options.Relocate || c.options.Machines != nil {
+		return nil
+	}
+	for _, m := range c.authority.Members {
+		err = cmp.Or(err, c.ports.reserve(m.Address), c.ports.reserve(m.PeerAddress))
+	}
+	return err
+}
+
+func (c *Cluster) genesis() (*cluster.Genesis, error) {
+	if from := c.options.Backup; from != nil {
+		return from.Genesis(c.authority)
+	}
+	return cluster.NewGenesis(c.authority)
+}
+
+func (c *Cluster) enrol(i int, relay bool) (m pki.Member, err error) {
+	m = pki.Member{Relay: relay, Zone: c.options.Node(i).Zone}
+	if c.options.Machines != nil {
+		m.Address, m.PeerAddress = c.options.Machines.Addresses(int(c.authority.LastID) + 1)
+		return c.authority.Enrol(m)
+	}
+	for j, address := range []*string{&m.Address, &m.PeerAddress} {
+		if c.options.BasePort != 0 {
+			*address = loopback(c.options.BasePort + 2*int(c.authority.LastID) + j)
+			err = c.ports.reserve(*address)
+		} else {
+			*address, err = c.ports.Pick()
+		}
+		if err != nil {
+			return m, err
+		}
+	}
+	return c.authority.Enrol(m)
+}

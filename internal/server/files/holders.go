@@ -1,0 +1,99 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/replication/peer"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// quorum is how many nodes must have a file for any minority of a shard's copies to be lost without it.
+func quorum(view *placement.View) int { return view.Copies()/2 + 1 }
+
+func takesFiles(n placement.Node) bool { return n.State == placement.Active && !n.Relay }
+
+// candidates lists the live nodes that could take a further copy of a file, best first: this node if it is to be preferred,
+// then those in zones that have no copy, in an order that the hash fixes.
+func (s *Service) candidates(view *placement.View, hash string, holders []peer.NodeID, preferSelf bool) (order []peer.NodeID) {
+	zones := map[string]int{}
+	var rest []placement.Node
+	for _, n := range view.Nodes {
+		if slices.Contains(holders, n.ID) {
+			zones[n.Zone]++
+		} else if takesFiles(n) && s.alive(n.ID) {
+			rest = append(rest, n)
+		}
+	}
+	rank := func(n placement.Node) uint64 {
+		if preferSelf && n.ID == s.self() {
+			return 0
+		}
+		return xxhash.Sum64String(hash + strconv.FormatUint(uint64(n.ID), 10))
+	}
+	for len(rest) > 0 {
+		best := slices.MinFunc(rest, func(a, b placement.Node) int {
+			return cmp.Or(cmp.Compare(zones[a.Zone], zones[b.Zone]), cmp.Compare(rank(a), rank(b)))
+		})
+		zones[best.Zone]++
+		order, rest = append(order, best.ID), slices.DeleteFunc(rest, func(n placement.Node) bool { return n.ID == best.ID })
+	}
+	return order
+}
+
+// liveNodes lists every node within reach, this one included.
+func (s *Service) liveNodes() (nodes []peer.NodeID) {
+	for _, n := range s.cluster.View().Nodes {
+		if s.alive(n.ID) {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+// holding returns those of a file's holders that are within reach and have it.
+func (s *Service) holding(ctx context.Context, file *pb.StoredFile, check *pb.FileCheck) []peer.NodeID {
+	holders, _ := onEach(convert[peer.NodeID](file.Holders), func(node peer.NodeID) error {
+		if !s.alive(node) {
+			return peer.ErrUnreachable
+		}
+		reply, err := s.nodes.check(ctx, node, check)
+		if err == nil && !reply.Flags[0] {
+			return errNoCopy
+		}
+		return err
+	})
+	return holders
+}
+
+// spread has further nodes store a file from its source, until it has as many holders as it needs.
+// If that is an upload that this node has checked, it is given as own.
+func (s *Service) spread(ctx context.Context, p *pb.FilePart, source peer.NodeID, own *whole, holders []peer.NodeID) ([]peer.NodeID, error) {
+	view := s.cluster.View()
+	pull := &pb.FilePart{Hash: p.Hash, Size: p.Size, Uploader: p.Uploader, Source: uint64(source), Keep: true}
+	if own != nil {
+		pull.Lineage, pull.Crc = own.lineage, &own.crc
+	}
+	var failure error
+	for untried := s.candidates(view, p.Hash, holders, own != nil); len(holders) < quorum(view); {
+		n := min(quorum(view)-len(holders), len(untried))
+		if n == 0 {
+			return holders, errors.Join(fmt.Errorf("only %d of the %d nodes that must store the file could", len(holders), quorum(view)), failure)
+		}
+		stored, err := onEach(untried[:n], func(node peer.NodeID) error {
+			if node == source && own != nil {
+				return s.disk.store(p, *own)
+			}
+			return s.pullTo(ctx, node, pull)
+		})
+		holders, untried, failure = append(holders, stored...), untried[n:], cmp.Or(failure, err)
+	}
+	return holders, nil
+}

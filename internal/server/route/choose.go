@@ -1,0 +1,35 @@
+package route
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/replication/peer"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+)
+
+// choose returns the node to ask, or 0.
+func (r *Router) choose(id replica.ShardID, leader bool) peer.NodeID {
+	if leader {
+		node, _ := r.host.Leader(id)
+		return node
+	}
+	return r.anyHolder(id)
+}
+
+// anyHolder returns this node if it has a replica, or else another that does, or 0.
+func (r *Router) anyHolder(id replica.ShardID) peer.NodeID {
+	if r.host.Holds(id) {
+		return r.transport.Self()
+	}
+	if others := r.otherHolders(id); len(others) > 0 {
+		return others[rand.N(len(others))]
+	}
+	return 0
+}
+
+func (r *Router) otherHolders(id replica.ShardID) []peer.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.cluster.Holders(id)), func(node peer.NodeID) bool {
+		return node == r.transport.Self() || !r.transport.Alive(node)
+	})
+}
