@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -27,7 +28,7 @@ func (c *Cluster) announceMove(ctx context.Context) {
 	outdated := func(n placement.Node) bool {
 		return n.ID == self.ID && n.Moved < self.Moved && !slices.Equal(n.Addresses(), self.Addresses())
 	}
-	for announced := self.Moved == 0; !announced && sleep(ctx, retryEvery); {
+	for announced := self.Moved == 0; !announced && loops.Sleep(ctx, retryEvery); {
 		err := c.updateView(ctx, func(v *placement.View) error {
 			if at := slices.IndexFunc(v.Nodes, outdated); at >= 0 {
 				n := &v.Nodes[at]

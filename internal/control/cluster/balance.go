@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -59,7 +60,7 @@ func (c *Cluster) balance(ctx context.Context) {
 		if err := c.balanceRound(ctx, b); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot balance the cluster now", "error", err)
 		}
-		if !sleep(ctx, busyEvery) || !c.await(ctx, view, nil, balanceEvery) {
+		if !loops.Sleep(ctx, busyEvery) || !c.await(ctx, view, nil, balanceEvery) {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
@@ -39,7 +40,7 @@ func (c *Cluster) announceBusy(ctx context.Context) {
 	var share float64
 	var deprioritized []peer.NodeID
 	var told busyNote
-	for sleep(ctx, busyPeriod) {
+	for loops.Sleep(ctx, busyPeriod) {
 		share += latest * (min(c.config.Busy(), 1) - share)
 		c.busy.Store(c.self, busyNote{share, time.Now()})
 		if underPressure := c.underPressure(deprioritized); !slices.Equal(underPressure, deprioritized) {

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -213,19 +214,9 @@ func (c *Cluster) await(ctx context.Context, view *placement.View, replicas <-ch
 		case <-timeout:
 			return true
 		case <-replicas:
-			return sleep(ctx, retryEvery) // such changes come in bursts
+			return loops.Sleep(ctx, retryEvery) // such changes come in bursts
 		case <-changed:
 		}
 	}
 	return ctx.Err() == nil
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
@@ -42,7 +43,7 @@ func (c *Cluster) conditionOf(id peer.NodeID) (found condition) {
 }
 
 func (c *Cluster) repeatCondition(ctx context.Context) {
-	for sleep(ctx, conditionPeriod) {
+	for loops.Sleep(ctx, conditionPeriod) {
 		if c.conditionOf(c.self) != 0 {
 			c.tellCondition()
 		}

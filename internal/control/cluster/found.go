@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -123,7 +124,7 @@ func RetryUntilAnswered(ctx context.Context, m pki.Member, waiting func(pki.Memb
 			if stop := waiting(m, err); stop != nil {
 				return stop
 			}
-			if sleep(ctx, retryEvery) {
+			if loops.Sleep(ctx, retryEvery) {
 				continue
 			}
 		}

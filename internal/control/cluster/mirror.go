@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
@@ -103,7 +104,7 @@ func (c *Cluster) follow(ctx context.Context) error {
 			timeout = min(timeout+time.Second, 30*time.Second)
 		}
 		if this.err != nil {
-			sleep(ctx, retryEvery)
+			loops.Sleep(ctx, retryEvery)
 			continue
 		}
 		select {

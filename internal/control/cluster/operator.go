@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/placement"
 )
@@ -39,7 +40,7 @@ func Await(ctx context.Context, client *admin.Client, pending func(*Status) stri
 		for _, tell := range progress {
 			tell(reason)
 		}
-		if !sleep(ctx, wait) {
+		if !loops.Sleep(ctx, wait) {
 			return fmt.Errorf("%w while waiting: %s", ctx.Err(), reason)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -43,7 +44,7 @@ func (c *Cluster) reconcile(ctx context.Context) {
 					defer cancel()
 					if err := c.move(ctx, shard.Shard); err != nil && ctx.Err() == nil && !errors.Is(err, replica.ErrNotLeader) {
 						slog.Warn("cannot move a replica yet", "shard", shard.Shard, "error", err)
-						sleep(ctx, 2*time.Second)
+						loops.Sleep(ctx, 2*time.Second)
 					}
 				})
 			}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
@@ -148,7 +149,7 @@ func (c *Cluster) gather(ctx context.Context, view *placement.View) reports {
 	for until := time.Now().Add(handoverWait); ; {
 		seen := c.ask(ctx, view)
 		leaderless := slices.ContainsFunc(seen.leaders(view), func(s replica.ShardStatus) bool { return s.Leader == 0 })
-		if !leaderless || time.Now().After(until) || !sleep(ctx, retryEvery) {
+		if !leaderless || time.Now().After(until) || !loops.Sleep(ctx, retryEvery) {
 			return seen
 		}
 	}

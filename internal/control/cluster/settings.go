@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 )
@@ -154,7 +155,7 @@ func (c *Cluster) transact(ctx context.Context, decide func() (map[string][]byte
 		if accepted {
 			return c.Refresh(ctx)
 		}
-		sleep(ctx, rand.N(retryEvery))
+		loops.Sleep(ctx, rand.N(retryEvery))
 	}
 }
 
@@ -171,7 +172,7 @@ func (c *Cluster) propose(ctx context.Context, proposal change) (accepted bool, 
 			accepted, err = call[bool](attempt, c, leader, methodPropose, proposal)
 		}
 		cancel()
-		if err == nil || errors.Is(err, replica.ErrEntrySize) || !sleep(ctx, retryEvery) {
+		if err == nil || errors.Is(err, replica.ErrEntrySize) || !loops.Sleep(ctx, retryEvery) {
 			return accepted, err
 		}
 	}

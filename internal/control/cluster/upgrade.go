@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
@@ -56,7 +57,7 @@ func (r reports) notUpgraded(view *placement.View) (nodes []peer.NodeID) {
 // completeUpgrade raises the flag once every member reports this release. It runs on every node, since the meta shard's
 // leader may be the last to be upgraded, or unable to reach all.
 func (c *Cluster) completeUpgrade(ctx context.Context) {
-	for !c.Current() && sleep(ctx, pullEvery) {
+	for !c.Current() && loops.Sleep(ctx, pullEvery) {
 		view := c.View()
 		if len(view.Nodes) == 0 || slices.ContainsFunc(view.Nodes, func(n placement.Node) bool { return c.lacksFormat(n.ID, Format) }) {
 			continue

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -32,7 +33,7 @@ func (s *Shard) Apply(index uint64, data []byte) (accepted bool, err error) {
 		}
 	}
 	if counters.Horizon != s.counters.Horizon {
-		signal(s.store.wake)
+		loops.Signal(s.store.wake)
 	}
 	s.applied, s.counters, s.format = index, counters, format
 	if err = s.commitLocked(rows); err == nil && s.checkpointDueLocked() {
@@ -146,7 +147,7 @@ func (s *Shard) commitLocked(rows writes) error {
 			s.unsaved[t.Name] = t.resident
 			s.written[t.Name] += t.logBytes
 			for wake := range s.watchers[t.Name] {
-				signal(wake)
+				loops.Signal(wake)
 			}
 		}
 		if t.reweigh {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -108,7 +109,7 @@ func (s *Shard) compactSoon(at GroupKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.overgrown[at] = lastGrowth{urgent: true}
-	signal(s.store.wake)
+	loops.Signal(s.store.wake)
 }
 
 // compactOvergrown bounds the log that a leader must read to know a group's records.

@@ -210,10 +210,3 @@ func (s *Shard) Watch(name record.Table, wake chan<- struct{}) (stop func()) {
 		}
 	}
 }
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
 )
 
 // A raw value is runs of literal bytes, with matches in the model's dictionary between them.
@@ -38,7 +40,7 @@ func (m *Model) firstMatch(value []byte) (at, from, length int) {
 	// Every offset of the dictionary is indexed, so it is enough to try a few of the value's, and then look back.
 	for places := m.index.dictionary; places != nil && at+gram <= len(value); at += gram {
 		from = int(places[hashGram(value[at:])>>(64-dictionaryBits)])
-		length = commonPrefix(m.dictionary[from:], value[at:])
+		length = record.CommonPrefix(m.dictionary[from:], value[at:])
 		if length < gram {
 			continue
 		}
@@ -48,19 +50,6 @@ func (m *Model) firstMatch(value []byte) (at, from, length int) {
 		return at, from, length
 	}
 	return len(value), 0, 0
-}
-
-func commonPrefix(a, b []byte) (n int) {
-	size := min(len(a), len(b))
-	for ; n+8 <= size; n += 8 {
-		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
-			return n + bits.TrailingZeros64(differing)/8
-		}
-	}
-	for n < size && a[n] == b[n] {
-		n++
-	}
-	return n
 }
 
 func (e *encoder) raw(value []byte) {

@@ -124,7 +124,7 @@ func (a *Arena) Diff(b, next Body) Body {
 	}
 	for {
 		// Most fields are the same, and are passed a run at a time.
-		same, at := commonPrefix(b, next), 0
+		same, at := CommonPrefix(b, next), 0
 		for at < same {
 			_, _, end := next.fieldAt(at)
 			if end > same {
@@ -150,7 +150,8 @@ func (a *Arena) Diff(b, next Body) Body {
 	}
 }
 
-func commonPrefix(a, b []byte) (n int) {
+// CommonPrefix returns how many bytes two texts share at their start.
+func CommonPrefix(a, b []byte) (n int) {
 	size := min(len(a), len(b))
 	for ; n+8 <= size; n += 8 {
 		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {

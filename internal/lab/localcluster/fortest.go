@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -39,11 +38,8 @@ func ForTest(t testing.TB, options Options) *Cluster {
 			t.Error(err)
 		}
 		for i := range c.Size() {
-			log, _ := os.ReadFile(c.LogPath(i)) // logTail reports a log that cannot be read
-			for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE"} {
-				if at := bytes.Index(log, []byte(sign)); at >= 0 {
-					t.Errorf("node %s: %s", c.Name(i), log[at:min(len(log), at+4096)])
-				}
+			for _, report := range c.Panics(i) {
+				t.Errorf("node %s: %s", c.Name(i), report)
 			}
 			if t.Failed() {
 				t.Logf("the end of %s's log:\n%s", c.Name(i), c.logTail(i, 30))

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -260,6 +261,17 @@ func (c *Cluster) Crashed(i int) error {
 		return nil
 	}
 	return c.exitError(i, r.err)
+}
+
+// Panics returns the first report of each kind in node i's log, over all its starts: a panic, a fatal error or a data race.
+func (c *Cluster) Panics(i int) (reports []string) {
+	log, _ := os.ReadFile(c.LogPath(i)) // every node that has started has one
+	for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE"} {
+		if at := bytes.Index(log, []byte(sign)); at >= 0 {
+			reports = append(reports, string(log[at:min(len(log), at+4096)]))
+		}
+	}
+	return reports
 }
 
 func (c *Cluster) crashed() (err error) {

@@ -1,6 +1,10 @@
 package peer
 
-import "context"
+import (
+	"context"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
+)
 
 // A write never waits for the network: it joins the connection's backlog. So that a slow peer cannot
 // fill memory, calls and their replies first wait until the backlog is within the peer's share of Config.Backlog.
@@ -20,7 +24,7 @@ func (s *session) whenRoom(ctx context.Context, send func() error) error {
 	if err := s.await(ctx, s.bulkToken); err != nil {
 		return err
 	}
-	defer signal(s.bulkToken)
+	defer loops.Signal(s.bulkToken)
 	for !s.hasRoom() {
 		if err := s.await(ctx, s.sock.drained); err != nil {
 			return err

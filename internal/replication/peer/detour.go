@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 // When two nodes cannot reach each other, a third that reaches both passes their bytes on. The two run their usual TLS
@@ -129,7 +131,7 @@ func (l *link) serveTunnel(c *conn, target string) {
 
 // leaveDetour replaces a session that goes through a third node, once the direct link is good again.
 func (l *link) leaveDetour(s *session) {
-	for sleep(s.ctx, probeEvery) {
+	for loops.Sleep(s.ctx, probeEvery) {
 		if l.wasSlow() || l.probe(s.ctx) != nil {
 			continue
 		}
@@ -151,13 +153,4 @@ func (l *link) probe(ctx context.Context) error {
 	}
 	_, err = c.expect(frameError) // no node has that method, and each says so once it has the whole request
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 const (
@@ -69,7 +71,7 @@ func (l *link) address() string {
 
 func (l *link) keep() {
 	if !l.kept.Load() && !l.kept.Swap(true) {
-		signal(l.kick)
+		loops.Signal(l.kick)
 	}
 }
 
@@ -83,7 +85,7 @@ func (l *link) await(ctx context.Context) (*session, error) {
 	settled, failure := l.settled, l.failure
 	l.mu.Unlock()
 	if l.current.Load() == nil && !isSilence(failure) {
-		signal(l.kick)
+		loops.Signal(l.kick)
 		select {
 		case <-settled:
 		case <-time.After(dialWait):
@@ -168,7 +170,7 @@ func (l *link) dialSession() {
 		}
 	})
 	for pause, more := detourAfter, true; more; pause = maxRedial {
-		more = sleep(dialing, pause)
+		more = loops.Sleep(dialing, pause)
 		if ctx.Err() != nil || l.current.Load() != nil || !t.cfg.NoDetours && l.tryDetour(ctx) {
 			return
 		}
@@ -245,7 +247,7 @@ func (l *link) serve(s *session) {
 	l.mu.Unlock()
 	l.current.Store(nil)
 	t.notify(l.node, false)
-	signal(l.kick)
+	loops.Signal(l.kick)
 	if t.ctx.Err() == nil {
 		t.cfg.Logger.Info("lost the connection to peer", "peer", l.node, "error", why)
 	}

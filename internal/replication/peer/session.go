@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 // session is one kept connection to a peer. Calls and streams to that peer end with it.
@@ -31,7 +33,7 @@ func newSession(l *link, c *conn) *session {
 		waiting:   map[uint64]chan frame{},
 		running:   map[uint64]context.CancelFunc{},
 	}
-	signal(s.bulkToken)
+	loops.Signal(s.bulkToken)
 	return s
 }
 

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 const (
@@ -98,7 +100,7 @@ func (s *socket) flushLocked() error {
 		return errBacklog
 	}
 	s.backlog = append(s.backlog, append([]byte(nil), rest...))
-	signal(s.wake)
+	loops.Signal(s.wake)
 	return nil
 }
 
@@ -133,13 +135,6 @@ func (s *socket) drain(done <-chan struct{}) error {
 		s.backlog = s.backlog[count:]
 		s.mu.Unlock()
 		s.queued.Add(-n)
-		signal(s.drained)
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+		loops.Signal(s.drained)
 	}
 }

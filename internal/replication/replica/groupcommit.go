@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 const (
@@ -143,7 +145,7 @@ func (h *Host) schedule() bool {
 	eager := !p.busy(h.now) || !h.now.Before(next) || w.bytes >= eagerBytes || p.hot
 	switch {
 	case eager && w.needed:
-		signal(w.wake)
+		loops.Signal(w.wake)
 	case eager:
 	case !p.armed && !writing && (w.needed || !flush):
 		p.armed = true
@@ -157,11 +159,4 @@ func (h *Host) schedule() bool {
 	}
 	h.startRounds()
 	return h.framesDue()
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/data/costmodel"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
@@ -160,11 +161,11 @@ func (s *Service) Observe(request *pb.TableRequest, bytes uint64) {
 
 // Run gathers samples and regroups until ctx ends. Its three timers are all that the service costs while nothing happens.
 func (s *Service) Run(ctx context.Context) {
-	var loops sync.WaitGroup
-	loops.Go(func() { repeat(ctx, gatherEvery, s.batchDue, s.gather) })
-	loops.Go(func() { repeat(ctx, roundEvery, nil, s.keepLimits) })
-	loops.Go(func() { repeat(ctx, roundEvery, nil, sparingly(s.followNeeds)) })
-	loops.Wait()
+	var running sync.WaitGroup
+	running.Go(func() { loops.Every(ctx, gatherEvery, s.batchDue, s.gather) })
+	running.Go(func() { loops.Every(ctx, roundEvery, nil, s.keepLimits) })
+	running.Go(func() { loops.Every(ctx, roundEvery, nil, sparingly(s.followNeeds)) })
+	running.Wait()
 	// A node that is stopped has given its shards away by now. Their samples follow, so that upgrades do not lose them.
 	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
@@ -182,20 +183,6 @@ func sparingly(round func(context.Context)) func(context.Context) {
 			case <-time.After(9 * took):
 			}
 		}
-	}
-}
-
-func repeat(ctx context.Context, period time.Duration, sooner <-chan struct{}, do func(context.Context)) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		case <-sooner:
-		}
-		do(ctx)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -108,17 +109,10 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) every(ctx context.Context, period time.Duration, warning string, work func(Policy) error) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	loops.Every(ctx, period, nil, func(ctx context.Context) {
 		// Before the settings have arrived, the default might trim what the operator wants kept.
 		if !s.cluster.Verifier().Current() {
-			continue
+			return
 		}
 		policy, err := s.Policy()
 		if err == nil {
@@ -127,7 +121,7 @@ func (s *Service) every(ctx context.Context, period time.Duration, warning strin
 		if err != nil && ctx.Err() == nil {
 			slog.Warn(warning, "cause", err)
 		}
-	}
+	})
 }
 
 // eachLed visits the shards that this node leads. One's failure does not stop the others.
