@@ -69,7 +69,8 @@ func verifyBackupCommand() *cobra.Command {
 				return err
 			}
 			if quick {
-				if err = b.Check(cmd.Context()); err == nil {
+				err = b.Check(cmd.Context())
+				if err == nil {
 					say(cmd, "Every checksum matches in %s.", describeBackup(b))
 				}
 				return err

@@ -32,7 +32,8 @@ With an empty data folder the node waits for "grouplog init", or rejoins its clu
 It never forms a cluster. SIGTERM makes it hand over leadership and stop.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if err = setLogger(logFormat, logLevel); err != nil {
+			err = setLogger(logFormat, logLevel)
+			if err != nil {
 				return err
 			}
 			config.Memory, err = setMemory(memory)

@@ -58,7 +58,8 @@ func register(o object) Handle {
 
 // Release frees an object, and so cancels the methods that were given it as their canceller. It does not wait, and ignores a handle that is gone.
 func Release(handle Handle) {
-	if o, ok := objects.LoadAndDelete(handle); ok {
+	o, ok := objects.LoadAndDelete(handle)
+	if ok {
 		o.(object).release()
 	}
 }

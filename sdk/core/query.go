@@ -81,7 +81,8 @@ func (c *cursor) page(size int) Reply {
 			break
 		}
 		var err error
-		if out, err = c.appendRow(out); err != nil {
+		out, err = c.appendRow(out)
+		if err != nil {
 			return failure(errors.Join(err, c.Close()))
 		}
 		out = append(out, ',')
@@ -194,7 +195,8 @@ func (t *tablet) watchQuery(_ context.Context, q queryRequest) Reply {
 	s.next = func() Reply {
 		for {
 			if !stale {
-				if _, open := <-changed; !open {
+				_, open := <-changed
+				if !open {
 					<-s.life.Done()
 					return t.ended()
 				}

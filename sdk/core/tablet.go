@@ -72,13 +72,15 @@ func (r openRequest) config(ctx context.Context) (config client.Config, token st
 		return config, "", invalid("the store needs a path")
 	}
 	if r.Profile != "" {
-		if config, err = client.LoadProfile(r.Profile); err != nil {
+		config, err = client.LoadProfile(r.Profile)
+		if err != nil {
 			return config, "", err
 		}
 		token, _ = config.Token(ctx, false) // the profile need not have one
 	}
 	if r.Profile == "" || r.CA != "" {
-		if config.TLS, err = client.Trust(r.CA); err != nil {
+		config.TLS, err = client.Trust(r.CA)
+		if err != nil {
 			return config, "", invalid("%v", err)
 		}
 	}
@@ -87,7 +89,8 @@ func (r openRequest) config(ctx context.Context) (config client.Config, token st
 	}
 	if r.Key != nil {
 		// An empty key is what a failed look-up leaves, and would mean no encryption.
-		if config.Key = *r.Key; len(config.Key) != 32 {
+		config.Key = *r.Key
+		if len(config.Key) != 32 {
 			return config, "", invalid("the key has %d bytes, and must have 32", len(config.Key))
 		}
 	}
@@ -107,7 +110,8 @@ func open(ctx context.Context, r openRequest) Reply {
 	close(t.lastWrite)
 	t.tokens = tokens{current: token, refreshes: r.Refreshes, requests: make(chan int64, 1)}
 	config.Token, config.Progress, config.Files.Progress = t.tokens.get, t.progress.send, t.files.send
-	if t.Client, err = client.Open(r.Path, config); err != nil {
+	t.Client, err = client.Open(r.Path, config)
+	if err != nil {
 		return failure(err)
 	}
 	t.open, t.end = context.WithCancel(context.Background())

@@ -158,7 +158,8 @@ func (b *batches) send(ctx context.Context) error {
 			puts, size = puts[n:], size-len(content)
 			upload := wire.Pack(next.table.Region, []string{next.table.Type}, content)
 			err := b.sender.SendUpload(upload, func(r *pb.Receipt) error { return b.acknowledged(next, origins, r) })
-			if err = cmp.Or(err, ctx.Err()); err != nil {
+			err = cmp.Or(err, ctx.Err())
+			if err != nil {
 				return err
 			}
 		}

@@ -97,7 +97,8 @@ func middleOf(geometry []byte) (at point, known bool, err error) {
 		plain.add(point{latitude, longitude})
 		eastward.add(point{latitude, math.Mod(longitude+360, 360)})
 	})
-	if err = cmp.Or(err, plain.low.check(), plain.high.check()); err != nil {
+	err = cmp.Or(err, plain.low.check(), plain.high.check())
+	if err != nil {
 		return at, false, err
 	}
 	// Only a box round the whole world has all its positions on that meridian.

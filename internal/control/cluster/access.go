@@ -82,7 +82,8 @@ func (c *Cluster) readAccess() (settings accessSettings, err error) {
 // adoptAccess hands the mirror's keys and revocations to the verifier.
 func (c *Cluster) adoptAccess(ctx context.Context) {
 	settings, err := c.readAccess()
-	if err = errors.Join(err, c.access.useProvider(ctx, settings.Provider, filepath.Join(c.config.Dir, "provider-keys.json"))); err != nil {
+	err = errors.Join(err, c.access.useProvider(ctx, settings.Provider, filepath.Join(c.config.Dir, "provider-keys.json")))
+	if err != nil {
 		slog.Error("cannot use the access settings", "error", err)
 	}
 	marked := func(prefix string) func(string) bool {

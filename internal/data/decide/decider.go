@@ -114,7 +114,8 @@ func (d *Decider) Do(ctx context.Context, work Job) error {
 	}
 	d.mu.Unlock()
 	for {
-		if err := <-j.done; err != errYourTurn {
+		err := <-j.done
+		if err != errYourTurn {
 			return err
 		}
 		d.runBatch()

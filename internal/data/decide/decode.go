@@ -12,7 +12,7 @@ import (
 // Upload is a submission that has been decoded and checked, which needs no state and so is done outside the decider.
 type Upload struct {
 	*pb.Submission
-	// Expires says that the writer stands for an idempotency key, whose mark its caller will delete.
+	// Expires says that the writer stands for an idempotency key, whose watermark its caller will delete.
 	Expires bool
 	// Reviewed says that the edits come from the list of refused ones, and must not be listed again.
 	Reviewed bool

@@ -95,7 +95,7 @@ func newImprint(row record.Body, place *string, last *imprint) *imprint {
 	return p
 }
 
-// row returns the entries without their marks.
+// row returns the entries without their notWritten bits.
 func (p *imprint) row() []byte {
 	row := slices.Clone(p.entries)
 	for e := range slices.Chunk(row, entrySize) {

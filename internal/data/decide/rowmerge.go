@@ -27,9 +27,9 @@ type rowMerge struct {
 type entrySet []uint64
 
 func (e entry) number() uint64 {
-	mark := uint64(e[0] >> 7)
+	unwritten := uint64(e[0] >> 7)
 	e[0] &^= notWritten
-	return (uint64(binary.BigEndian.Uint32(e[:]))<<16|uint64(binary.BigEndian.Uint16(e[4:])))<<1 | mark
+	return (uint64(binary.BigEndian.Uint32(e[:]))<<16|uint64(binary.BigEndian.Uint16(e[4:])))<<1 | unwritten
 }
 
 func (s entrySet) find(e entry) (written, found bool) {

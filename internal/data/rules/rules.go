@@ -88,7 +88,8 @@ func (r Rule) validate() error {
 
 func compile(rule Rule) (c compiled, _ error) {
 	env, err := environment()
-	if err = errors.Join(err, rule.validate()); err != nil {
+	err = errors.Join(err, rule.validate())
+	if err != nil {
 		return c, err
 	}
 	tree, issues := env.Compile(rule.Check)

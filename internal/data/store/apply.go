@@ -36,7 +36,8 @@ func (s *Shard) Apply(index uint64, data []byte) (accepted bool, err error) {
 		loops.Signal(s.store.wake)
 	}
 	s.applied, s.counters, s.format = index, counters, format
-	if err = s.commitLocked(rows); err == nil && s.checkpointDueLocked() {
+	err = s.commitLocked(rows)
+	if err == nil && s.checkpointDueLocked() {
 		err = s.checkpointLocked()
 	}
 	if err != nil {

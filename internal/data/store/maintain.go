@@ -79,8 +79,9 @@ func (s *Store) maintain(ctx context.Context, workers int, quiet time.Duration) 
 			return errors.Join(failures...)
 		})
 	}
-	if err := work.Wait(); err != nil || !overtaken.Load() {
-		return err
+	failure := work.Wait()
+	if failure != nil || !overtaken.Load() {
+		return failure
 	}
 	return ErrGone
 }
@@ -161,7 +162,8 @@ func (s *Shard) compactOvergrown(ctx context.Context, quiet time.Duration) error
 
 func (s *Shard) group(ctx context.Context, at GroupKey) (*Table, *Group, error) {
 	t, _, err := s.Table(at.Table)
-	if err = errors.Join(err, ctx.Err()); err != nil {
+	err = errors.Join(err, ctx.Err())
+	if err != nil {
 		return nil, nil, err
 	}
 	if g := t.Group(at.Group); g != nil {

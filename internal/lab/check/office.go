@@ -56,7 +56,8 @@ func (w *Workload) office(ctx context.Context, address string, call officeCall) 
 		return w.history.refusal(address, call.who, response.StatusCode, text, call.final)
 	}
 	if call.out != nil {
-		if err = json.Unmarshal(text, call.out); err != nil {
+		err = json.Unmarshal(text, call.out)
+		if err != nil {
 			w.Violate(Whole, "%s answered %s %s with JSON that makes no sense: %v", address, call.method, call.path, err)
 		}
 	}

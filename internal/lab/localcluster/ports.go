@@ -43,7 +43,8 @@ func (p *Ports) reserve(address string) error {
 func (p *Ports) Pick() (address string, err error) {
 	for range 100 {
 		address = loopback(firstPort + rand.N(lastPort-firstPort))
-		if err = p.reserve(address); err == nil {
+		err = p.reserve(address)
+		if err == nil {
 			break
 		}
 	}

@@ -243,7 +243,8 @@ func (k *keeper) apply(c change) error {
 		k.down--
 		if k.down == 0 {
 			k.logf("restarting server %d", k.number)
-			if err = k.Start(); err == nil && k.paused > 0 {
+			err = k.Start()
+			if err == nil && k.paused > 0 {
 				err = k.Pause()
 			}
 		}

@@ -90,7 +90,8 @@ func (c *conn) writeLocked(f frame) error {
 	if err == nil && inline < len(f.body) {
 		_, err = c.tls.Write(f.body[inline:])
 	}
-	if err = errors.Join(err, c.sock.uncork()); err != nil {
+	err = errors.Join(err, c.sock.uncork())
+	if err != nil {
 		c.close(err)
 		return fmt.Errorf("%w: %w", ErrBroken, err)
 	}

@@ -55,7 +55,8 @@ func (l *link) dial(ctx, parent context.Context, purpose string, via NodeID) (*c
 	if via == 0 { // or else the peer would complete the address with the third node's host
 		body = append(body, t.cfg.Listener.Addr().String()...)
 	}
-	if err = c.tls.Handshake(); err == nil {
+	err = c.tls.Handshake()
+	if err == nil {
 		err = t.verify(l.node, c)
 	}
 	if purpose == purposeLink {

@@ -91,7 +91,8 @@ func persist(ctx context.Context, try func() error) (err error) {
 			return cmp.Or(err, context.Cause(ctx))
 		case <-time.After(time.Duration(i) * time.Second):
 		}
-		if err = try(); err == nil || isLocal(err) || admin.Code(err) == wire.CodeNotFound || admin.Code(err) == wire.CodeMalformed {
+		err = try()
+		if err == nil || isLocal(err) || admin.Code(err) == wire.CodeNotFound || admin.Code(err) == wire.CodeMalformed {
 			break
 		}
 	}
@@ -200,7 +201,8 @@ func (t *taker) copyFile(ctx context.Context, e files.Entry, path string, rechec
 	}
 	paced := writerFunc(func(p []byte) (int, error) { return len(p), limit.WaitN(ctx, len(p)) })
 	_, err = io.Copy(io.MultiWriter(file, paced), checked(ctx, watched(response.Body), File{e.Size, e.Hash}))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
 		_ = os.Remove(path)
 	}
 	return err

@@ -86,7 +86,8 @@ func (l *Loader) load(w http.ResponseWriter, r *http.Request, shard Shard) error
 	defer context.AfterFunc(l.ctx, func() { _ = control.SetReadDeadline(time.Now()) })() // fails only on a closed connection
 	var broken error
 	_, err := install(l.ctx, l.store, shard, readerFunc(func(p []byte) (n int, err error) {
-		if err = control.SetReadDeadline(time.Now().Add(silence)); err == nil {
+		err = control.SetReadDeadline(time.Now().Add(silence))
+		if err == nil {
 			n, err = r.Body.Read(p)
 		}
 		if !errors.Is(err, io.EOF) {

@@ -132,7 +132,8 @@ func verifyTable(ctx context.Context, shard *store.Shard, name record.Table, fou
 			digest, records = digest+r.Hash(), records+1
 			return nil
 		})
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		err = errors.Join(err, ctx.Err())
+		if err != nil {
 			return err
 		}
 		if digest != g.Digest || records != g.Records {

@@ -30,7 +30,8 @@ func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 				err = errors.Join(err, s.collectIfDue(ctx, id, settings))
 			}
 		}
-		if err = errors.Join(err, s.sweep(ctx)); err != nil && ctx.Err() == nil {
+		err = errors.Join(err, s.sweep(ctx))
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("could not collect unused attachments, and will try again", "cause", err)
 		}
 		swept = time.Now()

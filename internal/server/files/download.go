@@ -45,9 +45,10 @@ func (s *Service) serveDownload(w http.ResponseWriter, r *http.Request, grant *a
 		found, err = s.find(ctx, use.Hash, &pb.FileQuery{Region: use.Region, Type: use.Type, Id: use.Id})
 		return err
 	})
-	switch err := asking.Wait(); {
-	case err != nil:
+	if err := asking.Wait(); err != nil {
 		return err
+	}
+	switch {
 	case !named.Flags[0]:
 		return wire.Refuse(wire.CodeNotFound, "record %q does not name this file", use.Id)
 	case !found.Counts || found.File == nil: // the same words for both, or they would tell whether somebody else has the file

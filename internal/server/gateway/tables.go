@@ -83,7 +83,8 @@ func (s *session) planAhead(ctx context.Context, runs []tableRun, onlyChanges bo
 			if run.ahead == nil {
 				continue
 			}
-			if p := <-run.ahead; p.err == nil {
+			p := <-run.ahead
+			if p.err == nil {
 				_ = p.answer.Close() // it has only been read
 			}
 		}

@@ -52,7 +52,8 @@ func (n *Node) awaitCluster(ctx context.Context, front *front, peers net.Listene
 		if _, err := n.FS.Stat(n.raftDir()); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := n.awaitCommit(ctx, front, peers, &state); err != nil || ctx.Err() != nil {
+		err := n.awaitCommit(ctx, front, peers, &state)
+		if err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -125,7 +126,8 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 	front.route(nil, routes, func() cluster.Health { return cluster.Health{Faults: []string{reason}} })
 	n.Logger.Info(reason)
 
-	if err := n.awaitPeer(waiting, begin, peers.(interruptible)); err != nil || ctx.Err() != nil {
+	err = n.awaitPeer(waiting, begin, peers.(interruptible))
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
 	mu.Lock()

@@ -173,7 +173,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	n.Logger.Info("starting", "version", Version(), "cluster", n.keyring.Identity().Cluster.ID, "address", self.Address, "data", n.Dir, "memory", n.Memory)
 
-	if err := n.awaitCluster(ctx, front, peers); err != nil || ctx.Err() != nil {
+	err = n.awaitCluster(ctx, front, peers)
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
 	if err := n.assemble(peers); err != nil {

@@ -69,7 +69,8 @@ var errLargeRecord = wire.Refuse(wire.CodeTooLarge, "the record is larger than i
 
 func (s *Server) getRecord(ctx context.Context, r *request) (any, error) {
 	t, err := r.readableTable()
-	if err = cmp.Or(err, checkName("id", r.PathValue("id"))); err != nil {
+	err = cmp.Or(err, checkName("id", r.PathValue("id")))
+	if err != nil {
 		return nil, err
 	}
 	found, err := s.readRecord(ctx, r, s.router.ShardOf(t.Region), recordQuery{Table: t, ID: r.PathValue("id"), Small: true})

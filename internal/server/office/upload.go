@@ -77,7 +77,8 @@ func (s *Server) moveRecord(ctx context.Context, r *request) (any, error) {
 // submitOne makes an upload of an edit to the record in the path. The edit's failure is the request's.
 func (s *Server) submitOne(ctx context.Context, r *request, e Edit) (*Receipt, error) {
 	t, err := r.table("write", r.grant.CanWrite)
-	if err = cmp.Or(err, e.readConditions(r.Header)); err != nil {
+	err = cmp.Or(err, e.readConditions(r.Header))
+	if err != nil {
 		return nil, err
 	}
 	e.Type, e.ID = t.Type, r.PathValue("id")

@@ -141,7 +141,8 @@ func (s *Service) look(ctx context.Context, names []record.Table, how depth) {
 			return err
 		})
 	}
-	if err := looking.Wait(); err != nil && ctx.Err() != context.Canceled {
+	err := looking.Wait()
+	if err != nil && ctx.Err() != context.Canceled {
 		slog.Warn("regrouping failed, and will be tried again", "cause", err)
 	}
 }

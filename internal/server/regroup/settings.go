@@ -34,7 +34,8 @@ func pinsKey(name record.Table) string {
 
 func decodeSetting[T any](key string, stored []byte) (value T, err error) {
 	if stored != nil {
-		if err = json.Unmarshal(stored, &value); err != nil {
+		err = json.Unmarshal(stored, &value)
+		if err != nil {
 			err = fmt.Errorf("read setting %s: %w", key, err)
 		}
 	}

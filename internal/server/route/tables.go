@@ -51,7 +51,8 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) 
 		case 0:
 			err = errElsewhere
 		case r.transport.Self():
-			if err = r.barrier(ctx, id); err == nil {
+			err = r.barrier(ctx, id)
+			if err == nil {
 				answer, err = r.plan(ctx, call)
 			}
 		default:

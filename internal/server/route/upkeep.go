@@ -84,7 +84,8 @@ func (r *Router) keepUp(ctx context.Context, local *Local, moves []*pb.Move, con
 			return local.Do(bounded, decide.Job{Alone: true, Decide: (*decide.Batch).ConvertReceipts})
 		})
 	}
-	if err := work.Wait(); err != nil && ctx.Err() == nil {
+	err := work.Wait()
+	if err != nil && ctx.Err() == nil {
 		slog.Warn("could not end a move or convert receipts, and will try again", "shard", local.ID(), "cause", err)
 	}
 }

@@ -226,7 +226,8 @@ func (r *run) loop(ctx context.Context) error {
 func (r *run) endIfDone(ctx context.Context) (bool, error) {
 	more, err := r.unfinished(ctx)
 	for err == nil && !more && !r.live && r.transfers.done != nil {
-		if err = r.awaitTransfer(ctx); err == nil {
+		err = r.awaitTransfer(ctx)
+		if err == nil {
 			more, err = r.unfinished(ctx)
 		}
 	}

@@ -36,7 +36,8 @@ func main() {
 			log.Fatal(err)
 		}
 		result, err := a.run(context.Background(), c)
-		if err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(map[string]any{"ok": result})); err != nil {
+		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(map[string]any{"ok": result}))
+		if err != nil {
 			log.Fatal(err)
 		}
 	}

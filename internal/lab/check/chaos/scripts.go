@@ -71,7 +71,8 @@ func replace(dead bool) func(context.Context, *run, injection) error {
 			killed <- kill(ctx, blow{seat: bystander, hold: func() { pause(ctx, in.hold/2) }})
 		}()
 		err = r.await(ctx, "a node should have been removed", func(ctx context.Context) error { return r.remove(ctx, leaving.String()) })
-		if err = errors.Join(err, <-killed); err != nil {
+		err = errors.Join(err, <-killed)
+		if err != nil {
 			return err
 		}
 		left := leaving.node
@@ -94,7 +95,8 @@ func (r *run) add(ctx context.Context, relay bool) (int, error) {
 	// As an operator would, ask again after a transient fault.
 	for err != nil && ctx.Err() == nil {
 		pause(ctx, 100*time.Millisecond)
-		if err = r.cluster.Admin().Call(ctx, http.MethodPost, "/admin/v1/nodes/add", r.cluster.Member(node), nil); err == nil {
+		err = r.cluster.Admin().Call(ctx, http.MethodPost, "/admin/v1/nodes/add", r.cluster.Member(node), nil)
+		if err == nil {
 			err = cluster.Await(ctx, r.cluster.Admin(), cluster.Joined(r.cluster.Name(node)))
 		}
 	}
@@ -107,7 +109,8 @@ func (r *run) remove(ctx context.Context, name string) (err error) {
 		return r.cluster.Admin().Call(ctx, http.MethodPost, "/admin/v1/nodes/"+step, cluster.NodeRequest{Name: name}, nil)
 	}
 	for ; ctx.Err() == nil; pause(ctx, 200*time.Millisecond) {
-		if err = call("drain"); err == nil {
+		err = call("drain")
+		if err == nil {
 			err = call("remove")
 		}
 		// "No such node" means that an earlier attempt got through.

@@ -124,7 +124,8 @@ func startNodes(dir string) (processes []process, err error) {
 			return nil, err
 		}
 		socket, err := listener.File()
-		if err = errors.Join(err, listener.Close()); err != nil {
+		err = errors.Join(err, listener.Close())
+		if err != nil {
 			return nil, err
 		}
 		sockets, list = append(sockets, socket), append(list, listener.Addr().String())

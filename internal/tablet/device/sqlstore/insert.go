@@ -76,7 +76,8 @@ func (a *applier) load(keys record.Range, snapshot []byte) (digest uint64, err e
 			}
 		}()
 		for records := range chunks {
-			if err = a.insert(keys, records); err != nil {
+			err = a.insert(keys, records)
+			if err != nil {
 				return
 			}
 		}

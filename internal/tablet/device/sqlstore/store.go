@@ -289,7 +289,8 @@ func (s *Store) closeFile() (err error) {
 	if s.conn == nil {
 		return nil
 	}
-	if err = s.disconnect(); err == nil {
+	err = s.disconnect()
+	if err == nil {
 		s.saveHealth()
 	}
 	return err
