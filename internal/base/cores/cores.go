@@ -8,6 +8,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // All is how many cores the process may use. Size parallel work by it: runtime.GOMAXPROCS says only how many are in use now.
@@ -29,19 +31,19 @@ const (
 func Govern(ctx context.Context, used func() time.Duration, alone func(until time.Time)) {
 	defer runtime.GOMAXPROCS(All)
 	g := governor{all: All, inUse: All}
-	for before, usedBefore := time.Now(), used(); ; {
+	for before, usedBefore := clock.Now(), used(); ; {
 		end := before.Add(period)
 		if g.inUse == 1 {
 			alone(end)
 		}
 		select {
-		case <-time.After(time.Until(end)):
+		case <-time.After(clock.Until(end)):
 		case <-ctx.Done():
 			return
 		}
-		now, usedNow, inUse := time.Now(), used(), g.inUse
+		now, usedNow, inUse := clock.Now(), used(), g.inUse
 		runtime.Gosched()
-		g.observe(float64(usedNow-usedBefore)/float64(now.Sub(before)), time.Since(now), gateFilled.Swap(false))
+		g.observe(float64(usedNow-usedBefore)/float64(now.Sub(before)), clock.Since(now), gateFilled.Swap(false))
 		if g.inUse != inUse {
 			runtime.GOMAXPROCS(g.inUse)
 		}

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // nap is how long events gather. Each of a request's few hops waits half of it on average.
@@ -17,7 +19,7 @@ const nap = 5 * time.Millisecond
 func BatchEvents(until time.Time) {
 	ready := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	length := unix.NsecToTimespec(int64(nap))
-	for time.Until(until) > 0 {
+	for clock.Until(until) > 0 {
 		metrics.Read(ready)
 		if ready[0].Value.Uint64() > 0 {
 			runtime.Gosched()

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // AuditFile is the audit log's name in a data folder.
@@ -43,7 +45,7 @@ type Audit struct {
 func (a *Audit) ShareWith(share func(AuditEntry)) { a.share.Store(&share) }
 
 func (a *Audit) record(entry AuditEntry) {
-	entry.Time, entry.Node = time.Now().UTC(), a.Node
+	entry.Time, entry.Node = clock.Now().UTC(), a.Node
 	slog.Info("operator action", "from", entry.From, "action", entry.Action, "request", entry.Request, "status", entry.Status)
 	if err := a.Append(entry); err != nil {
 		slog.Error("cannot write the audit log", "error", err)

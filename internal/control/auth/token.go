@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // Limits on what a token holds.
@@ -51,7 +53,7 @@ func (k Key) Issue(c Claims) (string, error) {
 	if c.Lifetime == 0 {
 		c.Lifetime = DefaultLifetime
 	}
-	body := jwt.MapClaims{"sub": cmp.Or(c.User, c.Device), "exp": time.Now().Add(c.Lifetime).Unix()}
+	body := jwt.MapClaims{"sub": cmp.Or(c.User, c.Device), "exp": clock.Now().Add(c.Lifetime).Unix()}
 	if body["sub"] != c.Device {
 		body["device"] = c.Device
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // Verify's errors. Match them with errors.Is.
@@ -122,13 +124,13 @@ func (v *Verifier) Confirm(at time.Time) {
 	if v.stale != nil {
 		v.stale.Stop()
 	}
-	v.stale = time.AfterFunc(time.Until(until), v.checkWatches)
+	v.stale = time.AfterFunc(clock.Until(until), v.checkWatches)
 }
 
 // Current reports whether the policy is recent enough to give verdicts.
 func (v *Verifier) Current() bool {
 	until := v.until.Load()
-	return until == nil || time.Now().Before(*until)
+	return until == nil || clock.Now().Before(*until)
 }
 
 // Revokes reports whether a device or user is revoked, as far as this node has heard.
@@ -218,7 +220,7 @@ func (v *Verifier) read(token string) (*Grant, error) {
 	}
 	// Expiry comes first: after weeks offline a token's key may be retired too, and either way the device needs a new token.
 	expires, _ := body.GetExpirationTime() // the validator reports a bad one
-	if expires != nil && !time.Now().Before(expires.Time) {
+	if expires != nil && !clock.Now().Before(expires.Time) {
 		return nil, ErrExpired
 	}
 	by, err := v.checkSignature(parsed, body)

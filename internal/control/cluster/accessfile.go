@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/pki"
 )
@@ -65,7 +66,7 @@ func (c *Cluster) saveAccess(ctx context.Context) {
 		if changes == 0 || changes == savedChanges && generation == savedGeneration {
 			continue
 		}
-		state := AccessState{Cluster: c.Charter(), Time: time.Now().UTC(), Generation: generation}
+		state := AccessState{Cluster: c.Charter(), Time: clock.Now().UTC(), Generation: generation}
 		state.Settings, state.Index = c.AllSettings()
 		maps.DeleteFunc(state.Settings, func(key string, _ []byte) bool { return !governsAccess(key) })
 		if err := jsonfile.Write(c.config.AccessPath, accessFileFormat, state); err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
@@ -76,7 +77,7 @@ func newBalancer(shards int, probation time.Duration) *balancer {
 func (c *Cluster) balanceRound(ctx context.Context, b *balancer) error {
 	view := c.View()
 	seen := c.gather(ctx, view)
-	now := time.Now()
+	now := clock.Now()
 	led := seen.leaders(view)
 	b.observe(view, seen, led, now)
 	if err := c.updateView(ctx, func(v *placement.View) error {
@@ -200,7 +201,7 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 	moves := b.leaderMoves(view, seen, leaders, func(shard int, id peer.NodeID) bool {
 		n, _ := view.Node(id)
 		// Probation does not apply to nodes that started with this one, or a new cluster would have no leaders.
-		trusted := time.Since(b.returnedAt[id]) > b.probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < b.probation/2
+		trusted := clock.Since(b.returnedAt[id]) > b.probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < b.probation/2
 		return n.TakesReplicas() && seen.up(id) && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
 			slices.ContainsFunc(led[shard].Members, func(m replica.Member) bool { return m.Node == id && m.Voter && m.Alive && m.Lag <= leaderLag })
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
@@ -27,7 +28,7 @@ type busyNote struct {
 
 // Busy returns the share of a node's CPU that was taken in about the last second. For a peer it is 0 while that is below quietBelow.
 func (c *Cluster) Busy(id peer.NodeID) float64 {
-	if note, ok := c.busy.Load(id); ok && time.Since(note.(busyNote).at) < busyLifetime {
+	if note, ok := c.busy.Load(id); ok && clock.Since(note.(busyNote).at) < busyLifetime {
 		return note.(busyNote).share
 	}
 	return 0
@@ -42,15 +43,15 @@ func (c *Cluster) announceBusy(ctx context.Context) {
 	var told busyNote
 	for loops.Sleep(ctx, busyPeriod) {
 		share += latest * (min(c.config.Busy(), 1) - share)
-		c.busy.Store(c.self, busyNote{share, time.Now()})
+		c.busy.Store(c.self, busyNote{share, clock.Now()})
 		if underPressure := c.underPressure(deprioritized); !slices.Equal(underPressure, deprioritized) {
 			deprioritized = underPressure
 			c.host.Deprioritize(deprioritized)
 		}
-		if share < quietBelow && told.share < quietBelow || math.Abs(share-told.share) < leastChange && time.Since(told.at) < busyLifetime/2 {
+		if share < quietBelow && told.share < quietBelow || math.Abs(share-told.share) < leastChange && clock.Since(told.at) < busyLifetime/2 {
 			continue
 		}
-		told = busyNote{share, time.Now()}
+		told = busyNote{share, clock.Now()}
 		percent := []byte{byte(math.Round(100 * share))}
 		for _, n := range c.View().Nodes {
 			_ = c.transport.Send(n.ID, methodBusy, percent) // a node that is out of reach sends no work
@@ -72,6 +73,6 @@ func (c *Cluster) underPressure(last []peer.NodeID) (nodes []peer.NodeID) {
 
 func (c *Cluster) receiveBusy(from peer.NodeID, percent []byte) {
 	if len(percent) == 1 {
-		c.busy.Store(from, busyNote{float64(percent[0]) / 100, time.Now()})
+		c.busy.Store(from, busyNote{float64(percent[0]) / 100, clock.Now()})
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -85,7 +86,7 @@ func Open(config Config) (*Cluster, error) {
 	}
 	config.Probation = cmp.Or(config.Probation, defaultProbation)
 	id := config.Keyring.Identity()
-	c := &Cluster{config: config, self: id.Node.ID, started: time.Now(), wake: make(chan struct{}, 1), nextPull: newPull()}
+	c := &Cluster{config: config, self: id.Node.ID, started: clock.Now(), wake: make(chan struct{}, 1), nextPull: newPull()}
 	c.applied = make([]atomic.Uint64, int(placement.FirstRegionShard)+id.Cluster.Shards)
 	c.served = make([]atomic.Uint64, len(c.applied))
 	c.disk.Store(new(Disk))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
@@ -28,7 +29,7 @@ type conditionNote struct {
 
 func (c *Cluster) conditionOf(id peer.NodeID) (found condition) {
 	if id != c.self {
-		if note, ok := c.conditions.Load(id); ok && time.Since(note.(conditionNote).at) < conditionLife {
+		if note, ok := c.conditions.Load(id); ok && clock.Since(note.(conditionNote).at) < conditionLife {
 			return note.(conditionNote).condition
 		}
 		return 0
@@ -36,7 +37,7 @@ func (c *Cluster) conditionOf(id peer.NodeID) (found condition) {
 	if c.Disk().Low() {
 		found |= diskLow
 	}
-	if time.Now().After(c.Identity().Expires()) {
+	if clock.Now().After(c.Identity().Expires()) {
 		found |= certificateExpired
 	}
 	return found
@@ -59,6 +60,6 @@ func (c *Cluster) tellCondition() {
 
 func (c *Cluster) hearCondition(from peer.NodeID, message []byte) {
 	if len(message) == 1 {
-		c.conditions.Store(from, conditionNote{condition(message[0]), time.Now()})
+		c.conditions.Store(from, conditionNote{condition(message[0]), clock.Now()})
 	}
 }

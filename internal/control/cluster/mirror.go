@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -86,7 +87,7 @@ func (c *Cluster) follow(ctx context.Context) error {
 		c.nextPull = newPull()
 		c.pullMu.Unlock()
 
-		began := time.Now()
+		began := clock.Now()
 		var u update
 		u, this.err = c.fetch(ctx, timeout)
 		if this.err == nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
@@ -100,7 +101,7 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 }
 
 func checkExpiry(h *Health, what string, expires time.Time, notice time.Duration) {
-	switch left := time.Until(expires); {
+	switch left := clock.Until(expires); {
 	case left < 0:
 		h.Faults = append(h.Faults, what+" expired at "+expires.Format(time.RFC3339))
 	case left < notice:
@@ -146,10 +147,10 @@ type reports map[peer.NodeID]report
 // gather asks every node. They answer at different moments, so a shard that is being handed over can
 // seem to have no leader; then it asks again.
 func (c *Cluster) gather(ctx context.Context, view *placement.View) reports {
-	for until := time.Now().Add(handoverWait); ; {
+	for until := clock.Now().Add(handoverWait); ; {
 		seen := c.ask(ctx, view)
 		leaderless := slices.ContainsFunc(seen.leaders(view), func(s replica.ShardStatus) bool { return s.Leader == 0 })
-		if !leaderless || time.Now().After(until) || !loops.Sleep(ctx, retryEvery) {
+		if !leaderless || clock.Now().After(until) || !loops.Sleep(ctx, retryEvery) {
 			return seen
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
@@ -20,14 +21,14 @@ type Revocation struct {
 func revocationValue(at time.Time) []byte { return []byte(at.UTC().Format(time.RFC3339)) }
 
 func (c *Cluster) revoke(ctx context.Context, names []string) error {
-	return c.setRevocation(ctx, names, revocationValue(time.Now()), revokedPrefix)
+	return c.setRevocation(ctx, names, revocationValue(clock.Now()), revokedPrefix)
 }
 
 func (c *Cluster) orderErase(ctx context.Context, devices []string) error {
 	if err := c.RequireUpgraded(); err != nil {
 		return err
 	}
-	return c.setRevocation(ctx, devices, revocationValue(time.Now()), erasePrefix)
+	return c.setRevocation(ctx, devices, revocationValue(clock.Now()), erasePrefix)
 }
 
 func (c *Cluster) reinstate(ctx context.Context, names []string) error {

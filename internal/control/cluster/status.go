@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -166,7 +167,7 @@ func summarizeShard(view *placement.View, id replica.ShardID, led replica.ShardS
 	// A leader may not have noticed a failure yet, so each replica must also speak for itself. One whose certificate
 	// has expired works only until it has to connect again.
 	shard.SpareFailures = spareFailures(members, func(m replica.Member) bool {
-		return holds(m) && time.Now().Before(seen[m.Node].CertExpires)
+		return holds(m) && clock.Now().Before(seen[m.Node].CertExpires)
 	})
 	shard.SpareFailures = max(shard.SpareFailures, min(spareFailures(members, holds), 0)) // till then there is a quorum
 	for _, m := range members {

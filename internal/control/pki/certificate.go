@@ -12,6 +12,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
@@ -84,7 +85,7 @@ func sign(parent *tls.Certificate, lifetime time.Duration, template *x509.Certif
 	if parent == nil {
 		parent = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(lifetime)
+	template.NotBefore, template.NotAfter = clock.Now().Add(-backdate), clock.Now().Add(lifetime)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, parent.Leaf, key.Public(), parent.PrivateKey)
 	if err != nil {
 		return KeyPair{}, err

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -139,7 +140,7 @@ func (d *Decider) runBatch() {
 	var taken, left []*job
 	err := ErrOvertaken
 	for attempt := 0; attempt < maxAttempts && (err == ErrOvertaken || errors.Is(err, store.ErrGone)); attempt++ {
-		b := newBatch(d.leader, d.shard, time.Now())
+		b := newBatch(d.leader, d.shard, clock.Now())
 		taken, left, err = d.decide(b, jobs)
 		if err == nil {
 			err = d.commit(b)
@@ -191,12 +192,12 @@ func (d *Decider) decide(b *Batch, jobs []*job) (taken, left []*job, err error) 
 		taken = append(taken, j)
 		j.refusal = j.ctx.Err()
 		if j.refusal == nil {
-			before, began := b.size(), time.Now()
+			before, began := b.size(), clock.Now()
 			j.refusal = j.Decide(b)
 			if _, refused := errors.AsType[*wire.Refusal](j.refusal); j.refusal != nil && !refused {
 				return taken, append(left, jobs[i+1:]...), j.refusal
 			}
-			shares[j.Region] = share{had.bytes + b.size() - before, had.time + time.Since(began)}
+			shares[j.Region] = share{had.bytes + b.size() - before, had.time + clock.Since(began)}
 		}
 		full = j.Alone || b.Full()
 	}

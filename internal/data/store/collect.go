@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -59,7 +60,7 @@ func (s *Store) collectIfDue(ctx context.Context) (err error) {
 	}
 	// A crash may have left segments that nothing refers to. Finding them reads the whole catalog, which a node that has just
 	// come back into a storm can do without.
-	leftOver := !s.collected.Load() && (time.Since(s.opened) > firstCollection || s.nearlyFull())
+	leftOver := !s.collected.Load() && (clock.Since(s.opened) > firstCollection || s.nearlyFull())
 	if leftOver || s.freedBytes.Load() > max(collectBytes, stored/10) || s.uncountedWaste.Load() && s.transfers.Load() == 0 {
 		return cmp.Or(s.collect(ctx, mostWaste), err)
 	}
@@ -69,7 +70,7 @@ func (s *Store) collectIfDue(ctx context.Context) (err error) {
 func (s *Store) erasureDue() bool {
 	period := s.limits.Load().ErasePeriod
 	// A clock that has jumped back must not put it off.
-	return period > 0 && time.Since(time.UnixMilli(s.erased.Load())).Abs() >= period
+	return period > 0 && clock.Since(time.UnixMilli(s.erased.Load())).Abs() >= period
 }
 
 // loadErased reads the time of the last erasure. A store without one counts from now.
@@ -82,7 +83,7 @@ func (s *Store) loadErased() error {
 	if found || err != nil {
 		return err
 	}
-	return s.noteErased(time.Now())
+	return s.noteErased(clock.Now())
 }
 
 func (s *Store) noteErased(at time.Time) error {
@@ -94,7 +95,7 @@ var errPinned = errors.New("a backup or a copy to another node is reading the st
 
 // Erase rewrites the store's files without what has been deleted or trimmed.
 func (s *Store) Erase(ctx context.Context) error {
-	began := time.Now()
+	began := clock.Now()
 	if s.transfers.Load() > 0 {
 		return errPinned
 	}

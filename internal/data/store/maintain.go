@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -141,12 +142,12 @@ func (s *Shard) compactOvergrown(ctx context.Context, quiet time.Duration) error
 			slack, filling = max(slack, min(old.Size, most)), added > (g.LogBytes-old.LogBytes)/4*3 && added < min(fillingBytes, 2*most)
 		}
 		if g.RawBytes > seen.rawBytes+seen.rawBytes/100 {
-			seen.rawBytes, seen.at = g.RawBytes, time.Now()
+			seen.rawBytes, seen.at = g.RawBytes, clock.Now()
 		}
 		if seen.urgent {
 			slack, filling = 0, false
 		}
-		if !g.Closed() && (filling && time.Since(seen.at) < quiet || !s.store.hasRoom(g, keepReserve)) {
+		if !g.Closed() && (filling && clock.Since(seen.at) < quiet || !s.store.hasRoom(g, keepReserve)) {
 			overgrown[at] = seen
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -42,7 +43,7 @@ func (k snapshotKey) keep() time.Duration {
 }
 
 func (s *Shard) noteServed(group GroupKey, snapshot *Snapshot) {
-	served, now := &s.store.served, time.Now().UnixMilli()
+	served, now := &s.store.served, clock.Now().UnixMilli()
 	served.mu.Lock()
 	defer served.mu.Unlock()
 	if len(served.times) >= served.pruneAt {
@@ -75,7 +76,7 @@ func (s *Shard) settle(at GroupKey, g *Group, next localState, room uint64) (ret
 	if err != nil {
 		return 0, err
 	}
-	now, superseded := time.Now(), g.Closed() && t.superseded(g)
+	now, superseded := clock.Now(), g.Closed() && t.superseded(g)
 	all := next.snapshots
 	next.snapshots = nil
 	pending := g.Closed() && !superseded

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/grouplog/grouplog/internal/base/cache"
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/format/codec"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -114,7 +115,7 @@ func Open(options Options) (*Store, error) {
 			os.Exit(1)
 		}
 	}
-	s := &Store{options: options, opened: time.Now().Truncate(time.Millisecond), wake: make(chan struct{}, 1), shards: map[uint16]*Shard{}}
+	s := &Store{options: options, opened: clock.Now().Truncate(time.Millisecond), wake: make(chan struct{}, 1), shards: map[uint16]*Shard{}}
 	s.transcoding = make(chan struct{}, cores.All)
 	s.SetLimits(Limits{ShardLogBytes: math.MaxUint64})
 	s.tables = cache.New[tableKey](options.Memory/2, func(t *residentTable) int { return t.current.size() })

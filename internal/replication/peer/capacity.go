@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // A link that is late and carries little may be faulty, or may be a full link of a thin network. Nothing that arrives on it
@@ -36,7 +38,7 @@ type measurement struct {
 	at       time.Time
 }
 
-func (m *measurement) fresh() bool { return m != nil && time.Since(m.at) < capacityLife }
+func (m *measurement) fresh() bool { return m != nil && clock.Since(m.at) < capacityLife }
 
 // leastThroughput returns the bytes a pulse under which this late link is to blame. That is none until the others are known.
 func (l *link) leastThroughput() int64 {
@@ -45,11 +47,11 @@ func (l *link) leastThroughput() int64 {
 		l.t.wg.Go(func() {
 			defer l.comparing.Store(false)
 			capacity := l.compare()
-			l.others.Store(&measurement{capacity, time.Now()})
+			l.others.Store(&measurement{capacity, clock.Now()})
 		})
 	}
 	// A link that stays late keeps its last comparison while the next is under way.
-	if others == nil || time.Since(others.at) > capacityLife+2*compareTimeout {
+	if others == nil || clock.Since(others.at) > capacityLife+2*compareTimeout {
 		return 0
 	}
 	return others.capacity / outpaceFactor
@@ -109,7 +111,7 @@ func (l *link) capacity() int64 {
 	defer func() { <-l.measuring }()
 	if !l.measured.fresh() {
 		capacity := l.measure()
-		l.measured = &measurement{capacity, time.Now()}
+		l.measured = &measurement{capacity, clock.Now()}
 	}
 	return l.measured.capacity
 }

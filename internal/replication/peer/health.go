@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // A connection is judged by what arrives on it, once each pulse. Pulses are counted, and not time, so that a node that was
@@ -51,7 +53,7 @@ type health struct {
 // stamp returns the timestamp for a frame that is about to be sent.
 func (s *session) stamp() uint64 {
 	s.stampSent.Store(true)
-	stamp := uint64(time.Since(s.since).Milliseconds()) + 1
+	stamp := uint64(clock.Since(s.since).Milliseconds()) + 1
 	if s.slow.Load() {
 		stamp |= slowFlag
 	}
@@ -63,10 +65,10 @@ func (s *session) noteStamp(stamp uint64) {
 		return
 	}
 	if stamp&slowFlag != 0 {
-		s.link.slowAt.Store(new(time.Now()))
+		s.link.slowAt.Store(new(clock.Now()))
 	}
 	sent := int64(stamp&^slowFlag) * int64(time.Millisecond)
-	if delay := int64(time.Since(s.since)) - sent; s.newestStamp.Load() == 0 || delay < s.leastDelay.Load() {
+	if delay := int64(clock.Since(s.since)) - sent; s.newestStamp.Load() == 0 || delay < s.leastDelay.Load() {
 		s.leastDelay.Store(delay)
 	}
 	s.newestStamp.Store(sent)
@@ -88,7 +90,7 @@ func (s *session) judge() error {
 	}
 
 	// Clocks drift apart, so the quickest crossing is slowly forgotten.
-	age := time.Since(s.since) - time.Duration(stamp+s.leastDelay.Add(int64(pulse/1000)))
+	age := clock.Since(s.since) - time.Duration(stamp+s.leastDelay.Add(int64(pulse/1000)))
 	s.lateBytes += received
 	if stamp == 0 || age < lateAfter {
 		s.late, s.lateBytes = 0, 0
@@ -101,7 +103,7 @@ func (s *session) judge() error {
 	}
 	s.slow.Store(s.late >= slowPulses && s.lateBytes < int64(s.late)*least)
 	if s.slow.Load() {
-		s.link.slowAt.Store(new(time.Now()))
+		s.link.slowAt.Store(new(clock.Now()))
 	}
 	if s.late >= stalledPulses && s.lateBytes < int64(s.late)*min(least, usefulBytes) {
 		return errStalled
@@ -165,5 +167,5 @@ func (t *Transport) SlowAt(node NodeID) time.Time {
 
 func (l *link) wasSlow() bool {
 	at := l.slowAt.Load()
-	return at != nil && time.Since(*at) < slowMemory
+	return at != nil && clock.Since(*at) < slowMemory
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
@@ -212,7 +213,7 @@ func (l *link) adopt(c *conn) *session {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if old := l.adopted; old != nil && old.ctx.Err() == nil {
-		if decides && time.Since(old.since) < crossedDials {
+		if decides && clock.Since(old.since) < crossedDials {
 			c.close(errReplaced)
 			return nil
 		}

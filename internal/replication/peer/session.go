@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
@@ -29,7 +30,7 @@ func newSession(l *link, c *conn) *session {
 		bulkToken: make(chan struct{}, 1),
 		conn:      c,
 		link:      l,
-		since:     time.Now(),
+		since:     clock.Now(),
 		waiting:   map[uint64]chan frame{},
 		running:   map[uint64]context.CancelFunc{},
 	}

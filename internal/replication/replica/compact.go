@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // overrunFactor times the retained bytes is as far as the log grows for a slow follower or state machine.
@@ -40,7 +42,7 @@ func (h *Host) anyAbsent() bool {
 // matters, because the state machines must flush first.
 func (h *Host) startCompaction() {
 	size, most := h.wal.Size(), h.cfg.RetainBytes
-	retain := h.absences.retained(most, time.Now(), h.anyAbsent)
+	retain := h.absences.retained(most, clock.Now(), h.anyAbsent)
 	if h.compacting || size < retain+most/2 {
 		return
 	}

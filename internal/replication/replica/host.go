@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -135,7 +136,7 @@ func (h *Host) run(f func()) (due bool, err error) {
 			err = h.Err()
 		}
 	}()
-	h.now = time.Now()
+	h.now = clock.Now()
 	f()
 	h.advance()
 	if len(h.unread) > 0 {

@@ -16,6 +16,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -86,7 +87,7 @@ func Open(cfg Config) (*Host, error) {
 		tombstones:    map[ShardID]*tombstone{},
 		unread:        map[*pb.Entry]slot{},
 		remotes:       map[NodeID]*remote{},
-		started:       time.Now(),
+		started:       clock.Now(),
 		rand:          rand.New(rand.NewPCG(cmp.Or(cfg.seed, rand.Uint64()), 0)),
 		routingStale:  true,
 	}

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 const (
@@ -64,7 +66,7 @@ type raftGroup struct {
 }
 
 func newRaftGroup(h *Host, shard ShardID, m *machine, s state, log *entryLog) *raftGroup {
-	return &raftGroup{h: h, shard: shard, machine: m, state: s, log: log, addressed: time.Now()}
+	return &raftGroup{h: h, shard: shard, machine: m, state: s, log: log, addressed: clock.Now()}
 }
 
 // restart builds the Raft node from the replica's state, as a follower.

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -187,7 +188,7 @@ func (h *Host) piggyback(node NodeID) {
 	if r == nil || r.sending || !h.maySend() || !r.due && !h.hasUpdates(r) {
 		return
 	}
-	h.now = time.Now()
+	h.now = clock.Now()
 	h.sendTo(r)
 	if r.due && h.maySend() {
 		h.wg.Go(h.send) // whoever made it due meanwhile has left it to this goroutine

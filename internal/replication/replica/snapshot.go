@@ -16,6 +16,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
@@ -329,7 +330,7 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 }
 
 func (r *chunkReader) next() error {
-	r.waitingSince.Store(new(time.Now()))
+	r.waitingSince.Store(new(clock.Now()))
 	var header [chunkHeaderSize]byte
 	if _, err := io.ReadFull(r.from, header[:]); err != nil {
 		return err

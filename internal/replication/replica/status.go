@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // routing is an immutable copy of what callers ask for on every request, so that they need no lock.
@@ -65,7 +65,7 @@ func (h *Host) shardRouting(shard ShardID) shardRouting {
 func (h *Host) Busy() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.groupCommit.busy(time.Now())
+	return h.groupCommit.busy(clock.Now())
 }
 
 // Leader returns the shard's leader as last heard, also for shards that this node does not hold.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -48,7 +49,7 @@ type waiter struct {
 
 func (w *writer) init(last uint64) {
 	w.wake = make(chan struct{}, 1)
-	w.durable, w.gathering, w.sealedAt = last, last+1, time.Now()
+	w.durable, w.gathering, w.sealedAt = last, last+1, clock.Now()
 }
 
 // need makes sure that the gathering batch gets written, and returns its number.

@@ -3,6 +3,8 @@ package admission
 import (
 	"context"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 const (
@@ -33,7 +35,7 @@ func (c *Control) bulkheadLocked(node uint64) *bulkhead {
 func (c *Control) ShedForLeader(node uint64, waited time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, b := time.Now(), c.bulkheadLocked(node)
+	now, b := clock.Now(), c.bulkheadLocked(node)
 	pressure := float64(b.waiting)/b.retries.rate(now, 3)/slowCommit.Seconds() - 1
 	older := b.retries.arrive(waited)
 	if !admits(older, pressure) {
@@ -52,7 +54,7 @@ func (c *Control) Forward(ctx context.Context, node uint64, bytes int) (done fun
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		b.waiting--
-		b.retries.served.add(time.Now())
+		b.retries.served.add(clock.Now())
 	}
 	release, err := b.calls.Take(ctx, min(1+int64(bytes)/callBytes, largestCall, b.calls.size))
 	if err != nil {

@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 const (
@@ -51,7 +53,7 @@ func (c *Control) pressureLocked(now time.Time) float64 {
 func (c *Control) ShedEarly(waited time.Duration, serving bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now()
+	now := clock.Now()
 	older, pressure := c.retries.arrive(waited), c.pressureLocked(now)
 	if !serving && c.handshaking.at(now) >= fewHandshakes {
 		pressure = 1
@@ -67,7 +69,7 @@ func (c *Control) ShedEarly(waited time.Duration, serving bool) error {
 func (c *Control) RefuseEarly(waited time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.refuseEarlyLocked(time.Now(), waited, 0)
+	return c.refuseEarlyLocked(clock.Now(), waited, 0)
 }
 
 // refuseEarlyLocked tells a device on its first try to go to another node at once, unless the backlog shows that all nodes are full.
@@ -87,7 +89,7 @@ func (c *Control) refuseEarlyLocked(now time.Time, waited time.Duration, older f
 func (c *Control) Shed(waited time.Duration) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now()
+	now := clock.Now()
 	older := c.retries.arrive(waited)
 	if !admits(older, c.pressureLocked(now)) {
 		return c.retries.refuse(now, older, nodeIsFull)
@@ -100,7 +102,7 @@ func (c *Control) Full() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.buffers >= c.maxBuffers {
-		return c.retries.refuse(time.Now(), 0, nodeIsFull)
+		return c.retries.refuse(clock.Now(), 0, nodeIsFull)
 	}
 	return nil
 }

@@ -3,7 +3,8 @@ package admission
 import (
 	"context"
 	"sync"
-	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // slotsPerCore is enough to keep a core busy while commits take 0.1 s, and few enough that a core ten times slower finishes them in 2 s.
@@ -58,7 +59,7 @@ func (t *Ticket) takeSlotLocked() {
 	c := t.control
 	if !t.hasQueued {
 		t.hasQueued = true
-		c.retries.served.add(time.Now())
+		c.retries.served.add(clock.Now())
 	}
 	if t.slotHolds == 0 {
 		c.slotsUsed++

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/longlock"
 )
 
@@ -83,7 +84,7 @@ func (t *Ticket) Add(bytes int) error {
 	case t.device.bodies-t.body > c.maxBodies/2:
 		return overloaded(soonestRetry, deviceIsFull)
 	case c.bodies-t.body > c.maxBodies:
-		return c.bulkRetries.refuse(time.Now(), 0, "this node has all the large requests that it can hold")
+		return c.bulkRetries.refuse(clock.Now(), 0, "this node has all the large requests that it can hold")
 	}
 	return nil
 }
@@ -118,13 +119,13 @@ func (t *Ticket) GoBulk() error {
 	case t.device.bulk >= c.maxBuffers/8:
 		return overloaded(time.Second, deviceIsFull)
 	case c.bulk >= c.maxBuffers/2:
-		t.bulkRefusal = c.bulkRetries.refuse(time.Now(), 0.5, "this node has all the snapshots and large uploads that it can take")
+		t.bulkRefusal = c.bulkRetries.refuse(clock.Now(), 0.5, "this node has all the snapshots and large uploads that it can take")
 		return t.bulkRefusal
 	default:
 		t.bulk = true
 		c.bulk += t.buffers
 		t.device.bulk += t.buffers
-		c.bulkRetries.served.add(time.Now())
+		c.bulkRetries.served.add(clock.Now())
 	}
 	return nil
 }

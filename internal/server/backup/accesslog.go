@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 )
@@ -31,7 +31,7 @@ func AccessLogIn(dir string) AccessLog {
 }
 
 func (l AccessLog) add(action, request string, status int) error {
-	return l.file.Append(admin.AuditEntry{Time: time.Now().UTC(), Action: action, Request: request, Status: status})
+	return l.file.Append(admin.AuditEntry{Time: clock.Now().UTC(), Action: action, Request: request, Status: status})
 }
 
 // NoteCall records a POST to an operator's route, unless its outcome is a refusal.

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -83,10 +83,10 @@ func (l *Loader) load(w http.ResponseWriter, r *http.Request, shard Shard) error
 	defer lock.(*sync.Mutex).Unlock()
 
 	control := http.NewResponseController(w)
-	defer context.AfterFunc(l.ctx, func() { _ = control.SetReadDeadline(time.Now()) })() // fails only on a closed connection
+	defer context.AfterFunc(l.ctx, func() { _ = control.SetReadDeadline(clock.Now()) })() // fails only on a closed connection
 	var broken error
 	_, err := install(l.ctx, l.store, shard, readerFunc(func(p []byte) (n int, err error) {
-		err = control.SetReadDeadline(time.Now().Add(silence))
+		err = control.SetReadDeadline(clock.Now().Add(silence))
 		if err == nil {
 			n, err = r.Body.Read(p)
 		}

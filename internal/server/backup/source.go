@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -79,7 +80,7 @@ func (s *Source) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-time.After(abandonAfter / 2):
 		}
-		s.drop(func(_ string, c *cut) bool { return ctx.Err() != nil || time.Since(c.used) > abandonAfter })
+		s.drop(func(_ string, c *cut) bool { return ctx.Err() != nil || clock.Since(c.used) > abandonAfter })
 	}
 }
 
@@ -116,7 +117,7 @@ func (s *Source) leading() map[replica.ShardID]uint64 {
 }
 
 func (s *Source) hold(_ context.Context, id string) error {
-	c := &cut{endHold: s.router.HoldMoves(longestHold), pinned: map[replica.ShardID]replica.RaftSnapshot{}, used: time.Now()}
+	c := &cut{endHold: s.router.HoldMoves(longestHold), pinned: map[replica.ShardID]replica.RaftSnapshot{}, used: clock.Now()}
 	c.terms = s.leading()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -190,7 +191,7 @@ type clusterState struct {
 func (s *Source) settings(ctx context.Context, _ struct{}) (clusterState, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
-	c, now := s.cluster, time.Now().UTC()
+	c, now := s.cluster, clock.Now().UTC()
 	err := c.Refresh(ctx)
 	settings, index := c.AllSettings()
 	return clusterState{c.Charter(), now, settings, index}, err
@@ -218,9 +219,9 @@ func (s *Source) serveShard(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_, err = snapshot.WriteTo(writerFunc(func(p []byte) (int, error) {
 		s.mu.Lock()
-		c.used = time.Now()
+		c.used = clock.Now()
 		s.mu.Unlock()
-		deadline := control.SetWriteDeadline(time.Now().Add(abandonAfter))
+		deadline := control.SetWriteDeadline(clock.Now().Add(abandonAfter))
 		n, err := w.Write(p)
 		return n, errors.Join(err, deadline)
 	}))

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
@@ -120,12 +121,12 @@ func (t *taker) checkAuthority(ctx context.Context) error {
 }
 
 func (t *taker) retry(ctx context.Context) error {
-	for copies, since := 0, time.Now(); ; {
+	for copies, since := 0, clock.Now(); ; {
 		copying, err := t.attempt(ctx)
 		if copying {
-			copies, since = copies+1, time.Now()
+			copies, since = copies+1, clock.Now()
 		}
-		if _, local := errors.AsType[*os.PathError](err); err == nil || local || ctx.Err() != nil || copies == mostCopies || time.Since(since) > cutTimeout {
+		if _, local := errors.AsType[*os.PathError](err); err == nil || local || ctx.Err() != nil || copies == mostCopies || clock.Since(since) > cutTimeout {
 			return err
 		}
 		if t.Retrying != nil {

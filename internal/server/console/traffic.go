@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 )
@@ -33,7 +34,7 @@ type bucket struct {
 
 // trafficRoute answers with a sample of each node that is within reach, by name.
 func trafficRoute(c *cluster.Cluster, metrics prometheus.Gatherer) http.Handler {
-	started := time.Now()
+	started := clock.Now()
 	ask := cluster.QuickBroadcast(c, "console.traffic.v1", func(context.Context, struct{}) (sample, error) { return takeSample(metrics, started) })
 	return admin.JSON(func(ctx context.Context, in struct{}) (map[string]sample, error) {
 		samples, _ := ask(ctx, in)
@@ -43,7 +44,7 @@ func trafficRoute(c *cluster.Cluster, metrics prometheus.Gatherer) http.Handler 
 
 func takeSample(metrics prometheus.Gatherer, started time.Time) (sample, error) {
 	families, err := metrics.Gather()
-	s := sample{Started: started, Seconds: time.Since(started).Seconds(), Syncs: map[string]float64{}, Refusals: map[string]float64{}}
+	s := sample{Started: started, Seconds: clock.Since(started).Seconds(), Syncs: map[string]float64{}, Refusals: map[string]float64{}}
 	for _, family := range families {
 		for _, m := range family.Metric {
 			switch count := m.Counter.GetValue(); family.GetName() {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/wakeups"
 	"github.com/grouplog/grouplog/internal/server/gateway"
 )
@@ -77,7 +78,7 @@ func (b *body) copyBatch(to io.Writer, buffer []byte) error {
 }
 
 func (b *body) read(p []byte) (int, error) {
-	_ = b.control.SetReadDeadline(time.Now().Add(stallLimit)) // fails only once the read would
+	_ = b.control.SetReadDeadline(clock.Now().Add(stallLimit)) // fails only once the read would
 	if err := b.request.Context().Err(); err != nil {
 		return 0, err
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -22,7 +23,7 @@ func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 	var swept time.Time
 	for pause(ctx, time.Second) {
 		settings, err := s.settings()
-		if err != nil || !s.current() || time.Since(swept) < min(settings.period(), time.Hour) {
+		if err != nil || !s.current() || clock.Since(swept) < min(settings.period(), time.Hour) {
 			continue
 		}
 		for _, id := range s.router.Shards() {
@@ -34,7 +35,7 @@ func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("could not collect unused attachments, and will try again", "cause", err)
 		}
-		swept = time.Now()
+		swept = clock.Now()
 		select {
 		case sweeps <- settings:
 		default:
@@ -48,14 +49,14 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 		return err
 	}
 	var last pb.FileTime
-	if _, err := local.Row(collectedRow, &last); err != nil || time.Since(time.UnixMilli(last.TimeMs)).Abs() < settings.period() {
+	if _, err := local.Row(collectedRow, &last); err != nil || clock.Since(time.UnixMilli(last.TimeMs)).Abs() < settings.period() {
 		return err
 	}
 	if used, err := rowsUnder(local.Shard, "files/", "collected", 1); len(used) == 0 {
 		return err
 	}
 	// Each step frees the rows of the next.
-	now := time.Now()
+	now := clock.Now()
 	expired := func(ms int64) bool { return now.Sub(time.UnixMilli(ms)) > settings.Grace }
 	unreferenced := func(hash, table string) (bool, error) { return noRows(local.Shard, referenceRows+hash+table) }
 	if err := s.collectReferences(ctx, local, expired); err != nil {

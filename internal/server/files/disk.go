@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -47,7 +48,7 @@ type disk struct {
 }
 
 func openDisk(system vfs.FS, dir string, space func() cluster.Disk) (*disk, error) {
-	d := &disk{fs: system, dir: dir, space: space, syncEvery: 8 << 20, opened: time.Now(), touched: map[string]time.Time{}}
+	d := &disk{fs: system, dir: dir, space: space, syncEvery: 8 << 20, opened: clock.Now(), touched: map[string]time.Time{}}
 	return d, errors.Join(d.makeFolder(d.partialDir()), d.makeFolder(filepath.Join(dir, "stored")))
 }
 
@@ -172,7 +173,7 @@ func (d *disk) syncDir(path string) error {
 func (d *disk) touch(hash string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.touched[hash] = time.Now()
+	d.touched[hash] = clock.Now()
 }
 
 func (d *disk) has(hash string) bool {
@@ -182,7 +183,7 @@ func (d *disk) has(hash string) bool {
 
 // verify reads a stored file, through wrap if that is set, and reports whether it is sound. One that is not is deleted.
 func (d *disk) verify(ctx context.Context, hash string, wrap func(io.Reader) io.Reader) (bool, error) {
-	began := time.Now()
+	began := clock.Now()
 	file, err := d.fs.Open(d.storedPath(hash))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -66,8 +67,8 @@ func (s *Service) serveFile(w http.ResponseWriter, r *http.Request, hash string,
 		return err
 	}
 	defer content.close()
-	content.reading = func() { _ = control.SetWriteDeadline(time.Now().Add(stallLimit)) } // fails only once the write would
-	defer context.AfterFunc(r.Context(), func() { _ = control.SetWriteDeadline(time.Now()) })()
+	content.reading = func() { _ = control.SetWriteDeadline(clock.Now().Add(stallLimit)) } // fails only once the write would
+	defer context.AfterFunc(r.Context(), func() { _ = control.SetWriteDeadline(clock.Now()) })()
 	header := w.Header()
 	// Whatever a file holds, a browser must not run it.
 	header.Set("Content-Type", "application/octet-stream")

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -41,14 +42,14 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, aut
 	var arrived atomic.Int64
 	u.body = newBody(r, control, u.length)
 	if u.length > 0 {
-		defer context.AfterFunc(ctx, func() { _ = control.SetReadDeadline(time.Now()) })()
+		defer context.AfterFunc(ctx, func() { _ = control.SetReadDeadline(clock.Now()) })()
 	} else {
 		_ = control.SetReadDeadline(time.Time{})
 	}
 	u.arrived, u.author = arrived.Store, author
 	lines := json.NewEncoder(w)
 	answer := func(progress wire.FileProgress) {
-		_ = control.SetWriteDeadline(time.Now().Add(stallLimit))
+		_ = control.SetWriteDeadline(clock.Now().Add(stallLimit))
 		_ = lines.Encode(progress) // a client that has gone will ask again
 		_ = control.Flush()
 	}

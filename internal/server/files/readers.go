@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -81,7 +82,7 @@ func (s *Service) Reading(grant *auth.Grant) {
 		clear(r.known)
 	}
 	r.known[key] = struct{}{}
-	r.unsaved = append(r.unsaved, sighting{grant.Subject, grant.ReadScopes, time.Now().UnixMilli()})
+	r.unsaved = append(r.unsaved, sighting{grant.Subject, grant.ReadScopes, clock.Now().UnixMilli()})
 }
 
 func (s *Service) readersLoop(ctx context.Context) {

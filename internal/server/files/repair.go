@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -123,8 +124,8 @@ func (s *Service) situation() (counted []peer.NodeID, text string) {
 		case slices.Contains(alive, n.ID):
 			delete(r.downSince, n.ID)
 		case !down:
-			r.downSince[n.ID] = time.Now()
-		case time.Since(since) > view.DeadAfter:
+			r.downSince[n.ID] = clock.Now()
+		case clock.Since(since) > view.DeadAfter:
 			continue
 		}
 		if takesFiles(n) {
@@ -181,14 +182,14 @@ func (s *Service) repairLoop(ctx context.Context) {
 			if last.due > 0 {
 				every = retryEvery
 			}
-			if last.situation == now && time.Since(last.ended) < every || !s.current() {
+			if last.situation == now && clock.Since(last.ended) < every || !s.current() {
 				continue
 			}
 			done, err := s.repairShard(ctx, replica.ShardID(local.ID()), counted)
 			if err != nil {
 				continue // the shard has lost its quorum, which status shows
 			}
-			done.situation, done.ended = now, time.Now()
+			done.situation, done.ended = now, clock.Now()
 			s.repairs.mu.Lock()
 			s.repairs.passes[replica.ShardID(local.ID())] = done
 			s.repairs.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/time/rate"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -33,7 +34,7 @@ func (s *Service) sweep(ctx context.Context) error {
 		return err
 	}
 	// A copy is made a little before the catalog names it.
-	settled := time.Now().Add(-min(settings.Grace, time.Hour))
+	settled := clock.Now().Add(-min(settings.Grace, time.Hour))
 	var batch []string
 	flush := func() error {
 		defer func() { batch = nil }()
@@ -53,8 +54,8 @@ func (s *Service) sweep(ctx context.Context) error {
 	})
 	err = errors.Join(err, flush())
 	s.disk.forgetTouches(settled)
-	if s.host.Leading(placement.FleetShard) && time.Since(s.bucketSwept) > settings.period() {
-		s.bucketSwept = time.Now()
+	if s.host.Leading(placement.FleetShard) && clock.Since(s.bucketSwept) > settings.period() {
+		s.bucketSwept = clock.Now()
 		err = errors.Join(err, s.sweepBucket(ctx, settings.Grace))
 	}
 	return err
@@ -63,7 +64,7 @@ func (s *Service) sweep(ctx context.Context) error {
 // expireLoop deletes abandoned uploads, and staged content, which is kept after its use in case the receipt is lost.
 func (s *Service) expireLoop(ctx context.Context) {
 	for pause(ctx, 10*time.Second) {
-		if err := s.disk.expire(time.Now().Add(-min(max(s.Retention(), 10*time.Second), partialLifetime))); err != nil {
+		if err := s.disk.expire(clock.Now().Add(-min(max(s.Retention(), 10*time.Second), partialLifetime))); err != nil {
 			slog.Warn("could not delete abandoned uploads", "cause", err)
 		}
 	}
@@ -103,7 +104,7 @@ func (s *Service) sweepBucket(ctx context.Context, grace time.Duration) error {
 			return bucket.explain(object.Err)
 		}
 		hash, _, _ := strings.Cut(strings.TrimPrefix(object.Key, bucket.prefix), ".")
-		if record.IsFileHash(hash) && time.Since(object.LastModified) > grace {
+		if record.IsFileHash(hash) && clock.Since(object.LastModified) > grace {
 			objects[hash] = append(objects[hash], object.Key)
 		}
 		if len(objects) == shardsAtOnce*pageRows {
@@ -131,7 +132,7 @@ func (s *Service) scrubLoop(ctx context.Context, sweeps <-chan Settings) {
 	<-sweeps
 	var ended time.Time
 	for settings := range sweeps {
-		if time.Since(ended) < settings.period() {
+		if clock.Since(ended) < settings.period() {
 			continue
 		}
 		// It starts anywhere, so that a node which is often restarted still gets to every file.
@@ -146,7 +147,7 @@ func (s *Service) scrubLoop(ctx context.Context, sweeps <-chan Settings) {
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("could not check this node's attachments", "cause", err)
 		}
-		ended = time.Now()
+		ended = clock.Now()
 	}
 }
 

@@ -4,14 +4,16 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // grid is what the package's timers are rounded down to, so that those of all uploads and loops share four wake-ups a second.
 const grid = 250 * time.Millisecond
 
-var gridStart = time.Now()
+var gridStart = clock.Now()
 
-func onGrid(wait time.Duration) time.Duration { return wait - time.Since(gridStart)%grid }
+func onGrid(wait time.Duration) time.Duration { return wait - clock.Since(gridStart)%grid }
 
 // pause waits for about a period, and reports whether ctx is still live.
 func pause(ctx context.Context, period time.Duration) bool {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/cores"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -46,7 +47,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx would keep a live reply to itself
 
-	s := &session{Gateway: g, observation: observation{http: r, refusals: synclog.Refusals{Counts: g.metrics.refusals}, attempt: synclog.Attempt{Time: time.Now()}}}
+	s := &session{Gateway: g, observation: observation{http: r, refusals: synclog.Refusals{Counts: g.metrics.refusals}, attempt: synclog.Attempt{Time: clock.Now()}}}
 	err := s.accept(r, control)
 	if s.ticket != nil {
 		defer s.ticket.Close()
@@ -57,7 +58,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.refusals.Add("sync", refusal)
 		s.note(refusal.Code)
 		// It also bounds what net/http reads before it closes, which it does so that no reset overtakes the refusal.
-		_ = control.SetReadDeadline(time.Now().Add(lingerTime)) // it fails only once closed
+		_ = control.SetReadDeadline(clock.Now().Add(lingerTime)) // it fails only once closed
 		if refusal.Code != wire.CodeOverloaded || g.budgets.Crowded() || !drain(r) {
 			w.Header().Set("Connection", "close")
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/peek"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/admission"
@@ -55,12 +56,12 @@ func PaceHandshakes(config *tls.Config, budgets *admission.Control, metrics *Met
 func (s *socket) awaitHandshake(ctx context.Context, budget admission.Budget, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	start := time.Now()
+	start := clock.Now()
 	release, err := budget.Take(ctx, 1)
 	if err != nil {
 		return err
 	}
-	s.queued.Store(int64(time.Since(start)))
+	s.queued.Store(int64(clock.Since(start)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.endHandshake = release // the work ends with the server's first write, which is its answer or an alert

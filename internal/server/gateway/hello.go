@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -17,7 +17,7 @@ func clusterSum(c *cluster.Cluster) uint64 { return xxhash.Sum64String(c.Charter
 // If the operator has published addresses, it lists those alone.
 func (s *session) hello() *pb.Hello {
 	view := s.cluster.View()
-	hello := &pb.Hello{Epoch: s.cluster.Charter().Epoch, Cluster: clusterSum(s.cluster), TimeS: time.Now().Unix()}
+	hello := &pb.Hello{Epoch: s.cluster.Charter().Epoch, Cluster: clusterSum(s.cluster), TimeS: clock.Now().Unix()}
 	if region := s.request.Home; len(view.Published) == 0 && (region != "" || len(s.request.Tables) > 0) {
 		if region == "" {
 			region = s.request.Tables[0].Region

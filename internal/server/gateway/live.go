@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -45,7 +46,7 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 			time.Sleep(liveGather)
 		case <-time.After(period):
 		}
-		if time.Now().After(s.grant.Expires) {
+		if clock.Now().After(s.grant.Expires) {
 			return auth.ErrExpired
 		}
 		s.lanes = nil

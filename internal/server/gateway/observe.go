@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/synclog"
@@ -23,13 +24,13 @@ type observation struct {
 }
 
 // beginWait is called once the request is in.
-func (s *session) beginWait() { s.waitingSince, s.linkTime = time.Now(), s.reply.linkTime() }
+func (s *session) beginWait() { s.waitingSince, s.linkTime = clock.Now(), s.reply.linkTime() }
 
 // note records the attempt, and the wait if that has just ended.
 func (s *session) note(result string) {
 	a := &s.attempt
 	if !s.waitingSince.IsZero() {
-		a.Waited = max(time.Since(s.waitingSince)-(s.reply.linkTime()-s.linkTime), 0) + s.reply.socket.takeQueueTime()
+		a.Waited = max(clock.Since(s.waitingSince)-(s.reply.linkTime()-s.linkTime), 0) + s.reply.socket.takeQueueTime()
 		s.waitingSince = time.Time{}
 		s.metrics.waits.Observe(a.Waited.Seconds())
 	}
@@ -37,7 +38,7 @@ func (s *session) note(result string) {
 		a.BytesOut = s.reply.sent.Load()
 	}
 	from, _ := netip.ParseAddrPort(s.http.RemoteAddr) // a TCP connection's always parses
-	a.From, a.Result, a.Took, a.Tables = from.Addr(), result, time.Since(a.Time), int32(len(s.request.GetTables()))
+	a.From, a.Result, a.Took, a.Tables = from.Addr(), result, clock.Since(a.Time), int32(len(s.request.GetTables()))
 	a.Refusals, a.Refused = s.refusals.List()
 	a.Unverified = s.grant == nil
 	if !a.Unverified {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -66,9 +67,9 @@ func (r *reply) start(silent func()) {
 		if r.mu.TryLock() {
 			defer r.mu.Unlock()
 		} else {
-			_ = r.socket.SetWriteDeadline(time.Now().Add(probePeriod)) // which is time enough to say why, if it is not blocked
+			_ = r.socket.SetWriteDeadline(clock.Now().Add(probePeriod)) // which is time enough to say why, if it is not blocked
 		}
-		_ = r.socket.SetReadDeadline(time.Now())
+		_ = r.socket.SetReadDeadline(clock.Now())
 	})
 }
 
@@ -89,7 +90,7 @@ func (r *reply) writeEncoded(p []byte) (err error) {
 		// Without it, the end of the chunks would be a system call and a packet of its own.
 		r.out.Header().Set("Content-Length", strconv.Itoa(len(p)))
 	}
-	start := time.Now()
+	start := clock.Now()
 	for len(p) > 0 && err == nil {
 		piece := p[:min(maxWrite, len(p))]
 		err = r.socket.gather(func() error {
@@ -104,7 +105,7 @@ func (r *reply) writeEncoded(p []byte) (err error) {
 			err = r.ctx.Err()
 		}
 	}
-	r.writing.Add(int64(time.Since(start)))
+	r.writing.Add(int64(clock.Since(start)))
 	return err
 }
 

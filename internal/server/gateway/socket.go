@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // probePeriod is how often a blocked write tries again. The kernel would wake it only when much of its buffer is free,
@@ -82,7 +84,7 @@ func (s *socket) SetWriteDeadline(t time.Time) error {
 }
 
 func (s *socket) scheduleProbe() error {
-	next := time.Now().Add(probePeriod)
+	next := clock.Now().Add(probePeriod)
 	if deadline := s.writeDeadline.Load(); deadline != 0 && deadline < next.UnixNano() {
 		next = time.Unix(0, deadline)
 	}
@@ -109,7 +111,7 @@ func (s *socket) send(p []byte) (written int, failure error) {
 		written += n
 		s.moved.Add(int64(n))
 		deadline := s.writeDeadline.Load()
-		if !errors.Is(err, os.ErrDeadlineExceeded) || deadline != 0 && deadline <= time.Now().UnixNano() {
+		if !errors.Is(err, os.ErrDeadlineExceeded) || deadline != 0 && deadline <= clock.Now().UnixNano() {
 			return written, err
 		}
 	}

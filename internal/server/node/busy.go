@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/cores"
 )
 
@@ -16,14 +17,14 @@ type busyMeter struct {
 // coreTimes are the seconds of the cores that the process may run on.
 type coreTimes struct{ idle, total float64 }
 
-func newBusyMeter() *busyMeter { return &busyMeter{time.Now(), cpuTime(), readCoreTimes()} }
+func newBusyMeter() *busyMeter { return &busyMeter{clock.Now(), cpuTime(), readCoreTimes()} }
 
 // read returns the share since the last call. The process's own use shows when it reaches a limit, such as a container's.
 // The cores' shows what the kernel, other programs and a hypervisor take from it.
 func (m *busyMeter) read() float64 {
 	const idle = 0.03 // of one core. Reading the cores' times would be much of such a node's work
 	before := *m
-	m.at, m.used = time.Now(), cpuTime()
+	m.at, m.used = clock.Now(), cpuTime()
 	used := float64(m.used-before.used) / float64(m.at.Sub(before.at))
 	share := used / float64(cores.All)
 	if used < idle {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
@@ -163,7 +164,7 @@ func (n *Node) awaitPeer(ctx context.Context, found func(), listener interruptib
 	var greetings sync.WaitGroup
 	greetings.Go(func() {
 		<-ctx.Done()
-		_ = listener.SetDeadline(time.Now()) // fails only if the listener is closed, which also ends Accept
+		_ = listener.SetDeadline(clock.Now()) // fails only if the listener is closed, which also ends Accept
 	})
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()

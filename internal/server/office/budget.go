@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
@@ -41,7 +42,7 @@ func (b budget) take(ctx context.Context, bytes int64) (release func(), err erro
 		return func() {}, &wire.Refusal{Code: wire.CodeOverloaded, Message: "this node has too many JSON requests in hand", RetryAfterMS: 500}
 	}
 	// A page's size is known only once it has been read. Most are far from full, so each counts double only while some are large.
-	if bytes == readBytes && time.Since(time.UnixMilli(b.large.lastMS.Load())).Abs() < 10*time.Second {
+	if bytes == readBytes && clock.Since(time.UnixMilli(b.large.lastMS.Load())).Abs() < 10*time.Second {
 		b.bytes.Release(bytes)
 		return b.take(ctx, 2*bytes)
 	}
@@ -57,7 +58,7 @@ func (b budget) collectAfter(reply int) {
 	if reply < largeReply {
 		return
 	}
-	b.large.lastMS.Store(time.Now().UnixMilli())
+	b.large.lastMS.Store(clock.Now().UnixMilli())
 	if b.large.bytes.Add(int64(reply)) < b.most/4 {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -79,9 +80,9 @@ func (s *Server) readFeed(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	for until := time.Now().Add(time.Duration(wait) * time.Second); ; {
+	for until := clock.Now().Add(time.Duration(wait) * time.Second); ; {
 		page, err := s.readPage(ctx, &at, tableScope{Filter: filter, Token: r.token}, limit)
-		if err != nil || len(page.Changes) > 0 || page.More || time.Now().Add(pollPeriod).After(until) {
+		if err != nil || len(page.Changes) > 0 || page.More || clock.Now().Add(pollPeriod).After(until) {
 			page.Cursor = s.encodeCursor(at, filter)
 			return page, err
 		}
@@ -147,9 +148,9 @@ func (s *Server) readPage(ctx context.Context, at *cursor, v tableScope, limit i
 			behind = append(behind, i)
 		}
 	}
-	for size, until := 0, time.Now().Add(shardTimeout); len(behind) > 0; {
+	for size, until := 0, clock.Now().Add(shardTimeout); len(behind) > 0; {
 		room := limit - len(page.Changes)
-		if room <= 0 || size >= pageBytes || time.Now().After(until) {
+		if room <= 0 || size >= pageBytes || clock.Now().After(until) {
 			at.first, page.More = behind[0], true
 			break
 		}

@@ -19,6 +19,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -133,7 +134,7 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 		return err
 	}
 	// A slow client must not keep its share for ever.
-	deadline, control := time.Now().Add(2*time.Minute), http.NewResponseController(r.response)
+	deadline, control := clock.Now().Add(2*time.Minute), http.NewResponseController(r.response)
 	if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline)); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/costmodel"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -79,9 +80,9 @@ func (s *Service) serveAdvicePage(ctx context.Context, shard replica.ShardID, r 
 		return page, err
 	}
 	from, _ := slices.BinarySearchFunc(names, r.From, compareTables)
-	deadline := time.Now().Add(pageTime)
+	deadline := clock.Now().Add(pageTime)
 	for some := range slices.Chunk(names[from:], tablesAtOnce) {
-		if page.Examined > 0 && time.Now().After(deadline) {
+		if page.Examined > 0 && clock.Now().After(deadline) {
 			page.Next = &some[0]
 			break
 		}

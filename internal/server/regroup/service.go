@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/data/costmodel"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -110,7 +111,7 @@ type shardState struct {
 // It scans half as many groups at once as parallelism says.
 func New(shards Shards, settings Settings, parallelism int) *Service {
 	s := &Service{
-		shards: shards, settings: settings, model: costmodel.Default, now: time.Now,
+		shards: shards, settings: settings, model: costmodel.Default, now: clock.Now,
 		states: map[replica.ShardID]*shardState{}, batchDue: make(chan struct{}, 1),
 		gathering: semaphore.NewWeighted(1), summing: semaphore.NewWeighted(1),
 		scanning: semaphore.NewWeighted(int64(max(parallelism/2, 1))),
@@ -175,9 +176,9 @@ func (s *Service) Run(ctx context.Context) {
 // sparingly rests after a long round, so that tables of millions of records cannot keep a core busy.
 func sparingly(round func(context.Context)) func(context.Context) {
 	return func(ctx context.Context) {
-		start := time.Now()
+		start := clock.Now()
 		round(ctx)
-		if took := time.Since(start); took > roundEvery {
+		if took := clock.Since(start); took > roundEvery {
 			select {
 			case <-ctx.Done():
 			case <-time.After(9 * took):

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -70,7 +71,7 @@ func (k *checker) check(ctx context.Context, tables []*pb.TableRequest) *check {
 	}
 	k.mu.Unlock()
 	if first {
-		time.Sleep(time.Until(due))
+		time.Sleep(clock.Until(due))
 		k.send(context.WithoutCancel(ctx), c) // others rely on it
 	}
 	select {
@@ -86,7 +87,7 @@ func (k *checker) check(ctx context.Context, tables []*pb.TableRequest) *check {
 func (k *checker) send(ctx context.Context, c *check) {
 	defer close(c.done)
 	k.mu.Lock()
-	k.next, k.sentAt = nil, time.Now()
+	k.next, k.sentAt = nil, clock.Now()
 	attempt := k.attempt
 	k.mu.Unlock()
 	for range checkTries {

@@ -2,10 +2,10 @@ package retention
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -17,18 +17,18 @@ const sweptRow = "ids-swept"
 // sweepIDs has deleted records' ids taken out of the rows that outlive them. A sweep reads all of a shard's ids, so it runs only
 // as often as it takes for them to leave with the log.
 func (s *Service) sweepIDs(ctx context.Context) {
-	looked := time.Now()
+	looked := clock.Now()
 	s.every(ctx, reviewPeriod, "could not sweep the ids of deleted records, and will try again", func(policy Policy) error {
-		if time.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !s.cluster.Current() {
+		if clock.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !s.cluster.Current() {
 			return nil
 		}
-		looked = time.Now()
+		looked = clock.Now()
 		return s.eachLed(func(_ replica.ShardID, local *route.Local) error {
 			var swept timestamppb.Timestamp
-			if _, err := local.Row(sweptRow, &swept); err != nil || time.Since(swept.AsTime()).Abs() < policy.MaxAge/2 {
+			if _, err := local.Row(sweptRow, &swept); err != nil || clock.Since(swept.AsTime()).Abs() < policy.MaxAge/2 {
 				return err
 			}
-			began := timestamppb.New(time.Now())
+			began := timestamppb.New(clock.Now())
 			if err := s.router.SweepIDs(ctx, local); err != nil {
 				return err
 			}

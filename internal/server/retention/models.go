@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/route"
 )
@@ -35,10 +36,10 @@ func (s *Service) reviewWritten(ctx context.Context) {
 			return nil
 		})
 		for idle := 0; credit > 0 && idle < len(led) && err == nil; next++ {
-			began, found := time.Now(), false
+			began, found := clock.Now(), false
 			found, err = led[next%len(led)].ReviewBusiest(ctx)
 			// Most of a longer time is the wait for a commit.
-			credit -= min(time.Since(began), 20*time.Millisecond)
+			credit -= min(clock.Since(began), 20*time.Millisecond)
 			idle++
 			if found {
 				idle = 0
@@ -50,20 +51,20 @@ func (s *Service) reviewWritten(ctx context.Context) {
 
 // auditModels looks at every table now and then.
 func (s *Service) auditModels(ctx context.Context) {
-	audited := time.Now()
+	audited := clock.Now()
 	s.every(ctx, reviewPeriod, "could not audit tables' models, and will try again", func(policy Policy) error {
-		if time.Since(audited) < min(auditPeriod, policy.EraseWithin/8) {
+		if clock.Since(audited) < min(auditPeriod, policy.EraseWithin/8) {
 			return nil
 		}
-		audited = time.Now()
+		audited = clock.Now()
 		rested := audited
 		pause := func() {
-			if worked := time.Since(rested); worked > 10*time.Millisecond {
+			if worked := clock.Since(rested); worked > 10*time.Millisecond {
 				select {
 				case <-time.After(min(auditRest*worked, policy.EraseWithin/1000)):
 				case <-ctx.Done():
 				}
-				rested = time.Now()
+				rested = clock.Now()
 			}
 		}
 		return s.eachLed(func(_ replica.ShardID, local *route.Local) error { return local.ReviewModels(ctx, pause) })

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/data/decide"
@@ -92,17 +93,17 @@ func (s *Service) Run(ctx context.Context) {
 		at       time.Time
 		logBytes uint64
 	}
-	last, started := map[replica.ShardID]trimmed{}, time.Now()
+	last, started := map[replica.ShardID]trimmed{}, clock.Now()
 	s.every(ctx, min(sizePeriod, period), "could not trim logs, and will try again", func(policy Policy) error {
 		// Erasing a value has three steps, and each may take a third of the time: a trim, the deletion of the replaced snapshot, and an erasure pass.
 		s.store.SetLimits(store.Limits{ShardLogBytes: policy.ShardBytes, ErasePeriod: policy.EraseWithin / 3})
 		return s.eachLed(func(id replica.ShardID, local *route.Local) error {
 			written := local.Counters().LogBytes
-			if time.Since(cmp.Or(last[id].at, started)) < min(period, policy.EraseWithin/8) && written-last[id].logBytes < policy.ShardBytes/8 {
+			if clock.Since(cmp.Or(last[id].at, started)) < min(period, policy.EraseWithin/8) && written-last[id].logBytes < policy.ShardBytes/8 {
 				return nil
 			}
-			last[id] = trimmed{time.Now(), written}
-			_, err := s.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: time.Now().Add(-policy.MaxAge).UnixMilli(), KeepBytes: policy.ShardBytes})
+			last[id] = trimmed{clock.Now(), written}
+			_, err := s.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: clock.Now().Add(-policy.MaxAge).UnixMilli(), KeepBytes: policy.ShardBytes})
 			return err
 		})
 	})

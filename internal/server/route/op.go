@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -104,10 +105,10 @@ func (op *Op[Q, R]) Call(ctx context.Context, id replica.ShardID, request Q) (re
 }
 
 func (r *Router) retry(ctx context.Context, try func() (again bool, err error)) error {
-	for start := time.Now(); ; {
+	for start := clock.Now(); ; {
 		changed := r.host.Changed()
 		again, err := try()
-		if !again || time.Since(start) > Timeout {
+		if !again || clock.Since(start) > Timeout {
 			return err
 		}
 		select {

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -120,7 +121,7 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 	}
 	done = func() { r.moves.markLeaving(departures, -1) }
 	lost := make([]bool, len(departures))
-	for start, pause := time.Now(), retryPause; ; pause *= 2 {
+	for start, pause := clock.Now(), retryPause; ; pause *= 2 {
 		r.moves.markLeaving(departures, 1)
 		err = eachDeparture(departures, func(i int) error {
 			d := departures[i]
@@ -141,7 +142,7 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 			break
 		}
 		done()
-		if !errors.Is(err, errLeaving) || time.Since(start) > Timeout {
+		if !errors.Is(err, errLeaving) || clock.Since(start) > Timeout {
 			return nil, err
 		}
 		time.Sleep(rand.N(pause))

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -69,7 +70,7 @@ func (b *Book) try(ctx context.Context, trial Trial) (Trial, error) {
 	if trial.Claims != nil && json.Unmarshal(trial.Claims, new(map[string]any)) != nil || trial.Next.Shard < 0 {
 		return trial, wire.Refuse(wire.CodeMalformed, "the claims must be a JSON object, and the rest as the last step returned it")
 	}
-	for start := time.Now(); trial.Next.Shard < len(shards) && time.Since(start) < stepTime; {
+	for start := clock.Now(); trial.Next.Shard < len(shards) && clock.Since(start) < stepTime; {
 		next, err := b.trial(ctx, shards[trial.Next.Shard], trial)
 		if err != nil {
 			return trial, err
@@ -100,7 +101,7 @@ func (t *Trial) step(local *route.Local) error {
 	}
 	var claims struct{ Sub string }
 	_ = json.Unmarshal(t.Claims, &claims) // there may be none
-	writer, deadline := &rules.Writer{User: claims.Sub, Device: claims.Sub, Claims: t.Claims}, time.Now().Add(stepTime)
+	writer, deadline := &rules.Writer{User: claims.Sub, Device: claims.Sub, Claims: t.Claims}, clock.Now().Add(stepTime)
 	for _, name := range names {
 		if name.Type != t.Rule.Type || name.Region < t.Next.Region {
 			continue
@@ -117,7 +118,7 @@ func (t *Trial) step(local *route.Local) error {
 		for _, g := range table.Live(rest) {
 			err := local.Scan(table, g, rest, func(r record.Record) error {
 				t.check(set, writer, name.Region, r)
-				stopped = time.Now().After(deadline)
+				stopped = clock.Now().After(deadline)
 				if !stopped {
 					return nil
 				}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
@@ -120,7 +121,7 @@ type Record struct {
 // New returns an empty record for a node with this much memory, of which it takes under 1% until syncs are refused, and about 3% at most.
 func New(memory int64) *Record {
 	return &Record{
-		seed: maphash.MakeSeed(), since: time.Now(),
+		seed: maphash.MakeSeed(), since: clock.Now(),
 		plain: newTable[plain](memory >> 14), refused: newTable[*Attempt](memory >> 17), unverified: newTable[*Attempt](memory >> 17),
 	}
 }

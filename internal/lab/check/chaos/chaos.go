@@ -212,13 +212,11 @@ func (r *run) play(ctx context.Context, rounds [][]injection) error {
 			return nil // more faults would only bury the evidence
 		}
 		if slices.ContainsFunc(round, func(in injection) bool { return in.losesDisk || in.alone }) {
-			err = r.settle(ctx)
-			if err != nil {
+			if err = r.settle(ctx); err != nil {
 				break
 			}
 		}
-		err = r.playRound(ctx, round)
-		if err != nil {
+		if err = r.playRound(ctx, round); err != nil {
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -113,8 +114,11 @@ func (r *run) checkNodes() {
 		if crash := r.cluster.Crashed(node); crash != nil {
 			r.work.Violate(check.CleanStop, "%v", crash)
 		}
-		for _, report := range r.cluster.Panics(node) {
-			r.work.Violate(check.CleanStop, "%s: %s", r.cluster.Name(node), report)
+		log, _ := os.ReadFile(r.cluster.LogPath(node)) // every node that has started has one
+		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE"} {
+			if at := bytes.Index(log, []byte(sign)); at >= 0 {
+				r.work.Violate(check.CleanStop, "%s: %s", r.cluster.Name(node), log[at:min(len(log), at+1500)])
+			}
 		}
 	}
 }

@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/grouplog/grouplog/internal/lab/check/hooks/clock"
 )
 
 // Conditions are what a node's machine is going through. They last across restarts.
@@ -47,8 +45,9 @@ func Installed(dataDir string) bool {
 	return err == nil
 }
 
-// Install returns the file system for a data folder, and follows its conditions until ctx ends.
+// Install replaces the clock, returns the file system for a data folder, and follows its conditions until ctx ends.
 func Install(ctx context.Context, dataDir string) vfs.FS {
+	installClock()
 	d := NewDisk(dataDir)
 	// This leaves conditions that are there already as they are.
 	if created, err := os.OpenFile(conditionsPath(dataDir), os.O_CREATE, 0o600); err == nil {
@@ -63,7 +62,7 @@ func Install(ctx context.Context, dataDir string) vfs.FS {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			log.Panic(err)
 		}
-		clock.Set(c.Skew)
+		skew.Store(int64(c.Skew))
 		d.conditions.Store(&c)
 		if c.PowerOff != 0 {
 			log.Print("power lost")

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // ErrCorrupt marks data that was synced and no longer reads back.
@@ -186,7 +188,7 @@ func (l *Log) openSegment(path string) (*segment, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	s := &segment{file: file, size: info.Size(), ended: info.ModTime()}
-	if now := time.Now(); s.ended.After(now) { // the clock has been set back
+	if now := clock.Now(); s.ended.After(now) { // the clock has been set back
 		s.ended = now
 	}
 	return s, nil
@@ -270,7 +272,7 @@ func (l *Log) roll() error {
 	s.segmentHeader, s.ended = header, time.Time{}
 	l.mu.Lock()
 	if n := len(l.segments); n > 0 && l.segments[n-1].ended.IsZero() {
-		l.segments[n-1].ended = time.Now()
+		l.segments[n-1].ended = clock.Now()
 	}
 	l.segments = append(l.segments, s)
 	l.mu.Unlock()

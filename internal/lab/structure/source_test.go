@@ -1,0 +1,47 @@
+package structure
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// inspect visits every node of this module's source in the packages that match, and in those that they import. It leaves out tests and generated code.
+func inspect(t *testing.T, pattern string, visit func(ast.Node, token.Position)) {
+	t.Helper()
+	const ownFiles = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	output, err := exec.Command("go", "list", "-deps", "-f", ownFiles, module+pattern).Output()
+	if err != nil || len(output) == 0 {
+		t.Fatal("go list found no files: ", err)
+	}
+	files := token.NewFileSet()
+	for path := range strings.Lines(string(output)) {
+		file, err := parser.ParseFile(files, strings.TrimSpace(path), nil, parser.ParseComments|parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if ast.IsGenerated(file) {
+			continue
+		}
+		for node := range ast.Preorder(file) {
+			visit(node, files.Position(node.Pos()))
+		}
+	}
+}
+
+// The checker's clock jumps would miss a direct call.
+func TestTheServerReadsTheTimeFromPackageClock(t *testing.T) {
+	inspect(t, "internal/server/node", func(node ast.Node, at token.Position) {
+		selector, ok := node.(*ast.SelectorExpr)
+		if !ok || strings.Contains(at.Filename, "/base/clock/") || strings.Contains(at.Filename, "/internal/tablet/") { // only commands run the tablet's code
+			return
+		}
+		from, _ := selector.X.(*ast.Ident)
+		if name := selector.Sel.Name; from.String() == "time" && (name == "Now" || name == "Since" || name == "Until") {
+			t.Errorf("%v: use clock.%s", at, name)
+		}
+	})
+}
