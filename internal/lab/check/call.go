@@ -192,7 +192,7 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode == http.StatusNotFound && who.path == syncV2 && w.OldApp != nil {
+	if response.StatusCode == http.StatusNotFound && who.path == syncV2 && w.FromFirstRelease {
 		return nil, &refusal{status: response.StatusCode, body: text} // the node has not been upgraded
 	}
 	return nil, w.history.refusal(address, who, response.StatusCode, text, who.revocation.expected())
@@ -239,7 +239,7 @@ func (c *call) note(body []byte) error {
 				return err
 			}
 			id := uploadID{stream{c.who.device, m.Writer, m.Region}, m.Sequence, xxhash.Sum64(encoded.rest)}
-			c.uploads = append(c.uploads, c.history.sending(id, m, content{list.Edits, list.Calls, c.who.user, c.who.path}))
+			c.uploads = append(c.uploads, c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user, path: c.who.path}))
 		}
 	}
 }

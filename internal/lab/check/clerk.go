@@ -16,7 +16,8 @@ type clerk struct {
 	*Workload
 	who    identity
 	random *rand.Rand
-	reader *officeReader // whose lists are what the clerk has seen
+	reader *officeReader       // whose lists are what the clerk has seen
+	script func() *clerkUpload // if set, it replaces the random edits
 
 	sequence uint64
 	pending  *clerkUpload
@@ -52,6 +53,9 @@ func (c *clerk) seal(region string, atomic bool, edits ...*pb.Edit) *clerkUpload
 }
 
 func (c *clerk) edit() *clerkUpload {
+	if c.script != nil {
+		return c.script()
+	}
 	region := c.who.regions[c.random.IntN(len(c.who.regions))]
 	if c.nodesAreCurrent() && c.random.IntN(10) == 0 {
 		return c.seal(region, false, moveEdit(c.random, c.who.regions, region, anyParcel(c.random)))

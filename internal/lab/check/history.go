@@ -69,6 +69,8 @@ type content struct {
 	calls  []*pb.Call // none if each edit stands alone
 	author string
 	path   string // of the sync endpoint that it went to
+	// freesID says that its one edit's record had been deleted, wherever it was, before it was sent. No redirect may then stop it.
+	freesID bool
 }
 
 // upload is what is known of one upload, however often it was sent.

@@ -146,6 +146,10 @@ func (r *replayer) play(region string) {
 		r.arrive(s.upload)
 		return
 	}
+	if t := r.table(table{region, crateType}); s.freesID && t.movedTo[s.edits[0].Id] != "" {
+		delete(t.movedTo, s.edits[0].Id)
+		r.count("ids used again", 1)
+	}
 	var want []string
 	switch {
 	case s.isMove():

@@ -20,7 +20,8 @@ type actor interface {
 	verify(model, []*upload)
 }
 
-// widen adds clerks, followers of the feed, an inspector of rules, a courier of files, rival movers and devices to revoke. They draw from a source of their own.
+// widen adds clerks, followers of the feed, an inspector of rules, a courier of files, rival movers, a recycler of ids and devices to revoke.
+// They draw from a source of their own.
 func (w *Workload) widen(ctx context.Context) (err error) {
 	if w.Regions < 2 {
 		return errors.New("moves need two regions or more")
@@ -43,7 +44,7 @@ func (w *Workload) widen(ctx context.Context) (err error) {
 	}
 	consumer := &follower{Workload: w, who: enrol("consumer", shared...), random: child(random), consumer: true}
 	w.actors = append(w.actors, consumer, &follower{Workload: w, who: enrol("follower", w.allRegions[0]), random: child(random)})
-	if w.OldApp == nil { // a node that has not been upgraded knows no files or rules
+	if !w.FromFirstRelease { // a node that has not been upgraded knows no files or rules
 		inspecting := &inspector{clerk: clerkOf(shared...), operator: child(random)}
 		w.actors = append(w.actors, inspecting, &courier{clerk: clerkOf(shared[0]), stranger: clerkOf(shared[1])})
 		w.releases = append(w.releases, inspecting.removeRules)
@@ -58,6 +59,11 @@ func (w *Workload) widen(ctx context.Context) (err error) {
 			return err
 		}
 		w.actors, w.releases = append(w.actors, moving), append(w.releases, moving.tap.close)
+	}
+	if w.OldApp == nil { // no id is freed during an upgrade
+		recycling := &recycler{clerk: clerkOf(shared...)}
+		recycling.script = recycling.next
+		w.actors = append(w.actors, recycling)
 	}
 	return errors.Join(clerkOf(shared...).createParcels(ctx), w.addConsumer(ctx, consumer.who.device, child(random)))
 }

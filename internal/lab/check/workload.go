@@ -36,7 +36,9 @@ type Options struct {
 	App     []string // the command that calls RunApp
 	// OldApp, if set, is App of an earlier release. Half of the tablets begin with it, and half of those change at UpgradeApps.
 	OldApp []string
-	Dir    string // for the tablets' stores
+	// FromFirstRelease says that nodes of 0.1.0 are being upgraded. They know no calls, moves, users, files or rules.
+	FromFirstRelease bool
+	Dir              string // for the tablets' stores
 	// Trim has the log trimmed now and then. That affects the whole cluster; all else stays in regions of the run's own.
 	Trim bool
 	// Retention, if set, becomes the whole cluster's policy, and must trim the log within the run.
@@ -87,7 +89,7 @@ type Workload struct {
 // Start creates the records, which needs a working cluster, and starts the load. The caller must call Finish.
 func Start(ctx context.Context, options Options) (*Workload, error) {
 	w := &Workload{Options: options, history: newHistory(), devices: map[string]identity{}, prefix: fmt.Sprintf("check-%x-", options.Seed)}
-	w.history.oldNodes = w.OldApp != nil
+	w.history.oldNodes = w.FromFirstRelease
 	w.Regions, w.Probes = cmp.Or(w.Regions, 4), cmp.Or(w.Probes, 12)
 	w.Pause, w.Deadline = cmp.Or(w.Pause, 40*time.Millisecond), cmp.Or(w.Deadline, time.Minute)
 	w.transport = &http.Transport{
@@ -199,7 +201,7 @@ func (w *Workload) enrol(ctx context.Context, kind string, regions ...string) (i
 		who.path, who.acceptsZstd = syncV2, len(w.devices)%8 >= 4
 	}
 	claims := auth.Claims{Device: who.device}
-	if len(w.devices)%3 == 1 && w.OldApp == nil {
+	if len(w.devices)%3 == 1 && !w.FromFirstRelease {
 		who.user = "user of " + who.device
 		claims.User = who.user
 	}

@@ -8,6 +8,7 @@ package chaos
 import (
 	"cmp"
 	"context"
+	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"io"
@@ -100,6 +101,11 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 	}
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
+		old, err := buildinfo.ReadFile(r.OldServer)
+		if err != nil {
+			return report, err
+		}
+		load.FromFirstRelease = old.Main.Path == firstModule
 	}
 	r.work, err = check.Start(ctx, load)
 	if err != nil {

@@ -80,6 +80,12 @@ var widePlantedFaults = map[string]plantedFault{
 	"a move that lowers a revision": {
 		Patch{"internal/data/decide/moves.go", "b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))", ""}, "clock-jump", check.Moves,
 	},
+	"an id that is never freed": {
+		Patch{"internal/server/route/redirects.go", "if !r.Cluster.Current() {", "if true {"}, "clock-jump", check.NothingVanishes,
+	},
+	"a live record's redirect forgotten": {
+		Patch{"internal/server/route/redirects.go", "reply.MovedTo[id]; !known {", "reply.MovedTo[id]; !known || to == \"\" {"}, "clock-jump", check.NothingVanishes,
+	},
 	"a change without its author": {
 		Patch{"internal/server/office/feed.go", "cmp.Or(c.Author, c.Writer)", "c.Writer"}, "clock-jump", check.Feed,
 	},

@@ -1,0 +1,37 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+const crateType = "crate"
+
+// recycler scripts a clerk that uses one id again and again: it creates the record, moves it a few times, and deletes it.
+// While the record lives, a put in the region that it has just left must be told where it went. Afterwards a put anywhere must apply.
+type recycler struct {
+	*clerk
+	at, left string // the record's region, if it lives, and its previous one
+}
+
+// next may take each earlier step as done, since the clerk sends one upload at a time, and the model judges their receipts.
+func (r *recycler) next() *clerkUpload {
+	const id = "crate"
+	put := &pb.Edit{Type: crateType, Id: id, Place: new(placeName(0)), Fields: []*pb.Field{jsonField(countField, fmt.Sprint(r.sequence))}}
+	switch roll := r.random.IntN(4); {
+	case r.at == "":
+		r.at = r.who.regions[r.random.IntN(len(r.who.regions))]
+		u := r.seal(r.at, r.random.IntN(2) == 0, put)
+		u.freesID = true
+		return u
+	case r.left != "" && roll == 0:
+		return r.seal(r.left, false, put)
+	case r.left != "" && roll == 1:
+		u := r.seal(r.at, false, &pb.Edit{Op: pb.Edit_DELETE, Type: crateType, Id: id})
+		r.at, r.left = "", ""
+		return u
+	}
+	r.at, r.left = otherRegion(r.random, r.who.regions, r.at), r.at
+	return r.seal(r.left, false, &pb.Edit{Op: pb.Edit_MOVE, Type: crateType, Id: id, MovedTo: r.at})
+}
