@@ -111,6 +111,28 @@ func TestAShortLogIsSentAfterItsGroupHasShrunk(t *testing.T) {
 	wantLog(t, s, d)
 }
 
+// Such a log goes plain, and is longer than the snapshot until the gateway compresses the reply.
+func TestALogThatShrinksWithItsReplyIsSent(t *testing.T) {
+	s, rng := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 1))
+	s.Edit(table.Region, note("other", text(rng, 900)))
+	d, item := newDevice(t), text(rng, 400)
+	d.encoding = &pb.Encoding{Plain: true, Appends: true}
+	d.read(reply(s, 0, d))
+	for version := range 5 {
+		s.Edit(table.Region, note("r", fmt.Appendf(nil, "[%s,%d]", item, version)))
+	}
+	fresh := newDevice(t)
+	fresh.encoding = d.encoding
+	onTheLink := func(d *device) int {
+		plain := reply(s, 0, d)
+		d.read(plain)
+		return len(wire.ZstdBlock(1, plain).Payload)
+	}
+	if own, whole := onTheLink(d), onTheLink(fresh); 2*own > whole {
+		t.Errorf("it took %d bytes, and a new device %d", own, whole)
+	}
+}
+
 // As stored, the log is longer than the snapshot.
 func TestALogThatShrinksInZstdIsSent(t *testing.T) {
 	s, rng := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 1))

@@ -76,7 +76,7 @@ func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 			return nil, err
 		}
 	}
-	if continued != nil && continued.size() <= fresh.size() {
+	if continued != nil && p.costsNoMore(continued, fresh) {
 		return continued, nil
 	}
 	if from != nil && from.version >= record.Version(fresh.run.Version) {
@@ -94,6 +94,15 @@ func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 		}
 	}
 	return fresh, nil
+}
+
+// costsNoMore reports whether one part takes no more of the link than another. In a reply that is compressed as a whole, a log is
+// plain and has yet to shrink, while a snapshot will not.
+func (p *Plan) costsNoMore(a, b *part) bool {
+	if a.size() <= b.size() || !p.options.Encoding.GetPlain() {
+		return a.size() <= b.size()
+	}
+	return a.size()-a.log.zstdSaving() <= b.size()-b.log.zstdSaving()
 }
 
 // storedLogWorth returns how large a log may be as stored, and yet be sent in so many bytes. In zstd, versions that repeat each other shrink.

@@ -60,3 +60,9 @@ func (p *Plan) asZstd(log store.Log) (blockLog, error) {
 	p.shard.Metrics().PreparedBytes.Add(float64(len(blocks)))
 	return blockLog{recoded: blocks, size: uint64(len(blocks))}, err
 }
+
+// zstdSaving returns how many bytes a log from asZstd loses if it is compressed.
+func (l *blockLog) zstdSaving() uint64 {
+	compressed := wire.ZstdBlock(1, l.recoded[l.skipped:])
+	return l.size - min(l.size, uint64(len(compressed.Payload)))
+}
