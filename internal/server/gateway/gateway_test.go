@@ -133,11 +133,12 @@ func TestBadRequestsGetACodeAndChangeNothing(t *testing.T) {
 		{"noise as content", "t", frames(&pb.SyncRequest{}, &pb.Upload{Region: "north", Content: []byte{0xff}}), "receipt malformed, end"},
 		{"another region", "t", frames(&pb.SyncRequest{Tables: []*pb.TableRequest{{Region: "south", Type: "pole"}}}), "table forbidden, end"},
 		{"a future version", "t", frames(&pb.SyncRequest{Tables: []*pb.TableRequest{{Region: "north", Type: "pole", Cursors: []*pb.Cursor{{Group: 1, Version: 9}}}}}), "table cursor_ahead, end"},
-		{"an upload that is not named", "t", frames(&pb.SyncRequest{UploadsTo: []string{"south"}}, &pb.Upload{Region: "north", Content: []byte{0xff}}), "receipt malformed, end"},
+		{"noise that is not named", "t", frames(&pb.SyncRequest{UploadsTo: []string{"south"}}, &pb.Upload{Region: "north", Content: []byte{0xff}}), "receipt malformed, end"},
 		{"a named upload that never comes", "t", frames(&pb.SyncRequest{Tables: poles, UploadsTo: []string{"north"}}), "version 0, end"},
 		{"too many names", "t", frames(&pb.SyncRequest{UploadsTo: make([]string, 2*wire.MaxUploads)}), "413 too_large"},
 		{"a look at the table", "t", frames(&pb.SyncRequest{Tables: poles}), "version 0, end"},
 		{"a record of 3 MiB", "t", frames(&pb.SyncRequest{Tables: poles}, put("a", make([]byte, 3<<20))), "receipt, version 1, end"},
+		{"an upload that is not named", "t", frames(&pb.SyncRequest{Tables: poles, UploadsTo: []string{"south"}}, put("b", nil)), "receipt, version 2, end"},
 	} {
 		if got := summary(n.post(c.device, c.body)); got != c.want {
 			t.Errorf("%s: got %q, want %q", c.what, got, c.want)
