@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -96,7 +97,11 @@ func (s *seat) saveDisk(ctx context.Context) error {
 		return err
 	}
 	pause(ctx, 20*time.Millisecond) // calls under way finish
-	err := exec.CommandContext(ctx, "cp", "-a", s.dataDir(), s.dataDir()+".old").Run()
+	// A node that has only just been started on an emptied disk has yet to make its folder.
+	err := os.MkdirAll(s.dataDir(), 0o700)
+	if output, failure := exec.CommandContext(ctx, "cp", "-a", s.dataDir(), s.dataDir()+".old").CombinedOutput(); failure != nil {
+		err = fmt.Errorf("%w: %s", failure, output)
+	}
 	return errors.Join(err, c.Resume(s.node))
 }
 
