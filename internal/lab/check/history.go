@@ -82,6 +82,10 @@ type upload struct {
 	mixed       bool
 	minPosition uint64 // the region's last acknowledged position by then
 
+	// predecessors are those that it named before it was acknowledged, with nil for none. Two copies of a store can give the same
+	// edits the same number after different uploads. The server applies one, and takes the other for a retry.
+	predecessors []*pb.Upload_Predecessor
+
 	frame    *pb.Upload  // as last sent
 	receipt  *pb.Receipt // nil until it is acknowledged
 	answered time.Time   // when it first was
@@ -90,6 +94,13 @@ type upload struct {
 
 // firstPosition is that of the upload's first call. The receipt has that of the last.
 func (u *upload) firstPosition() uint64 { return u.receipt.Position + 1 - uint64(max(len(u.calls), 1)) }
+
+// mayFollow reports whether some attempt at the upload allowed it to apply next after another.
+func (u *upload) mayFollow(before *upload) bool {
+	return slices.ContainsFunc(u.predecessors, func(p *pb.Upload_Predecessor) bool {
+		return p == nil || p.Sequence == before.sequence && p.Sum == before.sum
+	})
+}
 
 func (u *upload) isMove() bool { return len(u.edits) == 1 && u.edits[0].Op == pb.Edit_MOVE }
 
@@ -222,6 +233,9 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 		h.uploads[id] = u
 	}
 	u.frame = frame
+	if u.receipt == nil && !slices.ContainsFunc(u.predecessors, func(p *pb.Upload_Predecessor) bool { return proto.Equal(p, frame.After) }) {
+		u.predecessors = append(u.predecessors, frame.After)
+	}
 	h.marks[id.stream] = max(h.marks[id.stream], frame.StoredThrough)
 	predecessor := h.uploads[uploadID{id.stream, frame.After.GetSequence(), frame.After.GetSum()}]
 	return attempt{u, u.receipt != nil, predecessor != nil && predecessor.receipt != nil}

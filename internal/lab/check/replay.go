@@ -99,8 +99,8 @@ func (r *replayer) verifyPositions(queue []step) {
 		case before == nil:
 		case before.sequence == u.sequence:
 			r.violate(Once, "%v was acknowledged with two contents", u)
-		case u.frame.After != nil && (u.frame.After.Sequence != before.sequence || u.frame.After.Sum != before.sum):
-			r.violate(Order, "%v follows number %d, but applied after %v", u, u.frame.After.Sequence, before)
+		case !u.mayFollow(before):
+			r.violate(Order, "%v follows %v, but applied after %v, whose sum is %d", u, u.predecessors, before, before.sum)
 		}
 		last[s.stream] = s.upload
 	}
