@@ -521,8 +521,8 @@ func (x *Retraction) GetKeepsValues() bool {
 	return false
 }
 
-// WhereaboutsCall asks a replica about some records of a table.
-type WhereaboutsCall struct {
+// RedirectsCall asks a replica about some records of a table.
+type RedirectsCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
@@ -531,20 +531,20 @@ type WhereaboutsCall struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WhereaboutsCall) Reset() {
-	*x = WhereaboutsCall{}
+func (x *RedirectsCall) Reset() {
+	*x = RedirectsCall{}
 	mi := &file_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WhereaboutsCall) String() string {
+func (x *RedirectsCall) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WhereaboutsCall) ProtoMessage() {}
+func (*RedirectsCall) ProtoMessage() {}
 
-func (x *WhereaboutsCall) ProtoReflect() protoreflect.Message {
+func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
 	mi := &file_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -556,53 +556,53 @@ func (x *WhereaboutsCall) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WhereaboutsCall.ProtoReflect.Descriptor instead.
-func (*WhereaboutsCall) Descriptor() ([]byte, []int) {
+// Deprecated: Use RedirectsCall.ProtoReflect.Descriptor instead.
+func (*RedirectsCall) Descriptor() ([]byte, []int) {
 	return file_moves_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *WhereaboutsCall) GetRegion() string {
+func (x *RedirectsCall) GetRegion() string {
 	if x != nil {
 		return x.Region
 	}
 	return ""
 }
 
-func (x *WhereaboutsCall) GetType() string {
+func (x *RedirectsCall) GetType() string {
 	if x != nil {
 		return x.Type
 	}
 	return ""
 }
 
-func (x *WhereaboutsCall) GetIds() []string {
+func (x *RedirectsCall) GetIds() []string {
 	if x != nil {
 		return x.Ids
 	}
 	return nil
 }
 
-type Whereabouts struct {
+type Redirects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MovedTo       map[string]string      `protobuf:"bytes,1,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by id. It is empty for a record that is here, and missing for one that is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Whereabouts) Reset() {
-	*x = Whereabouts{}
+func (x *Redirects) Reset() {
+	*x = Redirects{}
 	mi := &file_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Whereabouts) String() string {
+func (x *Redirects) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Whereabouts) ProtoMessage() {}
+func (*Redirects) ProtoMessage() {}
 
-func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+func (x *Redirects) ProtoReflect() protoreflect.Message {
 	mi := &file_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -614,12 +614,12 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
-func (*Whereabouts) Descriptor() ([]byte, []int) {
+// Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
+func (*Redirects) Descriptor() ([]byte, []int) {
 	return file_moves_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Whereabouts) GetMovedTo() map[string]string {
+func (x *Redirects) GetMovedTo() map[string]string {
 	if x != nil {
 		return x.MovedTo
 	}
@@ -675,13 +675,13 @@ const file_moves_proto_rawDesc = "" +
 	"submission\x18\x01 \x01(\v2\x17.grouplog.v1.SubmissionR\n" +
 	"submission\x12\x1c\n" +
 	"\tdeparture\x18\x02 \x01(\x06R\tdeparture\x12!\n" +
-	"\fkeeps_values\x18\x03 \x01(\bR\vkeepsValues\"O\n" +
-	"\x0fWhereaboutsCall\x12\x16\n" +
+	"\fkeeps_values\x18\x03 \x01(\bR\vkeepsValues\"M\n" +
+	"\rRedirectsCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\tR\x03ids\"\x8b\x01\n" +
-	"\vWhereabouts\x12@\n" +
-	"\bmoved_to\x18\x01 \x03(\v2%.grouplog.v1.Whereabouts.MovedToEntryR\amovedTo\x1a:\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03ids\"\x87\x01\n" +
+	"\tRedirects\x12>\n" +
+	"\bmoved_to\x18\x01 \x03(\v2#.grouplog.v1.Redirects.MovedToEntryR\amovedTo\x1a:\n" +
 	"\fMovedToEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
@@ -700,18 +700,18 @@ func file_moves_proto_rawDescGZIP() []byte {
 
 var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_moves_proto_goTypes = []any{
-	(*Move)(nil),            // 0: grouplog.v1.Move
-	(*Moves)(nil),           // 1: grouplog.v1.Moves
-	(*Arrival)(nil),         // 2: grouplog.v1.Arrival
-	(*Verdict)(nil),         // 3: grouplog.v1.Verdict
-	(*LocateCall)(nil),      // 4: grouplog.v1.LocateCall
-	(*Location)(nil),        // 5: grouplog.v1.Location
-	(*Retraction)(nil),      // 6: grouplog.v1.Retraction
-	(*WhereaboutsCall)(nil), // 7: grouplog.v1.WhereaboutsCall
-	(*Whereabouts)(nil),     // 8: grouplog.v1.Whereabouts
-	nil,                     // 9: grouplog.v1.Whereabouts.MovedToEntry
-	(*Submission)(nil),      // 10: grouplog.v1.Submission
-	(*Error)(nil),           // 11: grouplog.v1.Error
+	(*Move)(nil),          // 0: grouplog.v1.Move
+	(*Moves)(nil),         // 1: grouplog.v1.Moves
+	(*Arrival)(nil),       // 2: grouplog.v1.Arrival
+	(*Verdict)(nil),       // 3: grouplog.v1.Verdict
+	(*LocateCall)(nil),    // 4: grouplog.v1.LocateCall
+	(*Location)(nil),      // 5: grouplog.v1.Location
+	(*Retraction)(nil),    // 6: grouplog.v1.Retraction
+	(*RedirectsCall)(nil), // 7: grouplog.v1.RedirectsCall
+	(*Redirects)(nil),     // 8: grouplog.v1.Redirects
+	nil,                   // 9: grouplog.v1.Redirects.MovedToEntry
+	(*Submission)(nil),    // 10: grouplog.v1.Submission
+	(*Error)(nil),         // 11: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
 	10, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
@@ -719,7 +719,7 @@ var file_moves_proto_depIdxs = []int32{
 	0,  // 2: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
 	11, // 3: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
 	10, // 4: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
-	9,  // 5: grouplog.v1.Whereabouts.moved_to:type_name -> grouplog.v1.Whereabouts.MovedToEntry
+	9,  // 5: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name

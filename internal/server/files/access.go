@@ -17,13 +17,13 @@ import (
 // maxSponsors bounds the work for a file that a great many have named and none has uploaded. Any one of them is enough.
 const maxSponsors = 256
 
-// standing is what a reference gives.
-type standing struct {
+// entitlement is what a reference gives.
+type entitlement struct {
 	counts   bool
 	sponsors []string // otherwise: the writers whose upload would make it count
 }
 
-func (s *standing) add(other standing) {
+func (s *entitlement) add(other entitlement) {
 	s.counts = s.counts || other.counts
 	for _, sponsor := range other.sponsors {
 		if !slices.Contains(s.sponsors, sponsor) && len(s.sponsors) < maxSponsors {
@@ -32,13 +32,13 @@ func (s *standing) add(other standing) {
 	}
 }
 
-// covers reports whether adding another standing would change nothing.
-func (s *standing) covers(other standing) bool {
+// covers reports whether adding another entitlement would change nothing.
+func (s *entitlement) covers(other entitlement) bool {
 	return s.counts || !other.counts && !slices.ContainsFunc(other.sponsors, func(sponsor string) bool { return !slices.Contains(s.sponsors, sponsor) })
 }
 
-// standingOf returns that of a record's reference, and its row. A node of 0.2.0 asks without the record, and wrote no sponsors.
-func standingOf(rows *store.Shard, hash, table, id string) (s standing, row *pb.FileTime, err error) {
+// entitlementOf returns that of a record's reference, and its row. A node of 0.2.0 asks without the record, and wrote no sponsors.
+func entitlementOf(rows *store.Shard, hash, table, id string) (s entitlement, row *pb.FileTime, err error) {
 	row = new(pb.FileTime)
 	if found, err := rows.Row(referenceRows+hash+table+id, row); err != nil || !found && id != "" {
 		return s, nil, err
@@ -117,7 +117,7 @@ func newAccessCheck(uses *pb.FileUses) *accessCheck {
 // decide writes the references' rows, unless it leaves questions open.
 func (c *accessCheck) decide(b *decide.Batch) error {
 	c.open, c.wantsReader = map[string]bool{}, false
-	byFile, rows := map[string]standing{}, make([]*pb.FileTime, len(c.Uses))
+	byFile, rows := map[string]entitlement{}, make([]*pb.FileTime, len(c.Uses))
 	for i, use := range c.Uses {
 		earned, known := byFile[use.Hash]
 		var err error
@@ -149,7 +149,7 @@ func (c *accessCheck) decide(b *decide.Batch) error {
 }
 
 // earned returns what any reference of the writer's to a file gives.
-func (c *accessCheck) earned(rows *store.Shard, hash string) (s standing, err error) {
+func (c *accessCheck) earned(rows *store.Shard, hash string) (s entitlement, err error) {
 	s.sponsors = []string{c.writer}
 	s.counts, err = hasRow(rows, uploaderRows+hash+c.writer)
 	if s.counts || err != nil {
@@ -175,9 +175,9 @@ func (c *accessCheck) earned(rows *store.Shard, hash string) (s standing, err er
 	return s, nil
 }
 
-// inherit adds to a standing that of a reference in a table that the writer reads, if the writer can have seen it.
-func (c *accessCheck) inherit(rows *store.Shard, s *standing, hash, table, id string) error {
-	other, row, err := standingOf(rows, hash, table, id)
+// inherit adds to an entitlement that of a reference in a table that the writer reads, if the writer can have seen it.
+func (c *accessCheck) inherit(rows *store.Shard, s *entitlement, hash, table, id string) error {
+	other, row, err := entitlementOf(rows, hash, table, id)
 	s.counts = c.readBy(table, row.GetCountedUntilMs())
 	if err != nil || s.covers(other) {
 		return err
@@ -224,12 +224,12 @@ func (c *accessCheck) reads(t record.Table) bool {
 
 // rowFor returns a reference's row. Writing a reference again takes nothing from it, unless it has been removed since.
 // One that has never been in its record may be another's, whose edit is about to apply.
-func (c *accessCheck) rowFor(rows *store.Shard, use *pb.FileUse, earned standing) (*pb.FileTime, error) {
+func (c *accessCheck) rowFor(rows *store.Shard, use *pb.FileUse, earned entitlement) (*pb.FileTime, error) {
 	if earned.counts {
 		return new(pb.FileTime), nil
 	}
 	table := tableKey(use.Region, use.Type)
-	existing, old, err := standingOf(rows, use.Hash, table, use.Id)
+	existing, old, err := entitlementOf(rows, use.Hash, table, use.Id)
 	row := &pb.FileTime{Sponsors: earned.sponsors, CountedUntilMs: old.GetCountedUntilMs()}
 	if err != nil || old == nil || earned.covers(existing) {
 		return row, err

@@ -159,8 +159,8 @@ func answerQuery(_ context.Context, local *route.Local, q *pb.FileQuery) (_ *pb.
 			a.Uploaded, err = hasRow(local.Shard, uploaderRows+a.Hash+writerKey(q.Uploader))
 		}
 		if err == nil && q.Region != "" {
-			var found standing
-			found, _, err = standingOf(local.Shard, a.Hash, tableKey(q.Region, q.Type), q.Id)
+			var found entitlement
+			found, _, err = entitlementOf(local.Shard, a.Hash, tableKey(q.Region, q.Type), q.Id)
 			a.Counts = found.counts
 		}
 		reply.Answers = append(reply.Answers, a)

@@ -12,10 +12,10 @@ import (
 // mover is a node's part in moves between regions. decide/moves.go describes their steps.
 type mover struct {
 	moveGate
-	arrive      *Op[*pb.Arrival, *pb.Verdict]
-	locate      *Op[*pb.LocateCall, *pb.Location]
-	retract     *Op[*pb.Retraction, *pb.Receipt]
-	whereabouts *Op[*pb.WhereaboutsCall, *pb.Whereabouts]
+	arrive    *Op[*pb.Arrival, *pb.Verdict]
+	locate    *Op[*pb.LocateCall, *pb.Location]
+	retract   *Op[*pb.Retraction, *pb.Receipt]
+	redirects *Op[*pb.RedirectsCall, *pb.Redirects]
 
 	leavingMu sync.Mutex
 	leaving   map[recordName]int // counts the departures of version 1 clients that this node's leaders are about to commit
@@ -23,7 +23,7 @@ type mover struct {
 
 func (r *Router) registerMoves() {
 	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", r.decideLocation)
-	r.moves.retract, r.moves.whereabouts = OnLeader(r, "move-retract", r.decideRetraction), OnReplica(r, "move-whereabouts", whereabouts)
+	r.moves.retract, r.moves.redirects = OnLeader(r, "move-retract", r.decideRetraction), OnReplica(r, "move-redirects", readRedirects)
 	r.moves.leaving = map[recordName]int{}
 }
 

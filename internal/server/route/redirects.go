@@ -16,9 +16,9 @@ import (
 // idsAtOnce bounds a lookup in another shard, and a job that all of a shard's regions wait for.
 const idsAtOnce = 1000
 
-func whereabouts(_ context.Context, local *Local, call *pb.WhereaboutsCall) (*pb.Whereabouts, error) {
+func readRedirects(_ context.Context, local *Local, call *pb.RedirectsCall) (*pb.Redirects, error) {
 	found, err := local.Locations(record.Table{Region: call.Region, Type: call.Type}, call.Ids)
-	reply := &pb.Whereabouts{MovedTo: map[string]string{}}
+	reply := &pb.Redirects{MovedTo: map[string]string{}}
 	for id, location := range found {
 		reply.MovedTo[id] = location.MovedTo
 	}
@@ -36,7 +36,7 @@ func (r *Router) forgetDeadRedirects(ctx context.Context, local *Local, table re
 		for range maxHops {
 			next := map[string][]string{}
 			for region, ids := range trails {
-				reply, err := r.moves.whereabouts.Call(ctx, r.ShardOf(region), &pb.WhereaboutsCall{Region: region, Type: table.Type, Ids: ids})
+				reply, err := r.moves.redirects.Call(ctx, r.ShardOf(region), &pb.RedirectsCall{Region: region, Type: table.Type, Ids: ids})
 				if err != nil {
 					return err
 				}
