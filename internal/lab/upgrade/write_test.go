@@ -84,6 +84,10 @@ func write(t *testing.T, archive string) {
 	must(t, errors.Join(a.SetNeeds(append(a.Needs(), client.Need{Region: "east", Type: "order"})...), a.Move(job("22"), "east", "p1")))
 	must(t, errors.Join(a.Apply(client.Patch(job("23"), client.Fields{"status": "banana"})), a.Sync(site.Ctx)))
 
+	// A file that its record has lost.
+	attach("26", "a blurred photo")
+	must(t, errors.Join(a.Sync(site.Ctx), a.Apply(client.Patch(job("26"), client.Fields{"photo": client.Absent})), a.Sync(site.Ctx)))
+
 	// Half of a download.
 	a.link.Allow = func(string) (down, up int, err error) {
 		if a.link.Down.Load() > 0 {
