@@ -79,8 +79,9 @@ In 0.2.0 a server woke for each TLS record. While only slow links were left, the
 - **CRC for the copies.** A cheap checksum was first refused, since an uploader could send a node false bytes with the right checksum, and so plant a false copy of another's file.
   That needs bytes from two origins in one partial. So each partial has a random *lineage*, which a copy keeps only while it takes nothing else, and any other copy is hashed. A keyed GMAC needs no lineage, but costs 0.18 ms three times.
 - **[One write for each batch](../bench/experiments/upload-batch-in-one-write.patch)** asked the socket before each of TLS's reads, to flush exactly when it would wait. It was slower in all five pairs, and the cause was not found.
-- **Not built:** direct I/O for the third copy, worth perhaps 0.5 ms, which the replaceable file system does not offer; a slower heartbeat, worth about 0.3, which would delay noticing a dead link;
-  and no follower, worth about 1, after which losing a node would repeat the whole file.
+- **No gain was seen** in three runs each of the slow case, side by side with the unchanged code on a busy machine, from [fewer system calls with larger buffers and preallocation](../bench/experiments/upload-fewer-system-calls.patch) (3% worse),
+  from buffers of 64 kB (1% worse), or even from having no follower, after which losing a node would repeat the whole file (the same). The last two varied by 10% between runs.
+- **Not built:** direct I/O for the third copy, worth perhaps 0.5 ms, which the replaceable file system does not offer; and a slower heartbeat, worth about 0.3, which would delay noticing a dead link.
 
 Earlier, these changes together took 200 slow uploads from 28.6 to 22.8 on a very busy machine, and 2,000 files of 10 kB from 38.8 to 7.0 s:
 one follower in twelve steps in place of two in sixteen, buffers of 256 kB, at most eight copies from a node at once, catalog rows that share commits, and one folder synced in place of four.
