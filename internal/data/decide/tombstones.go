@@ -24,7 +24,11 @@ func (b *Batch) tombstonesOf(table record.Table, ids ...string) (map[string][]by
 }
 
 // Remnant is an id whose record has been deleted, here or in the region that it went on to from MovedTo.
-type Remnant struct{ ID, MovedTo string }
+type Remnant struct {
+	ID, MovedTo string
+	// Stamp is the id's RedirectStamp from before its redirect was followed. Another record may have gone the same way since.
+	Stamp uint64
+}
 
 // Forget replaces the rows that hold these ids by tombstones, but for ids that have been used again. Its job must run alone.
 func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
@@ -46,6 +50,9 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 			return err
 		}
 		if locations[r.ID] != (store.Location{MovedTo: r.MovedTo}) || last == nil && r.MovedTo == "" {
+			continue
+		}
+		if r.MovedTo != "" && r.Stamp != b.Shard.RedirectStamp(table, r.ID) {
 			continue
 		}
 		b.Entry.SetLocation(table, r.ID, store.Location{})

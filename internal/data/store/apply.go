@@ -97,6 +97,9 @@ func (s *Shard) commitLocked(rows writes) error {
 		s.hasPending = s.hasPending || kind == kindPending && value != nil
 		if kind == kindPlace {
 			s.absent.remove(key)
+			if len(value) > 0 && value[0] == 'm' {
+				*s.redirectsAt(key)++
+			}
 		}
 		if kind == kindOther && string(key[prefixSize:]) == movesRow {
 			s.noMoves.Store(false)

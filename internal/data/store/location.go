@@ -109,6 +109,18 @@ func (s *Shard) Redirects(t record.Table, after string, limit int) (movedTo map[
 	return movedTo, last, err
 }
 
+// RedirectStamp returns a number that changes whenever the id gets a redirect, and now and then when another does.
+// It is this replica's own.
+func (s *Shard) RedirectStamp(t record.Table, id string) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.incarnation<<32 + uint64(*s.redirectsAt(s.placeKey(t, id)))
+}
+
+func (s *Shard) redirectsAt(k key) *uint32 {
+	return &s.redirects[maphash.Bytes(absentSeed, k)%uint64(len(s.redirects))]
+}
+
 // FreeIDs returns a span of ids from this one on that have no location: it ends before end, or nowhere if last is true.
 func (s *Shard) FreeIDs(t record.Table, from string) (end string, last bool, err error) {
 	all, last := s.key(kindPlace).table(t), true

@@ -53,7 +53,8 @@ type Shard struct {
 	unsavedBytes int64
 	hasPending   bool
 	absent       absentKeys
-	noMoves      atomic.Bool // their row is known to be empty. A reader of it may set this
+	redirects    [1024]uint32 // how many have been written, by the hashes of their keys
+	noMoves      atomic.Bool  // their row is known to be empty. A reader of it may set this
 	overgrown    map[GroupKey]lastGrowth
 	unswept      map[record.Table]struct{} // may have pages, models or groups to let go of
 	written      map[record.Table]uint64

@@ -30,7 +30,9 @@ func (r *Router) forgetDeadRedirects(ctx context.Context, local *Local, table re
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(redirects)), idsAtOnce) {
 		var dead []decide.Remnant
 		trails := map[string][]string{} // by the region to ask next
+		stamps := map[string]uint64{}
 		for _, id := range ids {
+			stamps[id] = local.RedirectStamp(table, id)
 			trails[redirects[id]] = append(trails[redirects[id]], id)
 		}
 		for range maxHops {
@@ -42,7 +44,7 @@ func (r *Router) forgetDeadRedirects(ctx context.Context, local *Local, table re
 				}
 				for _, id := range ids {
 					if to, known := reply.MovedTo[id]; !known {
-						dead = append(dead, decide.Remnant{ID: id, MovedTo: redirects[id]})
+						dead = append(dead, decide.Remnant{ID: id, MovedTo: redirects[id], Stamp: stamps[id]})
 					} else if to != "" && to != table.Region {
 						next[to] = append(next[to], id)
 					}
