@@ -448,3 +448,44 @@ func TestARestoreEndsTheMovesThatItsBackupCaught(t *testing.T) {
 		}
 	}
 }
+
+// Ids share their redirects' stamps, so other records' moves make some look as if they had moved again.
+func TestIDsAreFreedWhileOtherRecordsMove(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3, Shards: 4})
+	w := s.writer()
+	var puts, deletes []*pb.Edit
+	for i := range 600 {
+		puts, deletes = append(puts, order(pb.Edit_PUT, fmt.Sprint(i))), append(deletes, order(pb.Edit_DELETE, fmt.Sprint(i)))
+	}
+	s.Write("a", puts...)
+	var stopped atomic.Bool
+	var movers, others sync.WaitGroup
+	for some := range slices.Chunk(puts, 20) {
+		movers.Go(func() {
+			for _, put := range some {
+				w.call("a", move(put.Id, "b"))
+			}
+		})
+	}
+	movers.Wait()
+	s.Write("b", deletes...)
+	var moved atomic.Int64
+	for range 30 {
+		others.Go(func() {
+			for !stopped.Load() && w.Ctx.Err() == nil {
+				id := fmt.Sprint("other", rand.Uint64())
+				w.call("a", order(pb.Edit_PUT, id))
+				w.call("a", move(id, "c"))
+				moved.Add(1)
+			}
+		})
+	}
+	defer others.Wait()
+	defer stopped.Store(true)
+	s.Eventually("other records are moving", func() bool { return moved.Load() > 100 })
+	if receipt := w.send(w.seal("a", true, puts...)); receipt.Error != nil || len(receipt.Outcomes) > 0 {
+		t.Errorf("%d ids were not free: %s", len(receipt.Outcomes), outcome(receipt))
+	}
+}

@@ -55,6 +55,16 @@ func (r *Router) forgetDeadRedirects(ctx context.Context, local *Local, table re
 		if err := forget(ctx, local, table, dead); err != nil {
 			return err
 		}
+		// Forget has left those whose stamps changed, which is mostly for another id's sake.
+		again := map[string]string{}
+		for _, remnant := range dead {
+			if remnant.Stamp != local.RedirectStamp(table, remnant.ID) {
+				again[remnant.ID] = remnant.MovedTo
+			}
+		}
+		if err := r.forgetDeadRedirects(ctx, local, table, again); err != nil {
+			return err
+		}
 	}
 	return nil
 }
