@@ -45,3 +45,15 @@ func TestTheServerReadsTheTimeFromPackageClock(t *testing.T) {
 		}
 	})
 }
+
+func TestNoIfHeaderChangesAVariable(t *testing.T) {
+	inspect(t, "...", func(node ast.Node, at token.Position) {
+		statement, ok := node.(*ast.IfStmt)
+		if !ok || statement.Init == nil {
+			return
+		}
+		if assignment, ok := statement.Init.(*ast.AssignStmt); !ok || assignment.Tok != token.DEFINE {
+			t.Errorf("%v: put this statement on a line of its own, before the if", at)
+		}
+	})
+}

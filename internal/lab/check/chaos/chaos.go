@@ -218,11 +218,13 @@ func (r *run) play(ctx context.Context, rounds [][]injection) error {
 			return nil // more faults would only bury the evidence
 		}
 		if slices.ContainsFunc(round, func(in injection) bool { return in.losesDisk || in.alone }) {
-			if err = r.settle(ctx); err != nil {
+			err = r.settle(ctx)
+			if err != nil {
 				break
 			}
 		}
-		if err = r.playRound(ctx, round); err != nil {
+		err = r.playRound(ctx, round)
+		if err != nil {
 			break
 		}
 	}

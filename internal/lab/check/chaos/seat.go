@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -119,11 +118,8 @@ func (r *run) checkNodes() {
 		if crash := r.cluster.Crashed(node); crash != nil {
 			r.work.Violate(check.CleanStop, "%v", crash)
 		}
-		log, _ := os.ReadFile(r.cluster.LogPath(node)) // every node that has started has one
-		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "http: panic serving", "WARNING: DATA RACE"} {
-			if at := bytes.Index(log, []byte(sign)); at >= 0 {
-				r.work.Violate(check.CleanStop, "%s: %s", r.cluster.Name(node), log[at:min(len(log), at+1500)])
-			}
+		for _, report := range r.cluster.Panics(node) {
+			r.work.Violate(check.CleanStop, "%s: %s", r.cluster.Name(node), report)
 		}
 	}
 }
