@@ -58,6 +58,8 @@ That last rule is the one for renting or buying: it never costs a reader more th
 | Models' share of the bytes served | 18% | 0.3% |
 | kB served for each reconnect | 48.1 | 41.4 |
 
+Waiting has its price. In `bench wire`, where one device reads all 2,600 patches of a table and they fill fields that the records lacked, the total went from 25 to 29 kB for work orders, and from 16 to 20 for assets. Its worst row went from 3.2 times zstd to 1.4.
+
 **Part of the gain in CPU is only put off.** A simulated cluster is half a day old, so most of its tables now reach their one training after the run has ended. That training is 15 to 30 ms, once in a table's life, in place of two or three.
 For the whole fleet's 20,000 tables it is at most 600 CPU-seconds, or 5 ms for each reconnect of one day, and one download of 3 kB for each table that a tablet holds.
 
