@@ -44,7 +44,8 @@ What it gains is independence of the machine. A slow machine changes no timeout,
 | A skipped barrier | Partitions | P6 |
 | Voting from an old disk | An election with an old disk | P1 |
 
-Each was caught in the first run, in 4 to 10 s. Without a planted bug, 112 seeds kept every promise, four of them strained and four with restores. So it has found no fault in the server yet.
+Each was caught in the first run, in 4 to 10 s. Without a planted bug, 127 of 128 seeds kept every promise, four of them strained and four with restores.
+Seed 607 broke "no needless download": a device that takes whole replies in zstd got a snapshot of 548 bytes in place of a log of 210. The planner then held such a log's plain size against a compressed snapshot, which fits. It no longer does.
 
 ## Two findings on the way
 

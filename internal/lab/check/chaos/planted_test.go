@@ -81,7 +81,7 @@ var widePlantedFaults = map[string]plantedFault{
 		Patch{"internal/data/decide/moves.go", "b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))", ""}, "clock-jump", check.Moves,
 	},
 	"an id that is never freed": {
-		Patch{"internal/server/route/redirects.go", "if !r.Cluster.Current() {", "if true {"}, "clock-jump", check.NothingVanishes,
+		Patch{"internal/server/route/redirects.go", "if !r.cluster.Current() {", "if true {"}, "clock-jump", check.NothingVanishes,
 	},
 	"a live record's redirect forgotten": {
 		Patch{"internal/server/route/redirects.go", "reply.MovedTo[id]; !known {", "reply.MovedTo[id]; !known || to == \"\" {"}, "clock-jump", check.NothingVanishes,
