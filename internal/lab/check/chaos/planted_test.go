@@ -33,8 +33,10 @@ var plantedFaults = map[string]plantedFault{
 		Patch{"internal/data/decide/edits.go", "rejection == skipped {", "rejection == skipped || e.Op == pb.Edit_ADD && r.Entry.Position%50 == 0 {"},
 		"kill", check.Equal,
 	},
+	// The batch forgets it too. If a later edit built on it, the servers would stop at their own digest, and leave no record to check.
 	"a skipped update": {
-		Patch{"internal/data/decide/edits.go", "if before.Hash == after.Hash {", "if before.Hash == after.Hash || before.Key == after.Key && r.Entry.Position%50 == 0 {"},
+		Patch{"internal/data/decide/edits.go", "if before.Hash == after.Hash {",
+			"if before.Key == after.Key && r.Entry.Position%50 == 0 {\nafter.recordState = *before\n}\nif before.Hash == after.Hash {"},
 		"kill", check.Equal,
 	},
 	"a dependent call applied": {
