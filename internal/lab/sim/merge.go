@@ -113,7 +113,7 @@ func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, c
 		}
 	}
 	addFaults(r, w, len(servers), max(lastFinish, w.Window))
-	r.TimeEvents(tablets)
+	r.TimeEvents()
 	return r
 }
 

@@ -39,7 +39,7 @@ type Event struct {
 	AtS     float64 `json:"at_s"`
 	UntilS  float64 `json:"until_s"`
 	Refusal string  `json:"refusal,omitempty"`
-	// Worst5sServerWaitP99S covers the link-ups from eventMargin before the event until as long after its end.
+	// Worst5sServerWaitP99S covers the link-ups from five seconds before the event until five after its end.
 	Worst5sServerWaitP99S float64 `json:"worst_5s_server_wait_p99_s"`
 }
 
@@ -81,6 +81,7 @@ type Report struct {
 	Timeline []Slice  `json:"timeline"`
 
 	historyPerDay float64 // writes
+	spanWaits     map[int]float64
 }
 
 // Cohort sums up a set of tablets.
@@ -179,7 +180,8 @@ func New(w *workload.Workload, tablets []Tablet) *Report {
 			r.SlowestCohortP99S, r.WorstOverLinkP99S = max(r.SlowestCohortP99S, summary.P99S), max(r.WorstOverLinkP99S, summary.OverLinkP99S)
 		}
 	}
-	r.Worst5sServerWaitP99S = worstWait(all)
+	r.spanWaits = spanWaits(all)
+	r.Worst5sServerWaitP99S = r.worstWait(0, math.Inf(1))
 	for i, slice := range bySlice {
 		r.Timeline = append(r.Timeline, Slice{r.WindowS * float64(i) / timelineSlices, Summarize(slice)})
 	}
@@ -188,38 +190,42 @@ func New(w *workload.Workload, tablets []Tablet) *Report {
 	return r
 }
 
-// eventMargin takes in the tablets that were under way when an event began, and those that met its recovery.
-const eventMargin = 5 * time.Second
+// waitSpan is the seconds of link-ups over which the worst wait is taken.
+const waitSpan = 5
 
-// TimeEvents notes the worst wait around each event.
-func (r *Report) TimeEvents(tablets []Tablet) {
-	for i := range r.Events {
-		e := &r.Events[i]
-		var around []*Tablet
-		for j := range tablets {
-			if t := &tablets[j]; (t.LinkUp+eventMargin).Seconds() >= e.AtS && (t.LinkUp-eventMargin).Seconds() < e.UntilS {
-				around = append(around, t)
-			}
-		}
-		e.Worst5sServerWaitP99S = worstWait(around)
-	}
-}
-
-// worstWait is the highest p99 of the wait on servers among the tablets whose links came up in any five seconds.
-func worstWait(tablets []*Tablet) (worst float64) {
-	const span = 5
-	bySecond := map[time.Duration][]*Tablet{}
+// spanWaits returns, for each second, the p99 wait on servers of the tablets whose links came up in the span from then on.
+func spanWaits(tablets []*Tablet) map[int]float64 {
+	bySecond := map[int][]*Tablet{}
 	for _, t := range tablets {
-		for back := range time.Duration(span) {
-			if first := t.LinkUp/time.Second - back; first >= 0 {
+		for back := range waitSpan {
+			if first := int(t.LinkUp/time.Second) - back; first >= 0 {
 				bySecond[first] = append(bySecond[first], t)
 			}
 		}
 	}
-	for _, some := range bySecond {
-		worst = max(worst, seconds(some, 0.99, serverWait))
+	waits := map[int]float64{}
+	for first, some := range bySecond {
+		waits[first] = seconds(some, 0.99, serverWait)
+	}
+	return waits
+}
+
+// worstWait is the highest wait of the spans that start between two moments, in seconds.
+func (r *Report) worstWait(from, to float64) (worst float64) {
+	for first, wait := range r.spanWaits {
+		if from <= float64(first) && float64(first) <= to {
+			worst = max(worst, wait)
+		}
 	}
 	return worst
+}
+
+// TimeEvents notes the worst wait around each event. That takes in the tablets that were under way when it began, and those
+// that met its recovery.
+func (r *Report) TimeEvents() {
+	for i, e := range r.Events {
+		r.Events[i].Worst5sServerWaitP99S = r.worstWait(e.AtS-waitSpan, e.UntilS)
+	}
 }
 
 // SetDeferred notes the CPU seconds of the work that the window left behind.

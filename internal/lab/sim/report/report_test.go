@@ -23,8 +23,13 @@ func TestWorstFiveSecondsShowWhatTheWholeWindowHides(t *testing.T) {
 		tablets = append(tablets, &Tablet{LinkUp: time.Duration(i) * 100 * time.Millisecond})
 	}
 	tablets[3000].Link.Idle = 3 * time.Second
-	if whole, worst := Summarize(tablets).ServerWaitP99S, worstWait(tablets); whole != 0 || worst != 3 {
+	r := Report{spanWaits: spanWaits(tablets), Events: []Event{{AtS: 303, UntilS: 330}, {AtS: 306, UntilS: 330}}}
+	if whole, worst := Summarize(tablets).ServerWaitP99S, r.worstWait(0, 600); whole != 0 || worst != 3 {
 		t.Errorf("got %v s over the window and %v s at worst", whole, worst)
+	}
+	r.TimeEvents()
+	if r.Events[0].Worst5sServerWaitP99S != 3 || r.Events[1].Worst5sServerWaitP99S != 0 {
+		t.Errorf("only the event within five seconds of that link-up should show its wait: %+v", r.Events)
 	}
 }
 
