@@ -171,3 +171,18 @@ Refusals for each device in the admission package's model of five nodes, and the
 | **3; 40 s; newcomers last** | 3.6, 108 | 2.3, 34 | 1.9, 53 |
 
 Fewer retries leave servers idle whenever they turn out faster than they seemed, as they do when one returns.
+
+**The rate.** The same tablets in 5 s, which is about fifteen times the capacity and a backlog of 100 s, against 600 at a time. All six ran at once, each on a core of its own, on a host that was short of CPU. In the last two overloaded runs the simulator started tablets up to 7 s late.
+
+| | CPU-ms a reconnect | The last ended at, s |
+|---|---|---|
+| Overloaded | 6.67, 6.82, 6.11 | 106, 108, 99 |
+| 600 at a time | 5.27, 5.22, 5.08 | 83, 85, 84 |
+| Share of that rate, by CPU | 79%, 76%, 83% | |
+
+**The aim of 85% is missed,** and there is one mechanism more, not fewer. No tablet failed. In a profile of such a pair, two fifths of the difference were refused and abandoned connections, about five a tablet, and a third were uploads that got in away from their leader.
+In the first seconds of the flood, peers still went silent once in one run and seven times in another, on a core that a compiler shared.
+
+    grouplog sim run LONG.toml --scale 0.03 --records FOLDER --full-copies 0 --no-faults --server-cpus 0 --window 5s
+
+`LONG.toml` is `shift-change` with four times the tablets in each cohort, a fleet of 500,000, 24 million records, 8 to 8.2 hours offline, and 4 writes of history and 5 of the office a day.

@@ -43,7 +43,9 @@ The guess had been that a write costs its own request. A profile of the whole hi
 | 13% | TLS, HTTP, the token and the gateway |
 | 13% | The Go runtime |
 
-The first row has since been cut in the decider. A sender that routes by leader would save perhaps a sixth. It needs the shards' leaders in the protocol, and a real history comes from tablets, which go to their leader already. It was not built.
+The first row has since been cut in the decider, and a write costs 0.25 to 0.33 CPU-ms on a quiet machine, where 0.2.0's cost 0.43 to 0.46. A sender that routes by leader would save perhaps a sixth. It needs the shards' leaders in the protocol, and a real history comes from tablets, which go to their leader already. It was not built.
+
+The comparison errs against grouplog here. PostgreSQL gets each minute's writes to a region as one upload, at 0.58 and 0.61 CPU-ms a write at scale 0.01. With an upload for each write it took 0.85 and 0.81.
 
 ## What was tried for CPU
 
@@ -63,7 +65,7 @@ With nothing wrong the p99 is about 0.15 s: an upload that finds its shard's ent
 |---|---|---|
 | An election or a hand-over does not wait for group commit | A new leader is six messages away, and each waited up to 40 ms | In virtual time, a busy cluster has every leader within 20 ms of a kill |
 | Group commit is 20 ms while most shards lack a voter | A commit then needs the slowest follower left, and more uploads take a second hop | p99 0.40 s to 0.34, for about 2% more CPU |
-| The governor adds cores at 65% of those in use, not 85% | At the peak a server stayed on one core that was three quarters busy | p99 0.34 s to 0.29. The scheduler's share did not move |
+| The governor adds cores at 65% of those in use, not 85% | At the peak a server stayed on one core that was three quarters busy | p99 0.34 s to 0.29. Without faults, on a quiet machine, it changes nothing: 3.98, 4.34 and 4.73 CPU-ms against 3.89, 4.48 and 4.47 |
 | A node that is catching up asks its peers for five shards at once, and an upload serves as its shard's barrier there too | It passed three barriers one after another | Not measured alone |
 
 The two middle rows are one run each, in that order, with the four kills: 14,400 tablets in 72 s on the data of scale 0.012. The simulator was also less late in each than in the one before, so part of the gain is the machine's. [Scaling](../docs/scale.md) has the full fleet.
