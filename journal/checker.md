@@ -279,11 +279,11 @@ Six faults of the product were fixed. Each has a test that fails without its fix
 | 30509 | The same in a restored store, when an earlier edit of the record was parked. | `TestParkingAnEditShowsNoLaterOneTwice` |
 | 28715 | A backup succeeded without one shard's attachments. A node with an emptied disk takes its cluster for one of 0.1.0 until it hears otherwise, and listed no files. That too was inferred, and then reproduced. | `TestANodeWithAnEmptyDiskListsNoFilesUntilItKnowsTheCluster` |
 
-**Still open.** None loses or doubles stored data.
+**Left open in 0.2.0,** and fixed since. None lost or doubled stored data.
 
 - Seed 32414: a retry of a stored file was told to start again, while its holders had been away for longer than the dead-after time, 2 s there. The server then asked for the bytes on purpose, which P2 does not allow for. [It now waits for them](attachments.md#found-by-the-checker).
-- Two snapshots of about 1 kB went where logs of under half that would have done. Both were to devices that take whole replies in zstd. Their log is probably measured before it is compressed.
-- By the code, an edit that is made during a live reply and sent by a clone can show twice until the original's next request.
+- Two snapshots of about 1 kB went where logs of under half that would have done. Both were to devices that take whole replies in zstd. [Their log was measured before it was compressed](#the-needless-snapshots).
+- By the code, an edit that is made during a live reply and sent by a clone could show twice until the original's next request. `TestAnEditThatACloneSendsDuringLiveShowsOnce`
 
 The checker was wrong in three ways, and a second reader checked each change:
 
@@ -303,6 +303,84 @@ A planted stale reply went uncaught once, in rounds too short to use the cache. 
 | 4122bb8 | 3 min, with no disk emptied and no power loss of one | 40,887 | The two needless snapshots above. All else held |
 
 The feed's follower took 23 to 60 s to finish, and every other device under five. It reads small pages on purpose, and falls behind.
+
+## The check before 0.3.0
+
+By a reader who wrote none of the release, but for the two fixes below. All seeds were new to their code, and wide. The first and third rows ran mostly on eight 8-core machines, and the others on one of 32 cores.
+About 45% were plain, a third of those with only power losses, kills, partitions and bad disks. The rest had `--strained`, `--restores`, `--race`, or `--upgrade-from` 0.1.0 or 0.2.0.
+
+| Code | Passed | Failed |
+|---|--:|---|
+| e2bc2a9 | 492 | 41143 and 41615 reported P3; 41034 and 41510 could not be played. All four were the checker's. The strained batch was cut short |
+| With the fix for snapshots, and the wider checker | 38 | None |
+| 2930686 | 422; eight more were stopped unfinished | None |
+| e82d806, with every fix below | 238: 96 plain, 30 strained, 40 with restores, 30 from 0.1.0, 36 from 0.2.0 and 6 under the detector | None |
+
+The last row had 3,428 faults and 659,247 acknowledged uploads. It compared 11.2 million versions and 10,754 downloads of files, and followed 15,258 moves.
+
+**The checker had a blind spot.** It gave every upgrade the excuses that 0.1.0 needs. So a mix of 0.2.0 and 0.3.0 met no files, rules, users, atomic uploads or office moves, though this release changes how nodes store and copy files.
+The excuses now depend on the old binary's module name. A new client, the recycler, checks that an id is freed after a move and a delete, and no sooner. Both ways of breaking that were planted, and both are caught.
+
+### The needless snapshots
+
+The guess had been that a log is measured before it is compressed. 8,517 random syncs against the planner alone did not show it: their snapshots repeated the same text as their logs, and shrank as well.
+So a server was built that logged each snapshot of a held group, with what the log would have cost. Three such nodes ran under `sim check --wide --crowd --trim` for 150 s, and one was paused for 10 s at a time so that probes fell behind.
+
+| Planner | Uploads | Snapshots logged | Dearer than the log in zstd | The check |
+|---|--:|--:|--:|---|
+| As in 0.2.0 | 35,853 | 187 | 4, all to devices that take whole replies in zstd | **Failed** on one: 526 bytes, for a log of 626 that compresses to 186 |
+| Fixed | 38,102 | 243 | 0 | Passed |
+
+The second run had eight pauses, and the first three. Such a device gets its log plain, since the gateway compresses the reply. The planner held that size against a snapshot, which is compressed already.
+It now compresses the log to price it, but only where the snapshot would otherwise win, so an ordinary sync pays nothing. Sending such a log as zstd blocks would have mended the price too, but would lose what the tables of one reply share; that was not built.
+The check is unchanged. `TestALogThatShrinksWithItsReplyIsSent` fails without the fix. Seed 607 in virtual time, on code from before the fix, failed in the same way: 548 bytes for 210, to such a device.
+
+### Found by reading
+
+The reading covered the parser of edits, the arena, the store's caches of absent ids, moves, pages and models, tombstones and redirects, the tablet's postponed commits, group commit, link health and admission. It found two faults, the second in the fix for the first.
+
+| What | Test |
+|---|---|
+| A sweep that stalled while an id was freed, used again and moved to the same region would have dropped the live redirect. Redirects now have a stamp. | `TestALateSweepLeavesANewRedirect` |
+| Ids share 1,024 stamps. So another record's move could leave a dead redirect in place, and a create was told `moved`: 1 to 8 of 600 ids, in each of five runs. Such redirects are now followed again. | `TestIDsAreFreedWhileOtherRecordsMove` |
+
+### Where the checker was wrong
+
+A second reader found the first two changes as strict.
+
+- **41143 and 41615:** "upload 20 follows number 19, but applied after upload 19". A backup held a call that waited for a receipt. The original and the restored store each sent a new upload 19, and then that call as 20, with the same content.
+  The restored store's problems show that its 19 and its 20 were refused. But the checker judged the original's 20 by the last frame sent. It now requires one of the predecessors that the upload named before its receipt. The stores of 41615 fit this, but had been restored again.
+- **41034 and 41510:** the old-disk fault followed an emptied disk within a millisecond, and made no copy at all. So the node had yet to make its folder. The fault now makes it first. 30114 was probably the same. In 41510 the upgrade was then never finished, which was reported too.
+- **The planted "skipped update"** failed once, when the other 19 were caught. The servers stopped at their own digest, so the checker reported P7 and the stops, and had no record to name P4 from. The skipped edit had stayed in its batch, where a later one could build on it.
+  The planted bug now takes it out of the batch too, with the same seed, rounds and verdict. It was then caught four times of four.
+
+### Changed tests
+
+No test was removed.
+
+| Change | Verdict |
+|---|---|
+| Slow tests moved under the tag `long` | The same tests, and CI runs each. Those outside the replica's package now run only under the race detector |
+| CI leaves SQLite's translated code out of the race detector, runs the clockless parts at a low priority, and shares the explorer's 2,000 seeds among four processes | As strict. Each quarter must now meet every kind of event. The model check has 15 minutes and not 5, which bounds no promise. One more test now runs under the detector |
+| `TestCoresFollowTheLoad` | As exact, for a new threshold |
+| `TestResumeSkipsOnlyWhatWasSaved` | As strict. It had assumed that one region's upload is among the first twelve; now that one is always taken |
+| `TestLoadAloneMovesNoLeader`, the audit's check of order, `TestDeletedDataLeavesEveryFile`, the memory cap on every node, `TestMoves` | Stricter. The first two regain what 0.2.0 had loosened |
+| `TestBackupAndRestoreCommands`, `TestOpenAPIListsExactlyTheEndpoints`, the storm's counter, the busy node's hook, renamings | They follow the product, and assert as much |
+| `sim age` erases less often above scale 0.004 | The same at the scale that had been run, with the same limits |
+| The test disk forgets a deleted file's unsynced writes; the clock is a package; the checker runs in virtual time | Sound. No verdict changed. Virtual time leaves out five kinds of fault, which the runs on processes keep |
+| From 0.2.0: "an upload that is not named" had malformed content | **Weaker:** it showed nothing about naming. A valid one is now sent too, and must be in the reply's table |
+| From 0.2.0: the tablet's full disk has 16 MiB, not 8 | As strict. The fault takes all free space, and the spare file has a fixed size. Without that file the test fails |
+
+### On separate machines
+
+The servers and faults were those [before 0.2.0](#the-check-before-020), with six minutes of load.
+
+| Commit | Uploads | Result | Finished, of the 120 s allowed |
+|---|--:|---|--:|
+| 2930686 | 87,667 | Every promise held | 103 s, of which the feed's follower took 76 |
+| e82d806 | 83,857 | Every promise held | 48 s, of which the follower took 24 |
+
+No server logged an error in either. The follower reads small pages on purpose and falls behind under this load, so a longer run may miss the deadline for its sake.
 
 ## Fuzzing
 
