@@ -70,3 +70,11 @@ Survivors notice the two losses in different orders, so two of them take the fir
 | The lower id wins a tie of pre-votes, and a voter that has granted one keeps out of the way | 20 of 81 | 1.55 s |
 | A voter that refuses a candidate for its short log stands at once | 4 of 73 | 1.23 s |
 | Silence ends a connection after 0.7 s | 0 of 123 | 1.12 s |
+
+## A sync that is stuck in a read
+
+On separate machines a disk was capped at 20 operations a second, reads included. Its node handed over its shards in 2.9 s, and later tablets waited 0.26 s. But the 151 that it had already admitted waited all 31 s of the fault:
+each sat in a read of the disk, which no context ends, while its reply's heartbeats told the tablet to stay. The test disk had slowed only syncs, so no test saw it.
+
+The heartbeat's timer now sends `unavailable` in place of a heartbeat, if the node has found its disk slow since the request came. Requests that come later are left alone, since their reads are passed on, and a tablet that can reach no other node must still finish.
+`TestASyncLeavesANodeWhoseDiskHasStalled` hung before, and its sync now ends in 1.5 s. The run on separate machines was not repeated.

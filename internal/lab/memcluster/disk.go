@@ -99,7 +99,7 @@ func (d *disk) losePower(seed uint64) {
 
 // Impose sets the conditions of the node that uses a data folder. It can slow the disk and cut the power.
 func (m *Machines) Impose(dataDir string, c hooks.Conditions) error {
-	if c.Full || c.SyncFails || c.Skew != 0 {
+	if c.Full || c.ReadsHang || c.SyncFails || c.Skew != 0 {
 		return fmt.Errorf("the conditions %+v need a real process: %w", c, errors.ErrUnsupported)
 	}
 	d := m.disk(dataDir)

@@ -8,9 +8,10 @@ import (
 
 // routing is an immutable copy of what callers ask for on every request, so that they need no lock.
 type routing struct {
-	shards  map[ShardID]shardRouting
-	cutOff  bool // for shards that are not among them
-	changed chan struct{}
+	shards   map[ShardID]shardRouting
+	cutOff   bool // for shards that are not among them
+	slowDisk bool
+	changed  chan struct{}
 }
 
 type shardRouting struct {
@@ -39,7 +40,7 @@ func (h *Host) publishRouting() {
 		v.holds, v.cutOff = g.holds(), g.cutOff()
 		shards[g.shard] = v
 	}
-	close(h.routing.Swap(&routing{shards, cutOff, make(chan struct{})}).changed)
+	close(h.routing.Swap(&routing{shards, cutOff, h.health.slowDisk, make(chan struct{})}).changed)
 }
 
 func (g *raftGroup) holds() bool {
@@ -60,6 +61,9 @@ func (h *Host) shardRouting(shard ShardID) shardRouting {
 		return shardRouting{cutOff: v.cutOff}
 	}
 }
+
+// SlowDisk reports whether this node finds its disk much slower than its peers'.
+func (h *Host) SlowDisk() bool { return h.routing.Load().slowDisk }
 
 // Busy reports whether the node has so many callers that it gathers their work into group commits.
 func (h *Host) Busy() bool {

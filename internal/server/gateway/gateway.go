@@ -23,6 +23,8 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
+var errSlowDisk = wire.Refuse(wire.CodeUnavailable, "this node's disk has become slow")
+
 // Gateway is the sync endpoint.
 type Gateway struct {
 	router    *route.Router
@@ -72,9 +74,14 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	period, _ := heartbeats(r)
 	s.reply = &reply{ctx: ctx, out: w, control: control, socket: socketOf(r), encoding: contentEncoding{s.encoding.GetPlain()}, hello: s.hello(), period: period}
 	s.reply.holding = throughProxy(r) // nginx stops sending a request once its reply has begun
+	wasSlow := g.host.SlowDisk() // then the node passes its reads on
 	s.reply.start(func() {
 		if !HasQuorum(g.cluster, g.transport) {
 			giveUp(errCutOff)
+		}
+		if !wasSlow && g.host.SlowDisk() {
+			giveUp(errSlowDisk)
+			s.reply.abandon(errSlowDisk)
 		}
 	})
 	defer s.reply.close()

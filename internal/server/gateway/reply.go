@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -169,6 +170,13 @@ func (r *reply) endRound(last bool) error {
 }
 
 func (r *reply) fail(refusal *wire.Refusal) error { return r.flush(wire.Error, refusal.Proto()) }
+
+// abandon is fail for a reply whose handler may be stuck in a read of the disk, which no context ends. Nothing is sent after it.
+func (r *reply) abandon(refusal *wire.Refusal) {
+	_ = r.send(true, func(w *bufio.Writer) error {
+		return cmp.Or(wire.WriteFrame(w, wire.Error, refusal.Proto()), w.Flush(), error(refusal))
+	})
+}
 
 // closeConnection has the connection end with the reply, unless its headers have gone.
 func (r *reply) closeConnection() {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -116,6 +117,27 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 		return err
 	})
 	return f, err
+}
+
+// Open is part of vfs.FS.
+func (d *Disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(name, options...)
+	if err != nil || filepath.Ext(name) != ".seg" {
+		return f, err
+	}
+	return segment{f, d}, nil
+}
+
+type segment struct {
+	vfs.File
+	disk *Disk
+}
+
+func (s segment) ReadAt(p []byte, offset int64) (int, error) {
+	for s.disk.conditions.Load().ReadsHang {
+		time.Sleep(pollEvery)
+	}
+	return s.File.ReadAt(p, offset)
 }
 
 // ReuseForWrite is part of vfs.FS.

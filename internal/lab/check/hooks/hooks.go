@@ -20,6 +20,7 @@ import (
 // Conditions are what a node's machine is going through. They last across restarts.
 type Conditions struct {
 	SyncTime  time.Duration // how long an fsync takes
+	ReadsHang bool          // those of the store's sealed segments
 	Full      bool          // writes fail with ENOSPC
 	SyncFails bool          // fsync fails with EIO, and what it should have saved is lost
 	Skew      time.Duration // of the wall clock
