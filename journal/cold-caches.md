@@ -60,6 +60,19 @@ One store was loaded with 60 million places, and given the rows of 120,000 uploa
 
 The two remedies do not add up: a small base level passes places down to the last level twice as often. Eight flushes and the large level were chosen, one step beyond the table. Three more files in level 0 slowed the seeks by 5 to 30%, which is a tenth of the gain.
 
+## The sum, in a running cluster
+
+CPU-ms in three alternating rounds at scale 0.03, and one at 0.1. The new build also has tombstones, a lookup for each create, and shorter waits around faults, which all cost something.
+
+| | 0.2.0 | With these changes | At 0.1: 0.2.0 | With them |
+|---|---|---|--:|--:|
+| The storm | 4.99, 4.85, 4.66 | 5.31, 4.61, 4.21 | 5.04 | 4.51 |
+| Deferred | 1.07, 1.74, 1.61 | 1.08, 0.93, 0.83 | 2.93 | 0.87 |
+| The whole day | 31.9, 34.3, 32.7 | 26.1, 22.4, 20.5 | 33.5 | 20.5 |
+
+**The storm's gain, 5 to 10%, is within the noise.** A quarter off one shard's work is a tenth of a reconnect. The day's gain is real, and mostly from training less.
+Two other workloads did not move: one region's ceiling (208, 180 and 205 thousand patches a second before; 189, 206 and 203 after), and an overloaded `return-after-21-days` at scale 0.02 (24.4 and 24.8 CPU-ms, one run each).
+
 ## What is left
 
 | Idea | Estimate | Why not |
