@@ -3,7 +3,74 @@
 **Problem.** The aims are stated for separate machines, at scales 1 and 10, and everything before had run on one machine at a tenth of that or less. The manual has [the latest results](../docs/scale.md), and the journal [those of 0.1.0](figures-0.1.0.md).
 The machines had 24 GB of free disk and 20,000 open files a process. Both limits found faults that no smaller run had.
 
-## On JSON records
+## For 0.3.0
+
+Two profiled runs of 0.2.0 came first, to find the limits. Then all rows ran side by side on `5e64f70`, on about 700 cores. No run had a violation.
+*Steal* is the share of a machine's time that its host gave to others. Machines were taken as they came, and none was chosen by it.
+
+| Row | Aim | Result | Where the limit lay |
+|---|---|---|---|
+| `shift-change`: wait on servers | 0.3 s | 0.17, 0.18, 0.26 | Group commit, and the seconds after each restart. The third run had a server with 35% steal |
+| Over the link | 1 s | 0.37 to 0.39 | |
+| CPU a reconnect | 7 ms | 10.1, 10.5, 10.9. **Missed** | [Cold caches and a light load](#where-the-first-rows-cpu-goes) |
+| One minute | 90 s | 142 and 123 s. **Missed** | [CPU, of which the server gets half](#the-one-minute-storm) |
+| Five servers of two cores | 1 s over the link | 0.94 s, from 82 | Three machines at 75% while two were down. The worst seconds were a restart |
+| `storm-region` | 20 ms; others wait 0.3 s | 14.6 ms; 0.16 s | The hot area itself waited 0.44 s |
+| `first-sync` | The same | 23.5 ms, **missed**; 0.16 s | Not profiled. It has 60 reconnects a second, so the idle cluster's work weighs most here |
+| `return-after-21-days` | The same | 21.6 ms and 0.97 s. **Both missed** | The wait came in the first 140 s, while two servers in turn had 50 to 65% steal. They gave up most of their shards, but still answered tablets |
+| Frozen, and cut off: worst five seconds | 1.5 s | 1.04 and 0.96 s | The 0.7 s of silence |
+| Power loss on two, then an empty disk | 0.5 s on servers | 0.29 s | The same silence |
+| Slow links | Shards lost in 5 s | Under 4 s; worst five seconds 1.02 s | At the peak, 2 kB/s looks like silence. Packets of 60 kB add to that |
+| A cut link | Requests go around | 0.27 s | |
+| A slow disk | Shards lost in 5 s | 2.9 s, but **151 tablets waited up to 31 s** | The cap held reads too, which the test hook never did. Replies that had begun kept sending heartbeats. `f5db84e` ends them, and was not run here |
+| Scale 10 on 25 servers | The first row's waits | 0.45 s over the link; 0.49 s on servers, **missed** | 0.25 s at rest, and 0.4 to 1.1 s at the peak. Servers then used 1.6 to 1.9 cores, near what such a machine gives. CPU a reconnect was the same as on five |
+
+**A restarted server takes its own catching up for a slow disk.** Four of the five in the killed zone did, and one in the two-core run. That only delays their shards' return by 30 s.
+**Load alone still drops a connection now and then, which can cause elections.** It was always beside heavy steal or a large trim: four in the first one-minute run, two in the second, and three in `return-after-21-days`. The other rows had none.
+
+### Where the first row's CPU goes
+
+From the servers' metrics in the runs with one fault, outside that fault:
+
+| Part of the window | Reconnects a second | Cores, in all | CPU-ms each |
+|---|--:|--:|--:|
+| The first minute, after the restart | 100 | 2.05 | 20 |
+| The peak | 400 | 3.6 | 9 |
+| The last four minutes | 100 | 1.03 | 10 |
+
+So neither warm caches nor the peak's rate reach 7 ms on these machines. Saturated at scale 0.3, without kills, a reconnect cost 4.9 ms. [The request's roofline](request-cost.md#the-roofline) says why running seldom is dear.
+
+### The one-minute storm
+
+0.2.0 had ended at 130 s with cores that seemed not to be full. A profiled run ended at 130 s again, and showed three causes.
+
+1. **The simulator.** One of five tablet machines had 20% steal and was saturated. On the other four the last tablet ended at 106 s, and the p99 wait was 53 s against 80. The earlier run's long waits for the first tablets were probably the same.
+2. **The machines were full.** A server got 2.0 to 2.4 of its 4 cores. The tunnel and the virtual devices took 14%, and 20% showed as idle although 7 to 13 threads were runnable.
+3. **Shedding costs packets.** There were about three early refusals a tablet, and a tablet that is sent on has its uploads forwarded. Each node's slots then filled with calls to the slowest leader, so one slow machine set the pace of all.
+
+**A wrong guess** was that the core governor left cores idle, since it sometimes cut to three with every slot full. At scale 0.3 in 10 s, the storm ended at 29.6 s with it, and at 30.9 s with six threads fixed.
+
+On `5e64f70` the tablet machines kept up, but the storm took 142 s with 19% steal on two servers. It was run once more on the same servers, after the other rows had ended, to see whether they were the cause. One server then had 41% steal, and it took 123 s.
+Both are slower than 0.2.0's 106 s on better machines, so **no gain is shown here,** and a loss is not ruled out. Ending by 90 s needs about 1,700 reconnects a second through four kills; these machines gave 1,000 to 1,350.
+
+### Two cores: a collapse by elections
+
+On 0.2.0, four servers held the peak. With three, ready requests stood before Raft's goroutines, peers went silent, and several hundred elections followed. Fsyncs fell to 2.5 a second, and the wait over the link was 82 s.
+With [the gate](overload.md#a-long-overload) and less CPU a reconnect, no peer went silent.
+
+### What the simulator needed
+
+| Problem | Cause | Change |
+|---|---|---|
+| `return-after-21-days` killed its parts | By reading: over a thousand regions each held a large upload's edits, at 10 MB each | 32 regions a server at once. A machine with two parts then used 18 GB of 32. On 0.2.0's server the row gave 22.3 ms, and 0.57 s for others |
+| Faults of the network were refused | They needed the proxy of a local run | `tc` on each server. A proxy would have taken the servers' cores |
+| Power loss ended a run | The keeper died with its server | It saves its record each second, and goes on |
+| A merge took 12 CPU-minutes for each unit of scale | It makes every record again, to know the digests | Machines divide the regions: scale 10 took under three minutes on fourteen. Digests from the loaders would be faster, but they do not know the groups' bounds |
+| Preparation took 25 minutes | The servers: loading costs 200 CPU-µs a record, 38% of it in building snapshots on each copy. Each of 242 stops waits for about eight commits | The floors are now worked out during the load. With the server's own gains it takes 21 minutes |
+
+The audit had come to check a tablet's order only for each record. The library lets others overtake only an edit of over 64 kB, so it checks the whole order again, with that exception.
+
+## On JSON records, for 0.2.0
 
 The review had measured 0.1.0 on records at scale 1: 35.6 CPU-ms a reconnect, and 18.8 s on servers. All rows ran at once, on one build. Later changes were fixes, renames, and a peer's silence going from 0.8 s to 0.7.
 One more `shift-change`, on a build of a quarter of an hour before, gave 9.8 ms and 0.25 s. It is not among the manual's three.
