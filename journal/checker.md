@@ -306,7 +306,7 @@ The feed's follower took 23 to 60 s to finish, and every other device under five
 
 ## The check before 0.3.0
 
-By a reader who wrote none of the release, but for the two fixes below. All seeds were new to their code, and wide. The first and third rows ran mostly on eight 8-core machines, and the others on one of 32 cores.
+By a reader who wrote none of the release, but for the two fixes below. All seeds were new to their code, and wide. Seeds ran on eight 8-core machines, and on one of 32 cores.
 About 45% were plain, a third of those with only power losses, kills, partitions and bad disks. The rest had `--strained`, `--restores`, `--race`, or `--upgrade-from` 0.1.0 or 0.2.0.
 
 | Code | Passed | Failed |
@@ -315,8 +315,10 @@ About 45% were plain, a third of those with only power losses, kills, partitions
 | With the fix for snapshots, and the wider checker | 38 | None |
 | 2930686 | 422; eight more were stopped unfinished | None |
 | e82d806, with every fix below | 238: 96 plain, 30 strained, 40 with restores, 30 from 0.1.0, 36 from 0.2.0 and 6 under the detector | None |
+| f5db84e, which also [sends tablets on from a slow disk](health.md#a-sync-that-is-stuck-in-a-read) | 308: 126 plain, 84 strained, 42 with restores, and 28 from each release. 485 of their faults were slow disks | None |
 
-The last row had 3,428 faults and 659,247 acknowledged uploads. It compared 11.2 million versions and 10,754 downloads of files, and followed 15,258 moves.
+The last row had 1,046,409 acknowledged uploads. Its slow disks slow only syncs, so a stuck read is left to that change's own test.
+The row before had 3,428 faults and 659,247 acknowledged uploads. It compared 11.2 million versions and 10,754 downloads of files, and followed 15,258 moves.
 
 **The checker had a blind spot.** It gave every upgrade the excuses that 0.1.0 needs. So a mix of 0.2.0 and 0.3.0 met no files, rules, users, atomic uploads or office moves, though this release changes how nodes store and copy files.
 The excuses now depend on the old binary's module name. A new client, the recycler, checks that an id is freed after a move and a delete, and no sooner. Both ways of breaking that were planted, and both are caught.
@@ -346,7 +348,7 @@ The reading covered the parser of edits, the arena, the store's caches of absent
 
 ### Where the checker was wrong
 
-A second reader found the first two changes as strict.
+A second reader found all three changes as strict.
 
 - **41143 and 41615:** "upload 20 follows number 19, but applied after upload 19". A backup held a call that waited for a receipt. The original and the restored store each sent a new upload 19, and then that call as 20, with the same content.
   The restored store's problems show that its 19 and its 20 were refused. But the checker judged the original's 20 by the last frame sent. It now requires one of the predecessors that the upload named before its receipt. The stores of 41615 fit this, but had been restored again.
@@ -379,8 +381,9 @@ The servers and faults were those [before 0.2.0](#the-check-before-020), with si
 |---|--:|---|--:|
 | 2930686 | 87,667 | Every promise held | 103 s, of which the feed's follower took 76 |
 | e82d806 | 83,857 | Every promise held | 48 s, of which the follower took 24 |
+| f5db84e, also with a disk at 20 operations a second and one more power loss of all | 86,774 | Every promise held | 70 s, of which the follower took 45 |
 
-No server logged an error in either. The follower reads small pages on purpose and falls behind under this load, so a longer run may miss the deadline for its sake.
+No server logged an error in any of them. The follower reads small pages on purpose and falls behind under this load, so a longer run may miss the deadline for its sake.
 
 ## Fuzzing
 
