@@ -73,6 +73,20 @@ CPU-ms in three alternating rounds at scale 0.03, and one at 0.1. The new build 
 **The storm's gain, 5 to 10%, is within the noise.** A quarter off one shard's work is a tenth of a reconnect. The day's gain is real, and mostly from training less.
 Two other workloads did not move: one region's ceiling (208, 180 and 205 thousand patches a second before; 189, 206 and 203 after), and an overloaded `return-after-21-days` at scale 0.02 (24.4 and 24.8 CPU-ms, one run each).
 
+## Against the first versions
+
+Their simulators play only raw bytes, replaced whole, so that is what can be compared. Each build ran its own, on `shift-change` at scale 0.02 without faults, with four cores for the servers.
+
+| | CPU-ms a reconnect | p99 wait on servers, s | Slowest 1% of all, s |
+|---|---|---|---|
+| 0.1.0 (79e28d2), in turn on a quiet machine | 4.26, 4.18, 4.15 | 0.12 to 0.13 | 14.6 |
+| 0.3.0 | 5.59, 5.24, 5.65 | 0.16 to 0.18 | 14.6 to 14.8 |
+| `baseline` (0234aa5), side by side on a slower machine | 14.2, 15.3, 16.1 | 0.20 to 0.38 | 15.0 to 15.1 |
+| 0.3.0 | 10.6, 12.6, 12.6 | 0.19 to 0.31 | 14.5 |
+
+**On raw bytes, 0.3.0 takes a third more CPU than 0.1.0.** The causes were not separated. Its tablets now send each edit as an atomic call, a leader reads each record from a chunk in place of a cache of all of them, and several settings that helped only a lightly loaded server [were removed](runtime-tuning.md).
+On JSON records, which are the main job, the full fleet's reconnect went from 35.6 CPU-ms to 10.5.
+
 ## What is left
 
 | Idea | Estimate | Why not |
