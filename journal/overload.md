@@ -186,3 +186,6 @@ In the first seconds of the flood, peers still went silent once in one run and s
     grouplog sim run LONG.toml --scale 0.03 --records FOLDER --full-copies 0 --no-faults --server-cpus 0 --window 5s
 
 `LONG.toml` is `shift-change` with four times the tablets in each cohort, a fleet of 500,000, 24 million records, 8 to 8.2 hours offline, and 4 writes of history and 5 of the office a day.
+
+**The gate first put returning tablets before ordinary ones.** `TestOrdinaryReconnectsOvertakeReturningTabletsWhichStillFinish` failed about one run in four, with up to 33 of 141 finishing first, against its limit of 24.
+Halving the commits of large requests made it worse, at up to 60. The cause was that large requests stood in the gate's one queue on the way to their own. They now skip the gate, and 30 runs gave 6 to 16. The runs on separate machines were before this.

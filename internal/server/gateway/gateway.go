@@ -74,7 +74,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	period, _ := heartbeats(r)
 	s.reply = &reply{ctx: ctx, out: w, control: control, socket: socketOf(r), encoding: contentEncoding{s.encoding.GetPlain()}, hello: s.hello(), period: period}
 	s.reply.holding = throughProxy(r) // nginx stops sending a request once its reply has begun
-	wasSlow := g.host.SlowDisk() // then the node passes its reads on
+	wasSlow := g.host.SlowDisk()      // then the node passes its reads on
 	s.reply.start(func() {
 		if !HasQuorum(g.cluster, g.transport) {
 			giveUp(errCutOff)

@@ -31,9 +31,11 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 		return err
 	}
 	if s.large() {
-		release() // it is about to wait in the queue for large uploads
+		// It is about to wait in the queue for large uploads. At the gate it would stand before ordinary reconnects.
+		release()
+	} else {
+		s.gate.Pass()
 	}
-	s.gate.Pass()
 	barrier := s.beginBarrier()
 	overtaken := make(chan error, 1)
 	late := time.AfterFunc(overtakeAfter, func() {
