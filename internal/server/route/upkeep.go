@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -26,14 +27,7 @@ func (r *Router) Run(ctx context.Context) {
 	defer shards.Wait()
 	var busy sync.Map
 	converted := map[*Local]bool{}
-	ticker := time.NewTicker(upkeepPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	loops.Every(ctx, upkeepPeriod, nil, func(ctx context.Context) {
 		for _, id := range r.Shards() {
 			if _, working := busy.Load(id); working || !r.host.Leading(id) || !r.leader.Upgraded() {
 				continue
@@ -56,7 +50,7 @@ func (r *Router) Run(ctx context.Context) {
 				})
 			}
 		}
-	}
+	})
 }
 
 func (r *Router) movesOf(id replica.ShardID) (*Local, []*pb.Move, error) {
