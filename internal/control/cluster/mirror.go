@@ -238,7 +238,7 @@ func (c *Cluster) adoptView(old *placement.View) {
 			slog.Info("a node changed state", "name", n.Name, "state", n.State)
 		}
 	}
-	if current(view) && len(old.Nodes) > 0 && !current(old) {
+	if latest(view) && len(old.Nodes) > 0 && !latest(old) {
 		slog.Info("the upgrade is complete", "format", view.Format)
 	}
 	for _, id := range view.Removed {

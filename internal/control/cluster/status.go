@@ -26,7 +26,7 @@ type Status struct {
 	Settled bool `json:"settled"`
 	// MovesDue means that replicas will move to repair shards or to fill a node that has none.
 	MovesDue bool `json:"moves_due"`
-	// Upgraded is Cluster.Current. Until then, NotUpgraded names the nodes that are down or run an earlier release.
+	// Upgraded is Cluster.Latest. Until then, NotUpgraded names the nodes that are down or run an earlier release.
 	Upgraded    bool     `json:"upgraded"`
 	NotUpgraded []string `json:"not_upgraded,omitempty"`
 	// TabletsHeld means that syncs wait for `grouplog tablets release`.
@@ -113,7 +113,7 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 func summarize(view *placement.View, seen reports) *Status {
 	status := &Status{Copies: view.Copies(), DeadAfter: view.DeadAfter, SpareFailures: view.MaxCopies}
 	status.MovesDue = placement.MovesDue(view, seen.up)
-	status.Upgraded = current(view)
+	status.Upgraded = latest(view)
 	if !status.Upgraded {
 		status.NotUpgraded = view.Names(seen.notUpgraded(view))
 	}

@@ -41,8 +41,8 @@ type Leader struct {
 	KeepPrevious func(record.Table) bool
 	// Rules returns the rules of a table's type. It may be nil, or return nil.
 	Rules func(record.Table) *rules.Set
-	// Upgraded reports whether entries may use this release's formats.
-	Upgraded func() bool
+	// Upgraded reports whether entries may use format 2, and Latest whether they may use this release's.
+	Upgraded, Latest func() bool
 	// SettingsCurrent reports whether this node's settings, such as the conflict policy, are recent enough to decide by.
 	SettingsCurrent func() bool
 
@@ -52,7 +52,7 @@ type Leader struct {
 // NewLeader returns a Leader for a cluster that has no settings and no older nodes.
 func NewLeader() *Leader {
 	always := func() bool { return true }
-	return &Leader{Upgraded: always, SettingsCurrent: always, pools: newPools(math.MaxInt32)}
+	return &Leader{Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32)}
 }
 
 func (l *Leader) keepServer(name record.Table) record.KeepServer {

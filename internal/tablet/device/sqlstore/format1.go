@@ -1,7 +1,6 @@
 package sqlstore
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +16,7 @@ import (
 // Format 1 had no authors and no calls. It kept each upload's bytes, hid records outside the needs by a flag,
 // and moved a record with a put in one region and then a delete in the other.
 
-// migrateFormat1 turns a store of format 1 into one of format 2. A partial download starts again if it has reached
+// migrateFormat1 makes the queue of a store of format 1 anew, in today's tables. A partial download starts again if it has reached
 // the log, which needs the dictionaries that models have replaced.
 func (t *tx) migrateFormat1() {
 	t.fail(t.conn.Exec(`DROP VIEW records; DELETE FROM dictionaries;
@@ -27,19 +26,16 @@ func (t *tx) migrateFormat1() {
 		ALTER TABLE edits RENAME TO edits_1; ALTER TABLE uploads RENAME TO uploads_1; ALTER TABLE problems RENAME TO problems_1;` +
 		queueSchema + `
 		INSERT INTO sqlite_sequence SELECT substr(name, 1, length(name) - 2), seq FROM sqlite_sequence WHERE name IN ('edits_1', 'problems_1');
-		INSERT INTO problems SELECT number, region, type, id, -number, '', time_ms, parked, epoch, position, outcome, edit, moving FROM problems_1;
+		INSERT INTO problems (number, region, type, id, call, author, time_ms, parked, epoch, position, outcome, edit, moving)
+			SELECT number, region, type, id, -number, '', time_ms, parked, epoch, position, outcome, edit, moving FROM problems_1;
 		UPDATE stored SET shown = 1 WHERE NOT shown AND (layer > 0 OR NOT tangled)`))
 	t.migrateEdits()
 	t.migrateUploads()
 	t.migrateChains()
-	t.fail(t.conn.Exec(fmt.Sprint("DROP TABLE edits_1; DROP TABLE uploads_1; DROP TABLE problems_1; DROP TABLE contents; PRAGMA user_version = ", format)))
+	t.fail(t.conn.Exec("DROP TABLE edits_1; DROP TABLE uploads_1; DROP TABLE problems_1; DROP TABLE contents"))
 
-	needs, held := t.loadNeeds(), map[record.Table]device.Groups{}
-	t.saveNeeded(needs)
-	for _, table := range t.tables() {
-		held[table.Name] = table.Groups
-	}
-	t.overlayState = overlayState{byTable(needs), func(table record.Table) device.Groups { return held[table] }}
+	t.saveNeeded(t.loadNeeds())
+	t.loadOverlayState()
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM stored WHERE tangled") {
 		t.recompute(name)
 	}

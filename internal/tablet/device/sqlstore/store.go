@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	format        = 2
+	format        = 3
 	applicationID = 0x47724c67 // "GrLg"
 	// secure_delete makes a purge leave no trace in free pages.
 	pragmas = `PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
@@ -219,8 +219,8 @@ func (s *Store) checkFormat() error {
 			// The writer must be older than any edit, so that every copy of the file sends that edit under the same one.
 			t.saveSetting("queue", device.Queue{Writer: device.NewWriter()})
 		})
-	case 1:
-		err = s.write(durable, (*tx).migrateFormat1)
+	case 1, 2:
+		err = s.write(durable, func(t *tx) { t.migrate(version) })
 	}
 	if err != nil {
 		return err

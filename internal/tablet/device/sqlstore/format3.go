@@ -1,0 +1,56 @@
+package sqlstore
+
+import (
+	"fmt"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+)
+
+// A migration is one of the differences between formats 2 and 3. Any of its parts may be missing.
+type migration struct {
+	copySchema  string    // statements that bring what schema.sql makes up to date
+	queueSchema string    // the same for queue.sql. A store of format 1 skips them, since it gets those tables anew
+	mend        func(*tx) // runs once all tables have today's shape, with the needs and groups loaded
+}
+
+func migrations() []migration {
+	return []migration{}
+}
+
+// migrate turns a store of an earlier format into one of today's.
+func (t *tx) migrate(version int64) {
+	for _, m := range migrations() {
+		t.script(m.copySchema)
+		if version == 2 {
+			t.script(m.queueSchema)
+		}
+	}
+	if version == 1 {
+		t.migrateFormat1()
+	}
+	t.setting("user", &t.user)
+	for _, m := range migrations() {
+		if m.mend != nil {
+			t.loadOverlayState()
+			m.mend(t)
+		}
+	}
+	t.script(fmt.Sprint("PRAGMA user_version = ", format))
+}
+
+// script runs any number of statements.
+func (t *tx) script(statements string) {
+	if t.err == nil {
+		t.fail(t.conn.Exec(statements))
+	}
+}
+
+// loadOverlayState is for a transaction that runs before the store has loaded its needs and groups.
+func (t *tx) loadOverlayState() {
+	held := map[record.Table]device.Groups{}
+	for _, table := range t.tables() {
+		held[table.Name] = table.Groups
+	}
+	t.overlayState = overlayState{byTable(t.loadNeeds()), func(table record.Table) device.Groups { return held[table] }}
+}
