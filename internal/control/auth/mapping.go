@@ -152,6 +152,9 @@ func name(body map[string]any, claim string) (string, error) {
 	if text == "" || len(text) > MaxDeviceBytes {
 		return "", fmt.Errorf("a token's %q must be a name of 1 to %d bytes", claim, MaxDeviceBytes)
 	}
+	if text[0] == 0 { // the servers' own names do
+		return "", fmt.Errorf("a token's %q may not begin with a NUL character", claim)
+	}
 	return text, nil
 }
 

@@ -103,6 +103,15 @@ type signer struct {
 	published *publishedKey
 }
 
+// CheckExpiry returns ErrExpired once the token has expired. A client chooses how long its request lasts, so each read and each commit
+// of a request that has waited for its client asks again.
+func (g *Grant) CheckExpiry() error {
+	if !clock.Now().Before(g.Expires) {
+		return ErrExpired
+	}
+	return nil
+}
+
 // CanRead reports whether the device may receive records of this region and type.
 func (g *Grant) CanRead(region, typ string) bool {
 	return region == fleetRegion && !g.Surrender || covers(g.read, region, typ)

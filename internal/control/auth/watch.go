@@ -6,7 +6,7 @@ import (
 
 // Watch returns a context for an open stream. It ends when the token is revoked or its key is withdrawn, or
 // when this node can no longer tell; context.Cause then matches one of Verify's errors.
-// Expiry does not end it: a stream with no natural end should also stop at grant.Expires. Call stop when done.
+// Expiry does not end it, so that what was read in time can be sent: see Grant.CheckExpiry. Call stop when done.
 func (v *Verifier) Watch(ctx context.Context, grant *Grant) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	key := new(*grant) // a copy, so that one grant can have several watches

@@ -14,6 +14,16 @@ import (
 
 func (u *Upload) blind(typ string) bool { return slices.Contains(u.Unreadable, typ) }
 
+// hides is blind for a receipt. The token has been checked only for the types that the client chose to list, and a repeat may list
+// fewer than the upload that it repeats.
+func (u *Upload) hides(typ string) bool { return u.blind(typ) || !slices.Contains(u.Upload.Types, typ) }
+
+// hidesAny reports whether a stored receipt tells of a type that is hidden.
+func (u *Upload) hidesAny(stored *pb.Receipt) bool {
+	return slices.ContainsFunc(stored.Outcomes, func(o *pb.Outcome) bool { return o.Conflict != nil && u.hides(o.Conflict.Type) }) ||
+		slices.ContainsFunc(u.edits, func(e *pb.Edit) bool { return e.Op != pb.Edit_SKIP && u.hides(e.Type) })
+}
+
 // conflictNumber tells apart an upload's conflicts without counting them, since a count would give away those that redact leaves out.
 // An edit has at most two: of the values that it replaced, and of its own that lost.
 func conflictNumber(edit int, c *pb.Conflict) uint32 {
@@ -24,9 +34,9 @@ func conflictNumber(edit int, c *pb.Conflict) uint32 {
 }
 
 // redact returns the receipt without what it would tell of records that the token may not read.
-// The office still sees the conflicts that are left out, in which the edit won.
-func (u *Upload) redact(receipt *pb.Receipt) *pb.Receipt {
-	if len(u.Unreadable) == 0 {
+// The office still sees the conflicts that are left out, in which the edit won. stored says that an earlier request made some of it.
+func (u *Upload) redact(receipt *pb.Receipt, stored bool) *pb.Receipt {
+	if len(u.Unreadable) == 0 && (!stored || !u.hidesAny(receipt)) {
 		return receipt
 	}
 	receipt = proto.CloneOf(receipt)
@@ -35,7 +45,7 @@ func (u *Upload) redact(receipt *pb.Receipt) *pb.Receipt {
 		c := outcome.Conflict
 		if c == nil {
 			receipt.Changed -= min(receipt.Changed, 1+outcome.More)
-		} else if u.blind(c.Type) {
+		} else if u.hides(c.Type) {
 			c.Lost, c.LostPlace, c.MovedTo = nil, nil, ""
 			return c.Code == record.ConflictOverwrote
 		}

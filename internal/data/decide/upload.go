@@ -62,7 +62,8 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		}
 		return refused(errUnfinished), nil
 	case u.Upload.Sequence != 0:
-		w.keep(u, receipt)
+		// It is stored redacted, since a repeat with other content would not show which types its counts are of.
+		w.keep(u, u.redact(receipt, from != nil))
 	}
 	return b.present(u, receipt, from != nil)
 }
@@ -129,15 +130,22 @@ func (b *Batch) present(u *Upload, receipt *pb.Receipt, stored bool) (*pb.Receip
 		shown.Outcomes = slices.Clone(receipt.Outcomes)
 	}
 	if stored {
-		if err := fillConflicts(b.Shard, u.Upload.Region, shown.Outcomes); err != nil {
+		filled, err := fillConflicts(b.Shard, u.Upload.Region, shown.Outcomes)
+		if err != nil {
 			return nil, err
 		}
+		// A repeat adds nothing to the entry, so only this ends a batch of them.
+		b.heldBytes += filled + len(shown.Outcomes)*shownOutcomeBytes
 	}
-	return u.redact(shown), nil
+	return u.redact(shown, stored), nil
 }
 
+// shownOutcomeBytes is the memory of an outcome without its values, roughly.
+const shownOutcomeBytes = 128
+
 // fillConflicts gives back their values to the conflicts that are still unresolved, as far as one reply has room.
-func fillConflicts(shard *store.Shard, region string, outcomes []*pb.Outcome) error {
+// It returns their size.
+func fillConflicts(shard *store.Shard, region string, outcomes []*pb.Outcome) (int, error) {
 	room := maxEffectBytes
 	for i, o := range outcomes {
 		id, isStored := store.ParseConflictID(o.Conflict.GetId())
@@ -146,11 +154,11 @@ func fillConflicts(shard *store.Shard, region string, outcomes []*pb.Outcome) er
 		}
 		whole, err := shard.Conflict(region, id)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if whole != nil {
 			outcomes[i], room = &pb.Outcome{Edit: o.Edit, Conflict: whole}, room-lostBytes(whole)
 		}
 	}
-	return nil
+	return maxEffectBytes - room, nil
 }

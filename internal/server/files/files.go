@@ -7,6 +7,7 @@ package files
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync"
 	"syscall"
@@ -111,7 +112,9 @@ func (s *Service) authenticated(serve func(http.ResponseWriter, *http.Request, *
 		defer s.release(grant.Subject)
 		ctx, stop := verifier.Watch(r.Context(), grant)
 		defer stop()
-		return serve(w, r.WithContext(ctx), grant)
+		r = r.WithContext(ctx)
+		r.Body = expiringBody{r.Body, grant}
+		return serve(w, r, grant)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Without this, net/http would read the rest of a refused upload before it sent the refusal.
@@ -123,6 +126,21 @@ func (s *Service) authenticated(serve func(http.ResponseWriter, *http.Request, *
 			gateway.TokenRefusal(err).Write(w)
 		}
 	})
+}
+
+// An expiringBody takes no bytes that arrive after its token has expired. The upload resumes with a new one.
+type expiringBody struct {
+	io.ReadCloser
+	grant *auth.Grant
+}
+
+func (b expiringBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if expired := b.grant.CheckExpiry(); expired != nil {
+		// Tablets get a new token only when a whole request is refused, as the next will be.
+		return 0, wire.Refuse(wire.CodeUnavailable, "%v", expired)
+	}
+	return n, err
 }
 
 func (s *Service) admit(subject string) bool {

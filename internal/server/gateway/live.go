@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
-	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -46,8 +44,8 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 			time.Sleep(liveGather)
 		case <-time.After(period):
 		}
-		if clock.Now().After(s.grant.Expires) {
-			return auth.ErrExpired
+		if err := s.grant.CheckExpiry(); err != nil {
+			return err
 		}
 		s.lanes = nil
 		if err := s.round(ctx, numbers, true); err != nil {

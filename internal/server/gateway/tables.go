@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -93,6 +95,9 @@ func (s *session) planAhead(ctx context.Context, runs []tableRun, onlyChanges bo
 
 func (l *lane) send(ctx context.Context, tables []wantedTable, p planned) error {
 	answer, err := p.answer, p.err
+	if errors.Is(err, auth.ErrExpired) {
+		return err
+	}
 	if err != nil {
 		for _, t := range tables {
 			if err := l.refuseTable(t.number, err); err != nil {
@@ -120,6 +125,9 @@ func (l *lane) send(ctx context.Context, tables []wantedTable, p planned) error 
 }
 
 func (l *lane) plan(ctx context.Context, tables []wantedTable, onlyChanges bool) (route.Answer, error) {
+	if err := l.grant.CheckExpiry(); err != nil {
+		return nil, err
+	}
 	if l.err != nil {
 		return nil, l.err
 	}

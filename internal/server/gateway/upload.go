@@ -40,6 +40,9 @@ func (s *session) receiveUploads(ctx context.Context) error {
 		case n == wire.MaxUploads:
 			return errTooManyUploads
 		}
+		if err := s.grant.CheckExpiry(); err != nil {
+			return err
+		}
 		s.attempt.Uploads++
 		l := s.lane(s.router.ShardOf(upload.Region))
 		l.add(route.Submit(s.grant, upload), queued{n, size})
@@ -175,6 +178,10 @@ func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.Up
 		return nil, err
 	}
 	defer release()
+	// Uploads wait for the receipts before them, which the client may be slow to read.
+	if err := l.grant.CheckExpiry(); err != nil {
+		return nil, TokenRefusal(err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
 	defer cancel()
 	return l.router.Upload(ctx, l.shard, submissions)

@@ -29,6 +29,9 @@ func (r *request) decode(v any) error {
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return errBodySize
 	}
+	if err == nil {
+		err = r.checkExpiry()
+	}
 	if err != nil || body.Len() == 0 {
 		return err
 	}

@@ -182,7 +182,7 @@ func TestABodyIsDecodedInMemoryThatFollowsItsSize(t *testing.T) {
 		"spread":  {strings.Repeat(edit(`"fields":{`+manyMembers(4000)+`}`)+",", 249) + edit(`"fields":{}`), ""},
 	} {
 		body := `{"edits":[` + c.edits + `]}`
-		r := request{Request: httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), size: int64(len(body)), decoding: newBudget(0)}
+		r := request{grant: &auth.Grant{Expires: time.Now().Add(time.Hour)}, Request: httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), size: int64(len(body)), decoding: newBudget(0)}
 		var before, after runtime.MemStats
 		var u upload
 		runtime.GC()

@@ -159,10 +159,17 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	if err := s.loadStaged(ctx, r, staged); err != nil {
 		return err
 	}
+	if err := r.checkExpiry(); err != nil {
+		return err
+	}
 	reply, err := e.serve(ctx, r)
 	if cause := context.Cause(ctx); cause != nil {
 		return gateway.TokenRefusal(cause)
-	} else if err != nil {
+	}
+	if r.Method == http.MethodGet { // the feed may have waited
+		err = cmp.Or(r.checkExpiry(), err)
+	}
+	if err != nil {
 		return err
 	}
 	body, err := Marshal(reply)
@@ -173,8 +180,22 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	header.Set("Content-Type", "application/json")
 	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("Cache-Control", "no-store")
+	// A revocation ends a reply that is waiting for its link.
+	defer context.AfterFunc(ctx, func() {
+		if !errors.Is(context.Cause(ctx), context.Canceled) { // which may be a client that has only stopped sending
+			_ = control.SetWriteDeadline(clock.Now())
+		}
+	})()
 	_, _ = r.response.Write(body) // the client has gone
 	s.busy.collectAfter(len(body))
+	return nil
+}
+
+// checkExpiry is called wherever the request may have waited for its client.
+func (r *request) checkExpiry() error {
+	if err := r.grant.CheckExpiry(); err != nil {
+		return gateway.TokenRefusal(err)
+	}
 	return nil
 }
 
