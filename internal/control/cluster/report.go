@@ -78,6 +78,11 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 		}
 		h.Warnings = append(h.Warnings, warning)
 	}
+	forked := placement.Count(status.Shards, func(s replica.ShardStatus) bool { return s.State == replica.StateForked })
+	if forked > 0 {
+		h.Warnings = append(h.Warnings, fmt.Sprintf("FORKED: holds acknowledged writes that the other nodes lack, in %d shards, and takes no part in those; "+
+			"to go on without those writes, move its data folder aside and start it again", forked))
+	}
 	if status.Slow != "" {
 		h.Warnings = append(h.Warnings, "leads no shard for now: "+status.Slow)
 	}
@@ -94,8 +99,8 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	if leaderless := c.leaderless(view); leaderless > 0 {
 		h.Warnings = append(h.Warnings, fmt.Sprintf("knows no leader for %d shards", leaderless))
 	}
-	if behind > 0 {
-		h.Warnings = append(h.Warnings, fmt.Sprintf("catching up on %d shards", behind))
+	if behind > forked {
+		h.Warnings = append(h.Warnings, fmt.Sprintf("catching up on %d shards", behind-forked))
 	}
 	return h
 }

@@ -149,6 +149,9 @@ type Status struct {
 	Snapshots uint64
 }
 
+// StateForked is the state of a replica that holds committed entries which its leader lacks, and so takes no part in its shard.
+const StateForked = "forked"
+
 // ShardStatus describes one replica.
 type ShardStatus struct {
 	Shard ShardID
@@ -157,7 +160,7 @@ type ShardStatus struct {
 	Term, Last, Commit, Applied uint64
 	// Holds is Host.Holds.
 	Holds bool
-	// State is "leader", "follower", "candidate", "joining", "restoring" or "waiting".
+	// State is "leader", "follower", "candidate", "joining", "restoring", "waiting" or StateForked.
 	State   string
 	Members []Member
 }

@@ -147,7 +147,7 @@ func (h *Host) await(ctx context.Context, r *read) error {
 
 // mayAnswer reports whether a barrier on this replica can be trusted.
 func (g *raftGroup) mayAnswer() bool {
-	return !g.unverified && g.download == nil && !g.dropping && g.members.isVoter(g.id)
+	return !g.unverified && !g.forked && g.download == nil && !g.dropping && g.members.isVoter(g.id)
 }
 
 func (g *raftGroup) nextRead() *read {
@@ -256,7 +256,7 @@ func (h *Host) demote(r *remote) {
 
 func (h *Host) answer(r *remote, g *raftGroup, ask note) {
 	reply := note{kind: noteAnswer, shard: ask.shard, number: ask.number}
-	if g != nil && !g.unverified {
+	if g != nil && !g.unverified && !g.forked {
 		reply.replica, reply.last = g.id, g.last()
 		g.onWant(r, reply.last.index)
 	}
@@ -307,7 +307,7 @@ func (g *raftGroup) sendWant() {
 func (g *raftGroup) finishReads() {
 	rs := &g.reads
 	rs.awaited = slices.DeleteFunc(rs.awaited, func(r *read) bool {
-		reached := g.applied.index >= g.members.index && (g.applied.index >= r.target.index || g.applied.term > r.target.term)
+		reached := g.applied.index >= g.members.index && !g.applied.before(r.target)
 		if reached {
 			r.finish(nil)
 		}

@@ -27,6 +27,10 @@ func (g *raftGroup) receiveAck(m *pb.Message) {
 		g.step(m)
 		return
 	}
+	if g.showsFork(m) {
+		g.refuseFork(from)
+		return
+	}
 	f, r := g.lead.follower(from), g.h.remote(from.node())
 	behind, slot := g.farBehind(m.GetIndex()), slices.Index(r.catchingUp, catchUp{g, g.lead, from})
 	f.parked = nil

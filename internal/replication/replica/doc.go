@@ -27,6 +27,7 @@
 //	snapshot.go, catchup.go     replicas that are far behind
 //	handshake.go, identity.go   finding an old disk by what peers remember of it
 //	mark.go, verify.go          proving a disk current, and the way back for one that cannot be
+//	fork.go                     a replica whose history is not its leader's
 //
 // # Rules
 //

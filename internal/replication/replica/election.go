@@ -50,7 +50,7 @@ func (g *raftGroup) scheduleCampaign(delay time.Duration) {
 }
 
 func (g *raftGroup) campaignIfDue() {
-	if g.hasUsableLeader() || g.unverified || g.replacing || !g.members.isVoter(g.id) {
+	if g.hasUsableLeader() || g.unverified || g.forked || g.replacing || !g.members.isVoter(g.id) {
 		return
 	}
 	if len(g.liveVoters()) < g.members.quorum() {

@@ -65,6 +65,7 @@ func (p *process) checkStep(h *Host) {
 			seen = new(groupCheck)
 			p.checked[g] = seen
 		}
+		w.expectLocked(!g.forked, "node %d is told that shard %d has forked", h.self, g.shard)
 		w.checkLogLocked(g, seen)
 		w.checkCommitLocked(g, seen)
 		w.checkLeaderLocked(g, seen)

@@ -64,7 +64,7 @@ const (
 	noteWant
 	// noteWake asks the leader to send again what the sender had to drop.
 	noteWake
-	// noteLost says that the sender does not have the replica.
+	// noteLost says that the sender does not have the replica. If that is the receiver's, the sender leads, and has another history.
 	noteLost
 )
 

@@ -31,6 +31,9 @@ func (h *Host) servePrepare(ctx context.Context, _ NodeID, req []byte) ([]byte, 
 		if g == nil || g.dropping {
 			return fmt.Errorf("node %d is still deleting its last replica of shard %d", h.self, shard)
 		}
+		if g.forked {
+			return fmt.Errorf("node %d keeps another history of shard %d", h.self, shard)
+		}
 		g.adoptMembers(current)
 		g.addressed = h.now
 		id, synced = g.id, h.writer.synced(g.batch)

@@ -59,6 +59,8 @@ type raftGroup struct {
 	replacing bool
 	// dropping is set once the replica is known to have been removed.
 	dropping bool
+	// forked is set once the replica's committed entries are known to differ from its leader's.
+	forked bool
 	// overrun is set while so much log waits to be applied that no more is taken.
 	overrun         bool
 	ticksOutOfReach int       // in a row, without a majority of the voters
@@ -158,7 +160,7 @@ func (g *raftGroup) clearLog(base entryID) {
 
 // receive takes a Raft message from a peer.
 func (g *raftGroup) receive(m *pb.Message) {
-	if g.awaitsWitnesses() {
+	if g.awaitsWitnesses() || g.forked {
 		return
 	}
 	g.lost = slices.DeleteFunc(g.lost, func(id replicaID) bool { return id == replicaID(m.GetFrom()) })
@@ -187,7 +189,7 @@ func (g *raftGroup) receive(m *pb.Message) {
 
 // receiveHeartbeat follows a leader, and its commit if the log holds that very entry.
 func (g *raftGroup) receiveHeartbeat(c heartbeat) {
-	if g.awaitsWitnesses() {
+	if g.awaitsWitnesses() || g.forked {
 		return
 	}
 	if g.goal == 0 && c.term >= g.term && c.commit.term == c.term {
@@ -282,6 +284,7 @@ func (g *raftGroup) respond(responses []*pb.Message) {
 		if replicaID(m.GetTo()) == g.id {
 			g.step(m)
 		} else {
+			g.stampAck(m)
 			g.post(m)
 		}
 	}

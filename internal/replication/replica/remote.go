@@ -296,7 +296,7 @@ func (h *Host) onFrame(from NodeID, b []byte) {
 func (h *Host) onMessage(r *remote, m shardMessage) {
 	to := replicaID(m.GetTo())
 	g := h.raftGroups[m.shard]
-	if g == nil || g.id != to {
+	if g == nil || g.id != to || g.forked {
 		h.note(r.node, note{kind: noteLost, shard: m.shard, replica: to})
 	} else if replicaID(m.GetFrom()).node() == r.node {
 		g.receive(m.Message)
@@ -336,5 +336,7 @@ func (h *Host) onNote(r *remote, n note) {
 		g.peerBack(r.node)
 	case n.kind == noteLost && n.replica.node() == r.node:
 		g.onLost(n.replica)
+	case n.kind == noteLost && n.replica == g.id:
+		g.setAside(r.node)
 	}
 }

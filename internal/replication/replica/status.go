@@ -123,6 +123,8 @@ func (g *raftGroup) status() ShardStatus {
 
 func (g *raftGroup) stateName() string {
 	switch {
+	case g.forked:
+		return StateForked
 	case g.unverified:
 		return "waiting"
 	case g.download != nil:

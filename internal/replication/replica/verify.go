@@ -96,7 +96,7 @@ type question struct {
 func (g *raftGroup) needsInquiry() bool {
 	now := g.h.now
 	switch {
-	case g.dropping:
+	case g.dropping || g.forked:
 		return false
 	case g.awaitsWitnesses():
 		return true
@@ -199,7 +199,7 @@ func (h *Host) serveInquiry(ctx context.Context, _ NodeID, req []byte) ([]byte, 
 		for d.More() {
 			var r report
 			shard, fence := d.shard(), d.Uvarint()
-			if g := h.raftGroups[shard]; g != nil {
+			if g := h.raftGroups[shard]; g != nil && !g.forked {
 				g.fenceAt(fence)
 				r, batch = report{g.id, g.term, g.last(), g.members, !g.unverified}, max(batch, g.batch)
 			} else if t := h.tombstones[shard]; t != nil {
