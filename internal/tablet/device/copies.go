@@ -3,6 +3,7 @@ package device
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -34,23 +35,34 @@ func (u *Upload) isGuard() bool { return len(u.Edits) == 0 }
 // fresh reports whether no backup of the store can have sent these edits.
 func (d *Device) fresh(edits []int64, requeued bool) bool { return edits[0] > d.inherited && !requeued }
 
-// fork deals with an upload whose chain another copy of the store has continued. It parks the upload, or else starts a new writer
-// for all of the chain that is pending. Other chains keep their writers, because only those can reveal the same about their edits.
-func (d *Device) fork(a *Answer) {
+// fork deals with an upload whose chain another copy of the store has continued. It parks the upload unless its edits are fresh.
+// The chain keeps its writer only while later uploads may still get the other copy's receipts.
+// Other chains keep their writers, because only those can reveal the same about their edits.
+func (d *Device) fork(a *Answer) error {
 	q, u := &d.queue, a.Upload
 	chain := q.chain(u.ChainID)
 	if u.Reoffered || !d.fresh(u.Edits, u.Requeued) {
 		a.Parked = true
 		q.answer(a)
-		if chain.Writer == u.Writer {
+		if chain.Writer != u.Writer {
+			return nil
+		}
+		if slices.ContainsFunc(q.pending[u.ChainID], u.sameWriter) {
 			chain.Forked = true
 			q.setChain(chain)
+			return nil
 		}
-		return
 	}
+	return d.changeWriter(chain, a)
+}
+
+// changeWriter starts a new writer for all of a chain that is pending, after the refusal of one of its uploads.
+func (d *Device) changeWriter(chain Chain, a *Answer) error {
+	q, u := &d.queue, a.Upload
+	last, err := d.store.LastEdit()
 	claim := q.Guard(d.session, chain, u.Types)
 	claim.Claim = true
-	q.setChain(Chain{ChainID: u.ChainID, Writer: NewWriter(), Shared: d.inherited})
+	q.setChain(Chain{ChainID: u.ChainID, Writer: NewWriter(), Shared: max(chain.Shared, d.inherited), SharedRequeued: last})
 	for at := 0; at < len(q.pending[u.ChainID]); {
 		switch next := q.pending[u.ChainID][at]; {
 		case next.Writer != u.Writer:
@@ -63,6 +75,7 @@ func (d *Device) fork(a *Answer) {
 		}
 	}
 	q.add(claim)
+	return err
 }
 
 // disown parks all that a chain has queued, after its claim was refused.

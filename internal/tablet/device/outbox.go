@@ -136,10 +136,10 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 		return
 	}
 	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}}
-	shared := r.device.queue.chain(s.id).Shared
+	chain := r.device.queue.chain(s.id)
 	for _, call := range ready {
 		switch {
-		case call.Edits[0] <= shared:
+		case chain.shares(call):
 			o.parked = append(o.parked, call)
 		case !call.large():
 			s.cutter.calls = append(s.cutter.calls, call)

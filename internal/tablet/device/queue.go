@@ -34,6 +34,13 @@ type Chain struct {
 	Last   Link
 	Forked bool  // another copy of this store has used the chain
 	Shared int64 // edits up to this number may have been sent by another copy, under a writer that the chain has left
+	// So may those up to this number that follow their records into the chain, since that copy sent no guard for them here.
+	SharedRequeued int64 `json:",omitempty"`
+}
+
+// shares reports whether another copy of the store may have sent a call under a writer that the chain has left.
+func (c Chain) shares(call Call) bool {
+	return call.Edits[0] <= c.Shared || call.Requeued && call.Edits[0] <= c.SharedRequeued
 }
 
 // Link names an upload within its chain.

@@ -44,8 +44,8 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	case refusal == nil || code == wire.CodeBelowWatermark && u.Reoffered:
 		// The upload was acknowledged before a restore. The restored watermark is above it, so the backup holds it.
 		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0 && !u.isGuard()
-		if x.run.surrender { // the office has the edits now, and those that depend on them are to follow
-			answer.Receipt, answer.Retain = &pb.Receipt{Position: receipt.Position}, false
+		if x.run.surrender {
+			answer.Receipt, answer.Retain = withoutHandedIn(receipt), false
 		}
 		q.answer(answer)
 		x.run.receipts[u.Region] = max(x.run.receipts[u.Region], record.Position(receipt.Position))
@@ -81,7 +81,10 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		// The predecessor was acknowledged, so a restore has lost it. The number stays, so that no later restore can double this upload.
 		q.renumber(u.ChainID, at, func(u *Upload) { u.After = nil })
 	case outOfTurn:
-		x.run.device.fork(answer)
+		if err := x.run.device.fork(answer); err != nil {
+			q.stale = true
+			return err
+		}
 	default:
 		q.unlink(u, at)
 		q.answer(answer)
@@ -103,6 +106,16 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		}
 	})
 	return nil
+}
+
+// withoutHandedIn leaves out the outcomes of the edits that the office has taken for review, so that those which depend on them follow.
+// The upload may have been decided, wholly or in part, before the order to erase. What failed then has yet to be handed in.
+func withoutHandedIn(receipt *pb.Receipt) *pb.Receipt {
+	decided := receipt.Outcomes
+	if at := slices.IndexFunc(decided, func(o *pb.Outcome) bool { return o.Rejection.GetCode() == record.CodeErased }); at >= 0 {
+		decided = decided[:at]
+	}
+	return &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Outcomes: decided}
 }
 
 func (u *Upload) sameWriter(o *Upload) bool { return u.Writer == o.Writer }

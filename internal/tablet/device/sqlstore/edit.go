@@ -67,6 +67,7 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 			t.dismiss(number)
 		}
 		w := t.newWriter(user)
+		w.forApp = true
 		for len(edits) > 0 && t.err == nil {
 			end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
 			if end < 0 {
@@ -86,6 +87,7 @@ type writer struct {
 	now        time.Time
 	call, next int64 // numbers of the open call's first edit, and of the next
 	records    map[device.RecordName]*editing
+	forApp     bool // its edits claim to have seen their records, so it knows only those that the app can read
 }
 
 func (t *tx) newWriter(user string) *writer {
@@ -108,19 +110,33 @@ func (w *writer) endCall() {
 	}
 }
 
+// callSize counts a call's edits against the limits of an upload.
+type callSize struct {
+	bytes, fields, edits int
+	types                []string
+}
+
+func (s *callSize) add(e Edit) error {
+	// The margin is for the edit's own frame.
+	s.bytes, s.fields, s.edits = s.bytes+proto.Size(e.Edit)+8, s.fields+len(e.Fields)+len(e.Require), s.edits+1
+	if !slices.Contains(s.types, e.Type) {
+		s.types = append(s.types, e.Type)
+	}
+	if s.bytes > wire.MaxUploadSize-100 || s.fields > 1_000_000 || s.edits > wire.MaxUploadEdits || len(s.types) > wire.MaxUploadTypes {
+		return wire.Refuse(wire.CodeTooLarge, "one call's edits to a region may be at most %d bytes, %d edits, a million fields and %d types",
+			wire.MaxUploadSize, wire.MaxUploadEdits, wire.MaxUploadTypes)
+	}
+	return nil
+}
+
 func (w *writer) applyCall(edits []Edit) {
-	size, fields, types := 0, 0, map[string]bool{}
+	var size callSize
 	w.beginCall()
 	for _, e := range edits {
 		if err := w.apply(e); err != nil {
 			w.fail(fmt.Errorf("%s/%.80s: %w", e.table(), e.Id, err))
 		}
-		// The margin is for the edit's own frame.
-		size, fields, types[e.Type] = size+proto.Size(e.Edit)+8, fields+len(e.Fields)+len(e.Require), true
-		if size > wire.MaxUploadSize-100 || fields > 1_000_000 || len(edits) > wire.MaxUploadEdits || len(types) > wire.MaxUploadTypes {
-			w.fail(wire.Refuse(wire.CodeTooLarge, "one call's edits to a region may be at most %d bytes, %d edits, a million fields and %d types",
-				wire.MaxUploadSize, wire.MaxUploadEdits, wire.MaxUploadTypes))
-		}
+		w.fail(size.add(e))
 		if w.err != nil {
 			return
 		}
@@ -190,9 +206,17 @@ func (w *writer) record(name device.RecordName) *editing {
 	if r == nil {
 		r = new(editing)
 		r.whole, r.copies = w.current(name)
+		if w.forApp && r.exists() && w.hides(name, r.key()) {
+			r.whole = record.Record{}
+		}
 		w.records[name] = r
 	}
 	return r
+}
+
+// hides reports whether the app cannot read a record that the store holds at this key. Groups reach past the needs.
+func (t *tx) hides(name device.RecordName, key record.Key) bool {
+	return !t.overlayState.needed(name.Table, key) && t.number("SELECT 1 FROM records WHERE region = ? AND type = ? AND id = ?", name) == 0
 }
 
 // queue stores an edit and lays it over its record. It returns the rejection that the edit would meet there, if any.

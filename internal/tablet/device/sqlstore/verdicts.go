@@ -20,6 +20,7 @@ type verdicts struct {
 	answered *device.Answer             // the one being stored
 	dirty    map[device.RecordName]bool // true if an edit of the record has been taken back
 	blocked  []blocked
+	failed   map[device.RecordName]bool // a call that decides on them has failed
 }
 
 // blocked is a record whose edits after a number depend on a call that has failed.
@@ -31,7 +32,7 @@ type blocked struct {
 }
 
 func (t *tx) newVerdicts() *verdicts {
-	return &verdicts{tx: t, answered: new(device.Answer), dirty: map[device.RecordName]bool{}}
+	return &verdicts{tx: t, answered: new(device.Answer), dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}}
 }
 
 func (v *verdicts) answer(a *device.Answer) {
@@ -112,10 +113,15 @@ func (v *verdicts) takeBack(f failedCall) {
 		return
 	}
 	rows := v.callRows(f.call)
-	if target := destination(rows, f.outcome); target != "" {
-		v.requeue(rows, target)
-	} else {
+	target := destination(rows, f.outcome)
+	// The server lets nothing depend on a call whose record has moved, since only the store knows whether that call follows it.
+	switch at := slices.IndexFunc(rows, func(e *editRow) bool { return v.failed[e.name()] }); {
+	case target == "":
 		v.reject(rows, f.outcome)
+	case at >= 0:
+		v.rejectDependent(rows, rows[at].name())
+	default:
+		v.requeue(rows, target)
 	}
 }
 
@@ -154,6 +160,12 @@ func destination(rows []*editRow, outcome func(*editRow) *pb.Outcome) (target st
 	return target
 }
 
+// followers notes a record's new region in its later edits, also those that are still in a region which it had left before.
+const followers = `UPDATE edits SET goes_to = nullif(?1, region) WHERE number IN (
+		SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ?2 AND type = ?3 AND id = ?4 AND goes_to IS NULL AND number > ?5
+		UNION ALL SELECT number FROM edits INDEXED BY edits_going WHERE goes_to = ?2 AND type = ?3 AND id = ?4 AND op != ?7 AND number > ?5)
+	AND upload IS NOT ?6 AND (position IS NULL OR EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
+
 // requeue queues a call again for the region that its records have gone to. It keeps its place among the other calls.
 func (v *verdicts) requeue(rows []*editRow, target string) {
 	for _, e := range rows {
@@ -163,8 +175,7 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 			continue
 		}
 		// Later edits of the record will follow it too, and edits made in its new region must not overtake them.
-		v.exec(`UPDATE edits SET goes_to = ? WHERE region = ? AND type = ? AND id = ? AND settled = 0 AND position IS NULL AND goes_to IS NULL
-			AND number > ? AND upload IS NOT ?`, target, e.name(), e.number, e.upload)
+		v.exec(followers, target, e.name(), e.number, e.upload, int(pb.Edit_MOVE))
 		if e.Op == pb.Edit_MOVE { // somebody else has taken the record there, and only its place is left to set
 			e.Op, e.MovedTo = pb.Edit_PATCH, ""
 			v.rewrite(e)
@@ -212,7 +223,8 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	if !e.decides {
 		return
 	}
-	b := blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: e.saved, only: parked}
+	b := blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: e.saved || e.origin != "" && !parked, only: parked}
+	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.Op == pb.Edit_MOVE {
 		b.Region = e.MovedTo
@@ -247,11 +259,14 @@ func (v *verdicts) rejectDependents() {
 		if len(calls) == 0 {
 			return
 		}
-		cause := causes[calls[0]]
-		why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted, Message: fmt.Sprintf("it depends on an edit of %s/%s that did not apply", cause.Table, cause.ID)}}
-		v.reject(v.callRows(calls[0]), func(*editRow) *pb.Outcome { return why })
+		v.rejectDependent(v.callRows(calls[0]), causes[calls[0]])
 		calls = calls[1:]
 	}
+}
+
+func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName) {
+	why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted, Message: fmt.Sprintf("it depends on an edit of %s/%s that did not apply", cause.Table, cause.ID)}}
+	v.reject(rows, func(*editRow) *pb.Outcome { return why })
 }
 
 // finish brings the overlay up to date. A record with a long queue is worked out once for each request, not for each receipt.
