@@ -96,5 +96,5 @@ func (o *opening) ready(need Need) bool {
 			}
 		}
 	}
-	return shown.Cover(asked) && o.device.Groups(asked.Table).Sound().Cover(asked)
+	return shown.Cover(asked) && o.device.Groups(asked.Table).Ready(asked)
 }

@@ -1157,7 +1157,7 @@ type Cursor struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Settled bool                   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"` // fresh enough already: send nothing for it
+	Settled bool                   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"` // fresh enough already: send nothing for it, unless a record has come from another group or gone to one
 	Repair  bool                   `protobuf:"varint,4,opt,name=repair,proto3" json:"repair,omitempty"`   // the copy failed its digest: send a snapshot
 	// For a copy from another epoch, in place of the above: it is kept if a group has this range and digest.
 	ForeignRange  *Range `protobuf:"bytes,5,opt,name=foreign_range,json=foreignRange,proto3" json:"foreign_range,omitempty"`
@@ -1246,7 +1246,7 @@ type Staged struct {
 	LogThrough  uint64                 `protobuf:"varint,3,opt,name=log_through,json=logThrough,proto3" json:"log_through,omitempty"`    // the version reached by the whole blocks stored, or the one that the log starts after
 	PartialSize uint64                 `protobuf:"varint,4,opt,name=partial_size,json=partialSize,proto3" json:"partial_size,omitempty"` // bytes stored of the next block
 	PartialSum  uint64                 `protobuf:"fixed64,5,opt,name=partial_sum,json=partialSum,proto3" json:"partial_sum,omitempty"`   // their XXH64
-	// The part's version, digest and position, if that is fresh enough for this sync. The server then stops there.
+	// The part's version, digest and position, if that is fresh enough for this sync. The server then stops there, on the same condition as for Cursor.settled.
 	GoalVersion   uint64 `protobuf:"varint,6,opt,name=goal_version,json=goalVersion,proto3" json:"goal_version,omitempty"`
 	GoalDigest    uint64 `protobuf:"fixed64,7,opt,name=goal_digest,json=goalDigest,proto3" json:"goal_digest,omitempty"`
 	GoalPosition  uint64 `protobuf:"varint,8,opt,name=goal_position,json=goalPosition,proto3" json:"goal_position,omitempty"`
@@ -1714,8 +1714,10 @@ type TableStart struct {
 	EstimatedBytes  uint64                 `protobuf:"varint,5,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
 	Models          []*Model               `protobuf:"bytes,6,rep,name=models,proto3" json:"models,omitempty"` // those that the parts need and the device lacks
 	Model           uint32                 `protobuf:"varint,7,opt,name=model,proto3" json:"model,omitempty"`  // the table's newest. The device drops older ones after the TableEnd
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if the request has a settled cursor or a goal: no group is left short of a version at which a record changed groups. 0.3.0 does leave them.
+	FollowsRecords bool `protobuf:"varint,8,opt,name=follows_records,json=followsRecords,proto3" json:"follows_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TableStart) Reset() {
@@ -1795,6 +1797,13 @@ func (x *TableStart) GetModel() uint32 {
 		return x.Model
 	}
 	return 0
+}
+
+func (x *TableStart) GetFollowsRecords() bool {
+	if x != nil {
+		return x.FollowsRecords
+	}
+	return false
 }
 
 // SnapshotRun announces a snapshot's bytes from offset to size.
@@ -2327,7 +2336,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x04home\x18\x04 \x01(\rR\x04home\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x15\n" +
 	"\x06time_s\x18\a \x01(\x03R\x05timeS\x12 \n" +
-	"\vauthorities\x18\b \x03(\fR\vauthorities\"\xf8\x01\n" +
+	"\vauthorities\x18\b \x03(\fR\vauthorities\"\xa1\x02\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -2336,7 +2345,8 @@ const file_sync_proto_rawDesc = "" +
 	"\fdictionaries\x18\x04 \x03(\fR\fdictionaries\x12'\n" +
 	"\x0festimated_bytes\x18\x05 \x01(\x04R\x0eestimatedBytes\x12*\n" +
 	"\x06models\x18\x06 \x03(\v2\x12.grouplog.v1.ModelR\x06models\x12\x14\n" +
-	"\x05model\x18\a \x01(\rR\x05model\"e\n" +
+	"\x05model\x18\a \x01(\rR\x05model\x12'\n" +
+	"\x0ffollows_records\x18\b \x01(\bR\x0efollowsRecords\"e\n" +
 	"\vSnapshotRun\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x12\n" +

@@ -76,7 +76,7 @@ func (c *Copy) Walk(ctx context.Context) Walk {
 	return func(visit func(record.Table, record.Record) error) error {
 		for i, share := range c.shares {
 			for _, table := range share {
-				err := c.stores[i].Copy(table, record.Range{}, func(r record.Record) error { return cmp.Or(ctx.Err(), visit(table, r)) })
+				err := c.stores[i].Records(table, func(r record.Record) error { return cmp.Or(ctx.Err(), visit(table, r)) })
 				if err != nil {
 					return err
 				}

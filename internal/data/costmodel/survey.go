@@ -158,8 +158,12 @@ func (s *surveyor) serve(edges []edge, cut record.Key, before bool) {
 	}
 }
 
+// AboveAllKeys reports whether a boundary has no key after it. A need may name one, but a table must not be cut there:
+// tablets before 0.4.0 store the byte 0xff for "no bound", and cannot sync such a table.
+func AboveAllKeys(boundary record.Key) bool { return boundary >= "\xff" }
+
 func (s *surveyor) startEmpty(key record.Key) {
-	if key > s.lows[len(s.lows)-1] && len(key) <= record.MaxNameSize+1 && !InsidePlace(key) {
+	if key > s.lows[len(s.lows)-1] && len(key) <= record.MaxNameSize+1 && !InsidePlace(key) && !AboveAllKeys(key) {
 		s.start(key, cell{group: s.cells[len(s.cells)-1].group})
 	}
 }

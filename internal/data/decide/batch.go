@@ -61,9 +61,16 @@ type groupDraft struct {
 	stored *store.Group
 	head   store.Head
 
+	crossed record.Version // see store.Group
+
 	updates  []record.Update
 	ends     []int           // in updates, of each version that the batch adds
 	position record.Position // of the last upload that added one
+}
+
+// nextVersion is the one that the call under way adds, if it changes the group.
+func (g *groupDraft) nextVersion() record.Version {
+	return g.stored.Version + record.Version(len(g.ends)) + 1
 }
 
 func newBatch(leader *Leader, shard *store.Shard, now time.Time) *Batch {
@@ -101,7 +108,7 @@ func (b *Batch) table(name record.Table) (*tableDraft, error) {
 func (b *Batch) group(t *tableDraft, stored *store.Group) *groupDraft {
 	g := t.groups[stored.ID]
 	if g == nil {
-		g = &groupDraft{table: t, stored: stored, head: stored.Head}
+		g = &groupDraft{table: t, stored: stored, head: stored.Head, crossed: stored.Crossed}
 		t.groups[stored.ID], b.groups = g, append(b.groups, g)
 	}
 	return g
@@ -156,7 +163,7 @@ func (b *Batch) finish() ([]byte, error) {
 	}
 	for _, g := range b.groups {
 		if g.head != g.stored.Head {
-			b.Entry.SetHead(g.table.Name, g.stored.ID, g.head)
+			b.Entry.SetHead(g.table.Name, g.stored.ID, g.head, g.crossed)
 		}
 	}
 	if err := b.finishUploads(); err != nil {

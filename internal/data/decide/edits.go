@@ -237,11 +237,14 @@ func (r *run) logChanges(call uint32) {
 		if after.Exists() {
 			after.group.head.Add(after.Current)
 			r.emit(after.group, r.touched[i].update(r.Entry.Upgraded))
+			if before.Exists() && before.group != after.group {
+				before.group.crossed, after.group.crossed = before.group.nextVersion(), after.group.nextVersion()
+			}
 		}
 	}
 	for _, g := range r.logged {
+		version := store.Logged{Type: g.table.Name.Type, Group: g.stored.ID, Version: g.nextVersion(), Call: call}
 		g.ends = append(g.ends, len(g.updates))
-		version := store.Logged{Type: g.table.Name.Type, Group: g.stored.ID, Version: g.stored.Version + record.Version(len(g.ends)), Call: call}
 		r.applied.Versions = append(r.applied.Versions, version)
 	}
 }

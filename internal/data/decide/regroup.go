@@ -112,14 +112,18 @@ func (b *Batch) Regroup(name record.Table, cuts, joins []record.Key, ahead Divis
 		for i, r := range ranges {
 			lastID++
 			lineage := &store.Lineage{Range: r, Start: heads[i].Version, Created: b.Now}
+			var crossed record.Version
 			for _, g := range run {
 				if parent := g.stored; parent.Range.Overlaps(r) {
-					lineage.Parents = append(lineage.Parents, parent.ID)
+					lineage.Parents, crossed = append(lineage.Parents, parent.ID), max(crossed, g.crossed)
 					children[parent.ID] = append(children[parent.ID], lastID)
 				}
 			}
+			if len(lineage.Parents) > 1 { // from here on, a record goes from one parent's range to another's unnoticed
+				crossed = lineage.Start
+			}
 			b.Entry.SetLineage(name, lastID, lineage)
-			b.Entry.SetHead(name, lastID, heads[i])
+			b.Entry.SetHead(name, lastID, heads[i], crossed)
 		}
 		closed, splits, merges = append(closed, run...), splits+len(ranges)-1, merges+len(run)-1
 	}

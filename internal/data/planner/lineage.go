@@ -111,6 +111,9 @@ func (p *Plan) skipSettled(c component) bool {
 	var ranges []record.Range
 	for id, cursor := range p.held {
 		if r := p.table.Group(id).Range; cursor.Settled && r.Overlaps(c.span) {
+			if slices.ContainsFunc(c.groups, func(g *store.Group) bool { return g.Range.Overlaps(r) && !mayStayAt(g, cursor.Version) }) {
+				return false
+			}
 			cursors, ranges = append(cursors, cursor), append(ranges, r)
 		}
 	}

@@ -155,8 +155,11 @@ func (p *Plan) withSharedLog(part *part, from record.Version, limit uint64) (*pa
 func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*part, error) {
 	part := headPart(g)
 	part.resumes = true
-	if !g.Closed() && staged.GoalPosition != 0 && staged.LogThrough <= staged.GoalVersion && record.Version(staged.GoalVersion) <= g.Version {
-		part.version, part.digest, part.position = record.Version(staged.GoalVersion), staged.GoalDigest, record.Position(staged.GoalPosition)
+	hasGoal := !g.Closed() && staged.GoalPosition != 0 && staged.LogThrough <= staged.GoalVersion && record.Version(staged.GoalVersion) <= g.Version
+	if hasGoal {
+		if mayStayAt(g, staged.GoalVersion) {
+			part.version, part.digest, part.position = record.Version(staged.GoalVersion), staged.GoalDigest, record.Position(staged.GoalPosition)
+		}
 		limit = max(2*limit, 1<<20) // it was the cheaper choice once, and starting again might never end
 	}
 	part.run = staged.Snapshot
@@ -175,7 +178,7 @@ func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*pa
 			}
 			part.snapshot = snapshot
 		}
-		if part.position == 0 {
+		if !hasGoal {
 			// Finishing the snapshot and catching up must beat a new one.
 			limit -= min(limit, part.run.Size-part.run.Offset)
 		}

@@ -76,7 +76,7 @@ func (p *Plan) plan() error {
 		switch {
 		case cursor == nil:
 			lacking = append(lacking, g)
-		case cursor.Settled:
+		case cursor.Settled && mayStayAt(g, cursor.Version):
 			p.skipped = append(p.skipped, cursor)
 		case record.Version(cursor.Version) != g.Version || cursor.Repair:
 			if err := p.planAlone(g, p.ownStart(g)); err != nil {
@@ -94,6 +94,16 @@ func (p *Plan) plan() error {
 	// What the device lacks comes first. On a link that never lasts, refreshing its busy groups could keep it from ever getting the rest.
 	p.units = append(p.units, refreshed...)
 	return nil
+}
+
+// mayStayAt reports whether a device may keep a group, or its ancestor, at a version while the rest of the table goes to the head.
+// It may not if a record has changed groups since: the device would have that record twice, or not at all.
+func mayStayAt(g *store.Group, version uint64) bool { return record.Version(version) >= g.Crossed }
+
+// asksToStay reports whether the device would keep some group short of the head.
+func asksToStay(request *pb.TableRequest) bool {
+	return slices.ContainsFunc(request.Cursors, (*pb.Cursor).GetSettled) ||
+		slices.ContainsFunc(request.Staged, func(s *pb.Staged) bool { return s.GoalPosition != 0 })
 }
 
 func (p *Plan) planAlone(g *store.Group, from *start) error {

@@ -47,7 +47,10 @@ func (p *Plan) newModels() (models []*pb.Model) {
 // Write sends the table, as this number in the device's request. After an error the reply is cut short, and must end.
 func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	snapshots, log := p.Size()
-	start := &pb.TableStart{Table: number, Position: uint64(p.position), Models: p.newModels(), Model: p.table.NewestModel(), EstimatedBytes: snapshots + log}
+	start := &pb.TableStart{
+		Table: number, Position: uint64(p.position), Models: p.newModels(), Model: p.table.NewestModel(), EstimatedBytes: snapshots + log,
+		FollowsRecords: asksToStay(p.request),
+	}
 	if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
 		return err
 	}

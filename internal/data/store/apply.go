@@ -164,6 +164,10 @@ func (s *Shard) commitLocked(rows writes) error {
 func (s *Shard) takeHead(t *touchedTable, g *Group, value []byte) error {
 	r := record.NewScanner(value)
 	head := readHead(&r)
+	g.Crossed = head.Version
+	if r.More() { // a leader before 0.4.0 does not say
+		g.Crossed -= record.Version(r.Uvarint())
+	}
 	if g.LogBytes/compactCheckBytes != head.LogBytes/compactCheckBytes {
 		at := GroupKey{t.Name, g.ID}
 		seen := s.overgrown[at] // a group that is listed already keeps its sighting

@@ -108,9 +108,9 @@ func (e *Entry) AppendLog(t record.Table, group record.GroupID, head *Head, bloc
 	e.shard.Metrics().PreparedBytes.Add(float64(len(block)))
 }
 
-// SetHead writes a group's head.
-func (e *Entry) SetHead(t record.Table, group record.GroupID, head Head) {
-	e.set(e.shard.groupKey(kindHead, t, group), head.append(make([]byte, 0, 48)))
+// SetHead writes a group's head, and its Crossed. Earlier releases read no further than the head.
+func (e *Entry) SetHead(t record.Table, group record.GroupID, head Head, crossed record.Version) {
+	e.set(e.shard.groupKey(kindHead, t, group), binary.AppendUvarint(head.append(make([]byte, 0, 48)), uint64(head.Version-crossed)))
 }
 
 // SetLineage writes a new group, which takes the next number, or closes an old one. Replicas then compact a closed group into its children.

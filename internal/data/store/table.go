@@ -61,6 +61,9 @@ type Group struct {
 	Head
 	*Lineage
 	*localState
+	// Crossed is a version after which no record has come from another group or gone to one, here or in an ancestor.
+	// It is not saved: a replica that loads the table takes the head's version, until an entry tells it better.
+	Crossed record.Version
 
 	page    uint64  // the last page that has a run of its log
 	recent  stretch // the versions after that. Applying appends, which no older Group can see
@@ -203,6 +206,7 @@ func (e *tableEditor) absorb(kind byte, rest, value []byte) (err error) {
 		for id := parseSmall(rest)*bucketSize + 1; s.More(); id++ {
 			g := e.editGroup(record.GroupID(id))
 			g.Head, g.page = readHead(&s), s.Uvarint()
+			g.Crossed = g.Version
 			e.lastPage = max(e.lastPage, g.page)
 		}
 		return s.Err()

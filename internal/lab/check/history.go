@@ -162,6 +162,10 @@ type tabletView struct {
 	edited    []string     // keys with pending edits on top
 	positions []uint64     // at which the replies stood, in the complete sync just before
 	cursors   []*pb.Cursor // in the request just after
+
+	// Records that lie within the span from the position since to the position until must show. since is 0 if nothing is owed.
+	since, until uint64
+	earlier      *tabletView // the app's read before this one
 }
 
 type trim struct{ asked, before time.Time }

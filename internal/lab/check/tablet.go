@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/client"
-	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // store is a tablet's files, and what is known of them.
@@ -25,13 +25,16 @@ type store struct {
 	claims map[string]bool // likewise, of calls that may fail
 	ready  bool            // it has synced, so it holds the anchors
 	forked bool            // it was restored or cloned, so edits may be parked
+
+	synced map[string]uint64      // by type, the first position of its last complete sync
+	read   map[string]*tabletView // by type, the last read that was noted
 }
 
 func (s store) copyTo(dir string) (store, error) {
 	if err := os.RemoveAll(dir); err != nil {
 		return s, err
 	}
-	return store{dir, maps.Clone(s.owed), maps.Clone(s.claims), s.ready, true}, os.CopyFS(dir, os.DirFS(s.dir))
+	return store{dir, maps.Clone(s.owed), maps.Clone(s.claims), s.ready, true, maps.Clone(s.synced), maps.Clone(s.read)}, os.CopyFS(dir, os.DirFS(s.dir))
 }
 
 // tablet drives one app process. It kills it, restores it from an old backup, and clones it.
@@ -61,6 +64,7 @@ func (w *Workload) newTablet(who identity, random *rand.Rand) (*tablet, error) {
 		return nil, err
 	}
 	t := &tablet{Workload: w, store: store{dir: dir, owed: map[string]bool{}, claims: map[string]bool{}}, who: who, random: random}
+	t.synced, t.read = map[string]uint64{}, map[string]*tabletView{}
 	first := random.IntN(places)
 	t.needs = []client.Need{
 		{Region: who.regions[0], Type: types[0]},
@@ -125,10 +129,10 @@ func (t *tablet) ask(ctx context.Context, order appOrder, lossy bool) (*appAnswe
 	}
 	seen := t.tap.end()
 	t.lastRead = answer
-	t.judge(order, answer, seen)
 	if before != nil {
-		t.noteLocalCopy(before, seen.first)
+		t.noteLocalCopy(before, seen)
 	}
+	t.judge(order, answer, seen)
 	if answer.Error != "" {
 		return answer, seen, errors.New(answer.Error)
 	}
@@ -193,6 +197,10 @@ func (t *tablet) judge(order appOrder, answer *appAnswer, seen tapped) {
 	for _, need := range t.needs {
 		view := t.view(need, answer)
 		view.positions = seen.positions[view.table]
+		if len(view.positions) > 0 && !t.old {
+			view.since, view.until = slices.Min(view.positions), slices.Max(view.positions)
+			t.synced[need.Type] = view.since
+		}
 		t.history.locked(func() { t.history.views = append(t.history.views, view) })
 	}
 }
@@ -206,10 +214,16 @@ func (t *tablet) view(need client.Need, answer *appAnswer) tabletView {
 }
 
 // noteLocalCopy pairs what the app read, perhaps after a kill or a cut, with the versions that the library then claimed.
-func (t *tablet) noteLocalCopy(read *appAnswer, next *pb.SyncRequest) {
-	for _, held := range next.GetTables() {
+func (t *tablet) noteLocalCopy(read *appAnswer, next tapped) {
+	for _, held := range next.first.GetTables() {
 		view := t.view(t.needs[slices.Index(types, held.Type)], read)
-		view.cursors = held.Cursors
+		view.cursors, view.since, view.until = held.Cursors, t.synced[held.Type], math.MaxUint64
+		if later := next.positions[view.table]; len(later) > 0 {
+			view.until = slices.Max(later)
+		}
+		if view.since > 0 {
+			view.earlier, t.read[held.Type] = t.read[held.Type], &view
+		}
 		t.history.locked(func() { t.history.localCopies = append(t.history.localCopies, view) })
 	}
 }

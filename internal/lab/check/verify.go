@@ -19,10 +19,13 @@ func (h *history) verify(actors []actor) {
 	spans, digests := h.verifySightings(m)
 	for _, view := range h.localCopies {
 		h.verifyLocalCopy(m.table(view.table), view, spans, digests)
+		h.verifyEveryRecordShows(m.table(view.table), view)
+		h.verifyNoRecordGoesBack(m.table(view.table), view)
 	}
 	h.count("tablet copies compared", len(h.views))
 	for _, view := range h.views {
 		h.verifyView(m.table(view.table), view)
+		h.verifyEveryRecordShows(m.table(view.table), view)
 	}
 	for _, again := range h.redownloads {
 		h.verifyRedownload(acked, again)
@@ -87,12 +90,14 @@ func (h *history) verifyView(t *tableModel, view tabletView) {
 
 // verifyLocalCopy checks that each group that an app could read in full was exactly the version that its library claimed.
 func (h *history) verifyLocalCopy(t *tableModel, view tabletView, spans map[groupID]span, digests map[versionID]uint64) {
-	// claims reports whether a key may have been in this state in one of the versions that the library claimed.
+	// claims reports whether a key may have been in this state in one of the versions that the library claimed, or have departed from it.
 	claims := func(key string, st state) bool {
 		return slices.ContainsFunc(view.cursors, func(cursor *pb.Cursor) bool {
 			id := versionID{groupID{view.table, cursor.Group}, cursor.Version}
 			digest, seen := digests[id]
-			matches := func(at state) bool { return at.hash == digest && t.keys[key][t.keys[key].index(at.position)] == st }
+			matches := func(at state) bool {
+				return at.hash == digest && (t.keys[key][t.keys[key].index(at.position)] == st || at.position > st.position && t.keys[key].at(at.position) == 0)
+			}
 			return spans[id.groupID].holds(key) && (!seen || slices.ContainsFunc(t.timeline(spans[id.groupID]), matches))
 		})
 	}
@@ -113,13 +118,14 @@ func (h *history) verifyLocalCopy(t *tableModel, view tabletView, spans map[grou
 }
 
 // shows reports whether the app saw a range as it was at a position. An id is shown once, so a record may be missing
-// if another group that the library claims has it at a later position. The app must then see it there, unless that is outside the need.
+// if the library has had it in another group at a later position. The app must then see it there, unless that is outside the need.
+// A record that has left the range may still show as it was, until its table is whole: verifyView judges that moment.
 func (view tabletView) shows(t *tableModel, group span, position uint64, claims func(key string, st state) bool) bool {
 	movedOn := func(key string) bool {
 		for place := range places {
 			other := keyOf(placeName(place), idOf(key))
 			later := func(st state) bool {
-				return st.position > position && st.hash != 0 && (st.hash == view.hashes[other] || !view.holds(other)) && claims(other, st)
+				return st.position > position && st.hash != 0 && (st.hash == view.hashes[other] || !view.holds(other) && claims(other, st))
 			}
 			if !group.holds(other) && slices.ContainsFunc(t.keys[other], later) {
 				return true
@@ -128,7 +134,12 @@ func (view tabletView) shows(t *tableModel, group span, position uint64, claims 
 		return false
 	}
 	for _, key := range view.keys(t) {
-		if got := view.hashes[key]; group.holds(key) && got != t.keys[key].at(position) && (got != 0 || !movedOn(key)) {
+		got, want := view.hashes[key], t.keys[key].at(position)
+		if !group.holds(key) || got == want {
+			continue
+		}
+		departed := want == 0 && slices.ContainsFunc(t.keys[key], func(st state) bool { return st.hash == got && st.position < position })
+		if !departed && (got != 0 || !movedOn(key)) {
 			return false
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	leastThreshold, mostThreshold = 4, 256
 	// demandBytes and tableBytes are about what a need and a table take in memory, without their text.
 	demandBytes, tableBytes = 64, 200
+	// mostMet is how many of a shard's tables have their boundaries checked in a round. Others wait for their next sync.
+	mostMet = 64
 )
 
 // evidence is what a shard's leader knows of the syncs of its tables. It is kept only in memory.
@@ -25,6 +27,7 @@ type evidence struct {
 	mu     sync.Mutex
 	tables map[record.Table]*tableEvidence
 	due    []record.Table // to be examined, oldest first
+	met    []record.Table // whose first sync has been seen, and whose boundaries are yet to be checked
 	swept  time.Time
 	size   int
 	budget int // new tables and needs go unsampled while size is above it
@@ -35,7 +38,7 @@ type tableEvidence struct {
 	// since is when the sample began. It has missed none of the table's syncs since then, barring faults.
 	since, faded, examined time.Time
 	poorFits, threshold    float64
-	queued                 bool
+	queued, met            bool
 }
 
 // absorb adds a batch. Tables that pass their threshold of poorly served syncs become due, as do those unexamined for reviewEvery.
@@ -53,6 +56,9 @@ func (e *evidence) absorb(batch []byte, now time.Time, reviewEvery time.Duration
 			}
 			t = &tableEvidence{since: now, faded: now, examined: now, threshold: leastThreshold}
 			e.tables[item.table()], e.size = t, e.size+tableBytes+len(item.region)+len(item.typ)
+		}
+		if !t.met && len(e.met) < mostMet {
+			t.met, e.met = true, append(e.met, item.table())
 		}
 		if began := now.Add(-item.watched); began.Before(t.since) {
 			t.since = began

@@ -40,6 +40,7 @@ func (s *Service) keepLimits(ctx context.Context) {
 			state.activity.follow(written)
 			continue
 		}
+		s.mendBoundaries(ctx, state)
 		for name, written := range state.activity.take(written, s.now()) {
 			if urgent, err := s.track(name, written, policy); urgent || err != nil {
 				due = append(due, name)

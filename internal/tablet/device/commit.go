@@ -10,74 +10,9 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// replacement applies staged parts, and leaves the kept groups in place of all that they and the cleared ranges touch.
-type replacement struct {
-	apply   []*Stage
-	keep    []record.GroupID
-	cleared []*pb.Range
-}
-
-// jointBytes bounds the staged bytes that commit together, since the app's edits wait meanwhile and the disk holds them twice.
-const jointBytes = 2 << 20
-
-// replaceOrPostpone leaves a replacement that removes a record to the table's end. The record may have gone to a group that is still
-// to come, and if the link dropped before that, the tablet would be without it until its next sync.
-func (x *reading) replaceOrPostpone(r replacement) error {
-	err := x.replace(r, true)
-	if errors.Is(err, ErrRemoves) {
-		x.table.postponed, err = append(x.table.postponed, r), nil
-	}
-	return err
-}
-
-// replacePostponed commits together as many as it can, since two groups may have exchanged records.
-func (x *reading) replacePostponed() error {
-	for left, room := x.table.postponed, uint64(jointBytes); len(left) > 0; {
-		var joint replacement
-		n, size := 0, uint64(0)
-		for ; n < len(left) && size <= room && (n == 0 || room > 0); n++ {
-			r := left[n]
-			joint = replacement{append(joint.apply, r.apply...), append(joint.keep, r.keep...), append(joint.cleared, r.cleared...)}
-			for _, s := range r.apply {
-				size += s.Size
-			}
-		}
-		switch err := x.replace(joint, false); {
-		case errors.Is(err, ErrDiskFull) && n > 1:
-			room = 0
-		case err != nil:
-			return err
-		default:
-			left = left[n:]
-		}
-	}
-	return nil
-}
-
-// catchUpFirst reports whether the table has to be asked for again, before its postponed parts can commit. A sync that has reconnected
-// leaves groups as they were at its first attempt, and a record may have gone to one of those since. It asks once, so that it still ends.
-func (x *reading) catchUpFirst(t *arrival) bool {
-	lowest := t.position
-	for _, g := range t.Groups {
-		if t.behind[g.ID] && t.staged(g.ID) == nil && t.need.Overlaps(g.Range) {
-			lowest = min(lowest, g.Position)
-		}
-	}
-	highest := record.Position(0)
-	for _, r := range t.postponed {
-		for _, s := range r.apply {
-			lowest, highest = min(lowest, s.Goal.Position), max(highest, s.Goal.Position)
-		}
-	}
-	if highest <= lowest || x.run.askedAgain[t.Name] {
-		return false
-	}
-	x.run.askedAgain[t.Name], x.run.targets[t.Name], x.run.done[t.Name], x.run.progressed = true, highest, lowest, true
-	return true
-}
-
-func (x *reading) replace(r replacement, early bool) error {
-	t, apply, keep, cleared := x.table, r.apply, r.keep, r.cleared
+// replace applies staged parts, and leaves the kept groups in place of all that they and the cleared ranges touch.
+func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.Range) error {
+	t := x.table
 	if t.ignored {
 		return nil
 	}
@@ -97,7 +32,11 @@ func (x *reading) replace(r replacement, early bool) error {
 		}
 	}
 	slices.SortFunc(change.Add, byKey)
-	change.Early = early && !change.Add.Cover(t.need)
+	if !change.Add.Cover(t.need) || slices.ContainsFunc(change.Add, func(g Group) bool { return g.Position != t.position }) {
+		for i, g := range change.Add {
+			change.Add[i].Early, change.Add[i].New = true, !t.Groups.established(g.Range, t.need)
+		}
+	}
 	for _, g := range t.Groups {
 		if slices.ContainsFunc(touched, g.Range.Overlaps) {
 			change.Remove = append(change.Remove, g)

@@ -66,7 +66,9 @@ func (r *run) plan() (*plan, error) {
 		}
 		target, known := r.target(n.Table)
 		p.needs = append(p.needs, n)
-		table := r.describe(n, func(g Group) bool { return known && !uploading[region] && g.Position >= target })
+		table := r.describe(n, func(g Group) bool {
+			return known && !uploading[region] && !r.levelling[n.Table] && g.Position >= target
+		})
 		table.Own, err = r.device.store.OwnValues(n.Table)
 		if err != nil {
 			return nil, err

@@ -72,6 +72,10 @@ type Group struct {
 	Digest   uint64
 	Position record.Position // it holds exactly its region's uploads up to here
 	Repair   bool            // the copy failed its digest
+	// Early says that it has committed since its table last arrived whole. A record that has left it may be in a group that is still to come.
+	Early bool `json:",omitempty"`
+	// New says also that the device had no whole copy of its range before, so it may never have seen such a record.
+	New bool `json:",omitempty"`
 }
 
 // Holds reports whether the group includes the upload that was acknowledged at this epoch and position.
@@ -118,9 +122,21 @@ func (gs Groups) Gaps(r record.Range) []record.Range {
 	return append(gaps, r)
 }
 
-// Sound returns the groups that need no repair.
-func (gs Groups) Sound() Groups {
-	return slices.DeleteFunc(slices.Clone(gs), func(g Group) bool { return g.Repair })
+// Whole reports whether the table has arrived to its end since any of its groups last changed.
+func (gs Groups) Whole() bool { return !slices.ContainsFunc(gs, func(g Group) bool { return g.Early }) }
+
+// Ready reports whether the device has every record of a need, as of some sync.
+func (gs Groups) Ready(n Need) bool {
+	sound := slices.DeleteFunc(slices.Clone(gs), func(g Group) bool { return g.Repair || !n.Overlaps(g.Range) })
+	isNew := func(g Group) bool { return g.New }
+	apart := func(g Group) bool { return g.Epoch != sound[0].Epoch || g.Position != sound[0].Position }
+	return sound.Cover(n) && (!slices.ContainsFunc(sound, isNew) || !slices.ContainsFunc(sound, apart))
+}
+
+// established reports whether all that is needed of r lies in sound groups that are not New.
+func (gs Groups) established(r record.Range, n Need) bool {
+	doubtful := func(g Group) bool { return (g.New || g.Repair) && g.Range.Overlaps(r) }
+	return !slices.ContainsFunc(gs.Gaps(r), n.Overlaps) && !slices.ContainsFunc(gs, doubtful)
 }
 
 // Cover reports whether the groups include all of a need.

@@ -124,15 +124,15 @@ type run struct {
 	stalledUntil time.Time
 	transfers    transfers
 
-	wanted     []Need
-	seen       int                              // the revision of wanted
-	targets    map[record.Table]record.Position // the first position learned
-	receipts   map[string]record.Position       // each region's highest
-	done       map[record.Table]record.Position // the lowest position among a complete table's groups
-	askedAgain map[record.Table]bool            // see catchUpFirst
-	refused    map[record.Table]error
-	repaired   map[record.Table]map[record.GroupID]int
-	givenUp    map[record.Table]givenUp
+	wanted    []Need
+	seen      int                              // the revision of wanted
+	targets   map[record.Table]record.Position // the first position learned
+	receipts  map[string]record.Position       // each region's highest
+	done      map[record.Table]record.Position // the lowest position among a complete table's groups
+	levelling map[record.Table]bool            // the next request calls none of their groups settled
+	refused   map[record.Table]error
+	repaired  map[record.Table]map[record.GroupID]int
+	givenUp   map[record.Table]givenUp
 }
 
 func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, error) {
@@ -184,7 +184,7 @@ func (r *run) begin() (err error) {
 }
 
 func (r *run) forgetPositions() {
-	r.askedAgain = map[record.Table]bool{}
+	r.levelling = map[record.Table]bool{}
 	r.targets, r.receipts, r.done = map[record.Table]record.Position{}, map[string]record.Position{}, map[record.Table]record.Position{}
 }
 

@@ -21,8 +21,7 @@ type arrival struct {
 	behind   map[record.GroupID]bool // groups that the reply does not bring to the table's position
 	stage    *Stage                  // the latest part's
 	ignored  bool                    // the table is older than a receipt
-
-	postponed []replacement
+	follows  bool                    // the node leaves no group behind that a record has since entered or left
 }
 
 func (a *arrival) inSnapshot() bool { return a.stage != nil && a.stage.Size < a.stage.SnapshotSize }
@@ -46,7 +45,7 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		x.run.device.tables[need.Table] = t
 		x.run.device.mu.Unlock()
 	}
-	x.table = &arrival{Table: t, index: start.Table, need: need, position: record.Position(start.Position), model: start.Model}
+	x.table = &arrival{Table: t, index: start.Table, need: need, position: record.Position(start.Position), model: start.Model, follows: start.FollowsRecords}
 	for _, c := range x.message.Tables[start.Table].Cursors {
 		if c.Settled {
 			x.table.leaveBehind(record.GroupID(c.Group))
@@ -59,6 +58,7 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		x.table.ignored = true
 	}
 	delete(x.run.done, t.Name)
+	delete(x.run.levelling, t.Name)
 	x.run.device.report(func(s *Status) { s.Phase, s.PartEstimate = Downloading, s.PartBytes+int64(start.EstimatedBytes) })
 	if len(start.Models) == 0 {
 		return nil
@@ -110,7 +110,7 @@ func (x *reading) part(part *pb.Part) error {
 	if part.Waits {
 		return nil
 	}
-	return x.replaceOrPostpone(replacement{apply: []*Stage{stage}, keep: []record.GroupID{record.GroupID(part.Group)}})
+	return x.replace([]*Stage{stage}, []record.GroupID{record.GroupID(part.Group)}, nil)
 }
 
 // stageFor describes what will be staged for a part before its first byte, and checks that the part continues what the device has.
@@ -209,22 +209,13 @@ func (x *reading) commitParts(commit *pb.Commit) error {
 			return x.repair(apply[:i], fmt.Errorf("group %d is to be committed but has no part: %w", group, ErrMismatch))
 		}
 	}
-	return x.replaceOrPostpone(replacement{apply, record.Numbers[record.GroupID](commit.Keep), commit.Clear})
+	return x.replace(apply, record.Numbers[record.GroupID](commit.Keep), commit.Clear)
 }
 
 func (x *reading) tableEnd(end *pb.TableEnd) error {
 	t := x.table
 	if int(end.Table) >= len(x.plan.needs) || t == nil && end.Error == nil || t != nil && t.index != end.Table {
 		return fmt.Errorf("the reply closes table %d, which is not open", end.Table)
-	}
-	if end.Error == nil && x.catchUpFirst(t) {
-		x.table = nil
-		return nil
-	}
-	if end.Error == nil {
-		if err := x.replacePostponed(); err != nil {
-			return err
-		}
 	}
 	name := x.plan.needs[end.Table].Table
 	x.table = nil
@@ -256,19 +247,38 @@ func endsRequest(refusal *wire.Refusal) bool {
 	return slices.Contains([]string{wire.CodeTokenExpired, wire.CodeUnauthorized, wire.CodeRevoked, wire.CodeEpochChanged, wire.CodeEraseOrdered}, refusal.Code)
 }
 
+// lowest returns the lowest position among the needed groups, once the reply has closed the table.
+func (a *arrival) lowest(epoch uint64) record.Position {
+	lowest := a.position
+	for _, g := range a.Groups {
+		if g.Epoch == epoch && a.behind[g.ID] && a.need.Overlaps(g.Range) {
+			lowest = min(lowest, g.Position)
+		}
+	}
+	return lowest
+}
+
 // complete moves the groups that had no part to the table's position, and drops the groups and staging that have no more use.
 func (x *reading) complete(t *arrival) error {
-	change, lowest := &Commit{Table: t.Table}, t.position
+	lowest := t.lowest(x.run.device.cluster.Epoch)
+	if lowest < t.position && !t.follows {
+		// A node of 0.3.0 may have left a record between two groups. Only a table at one position is sure to have none there.
+		x.run.levelling[t.Name], x.run.targets[t.Name], x.run.done[t.Name], x.run.progressed = true, t.position, lowest, true
+		return nil
+	}
+	change := &Commit{Table: t.Table}
 	for _, g := range t.Groups {
-		switch {
-		case g.Epoch != x.run.device.cluster.Epoch || !t.need.Overlaps(g.Range):
+		if g.Epoch != x.run.device.cluster.Epoch || !t.need.Overlaps(g.Range) {
 			change.Remove, change.Drop = append(change.Remove, g), append(change.Drop, g.Range)
-		case t.behind[g.ID]:
-			lowest = min(lowest, g.Position)
-		case g.Position < t.position:
-			change.Remove = append(change.Remove, g)
-			g.Position = t.position
-			change.Add = append(change.Add, g)
+			continue
+		}
+		next := g
+		next.Early, next.New = false, false
+		if !t.behind[g.ID] {
+			next.Position = max(g.Position, t.position)
+		}
+		if next != g {
+			change.Remove, change.Add = append(change.Remove, g), append(change.Add, next)
 		}
 	}
 	for _, s := range t.Stages {

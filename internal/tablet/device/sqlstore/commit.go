@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,7 +38,18 @@ func (s *Store) commit(c *device.Commit) error {
 	if c.Purge {
 		defer s.forgetDeleted()
 	}
+	err := s.commitKeeping(mode, c, nil)
+	// Which records leave shows only once the parts are applied, and by then their rows are gone.
+	if leaving, ok := errors.AsType[leavingError](err); ok {
+		return s.commitKeeping(mode, c, ids(leaving))
+	}
+	return err
+}
+
+// commitKeeping leaves these records in view. If it is given none and some would go, it fails with a leavingError.
+func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 	return s.write(mode, func(t *tx) {
+		departures := t.departures(c.Table.Name, leaving)
 		table, after, before := c.Table.Name, c.After(), t.overlayState.groups
 		t.overlayState.groups = func(other record.Table) device.Groups {
 			if other == table {
@@ -49,24 +61,28 @@ func (s *Store) commit(c *device.Commit) error {
 		for _, g := range append(c.Add[:len(c.Add):len(c.Add)], c.Remove...) {
 			maps.Copy(a.dirty, t.tangled(table, g.Range))
 		}
-		if c.Early {
+		if len(c.Apply) > 0 && !after.Whole() && leaving == nil {
 			a.removed = ids{}
 		}
 		for _, stage := range c.Apply {
 			a.apply(stage)
 		}
-		for id := range a.removed {
-			if t.number("SELECT 1 FROM stored INDEXED BY stored_by_id WHERE region = ? AND type = ? AND id = ? AND layer = 0", table, id) == 0 {
-				t.fail(device.ErrRemoves)
-				return
-			}
-		}
 		if c.Live {
 			s.waiting = t.lastEdit()
 		}
 		for _, keys := range c.Drop {
+			if a.removed != nil { // such a row may hide an older one
+				maps.Copy(a.removed, t.tangledCopies(table, keys))
+			}
 			a.clear(keys)
 		}
+		if unseen := t.unseen(table, a.removed, c.Add); len(unseen) > 0 {
+			t.fail(leavingError(unseen))
+			return
+		}
+		t.keepInView(departures)
+		maps.Copy(a.dirty, leaving)
+		t.dropDeparted(table, after.Whole(), a.dirty)
 		for _, g := range c.Remove {
 			t.exec("DELETE FROM groups WHERE region = ? AND type = ? AND low = ?", table, g.Range.Low)
 		}
@@ -228,11 +244,20 @@ func (a *applier) clear(keys record.Range) {
 	}
 }
 
+// Records visits the records of a table that has no edits, each once and in key order. visit must not call the store.
+func (s *Store) Records(table record.Table, visit func(record.Record) error) error {
+	return s.visit("shown", table, record.Range{}, visit)
+}
+
 // Copy visits the records that the device holds in a range, in key order, without the overlay and whether needed or not.
 // visit must not call the store.
 func (s *Store) Copy(table record.Table, keys record.Range, visit func(record.Record) error) error {
+	return s.visit("layer = 0", table, keys, visit)
+}
+
+func (s *Store) visit(condition string, table record.Table, keys record.Range, visit func(record.Record) error) error {
 	return s.read(func(t *tx) {
-		for r := range t.rows("SELECT key, body FROM stored WHERE "+inRange+" AND layer = 0 ORDER BY key", table, keys) {
+		for r := range t.rows("SELECT key, body FROM stored WHERE "+inRange+" AND "+condition+" ORDER BY key", table, keys) {
 			t.fail(visit(record.Record{Key: r.key(0), Body: r.body(1)}))
 		}
 	})

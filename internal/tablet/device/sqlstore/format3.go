@@ -15,7 +15,9 @@ type migration struct {
 }
 
 func migrations() []migration {
-	return []migration{}
+	return []migration{
+		{copySchema: `CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID`},
+	}
 }
 
 // migrate turns a store of an earlier format into one of today's.

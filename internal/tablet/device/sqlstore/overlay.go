@@ -1,7 +1,6 @@
 package sqlstore
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -12,7 +11,8 @@ import (
 
 // The layers of the table "stored".
 const (
-	layerCopy = iota
+	layerDeparted = iota - 1
+	layerCopy
 	layerSaved
 	layerPending
 )
@@ -33,17 +33,31 @@ func (t *tx) tangled(table record.Table, keys record.Range) ids {
 type copied struct {
 	record.Record
 	rowid int64
-	group device.Group
+	group device.Group // as it was when it held the record
+	// departed says that the record has left the group since, and is only kept in view.
+	departed bool
+}
+
+// outranks reports whether c is at least as recent as another row of its id.
+func (c copied) outranks(other copied) bool {
+	if c.departed {
+		return !other.group.Holds(c.group.Epoch, c.group.Position)
+	}
+	return c.group.Holds(other.group.Epoch, other.group.Position)
 }
 
 // copies returns an id's rows in the copy, the most recent first.
 // There are two while a record has changed place and only one of its groups has caught up.
 func (t *tx) copies(name device.RecordName) (rows []copied) {
-	for r := range t.rows("SELECT rowid, key, body FROM stored WHERE region = ? AND type = ? AND id = ? AND layer = 0", name) {
-		c := copied{Record: record.Record{Key: r.key(1), Body: r.body(2)}, rowid: r.ColumnInt64(0)}
-		c.group, _ = t.overlayState.groups(name.Table).Covering(c.Key)
+	for r := range t.rows("SELECT rowid, key, body, layer FROM stored WHERE region = ? AND type = ? AND id = ? AND layer <= 0", name) {
+		c := copied{Record: record.Record{Key: r.key(1), Body: r.body(2)}, rowid: r.ColumnInt64(0), departed: r.ColumnInt(3) == layerDeparted}
+		if c.departed {
+			c.group = t.departedFrom(name)
+		} else {
+			c.group, _ = t.overlayState.groups(name.Table).Covering(c.Key)
+		}
 		rows = append(rows, c)
-		if !rows[0].group.Holds(c.group.Epoch, c.group.Position) {
+		if !rows[0].outranks(c) {
 			rows[0], rows[len(rows)-1] = c, rows[0]
 		}
 	}
@@ -92,7 +106,7 @@ func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ reco
 	for r := range t.rows(selectEdits+"region = ? AND type = ? AND id = ? AND settled = 0 AND number < ? ORDER BY number", name, end) {
 		e := r.edit()
 		// Once one edit is laid over the copy, so are all that follow it, wherever they left the record.
-		if e.saved && layer == layerCopy && t.caughtUp(name.Table, cmp.Or(shown.key(), e.key), e.epoch, e.position) {
+		if e.saved && layer == layerCopy && t.caughtUp(name.Table, copies, e) {
 			// An older copy shows again if the record moves on before that copy's group catches up.
 			if !slices.ContainsFunc(copies, func(c copied) bool { return !c.group.Holds(e.epoch, e.position) }) {
 				held = append(held, e.number)
@@ -119,13 +133,17 @@ func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ reco
 	return shown.record(), layer, held
 }
 
-// caughtUp reports whether the copy at key holds the upload with this receipt, or never will.
+// caughtUp reports whether the copy holds a saved edit, or never will.
 // A key that is needed but has no group yet is still to catch up, or a new record would vanish until the first download.
-func (t *tx) caughtUp(table record.Table, key record.Key, epoch uint64, position record.Position) bool {
-	if group, held := t.overlayState.groups(table).Covering(key); held {
-		return group.Holds(epoch, position)
+func (t *tx) caughtUp(table record.Table, copies []copied, e *editRow) bool {
+	if len(copies) > 0 {
+		return copies[0].group.Holds(e.epoch, e.position)
 	}
-	return !t.overlayState.needed(table, key)
+	if group, held := t.overlayState.groups(table).Covering(e.key); held {
+		// Until the table is whole, the record may have gone on to a group that is still to come.
+		return group.Holds(e.epoch, e.position) && !group.Early
+	}
+	return !t.overlayState.needed(table, e.key)
 }
 
 func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, layer int) {
@@ -142,7 +160,7 @@ func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, 
 func (t *tx) setShown(copies []copied, layer int) {
 	for i, c := range copies {
 		t.exec("UPDATE stored SET shown = ?1, tangled = ?2 WHERE rowid = ?3 AND (shown, tangled) != (?1, ?2)",
-			i == 0 && layer == layerCopy, layer != layerCopy || len(copies) > 1, c.rowid)
+			i == 0 && layer == layerCopy, layer != layerCopy || len(copies) > 1 || c.departed, c.rowid)
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 // as much free space as it frees. The groups are first marked for repair, so that a crash midway leaves none that passes for whole.
 func (s *Store) discard(c *device.Commit) error {
 	table := c.Table.Name
-	if len(c.Unstage) == 0 && len(c.Drop) == 0 {
-		return nil
+	if err := s.discardDeparted(c); err != nil || len(c.Unstage) == 0 && len(c.Drop) == 0 {
+		return err
 	}
 	err := s.write(lazy, func(t *tx) {
 		for _, group := range c.Unstage {
@@ -37,7 +37,7 @@ func (s *Store) discard(c *device.Commit) error {
 }
 
 func (t *tx) saveGroup(table record.Table, g device.Group) {
-	t.exec("REPLACE INTO groups VALUES (?, ?, ?, ?, ?)", table, g.Range, asJSON{g})
+	t.exec("REPLACE INTO groups VALUES (?, ?, ?, ?, ?)", table, g.Range, asJSON{storedGroup{g, g.Range.High == aboveAll}})
 }
 
 // purge removes what is left of a table whose copy is gone. Unsaved edits and problems stay, since the app has yet to deal with them.

@@ -24,11 +24,14 @@ CREATE TABLE staged (region TEXT, type TEXT, number INTEGER, start INTEGER, cont
 -- Both live in one table so that one index on a field serves the app's queries.
 CREATE TABLE stored (
   region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL, key BLOB NOT NULL,
-  layer INTEGER NOT NULL, -- 0: the copy; 1: overlay, all of it acknowledged; 2: overlay with an edit that is not
+  layer INTEGER NOT NULL, -- -1: departed; 0: the copy; 1: overlay, all of it acknowledged; 2: overlay with an edit that is not
   shown INTEGER NOT NULL,
-  tangled INTEGER NOT NULL, -- the id has edits, or lies in two groups at different positions
+  tangled INTEGER NOT NULL, -- the id has edits, has departed, or lies in two groups at different positions
   body BLOB NOT NULL
 );
 CREATE UNIQUE INDEX stored_by_key ON stored (region, type, key, layer);
 CREATE INDEX stored_by_id ON stored (region, type, id);
 CREATE INDEX stored_tangled ON stored (region, type, key) WHERE tangled;
+
+-- A record that has left its group stays in view as departed until its table is whole. This is where the group stood when it last had it.
+CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID;

@@ -36,6 +36,12 @@ func (t *tx) loadNeeds() (needs []device.Need) {
 	return needs
 }
 
+// storedGroup is a group's description. Bounded tells a range that ends at aboveAll, as servers of 0.3.0 could make, from one with no end.
+type storedGroup struct {
+	device.Group
+	Bounded bool `json:",omitempty"`
+}
+
 func (t *tx) tables() (tables []*device.Table) {
 	known := map[record.Table]*device.Table{}
 	table := func(r row) *device.Table {
@@ -47,9 +53,15 @@ func (t *tx) tables() (tables []*device.Table) {
 		return known[name]
 	}
 	for r := range t.rows("SELECT region, type, low, high, description FROM groups ORDER BY region, type, low") {
-		g := device.Group{Range: r.keys(2)}
+		g, of := storedGroup{Group: device.Group{Range: r.keys(2)}}, table(r)
 		r.json(4, &g)
-		table(r).Groups = append(table(r).Groups, g)
+		if g.Bounded {
+			g.Range.High = aboveAll
+		}
+		if n := len(of.Groups); n > 0 && of.Groups[n-1].Range.High == "" { // format 2 did not say Bounded
+			of.Groups[n-1].Range.High = aboveAll
+		}
+		of.Groups = append(of.Groups, g.Group)
 	}
 	for r := range t.rows("SELECT region, type, number, content FROM dictionaries ORDER BY region, type, number") {
 		table(r).Models = append(table(r).Models, &pb.Model{Id: uint32(r.unsigned(2)), Content: r.body(3)})
