@@ -17,7 +17,8 @@ type Call struct {
 	Records  []Touch
 	MovesTo  []string
 	Sealed   bool
-	Requeued bool // it was first sent to a region that its records had left
+	Upload   record.Sequence // the ID of the upload that it is sealed in, if the store has several users
+	Requeued bool            // it was first sent to a region that its records had left
 }
 
 // RecordName identifies a record.
@@ -29,7 +30,10 @@ type RecordName struct {
 // Touch is a record that a call edits.
 type Touch struct {
 	RecordName
+	Size    int
 	Decides bool // if the call fails, later edits of the record must fail too
+	Relies  bool // see Summary
+	Opaque  bool // a later put cannot repeat its effect, and so has to know its outcome
 }
 
 // Summary is what a Call says of one edit.
@@ -38,6 +42,7 @@ type Summary struct {
 	Type, ID string
 	Size     int
 	Decides  bool   // it makes the record, moves it, or has a precondition
+	Relies   bool   // it is a put that says only how it differs from what the record's earlier edits leave
 	GoesTo   string // the region that the record is on its way to, if any
 }
 
@@ -49,7 +54,10 @@ func Summarize(e *pb.Edit) Summary {
 // Add adds an edit to a call whose region is set.
 func (c *Call) Add(number int64, e Summary) {
 	touch := func(region string) {
-		c.Records = append(c.Records, Touch{RecordName{record.Table{Region: region, Type: e.Type}, e.ID}, e.Decides})
+		c.Records = append(c.Records, Touch{
+			RecordName: RecordName{record.Table{Region: region, Type: e.Type}, e.ID},
+			Size:       e.Size, Decides: e.Decides, Relies: e.Relies, Opaque: e.Op != pb.Edit_PATCH && !e.Decides,
+		})
 	}
 	c.Edits, c.Size, c.Moves = append(c.Edits, number), c.Size+e.Size, e.Op == pb.Edit_MOVE
 	touch(c.Region)

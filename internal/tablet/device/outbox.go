@@ -42,6 +42,12 @@ type outbox struct {
 
 func (o *outbox) empty() bool { return len(o.sources)+len(o.parked) == 0 }
 
+func (o *outbox) noteReoffering(u *Upload) {
+	for _, region := range u.regions() {
+		o.reoffering[region] = true
+	}
+}
+
 // sendsFor reports whether the run may send an author's edits. Those that are surrendered apply under nobody's name.
 func (r *run) sendsFor(author string) bool { return author == r.device.user || r.surrender }
 
@@ -54,8 +60,14 @@ func (r *run) outbox() (*outbox, error) {
 	}
 	o, order := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}}, r.restoreOrder()
 	sources := map[ChainID]*source{}
+	if r.sharesRestore() {
+		if err := r.probe(o, sources); err != nil {
+			return nil, err
+		}
+		order.behind = r.device.queue.behindLost(calls, o.reoffering)
+	}
 	for id, pending := range r.device.queue.pending {
-		if r.sendsFor(id.Author) {
+		if sources[id] == nil && r.sendsFor(id.Author) {
 			sources[id] = r.pendingSource(o, order, pending)
 		}
 	}
@@ -98,10 +110,8 @@ func (s *source) oldest() int64 {
 func (r *run) pendingSource(o *outbox, order restoreOrder, pending []*Upload) *source {
 	s := &source{id: pending[0].ChainID}
 	for _, u := range pending {
-		if u.Reoffered {
-			for _, region := range u.regions() {
-				o.reoffering[region] = true
-			}
+		if u.Reoffered && !u.Lost {
+			o.noteReoffering(u)
 		}
 		if u.isGuard() {
 			s.pending = append(s.pending, u)
@@ -135,7 +145,7 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 	if !s.open {
 		return
 	}
-	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}}
+	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}, sealed: map[RecordName]bool{}}
 	chain := r.device.queue.chain(s.id)
 	for _, call := range ready {
 		switch {
@@ -153,13 +163,14 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 	}
 }
 
-// restoreOrder keeps the uploads that are offered to a restored cluster in their first order, where a move links two chains.
+// restoreOrder keeps the uploads that are offered to a restored cluster in their first order, where a move or a record links two chains.
 type restoreOrder struct {
 	firstMove, oldest map[string]record.Sequence // the least ID in each region, among those uploads, of a move and of any
+	behind            map[record.Sequence]bool   // the uploads that wait for a lost one
 }
 
 func (r *run) restoreOrder() restoreOrder {
-	order := restoreOrder{map[string]record.Sequence{}, map[string]record.Sequence{}}
+	order := restoreOrder{firstMove: map[string]record.Sequence{}, oldest: map[string]record.Sequence{}}
 	lower := func(least map[string]record.Sequence, u *Upload) {
 		for _, region := range u.regions() {
 			least[region] = min(cmp.Or(least[region], u.ID), u.ID)
@@ -184,7 +195,7 @@ func (o restoreOrder) allows(u *Upload) bool {
 	if len(u.MovesTo) > 0 {
 		first = o.oldest
 	}
-	return !slices.ContainsFunc(u.regions(), func(region string) bool { return first[region] != 0 && first[region] < u.ID })
+	return !o.behind[u.ID] && !slices.ContainsFunc(u.regions(), func(region string) bool { return first[region] != 0 && first[region] < u.ID })
 }
 
 // fill returns the uploads for one request, and seals those that are new. The chains take turns, so a long one holds up no other.

@@ -64,11 +64,13 @@ type Upload struct {
 	Separate  bool     `json:",omitempty"` // it has no calls: each edit applies or fails by itself
 	Claim     bool     `json:",omitempty"` // of a guard; see copies.go
 	Reoffered bool     `json:",omitempty"` // it was acknowledged in an earlier epoch
+	Lost      bool     `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
 	Writer    uint64
 	Link      Link
 	After     *Link // nil once a restored cluster has lost the predecessor
 
-	frame *pb.Upload // the content, while the upload is on its way
+	frame  *pb.Upload // the content, while the upload is on its way
+	probes *Upload    // set if it is only a probe for that one
 }
 
 // regions returns the upload's region, and those that it takes records to.

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,6 +30,8 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 // answer acts on a receipt.
 func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	q := &x.run.device.queue
+	lost := u.probes != nil && provesLost(receipt)
+	u = cmp.Or(u.probes, u)
 	at := slices.Index(q.pending[u.ChainID], u)
 	if at < 0 {
 		// An earlier answer in this reply had it numbered again. It followed an upload that was refused, so it was refused too.
@@ -41,6 +44,9 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	outOfTurn := code == wire.CodeOutOfOrder || code == wire.CodeSequenceReused || code == wire.CodeBelowWatermark
 
 	switch refusal := wire.ErrorOf(receipt.Error); {
+	case lost:
+		q.renumber(u.ChainID, at, func(u *Upload) { u.Lost = true })
+		q.change.Lost = append(q.change.Lost, u)
 	case refusal == nil || code == wire.CodeBelowWatermark && u.Reoffered:
 		// The upload was acknowledged before a restore. The restored watermark is above it, so the backup holds it.
 		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0 && !u.isGuard()

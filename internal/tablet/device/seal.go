@@ -17,16 +17,19 @@ const (
 // readyCalls returns, by chain, the calls that may be sent, are not sealed and wait for no other chain.
 // A call waits for every earlier one that touches one of its records, unless the server will see to their order and their outcome:
 // the two are in one chain, and either nothing depends on the earlier one's outcome or they share an upload. A cutter checks the last.
+// A put depends on the outcome of every earlier call, and may share an upload only with those whose fields it can carry.
 func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 	type use struct {
 		chain  ChainID
 		blocks bool
+		binds  bool // it blocks a put
 	}
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
 	for _, c := range calls {
 		waits := !maySend(c)
 		for _, t := range c.Records {
-			if earlier, found := used[t.RecordName]; found && (earlier.blocks || earlier.chain != c.ChainID || c.large()) {
+			earlier, found := used[t.RecordName]
+			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies && !c.Sealed) {
 				waits = true
 			}
 		}
@@ -35,7 +38,8 @@ func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 		}
 		for _, t := range c.Records {
 			blocks := waits || c.Moves || c.Sealed && t.Decides || !c.Sealed && c.large()
-			used[t.RecordName] = use{c.ChainID, blocks || used[t.RecordName].blocks}
+			earlier := used[t.RecordName]
+			used[t.RecordName] = use{c.ChainID, blocks || earlier.blocks, c.Sealed || t.Opaque || earlier.binds}
 		}
 	}
 	return ready
@@ -47,6 +51,7 @@ type cutter struct {
 	calls   []Call              // none of them large
 	budget  int                 // raw bytes for the next upload, guessed from how well the last one compressed
 	waiting map[RecordName]bool // their later calls wait for a receipt
+	sealed  map[RecordName]bool // their later puts do
 }
 
 // next returns the next upload, without its numbers, or nil.
@@ -73,9 +78,13 @@ func (c *cutter) next() (*Upload, error) {
 // It passes over those that wait. Inherited calls never share an upload with newer ones.
 func (c *cutter) take() (taken []Call, raw, end int) {
 	edits, types, passed := 0, map[string]bool{}, map[RecordName]bool{}
+	carried, sizes := 0, map[RecordName]int{} // a put may grow by all that comes before it for its record
+	waits := func(t Touch) bool {
+		return c.waiting[t.RecordName] || passed[t.RecordName] || t.Relies && c.sealed[t.RecordName]
+	}
 	for ; end < len(c.calls); end++ {
 		call := c.calls[end]
-		if slices.ContainsFunc(call.Records, func(t Touch) bool { return c.waiting[t.RecordName] || passed[t.RecordName] }) {
+		if slices.ContainsFunc(call.Records, waits) {
 			for _, t := range call.Records {
 				passed[t.RecordName] = true
 			}
@@ -83,9 +92,13 @@ func (c *cutter) take() (taken []Call, raw, end int) {
 		}
 		for _, t := range call.Records {
 			types[t.Type] = true
+			if t.Relies {
+				carried += sizes[t.RecordName]
+			}
+			sizes[t.RecordName] += t.Size
 		}
 		edits += len(call.Edits)
-		full := raw+call.Size > c.budget || edits > wire.MaxUploadEdits || len(types) > wire.MaxUploadTypes
+		full := raw+call.Size > c.budget || carried > mostRaw || edits > wire.MaxUploadEdits || len(types) > wire.MaxUploadTypes
 		if len(taken) > 0 && (full || call.Moves || c.device.fresh(call.Edits, call.Requeued) != c.device.fresh(taken[0].Edits, taken[0].Requeued)) {
 			break
 		}
@@ -102,6 +115,7 @@ func (c *cutter) advance(taken []Call, end int) {
 			taken = taken[1:]
 		}
 		for _, t := range call.Records {
+			c.sealed[t.RecordName] = true
 			if passed || t.Decides {
 				c.waiting[t.RecordName] = true
 			}

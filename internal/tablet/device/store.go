@@ -76,6 +76,7 @@ type QueueChange struct {
 	Chains     []Chain         // those that have changed
 	Sealed     []*Upload
 	Renumbered []*Upload
+	Lost       []*Upload // a restored cluster lacks them, so their edits have no answer any more
 	Answered   []*Answer
 	Parked     []Call // another copy of the store may have sent them, so they go to the app
 	// Sending says that uploads are about to leave. They release the receipts stored so far, so those must be on disk too.

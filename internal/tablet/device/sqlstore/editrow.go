@@ -3,6 +3,8 @@ package sqlstore
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -74,6 +76,7 @@ func (t *tx) callRows(call int64) []*editRow {
 
 func (t *tx) rewrite(e *editRow) {
 	t.exec("UPDATE edit_values SET edit = ? WHERE number = ?", e.Edit.Edit, e.number)
+	t.exec("UPDATE edits SET size = ? WHERE number = ?", proto.Size(e.Edit.Edit), e.number)
 }
 
 // shownEdit is the edit as the app made it.

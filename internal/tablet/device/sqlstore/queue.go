@@ -28,16 +28,20 @@ func (s *Store) Calls(last int64) (calls []device.Call, err error) {
 }
 
 func (t *tx) calls(last int64) (calls []device.Call) {
-	const unanswered = `SELECT number, call, region, type, id, op, size, decides, goes_to, author, upload IS NOT NULL, hops > 0
-		FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND op >= 0 AND (call <= ? OR hops > 0) ORDER BY number`
+	const unanswered = `SELECT number, call, region, type, id, op, size, decides, goes_to, author, upload, hops > 0,
+			CASE op WHEN ?2 THEN decides WHEN ?3 THEN (SELECT length(asked) > 0 FROM edit_values v WHERE v.number = edits.number) END
+		FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND op >= 0 AND (call <= ?1 OR hops > 0) ORDER BY number`
 	var open int64
-	for r := range t.rows(unanswered, last) {
+	for r := range t.rows(unanswered, last, int(pb.Edit_PUT), int(pb.Edit_PATCH)) {
 		if call := r.ColumnInt64(1); call != open {
 			open = call
-			calls = append(calls, device.Call{ChainID: device.ChainID{Author: r.ColumnText(9), Region: r.ColumnText(2)}, Sealed: r.ColumnBool(10), Requeued: r.ColumnBool(11)})
+			calls = append(calls, device.Call{
+				ChainID: device.ChainID{Author: r.ColumnText(9), Region: r.ColumnText(2)}, Sealed: !r.null(10), Upload: record.Sequence(r.unsigned(10)), Requeued: r.ColumnBool(11),
+			})
 		}
 		calls[len(calls)-1].Add(r.ColumnInt64(0), device.Summary{
 			Type: r.ColumnText(3), ID: r.ColumnText(4), Op: pb.Edit_Op(r.ColumnInt(5)), Size: r.ColumnInt(6), Decides: r.ColumnBool(7), GoesTo: r.ColumnText(8),
+			Relies: r.ColumnBool(12),
 		})
 	}
 	return calls
@@ -46,10 +50,15 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 // Edits implements device.Store.
 func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 	err = s.read(func(t *tx) {
+		var rows []*editRow
 		for _, number := range u.Edits {
-			for _, e := range t.edits("number = ? AND upload IS nullif(?, 0)", number, u.ID) {
-				queued = append(queued, device.Queued{ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit})
-			}
+			rows = append(rows, t.edits("number = ? AND upload IS nullif(?, 0)", number, u.ID)...)
+		}
+		if u.ID == 0 {
+			carry(rows)
+		}
+		for _, e := range rows {
+			queued = append(queued, device.Queued{ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit})
 		}
 	})
 	return queued, err
@@ -106,11 +115,17 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 		for _, number := range u.Edits {
 			t.exec("UPDATE edits SET upload = ?1 WHERE number = ?2 OR number = ?2 + 1 AND op = ?3", u.ID, number, int(opArrival))
 		}
+		if len(u.Edits) > 1 {
+			t.keepCarried(u.ID)
+		}
 	}
 	for _, u := range change.Renumbered {
 		t.saveUpload(u)
 	}
 	v := t.newVerdicts()
+	for _, u := range change.Lost {
+		v.unsave(u)
+	}
 	for _, a := range change.Answered {
 		v.answer(a)
 	}

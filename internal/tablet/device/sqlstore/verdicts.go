@@ -21,6 +21,7 @@ type verdicts struct {
 	dirty    map[device.RecordName]bool // true if an edit of the record has been taken back
 	blocked  []blocked
 	failed   map[device.RecordName]bool // a call that decides on them has failed
+	removed  map[device.RecordName][]removal
 }
 
 // blocked is a record whose edits after a number depend on a call that has failed.
@@ -32,7 +33,10 @@ type blocked struct {
 }
 
 func (t *tx) newVerdicts() *verdicts {
-	return &verdicts{tx: t, answered: new(device.Answer), dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}}
+	return &verdicts{
+		tx: t, answered: new(device.Answer),
+		dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}, removed: map[device.RecordName][]removal{},
+	}
 }
 
 func (v *verdicts) answer(a *device.Answer) {
@@ -54,6 +58,9 @@ func (v *verdicts) answer(a *device.Answer) {
 	}
 	if a.Retain {
 		v.exec("UPDATE uploads SET retained = 1 WHERE number = ?", u.ID)
+		if u.Lost { // the next backup may hold it
+			v.exec("UPDATE uploads SET description = json_remove(description, '$.Lost') WHERE number = ?", u.ID)
+		}
 	} else {
 		v.dropUpload(u.ID)
 	}
@@ -220,10 +227,14 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 func (v *verdicts) remove(e *editRow, parked bool) {
 	v.exec("DELETE FROM edits WHERE number = ?", e.number)
 	v.dirty[e.name()] = true
+	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
+		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked})
+	}
 	if !e.decides {
 		return
 	}
-	b := blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: e.saved || e.origin != "" && !parked, only: parked}
+	again := e.origin != "" || v.answered.Upload != nil && v.answered.Upload.Lost
+	b := blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.Op == pb.Edit_MOVE {
@@ -274,6 +285,7 @@ func (v *verdicts) finish() {
 	const awaited = `SELECT 1 FROM edits INDEXED BY edits_by_id WHERE region = ? AND type = ? AND id = ? AND settled = 0 AND position IS NULL
 		AND upload IS NOT NULL ORDER BY number DESC`
 	v.rejectDependents()
+	v.rework()
 	tables := map[record.Table]bool{}
 	for name, takenBack := range v.dirty {
 		tables[name.Table] = true

@@ -1,0 +1,130 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+func (a *app) withdrawFirst() *app {
+	a.t.Helper()
+	calls, err := a.Unsaved()
+	must(a.t, err)
+	must(a.t, a.Withdraw(calls[0].ID))
+	return a
+}
+
+// The server's value wins every conflict, so a false one would show in the record too.
+func TestPutKeepsItsFieldsWhateverBecomesOfEarlierEdits(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	must(t, site.Admin().Call(site.Ctx, http.MethodPost, office.PolicyPath, office.Rule{Type: "order", Winner: office.WinnerServer}, nil))
+	earlier := map[string]func(client.Ref) client.Edit{
+		"put": func(r client.Ref) client.Edit { return client.Put(r, client.Fields{"status": "done", "hours": 2}) },
+		"patch": func(r client.Ref) client.Edit {
+			return client.Patch(r, client.Fields{"status": "done", "hours": 2, "old": client.Absent})
+		},
+		"add":    func(r client.Ref) client.Edit { return client.Add(r, client.Fields{"hours": 1}) },
+		"delete": client.Delete,
+	}
+	for name, edit := range earlier {
+		for _, end := range []string{"withdrawn", "aborted", "aborted in an earlier upload", "aborted before a move", "withdrawn before a move"} {
+			moves := strings.HasSuffix(end, "move")
+			if moves && name == "delete" {
+				continue
+			}
+			t.Run(name+" "+end, func(t *testing.T) {
+				t.Parallel()
+				region := name + " " + end
+				form, other := order(region, "form"), order(region, "other")
+				site.Write(region, devicetest.Edit(pb.Edit_PUT, "order", "form", "p", "status", `"open"`, "hours", "1", "old", "1"), devicetest.Edit(pb.Edit_PUT, "order", "other", "p"))
+				a := newApp(t, configFor(site, "ana"), client.Need{Region: region, Type: "order"}, client.Need{Region: region + " too", Type: "order"}).sync()
+				site.Write(region, devicetest.Edit(pb.Edit_DELETE, "order", "other", ""), devicetest.Edit(pb.Edit_PATCH, "order", "form", "", "rival", "1"))
+				if name == "delete" {
+					a.apply(edit(form))
+				} else {
+					a.apply(edit(form), client.Patch(other, client.Fields{"n": 1}))
+				}
+				if strings.HasSuffix(end, "upload") {
+					a.apply(client.Put(order(region, "filler"), client.Fields{"noise": noise(40_000)}))
+				}
+				if moves {
+					a.apply(client.Move(form, region+" too"))
+					form.Region += " too"
+				}
+				a.apply(client.Put(form, client.Fields{"status": "done", "hours": 2, "new": 1}))
+				if strings.HasPrefix(end, "withdrawn") {
+					a.withdrawFirst().want(form, `pending p {"hours":2,"new":1,"status":"done"}`)
+				}
+				problems, err := a.sync().Problems()
+				must(t, err)
+				for _, p := range problems {
+					if _, last := p.Edit.Fields["new"]; last {
+						t.Errorf("the put met %+v", p)
+					}
+				}
+				if got := a.sees(form); !strings.HasSuffix(got, ` p {"hours":2,"new":1,"rival":1,"status":"done"}`) {
+					t.Errorf("the record is %s", got)
+				}
+			})
+		}
+	}
+}
+
+func TestPutRepeatsNoEarlierEditThatWasSaved(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north)
+	ana = ana.apply(client.Patch(seventeen, client.Fields{"status": "started"})).loseReceipts(site, "ana")
+	ben.sync().apply(client.Patch(seventeen, client.Fields{"status": "held"}), client.Add(seventeen, client.Fields{"hours": 10})).sync()
+	ana.apply(client.Add(seventeen, client.Fields{"hours": 1}))
+	ana.apply(client.Put(seventeen, client.Fields{"status": "started", "hours": 1, "note": 1})).sync().wantProblems()
+	ana.want(seventeen, `synced p {"hours":11,"note":1,"status":"held"}`)
+}
+
+func TestManySavesOfAFormShareRequests(t *testing.T) {
+	t.Parallel()
+	_, ana, _ := pair(t, north)
+	form := client.Fields{}
+	for i := range 200 {
+		form[fmt.Sprint("field", i%10)] = i
+		ana.apply(client.Put(seventeen, form))
+	}
+	if requests := ana.sync().status().Requests; requests > 10 {
+		t.Errorf("%d requests", requests)
+	}
+	ana.wantProblems()
+	ana.want(seventeen, "synced p "+jsonOf(t, form))
+}
+
+func TestWithdrawalShowsADeleteNoUnseenChange(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north)
+	ana.apply(client.Patch(seventeen, client.Fields{"status": "done"})).apply(client.Delete(seventeen))
+	ben.apply(client.Patch(seventeen, client.Fields{"status": "urgent"})).sync()
+	ana = ana.as(configFor(site, "cy"))
+	must(t, ana.Sync(t.Context()))
+	ana.withdrawFirst().as(configFor(site, "ana")).sync().wantProblems("conflict changed null null")
+}
+
+// Release 0.3.0 made the fixture, with a need of the places under "near". All records had a status and a warning.
+// It has a put and a delete of records at "far", and a put of "form" after one that was withdrawn.
+func TestUnsentEditsOfFormat2AreMended(t *testing.T) {
+	t.Parallel()
+	site, path := restoredFor(t, "testdata/format-2-edits.db.gz")
+	for id, place := range map[string]string{"put": "far", "deleted": "far", "form": "near"} {
+		site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", id, place, "status", `"open"`, "warning", `"live"`))
+	}
+	a := reopen(t, path, only(site, "ana"))
+	a.want(order("north", "form"), `pending near {"hours":2,"status":"done","warning":"live"}`)
+	a.sync().wantProblems(
+		`conflict overwrote {"status":"done"} {"status":"open","warning":"live"}`,
+		"conflict changed null null",
+		`conflict overwrote {"hours":2,"status":"done","warning":"live"} {"status":"open"}`,
+	)
+}

@@ -1,0 +1,42 @@
+package sqlstore
+
+import (
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// unsave makes the edits of an upload that a restore has lost unanswered again, so that they stay on top of the restored copy.
+func (v *verdicts) unsave(u *device.Upload) {
+	rows := v.edits("upload = ?", u.ID)
+	if len(rows) == 1 && rows[0].Op == pb.Edit_MOVE && rows[0].span == 2 {
+		rows = append(rows, v.arrivalOf(rows[0])...)
+	}
+	// The copy is still that of before the restore. A record with an add that has been sent keeps what it shows now.
+	pinned := map[device.RecordName]bool{}
+	for _, e := range rows {
+		if name := e.name(); !pinned[name] {
+			shown, copies := v.current(name)
+			v.show(name, copies, shown, layerPending)
+			pinned[name], v.dirty[name] = true, true
+		}
+	}
+	for _, e := range rows {
+		if e.Op == opArrival && !e.saved {
+			v.insertEdit(e)
+		}
+	}
+	v.exec("UPDATE edits SET epoch = NULL, position = NULL, settled = 0 WHERE upload = ?", u.ID)
+}
+
+// arrivalOf makes the row that showed a move's record in its target again, if the store holds the record there.
+func (t *tx) arrivalOf(move *editRow) []*editRow {
+	arrival := *move
+	arrival.Edit = Edit{move.MovedTo, &pb.Edit{Op: opArrival, Type: move.Type, Id: move.Id}}
+	shown, _ := t.current(arrival.name())
+	if !shown.Exists() {
+		t.exec("UPDATE edits SET span = 1 WHERE number = ?", move.number)
+		return nil
+	}
+	arrival.number, arrival.key, arrival.moving, arrival.saved, arrival.decides = move.number+1, shown.Key, blob(shown.Body), false, false
+	return []*editRow{&arrival}
+}
