@@ -17,6 +17,7 @@ type migration struct {
 func migrations() []migration {
 	return []migration{
 		{copySchema: `CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID`},
+		{mend: (*tx).mendUnsent},
 	}
 }
 
