@@ -37,9 +37,29 @@ Never replacing a value that another writer set would be safe, but a system of r
 So a fingerprint says whether the import wrote the value or only agreed with it, and a record remembers the hashes of its last 32 rows. A new row may replace a value that was agreed with; a row that comes again may not.
 An exported row that equals its record is not remembered at all. A property test plays random imports and edits against that rule.
 
+## A second wrong guess: one memory serves all files
+
+Release 0.3.0 merged an export against the nightly file's last row, and then remembered the export as that row. So a technician's values passed for an import's, and the next nightly file replaced them.
+Release 0.4.0 has these rules in place of the short fingerprints and the 32 rows above:
+
+- **An export brings its own ancestor,** in `_exported`, and is another writer to every file. The server remembers only which of its edits have applied, so that a second run does not repeat them.
+- **A value counts as written only if an import changed it.** Agreeing is not writing, with `--overwrite` or without.
+- **Each field remembers all its earlier values:** 32 in a list, and then in a Bloom filter of 257 bytes, which errs only towards a conflict. An agreed value is replaced only by one that is new for that field. That needs no window, and also knows an old file with a mended cell.
+- **Names and values have 64 bits each,** of the canonical spelling.
+- **The region is such a field,** whose earlier values are the regions that the record has left. An import marks its own moves.
+
+The price is 18 bytes for each field in place of 6, before compression; 16 characters for each field in an export; and a conflict where a system of record takes in "done" and later says "open" again, which cannot be told from an old file.
+Time and disk were not measured again. A cluster's identity in `_exported` would tell a foreign export from an old one, but exports of equal records would then differ, so it was left out.
+
+What 0.3.0 remembered cannot be checked. Distrusting all of it would make every change of the first night a conflict, and send people to `--overwrite`. So only the first row after the upgrade is doubted:
+it removes nothing, replaces no agreed value, and changes nothing if some of its differences lead back to an earlier row. One case remains that looks like an honest file: an overwritten export, followed by a row
+that has changed the very cell which the export corrected. Importing the last nightly file once more after the upgrade settles that.
+
+An old file that was never imported, with a value that no imported row had, still cannot be told from a new one.
+
 ## Records from before the memory
 
-Where such a record differs from its row, nobody can say who changed it. The record stands, the row's values become a conflict, and the status is 1. Values that are equal are taken for an import's.
+Where such a record differs from its row, nobody can say who changed it. The record stands, the row's values become a conflict, and the status is 1. Values that are equal count as agreed.
 A record that was deleted before any import remembered it comes back: telling it from a new row would need a tombstone for every delete, and there are none for the past.
 
 ## Accents

@@ -24,7 +24,8 @@ func importCommand() *cobra.Command {
 		Short: "Load a CSV, JSON Lines or GeoJSON file as records",
 		Long: "Load a CSV, JSON Lines or GeoJSON file as records. It may be gzipped, and - is standard input.\n" +
 			"A row changes only what differs from its record's last import, and never undoes another writer's edit without --overwrite.\n" +
-			"A file from `grouplog export` needs no flags. The exit status is 1 if any row was rejected or met a conflict.",
+			"A file from `grouplog export` needs no flags, and changes only the cells that were edited in it.\n" +
+			"The exit status is 1 if any row was rejected or met a conflict.",
 		Example: "  grouplog import orders.csv --type work_order --id ORDER_ID --region-column DISTRICT --lat LAT --lon LON",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -66,7 +67,7 @@ func importCommand() *cobra.Command {
 			}
 		}
 		report, err := job.Run(cmd.Context())
-		if report == nil || err != nil && report.Changed+report.Unchanged+report.Kept+report.Conflicts == 0 {
+		if report == nil || err != nil && report.Changed+report.Moved+report.Unchanged+report.Kept+report.Conflicts == 0 {
 			return err
 		}
 		if err == nil {

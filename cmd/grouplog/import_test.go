@@ -9,7 +9,7 @@ import (
 
 // importTools gives load its rows as arguments, and where lists every record.
 const importTools = `$ load() { printf '%s\n' id,area,status,note $1 | grouplog import - --type order --region-column area "${@:2}" 2>&1 | grep -v '^regions'; }
-$ where() { grouplog export --format csv 2> /dev/null | tail -n +2 | cut -d, -f1,3,6- | sort | paste -sd' '; }
+$ where() { grouplog export --format csv 2> /dev/null | tail -n +2 | cut -d, -f1,3,7- | sort | paste -sd' '; }
 `
 
 func TestAnImportRevivesNoDeletedRecord(t *testing.T) {
@@ -17,7 +17,7 @@ func TestAnImportRevivesNoDeletedRecord(t *testing.T) {
 	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ for id in 1 2; do grouplog office put north order $id '{"status":"open"}'; done > /dev/null
 $ grouplog export all.jsonl > /dev/null 2>&1 && grouplog office delete north order 1 > /dev/null && grouplog office delete north order 2 > /dev/null
 $ grouplog import all.jsonl
-2 rows: 0 written, ... 2 with conflicts, 0 rejected...
+2 rows: 0 written, 0 unchanged, 2 kept as others have edited them, 0 rejected...
 $ load 1,north,open,
 1 rows: 0 written, ...
 $ load 2,south,open, --ids unique
@@ -50,7 +50,7 @@ $ load 2,north,open,b --ids unique
 1 rows: 0 written, 0 unchanged, 1 kept as others have edited them, 0 rejected
 $ load 2,south,open,b --ids unique
 line 2: another writer has moved its record to the region "west": ...
-$ load 2,west,done,b
+$ load 2,west,done,b --ids unique
 1 rows: 1 written, 0 unchanged, 0 rejected
 $ load '3,east,open,x 3,south,open,c'; load 3,west,open,y; load 1,east,open,z --ids per-region
 2 rows: 1 written, 1 unchanged, 0 rejected
@@ -58,6 +58,53 @@ $ load '3,east,open,x 3,south,open,c'; load 3,west,open,y; load 1,east,open,z --
 1 rows: 1 written, 0 unchanged, 0 rejected
 $ where
 east,1,1,z,open east,3,3,x,open north,1,1,edited,open south,3,3,c,open west,2,2,b,done west,3,3,y,open
+`)
+}
+
+func TestARowReplacesNoRecordThatWasMovedToItsID(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ load '7,east,open,wood 8,east,open,steel' > /dev/null
+$ for id in 7 8; do grouplog office move east order $id west; done > /dev/null
+$ for flags in '' '--ids per-region'; do load '7,east,open,wood 7,west,open,concrete' $flags | head -1; done
+line 3: ...another writer has moved a record with this id to the region...
+line 3: ...another writer has moved a record with this id to the region...
+$ load 8,west,open,steel; load 8,west,done,steel; where
+1 rows: 1 written, 0 unchanged, 0 rejected
+1 rows: 1 written, 0 unchanged, 0 rejected
+west,7,7,wood,open west,8,8,steel,done
+`)
+}
+
+func TestARowUndoesNoMove(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ load 1,east,open,a > /dev/null; grouplog office put east order 2 '{}' > /dev/null
+$ for id in 1 2; do grouplog office move east order $id west; done > /dev/null; load 1,west,open,a --ids unique
+1 rows: 1 written, 0 unchanged, 0 rejected
+$ load '1,east,open,a 2,north,open,b' --ids unique | tail -1
+grouplog: 2 of 2 rows were rejected
+$ grouplog office move west order 1 north > /dev/null; load 1,west,open,a --ids unique --overwrite
+1 rows: 0 written, 1 unchanged, 1 moved from other regions, 0 rejected
+$ grouplog export one.csv > /dev/null 2>&1; sed -i '2s/^west/south/' one.csv; grouplog import one.csv --ids unique | head -1
+2 rows: 0 written, 2 unchanged, 1 moved from other regions, 0 rejected
+$ grouplog office move south order 1 west > /dev/null; grouplog import one.csv --ids unique 2>&1 | tail -1
+grouplog: 1 of 2 rows were rejected
+`)
+}
+
+func TestAnExportChangesOnlyItsEditedCells(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ load '1,north,open, 2,north,open, 3,north,open,' > /dev/null
+$ for id in 1 2 3; do grouplog office patch north order $id '{"status":"done","note":"dog"}'; done > /dev/null
+$ grouplog export all.csv > /dev/null 2>&1; grouplog office patch north order 1 '{"status":"open"}' > /dev/null
+$ sed '3s/,dog,/,,/' all.csv | grouplog import - | head -1
+3 rows: 1 written, 1 unchanged, 1 kept as others have edited them, 0 rejected
+$ sed '4s/,done/,closed/' all.csv | cut -d, -f1-7,9 | grouplog import - > /dev/null; where
+north,1,1,dog,open north,2,2,,done north,3,3,dog,closed
+$ grouplog export all.csv > /dev/null 2>&1; sed -i '4s/^north/south/' all.csv; grouplog import all.csv --ids unique --overwrite | head -1
+3 rows: 0 written, 3 unchanged, 1 moved from other regions, 0 rejected
+$ load '1,north,open, 2,north,open, 3,north,open,' --ids unique; where
+3 rows: 0 written, 0 unchanged, 3 kept as others have edited them, 0 rejected
+north,1,1,dog,open north,2,2,,done south,3,3,dog,closed
 `)
 }
 

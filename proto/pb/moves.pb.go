@@ -32,8 +32,9 @@ type Move struct {
 	Type          string                 `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
 	Id            string                 `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	Target        string                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
-	Place         string                 `protobuf:"bytes,7,opt,name=place,proto3" json:"place,omitempty"`                  // in the target
-	MadeMs        int64                  `protobuf:"varint,8,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"` // by the writer's clock
+	Place         string                 `protobuf:"bytes,7,opt,name=place,proto3" json:"place,omitempty"`                         // in the target
+	MadeMs        int64                  `protobuf:"varint,8,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`        // by the writer's clock
+	ByImport      bool                   `protobuf:"varint,15,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // as in Edit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +123,13 @@ func (x *Move) GetMadeMs() int64 {
 		return x.MadeMs
 	}
 	return 0
+}
+
+func (x *Move) GetByImport() bool {
+	if x != nil {
+		return x.ByImport
+	}
+	return false
 }
 
 // Moves is a shard's moves that have not ended.
@@ -631,7 +639,7 @@ var File_moves_proto protoreflect.FileDescriptor
 const file_moves_proto_rawDesc = "" +
 	"\n" +
 	"\vmoves.proto\x12\vgrouplog.v1\x1a\vstore.proto\x1a\n" +
-	"sync.proto\"\xd8\x01\n" +
+	"sync.proto\"\xf5\x01\n" +
 	"\x04Move\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
 	"\n" +
@@ -642,7 +650,8 @@ const file_moves_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x14\n" +
 	"\x05place\x18\a \x01(\tR\x05place\x12\x17\n" +
-	"\amade_ms\x18\b \x01(\x03R\x06madeMs\"0\n" +
+	"\amade_ms\x18\b \x01(\x03R\x06madeMs\x12\x1b\n" +
+	"\tby_import\x18\x0f \x01(\bR\bbyImport\"0\n" +
 	"\x05Moves\x12'\n" +
 	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"p\n" +
 	"\aArrival\x12%\n" +

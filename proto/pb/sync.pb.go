@@ -330,7 +330,8 @@ type Edit struct {
 	// The hash of the record as its writer saw it. A delete applies only to that record. In a put, 0 says that the writer saw none,
 	// so the put merges with a record that exists. Unset, the edit overwrites on purpose.
 	SeenHash      *uint64 `protobuf:"fixed64,10,opt,name=seen_hash,json=seenHash,proto3,oneof" json:"seen_hash,omitempty"`
-	Import        *Import `protobuf:"bytes,15,opt,name=import,proto3" json:"import,omitempty"` // in a put, outside a call
+	Import        *Import `protobuf:"bytes,15,opt,name=import,proto3" json:"import,omitempty"`                      // in a put, outside a call
+	ByImport      bool    `protobuf:"varint,16,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // in a move: a file's row asks for it, so that a later row may move the record again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,12 +443,22 @@ func (x *Edit) GetImport() *Import {
 	return nil
 }
 
+func (x *Edit) GetByImport() bool {
+	if x != nil {
+		return x.ByImport
+	}
+	return false
+}
+
 // Import marks a put as a row of a file. It changes only what differs from the last import of its record, and no other writer has changed.
 type Import struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Overwrite     bool                   `protobuf:"varint,1,opt,name=overwrite,proto3" json:"overwrite,omitempty"`                    // replace the record, whoever has changed it
-	ComposedId    string                 `protobuf:"bytes,2,opt,name=composed_id,json=composedId,proto3" json:"composed_id,omitempty"` // the id with its accents composed, if that differs. It names the record if only it exists
-	Exported      bool                   `protobuf:"varint,3,opt,name=exported,proto3" json:"exported,omitempty"`                      // the row is from an export
+	Overwrite     bool                   `protobuf:"varint,1,opt,name=overwrite,proto3" json:"overwrite,omitempty"`                             // replace the record, whoever has changed it
+	ComposedId    string                 `protobuf:"bytes,2,opt,name=composed_id,json=composedId,proto3" json:"composed_id,omitempty"`          // the id with its accents composed, if that differs. It names the record if only it exists
+	Exported      bool                   `protobuf:"varint,3,opt,name=exported,proto3" json:"exported,omitempty"`                               // the row is from an export
+	Baseline      []byte                 `protobuf:"bytes,4,opt,name=baseline,proto3" json:"baseline,omitempty"`                                // of such a row: fingerprints of the record as it was exported. Without them it replaces nothing
+	IdsMayRepeat  bool                   `protobuf:"varint,5,opt,name=ids_may_repeat,json=idsMayRepeat,proto3" json:"ids_may_repeat,omitempty"` // so a record that another writer has moved to the row's region and id may not be the row's
+	RegionField   string                 `protobuf:"bytes,6,opt,name=region_field,json=regionField,proto3" json:"region_field,omitempty"`       // holds the region. With ids_may_repeat, a row that changes nothing else is taken for that record's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +512,27 @@ func (x *Import) GetExported() bool {
 		return x.Exported
 	}
 	return false
+}
+
+func (x *Import) GetBaseline() []byte {
+	if x != nil {
+		return x.Baseline
+	}
+	return nil
+}
+
+func (x *Import) GetIdsMayRepeat() bool {
+	if x != nil {
+		return x.IdsMayRepeat
+	}
+	return false
+}
+
+func (x *Import) GetRegionField() string {
+	if x != nil {
+		return x.RegionField
+	}
+	return ""
 }
 
 // Call is a run of edits that all apply, or none does.
@@ -2188,7 +2220,7 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bAPPENDED\x10\x03B\a\n" +
-	"\x05_seen\"\x82\x04\n" +
+	"\x05_seen\"\x9f\x04\n" +
 	"\x04Edit\x12$\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x14.grouplog.v1.Edit.OpR\x02op\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -2202,7 +2234,8 @@ const file_sync_proto_rawDesc = "" +
 	"\bmoved_to\x18\t \x01(\tR\amovedTo\x12 \n" +
 	"\tseen_hash\x18\n" +
 	" \x01(\x06H\x03R\bseenHash\x88\x01\x01\x12+\n" +
-	"\x06import\x18\x0f \x01(\v2\x13.grouplog.v1.ImportR\x06import\"M\n" +
+	"\x06import\x18\x0f \x01(\v2\x13.grouplog.v1.ImportR\x06import\x12\x1b\n" +
+	"\tby_import\x18\x10 \x01(\bR\bbyImport\"M\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\t\n" +
 	"\x05PATCH\x10\x01\x12\n" +
@@ -2217,12 +2250,15 @@ const file_sync_proto_rawDesc = "" +
 	"\v_seen_placeB\x0f\n" +
 	"\r_require_hashB\f\n" +
 	"\n" +
-	"_seen_hash\"c\n" +
+	"_seen_hash\"\xc8\x01\n" +
 	"\x06Import\x12\x1c\n" +
 	"\toverwrite\x18\x01 \x01(\bR\toverwrite\x12\x1f\n" +
 	"\vcomposed_id\x18\x02 \x01(\tR\n" +
 	"composedId\x12\x1a\n" +
-	"\bexported\x18\x03 \x01(\bR\bexported\"5\n" +
+	"\bexported\x18\x03 \x01(\bR\bexported\x12\x1a\n" +
+	"\bbaseline\x18\x04 \x01(\fR\bbaseline\x12$\n" +
+	"\x0eids_may_repeat\x18\x05 \x01(\bR\fidsMayRepeat\x12!\n" +
+	"\fregion_field\x18\x06 \x01(\tR\vregionField\"5\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05edits\x18\x01 \x01(\rR\x05edits\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x12R\x06timeMs\"r\n" +

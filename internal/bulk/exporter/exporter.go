@@ -90,8 +90,11 @@ func Write(w io.Writer, walk Walk, options Options) (summary Summary, err error)
 	return summary, out.Flush()
 }
 
-func identity(t record.Table, r record.Record) [4]string {
-	return [4]string{t.Region, t.Type, r.Key.ID(), r.Key.Place()}
+// leadingColumns come before a record's fields.
+var leadingColumns = slices.Concat(flat.Identity, []string{flat.Exported})
+
+func leadingCells(t record.Table, r record.Record) [5]string {
+	return [5]string{t.Region, t.Type, r.Key.ID(), r.Key.Place(), flat.BaselineOf(t.Region, r).Cell(t.Type, r.Key.ID())}
 }
 
 func startCSV(out *bufio.Writer, walk Walk) (func(record.Table, record.Record) error, error) {
@@ -106,14 +109,14 @@ func startCSV(out *bufio.Writer, walk Walk) (func(record.Table, record.Record) e
 	if err != nil {
 		return nil, err
 	}
-	cells := slices.Concat(flat.Identity, slices.Sorted(maps.Keys(columns)))
+	cells := slices.Concat(leadingColumns, slices.Sorted(maps.Keys(columns)))
 	for i, name := range cells {
 		columns[name] = i
 	}
 	rows := csv.NewWriter(out) // it shares out's buffer
 	return func(t record.Table, r record.Record) error {
 		clear(cells)
-		for i, text := range identity(t, r) {
+		for i, text := range leadingCells(t, r) {
 			cells[i] = flat.Guard(text)
 		}
 		for f := range r.Body.Fields() {
@@ -129,10 +132,10 @@ func appendString(dst []byte, text string) []byte {
 	return dst
 }
 
-// appendMembers opens an object with the record's identity and fields.
+// appendMembers opens an object with the record's identity, baseline and fields.
 func appendMembers(dst []byte, t record.Table, r record.Record, withoutGeometry bool) []byte {
-	for i, text := range identity(t, r) {
-		dst = appendString(append(appendString(append(dst, "{,,,"[i]), flat.Identity[i]), ':'), text)
+	for i, text := range leadingCells(t, r) {
+		dst = appendString(append(appendString(append(dst, "{,,,,"[i]), leadingColumns[i]), ':'), text)
 	}
 	for f := range r.Body.Fields() {
 		if name, value := flat.Member(f); name != flat.Geometry || !withoutGeometry {

@@ -15,11 +15,12 @@ import (
 
 type csvSource struct {
 	header
-	export bool
-	rows   *rowScanner
-	names  []string // of the fields, by column
-	stored []int    // the columns to store, by name, which saves sorting each row
-	needed int      // cells that a row must have
+	export  bool
+	columns flat.Columns // of an export
+	rows    *rowScanner
+	names   []string // of the fields, by column
+	stored  []int    // the columns to store, by name, which saves sorting each row
+	needed  int      // cells that a row must have
 
 	later laterHeaders
 	order []int // as laterHeaders.order gave for the last header
@@ -73,6 +74,9 @@ func (s *csvSource) nameColumns() error {
 		}
 		taken[name] = i
 		s.names, s.stored = append(s.names, name), append(s.stored, i)
+	}
+	if s.export {
+		s.columns = flat.ColumnsOf(s.names)
 	}
 	slices.SortFunc(s.stored, func(a, b int) int { return strings.Compare(s.names[a], s.names[b]) })
 	return nil
@@ -135,7 +139,7 @@ func (s *csvSource) parse(r *row, v *values) error {
 	if err := s.checkWidth(r.cells, s.needed); err != nil {
 		return err
 	}
-	v.export = s.export
+	v.export, v.columns = s.export, s.columns
 	for _, column := range s.stored {
 		if column >= len(r.cells) {
 			continue

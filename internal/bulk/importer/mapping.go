@@ -96,12 +96,16 @@ type target struct {
 	region    string
 	defaulted bool // the row had no region
 	respelt   bool // its names may give way to stored ones that differ only in how accents are encoded
+
+	exported bool
+	baseline flat.Baseline // of an exported row that has one, whichever region it goes to
 }
 
 // fill makes e the put of a row.
 func (m *Mapping) fill(e *pb.Edit, v *values) (to target, err error) {
+	e.Import.Baseline, e.Import.RegionField = nil, ""
 	if v.export {
-		to.region, err = m.fillFromExport(e, v)
+		to, err = m.fillFromExport(e, v)
 	} else {
 		to, err = m.fillFromColumns(e, v)
 	}
@@ -114,6 +118,7 @@ func (m *Mapping) fill(e *pb.Edit, v *values) (to target, err error) {
 	slices.SortFunc(v.fields, func(a, b *pb.Field) int { return strings.Compare(a.Name, b.Name) })
 	e.Fields = v.fields
 	e.Import.Overwrite, e.Import.Exported, e.Import.ComposedId = m.Overwrite, v.export, ""
+	e.Import.IdsMayRepeat = m.IDs != IDsUnique
 	if to.respelt && !norm.NFC.IsNormalString(e.Id) {
 		e.Import.ComposedId = norm.NFC.String(e.Id)
 	}
@@ -124,24 +129,33 @@ func (m *Mapping) fill(e *pb.Edit, v *values) (to target, err error) {
 }
 
 // fillFromExport keeps everything as it was exported. Only the region and the type can be given anew.
-func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (region string, err error) {
+func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 	if len(m.columns()) > 0 {
-		return "", usageError{errors.New("an export names its own ids, regions, places and kinds of value: of the mapping's flags, give only --region and --type")}
+		return to, usageError{errors.New("an export names its own ids, regions, places and kinds of value: of the mapping's flags, give only --region and --type")}
 	}
 	var identity [4]string
 	for i, name := range flat.Identity {
 		identity[i], err = scalar(name, v.take(name))
 		if err != nil {
-			return "", err
+			return to, err
 		}
 	}
+	cell, _ := scalar(flat.Exported, v.take(flat.Exported)) // one that is damaged counts as none
 	e.Type, e.Id, e.Place = cmp.Or(m.Type, identity[1]), identity[2], &identity[3]
 	for _, f := range v.fields {
 		if err := flat.Restore(f); err != nil {
-			return "", err
+			return to, err
 		}
 	}
-	return cmp.Or(m.Region, identity[0]), nil
+	to = target{region: cmp.Or(m.Region, identity[0]), exported: true, baseline: flat.ParseBaseline(cell, e.Type, e.Id)}
+	if v.columns != nil {
+		to.baseline = to.baseline.Within(v.columns)
+	}
+	// In another region the id may be another record's.
+	if to.baseline.IsOf(to.region) || m.IDs == IDsUnique {
+		e.Import.Baseline = to.baseline
+	}
+	return to, nil
 }
 
 func (m *Mapping) fillFromColumns(e *pb.Edit, v *values) (to target, err error) {
@@ -172,6 +186,9 @@ func (m *Mapping) fillFromColumns(e *pb.Edit, v *values) (to target, err error) 
 		to.region, to.defaulted = m.Region, m.RegionColumn != ""
 	}
 	to.respelt = !m.Verbatim
+	if m.IDs == "" {
+		e.Import.RegionField = m.RegionColumn
+	}
 	if v.featureID != nil && !m.byFeatureID {
 		v.addFeatureMember("id", v.featureID)
 	}

@@ -54,7 +54,7 @@ type waitList struct {
 func (l *waitList) add(w waiting) {
 	// A row must not keep its whole chunk in memory.
 	w.encoded, w.from.raw = slices.Clone(w.encoded), slices.Clone(w.from.raw)
-	l.rows, l.bytes = append(l.rows, w), l.bytes+len(w.encoded)+len(w.from.raw)
+	l.rows, l.bytes = append(l.rows, w), l.bytes+len(w.encoded)+len(w.from.raw)+len(w.baseline)
 }
 
 // take empties the list if it is full, or if the file has ended.
@@ -151,7 +151,7 @@ func (c *collector) sort(w *waiting, holders []Holder, anywhere bool) {
 		w.leftOwn = own >= 0
 		c.check.unknown.add(*w)
 	default:
-		w.holder = formerHome(w, holders)
+		w.holder = c.formerHome(w, holders)
 		if w.holder.Region == "" || c.listsToo(w) {
 			c.pass(w)
 		} else {
@@ -208,17 +208,34 @@ func (s *search) run(cluster Sender, stored map[record.Table]bool) error {
 }
 
 // formerHome returns the region that a row's record may have been in until now, if there is one. An id that has two records shows that ids repeat.
-func formerHome(w *waiting, holders []Holder) Holder {
+func (c *collector) formerHome(w *waiting, holders []Holder) Holder {
 	present := slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.State != "present" })
 	switch {
 	case len(holders) == 0 || len(present) > 1:
 		return Holder{}
-	case w.leftOwn && (len(present) == 0 || present[0].Imported != "here"):
-		return Holder{} // another writer has moved it, and no file has named its new region: the server keeps that
+	case w.leftOwn && (len(present) == 0 || !c.options.Overwrite && !w.disputesMove(present[0])):
+		return Holder{} // the server leaves it where it has gone
 	case len(present) == 1:
 		return present[0]
 	}
 	return holders[0]
+}
+
+// disputesMove reports whether a row has changed its region, though it names the one that its record has left for the holder's.
+func (w *waiting) disputesMove(h Holder) bool {
+	if w.exported {
+		return len(w.baseline) > 0 && !w.baseline.IsOf(w.table.Region)
+	}
+	return h.Imported == "here" || h.Imported == "agreed"
+}
+
+// mayMove reports whether a row may take its record from the holder. As with a field, it must have seen the record there,
+// and a row that names a region which the record has left may be an old one.
+func (w *waiting) mayMove() bool {
+	if w.exported {
+		return w.baseline.IsOf(w.holder.Region) && !w.leftOwn
+	}
+	return w.holder.Imported == "here" || w.holder.Imported == "agreed" && !w.leftOwn
 }
 
 // listsToo reports whether the file has had a row for the holder's record as well.
@@ -245,8 +262,10 @@ func (c *collector) settle(ctx context.Context, rows []waiting) error {
 		case w.holder.State == "deleted" && c.options.Overwrite:
 		case w.holder.State == "deleted":
 			refusals[i] = fmt.Errorf("its record was deleted in the region %q: --overwrite brings it back", w.holder.Region)
-		case w.holder.Imported == "elsewhere" && !c.options.Overwrite:
+		case w.holder.Imported == "elsewhere" && !w.exported && !c.options.Overwrite:
 			refusals[i] = fmt.Errorf("another writer has moved its record to the region %q: --overwrite moves it again", w.holder.Region)
+		case !w.mayMove() && !c.options.Overwrite:
+			refusals[i] = fmt.Errorf("another writer may have put its record in the region %q since the file was made: --overwrite moves it", w.holder.Region)
 		default:
 			moves.Go(func() (err error) {
 				refusals[i], err = c.move(w)
@@ -271,7 +290,9 @@ func (c *collector) settle(ctx context.Context, rows []waiting) error {
 }
 
 func (c *collector) move(w *waiting) (refusal, _ error) {
-	receipt, err := c.options.Sender.Do(w.holder.Region, []*pb.Edit{{Op: pb.Edit_MOVE, Type: w.typ, Id: w.id, MovedTo: w.table.Region}})
+	// To other files, what an export changes is another writer's edit.
+	move := &pb.Edit{Op: pb.Edit_MOVE, Type: w.typ, Id: w.id, MovedTo: w.table.Region, ByImport: !w.exported}
+	receipt, err := c.options.Sender.Do(w.holder.Region, []*pb.Edit{move})
 	switch {
 	case err != nil:
 		return nil, err

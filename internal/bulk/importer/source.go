@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -49,9 +50,10 @@ type source interface {
 // values are one row's values by name. The memory is reused from row to row.
 type values struct {
 	fields    []*pb.Field
-	text      []byte // holds the fields' values
-	verbatim  bool   // Mapping.Verbatim
-	export    bool   // the row comes from an export
+	text      []byte       // holds the fields' values
+	verbatim  bool         // Mapping.Verbatim
+	export    bool         // the row comes from an export
+	columns   flat.Columns // of an export in CSV
 	featureID []byte
 	geometry  []byte
 	others    []member          // a feature's members that GeoJSON does not define

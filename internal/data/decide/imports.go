@@ -2,9 +2,13 @@ package decide
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -26,6 +30,9 @@ type imprintName struct {
 func (u *Upload) checkImport(e *pb.Edit) *pb.Error {
 	if !replaces(e) || record.HasPrecondition(e) || e.SeenPlace != nil || len(u.calls) > 0 {
 		return &pb.Error{Code: record.CodeInvalid, Message: "an imported row is a put without conditions, outside a call"}
+	}
+	if !flat.Baseline(e.Import.Baseline).Valid() {
+		return &pb.Error{Code: record.CodeInvalid, Message: "the row's baseline is cut short"}
 	}
 	return nil
 }
@@ -51,12 +58,7 @@ func (b *Batch) readImprints(u *Upload) error {
 		if err != nil {
 			return err
 		}
-		last := func(id string) []byte {
-			if newer := b.imprints[imprintName{table, id}]; newer != nil {
-				return newer
-			}
-			return stored[id]
-		}
+		last := func(id string) []byte { return b.newestImprint(imprintName{table, id}, stored) }
 		for i, e := range u.edits {
 			if e.Import == nil || e.Type != typ || u.rejections[i] != nil {
 				continue
@@ -66,13 +68,21 @@ func (b *Batch) readImprints(u *Upload) error {
 				return err
 			}
 			u.prepared[i].tombstone = deleted[e.Id]
-			u.prepared[i].lastImport, err = parseImprint(last(e.Id))
+			u.prepared[i].lastImport, err = parseImprint(last(e.Id), table.Region)
 			if err != nil {
 				return fmt.Errorf("the last import of %s/%s: %w", table, e.Id, err)
 			}
 		}
 	}
 	return nil
+}
+
+// newestImprint prefers the batch's own to those that were read from the table.
+func (b *Batch) newestImprint(name imprintName, stored map[string][]byte) []byte {
+	if newer, found := b.imprints[name]; found {
+		return newer
+	}
+	return stored[name.id]
 }
 
 // importedID returns a row's own id, unless only the composed spelling has been in use. Release 0.1.0 stored that one.
@@ -91,44 +101,122 @@ func (b *Batch) importedID(table record.Table, e *pb.Edit, remembered func(id st
 
 // importRow returns what edit i, a row of a file, makes of its record.
 func (r *run) importRow(i int, current recordState) (result record.Result) {
-	e, row, last := r.u.edits[i], r.u.prepared[i].body, r.u.prepared[i].lastImport
-	next := newImprint(row, e.Place, last)
-	repeats := last != nil && bytes.Equal(next.row(), last.row())
-	tombstone := r.u.prepared[i].tombstone
+	e, prepared := r.u.edits[i], &r.u.prepared[i]
+	last := cmp.Or(prepared.lastImport, new(imprint))
+	row := rowImport{
+		Edit: e, body: prepared.body, region: r.u.Upload.Region, current: current.Record, cells: cellsOf(current.Record, prepared.body, e.Place),
+		creates: !current.Exists() && current.movedTo == "" && prepared.lastImport == nil && prepared.tombstone == nil,
+		blind:   r.u.blind(e.Type), short: !r.leader.Latest() && (prepared.lastImport == nil || len(last.entries) > 0),
+	}
+	row.replaces = row.creates || e.Import.Overwrite && current.movedTo == ""
+	var next []byte
+	var repeats bool
+	if e.Import.Exported {
+		next, repeats = row.mergeExported(*last)
+	} else {
+		next, repeats = row.mergeFiled(last, prepared.tombstone)
+	}
 	switch {
-	case current.movedTo == "" && (e.Import.Overwrite || last == nil && tombstone == nil && !current.Exists()):
-		result = record.EvaluatePut(current.Record, e, row)
-		if repeats {
-			next.earlier = last.earlier
-		}
-	case repeats && last.carried && !e.Import.Overwrite:
-		result, next = record.Result{Record: current.Record}, &imprint{last.entries, last.earlier, last.edited, false}
-	case repeats && !e.Import.Overwrite, last == nil && !current.Exists() && bytes.Equal(tombstone, next.rowSum()):
-		result, next = record.Result{Record: current.Record}, nil
-	case e.Import.Exported && isRow(current.Record, row, e.Place) && !r.u.blind(e.Type):
-		// An exported row matches the record whoever wrote its values, so the match does not show that an import wrote them.
-		result, next = record.Result{Record: current.Record}, nil
+	case row.replaces:
+		result = record.EvaluatePut(current.Record, e, row.body)
+	case current.Exists() && !e.Import.Exported && last.movedInto(row.region) && row.mayBeAnother():
+		result = record.Result{Record: current.Record, Rejection: errMovedIn}
+	case current.Exists():
+		result = applyCells(current.Record, row.cells, e.Place)
+	case repeats && !e.Import.Overwrite:
 	case current.movedTo != "":
-		result = r.movedAway(e, current.movedTo, row)
-	case !current.Exists():
-		result.Conflicts = []*pb.Conflict{{Code: record.ConflictDeleted, Lost: fieldsOf(e, row), LostPlace: e.Place}}
+		result = r.movedAway(e, current.movedTo, row.body)
 	default:
-		patch, lost := mergeRow(current.Record, row, e.Place, last, next, r.u.blind(e.Type))
-		result = record.Evaluate(current.Record, patch, nil)
-		if lost != nil && result.Rejection == nil {
-			result.Conflicts = append(result.Conflicts, lost)
-		}
+		result.Conflicts = []*pb.Conflict{{Code: record.ConflictDeleted, Lost: fieldsOf(e, row.body), LostPlace: e.Place}}
 	}
-	imported := importedRow{edit: i, kept: !isRow(result.Record, row, e.Place) && result.Record.Hash() == current.Hash}
-	if next != nil {
-		imported.imprint = next.encode()
-	}
-	r.imported, r.held = append(r.imported, imported), r.held+len(imported.imprint)
+	kept := !isRow(result.Record, row.body, e.Place) && result.Record.Hash() == current.Hash
+	r.imported, r.held = append(r.imported, importedRow{i, next, kept}), r.held+len(next)
 	return result
 }
 
+var errMovedIn = &pb.Error{
+	Code: record.CodeIDTaken, Message: "another writer has moved a record with this id to the region: give --ids unique if the row is that record",
+}
+
+// rowImport is a row and its record.
+type rowImport struct {
+	*pb.Edit
+	body    record.Body
+	region  string
+	current record.Record
+	cells   []cell
+
+	creates  bool // the region has never had the id
+	replaces bool // the row becomes the record
+	blind    bool
+	short    bool // the imprint must be one that release 0.3.0 can read
+}
+
+// mergeFiled merges a row that is not an export's. It returns the next imprint, or nil if the stored one stands,
+// and whether the row is the record's last one again.
+func (row *rowImport) mergeFiled(last *imprint, tombstone []byte) (_ []byte, repeats bool) {
+	m := rowMerge{last: last, replaces: row.replaces, blind: row.blind}
+	if !row.replaces && !row.current.Exists() {
+		m.blind = true // a record that is gone agrees with nothing
+	}
+	m.mergeInherited(row.cells, row.current.Key.Place())
+	next := &m.next
+	if !row.replaces && !row.current.Exists() {
+		swept := !last.known && len(tombstone) > 0
+		if m.repeats || swept && (bytes.Equal(tombstone, next.rowSum()) || bytes.Equal(tombstone, shortSum(shortRow(row.cells, noPlace)))) {
+			return nil, true
+		}
+	}
+	next.region = xxhash.Sum64String(row.region)
+	next.placed = last.placed && next.region == last.region || row.replaces && !row.current.Exists()
+	if row.short {
+		place := noPlace
+		if len(last.entries) > 0 {
+			place = entry(last.entries)
+		}
+		next.entries = shortRow(row.cells, place)
+		if m.repeats {
+			next.earlier = last.earlier
+		}
+		return next.encodeShort(row.region), m.repeats
+	}
+	if encoded := next.encode(); !bytes.Equal(encoded, last.encode()) {
+		return encoded, m.repeats
+	}
+	return nil, m.repeats
+}
+
+// mayBeAnother reports whether a merged row may be of another record than the one that has been moved to its region and id.
+func (row *rowImport) mayBeAnother() bool {
+	return row.Import.IdsMayRepeat && slices.ContainsFunc(row.cells, func(c cell) bool {
+		return c.verdict != cellStays && (row.Import.RegionField == "" || string(c.given.Name) != row.Import.RegionField)
+	})
+}
+
+// mergeExported is mergeFiled for an export's row, which counts as a repeat if it has not been edited.
+func (row *rowImport) mergeExported(next imprint) (_ []byte, repeats bool) {
+	origin, corrections := next.origin, next.corrections
+	switch hash := record.Hash(record.MakeKey(row.GetPlace(), row.Id), row.body); {
+	case row.creates, row.replaces && origin != 0:
+		next.origin = hash
+	case row.replaces:
+	case hash == origin && len(row.Import.Baseline) == 0:
+		repeats = true
+	default:
+		if hash == origin {
+			next.origin = 0 // no later row of the original, so its unedited cells say nothing
+		}
+		repeats = !next.mergeExport(row.cells, row.Import.Baseline, row.region, row.blind)
+		next.origin = origin
+	}
+	if row.short || !row.replaces && !row.current.Exists() || next.origin == origin && bytes.Equal(next.corrections, corrections) {
+		return nil, repeats
+	}
+	return next.encode(), repeats
+}
+
 func isRow(r record.Record, row record.Body, place *string) bool {
-	return r.Exists() && bytes.Equal(r.Body, row) && (place == nil || record.SameValue(placeField(*place), placeField(r.Key.Place())))
+	return r.Exists() && bytes.Equal(r.Body, row) && (place == nil || record.SameValue(flat.PlaceField(*place), flat.PlaceField(r.Key.Place())))
 }
 
 // rememberImports stores the imprints of the rows that were not rejected. A row that lost is remembered too, so it makes one conflict only.
@@ -163,11 +251,36 @@ func (b *Batch) setImprint(name imprintName, imprint []byte) {
 
 // carryImprint gives a record that has arrived the imprint that it had in its source, so that its next row is merged as it would be there.
 func (b *Batch) carryImprint(a *pb.Arrival) error {
-	p, err := parseImprint(a.Imprint)
-	if p == nil {
+	m := a.Move
+	name := imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}
+	p, err := parseImprint(a.Imprint, m.Submission.Upload.Region)
+	if err != nil {
 		return err
 	}
-	p.carried = true
-	b.setImprint(imprintName{record.Table{Region: a.Move.Target, Type: a.Move.Type}, a.Move.Id}, p.encode())
+	stored, err := b.Shard.Imprints(name.table, []string{m.Id})
+	if err != nil {
+		return err
+	}
+	left, _ := parseImprint(b.newestImprint(name, stored), m.Target) // damage must not hold up the move, which replaces it
+	if p == nil && (!m.ByImport || !b.leader.Latest()) {
+		if left != nil { // it is of an earlier record with this id
+			b.Entry.DeleteImprint(name.table, name.id)
+			put(&b.imprints, name, nil)
+		}
+		return nil
+	}
+	p = cmp.Or(p, new(imprint))
+	if len(p.entries) == 0 {
+		p.recall(left)
+	}
+	p.placed = m.ByImport
+	if m.ByImport {
+		p.region = xxhash.Sum64String(m.Target)
+	}
+	if len(p.entries) > 0 && !b.leader.Latest() {
+		b.setImprint(name, p.encodeShort(m.Target))
+	} else {
+		b.setImprint(name, p.encode())
+	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
+	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -64,13 +65,13 @@ func TestImportingAgainUndoesNoEdit(t *testing.T) {
 		"import a=1 b=1; patch a=2 c=2; import a=1 b=1":                 "@ a=2 b=1 c=2 kept",
 		"import a=1 b=1; patch a=2; import a=1 b=3 d=3":                 "@ a=2 b=3 d=3",
 		"import a=1 b=1; patch -a; import a=1 b=3":                      "@ b=3",
-		"import a=1 b=1 c=1; patch b=2; import c=1":                     "@ b=2 c=1",
+		"import a=1 b=1 c=1; patch b=2; import c=1":                     "@ b=2 c=1 kept_server b",
 		"import a=1; patch a=2; import a=3 d=3":                         "@ a=2 d=3 kept_server a",
 		"import a=1; patch a=2; import a=3; import a=3":                 "@ a=2 kept",
 		"import a=1; patch a=2; import a=2; import a=4":                 "@ a=4",
 		"import a=1; patch -a; import a=3":                              "@ kept kept_server a",
 		"import a=1; patch b=2; import a=1 b=3":                         "@ a=1 b=2 kept kept_server b",
-		"import a=1; patch a=2 b=2; import a=2 b=2; import a=1":         "@ a=2 b=2 kept kept_server a",
+		"import a=1; patch a=2 b=2; import a=2 b=2; import a=1":         "@ a=2 b=2 kept kept_server a b",
 		"import a=1; import a=2; patch a=3; import a=3; import a=1":     "@ a=3 kept kept_server a",
 		"import a=1 b=1; patch -a; import b=1; import a=1 b=1":          "@ b=1 kept kept_server a",
 		"import a=1 b=1; import b=2; import a=1 b=1":                    "@ a=1 b=1",
@@ -90,6 +91,22 @@ func TestImportingAgainUndoesNoEdit(t *testing.T) {
 		"put @p a=1 b=1; import @p a=1 b=1; import @q a=2 b=1":          "@q a=2 b=1",
 		"put a=1 b=1 c=1; patch a=2 -b d=2; import a=1 b=1 c=1":         "@ a=2 c=1 d=2 kept kept_server a b",
 		"put a=1 b=1; patch a=2 -b; import a=1 b=1; import a=1 b=1 e=1": "@ a=2 e=1",
+
+		"import a=1; patch a=2 b=2; overwrite a=2 b=2; import a=1":        "@ a=2 b=2 kept kept_server a b",
+		"import a=1; patch a=2; import @p a=2; import a=1":                "@p a=2 kept kept_server a",
+		"import a=1; patch b=2; import a=1 b=2; import a=3":               "@ a=3 b=2 kept_server b",
+		"import a=1 b=1; patch -a; import b=2; import a=1 b=3":            "@ b=3 kept_server a",
+		"import a=1; patch a=2; import a=2.0; import a=4":                 "@ a=4",
+		`import height="1538614"; import height="1618342"`:                `@ height="1618342"`,  // these share 40 bits of their hashes
+		"import inspected=1; patch inspected=2; import inspected=1 due=1": "@ due=1 inspected=2", // and these names 7
+		`import id="1" district="east" status="open" height="177904"; patch status="done"; import id="1" district="east" status="done" height="177904"; ` +
+			`import id="1" district="east" status="closed" height="38281"`: `@ district="east" height="38281" id="1" status="closed"`, // and these rows 32
+
+		// Exports without a baseline.
+		"import a=1; patch a=2 b=2; patch a=1 -b; export a=2 b=2": "@ a=1 kept kept_server a b",
+		"put a=1 b=1; export a=2 b=1; import a=2":                 "@ a=1 b=1 kept kept_server a",
+		"export a=1 b=1; import a=1; import a=2":                  "@ a=2 b=1",
+		"export a=1; patch a=2; export a=1":                       "@ a=2 kept",
 	} {
 		// Once with an entry for each step, and once with all in one.
 		var receipt *pb.Receipt
@@ -106,6 +123,29 @@ func TestImportingAgainUndoesNoEdit(t *testing.T) {
 	}
 }
 
+func TestAFileOfAnyAgeUndoesNoEdit(t *testing.T) {
+	s := decidetest.New(t, 1, 32<<20)
+	const nights = 100
+	for night := range nights {
+		s.Edit("r", scriptedEdit(fmt.Sprint("import a=", night)))
+	}
+	play := func(steps ...string) string {
+		var receipt *pb.Receipt
+		for _, step := range steps {
+			receipt = s.Edit("r", scriptedEdit(step))
+		}
+		return describeImport(s, "r", "1", receipt)
+	}
+	for night := range nights {
+		if got := play("patch a=-1", "import a=-1", fmt.Sprint("import a=", night)); got != "@ a=-1 kept kept_server a" {
+			t.Fatalf("the file of night %d left %q", night, got)
+		}
+	}
+	if got := play("import a=-1", "import a=1000"); got != "@ a=1000" {
+		t.Errorf("a new file left %q", got)
+	}
+}
+
 func TestAnImportFindsARecordUnderItsComposedID(t *testing.T) {
 	s := decidetest.New(t, 1, 32<<20)
 	const composed, separate = "é", "e\u0301"
@@ -118,6 +158,20 @@ func TestAnImportFindsARecordUnderItsComposedID(t *testing.T) {
 	}
 	if got := describeImport(s, "new", separate, s.Edit("new", row())); got != "@"+separate {
 		t.Errorf("alone: %+q", got)
+	}
+}
+
+func TestAnExportThatMayNotReadCannotTestAGuess(t *testing.T) {
+	s := decidetest.New(t, 1, 32<<20)
+	for _, secret := range []string{"1", "2"} {
+		s.Edit(secret, scriptedEdit("put a="+secret))
+		row := scriptedEdit("export a=3")
+		row.Import.Baseline = flat.BaselineOf(secret, record.Record{Body: record.MakeBody(scriptedEdit("put a=1").Fields)})
+		upload, _ := s.Seal(secret, row)
+		receipt := s.Submit(&pb.Submission{Device: "d", Upload: upload, Unreadable: []string{"t"}})[0]
+		if got := describeImport(s, secret, "1", receipt); got != "@ a="+secret+" kept_server" {
+			t.Errorf("got %q", got)
+		}
 	}
 }
 

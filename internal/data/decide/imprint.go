@@ -1,134 +1,156 @@
 package decide
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// imprint is what imports have given a record, without the values. It is the common ancestor when the next row is merged.
-//
-// Stored, it is a format byte, a byte of flags, earlier with its length, and the entries.
+// imprint is what imports have given a record, without the values. It is the common ancestor when a file's next row is merged.
+// An exported row brings its own ancestor, and changes only origin and corrections: to a file, it is another writer's edit.
 type imprint struct {
-	entries []byte // of the last row: its place, and then each field
-	earlier []byte // hashes of the rows before that one, oldest first
-	edited  bool   // another writer has changed or removed a value that an import gave
-	carried bool   // it came with its record from another region, and no row has named this one yet
+	known   bool     // a file's row has named the record. Until then, any value or its absence may be another writer's
+	columns []column // of such rows, in order of name. One that has never had a value is left out
+	forgot  bool     // columns that the rows no longer have were dropped for room
+
+	region uint64 // the hash of the one that the last row named, or an import moved the record to; 0 if none has
+	placed bool   // an import put the record there, and it has not left since
+
+	origin      uint64  // the hash of the exported row that created the record, if one did
+	corrections hashSet // the edited cells of exports that have been applied
+
+	inheritance
 }
 
-const (
-	imprintFormat = 1
-	rowHashSize   = 4
-	earlierRows   = 32
+// column is what files have given one field, or the place.
+type column struct {
+	name, value uint64  // fingerprints; value is the last row's, and 0 if that had none
+	written     bool    // an import made the record so, and no import has found it otherwise since
+	inherited   bool    // written is release 0.3.0's word
+	past        hashSet // the values before the last
+}
 
-	flagEdited, flagCarried = 1, 2
+// Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, and the columns.
+const (
+	imprintFormat = 2
+
+	// maxColumns leaves room for the widest row, and as many columns that it lacks.
+	maxColumns = 2*record.MaxFields + 1
 )
 
-// entry is a byte of a name's hash, and five of the hash of name and value.
-type entry [entrySize]byte
-
-const (
-	entrySize = 6
-	// notWritten, in an entry's first byte, marks a value that the import did not write: it lost, or another writer had set it already.
-	notWritten = 0x80
-)
-
-func entryOf(f record.Field) (e entry) {
-	name := xxhash.Sum64(f.Name)
-	var both [8]byte
-	binary.LittleEndian.PutUint64(both[:], name+f.RawFingerprint())
-	e[0] = byte(name>>56) &^ notWritten
-	copy(e[1:], both[:])
-	return e
+func flagsOf(flags ...bool) (bits byte) {
+	for i, set := range flags {
+		if set {
+			bits |= 1 << i
+		}
+	}
+	return bits
 }
 
-// placeField stands for a place. Release 0.1.0 composed its accents, so they make no difference.
-func placeField(place string) record.Field {
-	return record.Field{Name: []byte{0}, Kind: pb.Field_BYTES, Value: []byte(norm.NFC.String(place))}
+func readFlags(s *record.Scanner, flags ...*bool) {
+	bits := s.Uvarint()
+	for i, flag := range flags {
+		*flag = bits>>i&1 != 0
+	}
 }
 
-// parseImprint returns nil for no row.
-func parseImprint(stored []byte) (*imprint, error) {
+// parseImprint reads the imprint that is stored in a region. It returns nil for no row.
+func parseImprint(stored []byte, region string) (*imprint, error) {
 	if stored == nil {
 		return nil, nil
 	}
-	s := record.NewScanner(stored)
-	format, flags, earlier := s.Uvarint(), s.Uvarint(), s.Bytes()
-	if format != imprintFormat || len(s.Rest()) == 0 || len(s.Rest())%entrySize != 0 {
+	s, p := record.NewScanner(stored), new(imprint)
+	switch s.Uvarint() {
+	case shortFormat:
+		p.readShort(&s, region)
+	case imprintFormat:
+		readFlags(&s, &p.known, &p.forgot, &p.placed)
+		p.region, p.origin = s.Uint64(), s.Uint64()
+		p.corrections, p.entries, p.earlier = s.Bytes(), s.Bytes(), s.Bytes()
+		for s.More() {
+			c := column{name: s.Uint64(), value: s.Uint64()}
+			readFlags(&s, &c.written, &c.inherited)
+			c.past = s.Bytes()
+			p.columns = append(p.columns, c)
+		}
+	default:
+		s.Fail()
+	}
+	if s.Err() != nil || len(p.entries)%entrySize != 0 || len(p.earlier)%rowHashSize != 0 {
 		return nil, record.ErrMalformed
 	}
-	return &imprint{s.Rest(), earlier, flags&flagEdited != 0, flags&flagCarried != 0}, nil
+	return p, nil
 }
 
 func (p *imprint) encode() []byte {
-	stored := append(make([]byte, 0, 4+len(p.earlier)+len(p.entries)), imprintFormat, 0)
-	if p.edited {
-		stored[1] |= flagEdited
+	stored := append(make([]byte, 0, 32+20*len(p.columns)), imprintFormat, flagsOf(p.known, p.forgot, p.placed))
+	stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, p.region), p.origin)
+	stored = record.AppendBytes(record.AppendBytes(record.AppendBytes(stored, p.corrections), p.entries), p.earlier)
+	for _, c := range p.columns {
+		stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, c.name), c.value)
+		stored = record.AppendBytes(append(stored, flagsOf(c.written, c.inherited)), c.past)
 	}
-	if p.carried {
-		stored[1] |= flagCarried
-	}
-	return append(record.AppendBytes(stored, p.earlier), p.entries...)
+	return stored
 }
 
-// newImprint returns the imprint after a row, as if all its values were written. A row without a place keeps that of the last.
-func newImprint(row record.Body, place *string, last *imprint) *imprint {
-	p, e := new(imprint), entryOf(placeField(""))
-	if last != nil {
-		p.earlier = slices.Concat(last.earlier[max(len(last.earlier)-(earlierRows-1)*rowHashSize, 0):], last.rowHash())
-		p.edited, e = last.edited, entry(last.entries)
-	}
-	if place != nil {
-		e = entryOf(placeField(*place))
-	}
-	p.entries = append(make([]byte, 0, 32*entrySize), e[:]...)
-	for f := range row.Fields() {
-		e = entryOf(f)
-		p.entries = append(p.entries, e[:]...)
-	}
-	return p
-}
-
-// row returns the entries without their notWritten bits.
-func (p *imprint) row() []byte {
-	row := slices.Clone(p.entries)
-	for e := range slices.Chunk(row, entrySize) {
-		e[0] &^= notWritten
-	}
-	return row
-}
-
-func (p *imprint) rowHash() []byte {
-	return binary.LittleEndian.AppendUint32(nil, uint32(xxhash.Sum64(p.row())))
-}
+func byName(a, b column) int { return cmp.Compare(a.name, b.name) }
 
 // rowSum is what a tombstone keeps of an imprint, which may be nil.
 func (p *imprint) rowSum() []byte {
-	if p == nil {
+	if p == nil || !p.known {
 		return nil
 	}
-	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(p.row()))
-}
-
-// ImportedElsewhere reports whether a stored imprint is of rows that named another region than its record is in now.
-func ImportedElsewhere(stored []byte) bool {
-	p, _ := parseImprint(stored) // an import of the record reports any damage
-	return p != nil && p.carried
-}
-
-// repeatsEarlier reports whether the row has been imported before.
-func (p *imprint) repeatsEarlier() bool {
-	hash := p.rowHash()
-	for earlier := range slices.Chunk(p.earlier, rowHashSize) {
-		if bytes.Equal(earlier, hash) {
-			return true
+	if len(p.entries) > 0 {
+		return shortSum(p.entries)
+	}
+	var row []byte
+	for _, c := range p.columns {
+		if c.value != 0 {
+			row = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(row, c.name), c.value)
 		}
 	}
-	return false
+	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(row))
+}
+
+// movedInto reports whether another writer has brought the record to this region, and no file's row has named it there.
+func (p *imprint) movedInto(region string) bool {
+	return p.region != 0 && p.region != xxhash.Sum64String(region)
+}
+
+// WhereImported says what a stored imprint knows of the region that its record is in, as Find.Imported of the office's search does.
+func WhereImported(stored []byte, region string) string {
+	p, _ := parseImprint(stored, region) // an import of the record reports any damage
+	switch {
+	case p == nil || p.region == 0:
+		return ""
+	case p.movedInto(region):
+		return "elsewhere"
+	case p.placed:
+		return "here"
+	}
+	return "agreed"
+}
+
+// recall adds the past of the imprint that the record left behind in a region, where rows may have come since. That may be nil.
+func (p *imprint) recall(left *imprint) {
+	if left == nil {
+		return
+	}
+	columns := slices.Clone(p.columns)
+	for _, c := range left.columns {
+		if c.value != 0 {
+			c.past = c.past.with(c.value)
+		}
+		if at, found := slices.BinarySearchFunc(p.columns, c, byName); found {
+			columns[at].past = columns[at].past.union(c.past)
+		} else {
+			columns = append(columns, column{name: c.name, past: c.past})
+		}
+	}
+	slices.SortFunc(columns, byName)
+	p.columns, p.forgot = columns, p.forgot || left.forgot
 }

@@ -130,6 +130,7 @@ func (r *run) beginMove(e *pb.Edit, at record.Key) {
 			Upload: &pb.Upload{Region: up.Region, Writer: up.Writer, Sequence: up.Sequence, After: up.After},
 		},
 	}
+	m.ByImport = e.ByImport
 	if e.Place != nil {
 		m.Place = *e.Place
 	}

@@ -2,124 +2,186 @@ package decide
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// rowMerge merges an imported row with its record, field by field. A value that the file has changed replaces one that an import wrote.
-// It also replaces another writer's that the last row agreed with, unless the row is an old one, whose author never saw that.
-type rowMerge struct {
-	blind bool // nothing may depend on whether the row guesses a value of the record
-	known bool // there is an imprint. Without one, any value or its absence may be another writer's
-	old   bool // the row was imported before the last one
-
-	last   entrySet         // the last row's
-	edited [notWritten]bool // the hashes of its names whose values another writer has changed or removed
-
-	next *imprint
-	at   int // in next's entries, of the value under way
+// cell is a field, or the place, as a row gives it and as its record holds it. Both have the name, even if they are absent.
+type cell struct {
+	given, held record.Field
+	verdict     cellVerdict
+	written     bool // column.written after the merge
 }
 
-// entrySet is sorted numbers: an entry's six bytes, and then a bit that is set if its value was not written.
-type entrySet []uint64
+type cellVerdict int8
 
-func (e entry) number() uint64 {
-	unwritten := uint64(e[0] >> 7)
-	e[0] &^= notWritten
-	return (uint64(binary.BigEndian.Uint32(e[:]))<<16|uint64(binary.BigEndian.Uint16(e[4:])))<<1 | unwritten
-}
+const (
+	cellStays cellVerdict = iota
+	cellApplies
+	cellLoses
+)
 
-func (s entrySet) find(e entry) (written, found bool) {
-	number := e.number() &^ 1
-	i, written := slices.BinarySearch(s, number)
-	return written, written || i < len(s) && s[i] == number|1
-}
-
-func newRowMerge(fields []record.Field, last, next *imprint, blind bool) *rowMerge {
-	m := &rowMerge{blind: blind, known: last != nil, old: next.repeatsEarlier(), next: next}
-	if last == nil {
-		return m
+// cellsOf lines up a row with its record: the place, if the row has one, and then the fields of either in order of name.
+func cellsOf(current record.Record, row record.Body, place *string) []cell {
+	cells := make([]cell, 0, 32)
+	if place != nil {
+		cells = append(cells, cell{given: flat.PlaceField(*place), held: flat.PlaceField(current.Key.Place())})
 	}
-	held := make(entrySet, len(fields))
-	for i, f := range fields {
-		held[i] = entryOf(f).number()
-	}
-	slices.Sort(held)
-	m.last = make(entrySet, 0, len(last.entries)/entrySize)
-	for stored := range slices.Chunk(last.entries, entrySize) {
-		isPlace := len(m.last) == 0
-		m.last = append(m.last, entry(stored).number())
-		if _, found := held.find(entry(stored)); !found && !isPlace {
-			m.edited[stored[0]&^notWritten], next.edited = true, true
-		}
-	}
-	slices.Sort(m.last)
-	return m
-}
-
-// decide says whether the row's next value applies in place of the record's, or loses to it. It may do neither.
-func (m *rowMerge) decide(given, held record.Field) (applies, loses bool) {
-	e := entryOf(given)
-	written, unchanged := m.last.find(e)
-	if !unchanged {
-		if held.Kind == pb.Field_ABSENT {
-			applies = m.known && !m.edited[e[0]] && (!m.old || !m.next.edited)
-		} else {
-			heldWritten, heldImported := m.last.find(entryOf(held))
-			applies = heldWritten || heldImported && !m.old && !m.blind
-		}
-		loses = !applies && (m.blind || !record.SameValue(given, held))
-		// Release 0.1.0 stored no imprint, so without one a value that equals the file's is assumed to come from an import.
-		written = applies || !loses && !m.known
-	}
-	if !written {
-		m.next.entries[m.at] |= notWritten
-	}
-	m.at += entrySize
-	return applies, loses
-}
-
-// mergeRow returns the patch that a row makes of its record, and the row's values that lose. It marks in next those that it does not write.
-func mergeRow(current record.Record, row record.Body, place *string, last, next *imprint, blind bool) (patch *pb.Edit, lost *pb.Conflict) {
-	held := slices.AppendSeq(make([]record.Field, 0, len(next.entries)/entrySize), current.Body.Fields())
-	m := newRowMerge(held, last, next, blind)
-	patch, lost = &pb.Edit{Op: pb.Edit_PATCH, Id: current.Key.ID()}, &pb.Conflict{Code: record.ConflictKeptServer}
-	if place == nil {
-		m.at += entrySize
-	} else {
-		switch applies, loses := m.decide(placeField(*place), placeField(current.Key.Place())); {
-		case applies:
-			patch.Place = place
-		case loses:
-			lost.LostPlace = place
-		}
-	}
-	var others []record.Field // that the row lacks. Both lists are in order of name
+	absent := func(f record.Field) record.Field { return record.Field{Name: f.Name, Kind: pb.Field_ABSENT} }
+	held := slices.Collect(current.Body.Fields())
 	for f := range row.Fields() {
-		now := record.NoField
 		for ; len(held) > 0 && bytes.Compare(held[0].Name, f.Name) < 0; held = held[1:] {
-			others = append(others, held[0])
+			cells = append(cells, cell{given: absent(held[0]), held: held[0]})
 		}
+		c := cell{given: f, held: absent(f)}
 		if len(held) > 0 && bytes.Equal(held[0].Name, f.Name) {
-			now, held = held[0], held[1:]
+			c.held, held = held[0], held[1:]
 		}
-		switch applies, loses := m.decide(f, now); {
-		case applies:
-			patch.Fields = append(patch.Fields, f.Proto())
-		case loses:
-			lost.Lost = append(lost.Lost, f.Proto())
+		cells = append(cells, c)
+	}
+	for _, f := range held {
+		cells = append(cells, cell{given: absent(f), held: f})
+	}
+	return cells
+}
+
+func (c *cell) isPlace() bool { return string(c.given.Name) == "\x00" }
+
+func (c *cell) identical() bool {
+	return c.given.Kind == c.held.Kind && bytes.Equal(c.given.Value, c.held.Value)
+}
+
+// applyCells returns what the cells' verdicts make of a record.
+func applyCells(current record.Record, cells []cell, place *string) record.Result {
+	patch, lost := &pb.Edit{Op: pb.Edit_PATCH, Id: current.Key.ID()}, &pb.Conflict{Code: record.ConflictKeptServer}
+	for _, c := range cells {
+		switch {
+		case c.verdict == cellApplies && c.isPlace():
+			patch.Place = place
+		case c.verdict == cellApplies:
+			patch.Fields = append(patch.Fields, c.given.Proto())
+		case c.verdict == cellLoses && c.isPlace():
+			lost.LostPlace = place
+		case c.verdict == cellLoses:
+			lost.Lost = append(lost.Lost, c.given.Proto())
 		}
 	}
-	for _, f := range append(others, held...) {
-		if written, _ := m.last.find(entryOf(f)); written { // the file has dropped it
-			patch.Fields = append(patch.Fields, &pb.Field{Name: string(f.Name), Kind: pb.Field_ABSENT})
+	result := record.Evaluate(current, patch, nil)
+	if (lost.Lost != nil || lost.LostPlace != nil) && result.Rejection == nil {
+		result.Conflicts = append(result.Conflicts, lost)
+	}
+	return result
+}
+
+// rowMerge merges a file's row with its record, cell by cell. A value that the file has changed replaces one that an import wrote.
+// It replaces another writer's only if the last row agreed with that, and no earlier row had the new value: an old file has never seen the edit.
+type rowMerge struct {
+	last     *imprint
+	replaces bool // the row becomes the record, whatever that holds
+	blind    bool // nothing may depend on whether the row guesses a value of the record
+	old      bool // the row may be one that release 0.3.0 imported
+	inherits bool // it is the first since
+
+	next    imprint
+	repeats bool // the row is the last one again
+}
+
+// merge gives the cells their verdicts, and sets next and repeats.
+func (m *rowMerge) merge(cells []cell) {
+	m.next, m.repeats = *m.last, m.last.known
+	m.next.known, m.next.columns = true, make([]column, 0, len(cells))
+	met := make([]bool, len(m.last.columns))
+	for i := range cells {
+		last := column{name: xxhash.Sum64(cells[i].given.Name), written: m.last.known && !m.last.forgot, inherited: true}
+		if at, found := slices.BinarySearchFunc(m.last.columns, last, byName); found {
+			last, met[at] = m.last.columns[at], true
+		}
+		if next := m.decide(&cells[i], last); next.value != 0 || len(next.past) > 0 {
+			m.next.columns = append(m.next.columns, next)
 		}
 	}
-	if lost.Lost == nil && lost.LostPlace == nil {
-		lost = nil
+	for i, c := range m.last.columns {
+		if met[i] {
+			continue
+		}
+		// Neither has the field. A row without a place, though, says nothing of it.
+		if c.value != 0 && c.name != placeName {
+			c, m.repeats = column{name: c.name, past: c.past.with(c.value)}, false
+		}
+		m.next.columns = append(m.next.columns, c)
 	}
-	return patch, lost
+	if len(m.next.columns) > maxColumns {
+		m.next.columns, m.next.forgot = slices.DeleteFunc(m.next.columns, func(c column) bool { return c.value == 0 }), true
+	}
+	slices.SortFunc(m.next.columns, byName)
+}
+
+var placeName = xxhash.Sum64(flat.PlaceField("").Name)
+
+func (m *rowMerge) decide(c *cell, last column) (next column) {
+	given := c.given.Fingerprint()
+	held := given
+	if !c.identical() {
+		held = c.held.Fingerprint()
+	}
+	next, next.value = last, given
+	stands, changed := held == last.value, given != last.value
+	own := stands && last.written && !(changed && last.inherited && m.old)
+	// A file that lacks a column has seen nothing of it, and a row does not show whether its file has the column.
+	seen := stands && changed && given != 0 && m.last.known && !m.last.forgot && !last.past.has(given) && !m.old && !m.blind
+	if m.inherits && changed && (given == 0 || !last.written) {
+		own, seen = false, false // the last row may have been an export's, with values that this file has never had
+	}
+	switch {
+	case (own || m.replaces) && !c.identical(), seen:
+		c.verdict = cellApplies
+	case changed && !m.replaces && (m.blind || given != held):
+		c.verdict = cellLoses
+	}
+	next.written = own || c.verdict == cellApplies && given != held
+	if changed {
+		m.repeats, next.inherited = false, false
+		if last.value != 0 {
+			next.past = last.past.with(last.value)
+		}
+	}
+	c.written = next.written
+	return next
+}
+
+// mergeExport gives verdicts to the cells of an exported row, and reports whether it has been edited. An edited cell replaces
+// the value that was exported, and no other. It does so once: if that value is back, another writer has put it back.
+//
+// Without a baseline any cell may have been edited, and nothing is certain.
+func (p *imprint) mergeExport(cells []cell, baseline flat.Baseline, region string, blind bool) (edited bool) {
+	exported, seed := baseline.Index(), xxhash.Sum64(baseline)
+	unedited := 1 // the region
+	for i := range cells {
+		c, certain := &cells[i], len(baseline) > 0
+		if certain && exported.Had(c.given) {
+			if c.given.Kind != pb.Field_ABSENT {
+				unedited++
+			}
+			// The row may be a later one of the cluster or region that the record was copied from, which has changed the value.
+			if p.origin == 0 {
+				continue
+			}
+		} else {
+			edited = true
+		}
+		correction := seed ^ flat.Mark(c.given)
+		switch {
+		case !blind && record.SameValue(c.given, c.held):
+		case !blind && certain && exported.Had(c.held) && !p.corrections.has(correction):
+			c.verdict, p.corrections = cellApplies, p.corrections.with(correction)
+		default:
+			c.verdict = cellLoses
+		}
+	}
+	return edited || unedited != exported.Len() || !baseline.IsOf(region)
 }

@@ -45,7 +45,7 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		return err
 	}
 	for _, r := range remnants {
-		last, err := parseImprint(imprints[r.ID])
+		last, err := parseImprint(imprints[r.ID], table.Region)
 		if err != nil {
 			return err
 		}

@@ -98,16 +98,20 @@ func ownName(f record.Field) string {
 	return name
 }
 
+// cutForm parts a member's or column's name into that of its field and its form, which may be empty.
+func cutForm(column string) (name, form string) {
+	at := max(strings.LastIndexByte(column, ':'), 0)
+	switch column[at:] {
+	case formValue, formJSON, formBytes, formJSON64:
+		return column[:at], column[at:]
+	}
+	return column, ""
+}
+
 // Restore turns a member or cell of an export, given as JSON, back into the field that it stands for.
 func Restore(f *pb.Field) error {
-	at := strings.LastIndexByte(f.Name, ':')
-	if at < 0 {
-		return nil
-	}
-	form := f.Name[at:]
-	switch form {
-	case formValue:
-	case formJSON, formBytes, formJSON64:
+	name, form := cutForm(f.Name)
+	if form != "" && form != formValue {
 		text, err := jsontext.AppendUnquote(nil, f.Value)
 		if err == nil && form != formJSON {
 			text, err = base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(text, "="))
@@ -119,10 +123,8 @@ func Restore(f *pb.Field) error {
 		if form == formBytes {
 			f.Kind = pb.Field_BYTES
 		}
-	default:
-		return nil
 	}
-	f.Name = f.Name[:at]
+	f.Name = name
 	return nil
 }
 

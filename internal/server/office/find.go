@@ -42,7 +42,8 @@ type Find struct {
 	Region string `json:"region"`
 	ID     string `json:"id"`
 	State  string `json:"state"` // present, moved or deleted
-	// Imported is here or elsewhere, for a record that was found anywhere and has been imported: where its last row put it.
+	// Imported is for a record that was found anywhere and has been imported: here if an import put it here,
+	// agreed if its last row only found it here, and elsewhere if that named another region.
 	Imported string `json:"imported,omitzero"`
 }
 
@@ -172,13 +173,7 @@ func findAnywhere(shard *store.Shard, tables []record.Table, ids []string) (foun
 			return nil, err
 		}
 		for _, id := range present {
-			f := Find{Region: t.Region, ID: id, State: "present"}
-			if decide.ImportedElsewhere(imprints[id]) {
-				f.Imported = "elsewhere"
-			} else if imprints[id] != nil {
-				f.Imported = "here"
-			}
-			found = append(found, f)
+			found = append(found, Find{Region: t.Region, ID: id, State: "present", Imported: decide.WhereImported(imprints[id], t.Region)})
 		}
 		tombstones, err := shard.Tombstones(t, hashed)
 		if err != nil {

@@ -464,7 +464,7 @@ components:
               region: {type: string}
               id: {type: string}
               state: {type: string, enum: [present, moved, deleted]}
-              imported: {type: string, enum: [here, elsewhere], description: 'With `anywhere`, the region that the last import of the record named.'}
+              imported: {type: string, enum: [here, agreed, elsewhere], description: 'With `anywhere`: an import put the record here, its last row only found it here, or that row named another region.'}
     Record:
       type: object
       additionalProperties: false

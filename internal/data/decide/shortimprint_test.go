@@ -1,0 +1,69 @@
+package decide_test
+
+import (
+	"encoding/hex"
+	"strings"
+	"testing"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// What release 0.3.0 left: a record, and its imprint.
+var (
+	loaded            = [2]string{"put a=1 b=1", "010000690211de2c82522fd391df67786f04f95017"}                         // import a=1 b=1
+	loadedAndRemoved  = [2]string{"put b=1", loaded[1]}                                                                // and then patch -a
+	loadedTwice       = [2]string{"put a=2 b=2", "010004de16afeb690211de2c8252e6c70cc053786f04f95017"}                 // or import a=2 b=1; patch b=2
+	overwrittenExport = [2]string{"put a=2 b=1 c=2", "010004de16afeb690211de2c8252e6c70cc053786f04f950172378b186daa6"} // or patch a=2 c=2; overwrite a=2 b=1 c=2
+	editedExport      = [2]string{"put a=2 b=2", "010104de16afeb690211de2c82d2e6c70cc0537826f9733103"}                 // or patch a=2; export a=2 b=2
+	lostExport        = [2]string{"put a=1 b=1 c=1", "010000690211de2c82d2e6c70cc053786f04f9501723c1bc0bfaba"}         // put a=1 b=1 c=1; export a=2 b=1 c=1
+	caughtUp          = [2]string{"put @p a=2", "0101047a64626e69587a6a7b2cd2e6c70cc053"}                              // import a=1; patch a=2; import @p a=2
+)
+
+func TestImprintsOfAnEarlierReleaseUndoNoEdit(t *testing.T) {
+	for _, c := range []struct {
+		left         [2]string
+		script, want string
+	}{
+		{loaded, "import a=1 b=1", "@ a=1 b=1"},
+		{loaded, "import @p a=2 b=1 c=1", "@p a=2 b=1 c=1"},
+		{loaded, "export a=5 b=1; import a=2 b=1", "@ a=2 b=1"},
+		{loaded, "import a=1 b=1; delete; import a=1 b=1", "none kept"},
+		{loaded, "delete; import a=1 b=1", "none kept"},
+		{loaded, "patch a=2; import a=2 b=1; import a=1 b=1", "@ a=2 b=1 kept kept_server a"},
+		{loadedAndRemoved, "import a=1 b=2", "@ b=2"},
+		{loadedAndRemoved, "import a=2 b=1", "@ b=1 kept kept_server a"},
+		{loadedTwice, "import a=3 b=1", "@ a=3 b=2"},
+		{loadedTwice, "import a=3 b=3", "@ a=3 b=2 kept_server b"},
+		{overwrittenExport, "import a=1 b=1", "@ a=2 b=1 c=2 kept kept_server a c"},
+		{overwrittenExport, "import a=1 b=5", "@ a=2 b=1 c=2 kept kept_server a b c"},
+		{overwrittenExport, "import a=1 b=1; import a=1 b=5", "@ a=2 b=5 c=2"},
+		{overwrittenExport, "import a=2 b=1 c=2; import a=1 b=1", "@ a=2 b=1 c=2 kept kept_server a c"},
+		{editedExport, "import a=1 b=2", "@ a=2 b=2 kept kept_server a"},
+		{lostExport, "import a=2 b=2", "@ a=1 b=1 c=1 kept kept_server b c"},
+		{caughtUp, "import a=1", "@p a=2 kept kept_server a"},
+		{caughtUp, "import @p a=2; import a=1", "@p a=2 kept kept_server a"},
+	} {
+		for _, upgraded := range []bool{false, true} {
+			s, table := decidetest.New(t, 1, 32<<20), record.Table{Region: "r", Type: "t"}
+			s.Leader.Latest = func() bool { return upgraded }
+			stored, err := hex.DecodeString(c.left[1])
+			s.Check(err)
+			s.Edit("r", scriptedEdit(c.left[0]))
+			s.Check(s.Do(t.Context(), decide.Job{Decide: func(b *decide.Batch) error { b.Entry.SetImprint(table, "1", stored); return nil }}))
+			var receipt *pb.Receipt
+			for step := range strings.SplitSeq(c.script, "; ") {
+				receipt = s.Edit("r", scriptedEdit(step))
+			}
+			if got := describeImport(s, "r", "1", receipt); got != c.want {
+				t.Errorf("upgraded %v: %s; %s: got %q, want %q", upgraded, c.left[0], c.script, got, c.want)
+			}
+			imprints, err := s.Replicas[0].Imprints(table, []string{"1"})
+			if s.Check(err); !upgraded && imprints["1"][0] != stored[0] {
+				t.Errorf("%s: a node of the earlier release could not read the imprint", c.script)
+			}
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package flat
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Exported is the column that holds a row's Baseline.
+const Exported = "_exported"
+
+// Baseline is fingerprints of a record as it was exported. It tells the cells that have been edited in the file
+// from the values that have been edited in the record.
+//
+// The region, the place and each field have four bytes of the name's hash, and eight of the hash of name and value.
+type Baseline []byte
+
+const (
+	nameSize, markSize = 4, 12
+	// A cell starts with a letter, so that no spreadsheet takes it for a number or a formula.
+	baselineFormat = 'a'
+)
+
+// PlaceField stands for a place among a record's fields, none of which has a zero byte in its name.
+// Release 0.1.0 composed a place's accents, so they make no difference.
+func PlaceField(place string) record.Field {
+	f := record.Field{Name: []byte{0}, Kind: pb.Field_BYTES, Value: []byte(norm.NFC.String(place))}
+	if place == "" {
+		f.Kind = pb.Field_ABSENT
+	}
+	return f
+}
+
+// RegionField likewise stands for a region.
+func RegionField(region string) record.Field {
+	return record.Field{Name: []byte{0, 0}, Kind: pb.Field_BYTES, Value: []byte(region)}
+}
+
+func nameMark(name []byte) uint32 { return uint32(xxhash.Sum64(name)) }
+
+// Mark identifies a field's name and value, however its JSON is spelled.
+func Mark(f record.Field) uint64 {
+	var both [16]byte
+	binary.LittleEndian.PutUint64(both[:], xxhash.Sum64(f.Name))
+	binary.LittleEndian.PutUint64(both[8:], f.Fingerprint())
+	return xxhash.Sum64(both[:])
+}
+
+// BaselineOf returns the baseline of a record.
+func BaselineOf(region string, r record.Record) Baseline {
+	b := Baseline(nil).with(RegionField(region)).with(PlaceField(r.Key.Place()))
+	for f := range r.Body.Fields() {
+		b = b.with(f)
+	}
+	return b
+}
+
+func (b Baseline) with(f record.Field) Baseline {
+	if f.Kind == pb.Field_ABSENT {
+		return b
+	}
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b, nameMark(f.Name)), Mark(f))
+}
+
+func (b Baseline) checksum(typ, id string) uint64 {
+	return xxhash.Sum64(slices.Concat([]byte(typ), []byte{0}, []byte(id), []byte{0}, b))
+}
+
+// Cell returns the baseline as text, which holds for one type and id only.
+func (b Baseline) Cell(typ, id string) string {
+	sealed := binary.LittleEndian.AppendUint64(slices.Clip(b), b.checksum(typ, id))
+	return string(base64.RawStdEncoding.AppendEncode([]byte{baselineFormat}, sealed))
+}
+
+// ParseBaseline undoes Cell. It returns nil for a cell that is damaged, or is another record's.
+func ParseBaseline(cell, typ, id string) Baseline {
+	if cell == "" || cell[0] != baselineFormat {
+		return nil
+	}
+	sealed, err := base64.RawStdEncoding.DecodeString(cell[1:])
+	end := len(sealed) - 8
+	if err != nil || end < 0 || Baseline(sealed[:end]).checksum(typ, id) != binary.LittleEndian.Uint64(sealed[end:]) || !Baseline(sealed[:end]).Valid() {
+		return nil
+	}
+	return sealed[:end]
+}
+
+// Valid reports whether the baseline has whole fingerprints. The other methods need that.
+func (b Baseline) Valid() bool { return len(b)%markSize == 0 }
+
+// IsOf reports whether the record was exported from this region.
+func (b Baseline) IsOf(region string) bool {
+	return len(b) > 0 && binary.LittleEndian.Uint64(b[nameSize:]) == Mark(RegionField(region))
+}
+
+// Columns is the fields that a CSV export has columns for.
+type Columns map[uint32]bool
+
+// ColumnsOf returns the Columns of a header whose cells are unguarded.
+func ColumnsOf(header []string) Columns {
+	has := Columns{nameMark(RegionField("").Name): true, nameMark(PlaceField("").Name): true}
+	for _, column := range header {
+		name, _ := cutForm(column)
+		has[nameMark([]byte(name))] = true
+	}
+	return has
+}
+
+// Within leaves out the fields whose columns have been deleted from the file, which would pass for emptied cells.
+func (b Baseline) Within(has Columns) (kept Baseline) {
+	for mark := range slices.Chunk(b, markSize) {
+		if has[binary.LittleEndian.Uint32(mark)] {
+			kept = append(kept, mark...)
+		}
+	}
+	return kept
+}
+
+// BaselineIndex answers questions about a Baseline.
+type BaselineIndex struct {
+	names []uint32 // sorted
+	marks []uint64 // likewise
+}
+
+// Index prepares the baseline for questions.
+func (b Baseline) Index() BaselineIndex {
+	x := BaselineIndex{make([]uint32, 0, len(b)/markSize), make([]uint64, 0, len(b)/markSize)}
+	for mark := range slices.Chunk(b, markSize) {
+		x.names, x.marks = append(x.names, binary.LittleEndian.Uint32(mark)), append(x.marks, binary.LittleEndian.Uint64(mark[nameSize:]))
+	}
+	slices.Sort(x.names)
+	slices.Sort(x.marks)
+	return x
+}
+
+// Len counts the values that were exported, with the region and the place.
+func (x BaselineIndex) Len() int { return len(x.marks) }
+
+// Had reports whether the field is as it was exported. An absent field needs its name. If that shares its hash with an exported one
+// the answer is no, so the short hash can make a conflict, but replaces nothing.
+func (x BaselineIndex) Had(f record.Field) bool {
+	if f.Kind == pb.Field_ABSENT {
+		_, named := slices.BinarySearch(x.names, nameMark(f.Name))
+		return !named
+	}
+	_, found := slices.BinarySearch(x.marks, Mark(f))
+	return found
+}
