@@ -128,3 +128,15 @@ func TestUnsentEditsOfFormat2AreMended(t *testing.T) {
 		`conflict overwrote {"hours":2,"status":"done","warning":"live"} {"status":"open"}`,
 	)
 }
+
+// The add of its own call keeps the put from carrying the field, as an upload that release 0.3.0 has sealed carries none.
+func TestPutThatWasSentWithoutAFieldIsAProblem(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north)
+	other := order("north", "other")
+	ana.apply(client.Put(other, client.Fields{})).sync()
+	site.Write("north", devicetest.Edit(pb.Edit_DELETE, "order", "other", ""))
+	ana.apply(client.Patch(other, client.Fields{"n": 1}), client.Patch(seventeen, client.Fields{"hours": 5}))
+	ana.apply(client.Add(seventeen, client.Fields{"hours": 1}), client.Put(seventeen, client.Fields{"hours": 6})).sync()
+	ana.wantProblems(`conflict deleted {"n":1} {"n":1}`, `rejected aborted {"hours":5} null`, `conflict kept_server {"hours":6} {"hours":6}`)
+}

@@ -193,3 +193,19 @@ func TestParkingAnEditShowsNoLaterOneTwice(t *testing.T) {
 	restored.sync(site.Ctx)
 	restored.wantTally(orders, 111)
 }
+
+// The copy sends no guard in the region that the edit follows its record to.
+func TestCopyOfAnOpenStoreDoublesNoEditThatFollowsItsRecord(t *testing.T) {
+	t.Parallel()
+	site := siteWithTally(t, 1)
+	config, south := site.Config("ana"), record.Table{Region: "south", Type: orders.Type}
+	original := newTablet(t, config, orders, south)
+	original.sync(site.Ctx)
+	original.add(orders, 10)
+	site.Write(orders.Region, &pb.Edit{Op: pb.Edit_MOVE, Type: orders.Type, Id: tally, MovedTo: south.Region})
+	open(t, original.copyOpen(), config).sync(site.Ctx)
+	_, err := original.store.Enqueue(south.Region, edit(pb.Edit_PUT, south.Type, "other", "p"))
+	must(t, err)
+	original.sync(site.Ctx)
+	original.wantTally(south, 10)
+}

@@ -1,0 +1,13 @@
+# An erased tablet handed in a failed call edit by edit
+
+**Found by** a model testing the tablet library.
+
+**How it showed.** The office's list had each edit of a failed call as an item of its own, so that half of the call could be applied.
+
+**Cause.** `RequeueProblems` began a call for each problem.
+
+**Fix.** It queues the failed edits of one call together, also one that the office has as a conflict. Only a call whose puts, now whole, pass the limits of an upload is still divided.
+
+**Left.** A call that a rule refused is listed twice, whole each time. If the order is withdrawn midway, the call is sent as an ordinary one and is judged again, whole (`reinstate-applies-failed-edits`).
+
+**Test.** `TestEraseHandsInWhatFailedBeforeTheOrder` counts the items.
