@@ -49,7 +49,8 @@ Release 0.4.0 has these rules in place of the short fingerprints and the 32 rows
 - **The region is such a field,** whose earlier values are the regions that the record has left. An import marks its own moves.
 
 The price is 18 bytes for each field in place of 6, before compression; 16 characters for each field in an export; and a conflict where a system of record takes in "done" and later says "open" again, which cannot be told from an old file.
-Time and disk were not measured again. A cluster's identity in `_exported` would tell a foreign export from an old one, but exports of equal records would then differ, so it was left out.
+100,000 generated rows of 34 columns took one node 6.7 CPU-s to load, 9.3 to load again and 11.2 with a column changed; 0.3.0 took 4.4, 5.9 and 8.6. Those are single runs on a shared machine at a load of 50 to 70. Disk was not measured.
+A cluster's identity in `_exported` would tell a foreign export from an old one, but exports of equal records would then differ, so it was left out.
 
 What 0.3.0 remembered cannot be checked. Distrusting all of it would make every change of the first night a conflict, and send people to `--overwrite`. So only the first row after the upgrade is doubted:
 it removes nothing, replaces no agreed value, and changes nothing if some of its differences lead back to an earlier row. One case remains that looks like an honest file: an overwritten export, followed by a row
