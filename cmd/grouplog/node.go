@@ -77,20 +77,31 @@ replicas, and the same command picks up from there.`,
 	for _, c := range []*cobra.Command{drain, remove} {
 		c.Flags().BoolVar(&fewerCopies, "fewer-copies", false, "go ahead even if the other nodes are too few for the present number of copies")
 	}
-	cmd.AddCommand(add, drain, remove, &cobra.Command{
+	var noDiskRestored bool
+	declareAbsent := &cobra.Command{
+		Use: "declare-absent NAME...", Short: "Let restarted nodes stop waiting for one that is down; needs no quorum, and can lose data", Args: cobra.MinimumNArgs(1),
+		Long: `Let restarted nodes stop waiting for one that is down. This needs no quorum.
+
+After a power cut, nodes cannot prove that their disks are current, and wait until every member has
+answered. Starting the missing node is always safe. This command lets the others check each other
+instead, which loses acknowledged writes if two or more of them were started on old copies of their
+disks. They refuse if they can tell that, but a snapshot of a volume or a machine does not show.
+So you must say that no disk was restored. The absent node may come back at any time.`,
+		RunE: run(func(m *membership, args []string) error {
+			if !noDiskRestored {
+				return errors.New("this loses acknowledged writes if two of the other nodes' disks were restored from copies or snapshots, which they cannot always tell; " +
+					"start the missing node if you can, or else add --no-disk-was-restored if you know that to be so")
+			}
+			return m.declareAbsent(args)
+		}),
+	}
+	declareAbsent.Flags().BoolVar(&noDiskRestored, "no-disk-was-restored", false, "state that no node's data came back from a copy, a snapshot or an image")
+	cmd.AddCommand(add, drain, remove, declareAbsent, &cobra.Command{
 		Use: "undrain NAME", Short: "Let a drained node take replicas again", Args: cobra.ExactArgs(1),
 		RunE: run(func(m *membership, args []string) error { return m.call("undrain", cluster.NodeRequest{Name: args[0]}) }),
 	}, &cobra.Command{
 		Use: "replace NAME " + pki.MemberSyntax, Short: "Add a node, then remove another", Args: cobra.ExactArgs(2),
 		RunE: run(func(m *membership, args []string) error { return m.replace(args[0], args[1]) }),
-	}, &cobra.Command{
-		Use: "declare-absent NAME...", Short: "Let restarted nodes stop waiting for one that is down; needs no quorum", Args: cobra.MinimumNArgs(1),
-		Long: `Let restarted nodes stop waiting for one that is down. This needs no quorum.
-
-After a power cut, nodes cannot prove that their disks are current, and wait until every member has
-answered. This command lets them check each other instead. Nothing is lost unless two or more of them
-were started on old copies of their disks. The absent node may come back at any time.`,
-		RunE: run((*membership).declareAbsent),
 	}, &cobra.Command{
 		Use: "readdress NAME=HOST[:PORT][/PEERHOST[:PORT][/OPERATORHOST[:PORT]]]...", Short: "Give nodes new addresses, keeping their data; needs no running cluster", Args: cobra.MinimumNArgs(1),
 		RunE: run((*membership).readdress),
@@ -140,7 +151,10 @@ func (m *membership) declareAbsent(names []string) error {
 	var calls sync.WaitGroup
 	for i, member := range others {
 		calls.Go(func() {
-			if err := m.client.At(member.AdminAddress()).Call(ctx, http.MethodPost, "/admin/v1/declare-absent", absent, nil); err != nil {
+			err := m.client.At(member.AdminAddress()).Call(ctx, http.MethodPost, "/admin/v1/declare-absent", absent, nil)
+			if admin.Code(err) == wire.CodeImpossible {
+				errs[i] = fmt.Errorf("%s refuses: %w", member.Name, err)
+			} else if err != nil {
 				errs[i] = fmt.Errorf("%s was not told; name it too if it is down: %w", member.Name, err)
 			}
 		})

@@ -96,7 +96,7 @@ func verdict(status *cluster.Status) string {
 	text := fmt.Sprintf("The cluster can take %d more failures.", status.SpareFailures)
 	switch {
 	case lost > 0:
-		text = fmt.Sprintf("NO QUORUM on %d shards: they refuse reads and writes until more of their nodes return.", lost)
+		text = fmt.Sprintf("NO QUORUM on %d shards: they refuse reads and writes until more of their nodes return, or what the notes say is mended.", lost)
 	case status.SpareFailures == 0:
 		text = "The cluster can take no more failures."
 	case status.SpareFailures == 1:

@@ -50,6 +50,8 @@ type Config struct {
 type Cluster struct {
 	// Files, if set before the transport starts, says how attachments stand.
 	Files func() FileHealth
+	// Scrubbed, likewise, says whether the stored data has been read through since the start.
+	Scrubbed func() bool
 
 	config     Config
 	self       peer.NodeID

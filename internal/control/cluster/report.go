@@ -33,6 +33,7 @@ type report struct {
 	Format      int
 	Relay       bool
 	Stopping    bool
+	Unchecked   bool // its stored data may have damage that it has yet to find
 	Generation  int
 	CertExpires time.Time
 	Disk        Disk
@@ -73,8 +74,11 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	if len(status.WaitingFor) > 0 {
 		names := view.Names(status.WaitingFor)
 		warning := "waiting for " + strings.Join(names, ", ") + " to confirm that this disk is current"
-		if status.AbsenceHelps {
-			warning += ", since other nodes have also restarted without their mark; to go on, run `grouplog node declare-absent " + strings.Join(names, " ") + "`"
+		if len(status.Copies) > 0 {
+			warning += ", since " + copiedDisks(view, status.Copies)
+		} else if status.AbsenceHelps {
+			warning += ", since other nodes have also restarted without their mark; if that cannot be started, `grouplog node declare-absent " +
+				strings.Join(names, " ") + "` ends the wait, but loses acknowledged writes if two disks were restored from copies or snapshots"
 		}
 		h.Warnings = append(h.Warnings, warning)
 	}
@@ -105,6 +109,10 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	return h
 }
 
+func copiedDisks(view *placement.View, nodes []peer.NodeID) string {
+	return "the disks of " + strings.Join(view.Names(nodes), ", ") + " were restored from copies, and may lack acknowledged writes"
+}
+
 func checkExpiry(h *Health, what string, expires time.Time, notice time.Duration) {
 	switch left := clock.Until(expires); {
 	case left < 0:
@@ -133,6 +141,10 @@ func (c *Cluster) report() report {
 	if c.Files != nil {
 		r.Files = c.Files()
 		r.Health.Warnings = append(r.Health.Warnings, r.Files.warnings()...)
+	}
+	r.Unchecked = c.Scrubbed != nil && !c.Scrubbed()
+	if r.Unchecked {
+		r.Health.Warnings = append(r.Health.Warnings, "checking its stored data for damage")
 	}
 	for i := range c.applied {
 		r.Work = append(r.Work, work{c.applied[i].Load(), c.served[i].Load()})

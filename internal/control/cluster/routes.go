@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 )
@@ -42,6 +43,9 @@ func (c *Cluster) Mount(operator *http.ServeMux) {
 		return nil
 	}))
 	operator.Handle("POST /admin/v1/declare-absent", admin.Action(func(_ context.Context, absent Absence) error {
+		if copies := c.host.Status().Copies; len(copies) > 0 {
+			return wire.Refuse(wire.CodeImpossible, "%s that only the absent node has: start that node", copiedDisks(c.View(), copies))
+		}
 		c.host.DeclareAbsent(absent.Nodes...)
 		return nil
 	}))

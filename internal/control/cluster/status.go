@@ -22,7 +22,7 @@ type Status struct {
 	// working. It is negative when some shard has no quorum.
 	SpareFailures int `json:"spare_failures"`
 	// Settled means that every shard has a leader and all its copies, none is moving, and every node
-	// that is up can serve.
+	// that is up can serve and has checked its stored data.
 	Settled bool `json:"settled"`
 	// MovesDue means that replicas will move to repair shards or to fill a node that has none.
 	MovesDue bool `json:"moves_due"`
@@ -144,7 +144,7 @@ func summarize(view *placement.View, seen reports) *Status {
 			}
 		}
 		status.Nodes = append(status.Nodes, node)
-		status.Settled = status.Settled && len(r.Health.Faults) == 0 && (n.State != placement.Joining || !up) && (n.State != placement.Draining || node.Replicas == 0)
+		status.Settled = status.Settled && len(r.Health.Faults) == 0 && !r.Unchecked && (n.State != placement.Joining || !up) && (n.State != placement.Draining || node.Replicas == 0)
 	}
 	status.Settled = status.Settled && status.filesPending() == ""
 	return status
@@ -165,9 +165,9 @@ func summarizeShard(view *placement.View, id replica.ShardID, led replica.ShardS
 		return slices.ContainsFunc(seen[m.Node].Replicas.Shards, func(s replica.ShardStatus) bool { return s.Shard == id && s.Holds })
 	}
 	// A leader may not have noticed a failure yet, so each replica must also speak for itself. One whose certificate
-	// has expired works only until it has to connect again.
+	// has expired works only until it has to connect again, and one that is unchecked until it finds its damage.
 	shard.SpareFailures = spareFailures(members, func(m replica.Member) bool {
-		return holds(m) && clock.Now().Before(seen[m.Node].CertExpires)
+		return holds(m) && !seen[m.Node].Unchecked && clock.Now().Before(seen[m.Node].CertExpires)
 	})
 	shard.SpareFailures = max(shard.SpareFailures, min(spareFailures(members, holds), 0)) // till then there is a quorum
 	for _, m := range members {

@@ -138,33 +138,43 @@ type owner struct {
 	group GroupKey
 }
 
+// addressKinds are the kinds of row that hold addresses.
+var addressKinds = []byte{kindPageAddress, kindCatalog}
+
 // eachExtent visits every address in the database.
 func (s *Store) eachExtent(ctx context.Context, visit func(owner, extent)) error {
-	shardOf := func(k []byte) uint16 { return binary.BigEndian.Uint16(k[1:]) }
-	err := scan(s.db, []byte{kindPageAddress}, []byte{kindPageAddress + 1}, func(k, value []byte) error {
-		visit(owner{shard: shardOf(k), page: k}, parseExtent(value))
-		return ctx.Err()
-	})
-	if err != nil {
-		return err
-	}
-	return scan(s.db, []byte{kindCatalog}, []byte{kindCatalog + 1}, func(k, value []byte) error {
-		table, rest := splitTableKey(k)
-		if !isLocalState(rest) {
-			return nil
-		}
-		h, err := decodeLocalState(value)
+	for _, kind := range addressKinds {
+		err := scan(s.db, []byte{kind}, []byte{kind + 1}, func(k, value []byte) error {
+			return cmp.Or(extentsOfRow(k, value, visit), ctx.Err())
+		})
 		if err != nil {
 			return err
 		}
-		o := owner{shard: shardOf(k), group: GroupKey{parseTable(table), record.GroupID(parseSmall(rest))}}
-		for _, snapshot := range h.snapshots {
-			for _, c := range snapshot.chunks {
-				visit(o, c.extent)
-			}
+	}
+	return nil
+}
+
+func extentsOfRow(k, value []byte, visit func(owner, extent)) error {
+	shard := binary.BigEndian.Uint16(k[1:])
+	if k[0] == kindPageAddress {
+		visit(owner{shard: shard, page: k}, parseExtent(value))
+		return nil
+	}
+	table, rest := splitTableKey(k)
+	if !isLocalState(rest) {
+		return nil
+	}
+	h, err := decodeLocalState(value)
+	if err != nil {
+		return err
+	}
+	o := owner{shard: shard, group: GroupKey{parseTable(table), record.GroupID(parseSmall(rest))}}
+	for _, snapshot := range h.snapshots {
+		for _, c := range snapshot.chunks {
+			visit(o, c.extent)
 		}
-		return ctx.Err()
-	})
+	}
+	return nil
 }
 
 func parseExtent(value []byte) extent {

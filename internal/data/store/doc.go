@@ -47,4 +47,6 @@
 // # Failure
 //
 // A disk that fails, or that holds bad bytes, stops the node through [Options.Fatal] (failstop.go). The other replicas hold the data.
+// A start makes sure that every address lies within a segment, and [Store.Run] reads all the files through, over and over (scrub.go).
+// A checksum holds only in the place where it was written (salt.go).
 package store

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"strings"
 	"syscall"
 
@@ -9,6 +11,7 @@ import (
 )
 
 // failStop is the database's file system. It reports a failed write or sync before Pebble sees it, which might panic and lose the cause.
+// It also reports a failed read of a table, which Pebble would pass on to one caller after another.
 // Use it by pointer, since Pebble compares file systems.
 type failStop struct {
 	vfs.FS
@@ -19,6 +22,20 @@ type failStop struct {
 
 // flushCategory is how Pebble labels the files that it flushes to.
 const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
+const tableSuffix = ".sst"
+
+func (fs *failStop) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, options...)
+	if !strings.HasSuffix(name, tableSuffix) {
+		return f, err
+	}
+	table := failStopFile{f, func(err error) { fs.fatal(fmt.Errorf("read %s: %w", name, err)) }}
+	if table.check(err) != nil {
+		return nil, err
+	}
+	return table, nil
+}
 
 func (fs *failStop) Unwrap() vfs.FS { return fs.FS }
 
@@ -66,8 +83,18 @@ func (f failStopFile) Write(p []byte) (int, error) {
 	return n, f.check(err)
 }
 
+func (f failStopFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if err == io.EOF {
+		return n, err
+	}
+	return n, f.check(err)
+}
+
 func (f failStopFile) Sync() error     { return f.check(f.File.Sync()) }
 func (f failStopFile) SyncData() error { return f.check(f.File.SyncData()) }
+
+const rebuildAdvice = "empty the data folder, and the node will be rebuilt from its peers"
 
 // advice says what to do about a failure. Only damage is a reason to give up the data.
 func advice(err error) string {

@@ -29,13 +29,14 @@ const (
 	fillingBytes = 32 << 20
 )
 
-// Run compacts, trims and drops old snapshots in the background, one group at a time, until ctx ends.
+// Run compacts, trims and drops old snapshots in the background, one group at a time, until ctx ends. It also collects and scrubs.
 func (s *Store) Run(ctx context.Context) {
 	ticker := time.NewTicker(maintenancePeriod)
 	defer ticker.Stop()
-	var collecting sync.WaitGroup
-	defer collecting.Wait()
-	collecting.Go(func() { s.collectInBackground(ctx) })
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { s.collectInBackground(ctx) })
+	beside.Go(func() { s.scrubInBackground(ctx, minScrubRest) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -37,7 +37,7 @@ func checkManifest(files vfs.FS, dir string) error {
 			_, err = io.Copy(io.Discard, next)
 		}
 		if err != nil {
-			return fmt.Errorf("%s is damaged (%w); empty the data folder, and the node will be rebuilt from its peers", found.ManifestFilename, err)
+			return fmt.Errorf("%s is damaged (%w); %s", found.ManifestFilename, err, rebuildAdvice)
 		}
 	}
 	return nil

@@ -27,6 +27,8 @@ type extent struct{ segment, offset, size uint32 }
 
 func (e extent) stored() int64 { return int64(e.size) + checksumSize }
 
+func (e extent) end() int64 { return int64(e.offset) + e.stored() }
+
 func (e extent) append(dst []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.segment)), uint64(e.offset)), uint64(e.size))
 }
@@ -48,6 +50,7 @@ type segments struct {
 	dir      string
 	fatal    func(error)
 	mostOpen int
+	salt     salt
 
 	appending [streams]struct {
 		sync.Mutex
@@ -186,8 +189,6 @@ func (s *segments) check(err error) error {
 
 // write appends data, and may overwrite the bytes after it. The caller releases held once the address is in the database.
 func (s *segments) write(to stream, data []byte, held *pins) (extent, error) {
-	size := len(data)
-	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 	a := &s.appending[to]
 	a.Lock()
 	defer a.Unlock()
@@ -203,7 +204,8 @@ func (s *segments) write(to stream, data []byte, held *pins) (extent, error) {
 	}
 	f := a.active
 	held.add(f)
-	at := extent{f.number, uint32(f.size.Load()), uint32(size)}
+	at := extent{f.number, uint32(f.size.Load()), uint32(len(data))}
+	data = binary.LittleEndian.AppendUint32(data, s.salt.checksum(data, at))
 	if _, err := f.file.WriteAt(data, int64(at.offset)); err != nil {
 		return extent{}, s.check(err)
 	}
@@ -287,7 +289,7 @@ func (s *segments) read(buffer []byte, number, offset uint32) error {
 // verify checks an extent's bytes, with which stored begins, and returns them.
 func (s *segments) verify(stored []byte, at extent) ([]byte, error) {
 	data := stored[:at.size]
-	if crc32.Checksum(data, castagnoli) != binary.LittleEndian.Uint32(stored[at.size:]) {
+	if s.salt.checksum(data, at) != binary.LittleEndian.Uint32(stored[at.size:]) {
 		return nil, s.check(fmt.Errorf("%s is corrupt: a checksum fails at %d", s.path(at.segment), at.offset))
 	}
 	return data, nil

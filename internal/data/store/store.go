@@ -86,6 +86,7 @@ type Store struct {
 	freedBytes     atomic.Int64 // deleted since space was last reclaimed
 	uncountedWaste atomic.Bool  // a shard has been replaced, or a collection has left dead segments
 	collected      atomic.Bool  // since the start
+	scrubbed       atomic.Bool  // likewise
 	transfers      atomic.Int32 // Raft snapshots that are open
 	erased         atomic.Int64 // Unix ms
 	limits         atomic.Pointer[Limits]
@@ -146,7 +147,10 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
-	err = errors.Join(fs.RemoveAll(s.incomingDir()), fs.MkdirAll(s.incomingDir(), 0o700), s.loadErased())
+	err = errors.Join(fs.RemoveAll(s.incomingDir()), fs.MkdirAll(s.incomingDir(), 0o700), s.checkSegments())
+	if err == nil {
+		err = errors.Join(s.loadSalt(), s.loadErased())
+	}
 	if err == nil {
 		err = s.migrate()
 	}

@@ -67,8 +67,15 @@ func (d *disk) mount(user *server) (_ vfs.FS, err error) {
 	d.fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: diskBytes, TotalBytes: diskBytes})
 	raftDir := filepath.Join(d.dir, "raft")
 	return errorfs.Wrap(d.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData && filepath.Dir(op.Path) == raftDir {
-			time.Sleep(time.Duration(d.syncTime.Load()))
+		if op.Kind != errorfs.OpFileSyncData || filepath.Dir(op.Path) != raftDir {
+			return nil
+		}
+		time.Sleep(time.Duration(d.syncTime.Load()))
+		// A mark that was put back would prove nothing, so a killed node must not get as far as writing it.
+		user.mu.Lock()
+		defer user.mu.Unlock()
+		if user.ended {
+			return errKilled
 		}
 		return nil
 	})), err

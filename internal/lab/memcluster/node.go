@@ -27,7 +27,7 @@ func (m *Machines) Launch(l localcluster.Launch) (localcluster.Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the node's memory: %w", err)
 	}
-	s := &server{m.newProcess(hostOf(int(l.Member.ID)), l.DataDir, l.MarkDir), m.disk(l.DataDir)}
+	s := &server{m.newProcess(hostOf(int(l.Member.ID)), l.DataDir), m.disk(l.DataDir)}
 	config := node.Config{Identity: l.Identity, Dir: l.DataDir, MarkDir: l.MarkDir, Memory: int64(memory), Network: s.host}
 	for _, variable := range l.Env {
 		if settings, ok := strings.CutPrefix(variable, hooks.SettingsVariable+"="); ok {

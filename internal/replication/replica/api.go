@@ -106,6 +106,8 @@ type Config struct {
 	// MarkDir is a directory that outlives the process, and is never restored with Dir.
 	// A mark there proves after a process crash that the disk is current. The default is under /dev/shm.
 	MarkDir string
+	// Copied says that Dir is known to have been put back from a copy. Two such disks cannot witness for each other, whoever is declared absent.
+	Copied bool
 	// RetainBytes is how much log is kept for replicas that are behind, or a quarter of it while none is away. The default is 512 MiB.
 	RetainBytes int64
 	// EntryLifetime is how long after it was written an applied entry may still be in one of the log's files, and is at least
@@ -135,6 +137,8 @@ type Status struct {
 	WaitingFor []NodeID
 	// AbsenceHelps says that Host.DeclareAbsent, for those nodes, would end the wait of some replica.
 	AbsenceHelps bool
+	// Copies names the nodes, if there are two or more, whose unverified disks are known to be copies. No declaration helps then.
+	Copies []NodeID
 	// Slow says why this node leads no shard that another could, or is empty.
 	Slow string
 	// LogBytes is the size of the Raft log on disk.
@@ -149,8 +153,12 @@ type Status struct {
 	Snapshots uint64
 }
 
-// StateForked is the state of a replica that holds committed entries which its leader lacks, and so takes no part in its shard.
-const StateForked = "forked"
+const (
+	// StateWaiting is the state of a replica that is not known to be current.
+	StateWaiting = "waiting"
+	// StateForked is that of one that holds committed entries which its leader lacks, and so takes no part in its shard.
+	StateForked = "forked"
+)
 
 // ShardStatus describes one replica.
 type ShardStatus struct {
@@ -160,7 +168,7 @@ type ShardStatus struct {
 	Term, Last, Commit, Applied uint64
 	// Holds is Host.Holds.
 	Holds bool
-	// State is "leader", "follower", "candidate", "joining", "restoring", "waiting" or StateForked.
+	// State is "leader", "follower", "candidate", "joining", "restoring", StateWaiting or StateForked.
 	State   string
 	Members []Member
 }

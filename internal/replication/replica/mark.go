@@ -8,22 +8,32 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
 const (
-	// A mark of version 1 does not name the kernel's boot, and so had to be kept in memory.
-	markVersion    = 2
+	// A mark of version 1 does not name the kernel's boot, and so had to be kept in memory. Version 2 is not tied to its file.
+	markVersion    = 3
 	kernelBootFile = "/proc/sys/kernel/random/boot_id"
+	// A mark's file was changed at most markDelay after the time in it, or markRounding before, if its file system keeps whole seconds.
+	markDelay    = 100 * time.Millisecond
+	markRounding = 2 * time.Second
 )
 
 // markFile is a copy of the log's position that a process crash keeps, a reboot voids and a restore of the data does not
 // touch. If it agrees with the disk at a start, the disk is the one that was last written.
+//
+// A copy of the mark would agree with a copy of the disk. So it names what no copy keeps: its file's inode, and the time at
+// which the kernel saw that change.
 type markFile struct {
 	*os.File
 	// kernelBoot goes into the checksum. The mark is never synced, so after a reboot it may be as old as an old disk.
 	kernelBoot []byte
+	inode      uint64 // likewise
 	buf        []byte
 }
 
@@ -53,44 +63,84 @@ func openMark(markDir, logDir string, node NodeID) (*markFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkPrivate(file); err != nil {
+	inode, err := checkPrivate(file)
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &markFile{File: file, kernelBoot: kernelBoot}, nil
+	return &markFile{File: file, kernelBoot: kernelBoot, inode: inode}, nil
 }
 
-func checkPrivate(file *os.File) error {
+func checkPrivate(file *os.File) (inode uint64, _ error) {
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	stat := info.Sys().(*syscall.Stat_t)
 	if !info.Mode().IsRegular() || stat.Nlink != 1 || int(stat.Uid) != os.Geteuid() {
-		return fmt.Errorf("%s is not a plain file of this user's alone", file.Name())
+		return 0, fmt.Errorf("%s is not a plain file of this user's alone", file.Name())
 	}
-	return nil
+	return stat.Ino, nil
+}
+
+// provesDisk reports whether a disk whose log ends with the given batch is current.
+func (m *markFile) provesDisk(id identity, last uint64) bool {
+	if n := len(id.history); n > 0 && id.history[n-1].batch+1 == last && m.proves(id.history[n-1]) {
+		return true // the process died between a boot's first batch and its mark
+	}
+	return m.proves(logPosition{id.boot, last})
 }
 
 // proves reports whether a log that ends at p is current. The log may be one batch ahead, since it is synced
 // before the mark is written.
 func (m *markFile) proves(p logPosition) bool {
+	var stat unix.Stat_t
+	if unix.Fstat(int(m.Fd()), &stat) != nil {
+		return false
+	}
 	buf := make([]byte, 64)
 	n, _ := m.ReadAt(buf, 0) // what is short or unreadable fails the checksum
 	d := newDecoder(buf[:n])
 	version, marked := d.atMost(markVersion), d.position()
-	summed := buf[: n-len(d.Rest()) : n-len(d.Rest())]
+	// An earlier version gives away only a copy that has kept its time of modification.
+	original := stat.Ctim == stat.Mtim
 	if version == markVersion {
-		summed = append(summed, m.kernelBoot...)
+		delay := time.Duration(stat.Ctim.Nano() - int64(d.Uvarint()))
+		original = -markRounding <= delay && delay <= markDelay
 	}
-	return d.Uvarint() == uint64(wal.Checksum(summed)) && d.Err() == nil && version != 0 &&
+	sum := m.checksum(version, buf[:n-len(d.Rest()):n-len(d.Rest())])
+	return d.Uvarint() == sum && d.Err() == nil && version != 0 && original &&
 		marked.boot == p.boot && (p.batch == marked.batch || p.batch == marked.batch+1)
 }
 
+// checksum may overwrite the bytes after content.
+func (m *markFile) checksum(version uint64, content []byte) uint64 {
+	if version >= 2 {
+		content = append(content, m.kernelBoot...)
+	}
+	if version >= 3 {
+		content = appendUints(content, m.inode)
+	}
+	return uint64(wal.Checksum(content))
+}
+
+// write tries again if it was held up for so long that the mark would pass for a copy.
 func (m *markFile) write(p logPosition) error {
-	m.buf = p.append(appendUints(m.buf[:0], markVersion))
-	m.buf = appendUints(m.buf, uint64(wal.Checksum(append(m.buf, m.kernelBoot...))))
-	_, err := m.WriteAt(m.buf, 0)
-	return err
+	for range 5 {
+		began := kernelTime()
+		m.buf = appendUints(p.append(appendUints(m.buf[:0], markVersion)), uint64(began))
+		m.buf = appendUints(m.buf, m.checksum(markVersion, m.buf))
+		if _, err := m.WriteAt(m.buf, 0); err != nil || kernelTime()-began <= markDelay {
+			return err
+		}
+	}
+	return nil
+}
+
+// kernelTime reads the clock that stamps files, which is not the process's own in virtual time.
+func kernelTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME, &now) // every system has that clock
+	return time.Duration(now.Nano())
 }
 
 // discard makes sure that the mark proves nothing. Left behind, it would match a copy of the disk from its last write.

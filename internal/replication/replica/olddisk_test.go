@@ -88,6 +88,34 @@ func TestTwoOldDisksOfFiveDoNotWitnessForEachOther(t *testing.T) {
 	})
 }
 
+func TestADeclarationDoesNotLetTwoCopiesWitnessForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5, 5, 1, nil)
+		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
+		c.expect(0, c.ids...)
+		c.kill(4, 5)
+		c.network.Cut(2, 3)
+		old2, old3 := c.copyDisk(2), c.copyDisk(3)
+		c.put(0, "acknowledged", 0)
+		c.cutPower(rand.New(rand.NewPCG(1, 1)), c.ids...)
+		c.network.Heal()
+		c.setDisk(2, old2)
+		c.setDisk(3, old3)
+
+		c.tune = func(cfg *Config) { cfg.Copied = cfg.Transport.Self() == 2 || cfg.Transport.Self() == 3 }
+		c.start(2, 3, 4, 5)
+		for _, n := range c.nodes() {
+			n.DeclareAbsent(1)
+		}
+		c.mustNotServeWithout("acknowledged")
+		if s := c.node(4).Status(); !slices.Equal(s.Copies, []NodeID{2, 3}) || s.AbsenceHelps {
+			t.Errorf("node 4 takes %v for copies; declaring a node absent helps: %v", s.Copies, s.AbsenceHelps)
+		}
+		c.start(1)
+		c.expect(1, c.ids...)
+	})
+}
+
 // Unlike TrustDisk, the declaration keeps the recovery target.
 func TestDeclaringAMemberAbsentIsSafeWithOneOldDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -146,7 +146,12 @@ func (h *Host) recover(found *recovered) error {
 	if err != nil {
 		h.warnNoMark(err)
 	}
-	proven := h.mark != nil && h.mark.proves(logPosition{found.identity.boot, h.wal.Last()})
+	proven := h.mark != nil && h.mark.provesDisk(found.identity, h.wal.Last())
+	if proven { // so that the log is never two batches ahead, however often a start fails
+		if err := h.updateMark(logPosition{found.identity.boot, h.wal.Last()}); err != nil {
+			return err
+		}
+	}
 
 	var raftGroups []*raftGroup
 	for _, shard := range slices.Sorted(maps.Keys(found.states)) {

@@ -396,8 +396,8 @@ func TestALearnersLogSetsNoRecoveryTarget(t *testing.T) {
 			g.verification.fence = g.term
 			m := members{voters: g.members.voters, learners: []replicaID{learner}}
 			g.countWitnesses(m, map[NodeID]report{
-				2: {foundingID(2), g.term, g.last(), m, true},
-				3: {learner, g.term, entryID{g.term, g.last().index + 1}, m, true},
+				2: {foundingID(2), g.term, g.last(), m, true, false},
+				3: {learner, g.term, entryID{g.term, g.last().index + 1}, m, true, false},
 			})
 			if g.unverified {
 				t.Error("the replica waits for an entry that only a learner has")

@@ -96,7 +96,7 @@ func (h *Host) Status() Status {
 	s := Status{Node: h.self}
 	_ = h.locked(func() { // a stopped host has none
 		s.WaitingFor, s.AbsenceHelps, s.LogBytes = h.waitingFor(), h.absenceHelps(), h.wal.Size()
-		s.Slow = h.health.slow
+		s.Copies, s.Slow = h.copies(), h.health.slow
 		s.Elections, s.Handovers, s.Syncs, s.Snapshots = h.elections, h.handovers, h.writer.syncs, h.snapshots
 		for _, g := range h.ordered {
 			s.Shards = append(s.Shards, g.status())
@@ -126,7 +126,7 @@ func (g *raftGroup) stateName() string {
 	case g.forked:
 		return StateForked
 	case g.unverified:
-		return "waiting"
+		return StateWaiting
 	case g.download != nil:
 		return "restoring"
 	case !g.members.isVoter(g.id):

@@ -34,7 +34,9 @@ type verification struct {
 	waitingFor []NodeID
 	// absenceHelps is set if there would be enough witnesses, were unverified ones to count.
 	absenceHelps bool
-	askedAt      time.Time
+	// copies are the nodes whose unverified disks are known to be copies.
+	copies  []NodeID
+	askedAt time.Time
 }
 
 // awaitsWitnesses reports whether the replica must stay out of Raft altogether.
@@ -68,7 +70,7 @@ func (h *Host) TrustDisk() {
 }
 
 // DeclareAbsent lets unverified replicas witness for each other while only the given nodes are silent. That is safe if at
-// most one of a shard's disks is old. It holds until this host stops.
+// most one of a shard's disks is old, so it has no effect where two are known to be copies. It holds until this host stops.
 func (h *Host) DeclareAbsent(nodes ...NodeID) {
 	_ = h.locked(func() { // a stopped host waits for nobody
 		h.logger.Warn("no longer waiting for nodes that the operator has declared absent", "nodes", nodes)
@@ -84,6 +86,7 @@ type report struct {
 	members members
 	// verified says that the disk is known to be current.
 	verified bool
+	copied   bool // Config.Copied
 }
 
 // question asks for a report, after the replica has moved to at least the term in fence.
@@ -184,6 +187,10 @@ func decodeReports(reply []byte, count int) []report {
 	for i := 0; i < count && d.More(); i++ {
 		reports[i].verified = d.bool()
 	}
+	copied := d.More() && d.bool() // release 0.3.0 does not say
+	for i := range reports {
+		reports[i].copied = copied
+	}
 	if d.Err() != nil {
 		return nil
 	}
@@ -201,14 +208,14 @@ func (h *Host) serveInquiry(ctx context.Context, _ NodeID, req []byte) ([]byte, 
 			shard, fence := d.shard(), d.Uvarint()
 			if g := h.raftGroups[shard]; g != nil && !g.forked {
 				g.fenceAt(fence)
-				r, batch = report{g.id, g.term, g.last(), g.members, !g.unverified}, max(batch, g.batch)
+				r, batch = report{replica: g.id, term: g.term, last: g.last(), members: g.members, verified: !g.unverified}, max(batch, g.batch)
 			} else if t := h.tombstones[shard]; t != nil {
 				r.replica, r.members = tombstoneID(h.self), t.members
 			}
 			verified = append(verified, bit(r.verified))
 			reply = r.members.append(appendUints(reply, uint64(r.replica), r.term, r.last.term, r.last.index))
 		}
-		reply, synced = appendUints(reply, verified...), h.writer.synced(batch)
+		reply, synced = appendUints(reply, append(verified, bit(h.cfg.Copied))...), h.writer.synced(batch)
 		return d.Err()
 	})
 	if err == nil {
@@ -261,7 +268,10 @@ func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 	var target entryID
 	var voters []report
 	term := g.term
-	d.waitingFor = nil
+	d.waitingFor, d.copies = nil, nil
+	if g.h.cfg.Copied {
+		d.copies = append(d.copies, g.h.self)
+	}
 	for _, id := range m.all() {
 		r, answered := reports[id.node()]
 		switch {
@@ -270,6 +280,9 @@ func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 			d.waitingFor = append(d.waitingFor, id.node())
 		case r.replica == id:
 			term = max(term, r.term)
+			if r.copied && !r.verified {
+				d.copies = append(d.copies, id.node())
+			}
 			// A learner can never lead, so an entry that it alone has must not set the target. No commit counts on
 			// it before it knows itself a voter, since nothing is proposed while its promotion is pending.
 			if m.isVoter(id) {
@@ -277,8 +290,8 @@ func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 			}
 		}
 	}
-	// With nobody missing this holds too.
-	excused := !slices.ContainsFunc(d.waitingFor, func(node NodeID) bool { return !slices.Contains(g.h.absent, node) })
+	needed, everyone, mayExcuse := m.quorum(), len(d.waitingFor) == 0, len(d.copies) < 2
+	excused := everyone || mayExcuse && !slices.ContainsFunc(d.waitingFor, func(node NodeID) bool { return !slices.Contains(g.h.absent, node) })
 	var witnesses, fenced int
 	for _, r := range voters {
 		if r.verified || excused {
@@ -286,8 +299,7 @@ func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 			fenced += int(bit(d.fence != 0 && r.term >= d.fence))
 		}
 	}
-	needed, everyone := m.quorum(), len(d.waitingFor) == 0
-	d.absenceHelps = witnesses < needed && len(voters) >= needed
+	d.absenceHelps = mayExcuse && witnesses < needed && len(voters) >= needed
 	if !everyone && witnesses < needed {
 		d.fencing = false
 		return
@@ -333,6 +345,16 @@ func (h *Host) waitingFor() (nodes []NodeID) {
 
 func (h *Host) absenceHelps() bool {
 	return slices.ContainsFunc(h.ordered, func(g *raftGroup) bool { return g.awaitsWitnesses() && g.verification.absenceHelps })
+}
+
+// copies returns the copied disks that keep some replica here waiting, whoever is declared absent.
+func (h *Host) copies() []NodeID {
+	for _, g := range h.ordered {
+		if g.awaitsWitnesses() && len(g.verification.copies) >= 2 {
+			return slices.Sorted(slices.Values(g.verification.copies))
+		}
+	}
+	return nil
 }
 
 func (h *Host) reportWaiting() {

@@ -232,6 +232,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	n.Cluster.Scrubbed = services.store.Scrubbed
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
 	transport := peer.Config{
 		Self: n.Cluster.Self().ID, TLS: n.keyring.PeerTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers, Logger: n.Logger,
@@ -249,9 +250,13 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	}
 	n.Transport = peer.New(transport)
 	n.OnClose(n.Transport.Close)
+	origin, err := n.readOrigin()
+	if err != nil {
+		return err
+	}
 	n.Host, err = replica.Open(replica.Config{
 		Dir: n.raftDir(), FS: n.FS, MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
-		Transport: n.Transport, Logger: n.Logger,
+		Transport: n.Transport, Logger: n.Logger, Copied: origin.Copied,
 		Machine: n.Cluster.Machines(services.machine),
 	})
 	if err != nil {
@@ -259,6 +264,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	}
 	n.OnClose(n.Host.Close)
 	n.Go(n.watchHost)
+	n.Go(untilStopped(func(ctx context.Context) { n.renewOrigin(ctx, origin) }))
 
 	n.Cluster.Attach(n.Transport, n.Host)
 	n.Cluster.ShareAudit(n.audit)

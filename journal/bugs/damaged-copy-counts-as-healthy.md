@@ -1,0 +1,15 @@
+# Damaged copies counted as healthy
+
+**Found by** a model testing the store.
+
+**How it showed.** One bit flipped on each of two nodes, in turn, and `status --wait` returned after each. When the third disk was replaced, both sources stopped on their damage, and nobody could serve the table.
+
+**Cause.** Stored bytes were checked only when something read them, and nothing read cold data.
+
+**Fix.** The store reads every table file and every live extent after a start, at up to 200 MiB/s, and again after a rest that makes it average 1 MiB/s: between 10 s and a day. Damage stops the node. Until the first pass ends, the copy serves but counts as no spare, and `status --wait` waits.
+
+**Not covered.** Damage under a running node is found by the next pass, so `status --wait` can return before it. A damaged node stops whole, and does not fetch only the damaged shard.
+
+**Cost.** A pass over 927 MB in 800,000 extents took 7 s, from the page cache, on a busy machine. A rolling restart waits that long at each node. A cluster of one copy now stops on damage that it would not have read.
+
+**Test.** `TestAScrubFindsDamageThatNobodyReads`, `TestARunningStoreIsScrubbedAtItsStartAndAgain` and `TestACopyCountsOnlyOnceItsDataIsChecked`. They call the new code, so they do not compile without it.
