@@ -96,6 +96,32 @@ func TestASyncThatReconnectsHidesNoRecordThatChangedGroups(t *testing.T) {
 	tab.sameAsFresh(site, orders)
 }
 
+// A cut leaves a record's old row in the last group. The record then leaves the first group too, for one that comes later in the reply.
+func TestARecordThatChangesGroupsTwiceNeverShowsItsOlderCopy(t *testing.T) {
+	t.Parallel()
+	site, stop := threeGroups(t), new(stopper)
+	proxy, config := site.NewProxy(), site.Config("ana")
+	config.Dial, config.TLS, config.Observer.Failure = proxy.Dial, proxy.TLS(), stop.failure
+	var tab *tablet
+	var shown []string
+	config.Observer.Commit = func(*device.Commit) { shown = append(shown, tab.field(orders, "c", "n")) }
+	tab = newTablet(t, config, orders)
+	tab.sync(site.Ctx)
+	site.Write(orders.Region, edit(pb.Edit_PATCH, orders.Type, "c", "a", "n", "2"), devicetest.Noise(orders.Type, "large", "b", 100_000))
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		reply := forward()
+		devicetest.Cut(w, reply[:len(reply)/2])
+	})
+	shown = nil
+	stop.attempt(site.Ctx, tab)
+	site.Write(orders.Region, edit(pb.Edit_PATCH, orders.Type, "c", "b", "n", "3"))
+	proxy.Pass()
+	tab.sync(site.Ctx)
+	if !slices.Equal(slices.Compact(slices.Clone(shown)), []string{"2", "3"}) {
+		t.Errorf("after each commit the record showed %q", shown)
+	}
+}
+
 func TestAnEditThatACloneSendsDuringLiveShowsOnce(t *testing.T) {
 	t.Parallel()
 	site := siteWithTally(t, 1)
