@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/grouplog/grouplog/proto/pb"
+)
 
 // These checks follow a record from place to place, which those of single keys and groups cannot.
 
@@ -58,4 +62,18 @@ func (view tabletView) keysByID() map[string]string {
 		keys[idOf(key)] = key
 	}
 	return keys
+}
+
+// mayHaveDropped reports whether a key is in no group that the library claims, but was in one that reached into the need.
+func (view tabletView) mayHaveDropped(key string, spans map[groupID]span) (may bool) {
+	for id, keys := range spans {
+		if id.table != view.table || !keys.holds(key) {
+			continue
+		}
+		if slices.ContainsFunc(view.cursors, func(c *pb.Cursor) bool { return id == groupID{view.table, c.Group} }) {
+			return false
+		}
+		may = may || keys.holds(view.low) || view.holds(keys.low)
+	}
+	return may
 }

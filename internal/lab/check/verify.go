@@ -92,6 +92,9 @@ func (h *history) verifyView(t *tableModel, view tabletView) {
 func (h *history) verifyLocalCopy(t *tableModel, view tabletView, spans map[groupID]span, digests map[versionID]uint64) {
 	// claims reports whether a key may have been in this state in one of the versions that the library claimed, or have departed from it.
 	claims := func(key string, st state) bool {
+		if st.position <= view.until && view.mayHaveDropped(key, spans) {
+			return true
+		}
 		return slices.ContainsFunc(view.cursors, func(cursor *pb.Cursor) bool {
 			id := versionID{groupID{view.table, cursor.Group}, cursor.Version}
 			digest, seen := digests[id]
