@@ -20,7 +20,13 @@ Nor can the server read the moves out of the log, which may have been trimmed.
 
 **Cost.** One to three bytes for each changed group in a Raft entry. A resumed sync fetches the changes of the settled groups that records have entered or left.
 It therefore chases those groups' heads: if writes and trims outdate them faster than the link carries them, the call does not end, where it used to end with a record missing.
-MEASURED
+
+One run each with `--scale 0.01 --harsh-links`, on a machine busy with other work. The window is then 15 s, so few syncs resume, and these runs say little about that path. No tablet failed.
+
+| Scenario | Served, before and after | Wait p50 | Wait p99 |
+|---|--:|--:|--:|
+| `shift-change` | 45.3 MB, 45.2 MB | 0.14 s, 0.15 s | 0.99 s, 0.93 s |
+| `storm-region` | 67.7 MB, 67.6 MB | 0.16 s, 0.17 s | 1.13 s, 1.16 s |
 
 **Tests.** `TestRecordsThatKeepChangingGroupsNeverVanishOrGoBack`, `TestAResumedSyncGetsARecordThatChangedGroups`, `TestASettledGroupStaysWhileNoRecordChangesGroups` and `TestATableIsLevelledAfterAnOlderNodeLeftGroupsBehind`.
 The checker now follows each record from place to place (`internal/lab/check/places.go`).

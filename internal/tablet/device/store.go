@@ -14,9 +14,6 @@ var (
 	ErrDiskFull = errors.New("the device's disk is full")
 )
 
-// ErrRemoves is a Store's answer to a Commit that is Early.
-var ErrRemoves = errors.New("the commit would remove a record")
-
 // Store keeps what the engine decides. Each call is atomic, and keeps nothing that it is given but content.
 // The engine holds its own State in memory, so a store serves one engine at a time.
 type Store interface {
@@ -35,6 +32,7 @@ type Store interface {
 	// KeepStaged writes out staged bytes that wait in memory, since no more will follow soon. The next Stage meets any failure.
 	KeepStaged()
 	// Commit changes a table's records and groups together. It fails with ErrMismatch, changing nothing, if a digest is wrong.
+	// A record that it removes stays in view until the table's groups are Whole.
 	Commit(*Commit) error
 
 	// SignIn names the user whose token the engine presents. Edits and uploads that have no author become that user's.
@@ -64,8 +62,6 @@ type Commit struct {
 	Unstage []record.GroupID // groups whose staging is over
 	Purge   bool             // the table is gone altogether
 	Denied  bool             // with Purge: the user has lost access to it, so their saved edits go too
-	// Early says that more of the table is to come. If Apply leaves no copy of some record, the commit may fail with ErrRemoves.
-	Early bool
 	// Live says that the parts may be newer than any edit that is queued, so another copy of the store may have sent it.
 	Live bool
 }
