@@ -23,7 +23,7 @@ func (l *blockLog) each(visit func([]byte) error) error {
 		return visit(l.recoded[l.skipped:])
 	}
 	skip := l.skipped
-	return l.stored.Blocks(func(piece []byte) error {
+	return l.stored.Send(func(piece []byte) error {
 		n := min(skip, uint64(len(piece)))
 		skip -= n
 		return visit(piece[n:])

@@ -18,6 +18,13 @@ func (p *Plan) ownBytes() uint64 {
 // withLog returns nil if the log is gone, is more than limit bytes as stored, or cannot be read by the device.
 // A log that holds the device's own large values is coded again without them, for it alone, and then counts as it is sent.
 func (p *Plan) withLog(part *part, from record.Version, limit uint64) (*part, error) {
+	if m := p.memory(); m != nil && p.shard.ReadsMuch(p.table, part.group, from, part.version) {
+		done, err := m.Reads.Take(p.ctx, 1)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
 	if own := p.ownBytes(); own > 0 && from < part.version {
 		log, err := p.shard.Log(p.table, part.group, from, part.version, limit+min(own, math.MaxUint64-limit))
 		if err == nil && log.Size() >= leastOwnLog {

@@ -21,10 +21,44 @@ const (
 var errAppends = errors.New("the log has appends, which protocol 1 lacks")
 
 // asZstd codes a log again, for a device that reads no models. The same goes for a log that is older than its table's models.
-func (p *Plan) asZstd(log store.Log) (blockLog, error) {
-	if log.Size() > mostRecodedBytes {
+func (p *Plan) asZstd(log store.Log) (recoded blockLog, err error) {
+	memory, taken := p.memory(), int64(log.Size())
+	if taken > mostRecodedBytes || memory.Full() {
 		return blockLog{}, store.ErrLogTooLong
 	}
+	if taken > 1<<20 {
+		taken *= 4 // it may be one version, which is decoded, packed and compressed
+	}
+	if err := memory.take(taken); err != nil {
+		return blockLog{}, err
+	}
+	grow := func(bytes int) error {
+		more := int64(bytes) - taken
+		switch {
+		case more <= 0:
+			return nil
+		case bytes > 2*mostRecodedBytes:
+			return store.ErrLogTooLong
+		}
+		if err := memory.take(more); err != nil {
+			return err
+		}
+		taken += more
+		return nil
+	}
+	err = p.shard.Heavy(func() (err error) {
+		recoded, err = p.recode(log, grow)
+		return err
+	})
+	if err != nil {
+		recoded = blockLog{}
+	}
+	memory.give(taken - int64(cap(recoded.recoded)))
+	return recoded, err
+}
+
+// recode is asZstd's work. grow is told how much memory the result has come to, and may end it.
+func (p *Plan) recode(log store.Log, grow func(bytes int) error) (blockLog, error) {
 	var blocks, versions []byte
 	var packer wire.Packer
 	count := 0
@@ -35,6 +69,9 @@ func (p *Plan) asZstd(log store.Log) (blockLog, error) {
 		versions, count = versions[:0], 0
 	}
 	err := log.Versions(func(updates []record.Update) error {
+		if err := grow(cap(blocks)); err != nil {
+			return err
+		}
 		for _, u := range updates {
 			if !p.options.Encoding.GetAppends() && u.Op == record.Patch && u.Body.HasAppends() {
 				return errAppends
@@ -57,6 +94,9 @@ func (p *Plan) asZstd(log store.Log) (blockLog, error) {
 		return nil
 	})
 	endBlock()
+	if err == nil {
+		err = grow(cap(blocks))
+	}
 	p.shard.Metrics().PreparedBytes.Add(float64(len(blocks)))
 	return blockLog{recoded: blocks, size: uint64(len(blocks))}, err
 }

@@ -17,6 +17,7 @@ type largeBlock struct {
 	page        uint64
 	size, model uint32
 	coded       bool
+	place       *blockPlace
 }
 
 // blockRef is blocks in memory, or else one large block.

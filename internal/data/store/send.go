@@ -61,27 +61,42 @@ func (o *Outgoing) Send(offset uint64, send func([]byte) error) error {
 		offset -= skipped
 		return send(bytes[skipped:])
 	}
-	switch {
-	case o.zstd == nil:
+	if o.zstd == nil {
 		first := 0
 		for ; first < len(o.snapshot.chunks) && offset >= uint64(o.snapshot.chunks[first].size); first++ {
 			offset -= uint64(o.snapshot.chunks[first].size)
 		}
-		return o.eachChunk(first, from)
-	case o.zstd.bytes != nil:
-		return from(o.zstd.bytes)
+		return o.eachChunk(first, true, from)
 	}
-	return o.eachZstdChunk(from)
+	if z, ok := o.shard.store.zstd.GetIfPresent(o.zstdKey()); ok && z.bytes != nil && z.sum == o.Sum {
+		return from(z.bytes)
+	}
+	return o.eachZstdChunk(from, nil)
 }
 
-// eachChunk visits the stored chunks from one on. It reads at once those that lie together.
-func (o *Outgoing) eachChunk(n int, visit func([]byte) error) error {
+// Memory returns the most that Send holds at once.
+func (o *Outgoing) Memory() int64 {
+	if o.zstd != nil {
+		return o.zstd.working
+	}
+	return int64(min(o.snapshot.Size, pieceBytes))
+}
+
+// eachChunk visits the stored chunks from one on. It reads at once those that lie together. With inPieces, a large one takes several visits.
+func (o *Outgoing) eachChunk(n int, inPieces bool, visit func([]byte) error) error {
 	buffer := chunkBuffers.Get().(*[]byte)
 	defer chunkBuffers.Put(buffer)
 	segments := o.shard.store.segments
 	for n < len(o.snapshot.chunks) {
 		chunks := o.snapshot.chunks[n:]
 		first, count, size := chunks[0].extent, 1, chunks[0].stored()
+		if inPieces && size > pieceBytes {
+			if err := o.sendLargeChunk(*buffer, n, visit); err != nil {
+				return err
+			}
+			n++
+			continue
+		}
 		for ; count < len(chunks); count++ {
 			next := chunks[count].extent
 			if next.segment != first.segment || int64(next.offset) != int64(first.offset)+size || size+next.stored() > int64(cap(*buffer)) {
@@ -116,6 +131,7 @@ func (o *Outgoing) eachChunk(n int, visit func([]byte) error) error {
 // it is sent, and again while it is sent if it is too large to keep.
 type zstdSnapshot struct {
 	sum, size uint64
+	working   int64 // the memory that sending it takes
 	bytes     []byte
 }
 
@@ -130,16 +146,17 @@ type zstdKey struct {
 const largestKeptZstd = 1 << 20
 
 // AsZstd makes the snapshot one that needs no model. within runs the work, if there is any.
-func (o *Outgoing) AsZstd(ctx context.Context, within func(context.Context, func() error) error) (err error) {
+func (o *Outgoing) AsZstd(ctx context.Context, within func(context.Context, func() error) error) error {
 	if !o.snapshot.Coded || o.snapshot.Size == 0 {
 		return nil
 	}
 	build := func() (*zstdSnapshot, error) {
 		z, sum := new(zstdSnapshot), xxhash.New()
 		// Others may be waiting for the same one, so it is finished even if this device goes away.
+		var largest, largestDecoded int
 		err := within(context.WithoutCancel(ctx), func() error {
 			return o.eachZstdChunk(func(chunk []byte) error {
-				z.size += uint64(len(chunk))
+				z.size, largest = z.size+uint64(len(chunk)), max(largest, len(chunk))
 				if z.size <= largestKeptZstd {
 					z.bytes = append(z.bytes, chunk...)
 				} else {
@@ -147,20 +164,27 @@ func (o *Outgoing) AsZstd(ctx context.Context, within func(context.Context, func
 				}
 				_, err := sum.Write(chunk)
 				return err
-			})
+			}, func(decoded int) { largestDecoded = max(largestDecoded, decoded) })
 		})
-		z.sum = sum.Sum64()
+		// Making it again holds a stored chunk with its records, the records before those, and the new chunk with its own buffer.
+		records := largestDecoded + int(min(o.snapshot.RawBytes, 2*zstdRawBytes))
+		z.sum, z.working = sum.Sum64(), int64(max(2*records+2*largest, cap(z.bytes)))
 		return z, err
 	}
-	at := zstdKey{logKey{o.table.identity, o.group.Group}, o.snapshot.Version}
-	o.zstd, err = o.shard.store.zstd.Load(at, build)
+	z, err := o.shard.store.zstd.Load(o.zstdKey(), build)
 	if err == nil {
-		o.Sum, o.Size = o.zstd.sum, o.zstd.size
+		// The bytes stay the cache's, or a plan would keep a whole table in memory.
+		o.zstd, o.Sum, o.Size = &zstdSnapshot{working: z.working}, z.sum, z.size
 	}
 	return err
 }
 
-func (o *Outgoing) eachZstdChunk(visit func([]byte) error) error {
+func (o *Outgoing) zstdKey() zstdKey {
+	return zstdKey{logKey{o.table.identity, o.group.Group}, o.snapshot.Version}
+}
+
+// eachZstdChunk tells measure, unless that is nil, the bytes of each stored chunk's records.
+func (o *Outgoing) eachZstdChunk(visit func([]byte) error, measure func(int)) error {
 	transcoding := o.shard.store.transcoding
 	transcoding <- struct{}{}
 	defer func() { <-transcoding }()
@@ -171,10 +195,15 @@ func (o *Outgoing) eachZstdChunk(visit func([]byte) error) error {
 		return visit(chunk)
 	}}
 	models := o.shard.Models(o.table)
-	err := o.eachChunk(0, func(stored []byte) error {
+	err := o.eachChunk(0, false, func(stored []byte) error {
 		return wire.ReadChunks(stored, models, func(records []record.Record) (err error) {
+			size := 0
 			for i := 0; i < len(records) && err == nil; i++ {
+				size += len(records[i].Key) + len(records[i].Body)
 				err = chunks.add(storedRecord{key: records[i].Key, body: records[i].Body})
+			}
+			if measure != nil {
+				measure(size)
 			}
 			return err
 		})

@@ -41,7 +41,7 @@ type stretch struct {
 // versionEnd is where a version ends in a stretch's blocks and tags.
 type versionEnd struct{ block, tags uint32 }
 
-func (s *stretch) size() int { return cap(s.blocks) + cap(s.tags) + 8*cap(s.ends) + 48*len(s.large) }
+func (s *stretch) size() int { return cap(s.blocks) + cap(s.tags) + 8*cap(s.ends) + 72*len(s.large) }
 
 // end returns where the first n versions end.
 func (s *stretch) end(n int) versionEnd {
@@ -107,7 +107,7 @@ func (s *stretch) addRun(t *Table, r run, after record.Version) (err error) {
 		}
 		block, tags, rest, err = t.parseVersion(rest)
 		if len(block) >= largeUpdate*len(tags)/len(tag{}) && err == nil {
-			large := largeBlock{group: r.group, version: version, page: r.page, size: uint32(len(block))}
+			large := largeBlock{group: r.group, version: version, page: r.page, size: uint32(len(block)), place: new(blockPlace)}
 			large.model, large.coded = modelOf(block)
 			s.large, block = append(s.large, large), nil
 		}

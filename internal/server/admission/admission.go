@@ -28,24 +28,32 @@ type Control struct {
 	LargeCommits Budget
 	// Connections counts those that are open. Others wait in the operating system's queue.
 	Connections Budget
+	// LogReads bounds the plans that read a long log which is not cached. Its size is known only afterwards.
+	LogReads Budget
+	// Lobby bounds the memory of those that no request accounts for.
+	Lobby *Lobby
 
 	slots                          int
 	shortQueue, longQueue          time.Duration
 	cores                          int
 	maxBuffers, maxBodies, maxLive int64
 
-	mu        sync.Mutex
-	buffers   int64 // of all requests, in bytes
-	bulk      int64 // the part of those that bulk downloads hold
-	bodies    int64
-	live      int64
-	devices   map[string]*device
-	slotsUsed int
-	slotQueue list.List // of *waiter
-	bulkheads map[uint64]*bulkhead
-	watched   map[*Ticket]struct{}
-	watching  bool // a check of the links is due
-	cutOff    int64
+	mu          sync.Mutex
+	buffers     int64  // of all requests, in bytes
+	bulk        *share // the part of those that bulk transfers hold
+	rounds      *share // the changes that live replies are sending, apart from those
+	shared      map[sharedKey]sharedBytes
+	roundQueues map[string]*list.List // of roundWaiter, by table
+	bodies      int64
+	live        int64 // in units of liveBytes
+	liveReplies int64
+	devices     map[string]*device
+	slotsUsed   int
+	slotQueue   list.List // of *waiter
+	bulkheads   map[uint64]*bulkhead
+	watched     map[*Ticket]struct{}
+	watching    bool // a check of the links is due
+	cutOff      int64
 
 	retries, bulkRetries retries
 	handshaking          decayingCount // devices that were let in, and whose requests are on their way
@@ -60,7 +68,14 @@ func NewWithLimits(memory int64, limits Limits) *Control {
 }
 
 func newControl(memory int64, cores int, limits Limits) *Control {
+	maxBuffers := cmp.Or(limits.MaxBuffers, memory/2)
 	return &Control{
+		Lobby:        &Lobby{size: max(memory/4, 32<<20)},
+		LogReads:     newBudget(max(memory/(64<<20), 2)),
+		bulk:         newShare(maxBuffers / 2),
+		rounds:       newShare(memory / 8),
+		shared:       map[sharedKey]sharedBytes{},
+		roundQueues:  map[string]*list.List{},
 		slots:        cmp.Or(limits.SlotsPerCore, slotsPerCore) * cores,
 		shortQueue:   cmp.Or(limits.ShortQueue, shortQueue),
 		longQueue:    cmp.Or(limits.LongQueue, longQueue),
@@ -68,7 +83,7 @@ func newControl(memory int64, cores int, limits Limits) *Control {
 		LargeCommits: newBudget(8 * int64(cores)),
 		Handshakes:   newBudget(4 * int64(cores)),
 		cores:        cores,
-		maxBuffers:   cmp.Or(limits.MaxBuffers, memory/2),
+		maxBuffers:   maxBuffers,
 		maxBodies:    memory / 4,
 		maxLive:      memory / 2 / liveBytes,
 		devices:      map[string]*device{},

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -82,9 +83,10 @@ func TestBulkDownloadsLeaveRoomForOrdinaryReconnects(t *testing.T) {
 			t.Fatalf("after %d bulk downloads, a newcomer got: %v", device, err)
 		}
 		ticket := admit(t, c, device)
-		err := ticket.GoBulk()
+		memory := ticket.Reservation()
+		err := cmp.Or(memory.GoBulk(), memory.Take(192<<10))
 		if err == nil {
-			last, releases = ticket, append(releases, ticket.Hold(192<<10))
+			last, releases = ticket, append(releases, memory.Release)
 			continue
 		}
 		ticket.Close()
@@ -112,7 +114,7 @@ func TestOneDevicesBulkDownloadsLeaveRoomForAnothers(t *testing.T) {
 	c := New(256 << 20)
 	for range maxDeviceRequests {
 		if ticket := admit(t, c, "greedy"); ticket.GoBulk() == nil {
-			ticket.Hold(1 << 20)
+			_ = ticket.Reservation().Take(1 << 20) // most are refused
 		}
 	}
 	if err := admit(t, c, "other").GoBulk(); err != nil {

@@ -7,7 +7,8 @@
 //
 //  1. Shedding (shed.go). Before any cryptography if the client sent an admission hint, and else after its headers.
 //     It looks at two things: how long the queue for slots is, and how full the requests' memory is.
-//  2. A Ticket (ticket.go), which accounts for the request's memory until it ends.
+//  2. A Ticket (ticket.go), which accounts for the request's memory until it ends. Until its token has been checked, its connection
+//     is in the Lobby (lobby.go). Each answer sets its memory aside in a Reservation (reservation.go) before it uses it.
 //  3. A slot (slots.go), which it holds while it waits for a commit or a barrier, and never while it waits for its link.
 //  4. A bulkhead (bulkhead.go), if another node leads its shard, so that one slow leader cannot take all the slots.
 //
@@ -27,7 +28,8 @@
 //
 // # What cannot take over
 //
-// Three kinds of request could fill a node for minutes, so each has a share of its memory. Bulk transfers are refused beyond
-// half of it. Requests on nearly silent links are cut off beyond a quarter, slowest first (links.go). One device has a fixed
+// Four kinds of request could fill a node for minutes, so each has a share of its memory. Bulk transfers are refused beyond
+// half of it. The rounds of live replies, which pass no shedding, wait for a share of their own (share.go).
+// Requests on nearly silent links are cut off beyond a quarter, slowest first (links.go). One device has a fixed
 // number of requests. The rest is always there for ordinary reconnects.
 package admission

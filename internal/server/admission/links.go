@@ -87,13 +87,18 @@ func (c *Control) linksToAbort() (links []Link) {
 		}
 	}
 	slices.SortFunc(slow, fastestFirst)
-	var kept, buffers, bodies int64
+	var kept, bodies int64
+	buffers := map[bool]int64{} // of live replies, and of the others
+	most := map[bool]int64{true: c.rounds.size / 2, false: c.maxBuffers / 4}
 	for _, t := range slow {
-		if kept >= c.Connections.size/4 || buffers >= c.maxBuffers/4 || bodies >= c.maxBodies/2 && t.body > smallBody {
+		// One download of a large record can pass the limit by itself. It may while that keeps nobody out.
+		blocks := t.share != nil && buffers[t.live]+t.buffers > most[t.live] && t.share.used >= t.share.tableSize()
+		if kept >= c.Connections.size/4 || buffers[t.live] >= most[t.live] || blocks || bodies >= c.maxBodies/2 && t.body > smallBody {
 			abort(t)
 			continue
 		}
-		kept, buffers, bodies = kept+1, buffers+t.buffers, bodies+t.body
+		kept, bodies = kept+1, bodies+t.body
+		buffers[t.live] += t.buffers
 	}
 	c.watching = len(c.watched) > 0
 	if c.watching {

@@ -7,7 +7,7 @@ func gauge(name, help string) *prometheus.Desc {
 }
 
 var (
-	sizeGauge     = gauge("size", "Size of an admission budget: a count for connections, handshakes, slots, large commits, forwards and live replies, and otherwise bytes.")
+	sizeGauge     = gauge("size", "Size of an admission budget: a count for connections, handshakes, slots, large commits, log reads, forwards and live replies, and otherwise bytes.")
 	usedGauge     = gauge("used", "How much of an admission budget is taken.")
 	waitingGauge  = gauge("waiting", "Requests that wait for a share of an admission budget.")
 	cutOffCounter = prometheus.NewDesc("grouplog_slow_links_cut_total", "Requests that were cut off because their links had stalled, or were the slowest of too many slow ones.", nil, nil)
@@ -21,9 +21,13 @@ func (c *Control) Collector() prometheus.Collector {
 				out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), budget)
 			}
 		}
-		for name, b := range map[string]Budget{"connections": c.Connections, "handshakes": c.Handshakes, "large_commits": c.LargeCommits} {
+		for name, b := range map[string]Budget{"connections": c.Connections, "handshakes": c.Handshakes, "large_commits": c.LargeCommits, "log_reads": c.LogReads} {
 			emit(name, b.size, b.used.Load(), b.waiting.Load())
 		}
+		c.Lobby.mu.Lock()
+		lobby := c.Lobby.used
+		c.Lobby.mu.Unlock()
+		emit("lobby", c.Lobby.size, lobby, 0)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		var size, used, waiting int64
@@ -33,7 +37,12 @@ func (c *Control) Collector() prometheus.Collector {
 		emit("forwards", size, used, waiting)
 		emit("slots", int64(c.slots), int64(c.slotsUsed), int64(c.slotQueue.Len()))
 		emit("requests", c.maxBuffers, c.buffers, 0)
-		emit("bulk", c.maxBuffers/2, c.bulk, 0)
+		emit("bulk", c.bulk.size, c.bulk.used, 0)
+		waiting = 0
+		for _, queue := range c.roundQueues {
+			waiting += int64(queue.Len())
+		}
+		emit("live_rounds", c.rounds.size, c.rounds.used, waiting)
 		emit("bodies", c.maxBodies, c.bodies, 0)
 		emit("live", c.maxLive, c.live, 0)
 		out <- prometheus.MustNewConstMetric(cutOffCounter, prometheus.CounterValue, float64(c.cutOff))

@@ -13,12 +13,14 @@ const (
 	smallBody    = 32 << 10
 	// liveBytes is the same for a live reply while it waits for changes.
 	liveBytes = 64 << 10
+	// smallLive of its request are part of that.
+	smallLive = 16 << 10
 
 	maxDeviceRequests = 128
 )
 
 type device struct {
-	bodies, bulk int64
+	bodies, live int64
 	requests     int
 }
 
@@ -29,13 +31,17 @@ type Ticket struct {
 	queueing longlock.Mutex // held by the one of its goroutines that waits for its slot
 
 	// The control's mutex guards the rest.
-	device        *device
-	buffers, body int64
-	live, bulk    bool
-	bulkRefusal   error
-	hasQueued     bool
-	slotHolds     int
-	link          watchedLink
+	device          *device
+	buffers, body   int64
+	reserved, floor int64  // its reservations, and the least that it is charged for them
+	share           *share // nil for an ordinary request
+	table           string // that it counts for in the share
+	live            bool
+	liveUnits       int64
+	bulkRefusal     error
+	hasQueued       bool
+	slotHolds       int
+	link            watchedLink
 }
 
 // Admit starts a request, unless its device has its share of the node already. The caller must close the ticket.
@@ -56,12 +62,37 @@ func (c *Control) Admit(name string) (*Ticket, error) {
 	return t, nil
 }
 
+// ForPeer starts a request that another node has admitted, and that this one is to plan. The caller must close the ticket.
+func (c *Control) ForPeer(liveRound bool) *Ticket {
+	t := &Ticket{control: c, device: &device{requests: 1}, live: liveRound}
+	if liveRound {
+		t.share = c.rounds
+	}
+	return t
+}
+
 func (t *Ticket) addBuffersLocked(bytes int64) {
 	t.buffers += bytes
-	t.control.buffers += bytes
-	if t.bulk {
-		t.control.bulk += bytes
-		t.device.bulk += bytes
+	if !t.live {
+		t.control.buffers += bytes
+	}
+	if t.share != nil {
+		t.share.add(t, bytes)
+	}
+}
+
+// reserveLocked changes what the request's reservations hold, and sets their floor.
+func (t *Ticket) reserveLocked(more, floor int64) {
+	before := max(t.reserved, t.floor)
+	t.reserved, t.floor = t.reserved+more, floor
+	t.addBuffersLocked(max(t.reserved, t.floor) - before)
+}
+
+func (t *Ticket) setTableLocked(table string) {
+	if held := t.buffers; table != t.table {
+		t.addBuffersLocked(-held)
+		t.table = table
+		t.addBuffersLocked(held)
 	}
 }
 
@@ -96,72 +127,88 @@ func (t *Ticket) Release(bytes int) {
 	t.addBodyLocked(-min(int64(bytes), t.body))
 }
 
-// Hold counts the buffers of a reply until release is called. It never waits: full memory sheds new requests instead.
-func (t *Ticket) Hold(bytes int64) (release func()) {
-	add := func(bytes int64) {
-		t.control.mu.Lock()
-		defer t.control.mu.Unlock()
-		t.addBuffersLocked(bytes)
-	}
-	add(bytes)
-	return func() { add(-bytes) }
-}
-
 // GoBulk counts the request as a bulk transfer from now on, or refuses that part of it if those have their share already.
 func (t *Ticket) GoBulk() error {
+	t.control.mu.Lock()
+	defer t.control.mu.Unlock()
+	return t.goBulkLocked(0)
+}
+
+func (t *Ticket) goBulkLocked(floor int64) error {
 	c := t.control
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case t.bulk:
-	case t.bulkRefusal != nil:
-		return t.bulkRefusal // so that its tables count as one retry
-	case t.device.bulk >= c.maxBuffers/8:
-		return overloaded(time.Second, deviceIsFull)
-	case c.bulk >= c.maxBuffers/2:
-		t.bulkRefusal = c.bulkRetries.refuse(clock.Now(), 0.5, "this node has all the snapshots and large uploads that it can take")
-		return t.bulkRefusal
-	default:
-		t.bulk = true
-		c.bulk += t.buffers
-		t.device.bulk += t.buffers
+	if t.live { // its rounds have a share of their own
+		return nil
+	}
+	if t.share == nil {
+		if err := t.bulkRefusalLocked(); err != nil {
+			return err
+		}
+		t.share = c.bulk
+		c.bulk.add(t, t.buffers)
 		c.bulkRetries.served.add(clock.Now())
 	}
+	t.reserveLocked(0, max(t.floor, floor))
 	return nil
+}
+
+// bulkRefusalLocked returns nil if the request may have more of the bulk transfers' share.
+func (t *Ticket) bulkRefusalLocked() error {
+	c := t.control
+	switch {
+	case c.bulk.fullForDevice(t):
+		return overloaded(time.Second, deviceIsFull)
+	case !c.bulk.fullForTable(t):
+		return nil
+	case t.bulkRefusal == nil: // its tables count as one retry
+		t.bulkRefusal = c.bulkRetries.refuse(clock.Now(), 0.5, "this node has all the snapshots and large uploads that it can take")
+	}
+	return t.bulkRefusal
 }
 
 // GoLive moves a request that has been answered to the limit for live replies, or keeps it there for another round.
-func (t *Ticket) GoLive() error {
+// Its reservations must have been released.
+func (t *Ticket) GoLive() error { return t.GoLiveKeeping(0) }
+
+// GoLiveKeeping is GoLive for a reply that keeps so many bytes of its request. A large one counts as several.
+func (t *Ticket) GoLiveKeeping(bytes int64) error {
 	c := t.control
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !t.live {
-		if c.live >= min(c.maxLive, c.Connections.size*3/4) {
-			return overloaded(10*time.Second, "this node has all the live replies that it can hold")
-		}
-		t.live = true
-		c.live++
+	units := 1 + (max(bytes-smallLive, 0)+liveBytes-1)/liveBytes
+	switch {
+	case units <= t.liveUnits:
+	case c.live-t.liveUnits+units > c.maxLive || !t.live && c.liveReplies >= c.Connections.size*3/4:
+		return overloaded(10*time.Second, "this node has all the live replies that it can hold")
+	case units > 1 && t.device.live-t.liveUnits > c.maxLive/8:
+		return overloaded(10*time.Second, deviceIsFull)
 	}
 	t.releaseAllLocked()
+	t.live, t.share = true, c.rounds
+	t.setLiveLocked(units)
 	return nil
+}
+
+func (t *Ticket) setLiveLocked(units int64) {
+	t.control.liveReplies += min(units, 1) - min(t.liveUnits, 1)
+	t.control.live += units - t.liveUnits
+	t.device.live += units - t.liveUnits
+	t.liveUnits = units
 }
 
 func (t *Ticket) releaseAllLocked() {
 	t.addBuffersLocked(-t.buffers)
 	t.addBodyLocked(-t.body)
-	t.bulk, t.bulkRefusal = false, nil
+	t.floor, t.bulkRefusal = 0, nil
 }
 
-// Close ends the request. Its slots and buffers must have been released.
+// Close ends the request. Its slots and reservations must have been released.
 func (t *Ticket) Close() {
 	c := t.control
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t.releaseAllLocked()
+	t.setLiveLocked(0)
 	delete(c.watched, t)
-	if t.live {
-		c.live--
-	}
 	t.device.requests--
 	if t.device.requests == 0 {
 		delete(c.devices, t.name)

@@ -72,7 +72,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	period, _ := heartbeats(r)
-	s.reply = &reply{ctx: ctx, out: w, control: control, socket: socketOf(r), encoding: contentEncoding{s.encoding.GetPlain()}, hello: s.hello(), period: period}
+	s.reply = &reply{ctx: ctx, ticket: s.ticket, out: w, control: control, socket: socketOf(r), encoding: contentEncoding{s.encoding.GetPlain()}, hello: s.hello(), period: period}
 	s.reply.holding = throughProxy(r) // nginx stops sending a request once its reply has begun
 	wasSlow := g.host.SlowDisk()      // then the node passes its reads on
 	s.reply.start(func() {

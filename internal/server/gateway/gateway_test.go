@@ -28,8 +28,10 @@ type node struct {
 	client  *http.Client
 }
 
-func startNode(t *testing.T) *node {
-	c := localcluster.ForTest(t, localcluster.Options{Nodes: 1})
+func startNode(t *testing.T) *node { return startNodeWith(t, localcluster.Options{Nodes: 1}) }
+
+func startNodeWith(t *testing.T, options localcluster.Options) *node {
+	c := localcluster.ForTest(t, options)
 	transport := &http.Transport{TLSClientConfig: c.TLS()}
 	t.Cleanup(transport.CloseIdleConnections)
 	return &node{t, c, &http.Client{Transport: transport}}
@@ -148,7 +150,8 @@ func TestBadRequestsGetACodeAndChangeNothing(t *testing.T) {
 
 func TestADeviceThatStopsReadingStarvesNoOther(t *testing.T) {
 	longtest.Only(t)
-	n := startNode(t)
+	// With less memory, the device's share of it would end most of the downloads before it had too many requests.
+	n := startNodeWith(t, localcluster.Options{Nodes: 1, Memory: "1GiB"})
 	for i := range 8 {
 		photo := make([]byte, 3<<20) // together, more than sockets buffer
 		must(rand.NewChaCha8([32]byte{byte(i)}).Read(photo))
@@ -158,7 +161,7 @@ func TestADeviceThatStopsReadingStarvesNoOther(t *testing.T) {
 	var stalled sync.WaitGroup
 	for i := range statuses {
 		stalled.Go(func() {
-			response := n.post("stalled", frames(&pb.SyncRequest{Tables: poles}))
+			response := n.post("stalled", frames(&pb.SyncRequest{Tables: poles, Codecs: []pb.Codec{pb.Codec_MODEL}}))
 			statuses[i] = response.StatusCode
 			if statuses[i] != http.StatusOK && response.Header.Get("Retry-After") == "" {
 				t.Errorf("a refusal, %s, does not say when to return", response.Status)

@@ -35,7 +35,7 @@ type front struct {
 func openFront(t *testing.T) *front {
 	d := &front{budgets: admission.New(64 << 20)}
 	d.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { d.waited.Store(r.Header.Get(wire.WaitedHeader)) }))
-	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets.Connections), SocketContext, log.New(io.Discard, "", 0)
+	d.Listener, d.Config.ConnContext, d.Config.ErrorLog = Gather(d.Listener, d.budgets), SocketContext, log.New(io.Discard, "", 0)
 	d.Config.ConnState = func(net.Conn, http.ConnState) {
 		d.late.Lock()
 		defer d.late.Unlock()

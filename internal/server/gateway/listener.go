@@ -12,21 +12,21 @@ import (
 
 // Gather returns a listener whose connections can join TLS records into one system call. crypto/tls makes one for each record,
 // which for a reconnect costs more than encrypting them. The HTTP server must have SocketContext as its ConnContext.
-// It accepts no more than the budget of connections.
-func Gather(listener net.Listener, connections admission.Budget) net.Listener {
+// It accepts no more than the budget of connections, and each starts in the lobby.
+func Gather(listener net.Listener, budgets *admission.Control) net.Listener {
 	open, end := context.WithCancel(context.Background())
-	return gatheringListener{listener, connections, open, end}
+	return gatheringListener{listener, budgets, open, end}
 }
 
 type gatheringListener struct {
 	net.Listener
-	connections admission.Budget
-	open        context.Context
-	end         context.CancelFunc
+	budgets *admission.Control
+	open    context.Context
+	end     context.CancelFunc
 }
 
 func (l gatheringListener) Accept() (net.Conn, error) {
-	release, err := l.connections.Take(l.open, 1)
+	release, err := l.budgets.Connections.Take(l.open, 1)
 	if err != nil {
 		return nil, net.ErrClosed
 	}
@@ -35,7 +35,10 @@ func (l gatheringListener) Accept() (net.Conn, error) {
 		release()
 		return nil, err
 	}
-	return &socket{Conn: conn, release: release}, nil
+	s := &socket{Conn: conn, release: release}
+	s.visitor = l.budgets.Lobby.Visitor(s)
+	s.visitor.Enter()
+	return s, nil
 }
 
 func (l gatheringListener) Close() error {

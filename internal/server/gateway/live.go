@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -12,6 +14,10 @@ const (
 	liveGather = 100 * time.Millisecond
 	// livePoll is how often a peer is asked about tables that this node does not hold.
 	livePoll = 500 * time.Millisecond
+	// liveWait is how long a round waits for memory before it refuses its tables, and liveRetry when it then tries them again.
+	liveWait, liveRetry = 30 * time.Second, 2 * time.Second
+	// claimsFactor is the memory of a token's claims and scopes, decoded, for each byte.
+	claimsFactor = 8
 )
 
 // follow sends the tables again whenever one changes. The cursors live only as long as the connection.
@@ -37,12 +43,16 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 	}
 	s.reply.setHeartbeat(idle)
 	for {
+		next := period
+		if s.postponed.Swap(false) {
+			next = min(period, liveRetry)
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-wake:
 			time.Sleep(liveGather)
-		case <-time.After(period):
+		case <-time.After(next):
 		}
 		if err := s.grant.CheckExpiry(); err != nil {
 			return err
@@ -51,8 +61,22 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 		if err := s.round(ctx, numbers, true); err != nil {
 			return err
 		}
-		if err := s.ticket.GoLive(); err != nil { // it may have been a bulk download for that round
+		if err := s.goLive(); err != nil { // it may hold more cursors now
 			return err
 		}
 	}
+}
+
+// goLive charges the reply for all that it keeps between rounds.
+func (s *session) goLive() error {
+	kept := proto.Size(s.request) + len(s.request.UploadsTo)*nameBytes + len(s.request.Codecs)*packedFactor + len(s.grant.ClaimsJSON)*claimsFactor
+	for _, table := range s.request.Tables {
+		kept += tableBytes + (len(table.Needs)+len(table.Cursors)+len(table.Staged))*cursorBytes + len(table.Models)*packedFactor
+	}
+	for name, values := range s.http.Header {
+		for _, value := range values {
+			kept += len(name) + len(value)
+		}
+	}
+	return s.ticket.GoLiveKeeping(int64(kept + len(s.http.RequestURI)))
 }

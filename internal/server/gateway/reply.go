@@ -14,6 +14,7 @@ import (
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -38,9 +39,11 @@ type reply struct {
 	control  *http.ResponseController
 	socket   *socket
 	encoding contentEncoding
+	ticket   *admission.Ticket // is charged for what is held
 	release  func() bool
 
 	sent, writing atomic.Int64 // bytes and nanoseconds
+	heldBytes     atomic.Int64
 
 	mu        longlock.Mutex
 	hello     *pb.Hello     // until there is something to send with it
@@ -84,6 +87,10 @@ func (r *reply) Write(p []byte) (int, error) {
 
 func (r *reply) writeEncoded(p []byte) (err error) {
 	if r.holding {
+		r.heldBytes.Add(int64(len(p)))
+		if err := r.ticket.Add(len(p)); err != nil {
+			return err
+		}
 		r.held = append(r.held, p...)
 		return nil
 	}
@@ -118,6 +125,9 @@ func (r *reply) resume() {
 	r.holding, r.held = false, nil
 	if r.err == nil && len(held) > 0 {
 		r.err = r.writeEncoded(held)
+	}
+	if bytes := r.heldBytes.Swap(0); bytes > 0 {
+		r.ticket.Release(int(bytes))
 	}
 }
 
@@ -159,6 +169,9 @@ func (r *reply) frame(kind wire.Kind, m proto.Message) error {
 func (r *reply) flush(kind wire.Kind, m proto.Message) error {
 	return r.send(true, func(w *bufio.Writer) error { return wire.WriteFrame(w, kind, m) })
 }
+
+// push sends the frames so far.
+func (r *reply) push() error { return r.send(true, func(*bufio.Writer) error { return nil }) }
 
 // endRound sends End. last says that nothing will follow.
 func (r *reply) endRound(last bool) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -20,6 +21,12 @@ const lingerTime = time.Second
 
 // The memory of each part of a request once it is decoded, roughly.
 const tableBytes, cursorBytes, nameBytes = 256, 160, 32
+
+// packedFactor is the same for each byte of a packed list of numbers.
+const packedFactor = 4
+
+// longestBound is above the length of any key, so no later byte of a range's bound decides what it holds.
+const longestBound = 4 * record.MaxNameSize
 
 var errTooManyUploads = wire.Refuse(wire.CodeTooLarge, "a request may hold at most %d uploads", wire.MaxUploads)
 
@@ -72,18 +79,25 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 		return nil, err
 	}
 	// Counting comes before decoding, which would turn two bytes into a hundred.
-	var tables, needs, cursors, regions int
+	var tables, needs, cursors, regions, packed int
 	wire.EachField(payload, func(number protowire.Number, table []byte) {
+		if number == 16 { // SyncRequest.codecs
+			packed += len(table)
+			return
+		}
 		if number != 2 { // SyncRequest.tables
 			regions++
 			return
 		}
 		tables++
-		wire.EachField(table, func(number protowire.Number, _ []byte) {
-			if number == 3 { // TableRequest.needs; cursors and staged follow it
+		wire.EachField(table, func(number protowire.Number, value []byte) {
+			switch number {
+			case 3: // TableRequest.needs
 				needs++
-			} else if number > 3 {
+			case 4, 5: // cursors and staged
 				cursors++
+			case 7: // models
+				packed += len(value)
 			}
 		})
 	})
@@ -93,7 +107,7 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 	if regions > wire.MaxUploads+1 { // one is the home region
 		return nil, errTooManyUploads
 	}
-	if err := s.ticket.Add(tables*tableBytes + (needs+cursors)*cursorBytes + regions*nameBytes); err != nil {
+	if err := s.ticket.Add(tables*tableBytes + (needs+cursors)*cursorBytes + regions*nameBytes + packed*packedFactor); err != nil {
 		return nil, err
 	}
 	var request pb.SyncRequest
@@ -104,8 +118,19 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 		if err := errors.Join(record.CheckName("region", table.Region), record.CheckName("type", table.Type)); err != nil {
 			return nil, wire.Refuse(wire.CodeMalformed, "%v", err)
 		}
+		for _, need := range table.Needs {
+			need.Low, need.High = clipBound(need.Low), clipBound(need.High)
+		}
 	}
 	return &request, nil
+}
+
+// clipBound matters since a need is kept by a live reply, and is sampled for regrouping.
+func clipBound(bound []byte) []byte {
+	if len(bound) <= longestBound {
+		return bound
+	}
+	return slices.Clone(bound[:longestBound])
 }
 
 // readUpload returns the next upload and the memory that the ticket holds for it, or io.EOF after the last.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"context"
 	"slices"
 	"time"
@@ -20,6 +19,7 @@ type wantedTable struct {
 
 // round answers the queued uploads and the tables with these numbers, and sends End.
 func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) error {
+	defer s.releaseBuffers()
 	tables := make([]wantedTable, len(numbers))
 	for i, n := range numbers {
 		l := s.lane(s.router.ShardOf(s.request.Tables[n].Region))
@@ -131,7 +131,7 @@ func (s *session) sendAsReady(ctx context.Context, barrier replica.PendingBarrie
 		theirs := slices.DeleteFunc(slices.Clone(tables), func(t wantedTable) bool { return !slices.Contains(ready, t.lane) })
 		err := s.sendTables(ctx, theirs, onlyChanges)
 		if err == nil && waiting > 0 {
-			err = s.reply.send(true, func(*bufio.Writer) error { return nil })
+			err = s.reply.push()
 		}
 		if err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
-	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/internal/server/synclog"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -33,13 +32,16 @@ type session struct {
 	lanes      []*lane // in the order of their first use
 	early      earlyBarrier
 	workers    sync.WaitGroup
-	unanswered atomic.Int64 // the memory of the uploads that lack receipts
-	received   atomic.Bool  // the request has been read to its end
+	unanswered atomic.Int64                          // the memory of the uploads that lack receipts
+	received   atomic.Bool                           // the request has been read to its end
+	roundBytes atomic.Uint64                         // of the tables that this round has planned
+	buffers    atomic.Pointer[admission.Reservation] // for the reply's buffers, until they have been flushed
+	postponed  atomic.Bool                           // a table of this round was refused for want of room
 }
 
 func (s *session) run(ctx context.Context) error {
 	s.router.Reading(s.grant)
-	ctx, cancel := context.WithCancel(route.WithBuildGate(ctx, s.ticket.GoBulk))
+	ctx, cancel := context.WithCancel(ctx)
 	defer s.workers.Wait()
 	defer cancel()
 	s.anticipateBarrier()
@@ -61,7 +63,7 @@ func (s *session) run(ctx context.Context) error {
 	if err := s.round(ctx, wanted, false); err != nil || !s.request.Live {
 		return err
 	}
-	if err := s.ticket.GoLive(); err != nil {
+	if err := s.goLive(); err != nil {
 		return err
 	}
 	s.note(synclog.Live)

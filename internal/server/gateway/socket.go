@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/server/admission"
 )
 
 // probePeriod is how often a blocked write tries again. The kernel would wake it only when much of its buffer is free,
@@ -21,6 +22,7 @@ const probePeriod = 500 * time.Millisecond
 // socket is the connection beneath a device's TLS. It is an admission.Link.
 type socket struct {
 	net.Conn
+	visitor  *admission.Visitor
 	release  func()       // gives its place to another connection
 	hinted   atomic.Bool  // its handshake had an admission hint, so the tablet library itself is at the other end
 	admitted atomic.Bool  // it was let in before its handshake, and has not made its first request yet
@@ -60,6 +62,7 @@ func (s *socket) broke() {
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	s.moved.Add(int64(n))
+	s.visitor.Received(n)
 	if errors.Is(err, syscall.ECONNRESET) {
 		s.broke()
 	}
@@ -120,6 +123,9 @@ func (s *socket) send(p []byte) (written int, failure error) {
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.endHandshake != nil {
+		s.visitor.Greeted()
+	}
 	s.endHandshakeLocked()
 	if s.gathered == nil {
 		return s.send(p)
@@ -133,6 +139,7 @@ func (s *socket) Close() error {
 	err := s.Conn.Close()
 	s.broke()
 	s.release()
+	s.visitor.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.endHandshakeLocked()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -17,8 +18,6 @@ const (
 	lanesAhead = 4
 	// smallAnswer fits the socket's own buffer, so that sending it holds nothing.
 	smallAnswer = 8 << 10
-	// More than this of snapshots or of log is a bulk download, which takes a slow link seconds.
-	bulkSnapshots, bulkLog = 64 << 10, 1 << 20
 )
 
 // A tableRun is consecutive tables of one lane, which are planned together.
@@ -29,7 +28,15 @@ type tableRun struct {
 
 type planned struct {
 	answer route.Answer
+	memory *admission.Reservation
 	err    error
+}
+
+func (p planned) close() {
+	if p.err == nil {
+		_ = p.answer.Close() // it has only been read
+	}
+	p.memory.Release()
 }
 
 // sendTables sends tables whose lanes are prepared, in order.
@@ -50,7 +57,7 @@ func (s *session) sendTables(ctx context.Context, tables []wantedTable, onlyChan
 		if run.ahead != nil {
 			p, run.ahead = <-run.ahead, nil
 		} else {
-			p.answer, p.err = l.plan(ctx, run.tables, onlyChanges)
+			p = l.plan(ctx, run.tables, onlyChanges)
 		}
 		if err := l.send(ctx, run.tables, p); err != nil {
 			return err
@@ -74,26 +81,20 @@ func (s *session) planAhead(ctx context.Context, runs []tableRun, onlyChanges bo
 		}
 		ahead := make(chan planned, 1)
 		seen, runs[i].ahead = append(seen, l), ahead
-		s.workers.Go(func() {
-			answer, err := l.plan(ctx, tables, onlyChanges)
-			ahead <- planned{answer, err}
-		})
+		s.workers.Go(func() { ahead <- l.plan(ctx, tables, onlyChanges) })
 	}
 	return ctx, func() {
 		cancel()
 		for _, run := range runs {
-			if run.ahead == nil {
-				continue
-			}
-			p := <-run.ahead
-			if p.err == nil {
-				_ = p.answer.Close() // it has only been read
+			if run.ahead != nil {
+				(<-run.ahead).close()
 			}
 		}
 	}
 }
 
 func (l *lane) send(ctx context.Context, tables []wantedTable, p planned) error {
+	defer p.close()
 	answer, err := p.answer, p.err
 	if errors.Is(err, auth.ErrExpired) {
 		return err
@@ -106,12 +107,8 @@ func (l *lane) send(ctx context.Context, tables []wantedTable, p planned) error 
 		}
 		return ctx.Err()
 	}
-	defer answer.Close() //nolint:errcheck // it has only been read
 	for _, end := range answer.Refused() {
 		l.noteRefusal(end)
-	}
-	if snapshots, log := answer.Size(); snapshots+log > smallAnswer {
-		defer l.ticket.Hold(l.reply.encoding.memory() + int64(min(snapshots, maxWrite)+min(log, bulkLog)))()
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -124,7 +121,29 @@ func (l *lane) send(ctx context.Context, tables []wantedTable, p planned) error 
 	return l.reply.send(false, answer.Write)
 }
 
-func (l *lane) plan(ctx context.Context, tables []wantedTable, onlyChanges bool) (route.Answer, error) {
+// plan plans tables, with the memory to send them. A live round waits for that, since nothing has shed it and one write wakes a whole crowd.
+func (l *lane) plan(ctx context.Context, tables []wantedTable, onlyChanges bool) planned {
+	p := planned{memory: l.ticket.Reservation()}
+	for waiting := ctx; ; {
+		p.answer, p.err = l.planOnce(ctx, tables, onlyChanges, p.memory)
+		if !onlyChanges || !p.memory.Refused() || p.err == nil && len(p.answer.Refused()) == 0 || waiting.Err() != nil {
+			p.memory.Trim()
+			return p
+		}
+		p.close()
+		p.answer = nil
+		if waiting == ctx {
+			limited, cancel := context.WithTimeout(ctx, liveWait)
+			defer cancel()
+			waiting = limited
+			_ = l.reply.push() // the error stays in the reply
+			l.releaseBuffers()
+		}
+		p.memory.Await(waiting)
+	}
+}
+
+func (l *lane) planOnce(ctx context.Context, tables []wantedTable, onlyChanges bool, memory *admission.Reservation) (route.Answer, error) {
 	if err := l.grant.CheckExpiry(); err != nil {
 		return nil, err
 	}
@@ -139,17 +158,47 @@ func (l *lane) plan(ctx context.Context, tables []wantedTable, onlyChanges bool)
 	for i, t := range tables {
 		call.Tables[i], call.Numbers[i] = l.request.Tables[t.number], uint32(t.number)
 	}
-	answer, err := l.router.Tables(ctx, call, l.current)
+	memory.For(call.Tables[0].Region, call.Tables[0].Type)
+	answer, err := l.router.Tables(ctx, call, l.current, memory)
 	if err != nil {
 		return nil, err
 	}
-	if snapshots, log := answer.Size(); snapshots > bulkSnapshots || log > bulkLog {
-		if err := l.ticket.GoBulk(); err != nil {
-			_ = answer.Close() // it has only been read
-			return nil, err
-		}
+	if route.IsBulk(answer) {
+		err = memory.GoBulk()
+	}
+	if err == nil {
+		err = l.reserveBuffers(answer, memory)
+	}
+	if err != nil {
+		_ = answer.Close() // it has only been read
+		return nil, err
 	}
 	return answer, nil
+}
+
+// reserveBuffers sets aside the reply's own buffers, once a round has more to send than the socket takes at once.
+func (s *session) reserveBuffers(answer route.Answer, memory *admission.Reservation) error {
+	snapshots, log := answer.Size()
+	size := snapshots + log
+	if size > 0 && s.roundBytes.Load()+size > smallAnswer && s.buffers.Load() == nil {
+		buffers, err := memory.TakeApart(s.reply.encoding.memory())
+		if err != nil {
+			return err
+		}
+		if !s.buffers.CompareAndSwap(nil, buffers) {
+			buffers.Release()
+		}
+	}
+	s.roundBytes.Add(size)
+	return nil
+}
+
+// releaseBuffers is called when the reply has been flushed.
+func (s *session) releaseBuffers() {
+	s.roundBytes.Store(0)
+	if buffers := s.buffers.Swap(nil); buffers != nil {
+		buffers.Release()
+	}
 }
 
 func (s *session) refuseTable(n int, err error) error {
@@ -161,7 +210,11 @@ func (s *session) refuseTable(n int, err error) error {
 func (s *session) noteRefusal(end *pb.TableEnd) {
 	table := s.request.Tables[end.Table]
 	s.refusals.Add("table "+table.Region+"/"+table.Type, wire.ErrorOf(end.Error))
-	if end.Error.GetCode() == wire.CodeOverloaded && s.budgets.Crowded() {
+	if end.Error.GetCode() != wire.CodeOverloaded {
+		return
+	}
+	s.postponed.Store(true)
+	if s.budgets.Crowded() {
 		s.reply.closeConnection()
 	}
 }

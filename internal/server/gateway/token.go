@@ -22,6 +22,7 @@ func authenticate(verify func(token string) (*auth.Grant, error), r *http.Reques
 	if err != nil {
 		return nil, TokenRefusal(err)
 	}
+	LeaveLobby(r)
 	return grant, nil
 }
 

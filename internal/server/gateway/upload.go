@@ -23,7 +23,11 @@ const (
 	uploadBytes = 512
 	// largeUploads is several shifts' edits.
 	largeUploads = 16 << 10
+	// mostHeld of receipts wait for the end of a request that comes through a proxy. Later uploads are left for the next.
+	mostHeld = 8 << 20
 )
+
+var errHeldEnough = &wire.Refusal{Code: wire.CodeOverloaded, Message: "the receipts before this one take all the memory that one reply may", RetryAfterMS: 1}
 
 // large reports whether the request's uploads give way to ordinary reconnects'.
 func (s *session) large() bool { return s.uploadsSize > largeUploads }
@@ -124,6 +128,11 @@ func (l *lane) upload(ctx context.Context, submissions []*pb.Submission, queue [
 	if l.err == nil {
 		reply, l.err = l.commit(ctx, submissions)
 	}
+	memory := l.ticket.Reservation()
+	defer memory.Release()
+	if l.err == nil {
+		l.err = route.ReserveReceipts(memory, reply.Receipts, submissions)
+	}
 	if l.err != nil {
 		reply = &pb.UploadReply{Applied: l.applied}
 		for range queue {
@@ -151,6 +160,9 @@ func (l *lane) upload(ctx context.Context, submissions []*pb.Submission, queue [
 }
 
 func (l *lane) commit(ctx context.Context, submissions []*pb.Submission) (*pb.UploadReply, error) {
+	if l.reply.heldBytes.Load() > mostHeld {
+		return nil, errHeldEnough
+	}
 	leader, led := l.host.Leader(l.shard)
 	if led && l.large() {
 		release, err := l.budgets.LargeCommits.Take(ctx, 1)

@@ -67,7 +67,7 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 	requests, endRequests := context.WithCancel(context.Background())
 	f.endRequests = endRequests
 	f.server = &http.Server{
-		Handler:   gateway.AnswerHalfClosed(f.handler(n, n.audit)),
+		Handler:   gateway.ThroughLobby(gateway.AnswerHalfClosed(f.handler(n, n.audit))),
 		TLSConfig: gateway.PaceHandshakes(serverTLS, n.Budgets, n.syncMetrics, serving),
 		Protocols: new(http.Protocols),
 		BaseContext: func(l net.Listener) context.Context {
@@ -87,7 +87,7 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 	f.server.Protocols.SetHTTP1(true)
 	for _, listener := range listeners {
 		group.Go(func() error {
-			if err := f.server.ServeTLS(gateway.Gather(listener, n.Budgets.Connections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+			if err := f.server.ServeTLS(gateway.Gather(listener, n.Budgets), "", ""); !errors.Is(err, http.ErrServerClosed) {
 				return err
 			}
 			return nil
@@ -147,7 +147,10 @@ func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {
 	})
 	guard := admin.NewGuard(audit, n.Metrics)
 	protect := func(accepts func(credential string) bool, routes http.Handler) http.Handler {
-		guarded := guard.Protect(accepts, routes)
+		guarded := guard.Protect(accepts, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			gateway.LeaveLobby(r)
+			routes.ServeHTTP(w, r)
+		}))
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Context().Value(forOperators{}) != true {
 				admin.Reply(w, nil, wire.Refuse(wire.CodeNotFound, "operators have a port of their own on this node"))

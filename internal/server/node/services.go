@@ -50,7 +50,7 @@ func (s *services) machine(id replica.ShardID) (replica.StateMachine, error) {
 func (s *services) start(n *Node) error {
 	n.Go(untilStopped(s.store.Run))
 	leader := decide.NewLeader()
-	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: leader, Memory: n.replyMemory(), Metrics: n.Metrics})
+	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: leader, Budgets: n.Budgets, Memory: n.replyMemory(), Metrics: n.Metrics})
 	leader.Upgraded, leader.Latest, leader.SettingsCurrent = n.Cluster.Upgraded, n.Cluster.Latest, n.Cluster.SettingsCurrent
 	n.scaleCaches.Store(new(func(share float64) {
 		s.store.ScaleCaches(share)

@@ -23,6 +23,7 @@ type request struct {
 	token    string
 	grant    *auth.Grant
 	ticket   *admission.Ticket
+	receipt  *admission.Reservation
 	size     int64 // the most that its body can hold
 	decoding budget
 	release  func() // gives back its share of Server.busy, which may be done early

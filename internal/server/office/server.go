@@ -127,6 +127,8 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 		return err
 	}
 	defer r.ticket.Close()
+	r.receipt = r.ticket.Reservation()
+	defer r.receipt.Release()
 	s.router.Reading(r.grant)
 	gateway.WatchLink(r.Request, r.ticket)
 	r.token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")

@@ -11,6 +11,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -128,6 +129,8 @@ type write struct {
 	Resolves    *store.ConflictID // a conflict to drop in the same commit
 	Shown       *Hash             // the hash that its record must have
 	NeedsRecord bool              // and whether that must exist
+
+	receipt *admission.Reservation // on the node that took the request; nil for a review or a resolution
 }
 
 const maxKeyBytes = 255
@@ -170,6 +173,7 @@ func (s *Server) submit(ctx context.Context, r *request, u upload) (*Receipt, er
 	if err != nil {
 		return nil, err
 	}
+	w.receipt = r.receipt
 	return s.commit(ctx, w)
 }
 
@@ -190,6 +194,13 @@ func (s *Server) commit(ctx context.Context, w write) (*Receipt, error) {
 	}
 	if stored.Error != nil {
 		return nil, wire.ErrorOf(stored.Error)
+	}
+	if w.receipt != nil {
+		receipts := []*pb.Receipt{stored}
+		if err := route.ReserveReceipts(w.receipt, receipts, []*pb.Submission{w.Submission}); err != nil {
+			return nil, err
+		}
+		stored = receipts[0]
 	}
 	receipt := &Receipt{Position: record.Position(stored.Position), TargetPosition: record.Position(stored.TargetPosition), Changed: stored.Changed, Outcomes: []Outcome{}}
 	for o := range wire.EachOutcome(stored.Outcomes) {

@@ -72,7 +72,11 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 	if err := r.catchUp(ctx, call); err != nil {
 		return err
 	}
-	answer, etag, err := r.planWithETag(ctx, call)
+	ticket := r.budgets.ForPeer(call.OnlyChanges)
+	defer ticket.Close()
+	memory := ticket.Reservation()
+	defer memory.Release()
+	answer, etag, err := r.planWithETag(withReservation(ctx, memory), call)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/internal/server/replycache"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -29,6 +30,7 @@ type Config struct {
 	Transport *peer.Transport
 	Store     *store.Store
 	Leader    *decide.Leader
+	Budgets   *admission.Control
 	// Memory bounds the replies that are cached for shards which this node does not hold.
 	Memory  int64
 	Metrics prometheus.Registerer
@@ -51,6 +53,7 @@ type Router struct {
 	transport *peer.Transport
 	store     *store.Store
 	leader    *decide.Leader
+	budgets   *admission.Control
 
 	builds  *semaphore.Weighted
 	staged  *semaphore.Weighted
@@ -70,7 +73,7 @@ type Local struct {
 
 // New returns a router. Call it before the transport starts.
 func New(config Config) *Router {
-	r := &Router{cluster: config.Cluster, host: config.Host, transport: config.Transport, store: config.Store, leader: config.Leader, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
+	r := &Router{cluster: config.Cluster, host: config.Host, transport: config.Transport, store: config.Store, leader: config.Leader, budgets: config.Budgets, gate: cores.NewGate(), locals: map[replica.ShardID]*Local{}}
 	// Compactions for devices may use half the cores, so that those who only catch up never wait behind them.
 	r.builds = semaphore.NewWeighted(int64(max(r.store.Parallelism()/2, 1)))
 	r.upload = OnLeader(r, "upload", r.decideUploads)

@@ -11,11 +11,23 @@ import (
 	"github.com/grouplog/grouplog/internal/data/planner"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // For fewer bytes than this, starting a snapshot again is quicker than looking for a node that still has it.
 const worthResuming = 16 << 10
+
+// More than this of snapshots or of log is a bulk download, which takes a slow link seconds.
+const bulkSnapshots, bulkLog = 64 << 10, 1 << 20
+
+// IsBulk reports whether an answer is a bulk download.
+func IsBulk(answer Answer) bool {
+	snapshots, log := answer.Size()
+	return snapshots > bulkSnapshots || log > bulkLog
+}
+
+var errPlannedEnough = &wire.Refusal{Code: wire.CodeOverloaded, Message: "the tables before this one take all the memory that one reply may", RetryAfterMS: 1}
 
 // Answer is the reply to some tables, planned and ready to be written once.
 type Answer interface {
@@ -31,7 +43,9 @@ type Answer interface {
 }
 
 // Tables plans the reply to some tables of one shard. current says that this node's replica has passed a barrier.
-func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool) (answer Answer, err error) {
+// What the answer keeps of this node's replica is set aside in memory. Tables that do not fit are refused.
+func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool, memory *admission.Reservation) (answer Answer, err error) {
+	ctx = withReservation(ctx, memory)
 	id := replica.ShardID(call.Shard)
 	if current {
 		if answer, err := r.fromReplica(ctx, call); err != errElsewhere {
@@ -93,14 +107,24 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 		return nil, err
 	}
 	a := &localAnswer{router: r, call: call, plans: make([]*planner.Plan, len(call.Tables)), refusals: make([]error, len(call.Tables))}
+	memory := reservationOf(ctx)
 	options := planner.Options{HeadsOnly: call.HeadsOnly, Build: r.build, Encoding: call.Encoding}
+	planning := &planner.Memory{Account: memory, Reads: r.budgets.LogReads}
+	ctx = planning.Counting(ctx)
 	for i, request := range call.Tables {
-		a.plans[i], a.refusals[i] = planner.New(ctx, local.Shard, request, options)
-		if a.refusals[i] != nil {
+		if planning.Full() {
+			a.refusals[i] = errPlannedEnough
 			continue
 		}
-		a.abandoned += a.plans[i].Abandoned
+		memory.For(request.Region, request.Type)
+		plan, err := planner.New(ctx, local.Shard, request, options)
+		if err != nil {
+			a.refusals[i] = err
+			continue
+		}
+		a.plans[i], a.abandoned = plan, a.abandoned+plan.Abandoned
 	}
+	a.hold(memory, planning)
 	// A replica that was removed meanwhile has been read as empty.
 	if !r.host.Holds(id) {
 		return nil, errElsewhere
@@ -108,18 +132,49 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 	return a, nil
 }
 
-type buildGateKey struct{}
+// hold sets aside what sending the plans takes, for the largest one's table. Without room, it refuses those that have anything to send.
+func (a *localAnswer) hold(memory *admission.Reservation, planning *planner.Memory) {
+	var largest uint64
+	for i, plan := range a.plans {
+		if plan == nil {
+			continue
+		}
+		if snapshots, log := plan.Size(); snapshots+log > largest {
+			largest = snapshots + log
+			memory.For(a.call.Tables[i].Region, a.call.Tables[i].Type)
+		}
+	}
+	var err error
+	if IsBulk(a) {
+		err = memory.GoBulk()
+	}
+	if err == nil {
+		err = planning.Hold(a.plans)
+	}
+	if err == nil {
+		return
+	}
+	for i, plan := range a.plans {
+		if plan != nil && !plan.Empty() {
+			a.plans[i], a.refusals[i] = nil, err
+		}
+	}
+	memory.Release()
+}
 
-// WithBuildGate returns a context whose tables call gate before they wait for a snapshot to be built. An error refuses the table.
-func WithBuildGate(ctx context.Context, gate func() error) context.Context {
-	return context.WithValue(ctx, buildGateKey{}, gate)
+type reservationKey struct{}
+
+func withReservation(ctx context.Context, memory *admission.Reservation) context.Context {
+	return context.WithValue(ctx, reservationKey{}, memory)
+}
+
+func reservationOf(ctx context.Context) *admission.Reservation {
+	return ctx.Value(reservationKey{}).(*admission.Reservation)
 }
 
 func (r *Router) build(ctx context.Context, compact func() error) error {
-	if gate, ok := ctx.Value(buildGateKey{}).(func() error); ok {
-		if err := gate(); err != nil {
-			return err
-		}
+	if err := reservationOf(ctx).GoBulk(); err != nil {
+		return err
 	}
 	if err := r.builds.Acquire(ctx, 1); err != nil {
 		return err
