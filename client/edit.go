@@ -87,6 +87,8 @@ func (e Edit) Overwriting() Edit {
 // mistake says what is wrong with an edit's shape, if anything. Nil and empty values are most often what a failed look-up leaves.
 func (e Edit) mistake() string {
 	switch {
+	case e.Op == "":
+		return "the edit has no operation. That of a store_damaged problem has lost its content, and must be made anew"
 	case !slices.Contains(ops, e.Op):
 		return fmt.Sprintf("unknown operation %q", e.Op)
 	case e.Op == OpPut && e.Fields == nil:

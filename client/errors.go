@@ -5,6 +5,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 )
@@ -18,6 +19,7 @@ var (
 	ErrWrongKey  = sqlstore.ErrWrongKey // the store needs another Config.Key, or is no store at all
 	ErrDamaged   = sqlstore.ErrDamaged  // a read met damage. The next call repairs the file, and the next sync its records
 	ErrDiskFull  = device.ErrDiskFull
+	ErrUnknown   = dbfile.ErrUnknown   // the disk failed under a change, which may yet show after a restart
 	ErrGaveUp    = exchange.ErrGaveUp  // Config.Patience has passed without progress
 	ErrSent      = sqlstore.ErrSent    // it is too late to withdraw the call
 	ErrEditsWait = device.ErrEditsWait // the sync is done, but some of the user's edits wait for another user's token

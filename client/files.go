@@ -79,9 +79,12 @@ func (c *Client) openFiles(o *opening) (*attach.Cache, error) {
 		config.Changed = func(s attach.Status) { progress(fileStatusOf(s)) }
 	}
 	path, err := filepath.EvalSymlinks(c.path)
+	if err != nil {
+		return nil, err
+	}
 	files := attach.New(path, config)
 	files.SetMetered(c.metered)
-	return files, err
+	return files, files.Encrypt()
 }
 
 // FileReader reads an attachment, which stays on the device until the reader is closed.

@@ -118,7 +118,7 @@ func (c *Client) run(ctx context.Context, sync func(context.Context, *opening) e
 		switch {
 		case ctx.Err() != nil || errors.Is(err, ErrErased):
 			return err
-		case o.damaged() && repairs < mostRepairs:
+		case (o.damaged() || errors.Is(err, ErrDamaged)) && repairs < mostRepairs: // the store, or the attachments
 			repairs++
 		case o.damaged():
 			return errors.Join(ErrDamaged, err)

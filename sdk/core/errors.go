@@ -27,6 +27,7 @@ var codes = []coded{
 	{"suspended", client.ErrSuspended},
 	{"in_use", client.ErrInUse},
 	{"wrong_key", client.ErrWrongKey},
+	{"unknown_outcome", client.ErrUnknown},
 	{"damaged", client.ErrDamaged},
 	{"disk_full", client.ErrDiskFull},
 	{"gave_up", client.ErrGaveUp},

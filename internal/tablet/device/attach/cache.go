@@ -18,6 +18,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/internal/tablet/transfer"
@@ -49,7 +50,7 @@ type Config struct {
 // Cache is safe for concurrent use.
 type Cache struct {
 	config Config
-	path   string
+	file   dbfile.File
 	flow   flow
 
 	mu     sync.Mutex
@@ -61,7 +62,7 @@ type Cache struct {
 // New returns the cache of the store at storePath, which the caller must have locked.
 func New(storePath string, config Config) *Cache {
 	config.Limit, config.MeteredLimit = cmp.Or(config.Limit, DefaultLimit), cmp.Or(config.MeteredLimit, DefaultMeteredLimit)
-	c := &Cache{config: config, path: storePath + "-files", pinned: map[int64]int{}}
+	c := &Cache{config: config, file: describeFile(storePath, config.Store), pinned: map[int64]int{}}
 	c.flow.init()
 	return c
 }
@@ -77,7 +78,7 @@ func (c *Cache) Close() error {
 func (c *Cache) disconnect() error {
 	conn := c.conn
 	c.conn = nil
-	return conn.Close()
+	return dbfile.Disconnect(conn)
 }
 
 // EraseIfSent deletes the database, unless one of its files has not been acknowledged.
@@ -89,7 +90,7 @@ func (c *Cache) EraseIfSent() (erased bool, err error) {
 	if err != nil || unsent > 0 {
 		return false, err
 	}
-	err = errors.Join(c.disconnect(), removeFiles(c.path), removeFiles(c.path+nextSuffix))
+	err = errors.Join(c.disconnect(), c.file.Remove())
 	return err == nil, err
 }
 
@@ -288,7 +289,7 @@ func (c *Cache) Scrub() error {
 	if c.conn == nil {
 		return nil
 	}
-	return c.conn.Exec("PRAGMA wal_checkpoint(TRUNCATE)")
+	return c.explain(dbfile.EmptyLog(c.conn))
 }
 
 // Setting returns what SetSetting has stored, or "".

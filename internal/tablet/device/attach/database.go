@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"net/url"
-	"os"
-	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 )
 
@@ -21,7 +17,7 @@ const (
 	// A file's row is there from its first byte. It has no hash while it is being added or deleted, and such rows do not outlive a restart.
 	// An upload's row outlives its file's, so that a device does not prefetch what it has sent. Its epoch is that of its first attempt,
 	// and then of its acknowledgement.
-	schema = `PRAGMA page_size = 32768; PRAGMA auto_vacuum = FULL; BEGIN;
+	schema = `BEGIN;
 		CREATE TABLE files (id INTEGER PRIMARY KEY AUTOINCREMENT, hash TEXT UNIQUE, size INTEGER NOT NULL DEFAULT 0, held INTEGER NOT NULL DEFAULT 0,
 			whole INTEGER NOT NULL DEFAULT 0, used INTEGER NOT NULL DEFAULT 0,
 			region TEXT NOT NULL DEFAULT '', type TEXT NOT NULL DEFAULT '', record TEXT NOT NULL DEFAULT '');
@@ -95,13 +91,18 @@ func (c *Cache) transactLocked(mode mode, work func(*db)) error {
 		return sqlstore.ErrClosed
 	}
 	if c.conn == nil {
-		if _, err := os.Stat(c.path); mode == ifAny && errors.Is(err, fs.ErrNotExist) {
+		if mode == ifAny && !c.file.Exists() {
 			return nil
 		}
 		if err := c.connect(); err != nil {
-			return fmt.Errorf("open %s: %w", c.path, err)
+			return fmt.Errorf("open %s: %w", c.file.Path, err)
 		}
 	}
+	return c.explain(c.run(mode, work))
+}
+
+func (c *Cache) run(mode mode, work func(*db)) (err error) {
+	defer dbfile.Catch(&err)
 	d := &db{conn: c.conn}
 	if mode == durable {
 		d.exec("PRAGMA synchronous = FULL")
@@ -109,102 +110,100 @@ func (c *Cache) transactLocked(mode mode, work func(*db)) error {
 	}
 	d.exec("BEGIN")
 	work(d)
+	committing := d.err == nil
 	d.exec("COMMIT")
 	if d.err != nil && !c.conn.GetAutocommit() {
 		_ = c.conn.Exec("ROLLBACK") // the first failure is the one to report
 	}
-	if errors.Is(d.err, sqlite3.FULL) {
-		return errors.Join(device.ErrDiskFull, d.err)
+	if d.err != nil && committing {
+		_ = dbfile.Disown(c.conn) // a file that comes back is only uploaded for nothing
 	}
 	return d.err
 }
 
-func (c *Cache) connect() (err error) {
-	if c.config.Store.Key != nil && isPlaintext(c.path) {
-		if err := c.encrypt(); err != nil {
-			return err
-		}
-	}
-	c.conn, err = c.create(c.path)
-	if err != nil {
-		return err
-	}
-	d := &db{conn: c.conn, err: c.conn.Exec(pragmas)}
-	d.exec("DELETE FROM chunks WHERE file IN (SELECT id FROM files WHERE hash IS NULL)")
-	d.exec("DELETE FROM files WHERE hash IS NULL")
-	if d.err != nil {
-		_ = c.conn.Close()
-		c.conn = nil
-	}
-	return d.err
-}
-
-// create opens a database, and gives it the tables if it is new.
-func (c *Cache) create(path string) (*sqlite3.Conn, error) {
-	file, err := os.OpenFile(path, os.O_CREATE, 0o600) // SQLite would create one that others can read
-	if err != nil {
-		return nil, err
-	}
-	_ = file.Close()
-	conn, err := c.config.Store.Connect(path)
-	if err != nil {
-		return nil, err
-	}
-	d := &db{conn: conn}
-	switch version := d.number("PRAGMA user_version"); {
-	case errors.Is(d.err, sqlite3.NOTADB):
-		d.err = sqlstore.ErrWrongKey
-	case d.err == nil && version == 0:
-		d.err = conn.Exec(schema)
-	case version > format:
-		d.err = fmt.Errorf("it has format %d, from a later release", version)
-	}
-	if d.err != nil {
-		return nil, errors.Join(d.err, conn.Close())
-	}
-	return conn, nil
-}
-
-func isPlaintext(path string) bool {
-	const magic = "SQLite format 3\x00"
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = file.Close() }()
-	start, _ := io.ReadAll(io.LimitReader(file, int64(len(magic))))
-	return string(start) == magic
-}
-
-// encrypt replaces a database from before the app had a key.
-func (c *Cache) encrypt() error {
-	next := c.path + nextSuffix
-	if err := removeFiles(next); err != nil {
-		return err
-	}
-	conn, err := c.create(next)
-	if err != nil {
-		return err
-	}
-	d := &db{conn: conn}
-	d.exec("ATTACH ? AS plain", "file:"+(&url.URL{Path: filepath.ToSlash(c.path)}).EscapedPath()+"?vfs=os")
-	for _, table := range []string{"files", "chunks", "uploads", "settings"} {
-		d.exec("INSERT INTO main." + table + " SELECT * FROM plain." + table)
-	}
-	// Closing empties the old log into the old file, so none is left to be taken for the new one's.
-	if err := errors.Join(d.err, conn.Close()); err != nil {
-		return err
-	}
-	return os.Rename(next, c.path)
-}
-
-const nextSuffix = "-next"
-
-func removeFiles(path string) (err error) {
-	for _, suffix := range []string{"-wal", "-shm", "-journal", ""} {
-		if failure := os.Remove(path + suffix); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure)
-		}
+// explain names the failures that the cache can recover from. After damage, the next transaction repairs the file.
+func (c *Cache) explain(err error) error {
+	switch {
+	case dbfile.IsFull(err):
+		return errors.Join(device.ErrDiskFull, err)
+	case dbfile.IsDamage(err):
+		_ = c.disconnect()
+		c.file.NoteDamage()
+		return errors.Join(sqlstore.ErrDamaged, err)
+	case errors.Is(err, dbfile.ErrPanicked):
+		_ = c.disconnect() // that undoes the transaction
 	}
 	return err
+}
+
+func describeFile(storePath string, store sqlstore.Options) dbfile.File {
+	const unsent = "(SELECT id FROM files WHERE " + unacknowledged + ")"
+	return dbfile.File{
+		Path: storePath + "-files", Key: store.Key, VFS: store.VFS, PageSize: 32768, AutoVacuum: "FULL",
+		KeyProven: true, // by the store
+		Accept: func(h dbfile.Header) error {
+			if h.Version > format {
+				return fmt.Errorf("it has format %d, from a later release", h.Version)
+			}
+			return nil
+		},
+		OwnWork:   []string{"files", "chunks", "uploads"},
+		Essential: map[string]string{"chunks": "file IN " + unsent},
+	}
+}
+
+func (c *Cache) connect() error {
+	err := c.explain(c.openFile())
+	if errors.Is(err, sqlstore.ErrDamaged) {
+		err = c.explain(c.openFile())
+	}
+	if err != nil {
+		_ = c.disconnect() // the first failure is the one to report
+	}
+	return err
+}
+
+func (c *Cache) openFile() (err error) {
+	defer dbfile.Catch(&err)
+	if err := c.file.Prepare(); err != nil {
+		return err
+	}
+	c.conn, err = c.file.Connect()
+	if err != nil {
+		return err
+	}
+	d := &db{conn: c.conn}
+	if d.number("PRAGMA user_version") == 0 && d.err == nil {
+		d.err = cmp.Or(c.file.Tune(c.conn), c.conn.Exec(schema))
+	}
+	if err := cmp.Or(d.err, c.conn.Exec(pragmas)); err != nil {
+		return err
+	}
+	_ = dbfile.EmptyLog(c.conn) // what a killed app has left there has no other copy, but a full disk must not keep it from being sent
+	repaired, lost, err := dbfile.Losses(c.conn)
+	if err != nil {
+		return err
+	}
+	err = c.run(lazy, func(d *db) {
+		if repaired {
+			d.reconcile(lost)
+		}
+		d.exec("DELETE FROM chunks WHERE file IN (SELECT id FROM files WHERE hash IS NULL)")
+		d.exec("DELETE FROM files WHERE hash IS NULL")
+	})
+	c.file.KeepSchema(c.conn, "")
+	return err
+}
+
+// Encrypt gives a database from before the app had a key that key.
+func (c *Cache) Encrypt() error {
+	if c.file.Key == nil || !c.file.Exists() {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if plain, err := c.file.Plain(); !plain {
+		return err
+	}
+	return c.connect()
 }

@@ -126,7 +126,7 @@ func (s *Session) download(ctx context.Context, source transfer.Source, admit fu
 		err = c.accept(source.Hash, w.entry)
 	}
 	// An Add of the same bytes may have replaced the download.
-	if content, held := c.Open(source.Hash); held == nil || err == nil {
+	if content, held := c.open(source.Hash); held == nil || err == nil {
 		return content, held
 	}
 	return nil, err

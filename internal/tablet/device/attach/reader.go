@@ -2,10 +2,15 @@ package attach
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"sync"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+	"github.com/grouplog/grouplog/internal/tablet/transfer"
 )
 
 // Reader reads a file in the cache. The file is not evicted until it is closed.
@@ -20,8 +25,42 @@ func (r *Reader) Close() error {
 	return nil
 }
 
-// Open returns a reader of a file, or ErrNotHeld.
+// Open returns a reader of a file whose bytes it has checked, or ErrNotHeld. It deletes a damaged one that can be fetched again.
 func (c *Cache) Open(hash string) (*Reader, error) {
+	content, err := c.openChecked(hash)
+	if errors.Is(err, sqlstore.ErrDamaged) {
+		content, err = c.openChecked(hash) // the database has been repaired
+	}
+	return content, err
+}
+
+func (c *Cache) openChecked(hash string) (*Reader, error) {
+	content, err := c.open(hash)
+	if err != nil {
+		return nil, err
+	}
+	found, err := transfer.Describe(io.NewSectionReader(content, 0, content.Size()))
+	if err == nil && found.Hash == hash {
+		return content, nil
+	}
+	content.release()
+	if err != nil && !errors.Is(err, ErrNotHeld) {
+		return nil, err
+	}
+	return nil, errors.Join(fmt.Errorf("%w: its copy was damaged", ErrNotHeld), c.drop(hash))
+}
+
+// drop deletes a file's bytes. If it has not been acknowledged it stays due, so that a sync reports it.
+func (c *Cache) drop(hash string) error {
+	return c.remove(hash, func(d *db, id int64) bool {
+		d.exec("UPDATE files SET hash = NULL WHERE id = ?", id)
+		d.exec("INSERT OR IGNORE INTO files (hash) SELECT hash FROM uploads WHERE hash = ? AND acknowledged_ms IS NULL", hash)
+		return true
+	})
+}
+
+// open is for those who check the bytes themselves.
+func (c *Cache) open(hash string) (*Reader, error) {
 	var e entry
 	err := c.transact(ifAny, func(d *db) {
 		e = d.entry(hash)

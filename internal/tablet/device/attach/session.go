@@ -64,7 +64,7 @@ func (e *FileError) Unwrap() error { return e.Err }
 
 // aboutTheFile reports whether a failure leaves hope for other files.
 func aboutTheFile(err error) bool {
-	return errors.Is(err, ErrNotHeld) || errors.Is(err, sqlite3.CORRUPT) || slices.Contains([]string{
+	return errors.Is(err, ErrNotHeld) || slices.Contains([]string{
 		wire.CodeWrongHash, wire.CodeTooLarge, wire.CodeMalformed, wire.CodeForbidden, wire.CodeNotFound, wire.CodeNotUploaded,
 	}, wire.RefusalFor(err).Code)
 }
@@ -133,7 +133,7 @@ func (s *Session) send(ctx context.Context, all bool) error {
 		}
 		switch {
 		case err == nil || errors.Is(err, errInterrupted) || errors.Is(err, ErrNotHeld) && !c.owes(file):
-		case all && (errors.Is(err, sqlite3.CORRUPT) || wire.RefusalFor(err).Code == wire.CodeWrongHash):
+		case all && (errors.Is(err, ErrNotHeld) || wire.RefusalFor(err).Code == wire.CodeWrongHash):
 			// Damaged bytes can never be handed in, and must not keep the device from being erased.
 			if err := c.Remove(file.Hash); err != nil {
 				return err
@@ -173,7 +173,7 @@ func (s *Session) upload(ctx context.Context, file owed, send sendFunc) (err err
 		return err
 	}
 	defer func() { end(err) }()
-	content, err := c.Open(file.Hash)
+	content, err := c.open(file.Hash)
 	if err != nil {
 		return err
 	}

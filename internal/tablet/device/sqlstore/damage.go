@@ -3,7 +3,6 @@ package sqlstore
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -12,10 +11,8 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// What is known of the file's health lies in two files beside it, where damage to it cannot reach.
 const (
-	damagedSuffix = "-damaged" // empty; the next opening rebuilds the store
-	checkedSuffix = "-checked" // a stamp; it spares the next opening a check
+	checkedSuffix = "-checked" // a stamp beside the file; it spares the next opening a check
 
 	// CheckEvery is how long a check of the whole file counts, if nothing but the store has written to it since.
 	CheckEvery = 24 * time.Hour
@@ -36,7 +33,7 @@ type stamp struct {
 }
 
 func (s *Store) stamp(checked time.Time) (stamp, error) {
-	info, err := os.Stat(s.path)
+	info, err := os.Stat(s.file.Path)
 	if err != nil {
 		return stamp{}, err
 	}
@@ -45,7 +42,7 @@ func (s *Store) stamp(checked time.Time) (stamp, error) {
 
 func (s *Store) loadHealth() {
 	var last stamp
-	if text, err := os.ReadFile(s.path + checkedSuffix); err != nil || json.Unmarshal(text, &last) != nil {
+	if text, err := os.ReadFile(s.file.Path + checkedSuffix); err != nil || json.Unmarshal(text, &last) != nil {
 		return
 	}
 	if now, err := s.stamp(last.Checked); err == nil && now == last {
@@ -58,17 +55,13 @@ func (s *Store) saveHealth() {
 	defer s.health.mu.Unlock()
 	if now, err := s.stamp(s.health.checked); err == nil && !now.Checked.IsZero() {
 		text, _ := json.Marshal(now)
-		_ = os.WriteFile(s.path+checkedSuffix, text, 0o600) // without it, the file is only checked again
+		_ = os.WriteFile(s.file.Path+checkedSuffix, text, 0o600) // without it, the file is only checked again
 	}
-}
-
-func isDamage(err error) bool {
-	return errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.IOERR_DATA)
 }
 
 func (s *Store) noteDamage() {
 	s.health.once.Do(func() {
-		_ = createPrivate(s.path + damagedSuffix) // failing that, the next read or check meets the damage again
+		s.file.NoteDamage()
 		close(s.health.damaged)
 	})
 }

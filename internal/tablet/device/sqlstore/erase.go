@@ -2,7 +2,6 @@ package sqlstore
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/tablet/device"
@@ -10,7 +9,7 @@ import (
 
 // unknownToOffice reports whether a problem holds work that only this device has.
 func (p Problem) unknownToOffice() bool {
-	return device.Failed(p.Outcome) && p.Outcome.Conflict.GetId() == "" && p.Edit.Region != ""
+	return device.Failed(p.Outcome) && p.Outcome.Conflict.GetId() == "" && p.Edit.Region != "" && p.Edit.Op != opLost
 }
 
 // RequeueProblems queues again each failed call that the office has no record of, so that a device that is to be erased hands it in.
@@ -75,7 +74,5 @@ func (s *Store) StopIfHandedIn() (bool, error) {
 // Erase closes the store and deletes its files.
 func (s *Store) Erase() error {
 	_ = s.closeFile() // whatever could not be written is to go anyway
-	// The log goes first: by itself it could be taken for part of a new store.
-	err := removeFiles(s.path, "-wal", "-shm", "-journal", checkedSuffix, damagedSuffix, spareSuffix, "")
-	return errors.Join(err, syncFolder(filepath.Dir(s.path)), s.lock.Close())
+	return errors.Join(s.file.Remove(checkedSuffix, spareSuffix), s.lock.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/lab/longtest"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -66,10 +67,10 @@ func TestQueriesOfLargeRecordsGiveRowsOrAnError(t *testing.T) {
 	const records = 150
 	s := storeWith(t, records, 1<<20)
 	n, err := countRows(t, s, "SELECT fields FROM records ORDER BY field(fields, 'n')")
-	if sorted := n == records && err == nil; !sorted && (wide == 1 || !errors.Is(err, errPanicked)) {
+	if sorted := n == records && err == nil; !sorted && (wide == 1 || !errors.Is(err, dbfile.ErrPanicked)) {
 		t.Errorf("%d rows, %v", n, err)
 	}
-	if _, err := countRows(t, s, "SELECT length(zeroblob(9e8) || 'a'), length(zeroblob(9e8) || 'b')"); !errors.Is(err, errPanicked) {
+	if _, err := countRows(t, s, "SELECT length(zeroblob(9e8) || 'a'), length(zeroblob(9e8) || 'b')"); !errors.Is(err, dbfile.ErrPanicked) {
 		t.Errorf("a query beyond any connection's memory: %v", err)
 	}
 	if n, err := countRows(t, s, "SELECT id FROM records ORDER BY field(fields, 'n')"); n != records || err != nil {

@@ -56,6 +56,7 @@ func (t *tx) problems() (problems []Problem) {
 		}
 		r.message(3, p.Edit.Edit)
 		r.message(4, p.Outcome)
+		p.forgetGuess()
 		problems = append(problems, p)
 	}
 	return problems

@@ -61,6 +61,8 @@ func field(out sqlite3.Context, args ...sqlite3.Value) {
 	default:
 		if n, err := strconv.ParseInt(string(value), 10, 64); err == nil {
 			out.ResultInt64(n)
+		} else if !bytes.ContainsAny(value, ".eE") {
+			out.ResultText(string(value)) // SQL has no such integer, and two of them must not round to one
 		} else {
 			x, _ := strconv.ParseFloat(string(value), 64) // out of range is infinite
 			out.ResultFloat(x)
@@ -68,7 +70,9 @@ func field(out sqlite3.Context, args ...sqlite3.Value) {
 	}
 }
 
-func indexName(field string) string { return "field_" + hex.EncodeToString([]byte(field)) }
+const indexPrefix = "field_"
+
+func indexName(field string) string { return indexPrefix + hex.EncodeToString([]byte(field)) }
 
 // Index makes queries that compare field(fields, name) fast. It does nothing if the index exists.
 func (s *Store) Index(field string) error {
@@ -82,5 +86,6 @@ func (s *Store) Index(field string) error {
 
 // DropIndex undoes Index.
 func (s *Store) DropIndex(field string) error {
+	defer s.keepSchema() // the last root page takes the index's place
 	return s.write(lazy, func(t *tx) { t.fail(s.conn.Exec("DROP INDEX IF EXISTS " + indexName(field))) })
 }

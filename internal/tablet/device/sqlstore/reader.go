@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
 
 // The app's queries go through database/sql, over the small driver in this file. The SQLite library's own driver would let a query
@@ -87,7 +89,7 @@ func (s *Store) newReader() (*reader, error) {
 	if len(q.readers) == maxReaders {
 		return nil, fmt.Errorf("%d queries are open, which is the limit: close their rows", maxReaders)
 	}
-	conn, err := s.options.connect(s.path, sqlite3.OPEN_READONLY, readerMemory)
+	conn, err := s.file.ConnectReader(readerMemory)
 	if err != nil {
 		return nil, s.explain(err)
 	}
@@ -120,7 +122,7 @@ func (r *reader) Close() error {
 	defer r.mu.Unlock()
 	conn := r.conn
 	r.conn = nil
-	return disconnect(conn)
+	return dbfile.Disconnect(conn)
 }
 
 // untilClose returns a context that also ends when the store is closed, and the function that releases it.
@@ -136,7 +138,7 @@ func (s *Store) untilClose(ctx context.Context) (context.Context, func()) {
 // call runs work that uses the connection, until ctx ends.
 func (r *reader) call(ctx context.Context, work func() error) error {
 	err := func() (err error) {
-		defer catch(&err)
+		defer dbfile.Catch(&err)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.conn == nil {
@@ -146,7 +148,7 @@ func (r *reader) call(ctx context.Context, work func() error) error {
 		return work()
 	}()
 	switch {
-	case errors.Is(err, errPanicked):
+	case errors.Is(err, dbfile.ErrPanicked):
 		r.broken = true
 		return fmt.Errorf("the query needs more than %d MiB of memory; sort or group fewer and smaller columns: %w", readerMemory>>20, err)
 	case errors.Is(err, sqlite3.INTERRUPT):

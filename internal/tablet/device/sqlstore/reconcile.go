@@ -1,10 +1,14 @@
 package sqlstore
 
 import (
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -14,7 +18,12 @@ const CodeDamaged = "store_damaged"
 // reconcile makes a store consistent again after some of its rows were lost. What the server has is fetched again.
 // The queue is kept, and an edit that cannot be sent as it was made becomes a problem.
 func (s *Store) reconcile() error {
-	err := s.write(durable, func(t *tx) {
+	repaired, lost, err := dbfile.Losses(s.conn)
+	if !repaired || err != nil {
+		return s.explain(err)
+	}
+	err = s.write(durable, func(t *tx) {
+		t.script(dbfile.EndRepair)
 		t.setting("user", &t.user)
 		t.exec("DELETE FROM dictionaries")
 		t.exec("DELETE FROM stages")
@@ -26,15 +35,34 @@ func (s *Store) reconcile() error {
 		t.saveNeeded(needs)
 		t.overlayState = overlayState{byTable(needs), t.recheckGroups()}
 		t.recheckQueue()
+		t.reportLoss(lost)
 		for _, name := range t.names("SELECT region, type, id FROM stored WHERE tangled UNION SELECT region, type, id FROM edits WHERE NOT settled") {
 			t.recompute(name)
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		s.health.checked = time.Now()
 	}
-	s.health.checked = time.Now()
-	return removeFiles(s.path, damagedSuffix)
+	return err
+}
+
+// reportLoss adds a problem that names no record, if work may be gone of which no row is left to say what it was.
+func (t *tx) reportLoss(tables []string) {
+	has := func(table string) bool { return slices.Contains(tables, table) }
+	if has(dbfile.Anything) || has("problems") || has("edits") && has("edit_values") {
+		why := &pb.Error{Code: CodeDamaged, Message: "the store was damaged, and some of its edits or problems may be gone: check the work since the last sync"}
+		t.newVerdicts().addProblem(&editRow{Edit: Edit{Edit: new(pb.Edit)}}, &pb.Outcome{Rejection: why}, true)
+	}
+}
+
+// opLost is the operation of a problem's edit whose content was lost, so that it cannot be made again.
+const opLost pb.Edit_Op = -2
+
+// forgetGuess marks an edit that has no more than recheckQueue can make up. Taken as it stands, a put would empty its record, whoever had changed it.
+func (p *Problem) forgetGuess() {
+	if e := p.Edit.Edit; p.Outcome.Rejection.GetCode() == CodeDamaged && proto.Equal(e, &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id}) {
+		e.Op = opLost
+	}
 }
 
 func (t *tx) names(query string) (names []device.RecordName) {

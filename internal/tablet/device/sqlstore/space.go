@@ -5,9 +5,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
 
 // A commit goes to the write-ahead log first, and needs its space again when it is copied into the file. On a disk with room for only
@@ -25,7 +24,9 @@ const (
 	spareSuffix = "-spare"
 )
 
-func (s *Store) space() (free, total int64, err error) { return s.options.Space(filepath.Dir(s.path)) }
+func (s *Store) space() (free, total int64, err error) {
+	return s.options.Space(filepath.Dir(s.file.Path))
+}
 
 func fileSize(path string) int64 {
 	info, err := os.Stat(path)
@@ -42,9 +43,9 @@ func (s *Store) keepSpare() {
 	switch free, total, err := s.space(); {
 	case err != nil || total == 0:
 	case free < editReserve:
-		_ = os.Remove(s.path + spareSuffix) // it may be gone already
-	case free > 8*size && fileSize(s.path+spareSuffix) < size:
-		_ = os.WriteFile(s.path+spareSuffix, make([]byte, size), 0o600) // the next opening tries again
+		_ = os.Remove(s.file.Path + spareSuffix) // it may be gone already
+	case free > 8*size && fileSize(s.file.Path+spareSuffix) < size:
+		_ = os.WriteFile(s.file.Path+spareSuffix, make([]byte, size), 0o600) // the next opening tries again
 	}
 }
 
@@ -55,7 +56,7 @@ func (t *tx) checkRoom(mode mode) (short bool) {
 	if t.err != nil || total == 0 {
 		return false
 	}
-	growth := max(t.number("PRAGMA page_count")*pageSize-fileSize(t.path), 0)
+	growth := max(t.number("PRAGMA page_count")*pageSize-fileSize(t.file.Path), 0)
 	if free-growth > ampleSpace {
 		return false
 	}
@@ -69,8 +70,8 @@ func (t *tx) checkRoom(mode mode) (short bool) {
 	t.fail(t.conn.CacheFlush())
 	free, _, err = t.space()
 	t.fail(err)
-	if growth > free || growth > 0 && free+fileSize(t.path+"-wal")-growth < reserve {
-		t.fail(fmt.Errorf("%w: %d kB are left, which the store keeps for sending edits and deleting records", device.ErrDiskFull, (free+fileSize(t.path+"-wal"))>>10))
+	if growth > free || growth > 0 && free+fileSize(t.file.Path+"-wal")-growth < reserve {
+		t.fail(fmt.Errorf("%w: %d kB are left, which the store keeps for sending edits and deleting records", device.ErrDiskFull, (free+fileSize(t.file.Path+"-wal"))>>10))
 	}
 	return true
 }
@@ -79,9 +80,7 @@ func (t *tx) checkRoom(mode mode) (short bool) {
 // If a query is still reading, later writes overwrite the log instead. The caller holds the mutex.
 func (s *Store) emptyLog() {
 	if s.conn != nil {
-		_ = s.conn.BusyTimeout(0)
-		_, _, _ = s.conn.WALCheckpoint("main", sqlite3.CHECKPOINT_TRUNCATE) // the next one tries again
-		_ = s.conn.BusyTimeout(busyTimeout)
+		_ = dbfile.EmptyLog(s.conn) // the next one tries again
 	}
 }
 

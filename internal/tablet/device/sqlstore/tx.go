@@ -12,6 +12,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
 
 // tx is a transaction on the store's one writing connection. After its first failure it does nothing, so callers check once.
@@ -54,10 +55,13 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 	}
 	t := &tx{Store: s, overlayState: overlayState{s.needs, func(table record.Table) device.Groups { return s.groups[table] }}}
 	user := s.user
+	if mode&durable != 0 {
+		s.keepSpare() // something else may have filled the disk
+	}
 	short, err := t.run(mode, work)
 	committed := s.committed
 	s.committed = nil
-	if errors.Is(err, errPanicked) {
+	if errors.Is(err, dbfile.ErrPanicked) {
 		_ = s.disconnect() // that undoes the transaction
 		err = errors.Join(err, s.connectWriter())
 	}
@@ -81,7 +85,7 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 
 // run reports whether the disk is short of space.
 func (t *tx) run(mode mode, work func(*tx)) (short bool, err error) {
-	defer catch(&err)
+	defer dbfile.Catch(&err)
 	if sync := mode&durable != 0; sync != t.syncing && mode != readOnly {
 		level := map[bool]string{true: "FULL", false: "NORMAL"}[sync]
 		if err := t.conn.Exec("PRAGMA synchronous = " + level); err != nil {
@@ -101,9 +105,13 @@ func (t *tx) run(mode mode, work func(*tx)) (short bool, err error) {
 	if mode != readOnly {
 		short = t.checkRoom(mode)
 	}
+	committing := t.err == nil && mode != readOnly
 	t.exec("COMMIT")
 	if t.err != nil && !t.conn.GetAutocommit() {
 		_ = t.conn.Exec("ROLLBACK") // the first failure is the one to report
+	}
+	if t.err != nil && committing {
+		return short, errors.Join(t.err, dbfile.Disown(t.conn))
 	}
 	return short, t.err
 }

@@ -1,6 +1,6 @@
 //go:build unix
 
-package sqlstore
+package dbfile
 
 import (
 	"errors"
@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// diskSpace returns the bytes that the app may still write to a folder's disk, and the disk's size.
-func diskSpace(dir string) (free, total int64, err error) {
+// Space returns the bytes that the app may still write to a folder's disk, and the disk's size.
+func Space(dir string) (free, total int64, err error) {
 	var stat unix.Statfs_t
 	err = unix.Statfs(dir, &stat)
 	return int64(stat.Bavail) * int64(stat.Bsize), int64(stat.Blocks) * int64(stat.Bsize), err //nolint:unconvert // the types differ between systems

@@ -1,9 +1,9 @@
-package sqlstore
+package dbfile
 
 import "golang.org/x/sys/windows"
 
-// diskSpace returns the bytes that the app may still write to a folder's disk, and the disk's size.
-func diskSpace(dir string) (free, total int64, err error) {
+// Space returns the bytes that the app may still write to a folder's disk, and the disk's size.
+func Space(dir string) (free, total int64, err error) {
 	name, err := windows.UTF16PtrFromString(dir)
 	if err != nil {
 		return 0, 0, err
