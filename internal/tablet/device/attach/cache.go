@@ -18,6 +18,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
@@ -62,6 +63,9 @@ type Cache struct {
 // New returns the cache of the store at storePath, which the caller must have locked.
 func New(storePath string, config Config) *Cache {
 	config.Limit, config.MeteredLimit = cmp.Or(config.Limit, DefaultLimit), cmp.Or(config.MeteredLimit, DefaultMeteredLimit)
+	if config.Store.Space == nil {
+		config.Store.Space = dbfile.Space
+	}
 	c := &Cache{config: config, file: describeFile(storePath, config.Store), pinned: map[int64]int{}}
 	c.flow.init()
 	return c
@@ -110,8 +114,13 @@ func (d *db) entry(hash string) (e entry) {
 // Counting, in place of the time, keeps the order of use when the clock is wrong.
 const nextUse = "(SELECT coalesce(max(used), 0) + 1 FROM files)"
 
-func (c *Cache) appendChunk(id, start int64, data []byte) error {
-	return c.transact(lazy, func(d *db) {
+func (c *Cache) appendChunk(id, start int64, data []byte, keep reserve) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.checkRoom(keep); err != nil {
+		return err
+	}
+	return c.transactLocked(lazy, func(d *db) {
 		d.exec("UPDATE files SET held = ? WHERE id = ?", start+int64(len(data)), id)
 		if d.conn.Changes() == 0 {
 			d.err = cmp.Or(d.err, ErrNotHeld)
@@ -139,7 +148,12 @@ func (c *Cache) Add(content io.Reader, author string) (file transfer.File, err e
 			return file, errTooLarge
 		}
 		if len(chunk) > 0 {
-			if err := c.appendChunk(id, file.Size, chunk); err != nil {
+			err := c.appendChunk(id, file.Size, chunk, forOwn)
+			if errors.Is(err, device.ErrDiskFull) { // the device's own file matters more than those that the cluster has
+				_, err = c.evictFor(2*chunkBytes, forOwn, nil)
+				err = cmp.Or(err, c.appendChunk(id, file.Size, chunk, forOwn))
+			}
+			if err != nil {
 				return file, err
 			}
 		}
@@ -185,8 +199,14 @@ func readChunk(from io.Reader, buffer []byte) (_ []byte, ended bool, err error) 
 // delete removes a row that has no hash, a little at a time, so that it needs little room and holds up nothing.
 func (c *Cache) delete(id int64) error {
 	for more := id != 0; more; {
+		chunks := int64(8)
+		c.mu.Lock()
+		if c.lacking(2*chunks*chunkBytes, forOwn) > 0 {
+			chunks = 1
+		}
+		c.mu.Unlock()
 		err := c.transact(lazy, func(d *db) {
-			d.exec("DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks WHERE file = ? ORDER BY start DESC LIMIT 8)", id)
+			d.exec("DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks WHERE file = ? ORDER BY start DESC LIMIT ?)", id, chunks)
 			more = d.conn.Changes() > 0
 			if !more {
 				d.exec("DELETE FROM files WHERE id = ?", id)
@@ -232,13 +252,23 @@ func (c *Cache) remove(hash string, may func(d *db, id int64) bool) error {
 	return c.delete(id)
 }
 
-// makeRoom evicts the files that were used longest ago, until so many more bytes fit. It spares those in keep, and takes last
+// makeRoom evicts the files that were used longest ago, until so many more bytes fit in the limit and on the disk. It spares those in keep, and takes last
 // those that a restored cluster might ask for. If the bytes could not fit whatever it did, it evicts only down to the limit.
 func (c *Cache) makeRoom(size int64, keep map[string]bool) (fits bool, err error) {
+	return c.evictFor(size, forDownloads, keep)
+}
+
+func (c *Cache) evictFor(size int64, free reserve, keep map[string]bool) (fits bool, err error) {
 	var victims []transfer.File
-	var excess, spare int64
+	var excess, overLimit, spare int64
+	if size > 0 {
+		c.mu.Lock()
+		excess = c.lacking(size, free)
+		c.mu.Unlock()
+	}
 	err = c.transact(ifAny, func(d *db) {
-		excess = d.number("SELECT sum(held) FROM files") + size - c.config.Limit
+		overLimit = d.number("SELECT sum(held) FROM files") - c.config.Limit
+		excess = max(excess, overLimit+size)
 		if excess <= 0 {
 			return
 		}
@@ -251,7 +281,7 @@ func (c *Cache) makeRoom(size int64, keep map[string]bool) (fits bool, err error
 	})
 	fits = excess <= spare && size <= c.config.Limit
 	if !fits {
-		excess -= size
+		excess = overLimit
 	}
 	for ; err == nil && excess > 0 && len(victims) > 0; victims = victims[1:] {
 		err, excess = c.Evict(victims[0].Hash), excess-victims[0].Size

@@ -165,7 +165,7 @@ func (w *chunkWriter) flush() error {
 	if len(w.pending) == 0 {
 		return nil
 	}
-	if err := w.cache.appendChunk(w.id, w.held, w.pending); err != nil {
+	if err := w.cache.appendChunk(w.id, w.held, w.pending, forDownloads); err != nil {
 		return err
 	}
 	w.held, w.pending, w.committed = w.held+int64(len(w.pending)), w.pending[:0], time.Now()

@@ -17,6 +17,8 @@ type migration struct {
 func migrations() []migration {
 	return []migration{
 		{copySchema: `CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID`},
+		{mend: (*tx).reindexLongNumbers},
+		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},
 	}
 }

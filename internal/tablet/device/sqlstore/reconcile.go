@@ -31,19 +31,27 @@ func (s *Store) reconcile() error {
 		// If the table of needs was lost, it is rebuilt from the ranges in needed. Their order is lost.
 		t.exec("INSERT INTO needs (region, type, low, high) SELECT region, type, nullif(low, x''), nullif(high, x'ff') FROM needed WHERE NOT EXISTS (SELECT 1 FROM needs)")
 		t.exec("UPDATE needs SET low = coalesce(low, x''), high = coalesce(high, x'ff') WHERE low IS NOT NULL OR high IS NOT NULL")
-		needs := t.loadNeeds()
-		t.saveNeeded(needs)
-		t.overlayState = overlayState{byTable(needs), t.recheckGroups()}
+		t.recheckCopy()
 		t.recheckQueue()
 		t.reportLoss(lost)
-		for _, name := range t.names("SELECT region, type, id FROM stored WHERE tangled UNION SELECT region, type, id FROM edits WHERE NOT settled") {
-			t.recompute(name)
-		}
+		t.recomputeAll()
 	})
 	if err == nil {
 		s.health.checked = time.Now()
 	}
 	return err
+}
+
+func (t *tx) recheckCopy() {
+	needs := t.loadNeeds()
+	t.saveNeeded(needs)
+	t.overlayState = overlayState{byTable(needs), t.recheckGroups()}
+}
+
+func (t *tx) recomputeAll() {
+	for _, name := range t.names("SELECT region, type, id FROM stored WHERE tangled UNION SELECT region, type, id FROM edits WHERE NOT settled") {
+		t.recompute(name)
+	}
 }
 
 // reportLoss adds a problem that names no record, if work may be gone of which no row is left to say what it was.

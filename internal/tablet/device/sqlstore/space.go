@@ -24,6 +24,9 @@ const (
 	spareSuffix = "-spare"
 )
 
+// DownloadReserve returns what a download leaves free on a disk of this size.
+func DownloadReserve(total int64) int64 { return max(min(downloadReserve, total/8), 2*editReserve) }
+
 func (s *Store) space() (free, total int64, err error) {
 	return s.options.Space(filepath.Dir(s.file.Path))
 }
@@ -65,7 +68,7 @@ func (t *tx) checkRoom(mode mode) (short bool) {
 	}
 	reserve := int64(editReserve)
 	if mode&download != 0 {
-		reserve = max(min(downloadReserve, total/8), 2*editReserve)
+		reserve = DownloadReserve(total)
 	}
 	t.fail(t.conn.CacheFlush())
 	free, _, err = t.space()

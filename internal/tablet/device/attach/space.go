@@ -1,0 +1,48 @@
+package attach
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+)
+
+// ownReserve is what the device's own files leave free: enough for the store's edits, and to delete a chunk, which rewrites it.
+const ownReserve = 2 << 20
+
+// A reserve returns the bytes to leave free on a disk of this size.
+type reserve func(total int64) int64
+
+func forOwn(int64) int64 { return ownReserve }
+
+func forDownloads(total int64) int64 { return max(sqlstore.DownloadReserve(total), 2*ownReserve) }
+
+// lacking returns how many more free bytes the disk needs before it can take so many. The caller holds the mutex.
+func (c *Cache) lacking(size int64, keep reserve) int64 {
+	measure := func() int64 {
+		free, total, err := c.config.Store.Space(filepath.Dir(c.file.Path))
+		if err != nil || total == 0 {
+			return 0 // the write will tell
+		}
+		// The log's bytes need their space again when they are copied into the file.
+		if log, err := os.Stat(c.file.Path + "-wal"); err == nil {
+			free -= log.Size()
+		}
+		return size + keep(total) - free
+	}
+	if measure() > 0 && c.conn != nil {
+		_ = dbfile.EmptyLog(c.conn) // or else there is that much less room
+	}
+	return measure()
+}
+
+// checkRoom refuses a chunk that would eat into a reserve. The caller holds the mutex.
+func (c *Cache) checkRoom(keep reserve) error {
+	if c.lacking(0, keep) > 0 {
+		return fmt.Errorf("%w: what is left is kept for edits", device.ErrDiskFull)
+	}
+	return nil
+}
