@@ -46,7 +46,7 @@ func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testi
 	sh.ok("token", "issue", "tablet", "--user", "ana")
 
 	restart(2, false)
-	awaitLog(t, c, 2, "has format 2, and this release reads format 1")
+	awaitLog(t, c, 2, "has format 4, and this release reads format 1")
 	must(t, c.Wipe(2))
 	must(t, os.RemoveAll(c.MarkDir(2)))
 	must(t, c.Start(2))
@@ -96,6 +96,10 @@ func TestAnUpgradeFromTheSecondReleaseEndsByRefusingIt(t *testing.T) {
 		return ""
 	})
 	restart(2, false)
+	awaitLog(t, c, 2, "has format 4, and this release reads format 2")
+	must(t, c.Wipe(2))
+	must(t, os.RemoveAll(c.MarkDir(2)))
+	must(t, c.Start(2))
 	awaitLog(t, c, 2, "runs an earlier release of grouplog, and the cluster has been upgraded")
 	restart(2, true)
 	must(t, c.WaitSettled(within(t)))
