@@ -25,6 +25,20 @@ func (c *testCluster) terms(id NodeID) (sum uint64) {
 	return sum
 }
 
+// newestTerms goes by the node that knows most of each shard. Any one node may have yet to hear of an election that has been won.
+func (c *testCluster) newestTerms() (sum uint64) {
+	newest := map[ShardID]uint64{}
+	for _, n := range c.nodes() {
+		for _, s := range n.Status().Shards {
+			newest[s.Shard] = max(newest[s.Shard], s.Term)
+		}
+	}
+	for _, term := range newest {
+		sum += term
+	}
+	return sum
+}
+
 func (c *testCluster) slowSyncs(delay func(NodeID) time.Duration) {
 	c.onSync(func(id NodeID) { sleep(c.ctx, delay(id)) })
 }
@@ -114,11 +128,11 @@ func TestLoadAloneMovesNoLeader(t *testing.T) {
 	for name, strike := range loads {
 		runVirtual(t, name, func(t *testing.T) {
 			c := withDetours(newCluster(t, 5, 5, 10, func(cfg *Config) { cfg.RetainBytes = 16 << 20 }))
-			terms := c.terms(2)
+			terms := c.newestTerms()
 			strike(c)
 			time.Sleep(20 * time.Second)
-			if c.terms(2) != terms {
-				t.Errorf("the terms have risen by %d", c.terms(2)-terms)
+			if now := c.newestTerms(); now != terms {
+				t.Errorf("the terms have risen by %d", now-terms)
 			}
 		})
 	}
