@@ -1,12 +1,27 @@
 package cluster
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // FileHealth is how attachments stand in the shards that one node leads.
 type FileHealth struct {
 	Checking bool `json:"checking,omitempty"` // nodes have come or gone since the last look
 	Due      int  `json:"due,omitempty"`      // files that are short of copies
 	Lost     int  `json:"lost,omitempty"`     // files of which no copy can be reached
+	// FewestCopies is how many the worst off of the Due files has, or 0.
+	FewestCopies int `json:"fewest_copies,omitempty"`
+	// Stranded counts the Lost files that each node, by name, may still have: it is away, or has not said otherwise.
+	Stranded map[string]int `json:"stranded,omitempty"`
+}
+
+// Strand adds to a node's count in Stranded.
+func (h *FileHealth) Strand(node string, files int) {
+	if h.Stranded == nil {
+		h.Stranded = map[string]int{}
+	}
+	h.Stranded[node] += files
 }
 
 func (h FileHealth) warnings() (warnings []string) {
@@ -19,12 +34,44 @@ func (h FileHealth) warnings() (warnings []string) {
 	return warnings
 }
 
-// filesPending says why attachments may not be where they should, or returns "".
-func (s *Status) filesPending() string {
+// filesMoving says why attachments may be about to be copied, or returns "".
+func (s *Status) filesMoving() string {
 	for _, n := range s.Nodes {
 		if n.Files.Checking || n.Files.Due > 0 {
 			return n.Name + " is checking or copying attachments"
 		}
 	}
 	return ""
+}
+
+// filesStranded says that attachments have no copy but those that a node may have, or returns "".
+func (s *Status) filesStranded(name string) string {
+	files := 0
+	for _, n := range s.Nodes {
+		files += n.Files.Stranded[name]
+	}
+	if files == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d attachments have no copy within reach, and %s may have them: start it, run `grouplog files restore BACKUP`, "+
+		"or give them up with `grouplog node remove %[2]s --abandon-files`", files, name)
+}
+
+// filesPending says why attachments may not be where they should, or returns "".
+func (s *Status) filesPending() string {
+	reason := s.filesMoving()
+	for _, n := range s.Nodes {
+		reason = cmp.Or(reason, s.filesStranded(n.Name))
+	}
+	return reason
+}
+
+// filesSpare limits the failures that the shards can take to those that every attachment would survive.
+func (s *Status) filesSpare(shards int) int {
+	for _, n := range s.Nodes {
+		if n.Files.FewestCopies > 0 {
+			shards = min(shards, n.Files.FewestCopies-1)
+		}
+	}
+	return shards
 }

@@ -81,8 +81,8 @@ func Joined(name string) func(*Status) string {
 	}
 }
 
-// Balanced suits Await: it waits until no replica is moving or due to move. Unlike Unsettled, it does
-// not wait for nodes that are down.
+// Balanced suits Await: it waits until no replica or attachment is moving or due to move. Unlike Unsettled,
+// it does not wait for nodes that are down.
 func Balanced(s *Status) string {
 	if moving := placement.Count(s.Shards, func(s ShardStatus) bool { return s.MovingTo != nil }); moving > 0 {
 		return fmt.Sprintf("%d replicas are moving", moving)
@@ -90,16 +90,24 @@ func Balanced(s *Status) string {
 	if s.MovesDue {
 		return "replicas are about to move"
 	}
-	return ""
+	return s.filesMoving()
 }
 
 // Drained suits Await: it waits until no shard and no attachment counts on a node.
 func Drained(name string) func(*Status) string {
+	return func(s *Status) string { return cmp.Or(Abandoned(name)(s), s.filesStranded(name)) }
+}
+
+// Abandoned is Drained, but gives up the attachments that only the node has, if it is out of reach.
+func Abandoned(name string) func(*Status) string {
 	return func(s *Status) string {
 		if n, _ := s.Node(name); n.Replicas > 0 {
 			return fmt.Sprintf("%s still has %d replicas", name, n.Replicas)
 		}
-		return s.filesPending()
+		if at := slices.IndexFunc(s.Shards, func(s ShardStatus) bool { return s.Leader == "" }); at >= 0 {
+			return fmt.Sprintf("shard %d has no leader to account for its attachments", s.Shards[at].Shard)
+		}
+		return s.filesMoving()
 	}
 }
 

@@ -33,14 +33,15 @@ var errWrongHash = wire.Refuse(wire.CodeWrongHash, "the bytes do not have the SH
 
 // disk is one node's files: stored/XX/HASH for whole ones, and partial/ for uploads under way.
 type disk struct {
-	fs    vfs.FS
-	dir   string
-	space func() cluster.Disk
+	fs   vfs.FS
+	dir  string
+	room room
 	// A partial is synced before it grows past a multiple of syncEvery. That bounds what a power cut can spoil,
 	// and keeps a large file from saving up a flush that would hold up the Raft log's.
 	syncEvery int64
 	partials  sync.Map // by name: those that this process has used
 	folders   sync.Map // those that makeFolder has made
+	doubtful  sync.Map // by hash: stored files that failed their last reading
 
 	mu      sync.Mutex
 	opened  time.Time
@@ -48,21 +49,13 @@ type disk struct {
 }
 
 func openDisk(system vfs.FS, dir string, space func() cluster.Disk) (*disk, error) {
-	d := &disk{fs: system, dir: dir, space: space, syncEvery: 8 << 20, opened: clock.Now(), touched: map[string]time.Time{}}
+	d := &disk{fs: system, dir: dir, room: room{space: space, reserved: map[string]*reservation{}}, syncEvery: 8 << 20, opened: clock.Now(), touched: map[string]time.Time{}}
 	return d, errors.Join(d.makeFolder(d.partialDir()), d.makeFolder(filepath.Join(dir, "stored")))
 }
 
 func (d *disk) storedPath(hash string) string { return filepath.Join(d.dir, "stored", hash[:2], hash) }
 
 func (d *disk) partialDir() string { return filepath.Join(d.dir, "partial") }
-
-// checkRoom refuses a file before the node would have to refuse records.
-func (d *disk) checkRoom(size int64) error {
-	if space := d.space(); space.Total > 0 && space.Free < uint64(size)+2*space.Reserve {
-		return wire.Refuse(wire.CodeUnavailable, "this node's disk is too full to take a file")
-	}
-	return nil
-}
 
 var (
 	buffers     = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
@@ -143,6 +136,7 @@ func (d *disk) store(p *pb.FilePart, w whole) error {
 		d.folders.Delete(filepath.Dir(path)) // somebody may have removed it
 		return err
 	}
+	d.doubtful.Delete(p.Hash)
 	return d.syncDir(filepath.Dir(path))
 }
 
@@ -176,19 +170,45 @@ func (d *disk) touch(hash string) {
 	d.touched[hash] = clock.Now()
 }
 
+// has reports whether a file is stored, and not in doubt.
 func (d *disk) has(hash string) bool {
 	_, err := d.fs.Stat(d.storedPath(hash))
-	return err == nil
+	return err == nil && !d.doubts(hash)
 }
 
-// verify reads a stored file, through wrap if that is set, and reports whether it is sound. One that is not is deleted.
+func (d *disk) doubts(hash string) bool {
+	_, doubtful := d.doubtful.Load(hash)
+	return doubtful
+}
+
+// verify reads a stored file, through wrap if that is set, and reports whether it is sound. It is deleted only if two readings
+// find the same wrong bytes. One that cannot be read may be the last copy, on a disk that will recover: it stays, in doubt,
+// and counts as no copy until it has been read or replaced.
 func (d *disk) verify(ctx context.Context, hash string, wrap func(io.Reader) io.Reader) (bool, error) {
 	began := clock.Now()
-	file, err := d.fs.Open(d.storedPath(hash))
-	if errors.Is(err, fs.ErrNotExist) {
+	found, err := d.hashStored(ctx, hash, wrap)
+	if err == nil && found != hash {
+		first := found
+		found, err = d.hashStored(ctx, hash, wrap)
+		if err == nil && found == first {
+			return false, d.remove(hash, began)
+		}
+	}
+	switch sound := err == nil && found == hash; {
+	case sound, errors.Is(err, fs.ErrNotExist):
+		d.doubtful.Delete(hash)
+		return sound, nil
+	case err == nil, errors.Is(err, syscall.EIO):
+		d.doubtful.Store(hash, true)
 		return false, nil
-	} else if err != nil {
-		return false, err
+	}
+	return false, err
+}
+
+func (d *disk) hashStored(ctx context.Context, hash string, wrap func(io.Reader) io.Reader) (string, error) {
+	file, err := d.fs.Open(d.storedPath(hash))
+	if err != nil {
+		return "", err
 	}
 	defer func() { _ = file.Close() }()
 	var from io.Reader = file
@@ -196,10 +216,7 @@ func (d *disk) verify(ctx context.Context, hash string, wrap func(io.Reader) io.
 		from = wrap(file)
 	}
 	found, _, err := hashOf(ctx, from)
-	if err != nil && !errors.Is(err, syscall.EIO) || err == nil && found == hash {
-		return err == nil, err
-	}
-	return false, d.remove(hash, began)
+	return found, err
 }
 
 // remove deletes a stored file, unless it may have been stored or pinned since a moment.
@@ -209,6 +226,7 @@ func (d *disk) remove(hash string, untouchedSince time.Time) error {
 	if d.opened.After(untouchedSince) || d.touched[hash].After(untouchedSince) {
 		return nil
 	}
+	d.doubtful.Delete(hash)
 	if err := d.fs.Remove(d.storedPath(hash)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,6 +77,10 @@ func (s *Service) serveFile(w http.ResponseWriter, r *http.Request, hash string,
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 	header.Set("ETag", strconv.Quote(hash))
+	// For several ranges, ServeContent would read on a goroutine that outlives the request. HTTP lets a server send the whole file instead.
+	if strings.Contains(r.Header.Get("Range"), ",") {
+		r.Header.Del("Range")
+	}
 	http.ServeContent(w, r, "", time.Time{}, content)
 	return nil
 }

@@ -378,6 +378,7 @@ func TestPlainHTTPAndItsLimits(t *testing.T) {
 		{"PUT", put + "?offset=2", "", p.content[2:], 200, `{"offset":10,"stored":true}`},
 		{"PUT", put + "?size=10", "", nil, 200, `"stored":true`},
 		{"GET", get, "bytes=3-5", nil, 206, string(p.content[3:6])},
+		{"GET", get, "bytes=0-0,3-5", nil, 200, string(p.content)}, // ServeContent would read the parts after the handler has gone
 		{"PUT", wire.FilesPath + empty.Hash, "", nil, 200, `{"offset":0,"stored":true}`},
 		{"PUT", put + "?size=3", "", p.content, 400, "past the file's size"},
 		{"PUT", put + "?offset=-1", "", nil, 400, "offset must be"},

@@ -73,6 +73,21 @@ func (s *Service) holding(ctx context.Context, file *pb.StoredFile, check *pb.Fi
 	return holders
 }
 
+// mayHold returns those of these nodes that have not answered that they lack a sound copy of a file.
+func (s *Service) mayHold(ctx context.Context, hash string, nodes []peer.NodeID) []peer.NodeID {
+	lacking, _ := onEach(nodes, func(node peer.NodeID) error {
+		if !s.alive(node) {
+			return peer.ErrUnreachable
+		}
+		reply, err := s.nodes.check(ctx, node, &pb.FileCheck{Hashes: []string{hash}, Verify: true})
+		if err == nil && reply.Flags[0] {
+			return errors.New("the node has a copy")
+		}
+		return err
+	})
+	return slices.DeleteFunc(slices.Clone(nodes), func(id peer.NodeID) bool { return slices.Contains(lacking, id) })
+}
+
 // spread has further nodes store a file from its source, until it has as many holders as it needs.
 // If that is an upload that this node has checked, it is given as own.
 func (s *Service) spread(ctx context.Context, p *pb.FilePart, source peer.NodeID, own *whole, holders []peer.NodeID) ([]peer.NodeID, error) {

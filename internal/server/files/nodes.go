@@ -169,7 +169,7 @@ func (s *Service) check(ctx context.Context, c *pb.FileCheck) (_ *pb.FileFlags, 
 			s.disk.touch(c.Hashes[i])
 		}
 		reply.Flags[i] = s.disk.has(c.Hashes[i])
-		if reply.Flags[i] && c.Verify {
+		if c.Verify || s.disk.doubts(c.Hashes[i]) {
 			reply.Flags[i], err = s.disk.verify(ctx, c.Hashes[i], nil)
 		}
 	}

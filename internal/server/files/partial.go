@@ -143,6 +143,7 @@ func (p *partial) drop() {
 	if !p.dropped {
 		p.dropped = true
 		p.remove()
+		p.disk.room.forget(filepath.Base(p.path))
 		p.disk.partials.Delete(filepath.Base(p.path))
 	}
 }
@@ -223,21 +224,26 @@ type appender struct {
 	*partial
 	from      *pb.FilePart // with the source's lineage, if the bytes are a copy
 	offset    int64
+	held      *reservation
 	file, log vfs.File // log has the checksums, and is opened when it is first needed
 }
 
 func (d *disk) appendTo(p *pb.FilePart, offset int64) (*appender, error) {
-	if err := d.checkRoom(p.Size - offset); err != nil {
-		return nil, err
-	}
 	part := d.lockPartial(p, true)
 	defer part.mu.Unlock()
+	held, err := d.room.reserve(partialName(p), p.Size, part.length)
+	if err != nil {
+		if part.length == 0 {
+			part.drop()
+		}
+		return nil, err
+	}
 	file, err := d.fs.OpenReadWrite(part.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		part.drop()
 		return nil, err
 	}
-	return &appender{partial: part, from: p, offset: offset, file: file}, nil
+	return &appender{partial: part, from: p, offset: offset, file: file, held: held}, nil
 }
 
 func (a *appender) Write(data []byte) (int, error) {
@@ -263,6 +269,9 @@ func (a *appender) Write(data []byte) (int, error) {
 // extend adds bytes that cross no multiple of syncEvery.
 func (a *appender) extend(data []byte) error {
 	length := a.length + int64(len(data))
+	if err := a.disk.room.grow(a.held, length); err != nil {
+		return err
+	}
 	// One that comes in one piece needs no checksums, nor does a short copy that is about to be stored.
 	if resumable := a.size > a.disk.syncEvery || length < a.size && !a.from.Keep; a.log == nil && resumable {
 		log, err := a.disk.fs.OpenReadWrite(a.path+checksumsSuffix, vfs.WriteCategoryUnspecified)
@@ -309,6 +318,7 @@ func (a *appender) joinLineage() {
 }
 
 func (a *appender) Close() error {
+	a.disk.room.release(a.held)
 	err := a.file.Close()
 	if a.log != nil {
 		err = errors.Join(err, a.log.Close())

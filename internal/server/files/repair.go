@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -88,14 +89,36 @@ type repairs struct {
 	returns   int // of any node, each of which may have come back with an empty disk
 	downSince map[peer.NodeID]time.Time
 	passes    map[replica.ShardID]pass
+	copying   shortage // what the pass under way is working on
 }
 
 // pass is one look at all of a shard's files.
 type pass struct {
 	situation string
 	ended     time.Time
-	due, lost int
+	due       shortage
+	lost      int
+	stranded  map[peer.NodeID]int // the lost files that each node may yet have
 	hasFiles  bool
+}
+
+// shortage counts files that have too few copies.
+type shortage struct {
+	files  int
+	fewest int // copies of any that has one, or 0
+}
+
+func (s *shortage) add(other shortage) {
+	s.files += other.files
+	if s.fewest == 0 || other.fewest != 0 && other.fewest < s.fewest {
+		s.fewest = other.fewest
+	}
+}
+
+func (r *repairs) setCopying(s shortage) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.copying = s
 }
 
 func (s *Service) watchNodes() {
@@ -166,11 +189,23 @@ func (s *Service) lastPass(local *route.Local) pass {
 // Health says how the files stand in the shards that this node leads.
 func (s *Service) Health() (h cluster.FileHealth) {
 	_, now := s.situation()
+	var due shortage
 	for _, local := range s.led() {
 		last := s.lastPass(local)
-		h.Due, h.Lost = h.Due+last.due, h.Lost+last.lost
+		due.add(last.due)
+		h.Lost += last.lost
 		h.Checking = h.Checking || last.situation != now
+		for node, files := range last.stranded {
+			if n, member := s.cluster.View().Node(node); member {
+				h.Strand(n.Name, files)
+			}
+		}
 	}
+	s.repairs.mu.Lock()
+	defer s.repairs.mu.Unlock()
+	copying := s.repairs.copying
+	due.add(shortage{max(copying.files-due.files, 0), copying.fewest}) // they may be the same files
+	h.Due, h.FewestCopies = due.files, due.fewest
 	return h
 }
 
@@ -179,7 +214,7 @@ func (s *Service) repairLoop(ctx context.Context) {
 		for _, local := range s.led() {
 			counted, now := s.situation()
 			last, every := s.lastPass(local), recheckEvery
-			if last.due > 0 {
+			if last.due.files > 0 || slices.ContainsFunc(slices.Collect(maps.Keys(last.stranded)), s.alive) {
 				every = retryEvery
 			}
 			if last.situation == now && clock.Since(last.ended) < every || !s.current() {
@@ -194,6 +229,7 @@ func (s *Service) repairLoop(ctx context.Context) {
 			s.repairs.passes[replica.ShardID(local.ID())] = done
 			s.repairs.mu.Unlock()
 		}
+		s.repairs.setCopying(shortage{})
 	}
 }
 
@@ -219,23 +255,38 @@ func (s *Service) eachPage(ctx context.Context, id replica.ShardID, visit func([
 func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted []peer.NodeID) (done pass, err error) {
 	var mu sync.Mutex
 	var first error
+	done.stranded = map[peer.NodeID]int{}
 	err = s.eachPage(ctx, id, func(page []*pb.FileAnswer) error {
 		done.hasFiles = true
 		short, err := s.shortOfCopies(ctx, page, counted)
+		var found shortage
+		for _, f := range short {
+			found.add(f.shortage())
+		}
+		if found.files > 0 { // a page that needs nothing does not say that the next will not
+			s.repairs.setCopying(found)
+		}
 		var copying errgroup.Group
 		copying.SetLimit(repairsAtOnce)
-		for _, a := range short {
+		for _, f := range short {
 			copying.Go(func() error {
-				err := s.secure(ctx, a.Hash, a.File)
+				err := s.secure(ctx, f.Hash, f.File)
+				var hopes []peer.NodeID
+				if errors.Is(err, errLost) {
+					hopes = s.mayHold(ctx, f.Hash, convert[peer.NodeID](f.File.Holders))
+				}
 				mu.Lock()
 				defer mu.Unlock()
+				for _, node := range hopes {
+					done.stranded[node]++
+				}
 				if errors.Is(err, errLost) {
 					done.lost++
 				} else if err != nil {
-					done.due++
+					done.due.add(shortage{1, f.copies})
 				}
 				if err != nil && first == nil {
-					first = fmt.Errorf("file %s: %w", a.Hash, err)
+					first = fmt.Errorf("file %s: %w", f.Hash, err)
 				}
 				return nil
 			})
@@ -243,21 +294,35 @@ func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted [
 		return errors.Join(err, copying.Wait(), ctx.Err())
 	})
 	if first != nil && err == nil {
-		slog.Warn("could not repair every attachment", "shard", id, "short_of_copies", done.due, "without_a_copy", done.lost, "first", first)
+		slog.Warn("could not repair every attachment", "shard", id, "short_of_copies", done.due.files, "without_a_copy", done.lost, "first", first)
 	}
 	return done, err
 }
 
+// shortFile is a file that needs work.
+type shortFile struct {
+	*pb.FileAnswer
+	copies int // on nodes that are up, leaving or not; 0 if it is only on its way to the bucket
+}
+
+func (f shortFile) shortage() shortage { return shortage{min(f.copies, 1), f.copies} }
+
 // shortOfCopies asks each node once about a page of files, and returns those that need work.
-func (s *Service) shortOfCopies(ctx context.Context, page []*pb.FileAnswer, counted []peer.NodeID) ([]*pb.FileAnswer, error) {
+func (s *Service) shortOfCopies(ctx context.Context, page []*pb.FileAnswer, counted []peer.NodeID) (short []shortFile, _ error) {
 	bucket, err := s.bucket()
 	if err != nil {
 		return nil, err
 	}
 	if bucket != nil {
-		return slices.DeleteFunc(page, func(a *pb.FileAnswer) bool { return bucket.owns(a.File.Object) }), nil
+		for _, a := range page {
+			if !bucket.owns(a.File.Object) {
+				short = append(short, shortFile{FileAnswer: a})
+			}
+		}
+		return short, nil
 	}
-	copies := map[string]int{}
+	view := s.cluster.View()
+	seen, presumed := map[string]int{}, map[string]int{}
 	for _, node := range counted {
 		var hashes []string
 		for _, a := range page {
@@ -273,11 +338,26 @@ func (s *Service) shortOfCopies(ctx context.Context, page []*pb.FileAnswer, coun
 			}
 		}
 		for i, hash := range hashes {
-			if has == nil || has.Flags[i] {
-				copies[hash]++
+			if has == nil {
+				presumed[hash]++
+			} else if has.Flags[i] {
+				seen[hash]++
 			}
 		}
 	}
-	needed := quorum(s.cluster.View())
-	return slices.DeleteFunc(page, func(a *pb.FileAnswer) bool { return copies[a.Hash] >= needed }), nil
+	for _, a := range page {
+		staying, reachable := seen[a.Hash]+presumed[a.Hash], seen[a.Hash]
+		for _, holder := range convert[peer.NodeID](a.File.Holders) {
+			if n, member := view.Node(holder); member && !takesFiles(n) {
+				staying = seen[a.Hash] // a copy is never given up for one on a node that may not return
+				if s.alive(holder) {
+					reachable++
+				}
+			}
+		}
+		if staying < quorum(view) {
+			short = append(short, shortFile{a, reachable})
+		}
+	}
+	return short, nil
 }

@@ -64,7 +64,8 @@ func (s *Service) sweep(ctx context.Context) error {
 // expireLoop deletes abandoned uploads, and staged content, which is kept after its use in case the receipt is lost.
 func (s *Service) expireLoop(ctx context.Context) {
 	for pause(ctx, 10*time.Second) {
-		if err := s.disk.expire(clock.Now().Add(-min(max(s.Retention(), 10*time.Second), partialLifetime))); err != nil {
+		err := s.disk.expire(clock.Now().Add(-min(max(s.Retention(), 10*time.Second), partialLifetime)))
+		if err := errors.Join(err, s.disk.makeRoom(clock.Now().Add(-idleAfter))); err != nil {
 			slog.Warn("could not delete abandoned uploads", "cause", err)
 		}
 	}

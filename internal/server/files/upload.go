@@ -13,6 +13,9 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
+// shareSteps is in how many steps another node follows an upload.
+const shareSteps = 12
+
 // upload is one request's part of an upload.
 type upload struct {
 	*pb.FilePart
@@ -85,17 +88,7 @@ func (s *Service) surelyLost(ctx context.Context, p *pb.FilePart, file *pb.Store
 	holders := slices.DeleteFunc(convert[peer.NodeID](file.Holders), func(id peer.NodeID) bool {
 		return slices.Contains(view.Removed, id) || p.Uploader == operator && !slices.Contains(counted, id)
 	})
-	_, err := onEach(holders, func(node peer.NodeID) error {
-		if !s.alive(node) {
-			return peer.ErrUnreachable
-		}
-		reply, err := s.nodes.check(ctx, node, &pb.FileCheck{Hashes: []string{p.Hash}, Verify: true})
-		if err == nil && reply.Flags[0] {
-			return errors.New("the node has a copy")
-		}
-		return err
-	})
-	return err == nil
+	return len(s.mayHold(ctx, p.Hash, holders)) == 0
 }
 
 // gather brings to this node the longest partial that any has, and returns its length.
@@ -126,7 +119,7 @@ func (s *Service) write(ctx context.Context, u upload) error {
 	if err != nil {
 		return err
 	}
-	step, due := min(max(u.Size/12, 128<<10), 8<<20), make(chan struct{}, 1)
+	step, due := min(max(u.Size/shareSteps, 128<<10), 8<<20), make(chan struct{}, 1)
 	var following sync.WaitGroup
 	following.Go(func() {
 		for range due {

@@ -1,0 +1,87 @@
+package files_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+)
+
+func (s site) drain(node int, fewerCopies bool) {
+	s.t.Helper()
+	must(s.t, s.Admin().Call(s.Ctx, http.MethodPost, "/admin/v1/nodes/drain", cluster.NodeRequest{Name: s.Name(node), FewerCopies: fewerCopies}, nil))
+}
+
+// awaitStatus returns the first status for which a wait has nothing to report.
+func (s site) awaitStatus(pending func(*cluster.Status) string) (last *cluster.Status) {
+	s.t.Helper()
+	must(s.t, cluster.Await(s.Ctx, s.Admin(), func(status *cluster.Status) string {
+		last = status
+		return pending(status)
+	}))
+	return last
+}
+
+func TestDrainingWaitsForANodeThatIsAwayWithTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 4})
+	p := newPhoto(1000)
+	s.user("ana").upload(p)
+	holders := s.holders(p)
+	only := holders[0]
+	must(t, errors.Join(s.Kill(only), os.Remove(s.path(holders[1], p))))
+	s.drain(only, false)
+	status := s.awaitStatus(cluster.Abandoned(s.Name(only)))
+	if reason := cluster.Drained(s.Name(only))(status); !strings.Contains(reason, "--abandon-files") || status.Settled {
+		t.Errorf("with the only copy on the node, the drain waits for %q, and settled is %v", reason, status.Settled)
+	}
+	must(t, s.Start(only))
+	s.awaitStatus(cluster.Drained(s.Name(only)))
+	if now := s.holders(p); len(now) != 3 {
+		t.Errorf("the file is on nodes %v", now)
+	}
+}
+
+func TestShrinkingCountsNoCopyOnANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3})
+	p := newPhoto(1000)
+	s.user("ana").upload(p)
+	holders := s.holders(p)
+	must(t, s.Kill(holders[1]))
+	s.drain(holders[0], true)
+	s.awaitStatus(cluster.Drained(s.Name(holders[0])))
+	if other := 3 - holders[0] - holders[1]; !slices.Contains(s.holders(p), other) {
+		t.Errorf("node %d is drained and node %d is down, and the file is on nodes %v", holders[0], holders[1], s.holders(p))
+	}
+}
+
+func TestAFileThatIsShortOfCopiesLeavesNoSpareFailure(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3, DeadAfter: time.Hour})
+	p := newPhoto(1000)
+	s.user("ana").upload(p)
+	only := s.holders(p)[0]
+	others := []int{(only + 1) % 3, (only + 2) % 3}
+	for _, node := range others { // a file where the folder should be, so that these nodes cannot store it
+		must(t, errors.Join(os.RemoveAll(filepath.Dir(s.path(node, p))), os.WriteFile(filepath.Dir(s.path(node, p)), nil, 0o600)))
+	}
+	must(t, errors.Join(s.Kill(others[0]), s.Start(others[0]))) // which has the leaders look at their files
+	status := s.awaitStatus(func(status *cluster.Status) string {
+		if slices.ContainsFunc(status.Shards, func(s cluster.ShardStatus) bool { return !s.Settled }) ||
+			!slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Files.Due > 0 }) {
+			return "the shards are not whole, or the file has not been found short"
+		}
+		return ""
+	})
+	if status.SpareFailures != 0 || cluster.Balanced(status) == "" {
+		t.Errorf("with one copy of a file, %d failures are spare, and a new node would wait for %q", status.SpareFailures, cluster.Balanced(status))
+	}
+}
