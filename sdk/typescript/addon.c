@@ -1,6 +1,8 @@
 /* Carries grouplog.h over Node-API. src/native.ts is its only user, and declares its functions. */
+#define _XOPEN_SOURCE 700
 #include <node_api.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdlib.h>
 
 #include "grouplog.h"
@@ -157,6 +159,43 @@ static napi_value keep_alive(napi_env env, napi_callback_info info) {
 	return NULL;
 }
 
+/* Go code runs on small stacks, which a signal's handler overruns unless it has SA_ONSTACK. Node installs its handlers without. */
+static void protect_stacks(void) {
+	for (int number = 1; number < 32; number++) {
+		struct sigaction action;
+		if (sigaction(number, NULL, &action) == 0 && action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN && !(action.sa_flags & SA_ONSTACK)) {
+			action.sa_flags |= SA_ONSTACK;
+			sigaction(number, &action, NULL);
+		}
+	}
+}
+
+static napi_value protect(napi_env env, napi_callback_info info) {
+	(void)env, (void)info;
+	protect_stacks();
+	return NULL;
+}
+
+/* From libuv's stable interface, which Node exports and the headers of Node-API leave out. */
+enum { UV_SIGNAL = 16 };
+size_t uv_loop_size(void);
+size_t uv_handle_size(int type);
+int uv_loop_init(void *loop);
+int uv_signal_init(void *loop, void *handle);
+int uv_signal_start(void *handle, void (*callback)(void *, int), int number);
+
+static void ignore(void *handle, int number) { (void)handle, (void)number; }
+
+static pthread_once_t children_once = PTHREAD_ONCE_INIT;
+static bool children_watched;
+
+/* libuv installs its handler for a signal's first watcher, which for SIGCHLD comes unannounced with a child process, on any thread.
+ * So this is the first, for good, on a loop that never runs. */
+static void watch_children(void) {
+	void *loop = malloc(uv_loop_size()), *watcher = malloc(uv_handle_size(UV_SIGNAL));
+	children_watched = loop && watcher && uv_loop_init(loop) == 0 && uv_signal_init(loop, watcher) == 0 && uv_signal_start(watcher, ignore, SIGCHLD) == 0;
+}
+
 /* connect(listener) returns the other functions. */
 static napi_value connect_listener(napi_env env, napi_callback_info info) {
 	size_t count = 1;
@@ -180,6 +219,7 @@ static napi_value connect_listener(napi_env env, napi_callback_info info) {
 		{.utf8name = "release", .method = release, .data = box},
 		{.utf8name = "canceller", .method = canceller, .data = box},
 		{.utf8name = "own", .method = own, .data = box},
+		{.utf8name = "protect", .method = protect},
 		{.utf8name = "keepAlive", .method = keep_alive, .data = box},
 	};
 	napi_create_object(env, &functions);
@@ -192,6 +232,12 @@ NAPI_MODULE_INIT() {
 		napi_throw_error(env, NULL, "the grouplog library is of another version than this package");
 		return NULL;
 	}
+	pthread_once(&children_once, watch_children);
+	if (!children_watched) {
+		napi_throw_error(env, NULL, "cannot watch for the signals of child processes");
+		return NULL;
+	}
+	protect_stacks();
 	napi_property_descriptor property = {.utf8name = "connect", .method = connect_listener};
 	napi_define_properties(env, exports, 1, &property);
 	return exports;

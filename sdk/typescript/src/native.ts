@@ -1,4 +1,5 @@
 import { createRequire } from "node:module";
+import { isMainThread } from "node:worker_threads";
 import { parse, stringify } from "./json.js";
 
 /** A failure of the library, or a refusal by the cluster. */
@@ -39,6 +40,8 @@ interface Addon {
   release(handle: number): void;
   own(tablet: number): object;
   keepAlive(on: 0 | 1): void;
+  /** Makes the signal handlers that have appeared since safe for the library's stacks. */
+  protect(): void;
 }
 
 export const library = 0;
@@ -55,6 +58,10 @@ const addon: Addon = createRequire(import.meta.url)(`../native/${process.platfor
     waiting.delete(id);
   },
 );
+
+// Node's own listener, which comes first, has just installed a signal's handler. A worker is not told, so it keeps looking.
+if (isMainThread) process.on("newListener", addon.protect);
+else setInterval(addon.protect, 50).unref();
 
 export const release = addon.release;
 

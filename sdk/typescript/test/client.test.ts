@@ -120,3 +120,23 @@ test("a worker that ends during a call lets go of its store", async () => {
   await worker.terminate();
   await (await Tablet.open(path)).close();
 });
+
+test("child processes and signals do not disturb calls", () => {
+  const script = `
+    import { execFile, execFileSync } from "node:child_process";
+    import { once } from "node:events";
+    const { Tablet } = await import(${entry});
+    const tablet = await Tablet.open(${JSON.stringify(newPath())});
+    const count = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300) SELECT * FROM n";
+    execFileSync("true");
+    process.on("SIGUSR2", () => {});
+    for (const signal of ["USR2", "CHLD"]) {
+      let busy = true;
+      const sender = execFile("sh", ["-c", "for i in $(seq 100); do for j in $(seq 20); do kill -" + signal + " $PPID; done; sleep 0.01; done"]);
+      const ended = once(sender, "exit").then(() => { busy = false; });
+      while (busy) await Promise.all([tablet.query(count), tablet.status(), tablet.querySync(count)]);
+      await ended;
+    }
+    await tablet.close();`;
+  execFileSync(process.execPath, ["--input-type=module", "-e", script]);
+});
