@@ -99,6 +99,7 @@ type FileUse struct {
 	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	Id            string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"` // the region that the record is arriving from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *FileUse) GetType() string {
 func (x *FileUse) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *FileUse) GetMovedFrom() string {
+	if x != nil {
+		return x.MovedFrom
 	}
 	return ""
 }
@@ -222,12 +230,15 @@ func (x *FileUses) GetReads() []string {
 	return nil
 }
 
-// FileTime is the row of a reference, with when it was first found gone, and that of a shard's last collection.
+// FileTime is the row of a reference, with when it was first found gone, that of an uploader, and that of a shard's last collection.
 type FileTime struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs         int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Sponsors       []string               `protobuf:"bytes,2,rep,name=sponsors,proto3" json:"sponsors,omitempty"`                                      // if a reference has any, it counts only once one of these writers has uploaded the file
 	CountedUntilMs int64                  `protobuf:"varint,3,opt,name=counted_until_ms,json=countedUntilMs,proto3" json:"counted_until_ms,omitempty"` // when the record lost an earlier reference to the file, which did count
+	Claims         []string               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`                                          // or once the writer of one of these FileClaims could read the file through another reference
+	Rewriters      []string               `protobuf:"bytes,5,rep,name=rewriters,proto3" json:"rewriters,omitempty"`                                    // or once one of these, who have only saved the record again, has uploaded it after since_ms
+	SinceMs        int64                  `protobuf:"varint,6,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -283,6 +294,88 @@ func (x *FileTime) GetCountedUntilMs() int64 {
 	return 0
 }
 
+func (x *FileTime) GetClaims() []string {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *FileTime) GetRewriters() []string {
+	if x != nil {
+		return x.Rewriters
+	}
+	return nil
+}
+
+func (x *FileTime) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+// FileClaim is the row of a writer, with the scopes that it had when it wrote references that did not count yet.
+type FileClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Reads         []string               `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // most lately
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileClaim) Reset() {
+	*x = FileClaim{}
+	mi := &file_files_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileClaim) ProtoMessage() {}
+
+func (x *FileClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_files_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileClaim.ProtoReflect.Descriptor instead.
+func (*FileClaim) Descriptor() ([]byte, []int) {
+	return file_files_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FileClaim) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *FileClaim) GetReads() []string {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *FileClaim) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // DroppedFiles is the row of a change that took references out of a record.
 type DroppedFiles struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +387,7 @@ type DroppedFiles struct {
 
 func (x *DroppedFiles) Reset() {
 	*x = DroppedFiles{}
-	mi := &file_files_proto_msgTypes[4]
+	mi := &file_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +399,7 @@ func (x *DroppedFiles) String() string {
 func (*DroppedFiles) ProtoMessage() {}
 
 func (x *DroppedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[4]
+	mi := &file_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +412,7 @@ func (x *DroppedFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedFiles.ProtoReflect.Descriptor instead.
 func (*DroppedFiles) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{4}
+	return file_files_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DroppedFiles) GetTimeMs() int64 {
@@ -346,7 +439,7 @@ type Reader struct {
 
 func (x *Reader) Reset() {
 	*x = Reader{}
-	mi := &file_files_proto_msgTypes[5]
+	mi := &file_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +451,7 @@ func (x *Reader) String() string {
 func (*Reader) ProtoMessage() {}
 
 func (x *Reader) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[5]
+	mi := &file_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +464,7 @@ func (x *Reader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reader.ProtoReflect.Descriptor instead.
 func (*Reader) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{5}
+	return file_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reader) GetSinceMs() map[string]int64 {
@@ -391,7 +484,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_files_proto_msgTypes[6]
+	mi := &file_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +496,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[6]
+	mi := &file_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +509,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{6}
+	return file_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Readers) GetSubjects() map[string]*Reader {
@@ -441,7 +534,7 @@ type FileQuery struct {
 
 func (x *FileQuery) Reset() {
 	*x = FileQuery{}
-	mi := &file_files_proto_msgTypes[7]
+	mi := &file_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +546,7 @@ func (x *FileQuery) String() string {
 func (*FileQuery) ProtoMessage() {}
 
 func (x *FileQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[7]
+	mi := &file_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +559,7 @@ func (x *FileQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
 func (*FileQuery) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{7}
+	return file_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileQuery) GetHashes() []string {
@@ -523,7 +616,7 @@ type FileAnswer struct {
 
 func (x *FileAnswer) Reset() {
 	*x = FileAnswer{}
-	mi := &file_files_proto_msgTypes[8]
+	mi := &file_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +628,7 @@ func (x *FileAnswer) String() string {
 func (*FileAnswer) ProtoMessage() {}
 
 func (x *FileAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[8]
+	mi := &file_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +641,7 @@ func (x *FileAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswer.ProtoReflect.Descriptor instead.
 func (*FileAnswer) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{8}
+	return file_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileAnswer) GetHash() string {
@@ -588,7 +681,7 @@ type FileAnswers struct {
 
 func (x *FileAnswers) Reset() {
 	*x = FileAnswers{}
-	mi := &file_files_proto_msgTypes[9]
+	mi := &file_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +693,7 @@ func (x *FileAnswers) String() string {
 func (*FileAnswers) ProtoMessage() {}
 
 func (x *FileAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[9]
+	mi := &file_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +706,7 @@ func (x *FileAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAnswers.ProtoReflect.Descriptor instead.
 func (*FileAnswers) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{9}
+	return file_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileAnswers) GetAnswers() []*FileAnswer {
@@ -636,7 +729,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_files_proto_msgTypes[10]
+	mi := &file_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +741,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[10]
+	mi := &file_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +754,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{10}
+	return file_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileChange) GetHash() string {
@@ -709,7 +802,7 @@ type FilePart struct {
 
 func (x *FilePart) Reset() {
 	*x = FilePart{}
-	mi := &file_files_proto_msgTypes[11]
+	mi := &file_files_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +814,7 @@ func (x *FilePart) String() string {
 func (*FilePart) ProtoMessage() {}
 
 func (x *FilePart) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[11]
+	mi := &file_files_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +827,7 @@ func (x *FilePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePart.ProtoReflect.Descriptor instead.
 func (*FilePart) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{11}
+	return file_files_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FilePart) GetHash() string {
@@ -805,7 +898,7 @@ type FileCheck struct {
 
 func (x *FileCheck) Reset() {
 	*x = FileCheck{}
-	mi := &file_files_proto_msgTypes[12]
+	mi := &file_files_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +910,7 @@ func (x *FileCheck) String() string {
 func (*FileCheck) ProtoMessage() {}
 
 func (x *FileCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[12]
+	mi := &file_files_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +923,7 @@ func (x *FileCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileCheck.ProtoReflect.Descriptor instead.
 func (*FileCheck) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{12}
+	return file_files_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileCheck) GetHashes() []string {
@@ -864,7 +957,7 @@ type FileFlags struct {
 
 func (x *FileFlags) Reset() {
 	*x = FileFlags{}
-	mi := &file_files_proto_msgTypes[13]
+	mi := &file_files_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +969,7 @@ func (x *FileFlags) String() string {
 func (*FileFlags) ProtoMessage() {}
 
 func (x *FileFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_files_proto_msgTypes[13]
+	mi := &file_files_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +982,7 @@ func (x *FileFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileFlags.ProtoReflect.Descriptor instead.
 func (*FileFlags) Descriptor() ([]byte, []int) {
-	return file_files_proto_rawDescGZIP(), []int{13}
+	return file_files_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileFlags) GetFlags() []bool {
@@ -917,20 +1010,29 @@ const file_files_proto_rawDesc = "" +
 	"\aholders\x18\x02 \x03(\x04R\aholders\x12\x16\n" +
 	"\x06object\x18\x03 \x01(\tR\x06object\x12\x1f\n" +
 	"\vuploaded_ms\x18\x04 \x01(\x03R\n" +
-	"uploadedMs\"Y\n" +
+	"uploadedMs\"x\n" +
 	"\aFileUse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"b\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"b\n" +
 	"\bFileUses\x12(\n" +
 	"\x04uses\x18\x01 \x03(\v2\x14.grouplog.v1.FileUseR\x04uses\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x14\n" +
-	"\x05reads\x18\x03 \x03(\tR\x05reads\"i\n" +
+	"\x05reads\x18\x03 \x03(\tR\x05reads\"\xba\x01\n" +
 	"\bFileTime\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bsponsors\x18\x02 \x03(\tR\bsponsors\x12(\n" +
-	"\x10counted_until_ms\x18\x03 \x01(\x03R\x0ecountedUntilMs\"?\n" +
+	"\x10counted_until_ms\x18\x03 \x01(\x03R\x0ecountedUntilMs\x12\x16\n" +
+	"\x06claims\x18\x04 \x03(\tR\x06claims\x12\x1c\n" +
+	"\trewriters\x18\x05 \x03(\tR\trewriters\x12\x19\n" +
+	"\bsince_ms\x18\x06 \x01(\x03R\asinceMs\"R\n" +
+	"\tFileClaim\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
+	"\x05reads\x18\x02 \x03(\tR\x05reads\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"?\n" +
 	"\fDroppedFiles\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\"\x81\x01\n" +
@@ -996,34 +1098,35 @@ func file_files_proto_rawDescGZIP() []byte {
 	return file_files_proto_rawDescData
 }
 
-var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_files_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_files_proto_goTypes = []any{
 	(*StoredFile)(nil),   // 0: grouplog.v1.StoredFile
 	(*FileUse)(nil),      // 1: grouplog.v1.FileUse
 	(*FileUses)(nil),     // 2: grouplog.v1.FileUses
 	(*FileTime)(nil),     // 3: grouplog.v1.FileTime
-	(*DroppedFiles)(nil), // 4: grouplog.v1.DroppedFiles
-	(*Reader)(nil),       // 5: grouplog.v1.Reader
-	(*Readers)(nil),      // 6: grouplog.v1.Readers
-	(*FileQuery)(nil),    // 7: grouplog.v1.FileQuery
-	(*FileAnswer)(nil),   // 8: grouplog.v1.FileAnswer
-	(*FileAnswers)(nil),  // 9: grouplog.v1.FileAnswers
-	(*FileChange)(nil),   // 10: grouplog.v1.FileChange
-	(*FilePart)(nil),     // 11: grouplog.v1.FilePart
-	(*FileCheck)(nil),    // 12: grouplog.v1.FileCheck
-	(*FileFlags)(nil),    // 13: grouplog.v1.FileFlags
-	nil,                  // 14: grouplog.v1.Reader.SinceMsEntry
-	nil,                  // 15: grouplog.v1.Readers.SubjectsEntry
+	(*FileClaim)(nil),    // 4: grouplog.v1.FileClaim
+	(*DroppedFiles)(nil), // 5: grouplog.v1.DroppedFiles
+	(*Reader)(nil),       // 6: grouplog.v1.Reader
+	(*Readers)(nil),      // 7: grouplog.v1.Readers
+	(*FileQuery)(nil),    // 8: grouplog.v1.FileQuery
+	(*FileAnswer)(nil),   // 9: grouplog.v1.FileAnswer
+	(*FileAnswers)(nil),  // 10: grouplog.v1.FileAnswers
+	(*FileChange)(nil),   // 11: grouplog.v1.FileChange
+	(*FilePart)(nil),     // 12: grouplog.v1.FilePart
+	(*FileCheck)(nil),    // 13: grouplog.v1.FileCheck
+	(*FileFlags)(nil),    // 14: grouplog.v1.FileFlags
+	nil,                  // 15: grouplog.v1.Reader.SinceMsEntry
+	nil,                  // 16: grouplog.v1.Readers.SubjectsEntry
 }
 var file_files_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.FileUses.uses:type_name -> grouplog.v1.FileUse
-	14, // 1: grouplog.v1.Reader.since_ms:type_name -> grouplog.v1.Reader.SinceMsEntry
-	15, // 2: grouplog.v1.Readers.subjects:type_name -> grouplog.v1.Readers.SubjectsEntry
+	15, // 1: grouplog.v1.Reader.since_ms:type_name -> grouplog.v1.Reader.SinceMsEntry
+	16, // 2: grouplog.v1.Readers.subjects:type_name -> grouplog.v1.Readers.SubjectsEntry
 	0,  // 3: grouplog.v1.FileAnswer.file:type_name -> grouplog.v1.StoredFile
-	8,  // 4: grouplog.v1.FileAnswers.answers:type_name -> grouplog.v1.FileAnswer
+	9,  // 4: grouplog.v1.FileAnswers.answers:type_name -> grouplog.v1.FileAnswer
 	0,  // 5: grouplog.v1.FileChange.file:type_name -> grouplog.v1.StoredFile
 	0,  // 6: grouplog.v1.FileChange.was:type_name -> grouplog.v1.StoredFile
-	5,  // 7: grouplog.v1.Readers.SubjectsEntry.value:type_name -> grouplog.v1.Reader
+	6,  // 7: grouplog.v1.Readers.SubjectsEntry.value:type_name -> grouplog.v1.Reader
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1036,14 +1139,14 @@ func file_files_proto_init() {
 	if File_files_proto != nil {
 		return
 	}
-	file_files_proto_msgTypes[11].OneofWrappers = []any{}
+	file_files_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_files_proto_rawDesc), len(file_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,7 +19,7 @@ type Status struct {
 	Copies    int           `json:"copies"`
 	DeadAfter time.Duration `json:"dead_after"`
 	// SpareFailures is how many more nodes, whichever they are, can fail with every shard still
-	// working. It is negative when some shard has no quorum.
+	// working and every attachment within reach. It is negative when some shard has no quorum.
 	SpareFailures int `json:"spare_failures"`
 	// Settled means that every shard has a leader and all its copies, none is moving, and every node
 	// that is up can serve and has checked its stored data.
@@ -147,6 +147,7 @@ func summarize(view *placement.View, seen reports) *Status {
 		status.Settled = status.Settled && len(r.Health.Faults) == 0 && !r.Unchecked && (n.State != placement.Joining || !up) && (n.State != placement.Draining || node.Replicas == 0)
 	}
 	status.Settled = status.Settled && status.filesPending() == ""
+	status.SpareFailures = status.filesSpare(status.SpareFailures)
 	return status
 }
 

@@ -2,9 +2,11 @@ package decide
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -26,6 +28,9 @@ func (u *Upload) Files() (uses []*pb.FileUse) {
 		}
 		use := func(hash string) {
 			uses = append(uses, &pb.FileUse{Hash: hash, Region: u.Upload.Region, Type: e.Type, Id: e.Id})
+			if composed := e.Import.GetComposedId(); composed != "" { // the row may join the record of that spelling
+				uses = append(uses, &pb.FileUse{Hash: hash, Region: u.Upload.Region, Type: e.Type, Id: composed})
+			}
 		}
 		if body := u.prepared[i].body; record.MayNameFiles(body) {
 			for hash := range body.Files() {
@@ -58,21 +63,42 @@ func shortHash(hash string) uint64 {
 
 // noteDropped adds a row if a change takes references out of a record.
 func (r *run) noteDropped(t record.Table, id string, before, after record.Body) {
-	if !record.MayNameFiles(before) || !r.Entry.Upgraded {
-		return
+	if record.MayNameFiles(before) {
+		r.setDropped(t, id, before.Files(), after.Files())
 	}
-	passed, row := map[string]bool{}, &pb.DroppedFiles{TimeMs: r.Now.UnixMilli()}
-	for hash := range after.Files() {
+}
+
+// noteDroppedFields does so for the fields of a conflict or a refused edit that is deleted.
+func (b *Batch) noteDroppedFields(t record.Table, id string, fields []*pb.Field) {
+	var hashes []string
+	for _, f := range fields {
+		hashes = slices.AppendSeq(hashes, record.FilesIn(f.Kind, f.Value))
+	}
+	b.setDropped(t, id, slices.Values(hashes), slices.Values([]string(nil)))
+}
+
+func (b *Batch) setDropped(t record.Table, id string, before, after iter.Seq[string]) {
+	passed, row := map[string]bool{}, &pb.DroppedFiles{TimeMs: b.Now.UnixMilli()}
+	for hash := range after {
 		passed[hash] = true
 	}
-	for hash := range before.Files() {
+	for hash := range before {
 		if !passed[hash] {
 			passed[hash], row.Hashes = true, append(row.Hashes, shortHash(hash))
 		}
 	}
-	if len(row.Hashes) > 0 {
-		r.Entry.SetRow(fmt.Sprintf("%s%016x%016x", droppedRowsOf(t, id), row.TimeMs, row.Hashes[0]), row)
+	if len(row.Hashes) > 0 && b.Entry.Upgraded {
+		// One commit may drop a file from a record and from its conflict, so the name covers every hash.
+		b.Entry.SetRow(fmt.Sprintf("%s%016x%016x", droppedRowsOf(t, id), row.TimeMs, xxhash.Sum64(fmt.Append(nil, row.Hashes))), row)
 	}
+}
+
+// DropConflict deletes a conflict that has been resolved. Its job must be alone.
+func (b *Batch) DropConflict(region string, id store.ConflictID) error {
+	c, err := b.Shard.Conflict(region, id)
+	b.noteDroppedFields(record.Table{Region: region, Type: c.GetType()}, c.GetRecord(), c.GetLost())
+	b.Entry.DeleteConflict(region, id)
+	return err
 }
 
 // LastDropped returns when a record last stopped naming a file, or 0.

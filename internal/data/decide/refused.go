@@ -71,6 +71,9 @@ func (b *Batch) countRefused(item *pb.Refused, add bool) error {
 
 // DropRefused takes an item off the list. Its job must be alone.
 func (b *Batch) DropRefused(number uint64, item *pb.Refused) error {
+	for _, e := range item.Edits {
+		b.noteDroppedFields(record.Table{Region: item.Region, Type: e.Type}, e.Id, e.Fields)
+	}
 	b.Entry.DeleteRefused(number, item)
 	return b.countRefused(item, false)
 }

@@ -1,8 +1,8 @@
 package files
 
 import (
-	"context"
-	"maps"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -14,27 +14,38 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// maxSponsors bounds the work for a file that a great many have named and none has uploaded. Any one of them is enough.
-const maxSponsors = 256
+// These bound the work for a file that a great many have named and none has uploaded. Any one of them is enough.
+const maxSponsors, maxClaims = 256, 16
 
 // entitlement is what a reference gives.
 type entitlement struct {
 	counts   bool
 	sponsors []string // otherwise: the writers whose upload would make it count
+	claims   []string // and the claimKeys of those for whom another reference could
 }
 
 func (s *entitlement) add(other entitlement) {
 	s.counts = s.counts || other.counts
-	for _, sponsor := range other.sponsors {
-		if !slices.Contains(s.sponsors, sponsor) && len(s.sponsors) < maxSponsors {
-			s.sponsors = append(s.sponsors, sponsor)
-		}
-	}
+	s.sponsors, s.claims = union(s.sponsors, other.sponsors, maxSponsors), union(s.claims, other.claims, maxClaims)
 }
 
 // covers reports whether adding another entitlement would change nothing.
 func (s *entitlement) covers(other entitlement) bool {
-	return s.counts || !other.counts && !slices.ContainsFunc(other.sponsors, func(sponsor string) bool { return !slices.Contains(s.sponsors, sponsor) })
+	return s.counts || !other.counts && includes(s.sponsors, other.sponsors) && (len(s.claims) == maxClaims || includes(s.claims, other.claims))
+}
+
+func union(keys, more []string, limit int) []string {
+	keys = slices.Clip(keys)
+	for _, key := range more {
+		if !slices.Contains(keys, key) && len(keys) < limit {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func includes(keys, others []string) bool {
+	return !slices.ContainsFunc(others, func(key string) bool { return !slices.Contains(keys, key) })
 }
 
 // entitlementOf returns that of a record's reference, and its row. A node of 0.2.0 asks without the record, and wrote no sponsors.
@@ -43,9 +54,14 @@ func entitlementOf(rows *store.Shard, hash, table, id string) (s entitlement, ro
 	if found, err := rows.Row(referenceRows+hash+table+id, row); err != nil || !found && id != "" {
 		return s, nil, err
 	}
-	s.sponsors = row.Sponsors
+	s.sponsors, s.claims = row.Sponsors, row.Claims
 	for i := 0; i < len(s.sponsors) && !s.counts && err == nil; i++ {
 		s.counts, err = hasRow(rows, uploaderRows+hash+s.sponsors[i])
+	}
+	for i := 0; i < len(row.Rewriters) && !s.counts && err == nil; i++ {
+		var upload pb.FileTime
+		_, err = rows.Row(uploaderRows+hash+row.Rewriters[i], &upload)
+		s.counts = upload.TimeMs != 0 && upload.TimeMs >= row.SinceMs
 	}
 	if len(s.sponsors) > 0 {
 		return s, row, err
@@ -72,27 +88,19 @@ func parseReference(name string) *pb.FileUse {
 // accessCheck decides what one writer's references give. A reference counts if the writer has uploaded the file, or could read it
 // through another reference that counts: now, or before that was removed, as a tablet that has been offline may have.
 // It likewise inherits another's sponsors, so a record may be copied or moved before its photo arrives.
+// The other reference may also come later, so the writer's claim is kept, for settle to ask again.
 type accessCheck struct {
-	*pb.FileUses
-	writer    string
-	histories map[string]history // by the name of a reference's row
-	reader    *pb.Reader         // the writer's, once it has been wanted
-	perFile   int                // how many histories of one file an attempt asks for
-
-	// What the last attempt lacked.
-	open        map[string]bool
-	wantsReader bool
+	*inquiry
+	*pb.FileClaim
+	writer, claim string // its keys
 }
 
-func (c *accessCheck) waiting() bool { return len(c.open) > 0 || c.wantsReader }
+func newAccessCheck(q *inquiry, claim *pb.FileClaim) *accessCheck {
+	return &accessCheck{inquiry: q, FileClaim: claim, writer: writerKey(claim.Writer), claim: claimKey(claim)}
+}
 
-// historyOf returns a reference's history, or asks for it.
-func (c *accessCheck) historyOf(name string) (past history, known bool) {
-	past, known = c.histories[name]
-	if !known {
-		c.open[name] = true
-	}
-	return past, known
+func claimKey(claim *pb.FileClaim) string {
+	return writerKey(fmt.Sprintf("%q%q", claim.Writer, claim.Reads))
 }
 
 // readBy reports whether the writer was reading a table by a moment, which may be 0 for none.
@@ -100,9 +108,8 @@ func (c *accessCheck) readBy(table string, ms int64) bool {
 	if ms == 0 {
 		return false
 	}
-	c.wantsReader = c.reader == nil
 	name, _ := parseTableKey(table)
-	for scope, since := range c.reader.GetSinceMs() {
+	for scope, since := range c.readerOf(c.Writer).GetSinceMs() {
 		if since <= ms && auth.ScopesCover([]string{scope}, name.Region, name.Type) {
 			return true
 		}
@@ -110,23 +117,14 @@ func (c *accessCheck) readBy(table string, ms int64) bool {
 	return false
 }
 
-func newAccessCheck(uses *pb.FileUses) *accessCheck {
-	return &accessCheck{FileUses: uses, writer: writerKey(uses.Writer), histories: map[string]history{}, perFile: 4}
-}
-
 // decide writes the references' rows, unless it leaves questions open.
-func (c *accessCheck) decide(b *decide.Batch) error {
-	c.open, c.wantsReader = map[string]bool{}, false
-	byFile, rows := map[string]entitlement{}, make([]*pb.FileTime, len(c.Uses))
-	for i, use := range c.Uses {
-		earned, known := byFile[use.Hash]
-		var err error
-		if !known {
-			earned, err = c.earned(b.Shard, use.Hash)
-			byFile[use.Hash] = earned
-		}
+func (c *accessCheck) decide(b *decide.Batch, uses []*pb.FileUse) error {
+	c.begin()
+	byFile, rows := map[string]entitlement{}, make([]*pb.FileTime, len(uses))
+	for i, use := range uses {
+		earned, err := c.entitlementFor(b.Shard, use, byFile)
 		if err == nil {
-			rows[i], err = c.rowFor(b.Shard, use, earned)
+			rows[i], err = c.rowFor(b, use, earned)
 		}
 		if err != nil {
 			return err
@@ -135,22 +133,45 @@ func (c *accessCheck) decide(b *decide.Batch) error {
 	if c.waiting() {
 		return nil
 	}
-	for i, use := range c.Uses {
-		table := tableKey(use.Region, use.Type)
-		b.Entry.SetRow(referenceRows+use.Hash+table+use.Id, rows[i])
-		if len(rows[i].Sponsors) == 0 {
-			b.Entry.SetRow(tableRows+use.Hash+table, new(emptypb.Empty))
-		}
-		for _, sponsor := range rows[i].Sponsors {
-			b.Entry.SetRow(promiseRows+use.Hash+sponsor+table, new(emptypb.Empty))
-		}
+	for i, use := range uses {
+		setReference(b, use, rows[i])
+	}
+	if slices.ContainsFunc(rows, func(row *pb.FileTime) bool { return slices.Contains(row.Claims, c.claim) }) {
+		b.Entry.SetRow(claimRows+c.claim, &pb.FileClaim{Writer: c.Writer, Reads: c.Reads, TimeMs: b.Now.UnixMilli()})
 	}
 	return nil
 }
 
+func setReference(b *decide.Batch, use *pb.FileUse, row *pb.FileTime) {
+	table := tableKey(use.Region, use.Type)
+	b.Entry.SetRow(referenceRows+use.Hash+table+use.Id, row)
+	if len(row.Sponsors) == 0 {
+		b.Entry.SetRow(tableRows+use.Hash+table, new(emptypb.Empty))
+	}
+	for _, sponsor := range row.Sponsors {
+		b.Entry.SetRow(promiseRows+use.Hash+sponsor+table, new(emptypb.Empty))
+	}
+}
+
+// entitlementFor returns what a use brings. A record that moves brings what it had, whoever moves it.
+func (c *accessCheck) entitlementFor(rows *store.Shard, use *pb.FileUse, byFile map[string]entitlement) (s entitlement, err error) {
+	if use.MovedFrom != "" {
+		had, _, err := entitlementOf(rows, use.Hash, tableKey(use.MovedFrom, use.Type), use.Id)
+		if err != nil || had.counts || len(had.sponsors) > 0 {
+			return had, err
+		}
+	}
+	s, known := byFile[use.Hash]
+	if !known {
+		s, err = c.earned(rows, use.Hash)
+		byFile[use.Hash] = s
+	}
+	return s, err
+}
+
 // earned returns what any reference of the writer's to a file gives.
 func (c *accessCheck) earned(rows *store.Shard, hash string) (s entitlement, err error) {
-	s.sponsors = []string{c.writer}
+	s.sponsors, s.claims = []string{c.writer}, []string{c.claim}
 	s.counts, err = hasRow(rows, uploaderRows+hash+c.writer)
 	if s.counts || err != nil {
 		return s, err
@@ -224,15 +245,23 @@ func (c *accessCheck) reads(t record.Table) bool {
 
 // rowFor returns a reference's row. Writing a reference again takes nothing from it, unless it has been removed since.
 // One that has never been in its record may be another's, whose edit is about to apply.
-func (c *accessCheck) rowFor(rows *store.Shard, use *pb.FileUse, earned entitlement) (*pb.FileTime, error) {
+func (c *accessCheck) rowFor(b *decide.Batch, use *pb.FileUse, earned entitlement) (*pb.FileTime, error) {
+	table := tableKey(use.Region, use.Type)
+	existing, old, err := entitlementOf(b.Shard, use.Hash, table, use.Id)
+	if err != nil {
+		return nil, err
+	}
+	if old != nil && !existing.counts && !slices.Contains(existing.sponsors, c.writer) {
+		if past, _ := c.historyOf(use.Hash + table + use.Id); past.named {
+			return c.rewritten(b.Shard, use.Hash, old, existing)
+		}
+	}
 	if earned.counts {
 		return new(pb.FileTime), nil
 	}
-	table := tableKey(use.Region, use.Type)
-	existing, old, err := entitlementOf(rows, use.Hash, table, use.Id)
-	row := &pb.FileTime{Sponsors: earned.sponsors, CountedUntilMs: old.GetCountedUntilMs()}
-	if err != nil || old == nil || earned.covers(existing) {
-		return row, err
+	row := &pb.FileTime{Sponsors: earned.sponsors, Claims: earned.claims, CountedUntilMs: old.GetCountedUntilMs(), SinceMs: b.Now.UnixMilli()}
+	if old == nil || len(old.Rewriters) == 0 && earned.covers(existing) {
+		return row, nil
 	}
 	past, _ := c.historyOf(use.Hash + table + use.Id)
 	switch removed := !past.named && (past.droppedMS != 0 || old.TimeMs != 0); {
@@ -242,28 +271,27 @@ func (c *accessCheck) rowFor(rows *store.Shard, use *pb.FileUse, earned entitlem
 		return new(pb.FileTime), nil
 	case !removed:
 		existing.add(earned)
-		row.Sponsors = existing.sponsors
+		row.Sponsors, row.Claims, row.Rewriters, row.SinceMs = existing.sponsors, existing.claims, old.Rewriters, cmp.Or(old.SinceMs, row.SinceMs)
 	}
 	return row, nil
 }
 
-// answerOpen finds out what the last attempt lacked.
-func (s *Service) answerOpen(ctx context.Context, c *accessCheck) (err error) {
-	if c.wantsReader {
-		c.reader, err = s.reader(ctx, c.Writer)
-		if err != nil {
-			return err
+// rewritten returns the row of another's reference that does not count, when a writer saves it again. That says nothing of the file:
+// somebody who knows only its hash may have planted it. So it counts only if the writer has uploaded the bytes for it, which is
+// since it was first written, or while no other reference gives them.
+func (c *accessCheck) rewritten(rows *store.Shard, hash string, old *pb.FileTime, existing entitlement) (*pb.FileTime, error) {
+	uploaded, err := hasRow(rows, uploaderRows+hash+c.writer)
+	if uploaded && err == nil {
+		var unused bool
+		unused, err = noRows(rows, tableRows+hash)
+		if unused {
+			return new(pb.FileTime), nil
 		}
 	}
-	c.perFile = min(4*c.perFile, 16*pageRows)
-	names := slices.Collect(maps.Keys(c.open))
-	uses := make([]*pb.FileUse, len(names))
-	for i, name := range names {
-		uses[i] = parseReference(name)
+	old.TimeMs, old.Rewriters = 0, union([]string{c.writer}, old.Rewriters, maxSponsors)
+	old.Sponsors = existing.sponsors
+	if len(old.Sponsors) == 0 { // a row without any would count
+		old.Sponsors = []string{c.writer}
 	}
-	found, err := s.histories(ctx, uses)
-	for i, name := range names {
-		c.histories[name] = found[i]
-	}
-	return err
+	return old, err
 }

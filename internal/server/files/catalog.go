@@ -28,11 +28,14 @@ import (
 // A table is its region and type, each ended by a zero byte, and a writer is a writerKey.
 const (
 	fileRows      = "files/f/" // StoredFile
-	uploaderRows  = "files/u/" // writer: it has shown the bytes
+	uploaderRows  = "files/u/" // writer: FileTime; it has shown the bytes, most lately then
 	tableRows     = "files/t/" // table: a reference there counts, or did within the grace
 	promiseRows   = "files/p/" // writer, table: one will, once that writer has shown the bytes
 	referenceRows = "files/r/" // table, record id: FileTime; a record that names the file, or did within the grace
 )
+
+// claimRows go on with a claimKey, and hold a FileClaim. References share them, since a token's scopes can be long.
+const claimRows = "files/c/"
 
 const (
 	hashSize      = 2 * sha256.Size
@@ -58,6 +61,7 @@ type catalog struct {
 	query  *route.Op[*pb.FileQuery, *pb.FileAnswers]
 	change *route.Op[*pb.FileChange, *emptypb.Empty]
 	refer  *route.Op[*pb.FileUses, *emptypb.Empty]
+	settle *route.Op[*pb.FileUses, *pb.FileFlags]
 	named  *route.Op[*pb.FileUses, *pb.FileFlags] // on the records' shard
 }
 
@@ -66,6 +70,7 @@ func (s *Service) registerCatalog() {
 		query:  route.OnReplica(s.router, "files.query", answerQuery),
 		change: route.OnLeader(s.router, "files.change", s.changeFile),
 		refer:  route.OnLeader(s.router, "files.refer", s.noteReferences),
+		settle: route.OnLeader(s.router, "files.settle", s.settle),
 		named:  route.OnReplica(s.router, "files.named", answerNamed),
 	}
 }
@@ -183,7 +188,7 @@ func decideChange(b *decide.Batch, c *pb.FileChange) error {
 	if c.Uploader != "" {
 		file.UploadedMs = b.Now.UnixMilli()
 		writer := writerKey(c.Uploader)
-		b.Entry.SetRow(uploaderRows+c.Hash+writer, new(emptypb.Empty))
+		b.Entry.SetRow(uploaderRows+c.Hash+writer, &pb.FileTime{TimeMs: file.UploadedMs})
 		promised, err := rowsUnder(b.Shard, promiseRows+c.Hash+writer, "", allRows)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -59,14 +60,20 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 	now := clock.Now()
 	expired := func(ms int64) bool { return now.Sub(time.UnixMilli(ms)) > settings.Grace }
 	unreferenced := func(hash, table string) (bool, error) { return noRows(local.Shard, referenceRows+hash+table) }
-	if err := s.collectReferences(ctx, local, expired); err != nil {
+	waiting := pending{claims: map[string]bool{}, untold: map[string]bool{}}
+	if err := s.collectReferences(ctx, local, expired, waiting); err != nil {
 		return err
 	}
 	err = errors.Join(
+		prune(ctx, local, claimRows, func(key string) (bool, error) {
+			var claim pb.FileClaim
+			found, err := local.Row(claimRows+key, &claim)
+			return found && !waiting.claims[key] && expired(claim.TimeMs), err
+		}, nil),
 		prune(ctx, local, tableRows, func(name string) (bool, error) { return unreferenced(name[:hashSize], name[hashSize:]) }, nil),
 		prune(ctx, local, promiseRows, func(name string) (bool, error) { return unreferenced(name[:hashSize], name[hashSize+writerKeySize:]) }, nil),
 		prune(ctx, local, fileRows, func(hash string) (bool, error) {
-			if file, err := fileRow(local.Shard, hash); file == nil || !expired(file.UploadedMs) {
+			if file, err := fileRow(local.Shard, hash); file == nil || !expired(file.UploadedMs) || waiting.untold[hash] {
 				return false, err
 			}
 			return noRows(local.Shard, tableRows+hash)
@@ -147,13 +154,40 @@ func prune(ctx context.Context, local *route.Local, prefix string, unused func(n
 type reference struct {
 	name    string
 	goneMS  int64
+	pending bool // its row does not say that it counts
+	untold  bool // nor what its writers could read
 	isNamed bool
 }
 
+// pending is what a collection has found of the references that do not count yet.
+type pending struct {
+	claims map[string]bool
+	untold map[string]bool // files that a record names by a reference without claims, which may have a right to them
+}
+
+// settleNamed gives the pending references that are still in their records their chance to count, before their files are judged.
+func (s *Service) settleNamed(ctx context.Context, local *route.Local, references []reference, waiting pending) error {
+	references, uses := slices.DeleteFunc(slices.Clone(references), func(r reference) bool { return !r.isNamed || !r.pending }), new(pb.FileUses)
+	for _, r := range references {
+		uses.Uses = append(uses.Uses, parseReference(r.name[len(referenceRows):]))
+	}
+	settled, err := s.settle(ctx, local, uses)
+	for i, counts := range settled.GetFlags() {
+		if !counts && references[i].untold {
+			waiting.untold[uses.Uses[i].Hash] = true
+		}
+	}
+	return err
+}
+
 // collectReferences notes when a record is first found to name its file no longer, and deletes the row if that is still so after the grace.
-func (s *Service) collectReferences(ctx context.Context, local *route.Local, expired func(ms int64) bool) error {
+func (s *Service) collectReferences(ctx context.Context, local *route.Local, expired func(ms int64) bool, waiting pending) error {
 	return eachRows(local.Shard, referenceRows, func(names []string) error {
-		changed, err := s.changedReferences(ctx, local.Shard, names, expired)
+		references, err := s.readReferences(ctx, local.Shard, names, waiting)
+		if err == nil {
+			err = s.settleNamed(ctx, local, references, waiting)
+		}
+		changed := slices.DeleteFunc(references, func(r reference) bool { return r.isNamed != (r.goneMS != 0) && (r.isNamed || !expired(r.goneMS)) })
 		if err != nil || len(changed) == 0 {
 			return err
 		}
@@ -179,24 +213,25 @@ func (s *Service) collectReferences(ctx context.Context, local *route.Local, exp
 	})
 }
 
-func (s *Service) changedReferences(ctx context.Context, rows *store.Shard, names []string, expired func(ms int64) bool) (changed []reference, _ error) {
+func (s *Service) readReferences(ctx context.Context, rows *store.Shard, names []string, waiting pending) ([]reference, error) {
 	references, uses := make([]reference, len(names)), make([]*pb.FileUse, len(names))
 	for i, name := range names {
 		var row pb.FileTime
 		if _, err := rows.Row(referenceRows+name, &row); err != nil {
 			return nil, err
 		}
-		references[i], uses[i] = reference{name: referenceRows + name, goneMS: row.TimeMs}, parseReference(name)
+		references[i] = reference{name: referenceRows + name, goneMS: row.TimeMs, pending: len(row.Sponsors) > 0, untold: len(row.Claims) == 0}
+		uses[i] = parseReference(name)
+		for _, key := range row.Claims {
+			waiting.claims[key] = true
+		}
 	}
 	found, err := s.histories(ctx, uses)
 	if err != nil {
 		return nil, err
 	}
-	for i, r := range references {
-		r.isNamed = found[i].named
-		if r.isNamed == (r.goneMS != 0) || !r.isNamed && expired(r.goneMS) {
-			changed = append(changed, r)
-		}
+	for i := range references {
+		references[i].isNamed = found[i].named
 	}
-	return changed, nil
+	return references, nil
 }

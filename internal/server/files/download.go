@@ -50,6 +50,13 @@ func (s *Service) serveDownload(w http.ResponseWriter, r *http.Request, grant *a
 	if err := asking.Wait(); err != nil {
 		return err
 	}
+	if named.Flags[0] && !found.Counts && found.File != nil && s.cluster.Latest() {
+		settled, err := s.catalog.settle.Call(r.Context(), s.shardOf(use.Hash), &pb.FileUses{Uses: []*pb.FileUse{use}, Writer: grant.Subject, Reads: grant.ReadScopes})
+		if err != nil {
+			return err
+		}
+		found.Counts = settled.Flags[0]
+	}
 	switch {
 	case !named.Flags[0]:
 		return wire.Refuse(wire.CodeNotFound, "record %q does not name this file", use.Id)

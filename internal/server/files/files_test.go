@@ -283,8 +283,9 @@ func TestARemovedFileCanBeNamedAgainOnlyByThoseWhoCouldReadIt(t *testing.T) {
 
 	offline.at(2).name("east", "2", p)
 	clerk.wants("", "east", "2", p)
-	clerk.wants(wire.CodeNotUploaded, "east", "copy", p)
-	s.user("new").name("north", "3", p) // now that it can read the file
+	clerk.wants("", "east", "copy", p) // now that its writer can read the file
+	clerk.wants(wire.CodeNotUploaded, "north", "sensor", p)
+	s.user("new").name("north", "3", p)
 	clerk.wants("", "north", "3", p)
 }
 

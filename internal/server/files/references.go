@@ -17,8 +17,8 @@ import (
 // Refer notes in the catalog the references that a writer is about to write. It comes first, so that no record names a file
 // without the collector knowing. A reference whose edit then fails is collected like any other that is gone.
 func (s *Service) Refer(ctx context.Context, uses *pb.FileUses) error {
-	if !s.cluster.Upgraded() { // there are no files yet, and a released node would not know the call
-		return nil
+	if err := s.cluster.RequireUpgraded(); err != nil { // a node of 0.1.0 would not know the call
+		return err
 	}
 	shardOf := func(use *pb.FileUse) replica.ShardID { return s.shardOf(use.Hash) }
 	return byShard(ctx, uses.Uses, shardOf, func(ctx context.Context, id replica.ShardID, page []*pb.FileUse) error {
@@ -29,23 +29,22 @@ func (s *Service) Refer(ctx context.Context, uses *pb.FileUses) error {
 
 // noteReferences decides on the catalog's leader. What it has to know of other shards' records it asks between two attempts.
 func (s *Service) noteReferences(ctx context.Context, local *route.Local, uses *pb.FileUses) (*emptypb.Empty, error) {
-	var hashes []string
-	for _, use := range uses.Uses {
-		hashes = append(hashes, use.Hash)
-	}
-	unlock, err := s.deciding.lock(ctx, hashes)
+	unlock, err := s.deciding.lock(ctx, hashesOf(uses))
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	for c := newAccessCheck(uses); ; {
-		if err := local.Do(ctx, decide.Job{Decide: c.decide}); err != nil || !c.waiting() {
-			return new(emptypb.Empty), err
-		}
-		if err := s.answerOpen(ctx, c); err != nil {
-			return nil, err
-		}
+	c := newAccessCheck(newInquiry(), &pb.FileClaim{Writer: uses.Writer, Reads: uses.Reads})
+	return new(emptypb.Empty), s.inquire(ctx, c.inquiry, func() error {
+		return local.Do(ctx, decide.Job{Decide: func(b *decide.Batch) error { return c.decide(b, uses.Uses) }})
+	})
+}
+
+func hashesOf(uses *pb.FileUses) (hashes []string) {
+	for _, use := range uses.Uses {
+		hashes = append(hashes, use.Hash)
 	}
+	return hashes
 }
 
 // history is what a record's shard says of a reference.

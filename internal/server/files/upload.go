@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -47,7 +46,12 @@ func (s *Service) receive(ctx context.Context, u upload) (progress wire.FileProg
 	if progress.Offset < u.Size || u.staged {
 		return progress, nil
 	}
-	err = asRetryable(s.finish(ctx, u.FilePart, cmp.Or(u.author, u.Uploader)))
+	err = s.finish(ctx, u.FilePart)
+	if err == nil && u.author != "" && u.author != u.Uploader {
+		// The author's saved edits wait for the author's upload, and those that are handed in for the token's.
+		err = s.change(ctx, &pb.FileChange{Hash: u.Hash, Uploader: u.author})
+	}
+	err = asRetryable(err)
 	progress.Stored = err == nil
 	if progress.Stored || errors.Is(err, errWrongHash) {
 		s.dropOnAllNodes(ctx, u.FilePart)
@@ -71,6 +75,9 @@ func (s *Service) acknowledged(ctx context.Context, p *pb.FilePart) (bool, error
 		return false, err
 	}
 	err = s.secure(ctx, p.Hash, found.File)
+	if err == nil && p.Uploader != operator { // the grace starts again, as it would if the bytes were sent
+		err = s.change(ctx, &pb.FileChange{Hash: p.Hash, Uploader: p.Uploader})
+	}
 	if !errors.Is(err, errLost) {
 		return err == nil, err
 	}
@@ -172,13 +179,13 @@ func (s *Service) dropOnAllNodes(ctx context.Context, p *pb.FilePart) {
 	})
 }
 
-// finish stores a whole upload, unless the file is safe already, and records that a writer has shown the bytes.
-func (s *Service) finish(ctx context.Context, p *pb.FilePart, writer string) error {
+// finish stores a whole upload, unless the file is safe already, and records that its uploader has shown the bytes.
+func (s *Service) finish(ctx context.Context, p *pb.FilePart) error {
 	found, err := s.find(ctx, p.Hash, new(pb.FileQuery))
 	if err != nil {
 		return err
 	}
-	change := &pb.FileChange{Hash: p.Hash, Uploader: writer}
+	change := &pb.FileChange{Hash: p.Hash, Uploader: p.Uploader}
 	if found.File != nil && s.secure(ctx, p.Hash, found.File) == nil {
 		if err := s.disk.withWhole(ctx, p, func(whole) error { return nil }); err != nil {
 			return err

@@ -34,7 +34,7 @@ func (r *Router) referForArrival(ctx context.Context, a *pb.Arrival) error {
 	m := a.Move
 	uses := &pb.FileUses{Writer: m.Submission.Device, Reads: []string{auth.Scope(m.Submission.Upload.Region, m.Type)}}
 	for hash := range record.Body(a.Body).Files() {
-		uses.Uses = append(uses.Uses, &pb.FileUse{Hash: hash, Region: m.Target, Type: m.Type, Id: m.Id})
+		uses.Uses = append(uses.Uses, &pb.FileUse{Hash: hash, Region: m.Target, Type: m.Type, Id: m.Id, MovedFrom: m.Submission.Upload.Region})
 	}
 	return r.refer(ctx, uses)
 }
