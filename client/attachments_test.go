@@ -249,7 +249,8 @@ func TestFileThatCannotBeReadLeavesNothing(t *testing.T) {
 	if _, err := ana.Attach(photoRef("none"), "image", "", bytes.NewReader(noise(10))); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("a record that is not there: %v", err)
 	}
-	must(t, ana.RemoveFile(ana.take("1", noise(3<<20))))
+	unnamed, err := ana.AddFile("", bytes.NewReader(noise(3<<20)))
+	must(t, errors.Join(err, ana.RemoveFile(unnamed)))
 	unsent, err := ana.UnsentFiles()
 	must(t, errors.Join(err, ana.Close()))
 	if info, err := os.Stat(ana.path + "-files"); err != nil || info.Size() > 1<<20 || len(unsent) > 0 {

@@ -160,6 +160,9 @@ func (c *Client) applyAs(author string, edits []Edit, dismiss []int64) error {
 				return fmt.Errorf("%s: %w", e.Ref, err)
 			}
 		}
+		if err := c.oweFiles(o, author, encoded); err != nil {
+			return err
+		}
 		err := o.store.Apply(author, encoded, dismiss...)
 		if err == nil && len(edits) > 0 {
 			o.device.Edited()

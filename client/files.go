@@ -171,9 +171,15 @@ func (c *Client) OpenFile(file File) (content FileReader, err error) {
 	return content, err
 }
 
-// RemoveFile deletes a file from the device. One that has not been acknowledged is lost: use it when its edit is withdrawn.
+// RemoveFile deletes a file from the device. One that has not been acknowledged is lost: use it after its edit is withdrawn.
+// Such a file stays, and is sent, if another edit, a problem or a record still names it.
 func (c *Client) RemoveFile(file File) error {
-	return c.use(func(o *opening) error { return errors.Join(o.files.Remove(file.Hash), o.files.Scrub()) })
+	return c.use(func(o *opening) error {
+		if owed, err := c.stillOwed(o, file.Hash); owed || err != nil {
+			return err
+		}
+		return errors.Join(o.files.Remove(file.Hash), o.files.Scrub())
+	})
 }
 
 // FileStatus returns how a file stands.

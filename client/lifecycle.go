@@ -44,7 +44,7 @@ func (c *Client) openStore() error {
 		return err
 	}
 	o := &opening{store: store}
-	o.device, err = device.New(store, c.config.forEngine())
+	o.device, err = device.New(signingIn{store, o}, c.config.forEngine())
 	if err == nil {
 		o.files, err = c.openFiles(o)
 	}
@@ -212,7 +212,7 @@ func (c *Client) erase(ctx context.Context, o *opening) error {
 	// Edits can be parked on the way, or be made meanwhile.
 	const rounds = 4
 	for range rounds {
-		if err := o.store.RequeueProblems(); err != nil {
+		if err := errors.Join(o.store.RequeueProblems(), o.oweHandedIn()); err != nil {
 			return err
 		}
 		if err := o.device.Surrender(ctx); err != nil {

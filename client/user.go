@@ -76,7 +76,7 @@ func (c *Client) attribute(user string) {
 func (o *opening) attribute(user string) error {
 	author, err := o.store.Attribute(user)
 	o.device.Edited()
-	return errors.Join(err, o.files.Attribute(author))
+	return errors.Join(err, o.attributeFiles(author))
 }
 
 // checkUser fails a sync whose token was not that of the user whom the app has named, if that has kept edits back.

@@ -29,7 +29,7 @@ type upload struct {
 func (s *Service) receive(ctx context.Context, u upload) (progress wire.FileProgress, err error) {
 	length := s.disk.received(u.FilePart)
 	if u.length == 0 || u.offset > length {
-		if !u.staged && u.author == "" {
+		if !u.staged && (u.author == "" || u.author == u.Uploader) {
 			if stored, err := s.acknowledged(ctx, u.FilePart); stored || err != nil {
 				return wire.FileProgress{Offset: u.Size, Stored: stored}, asRetryable(err)
 			}

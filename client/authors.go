@@ -1,0 +1,121 @@
+package client
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+)
+
+// A reference gives its file once its own writer has uploaded it. These keep the authors of the device's files in step with those of its edits.
+
+// signingIn is the store as the engine sees it.
+type signingIn struct {
+	*sqlstore.Store
+	o *opening
+}
+
+func (s signingIn) SignIn(user string) (bool, error) {
+	adopted, err := s.Store.SignIn(user)
+	if err == nil {
+		_ = s.o.attributeFiles(user) // records do not wait for files, and the next sync tries again
+	}
+	return adopted, err
+}
+
+// attributeFiles gives each file that has no author to those of the edits which name it, and the rest to a user.
+func (o *opening) attributeFiles(user string) error {
+	authorless, err := o.files.Authorless()
+	if len(authorless) == 0 {
+		return err
+	}
+	uses, err := o.store.FileUses()
+	for i := 0; i < len(uses) && err == nil; i++ {
+		if authorless[uses[i].Hash] {
+			err = o.owe(uses[i].Hash, uses[i].Author)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return o.files.Attribute(user)
+}
+
+func (o *opening) owe(hash, author string) error {
+	return errors.Join(o.files.Attribute(author, hash), o.files.Owe(hash, author))
+}
+
+// oweFiles has the files that edits take from other users of the device uploaded for the edits' author too.
+func (c *Client) oweFiles(o *opening, user string, edits []sqlstore.Edit) error {
+	var hashes []string
+	for _, e := range edits {
+		hashes = append(hashes, c.broughtFiles(e)...)
+	}
+	if len(hashes) == 0 {
+		return nil
+	}
+	var author string
+	var err error
+	if user != sqlstore.Undecided {
+		author, err = o.store.Attribute(user)
+	}
+	if err == nil && author != "" {
+		err = o.attributeFiles("") // or this author would take them from the earlier edits'
+	}
+	for i := 0; i < len(hashes) && err == nil; i++ {
+		err = o.owe(hashes[i], author)
+	}
+	return err
+}
+
+// broughtFiles returns the files that an edit names, but for those that its record has in the cluster already.
+func (c *Client) broughtFiles(e sqlstore.Edit) []string {
+	hashes := e.Files()
+	if len(hashes) == 0 {
+		return nil
+	}
+	r, err := c.Get(c.open, Ref{e.Region, e.Type, e.Id})
+	if err != nil || r.State != Synced && r.State != Saved {
+		return hashes
+	}
+	return slices.DeleteFunc(hashes, r.Fields.names)
+}
+
+func (f Fields) names(hash string) bool {
+	return slices.ContainsFunc(f.Files(), func(file File) bool { return file.Hash == hash })
+}
+
+// oweHandedIn is oweFiles for an erase, in which the user whose token it is hands in everybody's unsaved edits.
+func (o *opening) oweHandedIn() error {
+	uses, err := o.store.FileUses()
+	for i := 0; i < len(uses) && err == nil; i++ {
+		if !uses[i].Saved {
+			err = o.files.Owe(uses[i].Hash, o.device.User())
+		}
+	}
+	return err
+}
+
+// stillOwed reports whether the device has the only copy of a file that an edit, a problem or a record names.
+func (c *Client) stillOwed(o *opening, hash string) (bool, error) {
+	if sent, err := o.files.Acknowledged(hash); sent || err != nil {
+		return false, err
+	}
+	content, err := o.files.Open(hash)
+	if errors.Is(err, ErrFileNotHeld) { // it is damaged, and removing it is how the app gives it up
+		return false, nil
+	} else if err != nil {
+		return true, err
+	}
+	_ = content.Close() // it was only read
+	uses, err := o.store.FileUses()
+	if err != nil || slices.ContainsFunc(uses, func(use sqlstore.FileUse) bool { return use.Hash == hash }) {
+		return true, err
+	}
+	for r, err := range c.Select(c.open, mayNameFiles) {
+		if err != nil || r.Fields.names(hash) {
+			return true, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,41 @@
+package sqlstore
+
+import (
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// FileUse is an attachment that one of the device's own edits names.
+type FileUse struct {
+	Hash, Author string
+	Saved        bool
+}
+
+// Files returns the hashes of the attachments that an edit names.
+func (e Edit) Files() (hashes []string) {
+	for _, f := range e.Fields {
+		if record.MayNameFiles(f.Value) {
+			for hash := range record.FilesIn(f.Kind, f.Value) {
+				hashes = append(hashes, hash)
+			}
+		}
+	}
+	return hashes
+}
+
+// FileUses lists what the problems name, and the edits: unsaved, or saved and still retained. An author may be unknown, and so empty.
+func (s *Store) FileUses() (uses []FileUse, err error) {
+	const naming = `SELECT nullif(author, ?), saved, edit FROM (
+		SELECT author, position IS NOT NULL AS saved, edit FROM edits CROSS JOIN edit_values USING (number)
+		UNION ALL SELECT author, 0, edit FROM problems) WHERE instr(edit, CAST('"$file"' AS BLOB))`
+	err = s.read(func(t *tx) {
+		for r := range t.rows(naming, Undecided) {
+			e := Edit{Edit: new(pb.Edit)}
+			r.message(2, e.Edit)
+			for _, hash := range e.Files() {
+				uses = append(uses, FileUse{hash, r.ColumnText(0), r.ColumnBool(1)})
+			}
+		}
+	})
+	return uses, err
+}
