@@ -33,3 +33,26 @@ func TestEveryWayOfRemovingAReferenceIsNoted(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppingARefusedEditIsNoted(t *testing.T) {
+	s, hash := decidetest.New(t, 1, 64<<20), strings.Repeat("a", 64)
+	forbidden := called(t, table.Region, call(&pb.Edit{Type: table.Type, Id: "1", Fields: []*pb.Field{{Name: "photo", Value: fmt.Appendf(nil, `{"$file":%q}`, hash)}}}))
+	forbidden.Unwritable = forbidden.Upload.Types
+	s.Commit(forbidden)
+	s.Check(s.Do(t.Context(), decide.Job{Alone: true, Decide: func(b *decide.Batch) error { return b.Shard.Refused(0, b.DropRefused) }}))
+	if ms, err := decide.LastDropped(s.Replicas[0].Shard, &pb.FileUse{Hash: hash, Region: table.Region, Type: table.Type, Id: "1"}); ms == 0 {
+		t.Errorf("whoever reviewed the edit could not name its file again: %v, with %q listed", err, listed(s))
+	}
+}
+
+func TestAnImportedReferenceIsNotedUnderBothSpellingsOfItsID(t *testing.T) {
+	photo := &pb.Field{Name: "photo", Value: fmt.Appendf(nil, `{"$file":%q}`, strings.Repeat("a", 64))}
+	row := &pb.Edit{Type: table.Type, Id: "e\u0301", Fields: []*pb.Field{photo}, Import: &pb.Import{ComposedId: "\u00e9"}}
+	ids := map[string]bool{}
+	for _, use := range decide.Decode(called(t, table.Region, call(row))).Files() {
+		ids[use.Id] = true
+	}
+	if !ids[row.Id] || !ids[row.Import.ComposedId] {
+		t.Errorf("it is noted under %+v", ids)
+	}
+}

@@ -60,6 +60,14 @@ func TestUploadsUnderWayHoldTheirRoom(t *testing.T) {
 	if _, err := d.appendTo(part("ben", 600), 0); !errors.Is(err, errNoRoom) {
 		t.Fatalf("a second upload that fits only alone: %v", err)
 	}
+	small := part("cy", 300)
+	if _, err := d.appendTo(small, 0); !errors.Is(err, errNoRoom) {
+		t.Fatalf("an upload that would leave no room for other nodes' copies: %v", err)
+	}
+	small.Source = 2
+	copied, err := d.appendTo(small, 0)
+	must(t, err)
+	must(t, copied.Close())
 	_, err = first.Write(make([]byte, 100))
 	must(t, errors.Join(err, first.Close()))
 	free -= 100

@@ -231,7 +231,7 @@ type appender struct {
 func (d *disk) appendTo(p *pb.FilePart, offset int64) (*appender, error) {
 	part := d.lockPartial(p, true)
 	defer part.mu.Unlock()
-	held, err := d.room.reserve(partialName(p), p.Size, part.length)
+	held, err := d.room.reserve(partialName(p), p.Size, part.length, p.Source != 0)
 	if err != nil {
 		if part.length == 0 {
 			part.drop()

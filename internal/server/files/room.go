@@ -45,7 +45,9 @@ func (r *reservation) bytes() int64 {
 func (r *reservation) idle() bool { return r.writers == 0 && clock.Since(r.left) > idleAfter }
 
 // reserve holds room for the rest of an upload. The caller must release it.
-func (r *room) reserve(name string, size, length int64) (*reservation, error) {
+// A client's new upload also leaves as much as the others take, for the copies that those of other nodes need here.
+// Or else all nodes could fill with whole uploads of which none can be stored.
+func (r *room) reserve(name string, size, length int64, isCopy bool) (*reservation, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own := r.reserved[name]
@@ -57,8 +59,12 @@ func (r *room) reserve(name string, size, length int64) (*reservation, error) {
 	if space := r.space(); space.Total > 0 && !admitted {
 		lacking := size - length + 2*int64(space.Reserve) - int64(space.Free)
 		for _, other := range r.reserved {
-			if other != own && !other.idle() {
-				lacking += other.bytes()
+			if other == own || other.idle() {
+				continue
+			}
+			lacking += other.bytes()
+			if !isCopy && length == 0 {
+				lacking += other.bytes() + other.length
 			}
 		}
 		if lacking > 0 {
