@@ -121,21 +121,21 @@ test("a worker that ends during a call lets go of its store", async () => {
   await (await Tablet.open(path)).close();
 });
 
-test("child processes and signals do not disturb calls", () => {
+test("signals that Node handles do not disturb calls", { skip: process.platform !== "linux" }, () => {
+  // Linux tries the thread whose id is given first, so the signals also land on those of the library.
+  const send = "cd /proc/$PPID/task; for i in $(seq 200); do kill -$0 *; sleep 0.005; done";
   const script = `
     import { execFile, execFileSync } from "node:child_process";
-    import { once } from "node:events";
-    const { Tablet } = await import(${entry});
+    const { patch, put, Tablet } = await import(${entry});
     const tablet = await Tablet.open(${JSON.stringify(newPath())});
-    const count = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300) SELECT * FROM n";
+    const ref = ${JSON.stringify(ref)};
+    await tablet.apply(put(ref, {}));
     execFileSync("true");
     process.on("SIGUSR2", () => {});
     for (const signal of ["USR2", "CHLD"]) {
       let busy = true;
-      const sender = execFile("sh", ["-c", "for i in $(seq 100); do for j in $(seq 20); do kill -" + signal + " $PPID; done; sleep 0.01; done"]);
-      const ended = once(sender, "exit").then(() => { busy = false; });
-      while (busy) await Promise.all([tablet.query(count), tablet.status(), tablet.querySync(count)]);
-      await ended;
+      execFile("sh", ["-c", ${JSON.stringify(send)}, signal], () => { busy = false; });
+      for (let n = 0; busy; n++) await Promise.all([tablet.get(ref), tablet.select("1"), tablet.status(), tablet.apply(patch(ref, { n }))]);
     }
     await tablet.close();`;
   execFileSync(process.execPath, ["--input-type=module", "-e", script]);
