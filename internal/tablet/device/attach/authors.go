@@ -49,6 +49,8 @@ func (c *Cache) Owe(hash, author string) error {
 // Acknowledged reports whether the cluster has a file under every author who owes it.
 func (c *Cache) Acknowledged(hash string) (sent bool, err error) {
 	sent = true
-	err = c.transact(ifAny, func(d *db) { sent = d.number("SELECT 1 FROM uploads WHERE hash = ? AND acknowledged_ms IS NULL", hash) == 0 })
+	err = c.transact(ifAny, func(d *db) {
+		sent = d.number("SELECT 1 FROM uploads WHERE hash = ? AND acknowledged_ms IS NULL", hash) == 0
+	})
 	return sent, err
 }
