@@ -33,6 +33,14 @@ func backupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if dir != "" {
+			options.KeysFolder, err = filepath.Abs(dir)
+			if err != nil {
+				return err
+			}
+		}
+		log := backup.AccessLogIn(options.Folder)
+		options.Beginning = func(id string) { _ = log.NoteBeginning(id) } // without it, a restore replays more of the log
 		if !withoutCA {
 			options.Authority, err = pki.LoadAuthority(cmp.Or(dir, filepath.Dir(conn.profilePath())))
 			if err != nil {
@@ -42,7 +50,7 @@ func backupCommand() *cobra.Command {
 		began := time.Now()
 		b, err := backup.Take(cmd.Context(), client, args[0], options)
 		if err == nil {
-			warnUnlogged(cmd, backup.AccessLogIn(options.Folder).NoteBackup(b))
+			warnUnlogged(cmd, log.NoteBackup(b))
 			say(cmd, "Wrote %s in %.1f s. It holds the cluster's secrets.", describeBackup(b), time.Since(began).Seconds())
 			err = reportFiles(cmd, b)
 		}
@@ -61,7 +69,7 @@ func verifyBackupCommand() *cobra.Command {
 	var quick bool
 	cmd := &cobra.Command{
 		Use:   "verify FOLDER",
-		Short: "Check a backup's checksums, and every group's records against its digest; needs no cluster",
+		Short: "Check a backup's checksums, every group's records against its digest, and that it has their attachments; needs no cluster",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			b, err := backup.Open(args[0])

@@ -92,7 +92,7 @@ Wrote backup ...
 	shell.Run(`$ echo listed > list
 $ grouplog restore backups/monday ` + node + `
 grouplog: grouplog-cluster holds the keys of a cluster that has been formed: name a new folder with --dir
-$ (mkdir away && cd away && grouplog restore ../keyless ` + node + ` --dir other)
+$ (mkdir away && cd away && cp -r ../keyless . && sed -i.bak 's/grouplog-cluster/lost/' keyless/manifest.json && grouplog restore keyless ` + node + ` --dir other)
 grouplog: this backup was taken without the CA's key: name the old cluster's folder with --old-dir
 $ grouplog restore keyless ` + node + ` --dir other --old-dir grouplog-cluster --keys-only
 Token keys and revocations are the backup's, with the later changes in ...
@@ -101,7 +101,7 @@ $ grouplog restore backups/monday --dir other
 grouplog: the folder holds the keys of another cluster or restore: name a new one with --dir
 $ ` + restore + ` --keys-only
 Token keys and revocations are those of ...
-Devices revoked or reinstated from the audit log: 3
+Devices revoked or reinstated from the logs: 0
 Done after the backup, and not applied: ... POST /admin/v1/tune {...}
 Restoring backup ...
 $ grouplog init --dir restored

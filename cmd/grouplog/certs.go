@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/server/backup"
 )
 
 func certsCommand() *cobra.Command {
@@ -22,18 +23,22 @@ a running node loads it within a few seconds. A rotation takes three runs, with 
 	renew := &cobra.Command{
 		Use: "renew", Short: "Give every node a new key and certificate", Args: cobra.NoArgs,
 		RunE: run(func(m *membership, _ []string) error {
-			if err := m.authority.AddNames(names); err != nil {
-				return err
-			}
-			m.authority.Renew()
-			return m.saveKeys("Renewed.")
+			return m.changeKeys(func() (string, error) {
+				m.authority.Renew()
+				return "Renewed.", m.authority.AddNames(names)
+			})
 		}),
 	}
 	renew.Flags().StringSliceVar(&names, "tls-name", nil, "further host `name` for every node's certificate from now on, such as a load balancer's")
 	cmd.AddCommand(renew, &cobra.Command{
 		Use: "wait", Short: "Wait until every node has loaded its latest identity file", Args: cobra.NoArgs,
 		RunE: run(func(m *membership, _ []string) error {
-			return m.await("Every node has its latest keys.", cluster.HasGeneration(m.authority.Generation))
+			if m.authority.HalfSaved() {
+				if err := m.changeKeys(func() (string, error) { return finishedSaving, nil }); err != nil {
+					return err
+				}
+			}
+			return m.await("Every node has its latest keys.", m.hasKeys)
 		}),
 	}, &cobra.Command{
 		Use: "rotate-ca", Short: "Take the next of three steps to a new certificate authority", Args: cobra.NoArgs,
@@ -55,26 +60,47 @@ a running node loads it within a few seconds. A rotation takes three runs, with 
 	return cmd
 }
 
-// rotate refuses a step until every node has taken the one before, since nodes two steps apart shut each other out.
-func (m *membership) rotate(advance func() (int, error), outcomes ...string) error {
-	status, err := cluster.ReadStatus(m.cmd.Context(), m.client)
-	if err != nil {
-		return err
-	}
-	if pending := cluster.HasGeneration(m.authority.Generation)(status); pending != "" {
-		return fmt.Errorf("%s: finish the last step first", pending)
-	}
-	step, err := advance()
-	if err != nil {
-		return err
-	}
-	return m.saveKeys(fmt.Sprintf("Step %d of 3: %s", step, outcomes[step-1]))
+const finishedSaving = "The last change of keys had not written all its files. It has now."
+
+func (m *membership) hasKeys(status *cluster.Status) string {
+	return cluster.HasGeneration(m.authority.Generation)(status)
 }
 
-func (m *membership) saveKeys(outcome string) error {
-	if err := m.authority.Save(); err != nil {
-		return err
+// rotate refuses a step until every node has taken the one before, since nodes two steps apart shut each other out.
+// If the last step failed part-way, it finishes that and takes no other.
+func (m *membership) rotate(advance func() (int, error), outcomes ...string) error {
+	err := m.changeKeys(func() (string, error) {
+		if m.authority.HalfSaved() {
+			return finishedSaving, nil
+		}
+		status, err := cluster.ReadStatus(m.cmd.Context(), m.client)
+		if err != nil {
+			return "", err
+		}
+		if pending := m.hasKeys(status); pending != "" {
+			return "", fmt.Errorf("%s: finish the last step first", pending)
+		}
+		step, err := advance()
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("Step %d of 3: %s", step, outcomes[step-1]), nil
+	})
+	if err == nil {
+		warnUnlogged(m.cmd, backup.AccessLogIn(m.authority.Dir()).NoteRotation(m.authority.Generation))
 	}
-	say(m.cmd, "%s\nCopy %s to the machines, then run `grouplog certs wait`.", outcome, m.authority.IdentityPath("*"))
-	return nil
+	return err
+}
+
+// changeKeys saves what edit does, and prints the outcome that it returns.
+func (m *membership) changeKeys(edit func() (outcome string, err error)) error {
+	var outcome string
+	err := m.update(func() (err error) {
+		outcome, err = edit()
+		return err
+	})
+	if err == nil {
+		say(m.cmd, "%s\nCopy %s to the machines, then run `grouplog certs wait`.", outcome, m.authority.IdentityPath("*"))
+	}
+	return err
 }

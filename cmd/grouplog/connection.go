@@ -99,8 +99,11 @@ func (c *connection) asOperator(run func(cmd *cobra.Command, client *admin.Clien
 // changeAccess makes a call that a restore must not undo, and logs it beside the profile.
 func (c *connection) changeAccess(cmd *cobra.Command, client *admin.Client, route string, in any) error {
 	path := "/admin/v1/" + route
-	err := client.Call(cmd.Context(), http.MethodPost, path, in, nil)
-	warnUnlogged(cmd, backup.AccessLogIn(filepath.Dir(c.profilePath())).NoteCall(path, in, err))
+	err, unlogged := backup.AccessLogIn(filepath.Dir(c.profilePath())).Call(path, in, func() (at admin.Position, err error) {
+		err = client.Call(cmd.Context(), http.MethodPost, path, in, &at)
+		return at, err
+	})
+	warnUnlogged(cmd, unlogged)
 	return err
 }
 

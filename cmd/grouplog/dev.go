@@ -38,7 +38,7 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 				if err != nil {
 					return err
 				}
-				if err := options.Backup.Check(cmd.Context()); err != nil {
+				if err := options.Backup.CheckRecords(cmd.Context()); err != nil {
 					return err
 				}
 			}

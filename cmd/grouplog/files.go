@@ -3,8 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,23 +67,32 @@ A bucket's keys are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Files
 			if err != nil {
 				return err
 			}
-			return loadFiles(cmd, b, client)
+			return loadFiles(cmd, b, client, 0)
 		}),
 	})
 	return cmd
 }
 
-func loadFiles(cmd *cobra.Command, b *backup.Backup, client *admin.Client) error {
-	sent, lacking, err := b.LoadFiles(cmd.Context(), client)
+// loadFiles fails if more attachments stay lost than excused.
+func loadFiles(cmd *cobra.Command, b *backup.Backup, client *admin.Client, excused int) error {
+	loaded, err := b.LoadFiles(cmd.Context(), client)
 	if err != nil {
 		return fmt.Errorf("not every attachment was restored; go on with `grouplog files restore BACKUP`: %w", err)
 	}
-	say(cmd, "Attachments restored: %d.", sent)
-	if lacking > 0 {
-		say(cmd, "Attachments that neither the cluster nor this backup has: %d.", lacking)
+	say(cmd, "Attachments restored: %d.", loaded.Sent)
+	for _, hash := range slices.Sorted(maps.Keys(loaded.Lacking)) {
+		cmd.PrintErrf("Not restored: %v\n", loaded.Lacking[hash])
+	}
+	if len(loaded.Lacking) > 0 {
+		say(cmd, "Attachments that neither the cluster nor this backup has: %d.", len(loaded.Lacking))
+	}
+	if len(loaded.Lacking) > excused {
+		return fmt.Errorf("%w: try `grouplog files restore` with another backup", errFilesLost)
 	}
 	return nil
 }
+
+var errFilesLost = errors.New("all else is restored, but this backup has no sound copy of those attachments")
 
 // reportFiles says what a new backup holds of attachments, and fails if it lacks any.
 func reportFiles(cmd *cobra.Command, b *backup.Backup) error {

@@ -153,11 +153,15 @@ func form(cmd *cobra.Command, authority *pki.Authority, genesis *cluster.Genesis
 
 // awaitWithProgress is cluster.Await that says every few seconds what is pending.
 func awaitWithProgress(cmd *cobra.Command, client *admin.Client, pending func(*cluster.Status) string) error {
+	return cluster.Await(cmd.Context(), client, pending, tellProgress(cmd))
+}
+
+func tellProgress(cmd *cobra.Command) func(reason string) {
 	said := time.Now()
-	return cluster.Await(cmd.Context(), client, pending, func(reason string) {
+	return func(reason string) {
 		if time.Since(said) > 5*time.Second {
 			said = time.Now()
 			cmd.PrintErrln("Waiting:", reason)
 		}
-	})
+	}
 }

@@ -18,31 +18,6 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
-// membership is one run of a command that changes the cluster's nodes or keys, and its folder with them.
-type membership struct {
-	cmd       *cobra.Command
-	authority *pki.Authority
-	client    *admin.Client
-}
-
-// withAuthority adds --dir to a command, and returns an adapter for it and its subcommands' RunE.
-func withAuthority(cmd *cobra.Command) func(func(m *membership, args []string) error) func(*cobra.Command, []string) error {
-	dir := cmd.PersistentFlags().String("dir", defaultDir, "the `folder` that init made")
-	return func(run func(*membership, []string) error) func(*cobra.Command, []string) error {
-		return func(cmd *cobra.Command, args []string) error {
-			authority, err := pki.LoadAuthority(*dir)
-			if err != nil {
-				return err
-			}
-			client, err := newOperator(authority.Profile())
-			if err != nil {
-				return err
-			}
-			return run(&membership{cmd, authority, client}, args)
-		}
-	}
-}
-
 func nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -171,44 +146,27 @@ func (m *membership) readdress(args []string) (err error) {
 			return err
 		}
 	}
-	if err := m.authority.Move(moved); err != nil {
-		return err
-	}
-	return m.saveKeys("Readdressed. Each node that moves needs a restart with its new identity file.")
-}
-
-func (m *membership) call(action string, request any) error {
-	return m.client.Call(m.cmd.Context(), http.MethodPost, "/admin/v1/nodes/"+action, request, nil)
-}
-
-func (m *membership) await(done string, conditions ...func(*cluster.Status) string) error {
-	for _, pending := range conditions {
-		if err := awaitWithProgress(m.cmd, m.client, pending); err != nil {
-			return err
-		}
-	}
-	say(m.cmd, "%s", done)
-	return nil
+	return m.changeKeys(func() (string, error) {
+		return "Readdressed. Each node that moves needs a restart with its new identity file.", m.authority.Move(moved)
+	})
 }
 
 func (m *membership) add(text string, relay bool, replaces string) (name string, err error) {
-	member, err := enrol(m.authority, text, relay)
-	if err != nil {
-		return "", err
+	var member pki.Member
+	err = m.update(func() (err error) {
+		member, err = enrol(m.authority, text, relay)
+		if err != nil {
+			return err
+		}
+		if member.Name == replaces {
+			return fmt.Errorf("that is %s itself: to rebuild a node in place, empty its data folder and start it", replaces)
+		}
+		// The cluster is asked first, so that a refusal leaves the folder as it was.
+		return m.call("add", placement.Node{Member: member, Replaces: replaces})
+	})
+	if err == nil {
+		sayHowToStart(m.cmd, m.authority, member)
 	}
-	if member.Name == replaces {
-		return "", fmt.Errorf("that is %s itself: to rebuild a node in place, empty its data folder and start it", replaces)
-	}
-	// The cluster is asked first, so that a refusal leaves the folder as it was.
-	if err := m.call("add", placement.Node{Member: member, Replaces: replaces}); err != nil {
-		return "", err
-	}
-	if err := m.authority.Save(); err != nil {
-		return "", err
-	}
-	sayHowToStart(m.cmd, m.authority, member)
-	// The new node may be the only one left by the end.
-	m.client, err = newOperator(m.authority.Profile())
 	return member.Name, err
 }
 
@@ -225,10 +183,8 @@ func (m *membership) remove(name string, fewerCopies bool) error {
 		return err
 	}
 	// The node is asked last: once it is shut out, it cannot learn that its removal went through.
-	p := m.authority.Profile()
-	p.Addresses = append(slices.DeleteFunc(p.Addresses, func(address string) bool { return address == member.AdminAddress() }), member.AdminAddress())
-	m.client, err = newOperator(p)
-	if err != nil {
+	m.askLast = member.AdminAddress()
+	if err := m.connect(); err != nil {
 		return err
 	}
 	err = m.drain(name, fewerCopies)
@@ -239,7 +195,7 @@ func (m *membership) remove(name string, fewerCopies bool) error {
 	if err != nil && admin.Code(err) != wire.CodeNotFound {
 		return err
 	}
-	if err := errors.Join(m.authority.Forget(name), m.authority.Save()); err != nil {
+	if err := m.update(func() error { return m.authority.Forget(name) }); err != nil {
 		return err
 	}
 	say(m.cmd, "%s is removed. Stop its process, and delete its data and its identity file.", name)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,7 +24,7 @@ import (
 )
 
 func restoreCommand() *cobra.Command {
-	var dir, oldDir string
+	var dir string
 	var copies int
 	var epoch uint64
 	var options restoreOptions
@@ -42,13 +43,20 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err != nil {
 				return err
 			}
-			if err := b.Check(cmd.Context()); err != nil {
+			if err := b.CheckRecords(cmd.Context()); err != nil {
+				return err
+			}
+			if err := options.carryOver(dir); err != nil {
+				return err
+			}
+			oldFolders, err := options.oldFolders(b)
+			if err != nil {
 				return err
 			}
 			authority, err := pki.LoadAuthority(dir)
 			fresh := errors.Is(err, pki.ErrNoAuthority)
 			if fresh {
-				authority, err = b.NewAuthority(dir, cmp.Or(oldDir, latestFolder(b)), time.Now())
+				authority, err = b.NewAuthority(dir, time.Now(), oldFolders...)
 			}
 			if err != nil {
 				return err
@@ -63,6 +71,9 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if asNew && !unrelated {
 				return otherKeys(dir)
 			}
+			if authority.Formed && authority.Backup == b.ID && !options.Finished {
+				return options.finish(cmd, b, authority)
+			}
 			if authority.Formed {
 				return fmt.Errorf("%s holds the keys of a cluster that has been formed: name a new folder with --dir", dir)
 			}
@@ -70,10 +81,6 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 				return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", authority.Cluster.Epoch)
 			}
 			authority.Cluster.Epoch, authority.Copies = cmp.Or(epoch, authority.Cluster.Epoch), cmp.Or(copies, authority.Copies)
-			if err := options.carryOver(dir); err != nil {
-				return err
-			}
-			options.OldFolder = cmp.Or(oldDir, options.OldFolder, latestFolder(b), b.Folder)
 			if err := enrolFounders(authority, args[1:], nil, dir); err != nil {
 				return err
 			}
@@ -83,7 +90,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			}
 			if unrelated {
 				genesis.ForgetAccess()
-			} else if err := options.applyAccess(cmd, b, authority, genesis); err != nil {
+			} else if err := options.applyAccess(cmd, b, authority, genesis, oldFolders); err != nil {
 				return err
 			}
 			if options.HoldTablets {
@@ -92,7 +99,8 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err := authority.Save(); err != nil {
 				return err
 			}
-			if err := jsonfile.Write(filepath.Join(dir, restoreFile), restoreFormat, options); err != nil {
+			options.Finished = false
+			if err := options.save(dir); err != nil {
 				return err
 			}
 			say(cmd, "Restoring %s under epoch %d.", describeBackup(b), authority.Cluster.Epoch)
@@ -106,30 +114,22 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err := b.Load(cmd.Context(), authority, genesis, sayWaiting(cmd)); err != nil {
 				return err
 			}
+			// The logs come first, since nothing would tell a later run that they were skipped.
+			if !unrelated {
+				warnUnlogged(cmd, backup.AccessLogIn(dir).NoteInherited(cluster.Barred(genesis.Settings)))
+				for _, folder := range oldFolders {
+					warnUnlogged(cmd, backup.AccessLogIn(folder).NoteRestore(dir, authority.Cluster.Epoch))
+				}
+			}
 			if err := form(cmd, authority, genesis); err != nil {
 				return err
 			}
-			if !unrelated {
-				warnUnlogged(cmd, backup.AccessLogIn(options.OldFolder).NoteRestore(dir))
-			}
-			if b.Files != nil {
-				client, err := admin.NewClient(authority.Profile())
-				if err != nil {
-					return err
-				}
-				if err := loadFiles(cmd, b, client); err != nil {
-					return err
-				}
-			}
-			if options.HoldTablets {
-				say(cmd, "Tablets are held off. Once the office has sent its writes again:\n  grouplog tablets release --profile %s", authority.ProfilePath())
-			}
-			return nil
+			return options.finish(cmd, b, authority)
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", defaultDir, "new `folder` for the cluster's keys")
-	flags.StringVar(&oldDir, "old-dir", "", "the old cluster's `folder`, for its access log, and its CA and operator credential if they are later than the backup's (default "+defaultDir+", if it is that cluster's)")
+	flags.StringArrayVar(&options.OldFolders, "old-dir", nil, "an operator's `folder` of the old cluster, for its access log and any later CA and operator credential; may be repeated, and adds to "+defaultDir+" and the folder that the backup was taken from")
 	flags.IntVar(&copies, "copies", 0, "most copies of each shard (default: the backup's, or as many as the nodes allow)")
 	flags.Uint64Var(&epoch, "epoch", 0, "the new epoch, if an earlier restore had a clock that ran ahead (default: the time in milliseconds)")
 	flags.StringArrayVar(&options.Audits, "audit", nil, "an old node's data `folder` or audit.log, for the keys and revocations since the backup; may be repeated")
@@ -151,35 +151,50 @@ const (
 // restoreOptions are the flags that shape a restored cluster's first state.
 type restoreOptions struct {
 	Audits      []string `json:"audits"`
-	OldFolder   string   `json:"old_dir"`
+	OldFolders  []string `json:"old_dirs"`
 	Revoked     string   `json:"revoked"`
 	AcceptDoubt bool     `json:"accept_outdated_access"`
 	HoldTablets bool     `json:"hold_tablets"`
+	// Finished is set once a second run has nothing left to do.
+	Finished bool `json:"finished,omitempty"`
+}
+
+func (s *restoreOptions) save(dir string) error {
+	return jsonfile.Write(filepath.Join(dir, restoreFile), restoreFormat, s)
 }
 
 // carryOver adds the options of an earlier run into the same folder, so that a second run which leaves one out re-admits nobody.
 func (s *restoreOptions) carryOver(dir string) error {
-	var earlier restoreOptions
+	var earlier struct {
+		restoreOptions
+		OldFolder string `json:"old_dir"` // as releases up to 0.3.0 wrote it
+	}
 	if err := jsonfile.Read(filepath.Join(dir, restoreFile), restoreFormat, &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if len(s.Audits) == 0 {
 		s.Audits = earlier.Audits
 	}
-	s.Revoked, s.OldFolder = cmp.Or(s.Revoked, earlier.Revoked), earlier.OldFolder
+	if len(s.OldFolders) == 0 {
+		s.OldFolders = earlier.OldFolders
+		if _, err := os.Stat(earlier.OldFolder); err == nil {
+			s.OldFolders = append(s.OldFolders, earlier.OldFolder)
+		}
+	}
+	s.Revoked, s.Finished = cmp.Or(s.Revoked, earlier.Revoked), earlier.Finished
 	s.AcceptDoubt, s.HoldTablets = s.AcceptDoubt || earlier.AcceptDoubt, s.HoldTablets || earlier.HoldTablets
 	return nil
 }
 
-func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, authority *pki.Authority, genesis *cluster.Genesis) error {
+func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, authority *pki.Authority, genesis *cluster.Genesis, oldFolders []string) error {
 	var remains backup.Remains
 	for _, path := range s.Audits {
 		if err := remains.Read(path); err != nil {
 			return err
 		}
 	}
-	if len(s.Audits) == 0 {
-		if err := remains.ReadAccessLog(backup.AccessLogIn(s.OldFolder), b, genesis); err != nil {
+	for _, folder := range oldFolders {
+		if err := remains.ReadFolder(folder); err != nil {
 			return err
 		}
 	}
@@ -195,10 +210,10 @@ func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, autho
 	}
 	switch {
 	case len(s.Audits) > 0:
-		say(cmd, "Devices revoked or reinstated from the audit log: %d", carried.Devices)
+		say(cmd, "Devices revoked or reinstated from the logs: %d", carried.Devices)
 	case len(carried.Doubts) == 0:
-		say(cmd, "Token keys and revocations are the backup's, with the later changes in %s. If other operators made any, name an old node's data folder with --audit.",
-			filepath.Join(s.OldFolder, backup.AccessLogFile))
+		say(cmd, "Token keys and revocations are the backup's, with the later changes in %s. If other operators made any, name their folders with --old-dir, or the old nodes' with --audit.",
+			strings.Join(carried.Logs, " and "))
 	}
 	for _, e := range carried.Others {
 		say(cmd, "Done after the backup, and not applied: %s %s %s", e.Time.Format(time.RFC3339), e.Action, oneLine(e.Request))
@@ -226,10 +241,74 @@ func readNames(path string) (names []string, err error) {
 	return strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' }), nil
 }
 
-// latestFolder returns the default folder if it holds the keys of the backup's cluster, since they may be later than the backup's.
-func latestFolder(b *backup.Backup) string {
-	if old, err := pki.LoadAuthority(defaultDir); err == nil && old.Cluster.ID == b.Cluster.ID {
-		return defaultDir
+// oldFolders returns those that were named, and the usual places unless they are another cluster's.
+func (s *restoreOptions) oldFolders(b *backup.Backup) (folders []string, _ error) {
+	var seen []os.FileInfo
+	for i, folder := range slices.Concat(s.OldFolders, []string{defaultDir, b.Folder, b.KeysFolder}) {
+		named := i < len(s.OldFolders)
+		info, err := os.Stat(folder)
+		if err != nil && named {
+			return nil, err
+		}
+		if err != nil || slices.ContainsFunc(seen, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			continue
+		}
+		keys, err := pki.LoadAuthority(folder)
+		other := err == nil && keys.Cluster.ID != b.Cluster.ID
+		if other && named {
+			return nil, fmt.Errorf("%s holds the keys of cluster %s, and the backup is of cluster %s", folder, keys.Cluster.ID, b.Cluster.ID)
+		}
+		// Nothing says whose a default folder without keys is.
+		if !other && (named || folder != defaultDir || !errors.Is(err, pki.ErrNoAuthority)) {
+			folders, seen = append(folders, folder), append(seen, info)
+		}
 	}
-	return ""
+	return folders, nil
+}
+
+// finish does what is left once the cluster has been formed. It may be repeated.
+func (s *restoreOptions) finish(cmd *cobra.Command, b *backup.Backup, authority *pki.Authority) error {
+	client, err := admin.NewClient(authority.Profile())
+	if err != nil {
+		return err
+	}
+	err = awaitWithProgress(cmd, client, func(status *cluster.Status) string {
+		if slices.ContainsFunc(status.Shards, func(s cluster.ShardStatus) bool { return s.Leader == "" }) {
+			return cluster.Unsettled(status)
+		}
+		return ""
+	})
+	if err != nil {
+		return err
+	}
+	lost := restoreFiles(cmd, b, client)
+	if lost != nil && !errors.Is(lost, errFilesLost) {
+		return lost
+	}
+	if status, err := cluster.ReadStatus(cmd.Context(), client); s.HoldTablets && (err != nil || status.TabletsHeld) {
+		say(cmd, "Tablets are held off. Once the office has sent its writes again:\n  grouplog tablets release --profile %s", authority.ProfilePath())
+	}
+	s.Finished = true
+	return errors.Join(s.save(authority.Dir()), lost)
+}
+
+func restoreFiles(cmd *cobra.Command, b *backup.Backup, client *admin.Client) error {
+	excused := 0
+	if b.Files != nil {
+		excused = b.Files.Missing // the backup failed for those, so the operator knows
+	} else if has, err := backup.HasFiles(cmd.Context(), client, b.Cluster); err != nil || !has {
+		return err
+	}
+	lost := loadFiles(cmd, b, client, excused)
+	if lost != nil && !errors.Is(lost, errFilesLost) {
+		return lost
+	}
+	mended, others, err := b.MendReferences(cmd.Context(), client)
+	if mended > 0 {
+		say(cmd, "References to attachments that the backup lacked, and that are mended: %d.", mended)
+	}
+	for _, r := range others {
+		say(cmd, "The record %q of %s/%s cannot read its attachment %s until a writer who may read that names it again.", r.ID, r.Region, r.Type, r.Hash)
+	}
+	return cmp.Or(err, lost)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -50,12 +51,20 @@ func Write(path string, format int, v any) error {
 }
 
 // Replace is Write for bytes that carry their own format version.
-func Replace(path string, data []byte) error {
+func Replace(path string, data []byte) error { return replace(path, data, false) }
+
+// ReplacePublic is Replace for a file that anyone may read.
+func ReplacePublic(path string, data []byte) error { return replace(path, data, true) }
+
+func replace(path string, data []byte, public bool) error {
 	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
 	_, err = temp.Write(data)
+	if public {
+		_ = temp.Chmod(0o644) // some file systems have no modes
+	}
 	err = errors.Join(err, temp.Sync(), temp.Close())
 	if err == nil {
 		err = os.Rename(temp.Name(), path)
@@ -63,7 +72,27 @@ func Replace(path string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(temp.Name()))
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	return SyncDir(filepath.Dir(path))
+}
+
+// MakeDir durably makes a folder that only its owner can use, and any that are missing above it.
+func MakeDir(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := MakeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDir(parent)
+}
+
+// SyncDir makes the names in a folder outlast a power cut.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

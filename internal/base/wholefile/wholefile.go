@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
 
 // ErrNotRegular refuses a folder or a device.
@@ -29,5 +31,5 @@ func Write(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return nil
+	return jsonfile.SyncDir(filepath.Dir(path))
 }

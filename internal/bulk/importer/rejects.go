@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
 
 // rejects takes the rows that are bad, or that the server refuses. Its methods may be called concurrently.
@@ -91,6 +93,9 @@ func createRejectsFile(path string, input io.Reader) (_ *rejectsFile, err error)
 func (f *rejectsFile) finish(complete bool) error {
 	err := f.Flush()
 	info, statErr := f.file.Stat()
+	if statErr == nil && info.Mode().IsRegular() {
+		err = errors.Join(err, f.file.Sync())
+	}
 	err = errors.Join(err, statErr, f.file.Close())
 	if err != nil || f.file.Name() == f.path {
 		return err
@@ -101,5 +106,8 @@ func (f *rejectsFile) finish(complete bool) error {
 	if _, err := os.Stat(f.path); err == nil && !complete {
 		return fmt.Errorf("%s is as it was; the rows rejected so far are in %s", f.path, f.file.Name())
 	}
-	return os.Rename(f.file.Name(), f.path)
+	if err := os.Rename(f.file.Name(), f.path); err != nil {
+		return err
+	}
+	return jsonfile.SyncDir(filepath.Dir(f.path))
 }

@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
 
 // AuditFile is the audit log's name in a data folder.
@@ -29,6 +31,8 @@ type AuditEntry struct {
 	Action  string    `json:"action"`
 	Request string    `json:"request,omitempty"`
 	Status  int       `json:"status"`
+	// Position is that of a change of access which has succeeded.
+	Position Position `json:"position,omitzero"`
 }
 
 // Audit keeps operator actions, as JSON lines. It stays off the Raft path, so that it also records what
@@ -64,11 +68,16 @@ func (a *Audit) Append(entry AuditEntry) error {
 			return err
 		}
 	}
+	_, absent := os.Stat(a.Path)
 	file, err := os.OpenFile(a.Path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(endTornLine(file), json.NewEncoder(file).Encode(entry), file.Sync(), file.Close())
+	err = errors.Join(endTornLine(file), json.NewEncoder(file).Encode(entry), file.Sync(), file.Close())
+	if err != nil || absent == nil {
+		return err
+	}
+	return jsonfile.SyncDir(filepath.Dir(a.Path))
 }
 
 // endTornLine keeps a line that a power loss cut short from swallowing the next.
@@ -87,6 +96,9 @@ func endTornLine(file *os.File) error {
 
 // Last returns the newest n entries, oldest first.
 func (a *Audit) Last(n int) ([]AuditEntry, error) {
+	if n <= 0 {
+		return []AuditEntry{}, nil
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var lines [][]byte
@@ -100,7 +112,7 @@ func (a *Audit) Last(n int) ([]AuditEntry, error) {
 		}
 	}
 	entries := []AuditEntry{}
-	for _, line := range lines[len(lines)-max(0, min(n, len(lines))):] {
+	for _, line := range lines[len(lines)-min(n, len(lines)):] {
 		var entry AuditEntry
 		if json.Unmarshal(line, &entry) == nil { // power loss can tear a line
 			entries = append(entries, entry)

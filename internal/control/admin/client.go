@@ -67,12 +67,17 @@ func (c *Client) Through(name string) *Client {
 
 // Reach returns a client for one node: a direct one if the node answers at its address, or else one through the others.
 func (c *Client) Reach(ctx context.Context, name, address string) *Client {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	if direct := c.At(address); direct.Call(ctx, http.MethodGet, "/healthz", nil, nil) == nil {
+	if direct := c.At(address); direct.Answers(ctx) {
 		return direct
 	}
 	return c.Through(name)
+}
+
+// Answers reports whether an operator route can be reached. It needs no quorum.
+func (c *Client) Answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	return c.Call(ctx, http.MethodGet, "/admin/v1/audit?last=0", nil, nil) == nil
 }
 
 // Addresses lists the nodes that the client tries.
@@ -94,6 +99,14 @@ func Code(err error) string {
 
 // Refused reports whether err is a node's final no. After any other error the call may or may not have acted.
 func Refused(err error) bool { return err != nil && !wire.RefusalFor(err).Retryable() }
+
+// Status returns the HTTP status of a node's final no, and 503 for any other error.
+func Status(err error) int {
+	if Refused(err) {
+		return wire.RefusalFor(err).Status()
+	}
+	return http.StatusServiceUnavailable
+}
 
 // codeOf stands in for the code in an answer from the first release, or from net/http itself.
 func codeOf(status int) string {
@@ -130,14 +143,25 @@ func (c *Client) Do(ctx context.Context, method, path string, body []byte) (*htt
 	return nil, fmt.Errorf("no node could answer:\n%w", errors.Join(failures...))
 }
 
-// Put streams a body to the client's first node, and to no other.
-func (c *Client) Put(ctx context.Context, path string, body io.Reader) error {
-	response, err := c.send(ctx, http.MethodPut, "https://"+c.profile.Addresses[0]+path, body)
+// Put streams a body to the node that last answered, and to no other. It decodes the answer into out, unless that is nil.
+func (c *Client) Put(ctx context.Context, path string, body io.Reader, out any) error {
+	response, err := c.send(ctx, http.MethodPut, "https://"+c.profile.Addresses[c.first.Load()]+c.through+path, body)
 	if err != nil {
 		return err
 	}
-	return response.Body.Close()
+	return decode(response, out)
 }
+
+func decode(response *http.Response, out any) error {
+	defer func() { _ = response.Body.Close() }()
+	if out == nil {
+		return nil
+	}
+	return json.NewDecoder(response.Body).Decode(out)
+}
+
+// WrongPort is the message of a node's 404 on the tablets' port. It says nothing of what was asked for, so the client tries another node.
+const WrongPort = "operators have a port of their own on this node"
 
 func (c *Client) send(ctx context.Context, method, url string, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
@@ -157,6 +181,9 @@ func (c *Client) send(ctx context.Context, method, url string, body io.Reader) (
 	var said failure
 	if json.Unmarshal(text, &said) != nil || said.Message == "" {
 		said.Message = response.Status + ": " + strings.TrimSpace(string(text))
+	}
+	if said.Message == WrongPort {
+		said.Code = wire.CodeUnavailable
 	}
 	return nil, answer{&wire.Refusal{Code: cmp.Or(said.Code, codeOf(response.StatusCode)), Message: said.Message}}
 }
@@ -196,11 +223,7 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 	if err != nil {
 		return err
 	}
-	defer func() { _ = response.Body.Close() }()
-	if out == nil {
-		return nil
-	}
-	return json.NewDecoder(response.Body).Decode(out)
+	return decode(response, out)
 }
 
 // IssueToken has the cluster sign one device token.

@@ -29,23 +29,30 @@ func NewGuard(audit *Audit, metrics prometheus.Registerer) *Guard {
 	})}
 }
 
-// Protect lets through only requests with an accepted credential, as a bearer token or, for browsers,
-// as the password of basic authentication. It records every request that is not a read.
+// ErrNotOperator refuses a wrong credential.
+var ErrNotOperator = wire.Refuse(wire.CodeUnauthorized, "this needs the cluster's operator credential")
+
+// Credential returns what a request gives as its bearer token or, for browsers, as the password of basic authentication.
+func Credential(r *http.Request) string {
+	credential, bearer := auth.Bearer(r.Header.Get("Authorization"))
+	if !bearer {
+		_, credential, _ = r.BasicAuth()
+	}
+	return credential
+}
+
+// Protect lets through only requests with an accepted Credential. It records every request that is not a read.
 func (g *Guard) Protect(accepts func(credential string) bool, routes http.Handler) http.Handler {
 	// A browser sends a remembered password with any site's requests.
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		credential, bearer := auth.Bearer(r.Header.Get("Authorization"))
-		if !bearer {
-			_, credential, _ = r.BasicAuth()
-		}
-		if !accepts(credential) {
+		if credential := Credential(r); !accepts(credential) {
 			// A browser asks without a password first, which is no cause for alarm.
 			if credential != "" {
 				g.denied.Inc()
 				g.warn.Do(func() { slog.Warn("refused a request to an operator route", "from", r.RemoteAddr) })
 			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="grouplog operator"`)
-			Reply(w, nil, wire.Refuse(wire.CodeUnauthorized, "this needs the cluster's operator credential"))
+			Reply(w, nil, ErrNotOperator)
 			return
 		}
 		w.Header().Set("Cache-Control", "no-store")
@@ -56,7 +63,7 @@ func (g *Guard) Protect(accepts func(credential string) bool, routes http.Handle
 		recorder := &recorder{ResponseWriter: w, body: r.Body, status: http.StatusOK}
 		r.Body = recorder
 		routes.ServeHTTP(recorder, r)
-		entry := AuditEntry{From: r.RemoteAddr, Action: r.Method + " " + r.URL.RequestURI(), Status: recorder.status}
+		entry := AuditEntry{From: r.RemoteAddr, Action: r.Method + " " + r.URL.RequestURI(), Status: recorder.status, Position: recorder.position}
 		if !recorder.secret {
 			entry.Request = recorder.request.String()
 		}
@@ -79,10 +86,11 @@ const auditedRequestBytes = 4 << 10
 // recorder notes the start of a request's body as it is read, and the status of its answer.
 type recorder struct {
 	http.ResponseWriter
-	body    io.ReadCloser
-	request bytes.Buffer
-	status  int
-	secret  bool
+	body     io.ReadCloser
+	request  bytes.Buffer
+	status   int
+	secret   bool
+	position Position
 }
 
 func (r *recorder) Read(p []byte) (int, error) {

@@ -19,12 +19,14 @@ import (
 type accessSettings struct {
 	Keys     []auth.Key           `json:"keys"` // the last one signs
 	Provider *auth.ProviderConfig `json:"provider,omitempty"`
+	// Retired are the ids of the keys that have been, so that the request can be repeated and no id is used again.
+	Retired []string `json:"retired,omitempty"`
 }
 
 // addKey makes a new key the one that signs, and returns its id.
 func (s *accessSettings) addKey() string {
 	key := auth.NewKey()
-	for slices.ContainsFunc(s.Keys, func(old auth.Key) bool { return old.ID == key.ID }) {
+	for slices.Contains(s.Retired, key.ID) || slices.ContainsFunc(s.Keys, func(old auth.Key) bool { return old.ID == key.ID }) {
 		key = auth.NewKey()
 	}
 	s.Keys = append(s.Keys, key)
@@ -79,8 +81,9 @@ func (c *Cluster) readAccess() (settings accessSettings, err error) {
 	return settings, err
 }
 
-// adoptAccess hands the mirror's keys and revocations to the verifier.
+// adoptAccess hands the mirror's keys and revocations to the verifier, and its trust to the keyring.
 func (c *Cluster) adoptAccess(ctx context.Context) {
+	c.config.Keyring.Learn(c.sharedTrust())
 	settings, err := c.readAccess()
 	err = errors.Join(err, c.access.useProvider(ctx, settings.Provider, filepath.Join(c.config.Dir, "provider-keys.json")))
 	if err != nil {
@@ -161,11 +164,14 @@ func (c *Cluster) retireKey(ctx context.Context, id string) error {
 	return UpdateJSON(ctx, c, accessKey, func(s *accessSettings) error {
 		switch at := slices.IndexFunc(s.Keys, func(key auth.Key) bool { return key.ID == id }); at {
 		case -1:
+			if slices.Contains(s.Retired, id) {
+				return nil
+			}
 			return wire.Refuse(wire.CodeNotFound, "there is no key %q", id)
 		case len(s.Keys) - 1:
 			return wire.Refuse(wire.CodeImpossible, "key %s signs new tokens: rotate first", id)
 		default:
-			s.Keys = slices.Delete(s.Keys, at, at+1)
+			s.Keys, s.Retired = slices.Delete(s.Keys, at, at+1), append(s.Retired, id)
 			return nil
 		}
 	})

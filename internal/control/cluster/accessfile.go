@@ -9,6 +9,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/pki"
 )
 
@@ -25,8 +26,13 @@ type AccessState struct {
 	Time    time.Time   `json:"time"`
 	// Settings are the token keys, the identity provider, revocations and erase orders.
 	Settings map[string][]byte `json:"settings"`
-	// Generation is that of the node's identity, which every rotation of the CA or the operator credential raises.
+	// Generation is the latest that the node knew of, which every rotation of the CA or the operator credential raises.
 	Generation int `json:"generation"`
+}
+
+// Position returns where the state stands in the cluster's history.
+func (s *AccessState) Position() admin.Position {
+	return admin.Position{Epoch: s.Cluster.Epoch, Index: s.Index}
 }
 
 // ReadAccessState reads a node's AccessFile.
@@ -42,7 +48,7 @@ func governsAccess(key string) bool {
 func (u update) changesAccess() bool {
 	for _, change := range u.Changes {
 		for key := range change.Writes {
-			if governsAccess(key) {
+			if governsAccess(key) || key == trustKey {
 				return true
 			}
 		}
@@ -62,7 +68,7 @@ func (c *Cluster) saveAccess(ctx context.Context) {
 		case <-changed:
 		case <-time.After(2 * time.Second): // for a new identity
 		}
-		changes, generation := c.accessChanges.Load(), c.config.Keyring.Identity().Generation
+		changes, generation := c.accessChanges.Load(), c.config.Keyring.Trust().Generation
 		if changes == 0 || changes == savedChanges && generation == savedGeneration {
 			continue
 		}

@@ -131,6 +131,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group.Go(func() error { c.completeUpgrade(ctx); return nil })
 	group.Go(func() error { c.announceMove(ctx); return nil })
 	group.Go(func() error { c.saveAccess(ctx); return nil })
+	group.Go(func() error { c.shareTrust(ctx); return nil })
 	group.Go(func() error { c.watchDisk(ctx); return nil })
 	group.Go(func() error { c.repeatCondition(ctx); return nil })
 	if c.config.Busy != nil {

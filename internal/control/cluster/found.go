@@ -109,8 +109,10 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 	if err != nil && admin.Code(err) != wire.CodeImpossible {
 		return err
 	}
-	authority.Formed = true
-	return authority.Save()
+	return authority.Update(func() error {
+		authority.Formed = true
+		return nil
+	})
 }
 
 // RetryUntilAnswered repeats a call to a founding node until the node accepts or refuses it, and tells waiting of each other failure.

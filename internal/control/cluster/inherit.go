@@ -16,9 +16,9 @@ import (
 // InheritedGenesis is NewGenesis with the settings, keys and revocations of an earlier cluster, as its List gave them.
 // The number of copies and the dead-after time are that cluster's too, unless the authority sets them.
 func InheritedGenesis(authority *pki.Authority, settings map[string][]byte) (*Genesis, error) {
-	var old placement.View
-	if err := json.Unmarshal(settings[viewKey], &old); err != nil {
-		return nil, fmt.Errorf("read the earlier cluster's nodes and placement: %w", err)
+	old, err := ViewIn(settings)
+	if err != nil {
+		return nil, err
 	}
 	genesis, err := newGenesis(authority, Tuning{old.MaxCopies, old.DeadAfter})
 	if err != nil {
@@ -29,6 +29,14 @@ func InheritedGenesis(authority *pki.Authority, settings map[string][]byte) (*Ge
 	delete(genesis.Settings, holdKey)
 	genesis.View.Published = old.Published
 	return genesis, nil
+}
+
+// ViewIn returns the view among all of a cluster's settings.
+func ViewIn(settings map[string][]byte) (view placement.View, _ error) {
+	if err := json.Unmarshal(settings[viewKey], &view); err != nil {
+		return view, fmt.Errorf("read the cluster's nodes and placement: %w", err)
+	}
+	return view, nil
 }
 
 // ReplaceAccess takes the keys, the provider, the revocations and the erase orders from a later state than the backup's.
@@ -55,16 +63,25 @@ func (g *Genesis) setRevocation(key string, at time.Time) {
 	}
 }
 
-// Barred lists the names that are revoked or ordered to erase.
-func (g *Genesis) Barred() (names []string) {
-	for _, key := range slices.Sorted(maps.Keys(g.Settings)) {
+// Barred lists the names that a cluster's settings revoke or order to erase.
+func Barred(settings map[string][]byte) (names []string) {
+	for key := range settings {
 		for _, prefix := range []string{revokedPrefix, erasePrefix} {
 			if name, found := strings.CutPrefix(key, prefix); found {
 				names = append(names, name)
 			}
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// CountChangedDevices counts the names that are revoked, or ordered to erase, in only one of two sets of settings.
+func CountChangedDevices(a, b map[string][]byte) int {
+	changed := maps.Clone(a)
+	maps.Copy(changed, b)
+	maps.DeleteFunc(changed, func(key string, _ []byte) bool { return a[key] != nil && b[key] != nil })
+	return len(Barred(changed))
 }
 
 // Reinstate undoes Revoke and OrderErase.
@@ -81,6 +98,14 @@ func (g *Genesis) RetireKey(id string) error {
 		}
 		s.Keys = slices.DeleteFunc(s.Keys, func(key auth.Key) bool { return key.ID == id })
 	})
+}
+
+// Provider returns the identity provider's settings as the operator's command sends them, which is "null" for none.
+func (g *Genesis) Provider() (string, error) {
+	var settings accessSettings
+	err := json.Unmarshal(g.Settings[accessKey], &settings)
+	text, _ := json.Marshal(settings.Provider) // it has just been read from JSON
+	return string(text), err
 }
 
 // DropProvider ends the trust in the identity provider.

@@ -68,6 +68,7 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 		checkExpiry(&h, "public certificate", c.config.PublicExpires(), 14*24*time.Hour)
 	}
 	c.diskHealth(&h)
+	c.trustHealth(&h)
 	if err := c.verifier.ProviderFailure(); err != nil {
 		h.Notices = append(h.Notices, "cannot get the identity provider's keys: "+err.Error())
 	}
@@ -135,7 +136,7 @@ func (c *Cluster) report() report {
 	id := c.config.Keyring.Identity()
 	r := report{
 		Replicas: c.host.Status(), Started: c.started, Version: c.config.Version, Format: Format, Relay: c.config.Relay,
-		Busy: c.Busy(c.self), Stopping: c.stopping.Load(), Generation: id.Generation, CertExpires: id.Expires(), Disk: c.Disk(),
+		Busy: c.Busy(c.self), Stopping: c.stopping.Load(), Generation: c.generation(), CertExpires: id.Expires(), Disk: c.Disk(),
 	}
 	r.Health = c.health(r.Replicas)
 	if c.Files != nil {

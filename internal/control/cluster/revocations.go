@@ -3,11 +3,13 @@ package cluster
 import (
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
@@ -20,6 +22,22 @@ type Revocation struct {
 
 func revocationValue(at time.Time) []byte { return []byte(at.UTC().Format(time.RFC3339)) }
 
+// position returns where this node's reads stand.
+func (c *Cluster) position() admin.Position {
+	c.mirror.mu.RLock()
+	defer c.mirror.mu.RUnlock()
+	return admin.Position{Epoch: c.Charter().Epoch, Index: c.mirror.table.Index}
+}
+
+// withdrawal serves a change that may take access away, and gives it a position at or after its commit. Others' changes may
+// come between the two, and a restore must not take it to be earlier than it was.
+func withdrawal[In any](c *Cluster, change func(context.Context, In) error) http.Handler {
+	return admin.Ordered(func(ctx context.Context, in In) (admin.Position, error) {
+		err := change(ctx, in)
+		return c.position(), err
+	})
+}
+
 func (c *Cluster) revoke(ctx context.Context, names []string) error {
 	return c.setRevocation(ctx, names, revocationValue(clock.Now()), revokedPrefix)
 }
@@ -31,8 +49,13 @@ func (c *Cluster) orderErase(ctx context.Context, devices []string) error {
 	return c.setRevocation(ctx, devices, revocationValue(clock.Now()), erasePrefix)
 }
 
-func (c *Cluster) reinstate(ctx context.Context, names []string) error {
-	return c.setRevocation(ctx, names, nil, revokedPrefix, erasePrefix)
+// reinstate returns a position before its commit, since a restore must not take it to be later than it was.
+func (c *Cluster) reinstate(ctx context.Context, names []string) (before admin.Position, _ error) {
+	if _, err := c.latestAccess(ctx); err != nil {
+		return before, err
+	}
+	before = c.position()
+	return before, c.setRevocation(ctx, names, nil, revokedPrefix, erasePrefix)
 }
 
 func (c *Cluster) setRevocation(ctx context.Context, names []string, value []byte, prefixes ...string) error {

@@ -32,7 +32,7 @@ type Charter struct {
 	Shards int    `json:"shards"` // those that hold regions by hash: not meta, nor the fleet's
 }
 
-// Authority holds a cluster's keys. Changes take effect with Save.
+// Authority holds a cluster's keys. Changes take effect with Save, or are made in Update.
 type Authority struct {
 	// Dial, if set, is that of its profiles. It is not saved.
 	Dial func(ctx context.Context, address string) (net.Conn, error) `json:"-"`
@@ -54,7 +54,8 @@ type Authority struct {
 	Roots      Rotating[KeyPair] `json:"roots"`
 	Operator   Rotating[string]  `json:"operator"`
 
-	dir string
+	dir    string
+	stored string // its content when it was last read or written
 }
 
 // NewAuthority makes the keys of a new cluster, to be kept in dir.
@@ -90,19 +91,6 @@ func (a *Authority) Unrelated() (*Authority, error) {
 
 func (a *Authority) newRoot() (KeyPair, error) {
 	return newRoot(profile.AuthorityName(a.Cluster.ID, a.Generation))
-}
-
-// ErrNoAuthority means that a folder holds no cluster's keys.
-var ErrNoAuthority = errors.New("no authority.json")
-
-// LoadAuthority reads the keys in dir.
-func LoadAuthority(dir string) (*Authority, error) {
-	a := &Authority{dir: dir}
-	err := jsonfile.Read(filepath.Join(dir, "authority.json"), format, a)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w in %s: this needs the folder that `grouplog init` made", ErrNoAuthority, dir)
-	}
-	return a, err
 }
 
 // Enrol gives a node its id, and a name if it has none. Enrolling the same node again returns it.
@@ -206,28 +194,6 @@ func (a *Authority) Profile() *profile.Profile {
 		p.Addresses = append(p.Addresses, m.AdminAddress())
 	}
 	return p
-}
-
-// Save writes the authority, the operator's profile, and each identity that is missing or out of date.
-func (a *Authority) Save() error {
-	if err := os.MkdirAll(filepath.Join(a.dir, "nodes"), 0o700); err != nil {
-		return err
-	}
-	if err := a.SaveCopy(a.dir); err != nil {
-		return err
-	}
-	for _, m := range a.Members {
-		if err := a.saveIdentity(m); err != nil {
-			return err
-		}
-	}
-	p := a.Profile()
-	return errors.Join(p.Save(a.ProfilePath()), os.WriteFile(a.CAPath(), []byte(p.CA), 0o644))
-}
-
-// SaveCopy writes the authority alone into a folder, where LoadAuthority finds it.
-func (a *Authority) SaveCopy(dir string) error {
-	return jsonfile.Write(filepath.Join(dir, "authority.json"), format, a)
 }
 
 // authoritiesForTablets lists the accepted CAs, oldest first, with the newer of two signed by the older. It is empty until the first rotation.

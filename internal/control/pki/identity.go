@@ -68,6 +68,7 @@ func (id *Identity) Expires() time.Time { return id.certificate.Leaf.NotAfter }
 type Keyring struct {
 	path    string
 	current atomic.Pointer[Identity]
+	learned atomic.Pointer[Trust]
 }
 
 // OpenKeyring reads an identity file.
@@ -114,6 +115,9 @@ func (k *Keyring) reload() error {
 	if id.Cluster != old.Cluster || id.Node != old.Node {
 		return fmt.Errorf("%s now describes node %s of cluster %s, not this one", k.path, id.Node.Name, id.Cluster.ID)
 	}
+	if id.Generation < old.Generation {
+		return fmt.Errorf("%s is of generation %d, and the keys in use are of %d", k.path, id.Generation, old.Generation)
+	}
 	k.current.Store(id)
 	slog.Info("loaded new keys", "generation", id.Generation, "expires", id.Expires())
 	return nil
@@ -121,7 +125,7 @@ func (k *Keyring) reload() error {
 
 // IsOperator reports whether credential is the operator's.
 func (k *Keyring) IsOperator(credential string) bool {
-	return slices.Contains(k.Identity().Operators, hashCredential(credential))
+	return slices.Contains(k.Trust().Operators, hashCredential(credential))
 }
 
 // MetricsCredential returns the credential that may read /metrics and do nothing else. It is derived from the operator's, so
@@ -135,7 +139,7 @@ func metricsCredential(operatorHash string) string {
 // MayScrape reports whether credential is the operator's, or the one for metrics.
 func (k *Keyring) MayScrape(credential string) bool {
 	given := hashCredential(credential)
-	return slices.ContainsFunc(k.Identity().Operators, func(operator string) bool {
+	return slices.ContainsFunc(k.Trust().Operators, func(operator string) bool {
 		return given == operator || given == hashCredential(metricsCredential(operator))
 	})
 }
@@ -167,7 +171,7 @@ func (k *Keyring) PeerTLS() *tls.Config {
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		accepting := k.ServerTLS()
 		accepting.NextProtos = config.NextProtos
-		accepting.ClientAuth, accepting.ClientCAs = tls.RequireAndVerifyClientCert, k.Identity().roots
+		accepting.ClientAuth, accepting.ClientCAs = tls.RequireAndVerifyClientCert, k.Trust().roots
 		return accepting, nil
 	}
 	config.InsecureSkipVerify = true
@@ -175,7 +179,7 @@ func (k *Keyring) PeerTLS() *tls.Config {
 		if len(state.PeerCertificates) == 0 {
 			return errors.New("the peer showed no certificate")
 		}
-		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: k.Identity().roots})
+		_, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: k.Trust().roots})
 		return err
 	}
 	return config

@@ -140,7 +140,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if restoring {
-		if _, _, err := c.options.Backup.LoadFiles(ctx, c.Admin()); err != nil {
+		if _, err := c.options.Backup.LoadFiles(ctx, c.Admin()); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (c *Cluster) prepare() (*cluster.Genesis, error) {
 		return nil, err
 	}
 	if o.Backup != nil {
-		c.authority, err = o.Backup.NewAuthority(o.Dir, "", time.Now())
+		c.authority, err = o.Backup.NewAuthority(o.Dir, time.Now())
 	} else {
 		c.authority, err = pki.NewAuthority(o.Dir, cmp.Or(o.Epoch, 1), cmp.Or(o.Shards, placement.ShardsFor(o.Nodes)), []string{"localhost"})
 	}

@@ -64,7 +64,7 @@ func TestDataOfEarlierReleases(t *testing.T) {
 			_, err = b.Verify(t.Context())
 			must(t, err)
 			restored := t.TempDir()
-			authority, err := b.NewAuthority(restored, "", b.Time)
+			authority, err := b.NewAuthority(restored, b.Time)
 			must(t, err)
 			_, err = authority.Enrol(pki.Member{Address: "a", PeerAddress: "b"})
 			must(t, err)

@@ -54,7 +54,7 @@ func TestARestoreBringsBackNoAccessThatWasWithdrawn(t *testing.T) {
 		}
 		var remains backup.Remains
 		must(t, remains.Read(dir))
-		authority, err := b.NewAuthority(t.TempDir(), "", time.Now())
+		authority, err := b.NewAuthority(t.TempDir(), time.Now())
 		must(t, err)
 		_, err = authority.Enrol(pki.Member{Address: "a:1", PeerAddress: "a:2"})
 		must(t, err)
@@ -77,7 +77,7 @@ func TestARestoreBringsBackNoAccessThatWasWithdrawn(t *testing.T) {
 		settings, doubts := carry(evidence.log, evidence.edit)
 		keys := string(settings["cluster/access"])
 		if doubts != "" || settings["cluster/revoked/stolen"] == nil || settings["cluster/erase/lost"] == nil || settings["cluster/revoked/found"] != nil ||
-			strings.Contains(keys, `"`+retired.ID+`"`) || !strings.Contains(keys, "secret") {
+			strings.Contains(keys, `"id":"`+retired.ID+`"`) || !strings.Contains(keys, "secret") {
 			t.Errorf("with %s: %s; doubts %q", name, settings, doubts)
 		}
 	}

@@ -2,25 +2,31 @@ package backup
 
 import (
 	"encoding/json"
-	"fmt"
+	"errors"
 	"math"
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
-	"github.com/grouplog/grouplog/internal/control/cluster"
 )
 
 // AccessLogFile is the name of an AccessLog, beside the operator's profile.
 const AccessLogFile = "access.log"
 
-// These actions have no route. Their request is a backup's id, and a folder.
+// These actions have no route.
 const (
-	backupTaken     = "backup/taken"
-	clusterRestored = "backup/restored"
+	backupBegun     = "backup/begun"     // the request is a backup's id
+	backupTaken     = "backup/taken"     // likewise
+	clusterRestored = "backup/restored"  // the new cluster's folder; the position has its epoch
+	accessInherited = "backup/inherited" // the names that a restored cluster began by refusing
+	keysRotated     = "backup/rotated"   // the generation of the keys
 )
+
+// statusAsked marks a call that is about to be made. Its outcome follows, unless the command dies.
+const statusAsked = http.StatusProcessing
 
 // AccessLog is an operator's own record of backups and of changes of access. A restore needs it when no node's disk is left.
 type AccessLog struct{ file *admin.Audit }
@@ -30,58 +36,76 @@ func AccessLogIn(dir string) AccessLog {
 	return AccessLog{&admin.Audit{Path: filepath.Join(dir, AccessLogFile)}}
 }
 
-func (l AccessLog) add(action, request string, status int) error {
-	return l.file.Append(admin.AuditEntry{Time: clock.Now().UTC(), Action: action, Request: request, Status: status})
+func (l AccessLog) add(action, request string, status int, at admin.Position) error {
+	return l.file.Append(admin.AuditEntry{Time: clock.Now().UTC(), Action: action, Request: request, Status: status, Position: at})
 }
 
-// NoteCall records a POST to an operator's route, unless its outcome is a refusal.
-func (l AccessLog) NoteCall(path string, in any, outcome error) error {
-	request, err := json.Marshal(in)
-	switch {
-	case err != nil || admin.Refused(outcome):
-		return err
-	case outcome != nil:
-		return l.add("POST "+path, string(request), http.StatusServiceUnavailable)
-	}
-	return l.add("POST "+path, string(request), http.StatusOK)
+func (l AccessLog) note(action, request string) error {
+	return l.add(action, request, http.StatusOK, admin.Position{})
 }
+
+// Call records a POST to an operator's route before call makes it, and then how it ended. A log that cannot be written
+// does not stop the call.
+func (l AccessLog) Call(path string, in any, call func() (admin.Position, error)) (outcome, unlogged error) {
+	request, err := json.Marshal(in)
+	if err != nil {
+		return err, nil
+	}
+	unlogged = l.add("POST "+path, string(request), statusAsked, admin.Position{})
+	at, outcome := call()
+	status := http.StatusOK
+	if outcome != nil {
+		status = admin.Status(outcome)
+	}
+	if err := l.add("POST "+path, string(request), status, at); err == nil || unlogged == nil {
+		return outcome, nil // either entry tells a restore enough
+	}
+	return outcome, unlogged
+}
+
+// NoteBeginning records that an attempt at a backup begins, which will so hold all that the log has by now.
+func (l AccessLog) NoteBeginning(id string) error { return l.note(backupBegun, id) }
 
 // NoteBackup records that the log was being kept when a backup was taken.
-func (l AccessLog) NoteBackup(b *Backup) error { return l.add(backupTaken, b.ID, http.StatusOK) }
+func (l AccessLog) NoteBackup(b *Backup) error { return l.note(backupTaken, b.ID) }
 
-// NoteRestore records that later changes are made in another folder. It starts no log.
-func (l AccessLog) NoteRestore(dir string) error {
+// NoteRotation records that keys of an earlier generation must not come back.
+func (l AccessLog) NoteRotation(generation int) error {
+	return l.note(keysRotated, strconv.Itoa(generation))
+}
+
+// NoteInherited starts the log of a restored cluster with the names that it refuses, so that no other operator is suspected of those.
+func (l AccessLog) NoteInherited(names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	request, err := json.Marshal(names)
+	return errors.Join(err, l.note(accessInherited, string(request)))
+}
+
+// NoteRestore records that later changes are made in another folder, under a new epoch. It starts no log.
+func (l AccessLog) NoteRestore(dir string, epoch uint64) error {
 	if entries, err := l.file.Last(1); err != nil || len(entries) == 0 {
 		return err
 	}
-	return l.add(clusterRestored, dir, http.StatusOK)
+	return l.add(clusterRestored, dir, http.StatusOK, admin.Position{Epoch: epoch})
 }
 
-// ReadAccessLog takes an operator's log in place of the nodes' files. genesis is as the backup has it.
-func (r *Remains) ReadAccessLog(l AccessLog, b *Backup, genesis *cluster.Genesis) error {
+// entries returns the log without the announcements of calls whose outcome it has.
+func (l AccessLog) entries() ([]admin.AuditEntry, error) {
 	entries, err := l.file.Last(math.MaxInt)
-	if err != nil {
-		return err
-	}
-	taken := slices.IndexFunc(entries, func(e admin.AuditEntry) bool { return e.Action == backupTaken && e.Request == b.ID })
-	if taken < 0 {
-		return nil
-	}
-	logged := map[string]bool{}
-	for i, e := range entries {
-		var names []string
-		_ = json.Unmarshal([]byte(e.Request), &names) // only requests about devices are lists
-		for _, name := range names {
-			logged[name] = true
+	ended := map[[2]string]int{}
+	var kept []admin.AuditEntry
+	for _, e := range slices.Backward(entries) {
+		call := [2]string{e.Action, e.Request}
+		if e.Status != statusAsked {
+			ended[call]++
+		} else if ended[call] > 0 {
+			ended[call]--
+			continue
 		}
-		if e.Action == clusterRestored && i > taken {
-			r.doubts = append(r.doubts, fmt.Sprintf("the cluster has since been restored into %s, and %s lacks what was changed there", e.Request, l.file.Path))
-		}
+		kept = append(kept, e)
 	}
-	barred := genesis.Barred()
-	if i := slices.IndexFunc(barred, func(name string) bool { return !logged[name] }); i >= 0 {
-		r.doubts = append(r.doubts, fmt.Sprintf("%s lacks the revocation of %q, so it may lack later ones too", l.file.Path, barred[i]))
-	}
-	r.audit, r.ownLog = append(r.audit, entries...), true
-	return nil
+	slices.Reverse(kept)
+	return kept, err
 }

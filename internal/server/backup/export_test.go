@@ -1,3 +1,6 @@
 package backup
 
 var MaxSettingsBytes = &maxSettingsBytes
+
+// Seal makes an edited manifest's checksum right.
+func (b *Backup) Seal() { b.Sum = b.sum() }

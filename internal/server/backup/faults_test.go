@@ -249,7 +249,7 @@ func TestDamageIsRefused(t *testing.T) {
 	if _, err := backup.Take(site.Ctx, site.Admin(), dir, backup.Options{}); err == nil || !strings.Contains(err.Error(), "not empty") {
 		t.Errorf("a backup over another: %v", err)
 	}
-	if _, err := b.NewAuthority(t.TempDir(), "", b.Time.Add(-time.Hour)); err == nil || !strings.Contains(err.Error(), "clock") {
+	if _, err := b.NewAuthority(t.TempDir(), b.Time.Add(-time.Hour)); err == nil || !strings.Contains(err.Error(), "clock") {
 		t.Errorf("a restore by a clock that is behind: %v", err)
 	}
 	other, err := pki.NewAuthority(t.TempDir(), 1, b.Cluster.Shards, nil)
@@ -274,7 +274,7 @@ func TestDamageIsRefused(t *testing.T) {
 		{"authority.json", flip, "authority.json: it is damaged"},
 		{"manifest.json", nil, "never finished"},
 		{"manifest.json", replace(`"epoch": 1`, `"epoch": 2`), "fails its checksum"},
-		{"manifest.json", replace(`"format": 1`, `"format": 2`), "has format 2, and this release reads format 1"},
+		{"manifest.json", replace(`"format": 2`, `"format": 3`), "has format 3, and this release reads format 2"},
 	} {
 		damaged := t.TempDir()
 		must(t, os.CopyFS(damaged, os.DirFS(dir)))

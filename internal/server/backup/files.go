@@ -4,25 +4,21 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
-	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -35,6 +31,8 @@ const (
 	filesList   = "files.txt" // a hash and a size on each line
 	filesAtOnce = 8
 	fileTries   = 4
+	// firstFormatWithFiles is the cluster format of release 0.2.0.
+	firstFormatWithFiles = 2
 )
 
 // Attachments describes a backup's files. Each lies whole in its folder, though it may be a hard link that earlier backups share.
@@ -49,18 +47,24 @@ type Attachments struct {
 
 func attachmentName(hash string) string { return filepath.Join(filesFolder, hash[:2], hash) }
 
+// listFiles returns the page of a shard's catalog that follows a hash.
+func listFiles(ctx context.Context, client *admin.Client, shard int, after string) (page []files.Entry, err error) {
+	err = persist(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, silence)
+		defer cancel()
+		return client.Call(ctx, http.MethodGet, fmt.Sprintf("%s?shard=%d&after=%s", files.ListPath, int(placement.FirstRegionShard)+shard, after), nil, &page)
+	})
+	return page, err
+}
+
 // eachCatalogued calls do, a few at a time, for each file that a cluster's catalog has.
 func eachCatalogued(ctx context.Context, client *admin.Client, charter pki.Charter, do func(context.Context, files.Entry) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce)
 	for shard := range charter.Shards {
 		for after := ""; ; {
-			var page []files.Entry
-			path := fmt.Sprintf("%s?shard=%d&after=%s", files.ListPath, int(placement.FirstRegionShard)+shard, after)
-			err := persist(ctx, func() error { return client.Call(ctx, http.MethodGet, path, nil, &page) })
-			if admin.Code(err) == wire.CodeNotFound { // by a node of the first release, whose cluster has no files
-				return group.Wait()
-			} else if err != nil {
+			page, err := listFiles(ctx, client, shard, after)
+			if err != nil {
 				return cmp.Or(group.Wait(), err)
 			}
 			if len(page) == 0 {
@@ -122,11 +126,12 @@ func (t *taker) copyFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	t.backup.Files = nil
 	b, limit := t.backup, rate.NewLimiter(rate.Limit(cmp.Or(t.Rate, DefaultRate)), copyBytes)
 	var mu sync.Mutex
 	var held Attachments
 	var list []byte
-	folders := map[string]bool{}
+	folders, failed := map[string]bool{}, map[string]bool{}
 	err = eachCatalogued(ctx, t.client, b.Cluster, func(ctx context.Context, e files.Entry) error {
 		path := b.path(attachmentName(e.Hash))
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -149,9 +154,8 @@ func (t *taker) copyFiles(ctx context.Context) error {
 		switch {
 		case isLocal(err) || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
-		case admin.Code(err) == wire.CodeNotFound: // it has been collected meanwhile
 		case err != nil:
-			held.Missing++
+			failed[e.Hash] = true
 		default:
 			list, folders[filepath.Dir(path)] = fmt.Appendln(list, e.Hash, e.Size), true
 			held.Count, held.Bytes = held.Count+1, held.Bytes+e.Size
@@ -161,6 +165,20 @@ func (t *taker) copyFiles(ctx context.Context) error {
 		}
 		return nil
 	})
+	if admin.Code(err) == wire.CodeNotFound && t.format < firstFormatWithFiles { // a node of the first release has no such route
+		return nil
+	}
+	// No error shows that a file has been collected meanwhile. Only the catalog can.
+	if err == nil && len(failed) > 0 {
+		err = eachCatalogued(ctx, t.client, b.Cluster, func(_ context.Context, e files.Entry) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if failed[e.Hash] {
+				held.Missing++
+			}
+			return nil
+		})
+	}
 	if err != nil || held == (Attachments{}) {
 		return err
 	}
@@ -215,10 +233,11 @@ func (b *Backup) checkAttachment(ctx context.Context, e files.Entry) error {
 	})
 }
 
-// checkAttachments compares every attachment with its name.
-func (b *Backup) checkAttachments(ctx context.Context) error {
+// checkAttachments compares every attachment with its name, and returns their hashes.
+func (b *Backup) checkAttachments(ctx context.Context) (held map[string]bool, _ error) {
+	held = map[string]bool{}
 	if b.Files == nil {
-		return nil
+		return held, nil
 	}
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFiles())
@@ -229,60 +248,10 @@ func (b *Backup) checkAttachments(ctx context.Context) error {
 			if _, err := fmt.Sscan(lines.Text(), &e.Hash, &e.Size); err != nil || !record.IsFileHash(e.Hash) {
 				return errDamaged
 			}
+			held[e.Hash] = true
 			group.Go(func() error { return b.checkAttachment(checking, e) })
 		}
 		return lines.Err()
 	})
-	return cmp.Or(group.Wait(), err)
-}
-
-// LoadFiles sends a running cluster those of the backup's attachments that its catalog names and that it has no copy of.
-// It returns how many that was, and how many others the backup lacks too.
-func (b *Backup) LoadFiles(ctx context.Context, client *admin.Client) (sent, lacking int, err error) {
-	if b.Files == nil {
-		return 0, 0, nil
-	}
-	status, err := cluster.ReadStatus(ctx, client)
-	if err != nil {
-		return 0, 0, err
-	}
-	var nodes []*admin.Client
-	for _, n := range status.Nodes {
-		if n.Up {
-			nodes = append(nodes, client.Reach(ctx, n.Name, n.Address))
-		}
-	}
-	var done, absent, turn atomic.Int64
-	err = eachCatalogued(ctx, client, status.Cluster, func(ctx context.Context, e files.Entry) error {
-		return persist(ctx, func() error {
-			ctx, watched, stop := watch(ctx)
-			defer stop()
-			// The node that takes a file keeps a copy, so they take turns.
-			node := nodes[int(turn.Add(1))%len(nodes)]
-			path := fmt.Sprintf("%s%s?size=%d", files.ContentPath, e.Hash, e.Size)
-			if stored, err := isStored(ctx, client, path); stored || err != nil {
-				return err
-			}
-			err := b.read(attachmentName(e.Hash), func(r io.Reader) error { return node.Put(ctx, path, watched(r)) })
-			if errors.Is(err, fs.ErrNotExist) {
-				absent.Add(1)
-				return nil
-			} else if err == nil {
-				done.Add(1)
-			}
-			return err
-		})
-	})
-	return int(done.Load()), int(absent.Load()), err
-}
-
-func isStored(ctx context.Context, client *admin.Client, path string) (bool, error) {
-	response, err := client.Do(ctx, http.MethodPut, path, nil)
-	if err != nil {
-		return false, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	var progress wire.FileProgress
-	err = json.NewDecoder(response.Body).Decode(&progress)
-	return progress.Stored, err
+	return held, cmp.Or(group.Wait(), err)
 }

@@ -24,8 +24,12 @@ import (
 	"github.com/grouplog/grouplog/internal/replication/replica"
 )
 
-// format covers the folder's layout, the manifest and the settings. The shards' files and the authority state their own.
-const format = 1
+const (
+	// format covers the folder's layout, the manifest and what the shards' rows mean. A backup of a cluster whose format is still
+	// below 4 gets format 1, since the earlier releases can restore that. The shards' files and the authority state their own.
+	format         = 2
+	settingsFormat = 1
+)
 
 const (
 	manifestFile  = "manifest.json"
@@ -35,6 +39,7 @@ const (
 
 // Manifest describes a backup. It is written last, so a folder without one is no backup.
 type Manifest struct {
+	Format  int         `json:"format"`
 	ID      string      `json:"id"`
 	Cluster pki.Charter `json:"cluster"`
 	// Time is by a node's clock. The backup holds everything that was acknowledged before it.
@@ -45,8 +50,9 @@ type Manifest struct {
 	Files     *Attachments `json:"files,omitempty"`
 	// Sum is the SHA-256 of the fields above.
 	Sum string `json:"sum"`
-	// Folder is where the operator's profile was. A restore looks there for later keys and for an AccessLog.
-	Folder string `json:"folder,omitempty"`
+	// Folder is where the operator's profile was, and KeysFolder the authority. A restore looks there for later keys and for an AccessLog.
+	Folder     string `json:"folder,omitempty"`
+	KeysFolder string `json:"keys_folder,omitempty"`
 }
 
 // File is what one of a backup's files must hold.

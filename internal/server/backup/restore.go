@@ -27,35 +27,37 @@ import (
 // loadsPerNode lets one shard arrive while another is synced to disk.
 const loadsPerNode = 3
 
-// NewAuthority returns the keys of a cluster that continues the backup's, to be kept in dir. They are those of the old
-// cluster's folder, unless that is "" or the backup's copy is later.
+// NewAuthority returns the keys of a cluster that continues the backup's, to be kept in dir. They are the latest among the
+// backup's copy and those in the old cluster's folders.
 //
 // The epoch is the time in milliseconds, since nothing but the clock can know of every earlier restore.
-func (b *Backup) NewAuthority(dir, oldFolder string, now time.Time) (*pki.Authority, error) {
-	if oldFolder == "" && b.Authority == nil {
-		return nil, errors.New("this backup was taken without the CA's key: name the old cluster's folder with --old-dir")
+func (b *Backup) NewAuthority(dir string, now time.Time, oldFolders ...string) (*pki.Authority, error) {
+	if b.Authority != nil {
+		oldFolders = append(slices.Clone(oldFolders), b.dir)
 	}
-	old, err := pki.LoadAuthority(cmp.Or(oldFolder, b.dir))
-	if err != nil {
-		return nil, err
-	}
-	if old.Cluster.ID != b.Cluster.ID {
-		return nil, fmt.Errorf("%s holds the keys of cluster %s, and the backup is of cluster %s", oldFolder, old.Cluster.ID, b.Cluster.ID)
-	}
-	if oldFolder != "" && b.Authority != nil {
-		saved, err := pki.LoadAuthority(b.dir)
-		if err != nil {
+	var old *pki.Authority
+	epoch := max(uint64(now.UnixMilli()), b.Cluster.Epoch+1)
+	for _, folder := range oldFolders {
+		keys, err := pki.LoadAuthority(folder)
+		switch {
+		case errors.Is(err, pki.ErrNoAuthority): // another operator's folder has only a profile and a log
+			continue
+		case err != nil:
 			return nil, err
+		case keys.Cluster.ID != b.Cluster.ID:
+			return nil, fmt.Errorf("%s holds the keys of cluster %s, and the backup is of cluster %s", folder, keys.Cluster.ID, b.Cluster.ID)
+		case old == nil || cmp.Or(cmp.Compare(keys.Generation, old.Generation), cmp.Compare(keys.Cluster.Epoch, old.Cluster.Epoch)) > 0:
+			old = keys
 		}
-		if saved.Generation > old.Generation {
-			saved.Cluster.Epoch = max(saved.Cluster.Epoch, old.Cluster.Epoch)
-			old = saved
-		}
+		epoch = max(epoch, keys.Cluster.Epoch+1)
+	}
+	if old == nil {
+		return nil, errors.New("this backup was taken without the CA's key: name the old cluster's folder with --old-dir")
 	}
 	if now.Before(b.Time.Add(-time.Minute)) {
 		return nil, fmt.Errorf("this machine's clock is behind the backup's time, %s: set it, since it picks the new epoch", b.Time.Format(time.RFC3339))
 	}
-	return old.Successor(dir, max(uint64(now.UnixMilli()), old.Cluster.Epoch+1, b.Cluster.Epoch+1), b.ID), nil
+	return old.Successor(dir, epoch, b.ID), nil
 }
 
 // Genesis returns the first state of the cluster that authority describes: its own nodes, and the backup's settings and shards.
@@ -126,7 +128,7 @@ func (b *Backup) send(ctx context.Context, node *admin.Client, epoch uint64, sha
 	if admin.Code(err) != record.CodePrecondition {
 		return err
 	}
-	err = b.read(shard.name(), func(r io.Reader) error { return node.Put(ctx, path, watched(r)) })
+	err = b.read(shard.name(), func(r io.Reader) error { return node.Put(ctx, path, watched(r), nil) })
 	if _, local := errors.AsType[*os.PathError](err); local {
 		return wire.Refuse(wire.CodeImpossible, "%v", err) // waiting for the node will not mend it
 	}

@@ -1,15 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"math"
+	"maps"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -19,49 +14,13 @@ import (
 	"github.com/grouplog/grouplog/internal/control/pki"
 )
 
-// clockSlack makes up for nodes' clocks that differ. Withdrawing again what the backup has withdrawn changes nothing.
-const clockSlack = time.Minute
-
-// Remains is what the old nodes' disks, or else the operator's own log, tell of access after a backup.
-type Remains struct {
-	states []*cluster.AccessState
-	audit  []admin.AuditEntry
-	ownLog bool // audit is an AccessLog that reaches back to the backup
-	doubts []string
-}
-
-// Read adds one node's audit log and, if it lies beside that, its access file. path names the log or its folder.
-func (r *Remains) Read(path string) error {
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	if info.IsDir() {
-		path = filepath.Join(path, admin.AuditFile)
-	}
-	entries, err := (&admin.Audit{Path: path}).Last(math.MaxInt)
-	if err != nil {
-		return err
-	}
-	r.audit = append(r.audit, entries...)
-	state, err := cluster.ReadAccessState(filepath.Join(filepath.Dir(path), cluster.AccessFile))
-	switch {
-	case err == nil:
-		r.states = append(r.states, state)
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
-	}
-	if len(entries) == 0 && (err != nil || !info.IsDir()) {
-		return fmt.Errorf("%s is not an audit log", path)
-	}
-	return nil
-}
-
 // Carried says what CarryAccess did.
 type Carried struct {
 	// AsOf is the time of the access file whose keys and revocations replaced the backup's, if one did.
 	AsOf time.Time
-	// Devices counts those that the audit log revoked or reinstated.
+	// Logs names the operators' logs that had any entries.
+	Logs []string
+	// Devices counts those that the logs revoked or reinstated beyond that.
 	Devices int
 	// Others are the logged changes that the operator has to judge.
 	Others []admin.AuditEntry
@@ -69,102 +28,176 @@ type Carried struct {
 	Doubts []string
 }
 
-// CarryAccess brings a genesis's keys and revocations up to date: from the latest access file, and then from the audit
-// logs, which may hold the last moment before a failure.
+// CarryAccess brings a genesis's keys and revocations up to date: from the latest access file, and then from all the logs.
+//
+// No clock orders them. A withdrawal is applied unless that state is known to have it, or it is known to have been undone.
+// A reinstatement is applied only if it is known to be later than that state.
 func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority, remains *Remains) (carried Carried, err error) {
 	saved, err := b.settings()
 	if err != nil {
 		return carried, err
 	}
-	latest := &cluster.AccessState{Cluster: b.Cluster, Index: saved.Index, Time: b.Time}
-	generation, complete := 0, remains.ownLog
-	carried.Doubts = slices.Clone(remains.doubts)
-	for _, state := range remains.states {
-		if state.Cluster.ID != b.Cluster.ID {
+	backedUp := &cluster.AccessState{Cluster: b.Cluster, Index: saved.Index, Settings: saved.Values}
+	latest := backedUp
+	for _, w := range remains.nodes {
+		switch state := w.state; {
+		case state == nil:
+		case state.Cluster.ID != b.Cluster.ID:
 			return carried, fmt.Errorf("an access file is from cluster %s, and the backup is of cluster %s", state.Cluster.ID, b.Cluster.ID)
-		}
-		generation, complete = max(generation, state.Generation), complete || state.Cluster.Epoch >= b.Cluster.Epoch
-		if cmp.Or(cmp.Compare(state.Cluster.Epoch, latest.Cluster.Epoch), cmp.Compare(state.Index, latest.Index)) > 0 {
+		case state.Position().Compare(latest.Position()) > 0:
 			latest = state
 		}
 	}
-	if latest.Settings != nil {
+	if latest != backedUp {
 		genesis.ReplaceAccess(latest)
 		carried.AsOf = latest.Time
 	}
-	if generation > authority.Generation {
-		carried.Doubts = append(carried.Doubts, "the certificates, the CA or the operator credential were changed after these keys were copied: name the cluster's latest folder with --old-dir")
+	for _, w := range remains.folders {
+		if len(w.log) > 0 {
+			carried.Logs = append(carried.Logs, w.path)
+		}
 	}
-
-	audit := slices.SortedStableFunc(slices.Values(remains.audit), func(x, y admin.AuditEntry) int { return x.Time.Compare(y.Time) })
-	if !complete && len(audit) == 0 {
-		carried.Doubts = append(carried.Doubts, "nothing tells which devices were revoked, or keys retired, after the backup: "+
-			"name an old node's data folder with --audit, or the folder that the backup was taken from with --old-dir")
-	}
-	// Taking the backup was itself logged, just before its time.
-	if !complete && len(audit) > 0 && audit[0].Time.After(b.Time) {
-		carried.Doubts = append(carried.Doubts, fmt.Sprintf("the audit log begins at %s, after the backup, so it may lack revocations: give its %s too", audit[0].Time.Format(time.RFC3339), cluster.AccessFile))
-	}
-	// Several nodes log each action.
-	return carried, carried.replay(genesis, slices.Compact(audit), b.Time, latest.Time)
+	carried.Doubts = remains.doubts(b, authority, saved, latest)
+	actions := remains.actions(b, backedUp.Position(), latest.Position())
+	carried.replayDevices(genesis, actions)
+	err = carried.replayRest(genesis, actions, b.Time)
+	return carried, err
 }
 
-// replay applies what the log withdraws from shortly before known, which is when the genesis's access was current, and what it
-// reinstates after that.
-func (c *Carried) replay(genesis *cluster.Genesis, audit []admin.AuditEntry, backedUp, known time.Time) error {
-	type order struct {
-		verb string
-		at   time.Time
+// action is an entry of one or more logs, and what is known of its place among the others.
+type action struct {
+	admin.AuditEntry
+	route     string
+	lines     map[*witness]int
+	reflected bool // the latest state has what it did
+	later     bool // it began after that state
+}
+
+func (a *action) done() bool { return a.Status == http.StatusOK }
+
+// wanted reports whether the action may have happened, as one that ended in 503 may.
+func (a *action) wanted() bool {
+	return a.done() || a.Status == statusAsked || a.Status >= http.StatusInternalServerError
+}
+
+// follows reports whether a is known to have begun after another action. A withdrawal's position is no earlier than its commit,
+// and a reinstatement's is before that.
+func (a *action) follows(other *action) bool {
+	if a.Position.Known() && other.Position.Known() {
+		return a.Position.Compare(other.Position) >= 0
 	}
-	orders := map[string][]order{} // each device's, since it was last reinstated
-	for _, e := range audit {
-		action, done := strings.TrimPrefix(e.Action, "POST /admin/v1/"), e.Status == http.StatusOK
-		// An action that ended in 503 may have happened, and was wanted.
-		wanted, recent := done || e.Status == http.StatusServiceUnavailable, e.Time.After(known.Add(-clockSlack))
-		verb, ofDevices := strings.CutPrefix(action, "devices/")
-		switch {
-		case ofDevices && recent && (done || wanted && verb != "reinstate"):
-			var names []string
-			if json.Unmarshal([]byte(e.Request), &names) != nil {
-				c.Doubts = append(c.Doubts, fmt.Sprintf("the audit log holds only the start of %q at %s: list the devices with --revoked", e.Action, e.Time.Format(time.RFC3339)))
+	shared := false
+	for w, line := range a.lines {
+		if otherLine, both := other.lines[w]; both {
+			if line <= otherLine {
+				return false
+			}
+			shared = true
+		}
+	}
+	return shared
+}
+
+// actions merges the logs. Several nodes log each action.
+func (r *Remains) actions(b *Backup, backedUp, latest admin.Position) (all []*action) {
+	known := map[admin.AuditEntry]*action{}
+	for _, w := range slices.Concat(r.nodes, r.folders) {
+		begun, ended, _ := w.around(b)
+		for i, e := range w.log {
+			a := known[e]
+			if a == nil {
+				a = &action{AuditEntry: e, route: strings.TrimPrefix(e.Action, "POST /admin/v1/"), lines: map[*witness]int{}}
+				known[e], all = a, append(all, a)
+			}
+			a.lines[w] = i
+			if at := e.Position; at.Known() {
+				// The state of a later epoch may come from a restore that missed the action.
+				a.reflected = at.Compare(backedUp) <= 0 || at.Epoch == latest.Epoch && at.Index <= latest.Index
+				a.later = at.Compare(latest) >= 0
+			} else {
+				a.reflected = a.reflected || i < begun
+				a.later = a.later || i > ended && latest == backedUp
+			}
+		}
+	}
+	return all
+}
+
+func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {
+	withdrawals, reinstatements := map[string][]*action{}, map[string][]*action{}
+	for _, a := range actions {
+		var names []string
+		whole := json.Unmarshal([]byte(a.Request), &names) == nil
+		switch withdraws := a.route == "devices/revoke" || a.route == "devices/erase"; {
+		case withdraws && a.wanted() && !a.reflected:
+			if !whole && !hasTwin(a, actions) {
+				c.Doubts = append(c.Doubts, fmt.Sprintf("the audit log holds only the start of %q at %s: list the devices with --revoked", a.Action, a.Time.Format(time.RFC3339)))
 			}
 			for _, name := range names {
-				if verb == "reinstate" {
-					orders[name] = nil
-				}
-				orders[name] = append(orders[name], order{verb, e.Time})
+				withdrawals[name] = append(withdrawals[name], a)
 			}
-		case action == "keys/retire" && wanted && recent:
-			var id string
-			if err := json.Unmarshal([]byte(e.Request), &id); err != nil {
-				continue // the cluster refused it too
+		case a.route == "devices/reinstate" && a.done():
+			for _, name := range names {
+				reinstatements[name] = append(reinstatements[name], a)
 			}
-			if err := genesis.RetireKey(id); err != nil {
-				return err
-			}
-		case action == "provider" && done && e.Time.After(known):
-			// The old provider is no longer trusted, whatever took its place.
-			if err := genesis.DropProvider(); err != nil {
-				return err
-			}
-			c.Others = append(c.Others, e)
-		case ofDevices, strings.HasPrefix(action, "keys/"), action == "provider", action == "tokens", strings.Contains(action, "backup/"):
-		case done && e.Time.After(backedUp):
-			c.Others = append(c.Others, e)
 		}
 	}
-	for name, list := range orders {
-		for _, o := range list {
+	before := maps.Clone(genesis.Settings)
+	for name, list := range reinstatements {
+		if slices.ContainsFunc(list, func(a *action) bool { return a.later }) {
+			genesis.Reinstate(name)
+		}
+	}
+	for name, list := range withdrawals {
+		for _, a := range list {
 			switch {
-			case o.verb == "revoke":
-				genesis.Revoke(name, o.at)
-			case o.verb == "erase":
-				genesis.OrderErase(name, o.at)
-			case o.verb == "reinstate" && o.at.After(known):
-				genesis.Reinstate(name)
+			case slices.ContainsFunc(reinstatements[name], func(r *action) bool { return r.follows(a) }):
+			case a.route == "devices/revoke":
+				genesis.Revoke(name, a.Time)
+			default:
+				genesis.OrderErase(name, a.Time)
 			}
 		}
 	}
-	c.Devices = len(orders)
-	return nil
+	c.Devices = cluster.CountChangedDevices(before, genesis.Settings)
+}
+
+// hasTwin reports whether an operator's log has the whole of a request that a node's has cut short.
+func hasTwin(cut *action, actions []*action) bool {
+	return cut.Position.Known() && slices.ContainsFunc(actions, func(a *action) bool {
+		return a.Position == cut.Position && a.Action == cut.Action && len(a.Request) > len(cut.Request) && strings.HasPrefix(a.Request, cut.Request)
+	})
+}
+
+func (c *Carried) replayRest(genesis *cluster.Genesis, actions []*action, backedUp time.Time) error {
+	provider, err := genesis.Provider()
+	var dropping []admin.AuditEntry
+	for i := 0; i < len(actions) && err == nil; i++ {
+		switch a := actions[i]; {
+		// A node of an earlier release answers a repeat, after another node has acted and died, with 404.
+		case a.route == "keys/retire" && (a.wanted() || a.Status == http.StatusNotFound):
+			var id string
+			if json.Unmarshal([]byte(a.Request), &id) == nil && !a.reflected {
+				err = genesis.RetireKey(id)
+			}
+		case a.route == "provider":
+			replaced := slices.ContainsFunc(actions, func(next *action) bool {
+				return next.route == a.route && next.done() && next.follows(a) && (next.Position != a.Position || !a.Position.Known())
+			})
+			// A node's log may have only the start of the request.
+			if same := a.Request != "" && strings.HasPrefix(provider, a.Request); a.wanted() && !a.reflected && !replaced && !same {
+				dropping = append(dropping, a.AuditEntry)
+			}
+		case strings.HasPrefix(a.route, "devices/"), strings.HasPrefix(a.route, "keys/"), a.route == "tokens", strings.Contains(a.route, "backup/"):
+		case a.done() && a.Time.After(backedUp):
+			c.Others = append(c.Others, a.AuditEntry)
+		}
+	}
+	c.Others = append(c.Others, dropping...)
+	slices.SortStableFunc(c.Others, func(x, y admin.AuditEntry) int { return x.Time.Compare(y.Time) })
+	if err != nil || len(dropping) == 0 {
+		return err
+	}
+	// The old provider is no longer trusted, whatever took its place.
+	return genesis.DropProvider()
 }

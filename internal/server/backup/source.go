@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	// longestHold bounds how long a command that has died, or a slow node, can keep moves waiting.
+	// longestHold bounds how long a command that has died, or a slow node, can keep moves, and edits that name files, waiting.
 	longestHold = 5 * time.Second
 	// abandonAfter is how long snapshots that nobody reads keep their disk space.
 	abandonAfter = 2 * time.Minute
@@ -39,6 +39,7 @@ const (
 // those steps without the one before. So a cut takes two passes. First every leader holds back arrivals and departures. Then each
 // passes a barrier and pins a snapshot, which counts only if it has led and held throughout. Every arrival or departure in it was
 // then sent before the first pass ended, and so the step before it is in the snapshots of the second.
+// An edit that names a file follows a row in the catalog's shard, and is held back in the same way.
 type Source struct {
 	router  *route.Router
 	cluster *cluster.Cluster
@@ -65,12 +66,23 @@ func NewSource(router *route.Router, c *cluster.Cluster, host *replica.Host) *So
 func (s *Source) Mount(operator *http.ServeMux) {
 	operator.Handle("POST "+holdPath, admin.Action(s.hold))
 	operator.Handle("POST "+pinPath, admin.JSON(s.pin))
-	operator.Handle("POST "+settingsPath, admin.JSON(s.settings))
+	operator.Handle("POST "+settingsPath, s.refuseEarlierReleases(admin.JSON(s.settings)))
 	operator.Handle("POST "+releasePath, admin.Action(func(_ context.Context, id string) error {
 		s.drop(func(other string, _ *cut) bool { return other == id })
 		return nil
 	}))
 	operator.HandleFunc("GET "+shardPath, s.serveShard)
+}
+
+// refuseEarlierReleases stops a command that would leave out what it does not know of, and label the rest with its own format.
+func (s *Source) refuseEarlierReleases(route http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if known, _ := strconv.Atoi(r.URL.Query().Get("format")); s.cluster.Latest() && known < cluster.Format {
+			admin.Reply(w, nil, wire.Refuse(wire.CodeImpossible, "the cluster has been upgraded, and this grouplog is too old to back it up whole: use the release that the nodes run"))
+			return
+		}
+		route.ServeHTTP(w, r)
+	})
 }
 
 // Run drops abandoned cuts until ctx ends, and then all.

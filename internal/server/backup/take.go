@@ -42,8 +42,10 @@ type Options struct {
 	Rate      int // default DefaultRate
 	// Since is an earlier backup to take attachments from. The default is any in the same parent folder.
 	Since string
-	// Folder is for the manifest.
-	Folder string
+	// Folder and KeysFolder are for the manifest.
+	Folder, KeysFolder string
+	// Beginning, if set, is told the id of each attempt before that reads anything.
+	Beginning func(id string)
 	// Retrying, if set, is told why an attempt has failed.
 	Retrying func(error)
 }
@@ -54,6 +56,7 @@ type taker struct {
 	client   *admin.Client
 	backup   *Backup
 	settings settings
+	format   int // the cluster's
 }
 
 // share is the shards that one node has pinned.
@@ -65,13 +68,13 @@ type share struct {
 
 // Take backs a cluster up into dir, which must be new or empty. If a node fails meanwhile it starts again without it.
 func Take(ctx context.Context, client *admin.Client, dir string, options Options) (*Backup, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := jsonfile.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
 		return nil, cmp.Or(err, fmt.Errorf("%s is not empty: each backup needs a folder of its own", dir))
 	}
-	t := &taker{Options: options, client: client, backup: &Backup{Manifest: Manifest{Folder: options.Folder}, dir: dir}}
+	t := &taker{Options: options, client: client, backup: &Backup{Manifest: Manifest{Folder: options.Folder, KeysFolder: options.KeysFolder}, dir: dir}}
 	// A wrong credential, address or folder is reported at once.
 	if err := t.readSettings(ctx); err != nil {
 		return nil, err
@@ -151,6 +154,9 @@ func (t *taker) discard() error {
 func (t *taker) attempt(ctx context.Context) (copying bool, err error) {
 	b := t.backup
 	b.ID = rand.Text()[:12]
+	if t.Beginning != nil {
+		t.Beginning(b.ID)
+	}
 	leaders, err := t.leaders(ctx)
 	if err != nil {
 		return false, err
@@ -187,7 +193,7 @@ func (t *taker) attempt(ctx context.Context) (copying bool, err error) {
 			return true, err
 		}
 	}
-	if err := jsonfile.Write(b.path(settingsFile), format, t.settings); err != nil {
+	if err := jsonfile.Write(b.path(settingsFile), settingsFormat, t.settings); err != nil {
 		return true, err
 	}
 	b.Settings, err = describe(b.path(settingsFile))
@@ -195,15 +201,23 @@ func (t *taker) attempt(ctx context.Context) (copying bool, err error) {
 		return true, err
 	}
 	b.Sum = b.sum()
-	return true, jsonfile.Write(b.path(manifestFile), format, b.Manifest)
+	b.Format = format
+	if t.format < cluster.Format {
+		b.Format = 1
+	}
+	return true, jsonfile.Write(b.path(manifestFile), b.Format, b.Manifest)
 }
 
 func (t *taker) readSettings(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
 	var state clusterState
-	err := t.client.Call(ctx, http.MethodPost, settingsPath, nil, &state)
+	if err := t.client.Call(ctx, http.MethodPost, fmt.Sprint(settingsPath, "?format=", cluster.Format), nil, &state); err != nil {
+		return err
+	}
 	t.backup.Cluster, t.backup.Time, t.settings = state.Cluster, state.Time, settings{state.Settings, state.Index}
+	view, err := cluster.ViewIn(state.Settings)
+	t.format = view.Format
 	return err
 }
 

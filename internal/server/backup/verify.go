@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/server/files"
 )
 
 // Contents counts what a backup holds.
@@ -25,19 +27,42 @@ type Contents struct {
 
 // Check compares every file with the manifest.
 func (b *Backup) Check(ctx context.Context) error {
-	files := map[string]File{settingsFile: b.Settings}
+	_, err := b.check(ctx)
+	return err
+}
+
+// check is Check, and returns the attachments' hashes.
+func (b *Backup) check(ctx context.Context) (map[string]bool, error) {
+	if err := b.CheckRecords(ctx); err != nil {
+		return nil, err
+	}
+	held, err := b.checkAttachments(ctx)
+	if err == nil && b.Files != nil && b.Files.Missing > 0 {
+		err = fmt.Errorf("it lacks %d attachments of which no copy could be reached", b.Files.Missing)
+	}
+	return held, notWhole(err)
+}
+
+// notWhole describes a fault in the attachments, which does not stop a restore.
+func notWhole(err error) error {
+	if err == nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return fmt.Errorf("the backup's records can be restored, but it is not whole: %w", err)
+}
+
+// CheckRecords is Check without the attachments, which LoadFiles checks one by one.
+func (b *Backup) CheckRecords(ctx context.Context) error {
+	wanted := map[string]File{settingsFile: b.Settings}
 	if b.Authority != nil {
-		files[authorityFile] = *b.Authority
+		wanted[authorityFile] = *b.Authority
 	}
 	for _, shard := range b.Shards {
-		files[shard.name()] = shard.File
-	}
-	if err := b.checkAttachments(ctx); err != nil {
-		return err
+		wanted[shard.name()] = shard.File
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFiles())
-	for name, want := range files {
+	for name, want := range wanted {
 		group.Go(func() error {
 			return b.read(name, func(r io.Reader) error {
 				_, err := io.Copy(io.Discard, checked(ctx, r, want))
@@ -50,9 +75,11 @@ func (b *Backup) Check(ctx context.Context) error {
 
 func parallelFiles() int { return min(cores.All, 8) }
 
-// Verify does Check, then loads each shard into a store under the temporary folder and compares every group's records with its digest.
+// Verify does Check, then loads each shard into a store under the temporary folder. It compares every group's records with its
+// digest, and the files that they name with the catalog and with those that the backup holds.
 func (b *Backup) Verify(ctx context.Context) (all Contents, err error) {
-	if err := b.Check(ctx); err != nil {
+	held, err := b.check(ctx)
+	if err != nil {
 		return all, err
 	}
 	if _, err := b.settings(); err != nil {
@@ -63,13 +90,29 @@ func (b *Backup) Verify(ctx context.Context) (all Contents, err error) {
 			return all, err
 		}
 	}
+	all, census, err := b.verifyShards(ctx)
+	if err != nil {
+		return all, err
+	}
+	if lacking := slices.DeleteFunc(census.InUse(), func(hash string) bool { return held[hash] }); len(lacking) > 0 {
+		err = fmt.Errorf("it lacks %d attachments that are in use, such as %s", len(lacking), lacking[0])
+	}
+	if torn := slices.Concat(census.Torn()); len(torn) > 0 {
+		err = errors.Join(err, fmt.Errorf("its catalog lacks %d references to attachments, such as that of the record %q of %s/%s",
+			len(torn), torn[0].ID, torn[0].Region, torn[0].Type))
+	}
+	return all, notWhole(err)
+}
+
+func (b *Backup) verifyShards(ctx context.Context) (all Contents, census *files.Census, err error) {
 	var mu sync.Mutex
+	census = files.NewCensus()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFiles())
 	for _, shard := range b.Shards {
 		group.Go(func() error {
 			return b.read(shard.name(), func(r io.Reader) error {
-				found, err := verifyShard(ctx, shard, r)
+				found, err := verifyShard(ctx, shard, r, census)
 				mu.Lock()
 				defer mu.Unlock()
 				all = Contents{all.Tables + found.Tables, all.Groups + found.Groups, all.Records + found.Records}
@@ -78,7 +121,7 @@ func (b *Backup) Verify(ctx context.Context) (all Contents, err error) {
 		})
 	}
 	err = group.Wait()
-	return all, err
+	return all, census, err
 }
 
 // maxSettingsBytes leaves a mebibyte for the rest of a restored cluster's genesis. A test lowers it.
@@ -89,11 +132,11 @@ func (b *Backup) settings() (saved settings, err error) {
 		return saved, fmt.Errorf("%s is %d bytes, and a restore takes at most %d: reinstate the revoked devices whose tokens have expired, and back up again",
 			settingsFile, b.Settings.Size, maxSettingsBytes)
 	}
-	err = jsonfile.Read(b.path(settingsFile), format, &saved)
+	err = jsonfile.Read(b.path(settingsFile), settingsFormat, &saved)
 	return saved, err
 }
 
-func verifyShard(ctx context.Context, shard Shard, r io.Reader) (found Contents, err error) {
+func verifyShard(ctx context.Context, shard Shard, r io.Reader, census *files.Census) (found Contents, err error) {
 	dir, err := os.MkdirTemp("", "grouplog-verify-")
 	if err != nil {
 		return found, err
@@ -113,14 +156,14 @@ func verifyShard(ctx context.Context, shard Shard, r io.Reader) (found Contents,
 		return found, err
 	}
 	for _, name := range names {
-		if err := verifyTable(ctx, loaded, name, &found); err != nil {
+		if err := verifyTable(ctx, loaded, name, &found, census); err != nil {
 			return found, fmt.Errorf("table %s: %w", name, err)
 		}
 	}
-	return found, nil
+	return found, census.AddCatalog(loaded)
 }
 
-func verifyTable(ctx context.Context, shard *store.Shard, name record.Table, found *Contents) error {
+func verifyTable(ctx context.Context, shard *store.Shard, name record.Table, found *Contents, census *files.Census) error {
 	table, _, err := shard.Table(name)
 	if err != nil {
 		return err
@@ -130,6 +173,7 @@ func verifyTable(ctx context.Context, shard *store.Shard, name record.Table, fou
 		var digest, records uint64
 		err := shard.Scan(table, g, g.Range, func(r record.Record) error {
 			digest, records = digest+r.Hash(), records+1
+			census.AddRecord(name, r)
 			return nil
 		})
 		err = errors.Join(err, ctx.Err())

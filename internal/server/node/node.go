@@ -189,7 +189,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return nil
 		})
 	}
-	front.route(n.Public, n.Operator, n.Cluster.Health)
+	front.route(n.Public, n.Cluster.GuardOperator(n.Operator), n.Cluster.Health)
 
 	select {
 	case <-life.Done():

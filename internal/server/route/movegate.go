@@ -6,15 +6,15 @@ import (
 	"time"
 )
 
-// moveGate keeps the arrivals and departures of moves waiting while a backup makes its cut. Each follows an earlier step in another
-// shard, and no backup may hold it without that step.
+// moveGate keeps the arrivals and departures of moves, and edits that name files, waiting while a backup makes its cut. Each follows
+// an earlier step in another shard, and no backup may hold it without that step.
 type moveGate struct {
 	mu    sync.Mutex
 	holds int
 	open  chan struct{} // closed when the last hold ends; nil if there has been none
 }
 
-// HoldMoves makes the arrivals and departures of moves wait at this node's leaders, until end is called or the time is up.
+// HoldMoves makes all of those wait at this node's leaders, until end is called or the time is up.
 // end reports whether the hold lasted until then.
 func (r *Router) HoldMoves(longest time.Duration) (end func() (lasted bool)) {
 	g := &r.moves
@@ -41,6 +41,12 @@ func (g *moveGate) release() {
 	if g.holds == 0 {
 		close(g.open)
 	}
+}
+
+func (g *moveGate) held() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.holds > 0
 }
 
 func (g *moveGate) pass(ctx context.Context) error {

@@ -85,6 +85,12 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 	if err := r.referFor(ctx, uploads); err != nil {
 		return nil, err
 	}
+	// A backup may have copied the catalog before it had these references, and then must not get the edits either.
+	if r.moves.held() && slices.ContainsFunc(uploads, namesFiles) {
+		if err := r.moves.pass(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.freeIDs(ctx, local, uploads); err != nil {
 		return nil, err
 	}
@@ -103,6 +109,8 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 	}
 	return receipts, interrupted(r.retractCopies(ctx, departures, receipts))
 }
+
+func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }
 
 func (r *Router) commitPastMoves(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
 	receipts, err := local.Commit(ctx, uploads, decide)

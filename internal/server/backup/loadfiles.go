@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/files"
+)
+
+// Loaded says what LoadFiles did.
+type Loaded struct {
+	Sent int
+	// Lacking holds, by hash, why the backup cannot give a file that the cluster has no copy of.
+	Lacking map[string]error
+}
+
+// LoadFiles sends a running cluster those of the backup's attachments that its catalog names and that it has no copy of.
+// One that is damaged or absent does not stop the others.
+func (b *Backup) LoadFiles(ctx context.Context, client *admin.Client) (Loaded, error) {
+	loaded := Loaded{Lacking: map[string]error{}}
+	status, err := cluster.ReadStatus(ctx, client)
+	if err != nil {
+		return loaded, err
+	}
+	// The node that takes a file keeps a copy, so those within reach take turns. A file is too large to be forwarded.
+	var nodes []*admin.Client
+	for _, n := range status.Nodes {
+		if direct := client.At(n.AdminAddress()); n.Up && direct.Answers(ctx) {
+			nodes = append(nodes, direct)
+		}
+	}
+	var mu sync.Mutex
+	var turn atomic.Int64
+	err = eachCatalogued(ctx, client, status.Cluster, func(ctx context.Context, e files.Entry) error {
+		path := fmt.Sprintf("%s%s?size=%d", files.ContentPath, e.Hash, e.Size)
+		node := client
+		if len(nodes) > 0 {
+			node = nodes[int(turn.Add(1))%len(nodes)]
+		}
+		return persist(ctx, func() error {
+			defer func() { node = client }() // which finds another node, if that one has failed
+			if stored, err := isStored(ctx, client, path); stored || err != nil {
+				return err
+			}
+			damage := b.checkAttachment(ctx, e)
+			if damage == nil {
+				if err := b.sendAttachment(ctx, node, path, e); err != nil {
+					return err
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if damage == nil {
+				loaded.Sent++
+			} else if ctx.Err() == nil {
+				loaded.Lacking[e.Hash] = damage
+			}
+			return ctx.Err()
+		})
+	})
+	return loaded, err
+}
+
+// HasFiles reports whether a cluster's catalog names any file. That of one restored from a backup without attachments may.
+func HasFiles(ctx context.Context, client *admin.Client, charter pki.Charter) (bool, error) {
+	for shard := range charter.Shards {
+		if page, err := listFiles(ctx, client, shard, ""); err != nil || len(page) > 0 {
+			return len(page) > 0, err
+		}
+	}
+	return false, nil
+}
+
+func (b *Backup) sendAttachment(ctx context.Context, node *admin.Client, path string, e files.Entry) error {
+	ctx, watched, stop := watch(ctx)
+	defer stop()
+	return b.read(attachmentName(e.Hash), func(r io.Reader) error {
+		var progress wire.FileProgress
+		if err := node.Put(ctx, path, watched(r), &progress); err != nil || progress.Stored {
+			return err
+		}
+		return fmt.Errorf("the cluster has taken %d of its %d bytes, and has not stored it", progress.Offset, e.Size)
+	})
+}
+
+func isStored(ctx context.Context, client *admin.Client, path string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	response, err := client.Do(ctx, http.MethodPut, path, nil)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	var progress wire.FileProgress
+	err = json.NewDecoder(response.Body).Decode(&progress)
+	return progress.Stored, err
+}
+
+// MendReferences gives a cluster that was restored from the backup the references that its catalog lacks, where that is safe,
+// and returns the others. Only nodes of 0.2.0 and 0.3.0 let a backup part a record from its reference.
+func (b *Backup) MendReferences(ctx context.Context, client *admin.Client) (mended int, others []files.Reference, err error) {
+	if b.Files == nil || b.Format >= format {
+		return 0, nil, nil
+	}
+	_, census, err := b.verifyShards(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	mendable, others := census.Torn()
+	for page := range slices.Chunk(mendable, 100) {
+		if err := persist(ctx, func() error { return client.Call(ctx, http.MethodPost, files.MendPath, page, nil) }); err != nil {
+			return 0, nil, err
+		}
+	}
+	return len(mendable), others, nil
+}

@@ -1,0 +1,210 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/control/placement"
+)
+
+// Remains is what the old nodes' disks and the operators' folders tell of access after a backup. A restore takes all of it together.
+type Remains struct{ nodes, folders []*witness }
+
+// witness is one node's disk, or one operator's folder.
+type witness struct {
+	path  string // of its log
+	log   []admin.AuditEntry
+	state *cluster.AccessState // a node's, if it has one
+	keys  *pki.Authority       // a folder's, likewise
+}
+
+func addWitness(list []*witness, w *witness) []*witness {
+	same := func(other *witness) bool {
+		a, errA := filepath.Abs(other.path)
+		b, errB := filepath.Abs(w.path)
+		return a == b && errA == nil && errB == nil
+	}
+	if slices.ContainsFunc(list, same) {
+		return list
+	}
+	return append(list, w)
+}
+
+// Read adds one node's audit log and, if it lies beside that, its access file. path names the log or its folder.
+func (r *Remains) Read(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		path = filepath.Join(path, admin.AuditFile)
+	}
+	w := &witness{path: path}
+	w.log, err = (&admin.Audit{Path: path}).Last(math.MaxInt)
+	if err != nil {
+		return err
+	}
+	state, err := cluster.ReadAccessState(filepath.Join(filepath.Dir(path), cluster.AccessFile))
+	switch {
+	case err == nil:
+		w.state = state
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	if len(w.log) == 0 && (err != nil || !info.IsDir()) {
+		return fmt.Errorf("%s is not an audit log", path)
+	}
+	r.nodes = addWitness(r.nodes, w)
+	return nil
+}
+
+// ReadFolder adds an operator's folder: its access log, and the generation of its keys. It may have neither.
+func (r *Remains) ReadFolder(dir string) (err error) {
+	log := AccessLogIn(dir)
+	w := &witness{path: log.file.Path}
+	w.log, err = log.entries()
+	if err != nil {
+		return err
+	}
+	if keys, err := pki.LoadAuthority(dir); err == nil {
+		w.keys = keys
+	} else if !errors.Is(err, pki.ErrNoAuthority) {
+		return err
+	}
+	r.folders = addWitness(r.folders, w)
+	return nil
+}
+
+func (w *witness) find(action, request string) int {
+	return slices.IndexFunc(w.log, func(e admin.AuditEntry) bool { return e.Action == action && e.Request == request })
+}
+
+// around divides a log at a backup. The backup has what the entries before begun did, and those from ended on are later than it.
+func (w *witness) around(b *Backup) (begun, ended int, found bool) {
+	if taken := w.find(backupTaken, b.ID); taken >= 0 {
+		return max(w.find(backupBegun, b.ID), 0), taken, true
+	}
+	hold := w.find("POST "+holdPath, strconv.Quote(b.ID))
+	if hold < 0 {
+		return 0, len(w.log), false
+	}
+	// The settings are read once to try the connection, and again just before the hold. An entry follows what its action did.
+	begun = hold
+	for reads := 0; begun > 0 && reads < 2; {
+		begun--
+		if strings.HasPrefix(w.log[begun].Action, "POST "+settingsPath) {
+			reads++
+		}
+	}
+	return begun, hold, true
+}
+
+// doubts gives the reasons why the remains may lack a withdrawal of access. saved are the backup's settings, and latest is the latest state.
+func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, latest *cluster.AccessState) (doubts []string) {
+	generation, epoch := 0, latest.Cluster.Epoch
+	for _, w := range r.nodes {
+		if w.state != nil {
+			generation = max(generation, w.state.Generation)
+		}
+	}
+	for _, w := range r.folders {
+		if w.keys != nil && w.keys.Cluster != authority.Cluster {
+			generation = max(generation, w.keys.Generation)
+			if w.keys.Formed {
+				epoch = max(epoch, w.keys.Cluster.Epoch)
+			}
+		}
+	}
+	for _, w := range r.folders {
+		_, ended, found := w.around(b)
+		for i, e := range w.log {
+			switch into := max(e.Position.Epoch, b.Cluster.Epoch+1); { // earlier releases noted no epoch
+			case e.Action == keysRotated && (found || w.keys != nil):
+				rotated, _ := strconv.Atoi(e.Request)
+				generation = max(generation, rotated)
+			case e.Action == clusterRestored && (i > ended || e.Position.Epoch > b.Cluster.Epoch) && into > epoch && e.Position.Epoch != authority.Cluster.Epoch:
+				doubts = append(doubts, fmt.Sprintf("the cluster has since been restored into %s, and %s lacks what was changed there: name that folder too with --old-dir", e.Request, w.path))
+			}
+		}
+	}
+	if generation > authority.Generation {
+		doubts = append(doubts, "the certificates, the CA or the operator credential were changed after these keys were copied: "+
+			"name the cluster's latest folder with --old-dir, and a new one with --dir")
+	}
+	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, latest)
+	switch {
+	case ofNodes == "" || ofFolders == "":
+		return slices.Compact(doubts)
+	case len(r.nodes) == 0:
+		return append(doubts, ofFolders)
+	}
+	return append(doubts, ofNodes, ofFolders)
+}
+
+// gapInNodes says why the nodes' files may lack a change, or returns "". A node that was down has missed some, and cannot tell.
+// So it takes as many nodes as a change needs.
+func (r *Remains) gapInNodes(b *Backup, saved settings) string {
+	reaching, present := 0, false
+	for _, w := range r.nodes {
+		_, _, sawBackup := w.around(b)
+		hasState := w.state != nil && w.state.Cluster.Epoch >= b.Cluster.Epoch
+		// Only a node that holds no shard has no entry for the backup, and needs its clock to place that.
+		if hasState || sawBackup || len(w.log) > 0 && !w.log[0].Time.After(b.Time) {
+			reaching++
+			present = present || sawBackup || hasState && w.state.Position().Compare(b.position(saved)) > 0 || len(w.log) > 0 && w.log[len(w.log)-1].Time.After(b.Time)
+		} else if len(r.nodes) == 1 && len(w.log) > 0 {
+			return fmt.Sprintf("the audit log begins at %s, after the backup, so it may lack revocations: give its %s too", w.log[0].Time.Format(time.RFC3339), cluster.AccessFile)
+		}
+	}
+	view, err := cluster.ViewIn(saved.Values)
+	switch needed := placement.Majority(len(view.Holders(placement.MetaShard))); {
+	case err != nil:
+		return err.Error()
+	case reaching < needed:
+		return fmt.Sprintf("the files of %d nodes reach back to the backup, and it takes %d to be sure that one was up at each change: name more with --audit", reaching, needed)
+	case !present:
+		return "the nodes' files end before the backup"
+	}
+	return ""
+}
+
+// gapInFolders is gapInNodes for the operators' logs.
+func (r *Remains) gapInFolders(b *Backup, latest *cluster.AccessState) string {
+	kept := slices.IndexFunc(r.folders, func(w *witness) bool { return w.find(backupTaken, b.ID) >= 0 })
+	if kept < 0 {
+		return "nothing tells which devices were revoked, or keys retired, after the backup: " +
+			"name the old nodes' data folders with --audit, or the folder that the backup was taken from with --old-dir"
+	}
+	logged := map[string]bool{}
+	for _, w := range r.folders {
+		for _, e := range w.log {
+			var names []string
+			_ = json.Unmarshal([]byte(e.Request), &names) // only requests about devices are lists
+			for _, name := range names {
+				logged[name] = true
+			}
+		}
+	}
+	for _, name := range cluster.Barred(latest.Settings) {
+		if !logged[name] {
+			return fmt.Sprintf("%s lacks the revocation of %q, so it may lack later ones too: name the other operators' folders with --old-dir", r.folders[kept].path, name)
+		}
+	}
+	return ""
+}
+
+func (b *Backup) position(saved settings) admin.Position {
+	return admin.Position{Epoch: b.Cluster.Epoch, Index: saved.Index}
+}

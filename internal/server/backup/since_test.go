@@ -1,0 +1,106 @@
+package backup_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+)
+
+// carryFrom returns the names that a restore with these nodes' and operators' logs refuses, its token keys, and its doubts.
+func carryFrom(t *testing.T, b *backup.Backup, nodes [][]admin.AuditEntry, folders ...string) (barred, keys, doubts string) {
+	t.Helper()
+	var remains backup.Remains
+	for _, log := range nodes {
+		path := filepath.Join(t.TempDir(), admin.AuditFile)
+		for _, e := range log {
+			must(t, (&admin.Audit{Path: path}).Append(e))
+		}
+		must(t, remains.Read(path))
+	}
+	for _, folder := range folders {
+		must(t, remains.ReadFolder(folder))
+	}
+	authority, err := b.NewAuthority(t.TempDir(), time.Now())
+	must(t, err)
+	_, err = authority.Enrol(pki.Member{Address: "a:1", PeerAddress: "a:2"})
+	must(t, err)
+	genesis, err := b.Genesis(authority)
+	must(t, err)
+	carried, err := b.CarryAccess(genesis, authority, &remains)
+	must(t, err)
+	return strings.Join(cluster.Barred(genesis.Settings), " "), string(genesis.Settings["cluster/access"]), strings.Join(carried.Doubts, "\n")
+}
+
+func TestNoClockOrdersChangesOfAccess(t *testing.T) {
+	t.Parallel()
+	site := smallSite(t)
+	post := func(verb string, names ...string) {
+		must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/devices/"+verb, names, nil))
+	}
+	post("revoke", "stolen", "found", "early")
+	post("reinstate", "early")
+	b, _ := take(t, site, backup.Options{})
+	post("reinstate", "stolen", "found")
+	post("revoke", "stolen")
+	must(t, site.Stop(0))
+	log, err := (&admin.Audit{Path: filepath.Join(site.DataDir(0), admin.AuditFile)}).Last(100)
+	must(t, err)
+	last := len(log) - 1
+	log[last-1].Time = log[last-1].Time.Add(time.Hour)
+	want := func(name string, nodes ...[]admin.AuditEntry) {
+		if barred, _, doubts := carryFrom(t, b, nodes); barred != "stolen" || doubts != "" {
+			t.Errorf("with %s: %q are refused; doubts %q", name, barred, doubts)
+		}
+	}
+	want("one log", log)
+	want("each action in another node's log", append(log[:last-1:last-1], log[last]), log[:last])
+	for i := range log {
+		log[i].Position = admin.Position{}
+	}
+	want("an earlier release's log", log)
+	want("two of those", append(log[:last-1:last-1], log[last]), log[:last])
+}
+
+func TestOneNodeOfThreeCannotVouchForAccess(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 3)
+	b, _ := take(t, site, backup.Options{})
+	log := []admin.AuditEntry{{Time: b.Time, Action: "POST /admin/v1/backup/hold", Request: `"` + b.ID + `"`, Status: http.StatusOK}}
+	if _, _, doubts := carryFrom(t, b, [][]admin.AuditEntry{log}); !strings.Contains(doubts, "it takes 2") {
+		t.Errorf("with one log: %q", doubts)
+	}
+	if _, _, doubts := carryFrom(t, b, [][]admin.AuditEntry{log, log}); doubts != "" {
+		t.Errorf("with two: %q", doubts)
+	}
+}
+
+func TestTheAccessLogHasACallWhoseCommandDied(t *testing.T) {
+	t.Parallel()
+	site, dir, died := smallSite(t), t.TempDir(), t.TempDir()
+	key, err := site.Admin().SigningKey(site.Ctx)
+	must(t, err)
+	b, _ := take(t, site, backup.Options{})
+	log := backup.AccessLogIn(dir)
+	must(t, log.NoteBackup(b))
+	refusal, unlogged := log.Call("/admin/v1/keys/retire", key.ID, func() (at admin.Position, _ error) {
+		must(t, os.CopyFS(died, os.DirFS(dir)))
+		return at, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/keys/retire", key.ID, nil)
+	})
+	if !admin.Refused(refusal) || unlogged != nil {
+		t.Fatalf("retiring the only key: %v, %v", refusal, unlogged)
+	}
+	for folder, kept := range map[string]bool{dir: true, died: false} {
+		if _, keys, doubts := carryFrom(t, b, nil, folder); strings.Contains(keys, `"id":"`+key.ID+`"`) != kept || doubts != "" {
+			t.Errorf("the key should be kept: %v; doubts %q", kept, doubts)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// MendPath is the operator route that takes a list of Reference, and makes each give access to its file.
+const MendPath = "/admin/v1/files/mend"
+
+// Reference is a record's mention of a file.
+type Reference struct {
+	Hash   string `json:"hash"`
+	Region string `json:"region"`
+	Type   string `json:"type"`
+	ID     string `json:"id"`
+}
+
+func (r Reference) table() string { return r.Hash + tableKey(r.Region, r.Type) }
+
+// Census compares the records of a backup's shards with their catalog. Shards may be added concurrently.
+type Census struct {
+	mu     sync.Mutex
+	named  []Reference
+	stored map[string]bool // by hash
+	// The catalog's references: by the names of their rows, and by hash whether any is still thought to be in its record.
+	noted, referenced map[string]bool
+	counting          map[string]bool // the names under tableRows
+}
+
+// NewCensus returns an empty census.
+func NewCensus() *Census {
+	return &Census{stored: map[string]bool{}, noted: map[string]bool{}, referenced: map[string]bool{}, counting: map[string]bool{}}
+}
+
+// AddRecord notes the files that a record names.
+func (c *Census) AddRecord(table record.Table, r record.Record) {
+	for hash := range r.Body.Files() {
+		c.mu.Lock()
+		c.named = append(c.named, Reference{hash, table.Region, table.Type, r.Key.ID()})
+		c.mu.Unlock()
+	}
+}
+
+// AddCatalog notes a shard's part of the catalog.
+func (c *Census) AddCatalog(rows *store.Shard) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	into := func(set map[string]bool) func(string, []byte) error {
+		return func(name string, _ []byte) error {
+			set[name] = true
+			return nil
+		}
+	}
+	return cmp.Or(rows.Rows(fileRows, "", into(c.stored)), rows.Rows(tableRows, "", into(c.counting)),
+		rows.Rows(referenceRows, "", func(name string, value []byte) error {
+			var row pb.FileTime
+			err := proto.Unmarshal(value, &row)
+			c.noted[name], c.referenced[name[:hashSize]] = true, c.referenced[name[:hashSize]] || row.TimeMs == 0
+			return err
+		}))
+}
+
+// InUse lists the hashes of the files that have been uploaded, and that a record, a conflict or a refused edit names.
+func (c *Census) InUse() []string {
+	used := maps.Clone(c.referenced)
+	for _, r := range c.named {
+		used[r.Hash] = true
+	}
+	maps.DeleteFunc(used, func(hash string, is bool) bool { return !is || !c.stored[hash] })
+	return slices.Sorted(maps.Keys(used))
+}
+
+// Torn lists the references to uploaded files that the catalog lacks, so that their records cannot read them.
+//
+// Whether the writer could read the file is no longer known. A reference is mendable if that hardly matters: its table has
+// been given the file before, or no other record has.
+func (c *Census) Torn() (mendable, others []Reference) {
+	for _, r := range c.named {
+		switch _, referenced := c.referenced[r.Hash]; {
+		case !c.stored[r.Hash] || c.noted[r.table()+r.ID]:
+		case c.counting[r.table()] || !referenced:
+			mendable = append(mendable, r)
+		default:
+			others = append(others, r)
+		}
+	}
+	return mendable, others
+}
+
+// mend writes references as the operator, who may read every file.
+func (s *Service) mend(ctx context.Context, references []Reference) error {
+	uses := &pb.FileUses{Writer: operator}
+	for _, r := range references {
+		if !record.IsFileHash(r.Hash) {
+			return errBadHash
+		}
+		if err := s.change(ctx, &pb.FileChange{Hash: r.Hash, Uploader: operator}); err != nil {
+			return err
+		}
+		uses.Uses = append(uses.Uses, &pb.FileUse{Hash: r.Hash, Region: r.Region, Type: r.Type, Id: r.ID})
+	}
+	if err := s.Refer(ctx, uses); err != nil {
+		return wire.Refuse(wire.CodeUnavailable, "the references could not be noted: %v", err)
+	}
+	return nil
+}
