@@ -78,6 +78,10 @@ stolen
 $ grouplog backup tuesday --profile restored/operator.json > /dev/null
 $ grouplog restore tuesday a.example --dir again --keys-only
 Token keys and revocations are the backup's, with the later changes in ...restored/access.log...
+$ grouplog restore monday a.example --dir earlier --keys-only
+grouplog: the new cluster could accept ...has since been restored into restored...
+$ grouplog restore monday a.example --dir earlier --keys-only --old-dir restored
+...Restoring backup ...
 `)
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only handshakes enforced the cluster's format. The data folder's label and the backup's manifest had not risen with it.
 
-**Fix.** The label has format 4, and is written at a node's first start. A backup of a cluster of format 4 has manifest format 2. One that is taken before the upgrade is complete keeps format 1, so that it can still take the cluster back.
+**Fix.** The label has format 4, and is written at a node's first start. A node also stops at a view of a later format than its own, which has no test. A backup of a cluster of format 4 has manifest format 2. One that is taken before the upgrade is complete keeps format 1, so that it can still take the cluster back.
 
 **Cost.** A node cannot go back to an earlier release with its data.
 

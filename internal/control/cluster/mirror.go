@@ -212,6 +212,9 @@ func (c *Cluster) loadView() error {
 		if err := json.Unmarshal(r.Value, view); err != nil {
 			return fmt.Errorf("read the cluster's nodes and placement: %w", err)
 		}
+		if view.Format > Format {
+			return fmt.Errorf("the cluster has format %d, and this release knows format %d: start the node with the later release", view.Format, Format)
+		}
 		c.mirror.viewVersion = r.Version
 	}
 	c.usual.Store(new(sync.OnceValue(func() []peer.NodeID { return placement.UsualLeaders(view) })))

@@ -113,7 +113,7 @@ func (w *witness) around(b *Backup) (begun, ended int, found bool) {
 
 // doubts gives the reasons why the remains may lack a withdrawal of access. saved are the backup's settings, and latest is the latest state.
 func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, latest *cluster.AccessState) (doubts []string) {
-	generation, epoch := 0, latest.Cluster.Epoch
+	generation, epochs := 0, []uint64{latest.Cluster.Epoch, authority.Cluster.Epoch}
 	for _, w := range r.nodes {
 		if w.state != nil {
 			generation = max(generation, w.state.Generation)
@@ -121,20 +121,24 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 	}
 	for _, w := range r.folders {
 		if w.keys != nil && w.keys.Cluster != authority.Cluster {
-			generation = max(generation, w.keys.Generation)
-			if w.keys.Formed {
-				epoch = max(epoch, w.keys.Cluster.Epoch)
-			}
+			generation, epochs = max(generation, w.keys.Generation), append(epochs, w.keys.Cluster.Epoch)
 		}
+	}
+	// unseen reports whether nothing tells of the cluster that a restore formed. Earlier releases noted no epoch.
+	unseen := func(epoch uint64, afterBackup bool) bool {
+		if epoch == 0 {
+			return afterBackup && !slices.ContainsFunc(epochs, func(e uint64) bool { return e > b.Cluster.Epoch && e != authority.Cluster.Epoch })
+		}
+		return epoch > latest.Cluster.Epoch && !slices.Contains(epochs, epoch)
 	}
 	for _, w := range r.folders {
 		_, ended, found := w.around(b)
 		for i, e := range w.log {
-			switch into := max(e.Position.Epoch, b.Cluster.Epoch+1); { // earlier releases noted no epoch
+			switch {
 			case e.Action == keysRotated && (found || w.keys != nil):
 				rotated, _ := strconv.Atoi(e.Request)
 				generation = max(generation, rotated)
-			case e.Action == clusterRestored && (i > ended || e.Position.Epoch > b.Cluster.Epoch) && into > epoch && e.Position.Epoch != authority.Cluster.Epoch:
+			case e.Action == clusterRestored && unseen(e.Position.Epoch, i > ended):
 				doubts = append(doubts, fmt.Sprintf("the cluster has since been restored into %s, and %s lacks what was changed there: name that folder too with --old-dir", e.Request, w.path))
 			}
 		}

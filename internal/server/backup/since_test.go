@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"encoding/json"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/server/backup"
@@ -68,6 +71,32 @@ func TestNoClockOrdersChangesOfAccess(t *testing.T) {
 	}
 	want("an earlier release's log", log)
 	want("two of those", append(log[:last-1:last-1], log[last]), log[:last])
+}
+
+func TestAProviderIsDroppedOnlyIfItMayHaveBeenReplaced(t *testing.T) {
+	t.Parallel()
+	b, _ := take(t, smallSite(t), backup.Options{})
+	config, err := json.Marshal(auth.ProviderConfig{URL: "https://login.example/keys", Issuer: "first", Audience: "grouplog"})
+	must(t, err)
+	same, other := string(config), strings.Replace(string(config), "first", "second", 1)
+	for _, c := range []struct {
+		requests []string
+		kept     bool
+	}{{[]string{same}, true}, {[]string{other, same}, true}, {[]string{same, other}, false}, {[]string{"null"}, false}} {
+		dir := t.TempDir()
+		for _, request := range c.requests {
+			outcome, unlogged := backup.AccessLogIn(dir).Call("/admin/v1/provider", json.RawMessage(request), func() (at admin.Position, _ error) { return at, nil })
+			must(t, errors.Join(outcome, unlogged))
+		}
+		var remains backup.Remains
+		must(t, remains.ReadFolder(dir))
+		genesis := &cluster.Genesis{Settings: map[string][]byte{"cluster/access": []byte(`{"provider":` + same + `}`)}}
+		_, err := b.CarryAccess(genesis, new(pki.Authority), &remains)
+		must(t, err)
+		if got, err := genesis.Provider(); (got == same) != c.kept || err != nil {
+			t.Errorf("after %v the provider is %s: %v", c.requests, got, err)
+		}
+	}
 }
 
 func TestOneNodeOfThreeCannotVouchForAccess(t *testing.T) {

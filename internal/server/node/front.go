@@ -153,7 +153,7 @@ func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {
 		}))
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Context().Value(forOperators{}) != true {
-				admin.Reply(w, nil, wire.Refuse(wire.CodeNotFound, "operators have a port of their own on this node"))
+				admin.Reply(w, nil, wire.Refuse(wire.CodeNotFound, admin.WrongPort))
 				return
 			}
 			guarded.ServeHTTP(w, r)
