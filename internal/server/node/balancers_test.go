@@ -53,9 +53,11 @@ func TestPromisesHoldBehindLoadBalancers(t *testing.T) {
 			b.checkLive()
 			b.checkLargeUpload()
 			b.checkStorm()
-			status, _ := fetch(t, b.profile, http.MethodGet, "https://"+b.profile.Addresses[0]+"/admin/v1/status", b.cluster.Profile().Operator)
-			if (status == http.StatusOK) != b.showsOperatorRoutes {
-				t.Errorf("an operator's route answers %d", status)
+			for _, path := range []string{"/admin/v1/status", "/console/..%2F"} {
+				status, _ := fetch(t, b.profile, http.MethodGet, "https://"+b.profile.Addresses[0]+path, b.cluster.Profile().Operator)
+				if (status == http.StatusOK) != b.showsOperatorRoutes {
+					t.Errorf("the operator's route %s answers %d", path, status)
+				}
 			}
 		})
 	}
@@ -66,7 +68,7 @@ func TestALargeUploadGetsThroughNginxToADistantNode(t *testing.T) {
 	t.Parallel()
 	config, err := os.ReadFile("../../../deploy/nginx.conf")
 	must(t, err)
-	b := balancer{program: "nginx", config: string(config), distant: true}
+	b := balancer{program: "nginx", config: string(config), relay: func(node string) string { return slowLink(t, node) }}
 	b.start(t)
 	b.checkLargeUpload()
 }
@@ -100,8 +102,9 @@ func slowLink(t *testing.T, node string) string {
 
 // balancer is a real load balancer in front of a cluster.
 type balancer struct {
-	program, config                           string
-	passthrough, distant, showsOperatorRoutes bool
+	program, config                  string
+	passthrough, showsOperatorRoutes bool
+	relay                            func(node string) string // if set, it gives the address at which the balancer finds a node
 
 	t       *testing.T
 	cluster *localcluster.Cluster
@@ -128,8 +131,8 @@ func (b *balancer) start(t *testing.T) {
 	must(t, err)
 
 	nodes := b.cluster.Addrs()
-	for i := 0; b.distant && i < len(nodes); i++ {
-		nodes[i] = slowLink(t, nodes[i])
+	for i := 0; b.relay != nil && i < len(nodes); i++ {
+		nodes[i] = b.relay(nodes[i])
 	}
 	config := strings.NewReplacer("sync1.example.com:7400", nodes[0], "sync2.example.com:7400", nodes[1], "sync3.example.com:7400", nodes[2],
 		"0.0.0.0:443", terminating, "0.0.0.0:7400", passing, "/etc/grouplog/ca.pem", b.cluster.CAPath(),
