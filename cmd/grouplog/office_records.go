@@ -100,7 +100,6 @@ func (o *officeTool) editCommand(op, short string) *cobra.Command {
 	ifHashFlag(cmd, &change.RequireHash)
 	keyFlag(cmd, &key)
 	if op == "delete" {
-		flags.StringVar(&change.MovedTo, "moved-to", "", "the `region` that the record went to")
 		return cmd
 	}
 	cmd.Long = short + `. FIELDS is a JSON object such as '{"status":"open"}', or - to read one from standard input.`

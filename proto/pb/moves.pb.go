@@ -307,13 +307,14 @@ func (x *Verdict) GetRejection() *Error {
 	return nil
 }
 
-// LocateCall asks a region's leader about a record that a version 1 client is moving in two steps.
+// LocateCall asks a region's leader about a record that is being moved, or that a redirect leads to.
 type LocateCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	SeenPlace     string                 `protobuf:"bytes,4,opt,name=seen_place,json=seenPlace,proto3" json:"seen_place,omitempty"`
+	From          string                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"` // the region whose redirect leads here, if one does
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +377,13 @@ func (x *LocateCall) GetSeenPlace() string {
 	return ""
 }
 
+func (x *LocateCall) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
 type Location struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Here            bool                   `protobuf:"varint,1,opt,name=here,proto3" json:"here,omitempty"`
@@ -384,7 +392,11 @@ type Location struct {
 	Hash            uint64                 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	HashAtSeenPlace uint64                 `protobuf:"fixed64,5,opt,name=hash_at_seen_place,json=hashAtSeenPlace,proto3" json:"hash_at_seen_place,omitempty"` // the hash that it would have there
 	Place           string                 `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
-	Deleted         bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"` // it has a tombstone, and is neither here nor moved
+	Deleted         bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`   // it has a tombstone, and is neither here nor moved; or another record has the id since
+	Position        uint64                 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"` // of the shard
+	Move            uint64                 `protobuf:"varint,9,opt,name=move,proto3" json:"move,omitempty"`         // the Move.position of the move that it is leaving by
+	BodyHash        uint64                 `protobuf:"fixed64,10,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
+	Copy            *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -468,19 +480,117 @@ func (x *Location) GetDeleted() bool {
 	return false
 }
 
+func (x *Location) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Location) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *Location) GetBodyHash() uint64 {
+	if x != nil {
+		return x.BodyHash
+	}
+	return 0
+}
+
+func (x *Location) GetCopy() *Copy {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+// Copy remembers a create that may be the first step of a version 1 client's move.
+type Copy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Maker         uint64                 `protobuf:"fixed64,1,opt,name=maker,proto3" json:"maker,omitempty"` // a hash of the device's name
+	BodyHash      uint64                 `protobuf:"fixed64,2,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Displaced     string                 `protobuf:"bytes,4,opt,name=displaced,proto3" json:"displaced,omitempty"` // where the redirect led that it has replaced
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_moves_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Copy) GetMaker() uint64 {
+	if x != nil {
+		return x.Maker
+	}
+	return 0
+}
+
+func (x *Copy) GetBodyHash() uint64 {
+	if x != nil {
+		return x.BodyHash
+	}
+	return 0
+}
+
+func (x *Copy) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Copy) GetDisplaced() string {
+	if x != nil {
+		return x.Displaced
+	}
+	return ""
+}
+
 // Retraction deletes the copy that a version 1 client has made of a record, after the rest of its move has failed.
 type Retraction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Submission    *Submission            `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`                       // of the delete
 	Departure     uint64                 `protobuf:"fixed64,2,opt,name=departure,proto3" json:"departure,omitempty"`                       // names the delete that failed
 	KeepsValues   bool                   `protobuf:"varint,3,opt,name=keeps_values,json=keepsValues,proto3" json:"keeps_values,omitempty"` // as a conflict
+	Harmless      bool                   `protobuf:"varint,4,opt,name=harmless,proto3" json:"harmless,omitempty"`                          // it only undoes its writer's own put, so no rule applies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_moves_proto_msgTypes[6]
+	mi := &file_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +602,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[6]
+	mi := &file_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +615,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{6}
+	return file_moves_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retraction) GetSubmission() *Submission {
@@ -529,19 +639,27 @@ func (x *Retraction) GetKeepsValues() bool {
 	return false
 }
 
+func (x *Retraction) GetHarmless() bool {
+	if x != nil {
+		return x.Harmless
+	}
+	return false
+}
+
 // RedirectsCall asks a replica about some records of a table.
 type RedirectsCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Ids           []string               `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	From          string                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"` // the region whose redirects lead here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedirectsCall) Reset() {
 	*x = RedirectsCall{}
-	mi := &file_moves_proto_msgTypes[7]
+	mi := &file_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +671,7 @@ func (x *RedirectsCall) String() string {
 func (*RedirectsCall) ProtoMessage() {}
 
 func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[7]
+	mi := &file_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +684,7 @@ func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedirectsCall.ProtoReflect.Descriptor instead.
 func (*RedirectsCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{7}
+	return file_moves_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RedirectsCall) GetRegion() string {
@@ -590,16 +708,24 @@ func (x *RedirectsCall) GetIds() []string {
 	return nil
 }
 
+func (x *RedirectsCall) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
 type Redirects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	MovedTo       map[string]string      `protobuf:"bytes,1,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by id. It is empty for a record that is here, and missing for one that is unknown
+	MovedTo       map[string]string      `protobuf:"bytes,1,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by id. It is empty for a record that is here, and missing for one that is unknown or has ended
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`                                                                                       // of the shard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +737,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +750,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{8}
+	return file_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Redirects) GetMovedTo() map[string]string {
@@ -632,6 +758,13 @@ func (x *Redirects) GetMovedTo() map[string]string {
 		return x.MovedTo
 	}
 	return nil
+}
+
+func (x *Redirects) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 var File_moves_proto protoreflect.FileDescriptor
@@ -662,14 +795,15 @@ const file_moves_proto_rawDesc = "" +
 	"\aVerdict\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
-	"\trejection\x18\x03 \x01(\v2\x12.grouplog.v1.ErrorR\trejection\"g\n" +
+	"\trejection\x18\x03 \x01(\v2\x12.grouplog.v1.ErrorR\trejection\"{\n" +
 	"\n" +
 	"LocateCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"seen_place\x18\x04 \x01(\tR\tseenPlace\"\xc4\x01\n" +
+	"seen_place\x18\x04 \x01(\tR\tseenPlace\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\tR\x04from\"\xb8\x02\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04here\x18\x01 \x01(\bR\x04here\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x19\n" +
@@ -677,20 +811,33 @@ const file_moves_proto_rawDesc = "" +
 	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12+\n" +
 	"\x12hash_at_seen_place\x18\x05 \x01(\x06R\x0fhashAtSeenPlace\x12\x14\n" +
 	"\x05place\x18\x06 \x01(\tR\x05place\x12\x18\n" +
-	"\adeleted\x18\a \x01(\bR\adeleted\"\x86\x01\n" +
+	"\adeleted\x18\a \x01(\bR\adeleted\x12\x1a\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\x12\x12\n" +
+	"\x04move\x18\t \x01(\x04R\x04move\x12\x1b\n" +
+	"\tbody_hash\x18\n" +
+	" \x01(\x06R\bbodyHash\x12%\n" +
+	"\x04copy\x18\v \x01(\v2\x11.grouplog.v1.CopyR\x04copy\"s\n" +
+	"\x04Copy\x12\x14\n" +
+	"\x05maker\x18\x01 \x01(\x06R\x05maker\x12\x1b\n" +
+	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHash\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
+	"\tdisplaced\x18\x04 \x01(\tR\tdisplaced\"\xa2\x01\n" +
 	"\n" +
 	"Retraction\x127\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\v2\x17.grouplog.v1.SubmissionR\n" +
 	"submission\x12\x1c\n" +
 	"\tdeparture\x18\x02 \x01(\x06R\tdeparture\x12!\n" +
-	"\fkeeps_values\x18\x03 \x01(\bR\vkeepsValues\"M\n" +
+	"\fkeeps_values\x18\x03 \x01(\bR\vkeepsValues\x12\x1a\n" +
+	"\bharmless\x18\x04 \x01(\bR\bharmless\"a\n" +
 	"\rRedirectsCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\tR\x03ids\"\x87\x01\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03ids\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\"\xa3\x01\n" +
 	"\tRedirects\x12>\n" +
-	"\bmoved_to\x18\x01 \x03(\v2#.grouplog.v1.Redirects.MovedToEntryR\amovedTo\x1a:\n" +
+	"\bmoved_to\x18\x01 \x03(\v2#.grouplog.v1.Redirects.MovedToEntryR\amovedTo\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x1a:\n" +
 	"\fMovedToEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
@@ -707,7 +854,7 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_moves_proto_goTypes = []any{
 	(*Move)(nil),          // 0: grouplog.v1.Move
 	(*Moves)(nil),         // 1: grouplog.v1.Moves
@@ -715,25 +862,27 @@ var file_moves_proto_goTypes = []any{
 	(*Verdict)(nil),       // 3: grouplog.v1.Verdict
 	(*LocateCall)(nil),    // 4: grouplog.v1.LocateCall
 	(*Location)(nil),      // 5: grouplog.v1.Location
-	(*Retraction)(nil),    // 6: grouplog.v1.Retraction
-	(*RedirectsCall)(nil), // 7: grouplog.v1.RedirectsCall
-	(*Redirects)(nil),     // 8: grouplog.v1.Redirects
-	nil,                   // 9: grouplog.v1.Redirects.MovedToEntry
-	(*Submission)(nil),    // 10: grouplog.v1.Submission
-	(*Error)(nil),         // 11: grouplog.v1.Error
+	(*Copy)(nil),          // 6: grouplog.v1.Copy
+	(*Retraction)(nil),    // 7: grouplog.v1.Retraction
+	(*RedirectsCall)(nil), // 8: grouplog.v1.RedirectsCall
+	(*Redirects)(nil),     // 9: grouplog.v1.Redirects
+	nil,                   // 10: grouplog.v1.Redirects.MovedToEntry
+	(*Submission)(nil),    // 11: grouplog.v1.Submission
+	(*Error)(nil),         // 12: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
-	10, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	11, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
 	0,  // 1: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
 	0,  // 2: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	11, // 3: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
-	10, // 4: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
-	9,  // 5: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 3: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	6,  // 4: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
+	11, // 5: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
+	10, // 6: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }
@@ -749,7 +898,7 @@ func file_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

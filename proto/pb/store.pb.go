@@ -687,11 +687,12 @@ type Submission struct {
 	Upload        *Upload                `protobuf:"bytes,2,opt,name=upload,proto3" json:"upload,omitempty"`
 	Unwritable    []string               `protobuf:"bytes,3,rep,name=unwritable,proto3" json:"unwritable,omitempty"` // of the upload's types
 	Unreadable    []string               `protobuf:"bytes,4,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
-	Machine       string                 `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`                            // the token's device, if that is not its subject
-	User          string                 `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`                                  // likewise
-	WriteScopes   []string               `protobuf:"bytes,7,rep,name=write_scopes,json=writeScopes,proto3" json:"write_scopes,omitempty"` // for the target of a move
-	Claims        []byte                 `protobuf:"bytes,8,opt,name=claims,proto3" json:"claims,omitempty"`                              // the token's body as JSON, for rules
-	ReadScopes    []string               `protobuf:"bytes,15,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`   // for references to attachments
+	Machine       string                 `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`                                   // the token's device, if that is not its subject
+	User          string                 `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`                                         // likewise
+	WriteScopes   []string               `protobuf:"bytes,7,rep,name=write_scopes,json=writeScopes,proto3" json:"write_scopes,omitempty"`        // for the target of a move
+	Claims        []byte                 `protobuf:"bytes,8,opt,name=claims,proto3" json:"claims,omitempty"`                                     // the token's body as JSON, for rules
+	SecondVersion bool                   `protobuf:"varint,9,opt,name=second_version,json=secondVersion,proto3" json:"second_version,omitempty"` // it came by version 2 of the sync protocol. Release 0.3.0 does not say
+	ReadScopes    []string               `protobuf:"bytes,15,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`          // for references to attachments
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +781,13 @@ func (x *Submission) GetClaims() []byte {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Submission) GetSecondVersion() bool {
+	if x != nil {
+		return x.SecondVersion
+	}
+	return false
 }
 
 func (x *Submission) GetReadScopes() []string {
@@ -1874,7 +1882,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12.\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.grouplog.v1.ReceiptR\areceipt\x122\n" +
 	"\x06others\x18\x03 \x03(\v2\x1a.grouplog.v1.StoredReceiptR\x06others\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x9b\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xc2\x02\n" +
 	"\n" +
 	"Submission\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12+\n" +
@@ -1888,7 +1896,8 @@ const file_store_proto_rawDesc = "" +
 	"\amachine\x18\x05 \x01(\tR\amachine\x12\x12\n" +
 	"\x04user\x18\x06 \x01(\tR\x04user\x12!\n" +
 	"\fwrite_scopes\x18\a \x03(\tR\vwriteScopes\x12\x16\n" +
-	"\x06claims\x18\b \x01(\fR\x06claims\x12\x1f\n" +
+	"\x06claims\x18\b \x01(\fR\x06claims\x12%\n" +
+	"\x0esecond_version\x18\t \x01(\bR\rsecondVersion\x12\x1f\n" +
 	"\vread_scopes\x18\x0f \x03(\tR\n" +
 	"readScopes\"G\n" +
 	"\n" +

@@ -49,17 +49,14 @@ func (s shardSender) Do(region string, edits []*pb.Edit) (receipt *pb.Receipt, _
 	table, moving := s.find()
 	imprints, err := s.Replicas[0].Imprints(table, []string{"1"})
 	s.Check(err)
-	var verdict *pb.Verdict
-	for _, step := range []func(b *decide.Batch) error{
-		func(b *decide.Batch) (err error) { _, err = b.Upload(u); return err },
-		func(b *decide.Batch) (err error) {
-			verdict, _, err = b.Arrive(&pb.Arrival{Move: u.Awaits, Key: []byte(moving.Key), Body: moving.Body, Imprint: imprints["1"]})
-			return err
-		},
-		func(b *decide.Batch) (err error) { receipt, err = b.EndMove(u.Awaits, verdict); return err },
-	} {
-		s.Check(s.Decider.Do(s.t.Context(), decide.Job{Decide: step}))
-	}
+	s.Check(s.Decider.Do(s.t.Context(), decide.Job{Decide: func(b *decide.Batch) (err error) { _, err = b.Upload(u); return err }}))
+	target := record.Table{Region: u.Awaits.Target, Type: table.Type}
+	where, err := s.Replicas[0].Locate(target, "1")
+	s.Check(err)
+	verdict, _, err := s.Arrive(s.t.Context(), &pb.Arrival{Move: u.Awaits, Key: []byte(moving.Key), Body: moving.Body, Imprint: imprints["1"]},
+		decide.Trail{MovedTo: where.MovedTo, Stamp: s.Replicas[0].RedirectStamp(target, "1")})
+	s.Check(err)
+	s.Check(s.Decider.Do(s.t.Context(), decide.Job{Decide: func(b *decide.Batch) (err error) { receipt, err = b.EndMove(u.Awaits, verdict); return err }}))
 	return receipt, nil
 }
 

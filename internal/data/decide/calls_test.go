@@ -177,7 +177,9 @@ func TestAPutDoesNotDuplicateAMovedRecord(t *testing.T) {
 	if outcomes(got) != "0 moved south" || string(got.Outcomes[0].Conflict.Lost[0].Value) != "2" || value(s, "a") != "" {
 		t.Errorf("got %v", got)
 	}
-	if got := s.Edit(table.Region, create("a", "3")); value(s, "a") != "3" {
+	back := create("a", "3")
+	back.RequireHash, back.Place = new(uint64(0)), new("")
+	if got := s.Edit(table.Region, back); value(s, "a") != "3" {
 		t.Errorf("a released tablet cannot move the record back: %v", got)
 	}
 }

@@ -16,6 +16,10 @@ type Upload struct {
 	Expires bool
 	// Reviewed says that the edits come from the list of refused ones, and must not be listed again.
 	Reviewed bool
+	// Office says that the upload came by the office interface.
+	Office bool
+	// Retracts says that the upload is the server's own, for Batch.Retract.
+	Retracts bool
 	// Alone is Job.Alone for Decider.Commit.
 	Alone bool
 	// Awaits is set by Batch.Upload if the upload has no receipt until this move ends: its own, or one that holds up its edits.
@@ -31,13 +35,14 @@ type Upload struct {
 	refusal    error
 	arena      *record.Arena // of a small upload
 
-	records      *reservation // for the records that deciding holds; nil if there is no limit
-	heldBefore   int          // of that, by the caller's earlier uploads in this batch
-	reached      *pb.Progress // set by Batch.Upload if the upload needs another entry
-	committed    *pb.Progress // how far earlier entries have got, for an upload that has no watermark to say so
-	hasWatermark bool         // its writer has had an upload applied
-	ownsMove     bool         // Awaits is the upload's own move
-	step         *moveStep    // set if the upload is the server's own, and carries out part of a move
+	records      *reservation    // for the records that deciding holds; nil if there is no limit
+	heldBefore   int             // of that, by the caller's earlier uploads in this batch
+	reached      *pb.Progress    // set by Batch.Upload if the upload needs another entry
+	committed    *pb.Progress    // how far earlier entries have got, for an upload that has no watermark to say so
+	hasWatermark bool            // its writer has had an upload applied
+	ownsMove     bool            // Awaits is the upload's own move
+	step         *moveStep       // set if the upload is the server's own, and carries out part of a move
+	arrivals     map[int]arrival // by edit, where its departures' records are
 }
 
 type preparedEdit struct {
@@ -46,7 +51,7 @@ type preparedEdit struct {
 	speculation *speculation
 	lastImport  *imprint // of an imported row's record, if there is one
 	tombstone   []byte   // likewise
-	livesOn     bool     // a delete only ends a move, so no rule applies
+	livesOn     bool     // a delete only ends a move, so no rule against deletes applies
 }
 
 // An arena frees nothing before its upload ends, and what it holds beyond the records is not counted. So only a small upload has one.

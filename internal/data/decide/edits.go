@@ -153,11 +153,11 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	return failure, nil
 }
 
-// ignoresMove reports whether an edit applies to an id that has moved away as if it had been deleted. Version 1 clients move
-// a record back with a put that requires that there is none.
+// ignoresMove reports whether an edit applies to an id that has moved away as if it had been deleted. Only the steps of moves do.
+// A departure then fails by its precondition, which is what its client expects.
 func (r *run) ignoresMove(e *pb.Edit) bool {
-	movesBack := e.Op == pb.Edit_PUT && e.RequireHash != nil && *e.RequireHash == 0
-	return r.u.step != nil || len(r.u.calls) == 0 && (e.Op == pb.Edit_DELETE || movesBack)
+	departs := isDeparture(e) && e.GetRequireHash() != 0 && len(r.u.calls) == 0
+	return r.u.step != nil || departs || r.u.mayCopy(e) && !r.u.SecondVersion
 }
 
 // movedAway is the failure of an edit whose record has moved. body is a put's, if that was prepared. A call's writer has its edits,
@@ -224,6 +224,9 @@ func (r *run) logChanges(call uint32) {
 		}
 		if !after.Exists() && after.movedTo == "" {
 			r.setTombstone(t.Name, after.ID)
+		}
+		if !before.Exists() && after.Exists() && r.u.mayCopy(r.u.edits[r.touched[i].edit]) {
+			r.noteCopy(&r.touched[i])
 		}
 		r.receipt.Changed++
 		r.noteInHistory(&r.touched[i], call)

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -153,10 +154,31 @@ func stepOf(m *pb.Move, region string, e *pb.Edit, step moveStep) *Upload {
 	return u
 }
 
-var errMoveEnded = wire.Refuse(wire.CodeUnavailable, "the move has ended meanwhile")
+var (
+	errMoveEnded       = wire.Refuse(wire.CodeUnavailable, "the move has ended meanwhile")
+	errRedirectChanged = wire.Refuse(wire.CodeUnavailable, "a record with this id has just left the region to move to")
+)
 
-// Arrive is step 2. If it refuses with a move, that one has to end first.
-func (b *Batch) Arrive(a *pb.Arrival) (_ *pb.Verdict, awaits *pb.Move, err error) {
+// Trail is what has been found by following the redirect under a moving record's id in its target.
+type Trail struct {
+	MovedTo string // empty if there was no redirect
+	Stamp   uint64 // as in Remnant
+	Taken   bool   // it leads to another record, whose edits must go on finding that one
+}
+
+// Arrive commits step 2. If it returns a move in place of a verdict, that one has begun, and has to end first.
+func (d *Decider) Arrive(ctx context.Context, a *pb.Arrival, trail Trail) (verdict *pb.Verdict, awaits *pb.Move, err error) {
+	err = d.Do(ctx, Job{Region: a.Move.Target, Decide: func(b *Batch) (err error) {
+		verdict, awaits, err = b.arrive(a, trail)
+		return err
+	}})
+	if err != nil {
+		return nil, nil, err // the awaited move may be the failed batch's own, and then it exists nowhere
+	}
+	return verdict, awaits, nil
+}
+
+func (b *Batch) arrive(a *pb.Arrival, trail Trail) (_ *pb.Verdict, awaits *pb.Move, err error) {
 	m := a.Move
 	name := arrivalName{m.Submission.Upload.Region, recordName{m.Type, m.Id}}
 	verdict := b.moves.verdicts[name]
@@ -177,29 +199,64 @@ func (b *Batch) Arrive(a *pb.Arrival) (_ *pb.Verdict, awaits *pb.Move, err error
 	// The record may be coming back before the end of the move that took it away, and then this move has the higher position.
 	// Waiting only for lower ones keeps two records with one id, which are changing places, from waiting for each other.
 	if leaving := b.moveOf(m.Target, name.recordName); leaving != nil && leaving.Position < m.Position {
-		return nil, leaving, errMoving
+		return nil, leaving, nil
 	}
-
-	// So a record's revision, the position of its last change, rises across the move.
-	b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))
-	u := stepOf(m, m.Target, &pb.Edit{Op: pb.Edit_PUT, Place: &m.Place, RequireHash: new(uint64(0))}, moveStep{from: name.source, original: record.Record{Key: record.Key(a.Key), Body: a.Body}})
-	u.prepared[0].body = a.Body
-	receipt, err := b.applyEdits(u, nil)
+	taken, err := b.keptForAnother(m, trail)
 	if err != nil {
 		return nil, nil, err
 	}
-	verdict = &pb.Verdict{Move: m.Position, Position: receipt.Position}
-	if len(receipt.Outcomes) > 0 {
-		verdict.Position, verdict.Rejection = 0, receipt.Outcomes[0].Rejection
-	} else if err := b.carryImprint(a); err != nil {
-		return nil, nil, err
+	if taken {
+		b.Entry.Position++
+		verdict = &pb.Verdict{Move: m.Position, Rejection: IDTaken(m.Target)}
+	} else {
+		verdict, err = b.takeIn(a)
 	}
-	if verdict.Rejection.GetCode() == record.CodePrecondition {
-		verdict.Rejection = &pb.Error{Code: record.CodeIDTaken, Message: fmt.Sprintf("region %.60s has another record with this id", m.Target)}
+	if err != nil {
+		return nil, nil, err
 	}
 	put(&b.moves.verdicts, name, verdict)
 	b.Entry.SetVerdict(m, verdict)
 	return verdict, nil, nil
+}
+
+// IDTaken is the rejection of a move to a region that has another record with the id, or a redirect to one.
+func IDTaken(region string) *pb.Error {
+	return &pb.Error{Code: record.CodeIDTaken, Message: fmt.Sprintf("region %.60s has another record with this id, or keeps the id for one that has moved away", region)}
+}
+
+// keptForAnother reports whether the target has a redirect to another record under the move's id. It refuses if that has not been followed.
+func (b *Batch) keptForAnother(m *pb.Move, trail Trail) (bool, error) {
+	t, err := b.table(record.Table{Region: m.Target, Type: m.Type})
+	if err != nil {
+		return false, err
+	}
+	current, err := b.readByID(t, m.Id)
+	switch {
+	case err != nil || current.movedTo == "":
+		return false, err
+	case current.movedTo != trail.MovedTo || t.records[m.Id] != nil || b.Shard.RedirectStamp(t.Name, m.Id) != trail.Stamp:
+		return false, errRedirectChanged
+	}
+	return trail.Taken, nil
+}
+
+func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
+	m := a.Move
+	// So a record's revision, the position of its last change, rises across the move.
+	b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))
+	step := moveStep{from: m.Submission.Upload.Region, original: record.Record{Key: record.Key(a.Key), Body: a.Body}}
+	u := stepOf(m, m.Target, &pb.Edit{Op: pb.Edit_PUT, Place: &m.Place, RequireHash: new(uint64(0))}, step)
+	u.prepared[0].body = a.Body
+	receipt, err := b.applyEdits(u, nil)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(receipt.Outcomes) == 0:
+		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, b.carryImprint(a)
+	case receipt.Outcomes[0].Rejection.GetCode() == record.CodePrecondition:
+		return &pb.Verdict{Move: m.Position, Rejection: IDTaken(m.Target)}, nil
+	}
+	return &pb.Verdict{Move: m.Position, Rejection: receipt.Outcomes[0].Rejection}, nil
 }
 
 // EndMove is step 3. It returns the move's receipt, or one that says the same if the move has ended already.

@@ -12,6 +12,15 @@ import (
 func (b *Batch) setTombstone(table record.Table, id string) {
 	b.Entry.SetTombstone(table, id, nil)
 	put(&b.tombstones, table, append(b.tombstones[table], id))
+	b.endTrails(table, id)
+}
+
+// endTrails keeps the redirects that lead here from leading to the next record with this id.
+// It waits for the upgrade, since an older leader does not note the end of a two-step move, whose record would then seem to have ended.
+func (b *Batch) endTrails(table record.Table, id string) {
+	if b.leader.Latest() {
+		b.Entry.SetEnd(table, id)
+	}
 }
 
 // tombstonesOf returns those of these ids that have a tombstone, the batch's own included.
@@ -28,6 +37,8 @@ type Remnant struct {
 	ID, MovedTo string
 	// Stamp is the id's RedirectStamp from before its redirect was followed. Another record may have gone the same way since.
 	Stamp uint64
+	// Position is at least that of the delete, in the shard where the trail ended.
+	Position record.Position
 }
 
 // Forget replaces the rows that hold these ids by tombstones, but for ids that have been used again. Its job must run alone.
@@ -58,6 +69,11 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		b.Entry.SetLocation(table, r.ID, store.Location{})
 		b.Entry.DeleteImprint(table, r.ID)
 		b.Entry.SetTombstone(table, r.ID, last.rowSum())
+		if r.MovedTo != "" {
+			// So the id's next record here has a higher revision than the last one's delete.
+			b.Entry.Position = max(b.Entry.Position, r.Position) + 1
+			b.endTrails(table, r.ID)
+		}
 	}
 	return nil
 }

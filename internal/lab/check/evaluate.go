@@ -91,7 +91,7 @@ func obstacle(old row, movedTo string, edit *pb.Edit, inCall bool) string {
 	switch {
 	case gone && movedTo != "" && inCall: // the library sends it on, so nothing is lost
 		return "moved" + movedTo
-	case gone && movedTo != "" && edit.Op != pb.Edit_DELETE:
+	case gone && movedTo != "":
 		return "moved" + movedTo + describeLost(edit)
 	case gone && edit.Op != pb.Edit_PUT && edit.Op != pb.Edit_DELETE:
 		return "deleted" + describeLost(edit)

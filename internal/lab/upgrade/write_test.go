@@ -120,7 +120,7 @@ func write(t *testing.T, archive string) {
 	must(t, errors.Join(site.Start(0), site.WaitReady(site.Ctx)))
 	site.Merge(orders, "p0")
 	edit(pb.Edit_APPEND, "3", "", "log", `"gate locked"`)
-	site.Write("north", &pb.Edit{Op: pb.Edit_DELETE, Type: "order", Id: "4", MovedTo: "south"})
+	site.Write("north", &pb.Edit{Op: pb.Edit_MOVE, Type: "order", Id: "4", MovedTo: "south"})
 
 	want.Office = map[string]any{}
 	for _, query := range []string{

@@ -49,7 +49,9 @@ func (s *session) receiveUploads(ctx context.Context) error {
 		}
 		s.attempt.Uploads++
 		l := s.lane(s.router.ShardOf(upload.Region))
-		l.add(route.Submit(s.grant, upload), queued{n, size})
+		submission := route.Submit(s.grant, upload)
+		submission.SecondVersion = s.http.URL.Path == wire.SyncPath
+		l.add(submission, queued{n, size})
 		s.unanswered.Add(int64(size))
 		if s.body.Buffered() > 0 || s.attempt.BytesIn < s.http.ContentLength {
 			l.commitSoon(ctx)

@@ -145,9 +145,10 @@ func writeOnly(tablet, desk user) {
 			}
 		}
 	}
-	desk.ok("POST /v1/uploads", `{"region":"mine","edits":[{"op":"delete","type":"pay","id":"guess","moved_to":"`+hidden+`"}]}`)
+	desk.ok("PUT"+at, `{"fields":{}}`)
+	desk.ok("POST /v1/uploads", `{"region":"mine","edits":[{"op":"move","type":"pay","id":"guess","moved_to":"`+hidden+`"}]}`)
 	tablet.tellsNothing("a moved record", tablet.refused("404 not_found", "PATCH"+at, `{"fields":{"x":1}}`))
-	desk.ok("POST /v1/uploads", `{"region":"mine","edits":[{"op":"put","type":"pay","id":"guess","fields":{},"require_hash":"0"}]}`) // moves it back
+	desk.ok("POST /v1/uploads", `{"region":"`+hidden+`","edits":[{"op":"delete","type":"pay","id":"guess"}]}`)
 
 	// A receipt that was stored for a wider token of the same device is cut down when it is given again.
 	wider := tablet.bed.user(tablet.T, "tablet", everything, everything)

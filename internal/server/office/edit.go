@@ -64,6 +64,9 @@ func (e *Edit) proto(upgraded bool) (edit *pb.Edit, err error) {
 	if op == pb.Edit_PUT && !bytes.HasPrefix(e.Fields, []byte("{")) && len(e.Bytes) == 0 {
 		return nil, wire.Refuse(wire.CodeMalformed, `a put replaces the whole record, so it needs an object as its "fields", even if that is {}`)
 	}
+	if op != pb.Edit_MOVE && e.MovedTo != "" {
+		return nil, wire.Refuse(wire.CodeMalformed, `"moved_to" belongs to a move, which takes the record there in one step`)
+	}
 	edit = &pb.Edit{Op: op, Type: e.Type, Id: e.ID, Place: e.Place, RequireHash: (*uint64)(e.RequireHash), MovedTo: e.MovedTo}
 	edit.Fields, err = e.fields()
 	if err != nil {

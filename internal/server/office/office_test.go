@@ -233,7 +233,9 @@ func conflicts(u user) {
 	ana := u.bed.user(u.T, "ana", everything, everything)
 	ana.ok("PATCH"+at, `{"fields":{"status":"done","note":"ana","crew":7},"seen":{"fields":{"status":"open","note":""},"absent":["crew"]}}`)
 	u.shows(`{"crew":7,"note":"ana","status":"closed"}`, "GET"+at, "")
-	u.ok("POST /v1/uploads", `{"region":"clash","edits":[{"op":"delete","type":"job","id":"2","moved_to":"south"},{"op":"add","type":"job","id":"2","fields":{"n":1}}]}`)
+	u.ok("PUT /v1/tables/clash/job/records/2", `{"fields":{}}`)
+	u.ok("POST /v1/tables/clash/job/records/2/move", `{"to":"south"}`)
+	u.ok("POST /v1/uploads", `{"region":"clash","edits":[{"op":"add","type":"job","id":"2","fields":{"n":1}}]}`)
 	u.refused("404 not_found", "PATCH /v1/tables/clash2/job/records/1", `{"fields":{"a":1}}`)
 
 	var found []Conflict

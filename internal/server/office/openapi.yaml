@@ -383,7 +383,7 @@ components:
         require_hash:
           description: The hash that the record must have; 0 requires that there is none.
           allOf: [$ref: "#/components/schemas/Hash"]
-        moved_to: {type: string, description: In a move the target region. In a delete the region that the writer itself has put the record in.}
+        moved_to: {type: string, description: The target region of a move.}
     Move:
       type: object
       additionalProperties: false

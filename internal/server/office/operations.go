@@ -116,7 +116,7 @@ func (s *Server) decideWrite(ctx context.Context, local *route.Local, w write) (
 		return nil, err
 	}
 	defer release()
-	uploads[0].Alone = w.Resolves != nil || w.Reviews != 0
+	uploads[0].Office, uploads[0].Alone = true, w.Resolves != nil || w.Reviews != 0
 	receipts, err := s.router.Commit(ctx, local, uploads, w.decide)
 	if err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (s *Server) submitOne(ctx context.Context, r *request, e Edit) (*Receipt, e
 		return nil, err
 	}
 	e.Type, e.ID = t.Type, r.PathValue("id")
-	// Outside a call, a create would be taken for a version 1 client moving the record back.
+	// Outside a call, a leader of release 0.3.0 would take a create for a version 1 client moving the record back.
 	upgraded := s.cluster.Upgraded()
 	u := upload{Region: t.Region, Atomic: upgraded && r.Method == http.MethodPut}
 	edit, err := e.proto(upgraded)

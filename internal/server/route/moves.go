@@ -15,6 +15,7 @@ type mover struct {
 	arrive    *Op[*pb.Arrival, *pb.Verdict]
 	locate    *Op[*pb.LocateCall, *pb.Location]
 	retract   *Op[*pb.Retraction, *pb.Receipt]
+	handOver  *Op[*pb.Move, *pb.Location]
 	redirects *Op[*pb.RedirectsCall, *pb.Redirects]
 
 	leavingMu sync.Mutex
@@ -24,6 +25,7 @@ type mover struct {
 func (r *Router) registerMoves() {
 	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", r.decideLocation)
 	r.moves.retract, r.moves.redirects = OnLeader(r, "move-retract", r.decideRetraction), OnReplica(r, "move-redirects", readRedirects)
+	r.moves.handOver = OnLeader(r, "move-hand-over", r.decideHandover)
 	r.moves.leaving = map[recordName]int{}
 }
 
@@ -54,19 +56,19 @@ func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (receipt 
 	return receipt, err
 }
 
-func (r *Router) decideArrival(ctx context.Context, target *Local, a *pb.Arrival) (verdict *pb.Verdict, _ error) {
+func (r *Router) decideArrival(ctx context.Context, target *Local, a *pb.Arrival) (*pb.Verdict, error) {
 	if err := r.referForArrival(ctx, a); err != nil {
 		return nil, err
 	}
 	for {
-		if err := r.moves.pass(ctx); err != nil {
+		trail, err := r.trailAtTarget(ctx, target, a.Move)
+		if err == nil {
+			err = r.moves.pass(ctx)
+		}
+		if err != nil {
 			return nil, err
 		}
-		var awaits *pb.Move
-		err := target.Do(ctx, decide.Job{Region: a.Move.Target, Decide: func(b *decide.Batch) (err error) {
-			verdict, awaits, err = b.Arrive(a)
-			return err
-		}})
+		verdict, awaits, err := target.Arrive(ctx, a, trail)
 		if awaits == nil {
 			return verdict, err
 		}
@@ -74,4 +76,30 @@ func (r *Router) decideArrival(ctx context.Context, target *Local, a *pb.Arrival
 			return nil, err
 		}
 	}
+}
+
+// trailAtTarget finds whose redirect a moving record would replace: its own, a deleted record's, or another's that lives.
+func (r *Router) trailAtTarget(ctx context.Context, target *Local, m *pb.Move) (decide.Trail, error) {
+	name := recordName{m.Target, m.Type, m.Id}
+	trail := decide.Trail{Stamp: target.RedirectStamp(name.table(), m.Id)}
+	where, err := target.Locate(name.table(), m.Id)
+	if err != nil || where.MovedTo == "" {
+		return trail, err
+	}
+	if given, err := target.Verdict(m); err != nil || given.Move >= m.Position {
+		return trail, err
+	}
+	trail.MovedTo = where.MovedTo
+	holder, end, err := r.follow(ctx, &pb.LocateCall{From: m.Target, Region: where.MovedTo, Type: m.Type, Id: m.Id}, m.Target)
+	switch {
+	case err != nil || holder == m.Submission.Upload.Region:
+	case end.GetLeaving() && end.Move < m.Position:
+		// It may be this record, whose previous move has not ended. As in Arrive, only a later move waits for an earlier one.
+		err = errLeaving
+	case holder != "" || end == nil:
+		trail.Taken = true
+	case r.cluster.Current():
+		err = forget(ctx, target, name.table(), []decide.Remnant{{ID: m.Id, MovedTo: trail.MovedTo, Stamp: trail.Stamp, Position: record.Position(end.Position)}})
+	}
+	return trail, err
 }

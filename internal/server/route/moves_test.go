@@ -3,6 +3,7 @@ package route_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,12 +37,13 @@ type writer struct {
 	site
 	token  string
 	client *http.Client
+	path   string // if it is empty, an upload without calls goes by version 1
 }
 
 func (s site) writer(scopes ...string) writer {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: s.TLS()}}
 	s.t.Cleanup(client.CloseIdleConnections)
-	return writer{s, s.Token("tablet", scopes...), client}
+	return writer{s, s.Token("tablet", scopes...), client, ""}
 }
 
 // seal returns the first upload of a new writer. A version 1 client makes no calls.
@@ -61,7 +63,11 @@ func (w writer) seal(region string, calls bool, edits ...*pb.Edit) *pb.Upload {
 func (w writer) post(ctx context.Context, upload *pb.Upload) (*pb.Receipt, error) {
 	body, _ := wire.AppendFrame(nil, wire.SyncRequest, new(pb.SyncRequest))
 	body, _ = wire.AppendFrame(body, wire.Upload, upload)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+w.Addrs()[rand.N(w.Size())]+wire.SyncPath, bytes.NewReader(body))
+	path := wire.SyncPath
+	if list, _, _ := wire.DecodeUpload(upload); len(list.GetCalls()) == 0 {
+		path = wire.FirstSyncPath
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+w.Addrs()[rand.N(w.Size())]+cmp.Or(w.path, path), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +167,7 @@ func (w writer) conflictOf(region, id string) string {
 // The steps of a version 1 client's move.
 func (w writer) copyTo(id, region string) *pb.Upload {
 	put := order(pb.Edit_PUT, id, "n", "1")
-	put.RequireHash = new(uint64(0))
+	put.RequireHash, put.Place = new(uint64(0)), new("")
 	return w.seal(region, false, put)
 }
 

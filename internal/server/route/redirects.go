@@ -16,37 +16,76 @@ import (
 // idsAtOnce bounds a lookup in another shard, and a job that all of a shard's regions wait for.
 const idsAtOnce = 1000
 
+// maxHops bounds the trails that are followed to free an id, and how often any trail is followed through one region.
+const maxHops = 16
+
 func readRedirects(_ context.Context, local *Local, call *pb.RedirectsCall) (*pb.Redirects, error) {
-	found, err := local.Locations(record.Table{Region: call.Region, Type: call.Type}, call.Ids)
+	table := record.Table{Region: call.Region, Type: call.Type}
+	found, err := local.Locations(table, call.Ids)
+	if err != nil {
+		return nil, err
+	}
 	reply := &pb.Redirects{MovedTo: map[string]string{}}
 	for id, location := range found {
-		reply.MovedTo[id] = location.MovedTo
+		ended, err := local.EndedSinceArrival(table, id, call.From)
+		if err != nil {
+			return nil, err
+		}
+		if !ended {
+			reply.MovedTo[id] = location.MovedTo
+		}
 	}
-	return reply, err
+	reply.Position = uint64(local.Counters().Position)
+	return reply, nil
 }
+
+func (r *Router) locate(ctx context.Context, call *pb.LocateCall) (*pb.Location, error) {
+	return r.moves.locate.Call(ctx, r.ShardOf(call.Region), call)
+}
+
+// follow returns the region that holds a record, on its trail from where the call asks. It returns none if the trail comes to avoid
+// or goes round, and only the last location if it ends.
+func (r *Router) follow(ctx context.Context, call *pb.LocateCall, avoid string) (region string, _ *pb.Location, _ error) {
+	for visits := map[string]int{}; call.Region != avoid && visits[call.Region] < maxHops; {
+		visits[call.Region]++
+		location, err := r.locate(ctx, call)
+		if err != nil || location.Here {
+			return call.Region, location, err
+		}
+		if location.MovedTo == "" {
+			return "", location, nil
+		}
+		call = &pb.LocateCall{From: call.Region, Region: location.MovedTo, Type: call.Type, Id: call.Id, SeenPlace: call.SeenPlace}
+	}
+	return "", nil, nil
+}
+
+// hop is one step of a trail.
+type hop struct{ from, to string }
 
 // forgetDeadRedirects follows a table's redirects, given by id, and drops those that lead to no record.
 func (r *Router) forgetDeadRedirects(ctx context.Context, local *Local, table record.Table, redirects map[string]string) error {
 	for ids := range slices.Chunk(slices.Collect(maps.Keys(redirects)), idsAtOnce) {
 		var dead []decide.Remnant
-		trails := map[string][]string{} // by the region to ask next
+		trails := map[hop][]string{} // by their next step
 		stamps := map[string]uint64{}
 		for _, id := range ids {
 			stamps[id] = local.RedirectStamp(table, id)
-			trails[redirects[id]] = append(trails[redirects[id]], id)
+			first := hop{table.Region, redirects[id]}
+			trails[first] = append(trails[first], id)
 		}
 		for range maxHops {
-			next := map[string][]string{}
-			for region, ids := range trails {
-				reply, err := r.moves.redirects.Call(ctx, r.ShardOf(region), &pb.RedirectsCall{Region: region, Type: table.Type, Ids: ids})
+			next := map[hop][]string{}
+			for step, ids := range trails {
+				reply, err := r.moves.redirects.Call(ctx, r.ShardOf(step.to), &pb.RedirectsCall{From: step.from, Region: step.to, Type: table.Type, Ids: ids})
 				if err != nil {
 					return err
 				}
 				for _, id := range ids {
 					if to, known := reply.MovedTo[id]; !known {
-						dead = append(dead, decide.Remnant{ID: id, MovedTo: redirects[id], Stamp: stamps[id]})
+						dead = append(dead, decide.Remnant{ID: id, MovedTo: redirects[id], Stamp: stamps[id], Position: record.Position(reply.Position)})
 					} else if to != "" && to != table.Region {
-						next[to] = append(next[to], id)
+						next[hop{step.to, to}] = append(next[hop{step.to, to}], id)
 					}
 				}
 			}

@@ -1,14 +1,13 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -22,20 +21,19 @@ import (
 // A version 1 client moves a record by itself: it puts a copy in the target, and then deletes the original, naming the target.
 // The server cannot tell that put from a create, but it can guard the delete. It lets the original go only while the record is
 // somewhere else. If the delete fails for good, because a rival has moved or deleted the record or the writer may not delete it,
-// it takes the copy back.
+// it takes the copy back. Any client can send such a delete, so nothing that it says is trusted.
 
-const (
-	maxHops          = 16 // of a record's trail through regions
-	departuresAtOnce = 64
-)
+const departuresAtOnce = 64
 
 var (
-	errLeaving     = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
-	errCopyChanged = errors.New("the copy changed while it was being taken back")
-	notArrived     = &pb.Error{Code: wire.CodeImpossible, Message: "the record is not in the region that it is said to have moved to, so it stays"}
+	errLeaving       = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
+	notArrived       = &pb.Error{Code: wire.CodeImpossible, Message: "the record is not in the region that it is said to have moved to, so it stays"}
+	unwritableTarget = &pb.Error{Code: record.CodeForbidden, Message: "the token may not write this type in the region to move to"}
 )
 
 type recordName struct{ region, typ, id string }
+
+func (n recordName) table() record.Table { return record.Table{Region: n.region, Type: n.typ} }
 
 type departure struct {
 	decide.Departure
@@ -78,28 +76,17 @@ func (r *Router) decideLocation(ctx context.Context, local *Local, call *pb.Loca
 	return location, err
 }
 
-func (r *Router) locate(ctx context.Context, region string, d departure) (*pb.Location, error) {
+// in returns the call that asks a region about the departure's record.
+func (d departure) in(region string) *pb.LocateCall {
 	call := &pb.LocateCall{Region: region, Type: d.Type, Id: d.ID}
 	if d.SeenPlace != nil {
 		call.SeenPlace = *d.SeenPlace
 	}
-	return r.moves.locate.Call(ctx, r.ShardOf(region), call)
+	return call
 }
 
-// follow returns the region that holds a departure's record, on its trail from a region. It returns none if the trail comes to avoid,
-// and only the last location if it ends.
-func (r *Router) follow(ctx context.Context, d departure, from, avoid string) (region string, _ *pb.Location, _ error) {
-	for hops := 0; from != "" && from != avoid && hops < maxHops; hops++ {
-		location, err := r.locate(ctx, from, d)
-		if err != nil || location.Here {
-			return from, location, err
-		}
-		if location.MovedTo == "" {
-			return "", location, nil
-		}
-		from = location.MovedTo
-	}
-	return "", nil, nil
+func (d departure) mayWrite(region string) bool {
+	return auth.ScopesCover(d.upload.WriteScopes, region, d.Type)
 }
 
 func eachDeparture(departures []departure, do func(i int) error) error {
@@ -111,28 +98,26 @@ func eachDeparture(departures []departure, do func(i int) error) error {
 	return group.Wait()
 }
 
+// finding is what a departure's guard has found: why it must not apply, or where its record is.
+type finding struct {
+	rejection *pb.Error
+	region    string
+	*pb.Location
+}
+
 // guardDepartures rejects the departures whose record is nowhere else. Until done is called, it keeps the others' records from
 // counting as safe for another departure: after a restore, both halves of a move there and back are offered at once.
 func (r *Router) guardDepartures(ctx context.Context, departures []departure) (done func(), err error) {
-	// Tablets always name the record that they saw. A program that does not is deleting on purpose, and may put the copy afterwards.
-	departures = slices.DeleteFunc(slices.Clone(departures), func(d departure) bool { return d.Rejected || d.SeenHash == nil })
+	departures = slices.DeleteFunc(slices.Clone(departures), func(d departure) bool { return d.Rejected })
 	if !r.leader.Upgraded() {
 		return func() {}, r.moves.pass(ctx)
 	}
 	done = func() { r.moves.markLeaving(departures, -1) }
-	lost := make([]bool, len(departures))
+	found := make([]finding, len(departures))
 	for start, pause := clock.Now(), retryPause; ; pause *= 2 {
 		r.moves.markLeaving(departures, 1)
-		err = eachDeparture(departures, func(i int) error {
-			d := departures[i]
-			region, location, err := r.follow(ctx, d, d.Target, d.upload.Upload.Region)
-			if err == nil && location.GetLeaving() {
-				return errLeaving
-			}
-			lost[i] = region == ""
-			if !lost[i] && err == nil && location.HashAtSeenPlace == *d.SeenHash {
-				d.upload.LivesOn(d.Edit)
-			}
+		err = eachDeparture(departures, func(i int) (err error) {
+			found[i], err = r.findCopy(ctx, departures[i])
 			return err
 		})
 		if err == nil {
@@ -148,82 +133,106 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 		time.Sleep(rand.N(pause))
 	}
 	for i, d := range departures {
-		if lost[i] {
-			d.upload.Reject(d.Edit, notArrived)
+		if f := found[i]; f.rejection != nil {
+			d.upload.Reject(d.Edit, f.rejection)
+		} else if !d.upload.Retracts {
+			// Whether a rule objects must not confirm a guess at a record that the token cannot read.
+			knows := auth.ScopesCover(d.upload.ReadScopes, f.region, d.Type) || d.upload.Made(f.Copy) && f.Copy.BodyHash == f.BodyHash || !r.cluster.Latest()
+			d.upload.Arrived(d.Edit, f.region, f.Place, knows && d.SeenHash != nil && f.HashAtSeenPlace == *d.SeenHash)
 		}
 	}
 	return done, nil
 }
 
-// retractCopies deletes the copies whose departures have failed for good. A retry of the upload sees to those that are left.
+func (r *Router) findCopy(ctx context.Context, d departure) (f finding, err error) {
+	if !d.upload.Retracts && !d.mayWrite(d.Target) {
+		return finding{rejection: unwritableTarget}, nil
+	}
+	f.region, f.Location, err = r.follow(ctx, d.in(d.Target), d.upload.Upload.Region)
+	switch {
+	case err != nil:
+	case f.region == "":
+		f.rejection = notArrived
+	case f.Leaving:
+		err = errLeaving
+	case f.region == d.Target && d.upload.Made(f.Copy) && f.Copy.Displaced != "":
+		f.rejection, err = r.checkDisplaced(ctx, d, f.Copy.Displaced)
+	}
+	return f, err
+}
+
+// checkDisplaced rejects a departure whose copy has replaced the redirect of another record.
+func (r *Router) checkDisplaced(ctx context.Context, d departure, displaced string) (*pb.Error, error) {
+	source := d.upload.Upload.Region
+	// The original may be the copy of an earlier move that has not ended, and then no trail leads to it yet.
+	if original, err := r.locate(ctx, d.in(source)); err != nil || !original.Here || d.upload.Made(original.Copy) {
+		return nil, err
+	}
+	call := d.in(displaced)
+	call.From = d.Target
+	holder, end, err := r.follow(ctx, call, d.Target)
+	switch {
+	case err != nil || holder == "" || holder == source:
+		return nil, err
+	case end.Leaving:
+		return nil, errLeaving
+	}
+	return decide.IDTaken(d.Target), nil
+}
+
+// retractCopies hands over the records whose departures have applied, and deletes the copies whose departures have failed for good.
+// A retry of the upload sees to those that are left.
 func (r *Router) retractCopies(ctx context.Context, departures []departure, receipts []*pb.Receipt) error {
 	if !r.leader.Upgraded() {
 		return nil
 	}
 	return eachDeparture(departures, func(i int) error {
 		d := departures[i]
-		if d.number >= len(receipts) || d.SeenPlace == nil || d.SeenHash == nil || !auth.ScopesCover(d.upload.WriteScopes, d.Target, d.Type) {
+		if d.number >= len(receipts) || !d.mayWrite(d.Target) {
 			return nil
 		}
-		code := rejectionOf(receipts[d.number], d.Edit)
-		if code != record.CodePrecondition && code != record.CodeForbidden && code != record.CodeRule {
-			return nil
+		switch code := failureOf(receipts[d.number], d.Edit); code {
+		case "":
+			return r.handOver(ctx, d, d.upload.Upload.Region, d.Target, receipts[d.number].Position)
+		case record.CodePrecondition, record.CodeForbidden, record.CodeRule, record.CodeIDTaken:
+			return r.retractCopy(ctx, d, code)
 		}
-		return r.retractCopy(ctx, d, code)
+		return nil
 	})
 }
 
-func (r *Router) retractCopy(ctx context.Context, d departure, code string) error {
-	source := d.upload.Upload.Region
-	original, end, err := r.follow(ctx, d, source, d.Target)
-	// Deletes before release 0.3.0 left no tombstone. Without one, a restore may have lost the original, and the copy is then the record.
-	deleted := original == "" && end != nil && (end.Deleted || r.cluster.Charter().Epoch == 1 && code == record.CodePrecondition)
-	// A client whose original has only changed sends the changes after the copy, and then departs again.
-	if err != nil || original == "" && !deleted || original == source && code == record.CodePrecondition {
-		return err
-	}
-	holder, copied, err := r.follow(ctx, d, d.Target, source)
-	if err != nil || holder == "" || holder == original || !auth.ScopesCover(d.upload.WriteScopes, holder, d.Type) {
-		return err
-	}
-	edit := &pb.Edit{Op: pb.Edit_DELETE, Type: d.Type, Id: d.ID, SeenPlace: &copied.Place, RequireHash: &copied.Hash, MovedTo: original}
-	upload, _, err := wire.SealUpload(holder, 0, []*pb.Edit{edit})
-	if err != nil {
-		return err
-	}
+// handOver has the record logged again, wherever it has got to, after a delete at this position has left it the only one.
+func (r *Router) handOver(ctx context.Context, d departure, from, to string, position uint64) error {
 	s := d.upload.Submission
-	receipt, err := r.moves.retract.Call(ctx, r.ShardOf(holder), &pb.Retraction{
-		Submission: &pb.Submission{Device: s.Device, Machine: s.Machine, User: s.User, Claims: s.Claims, Upload: upload},
-		Departure:  xxhash.Sum64String(fmt.Sprintf("%q %q %q %d %d %d", source, d.Type, d.ID, s.Upload.Writer, s.Upload.Sequence, *d.SeenHash)),
-		// Someone who saw both may have deleted the original as the spare one.
-		KeepsValues: deleted || copied.HashAtSeenPlace != *d.SeenHash,
-	})
-	if err == nil && rejectionOf(receipt, 0) == record.CodePrecondition {
-		return errCopyChanged
+	for hops := 0; to != "" && hops < maxHops && r.cluster.Latest(); hops++ {
+		next, err := r.moves.handOver.Call(ctx, r.ShardOf(to), &pb.Move{
+			Position: position, Type: d.Type, Id: d.ID, Target: to,
+			Submission: &pb.Submission{Device: s.Device, Machine: s.Machine, User: s.User, Upload: &pb.Upload{Region: from}},
+		})
+		if err != nil {
+			return err
+		}
+		to = next.MovedTo
 	}
-	return err
+	return nil
 }
 
-func (r *Router) decideRetraction(ctx context.Context, local *Local, call *pb.Retraction) (*pb.Receipt, error) {
-	uploads, release, err := r.leader.Decode(ctx, []*pb.Submission{call.Submission})
-	if err != nil {
+func (r *Router) decideHandover(ctx context.Context, local *Local, m *pb.Move) (*pb.Location, error) {
+	if err := r.moves.pass(ctx); err != nil {
 		return nil, err
 	}
-	defer release()
-	uploads[0].Alone = true
-	uploads[0].LivesOn(0) // no rule against deletes may leave two records
-	receipts, err := r.Commit(ctx, local, uploads, func(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) { return b.Retract(u, call) })
-	if err != nil {
-		return nil, err
-	}
-	return receipts[0], nil
+	next := new(pb.Location)
+	return next, local.Do(ctx, decide.Job{Region: m.Target, Alone: true, Decide: func(b *decide.Batch) (err error) {
+		next.MovedTo, err = b.HandOver(m)
+		return err
+	}})
 }
 
-// rejectionOf returns the code with which an edit or its whole upload was refused, or "".
-func rejectionOf(receipt *pb.Receipt, edit int) string {
+// failureOf returns the code with which an edit or its whole upload failed, or "".
+func failureOf(receipt *pb.Receipt, edit int) string {
 	for _, o := range receipt.Outcomes {
-		if o.Rejection != nil && int(o.Edit) <= edit && edit <= int(o.Edit+o.More) {
-			return o.Rejection.Code
+		if code := cmp.Or(o.Rejection.GetCode(), o.Conflict.GetCode()); int(o.Edit) <= edit && edit <= int(o.Edit+o.More) {
+			return code
 		}
 	}
 	return receipt.Error.GetCode()

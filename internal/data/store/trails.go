@@ -1,0 +1,76 @@
+package store
+
+import (
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A redirect names only a region and an id. These rows tell whether the record that it was left for has ended in that region,
+// whatever has the id now. Like tombstones they stay for good, so they hold only a hash of the id.
+const (
+	endRows      = "ended/"    // table, id: the position at which the id last became free
+	copyRows     = "copied/"   // table, id: a Copy
+	handoverRows = "handover/" // table, id, source: a Verdict, for the last two-step move from there
+)
+
+func (s *Shard) trailKey(rows string, t record.Table, id string) key {
+	return append(s.rowKey(rows).table(t), idHash(id)...)
+}
+
+// SetEnd records that the id is free as of the entry's position.
+func (e *Entry) SetEnd(t record.Table, id string) {
+	e.setMessage(e.shard.trailKey(endRows, t, id), wrapperspb.UInt64(uint64(e.Position)))
+}
+
+func (s *Shard) end(t record.Table, id string) (uint64, error) {
+	var position wrapperspb.UInt64Value
+	_, err := s.getMessage(s.trailKey(endRows, t, id), &position)
+	return position.Value, err
+}
+
+// EndedSinceArrival reports whether the last record that came from a region under this id is known to have been deleted.
+func (s *Shard) EndedSinceArrival(t record.Table, id, from string) (bool, error) {
+	end, err := s.end(t, id)
+	if end == 0 || err != nil {
+		return false, err
+	}
+	verdict, err := s.Verdict(&pb.Move{Type: t.Type, Id: id, Submission: &pb.Submission{Upload: &pb.Upload{Region: from}}})
+	if err != nil {
+		return false, err
+	}
+	handover, err := s.Handover(t, id, from)
+	arrival := max(verdict.Position, handover.Position)
+	return arrival != 0 && end > arrival, err
+}
+
+// Handover is Verdict for a move in two steps.
+func (s *Shard) Handover(t record.Table, id, from string) (*pb.Verdict, error) {
+	v := new(pb.Verdict)
+	_, err := s.getMessage(s.trailKey(handoverRows, t, id).text(from), v)
+	return v, err
+}
+
+// SetHandover writes what Handover returns. The record that has come is no longer a mere copy.
+func (e *Entry) SetHandover(t record.Table, id, from string, v *pb.Verdict) {
+	e.setMessage(e.shard.trailKey(handoverRows, t, id).text(from), v)
+	e.delete(e.shard.trailKey(copyRows, t, id))
+}
+
+// Copy returns the first step of a two-step move that may have made the id's record, or nil.
+func (s *Shard) Copy(t record.Table, id string) (*pb.Copy, error) {
+	c := new(pb.Copy)
+	if found, err := s.getMessage(s.trailKey(copyRows, t, id), c); !found || err != nil {
+		return nil, err
+	}
+	if end, err := s.end(t, id); end >= c.Position || err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// SetCopy writes what Copy returns.
+func (e *Entry) SetCopy(t record.Table, id string, c *pb.Copy) {
+	e.setMessage(e.shard.trailKey(copyRows, t, id), c)
+}
