@@ -99,3 +99,20 @@ func TestCallsFollowTheirRecordsInOrder(t *testing.T) {
 	ana.want(stays, "synced  {}")
 	ana.want(seventeen, "none")
 }
+
+// A tablet's regions are not in step, so the row that it has in the target may be the moving record itself.
+func TestOnlyTheServerSaysThatAnIDIsTaken(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	site.Write("south", devicetest.Edit(pb.Edit_PUT, "order", "17", "", "someone", `"else's"`))
+	ana.sync().apply(client.Move(seventeen, "south")).apply(client.Patch(inTheSouth, client.Fields{"after": true}))
+	ana.sync().wantProblems("rejected id_taken null null", `rejected aborted {"after":true} null`)
+
+	site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "18", "p", "n", "1"))
+	site.Write("south", devicetest.Edit(pb.Edit_PUT, "order", "18", "p", "n", "2"))
+	ana.sync()
+	site.Write("south", devicetest.Edit(pb.Edit_DELETE, "order", "18", ""))
+	ana.apply(client.Move(order("north", 18), "south")).apply(client.Add(order("south", 18), client.Fields{"n": 10}))
+	ana.want(order("south", 18), `pending p {"n":11}`)
+	ana.sync().want(order("south", 18), `synced p {"n":11}`)
+}

@@ -67,18 +67,9 @@ func (m *mover) move(ctx context.Context, app *client.Client) error {
 		return err
 	}
 	if err := app.Move(from, to.Region, placeName(m.random.IntN(places))); err != nil || m.random.IntN(2) == 0 {
-		return unlessTaken(err)
+		return err
 	}
 	return m.append(app, to)
-}
-
-// unlessTaken excuses the library's refusal of a move to a region where it shows the id. Its regions are not in step, so
-// that may be the record itself.
-func unlessTaken(err error) error {
-	if client.Code(err) == "id_taken" {
-		return nil
-	}
-	return err
 }
 
 func (m *mover) nextTag() string {

@@ -108,7 +108,7 @@ func (t *technician) edit(app *client.Client) error {
 		return t.apply(app, tag, client.Append(parcel, client.Fields{trailField: tag}))
 	}
 	t.Count("moves asked for")
-	return unlessTaken(app.Move(parcel, otherRegion(t.random, t.who.regions, region), placeName(t.random.IntN(places))))
+	return app.Move(parcel, otherRegion(t.random, t.who.regions, region), placeName(t.random.IntN(places)))
 }
 
 func photoOf(ref client.Ref) []byte { return bytes.Repeat([]byte(ref.ID), 5000) }

@@ -169,12 +169,14 @@ func TestARedirectLeadsToItsOwnRecord(t *testing.T) {
 		s.gets("", s.set("a", "4"))
 	})
 	tell(t, site, "revisions rise when an id is used again", func(s story) {
-		s.set("a", "1")
-		s.travel("a", "b")
-		s.hurry("b")
-		s.remove("b")
-		s.set("a", "2")
-		s.mirrors("put a")
+		for _, region := range regions[1:] { // one of them is in another shard
+			s.set("a", "1")
+			s.travel("a", region)
+			s.hurry(region)
+			s.remove(region)
+			s.set("a", "2")
+			s.mirrors("put a")
+		}
 	})
 	tell(t, site, "revisions rise across two steps", func(s story) {
 		s.hurry("a")

@@ -178,13 +178,11 @@ func validate(e Edit) error {
 	return wire.ErrorOf(record.Validate(e.Edit))
 }
 
-// move queues a move, and the record's arrival in the other region.
+// move queues a move, and the record's arrival in the other region. A row with its id there may be an older state of the record itself,
+// so only the server can say that the id is taken.
 func (w *writer) move(e Edit, r *editing) error {
 	arrival := Edit{e.MovedTo, &pb.Edit{Op: opArrival, Type: e.Type, Id: e.Id}}
 	target, moving := w.record(arrival.name()), r.record()
-	if target.exists() {
-		return wire.Refuse(record.CodeIDTaken, "region %q has another record with this id", e.MovedTo)
-	}
 	if e.Place != nil {
 		moving.Key = record.MakeKey(*e.Place, e.Id)
 	}

@@ -117,8 +117,8 @@ func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ reco
 		if !e.saved {
 			layer = layerPending
 		}
-		switch arrives := e.Op == opArrival || e.saved && e.moving != nil && e.Op != pb.Edit_DELETE; {
-		case arrives && !shown.exists():
+		switch {
+		case e.Op == opArrival, e.saved && e.moving != nil && e.Op != pb.Edit_DELETE && !shown.exists():
 			// It comes from another region, or the group that it left has caught up and the one that it went to has not.
 			shown.set(record.Record{Key: e.key, Body: e.moving})
 		case record.Validate(e.Edit.Edit) == nil:
