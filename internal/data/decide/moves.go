@@ -71,6 +71,9 @@ func (u *Upload) IsMove() bool {
 // OwnsMove reports whether the move that the upload awaits is its own, so that its end gives the upload's receipt.
 func (u *Upload) OwnsMove() bool { return u.ownsMove }
 
+// UnwritableTarget rejects a move of either kind that leads outside its token's scopes.
+var UnwritableTarget = &pb.Error{Code: record.CodeForbidden, Message: "the token may not write this type in the region to move to"}
+
 // checkMove is Upload.check for a move. Its writer must be able to read the record, or it could move it to where it can.
 func (u *Upload) checkMove(e *pb.Edit) *pb.Error {
 	switch {
@@ -81,7 +84,7 @@ func (u *Upload) checkMove(e *pb.Edit) *pb.Error {
 	case u.blind(e.Type):
 		return &pb.Error{Code: record.CodeForbidden, Message: "a move needs a token that may read this region and type"}
 	case !auth.ScopesCover(u.WriteScopes, e.MovedTo, e.Type):
-		return &pb.Error{Code: record.CodeForbidden, Message: "the token may not write this type in the region to move to"}
+		return UnwritableTarget
 	}
 	return nil
 }

@@ -26,9 +26,8 @@ import (
 const departuresAtOnce = 64
 
 var (
-	errLeaving       = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
-	notArrived       = &pb.Error{Code: wire.CodeImpossible, Message: "the record is not in the region that it is said to have moved to, so it stays"}
-	unwritableTarget = &pb.Error{Code: record.CodeForbidden, Message: "the token may not write this type in the region to move to"}
+	errLeaving = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
+	notArrived = &pb.Error{Code: wire.CodeImpossible, Message: "the record is not in the region that it is said to have moved to, so it stays"}
 )
 
 type recordName struct{ region, typ, id string }
@@ -146,7 +145,7 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 
 func (r *Router) findCopy(ctx context.Context, d departure) (f finding, err error) {
 	if !d.upload.Retracts && !d.mayWrite(d.Target) {
-		return finding{rejection: unwritableTarget}, nil
+		return finding{rejection: decide.UnwritableTarget}, nil
 	}
 	f.region, f.Location, err = r.follow(ctx, d.in(d.Target), d.upload.Upload.Region)
 	switch {
