@@ -67,8 +67,10 @@ func TestNoBackupLosesAMovingRecord(t *testing.T) {
 	var movers errgroup.Group
 	var moves atomic.Int64
 	region := func(n int) string { return fmt.Sprint("region-", n%regions) }
+	write, done := firstVersionWriter(site)
+	defer done()
 	apply := func(region string, edit *pb.Edit) error {
-		receipt, err := site.TryWrite(region, edit)
+		receipt, err := write(region, edit)
 		if err == nil && len(receipt.Outcomes) > 0 {
 			err = fmt.Errorf("%v did not apply: %v", edit, receipt)
 		}

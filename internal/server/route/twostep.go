@@ -179,9 +179,9 @@ func (r *Router) checkDisplaced(ctx context.Context, d departure, displaced stri
 	return decide.IDTaken(d.Target), nil
 }
 
-// retractCopies hands over the records whose departures have applied, and deletes the copies whose departures have failed for good.
+// endDepartures hands over the records whose departures have applied, and deletes the copies whose departures have failed for good.
 // A retry of the upload sees to those that are left.
-func (r *Router) retractCopies(ctx context.Context, departures []departure, receipts []*pb.Receipt) error {
+func (r *Router) endDepartures(ctx context.Context, departures []departure, receipts []*pb.Receipt) error {
 	if !r.leader.Upgraded() {
 		return nil
 	}

@@ -107,7 +107,7 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 	if err != nil {
 		return nil, err
 	}
-	return receipts, interrupted(r.retractCopies(ctx, departures, receipts))
+	return receipts, interrupted(r.endDepartures(ctx, departures, receipts))
 }
 
 func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }
