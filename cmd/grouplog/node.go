@@ -28,7 +28,7 @@ Each command waits until its work is done. If you interrupt it, the cluster carr
 replicas, and the same command picks up from there.`,
 	}
 	run := withAuthority(cmd)
-	var relay, fewerCopies, noWait bool
+	var relay, fewerCopies, noWait, abandonFiles bool
 	add := &cobra.Command{
 		Use: "add " + pki.MemberSyntax, Short: "Make a new node's identity file, and give it replicas once it runs", Args: cobra.ExactArgs(1),
 		RunE: run(func(m *membership, args []string) error {
@@ -43,12 +43,18 @@ replicas, and the same command picks up from there.`,
 	add.Flags().BoolVar(&noWait, "no-wait", false, "return once the identity file is made")
 	drain := &cobra.Command{
 		Use: "drain NAME", Short: "Move every replica off a node", Args: cobra.ExactArgs(1),
-		RunE: run(func(m *membership, args []string) error { return m.drain(args[0], fewerCopies) }),
+		RunE: run(func(m *membership, args []string) error { return m.drain(args[0], fewerCopies, cluster.Drained) }),
 	}
 	remove := &cobra.Command{
 		Use: "remove NAME", Short: "Drain a node, running or dead, and shut it out for good", Args: cobra.ExactArgs(1),
-		RunE: run(func(m *membership, args []string) error { return m.remove(args[0], fewerCopies) }),
+		RunE: run(func(m *membership, args []string) error {
+			if abandonFiles {
+				return m.remove(args[0], fewerCopies, cluster.Abandoned)
+			}
+			return m.remove(args[0], fewerCopies, cluster.Drained)
+		}),
 	}
+	remove.Flags().BoolVar(&abandonFiles, "abandon-files", false, "go ahead even if the node is out of reach with the only copy of attachments, which are then lost")
 	for _, c := range []*cobra.Command{drain, remove} {
 		c.Flags().BoolVar(&fewerCopies, "fewer-copies", false, "go ahead even if the other nodes are too few for the present number of copies")
 	}
@@ -170,14 +176,17 @@ func (m *membership) add(text string, relay bool, replaces string) (name string,
 	return member.Name, err
 }
 
-func (m *membership) drain(name string, fewerCopies bool) error {
+// drainWait is what a drain waits for.
+type drainWait func(name string) func(*cluster.Status) string
+
+func (m *membership) drain(name string, fewerCopies bool, until drainWait) error {
 	if err := m.call("drain", cluster.NodeRequest{Name: name, FewerCopies: fewerCopies}); err != nil {
 		return err
 	}
-	return m.await(name+" holds no replicas.", cluster.Drained(name))
+	return m.await(name+" holds no replicas.", until(name))
 }
 
-func (m *membership) remove(name string, fewerCopies bool) error {
+func (m *membership) remove(name string, fewerCopies bool, until drainWait) error {
 	member, err := m.member(name)
 	if err != nil {
 		return err
@@ -187,7 +196,7 @@ func (m *membership) remove(name string, fewerCopies bool) error {
 	if err := m.connect(); err != nil {
 		return err
 	}
-	err = m.drain(name, fewerCopies)
+	err = m.drain(name, fewerCopies, until)
 	if err == nil {
 		err = m.call("remove", cluster.NodeRequest{Name: name})
 	}
@@ -214,7 +223,7 @@ func (m *membership) replace(old, text string) error {
 	if err := m.await(name+" has joined.", cluster.Joined(name)); err != nil {
 		return err
 	}
-	return m.remove(old, false)
+	return m.remove(old, false, cluster.Drained)
 }
 
 func tuneCommand() *cobra.Command {

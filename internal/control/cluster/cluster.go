@@ -48,8 +48,8 @@ type Config struct {
 // Cluster is one node's access to the cluster. Open it, give Address and VerifyPeer to the transport
 // and Machines to the host, Attach both, and Run it.
 type Cluster struct {
-	// Files, if set before the transport starts, says how attachments stand.
-	Files func() FileHealth
+	// Files, if set before the transport starts, says how attachments stand in the shards that these replicas lead.
+	Files func(replica.Status) FileHealth
 	// Scrubbed, likewise, says whether the stored data has been read through since the start.
 	Scrubbed func() bool
 

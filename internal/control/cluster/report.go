@@ -140,7 +140,7 @@ func (c *Cluster) report() report {
 	}
 	r.Health = c.health(r.Replicas)
 	if c.Files != nil {
-		r.Files = c.Files()
+		r.Files = c.Files(r.Replicas)
 		r.Health.Warnings = append(r.Health.Warnings, r.Files.warnings()...)
 	}
 	r.Unchecked = c.Scrubbed != nil && !c.Scrubbed()

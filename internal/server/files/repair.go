@@ -14,6 +14,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -167,17 +168,23 @@ func (s *Service) led() (shards []*route.Local) {
 			s.repairs.mu.Unlock()
 			continue
 		}
-		local, err := s.router.Local(id)
-		if err != nil {
-			continue
-		}
-		if s.lastPass(local).hasFiles {
-			shards = append(shards, local)
-		} else if first, _ := rowsUnder(local.Shard, fileRows, "", 1); len(first) > 0 { // a store that cannot be read stops the node
+		if local := s.withFiles(id); local != nil {
 			shards = append(shards, local)
 		}
 	}
 	return shards
+}
+
+// withFiles returns this node's replica of a shard if it has files, and otherwise nil.
+func (s *Service) withFiles(id replica.ShardID) *route.Local {
+	local, err := s.router.Local(id)
+	if err != nil || s.lastPass(local).hasFiles {
+		return local
+	}
+	if none, _ := noRows(local.Shard, fileRows); none { // a store that cannot be read stops the node
+		return nil
+	}
+	return local
 }
 
 func (s *Service) lastPass(local *route.Local) pass {
@@ -186,11 +193,19 @@ func (s *Service) lastPass(local *route.Local) pass {
 	return s.repairs.passes[replica.ShardID(local.ID())]
 }
 
-// Health says how the files stand in the shards that this node leads.
-func (s *Service) Health() (h cluster.FileHealth) {
+// Health says how the files stand in the shards of which a node's report calls it the leader. No other node speaks for them,
+// so they include those that it has only just been elected in, or is handing over.
+func (s *Service) Health(replicas replica.Status) (h cluster.FileHealth) {
 	_, now := s.situation()
 	var due shortage
-	for _, local := range s.led() {
+	for _, shard := range replicas.Shards {
+		if shard.State != "leader" || shard.Shard < placement.FirstRegionShard {
+			continue
+		}
+		local := s.withFiles(shard.Shard)
+		if local == nil {
+			continue
+		}
 		last := s.lastPass(local)
 		due.add(last.due)
 		h.Lost += last.lost

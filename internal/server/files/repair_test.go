@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,6 +47,24 @@ func TestDrainingWaitsForANodeThatIsAwayWithTheOnlyCopy(t *testing.T) {
 	s.awaitStatus(cluster.Drained(s.Name(only)))
 	if now := s.holders(p); len(now) != 3 {
 		t.Errorf("the file is on nodes %v", now)
+	}
+}
+
+func TestRemovingANodeCanAbandonItsFiles(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 4})
+	p := newPhoto(1000)
+	s.user("ana").upload(p)
+	holders := s.holders(p)
+	must(t, errors.Join(s.Kill(holders[0]), os.Remove(s.path(holders[1], p))))
+	remove := exec.CommandContext(s.Ctx, localcluster.Binary(t), "node", "remove", s.Name(holders[0]), "--abandon-files", "--dir", s.Dir())
+	if output, err := remove.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	must(t, s.WaitSettled(s.Ctx))
+	s.user("ana").upload(p)
+	if now := s.holders(p); len(now) != 3 { // with the removed one
+		t.Errorf("sent again, the file is on nodes %v", now)
 	}
 }
 
