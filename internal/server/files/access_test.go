@@ -10,6 +10,8 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 func TestACopyCountsWhateverTheOrderOfItsWrites(t *testing.T) {
@@ -74,4 +76,21 @@ func TestSavingOrMovingAPlantedHashDoesNotUnlockIt(t *testing.T) {
 	eve.wants(wire.CodeNotUploaded, "west", "moved", p)
 	ana.upload(p) // as attaching it does; it is only acknowledged again, which must renew its time
 	eve.wants("", "east", "1", p)
+}
+
+func TestAFileCanBeCopiedFromAConflictThatHasBeenResolved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	ana, clerk, p := s.user("ana"), s.user("clerk"), newPhoto(10)
+	ana.name("north", "1", p)
+	ana.upload(p)
+	overwrite := devicetest.Edit(pb.Edit_PATCH, "orders", "1", "", "photos", "[]")
+	overwrite.Fields[0].Seen = new(xxhash.Sum64String("null"))
+	conflict := s.Write("north", overwrite).Outcomes[0].Conflict
+	time.Sleep(2 * time.Millisecond) // so the clerk comes after the record has lost it
+	clerk.wants("", "north", "1", p)
+	resolve := office.Call{Method: http.MethodPost, Path: []string{"conflicts", "north", conflict.Id, "resolve"}, Body: map[string]string{"keep": office.KeepCurrent}}
+	must(t, clerk.client().Do(s.Ctx, resolve, new(any)))
+	clerk.name("north", "2", p)
+	clerk.wants("", "north", "2", p)
 }

@@ -141,7 +141,9 @@ func (w write) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
 		return receipt, err
 	}
 	if w.Resolves != nil && len(receipt.Outcomes) == 0 {
-		b.Entry.DeleteConflict(writer.Region, *w.Resolves)
+		if err := b.DropConflict(writer.Region, *w.Resolves); err != nil {
+			return nil, err
+		}
 	}
 	if !w.Keyed {
 		return receipt, nil
