@@ -1,0 +1,107 @@
+//go:build unix
+
+package openbugs
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+)
+
+var play = flag.Bool("play", false, "play the scripts, which takes some minutes")
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func bugs(t *testing.T) []string {
+	scripts, err := filepath.Glob("testdata/*/check")
+	must(t, err)
+	for i, script := range scripts {
+		scripts[i] = filepath.Base(filepath.Dir(script))
+	}
+	return scripts
+}
+
+func TestEveryScriptIsAKnownIssue(t *testing.T) {
+	readme, err := os.ReadFile("../../../README.md")
+	must(t, err)
+	_, section, _ := strings.Cut(string(readme), "## Known issues")
+	section, _, _ = strings.Cut(section, "\n## ")
+	var listed []string
+	// A name in italics is of a bug that no script shows yet.
+	for _, row := range regexp.MustCompile("(?m)\\| `([a-z0-9.-]+)` \\|$").FindAllStringSubmatch(section, -1) {
+		listed = append(listed, row[1])
+	}
+	slices.Sort(listed)
+	if scripts := slices.Sorted(slices.Values(bugs(t))); !slices.Equal(listed, scripts) {
+		t.Errorf("the README lists\n%v, and there are scripts for\n%v", listed, scripts)
+	}
+}
+
+func TestOpenBugsFailAsExpected(t *testing.T) {
+	if !*play {
+		t.Skip("slow: run it with -play")
+	}
+	source, err := filepath.Abs("../../..")
+	must(t, err)
+	binary := localcluster.Binary(t)
+	env := append(os.Environ(), "GROUPLOG_SOURCE="+source, "PYTHONDONTWRITEBYTECODE=1")
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0"} {
+		env = append(env, "GROUPLOG_"+strings.ReplaceAll(release, ".", "")+"="+localcluster.ReleasedBinary(t, release))
+	}
+	for i, name := range bugs(t) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			needs, _ := os.ReadFile(filepath.Join("testdata", name, "needs")) // most need nothing
+			for need := range strings.Lines(string(needs)) {
+				if exec.Command("sh", "-c", need).Run() != nil {
+					t.Skipf("this machine lacks what the script needs: %s", need)
+				}
+			}
+			// Ports of its own, below those of outgoing connections, stay free while one of its nodes is down.
+			status, output := run(t, name, binary, slices.Concat(env, []string{fmt.Sprint("CASE_PORT=", 2000+100*i)}))
+			switch verdict := output[strings.LastIndex(output, "\n")+1:]; {
+			case status == 1 && strings.HasPrefix(verdict, "FAIL"):
+				t.Log("expected:", verdict)
+			case status == 0:
+				t.Log("THE BUG DID NOT SHOW, so it may be fixed:", verdict)
+			default:
+				t.Errorf("the script did not get as far as the bug, and ended with status %d:\n%s", status, output)
+			}
+		})
+	}
+}
+
+func run(t *testing.T, name, binary string, env []string) (status int, output string) {
+	script, err := filepath.Abs(filepath.Join("testdata", name, "check"))
+	must(t, err)
+	// A pipe would stay open for as long as any node that the script has left behind.
+	log, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	must(t, err)
+	defer log.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	check := exec.CommandContext(ctx, script, binary)
+	check.Env, check.Stdout, check.Stderr, check.SysProcAttr = env, log, log, &syscall.SysProcAttr{Setpgid: true}
+	must(t, check.Start())
+	_ = check.Wait() // its status says all
+	_ = syscall.Kill(-check.Process.Pid, syscall.SIGKILL)
+	text, err := os.ReadFile(log.Name())
+	must(t, err)
+	return check.ProcessState.ExitCode(), strings.TrimSpace(string(text))
+}
