@@ -39,8 +39,11 @@ func sayHistory(cmd *cobra.Command, h synclog.History) {
 	if h.Revoked {
 		say(cmd, "%q is revoked. `grouplog device reinstate` undoes that.", h.Device)
 	}
+	if h.EraseOrdered {
+		say(cmd, "%q is ordered to erase its copy. `grouplog device reinstate` undoes that.", h.Device)
+	}
 	if len(h.Attempts) == 0 {
-		say(cmd, "No node remembers an attempt by %q. It may be offline, have wrong addresses or an old ca.pem, or send no token.", h.Device)
+		say(cmd, "No node remembers an attempt by %q. It may be offline, have wrong addresses or an old ca.pem, send no token, or have a revoked user.", h.Device)
 	} else {
 		sayTable(cmd, "TIME\tNODE\tFROM\tTOOK\tWAITED\tIN\tOUT\tUPLOADS\tTABLES\tENDED\tREFUSALS", h.Attempts, attemptRow)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/server/node"
 )
 
 func statusCommand() *cobra.Command {
@@ -31,6 +32,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		noteEarlierReleases(status, node.Version())
 		if asJSON {
 			return writeJSON(cmd.OutOrStdout(), status)
 		}
@@ -49,6 +51,29 @@ func statusCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&shards, "shards", false, "list every shard too")
 	cmd.Flags().BoolVar(&wait, "wait", false, "first wait until every shard has a leader and all its copies")
 	return cmd
+}
+
+// noteEarlierReleases is for a status from a node of an earlier release, which cannot know that an upgrade to this one has begun.
+func noteEarlierReleases(status *cluster.Status, own string) {
+	earlier := func(n cluster.NodeStatus) bool {
+		return slices.Compare(releaseNumber(n.Version), releaseNumber(own)) < 0
+	}
+	from, _ := status.Node(status.SeenFrom)
+	if !earlier(from) || !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return !earlier(n) }) {
+		return
+	}
+	status.Upgraded, status.NotUpgraded = false, nil
+	for _, n := range status.Nodes {
+		if earlier(n) { // also one that is down, and so has no version
+			status.NotUpgraded = append(status.NotUpgraded, n.Name)
+		}
+	}
+}
+
+func releaseNumber(version string) []int {
+	n := make([]int, 3)
+	_, _ = fmt.Sscanf(version, "%d.%d.%d", &n[0], &n[1], &n[2]) // what is missing counts as 0
+	return n
 }
 
 // sayTable prints aligned columns under a tab-separated heading.

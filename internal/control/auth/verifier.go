@@ -136,6 +136,12 @@ func (v *Verifier) Current() bool {
 // Revokes reports whether a device or user is revoked, as far as this node has heard.
 func (v *Verifier) Revokes(name string) bool { return v.policy.Load().revokes(name) }
 
+// OrdersErase reports whether a device is ordered to erase its copy, as far as this node has heard.
+func (v *Verifier) OrdersErase(device string) bool {
+	ordered := v.policy.Load().EraseOrdered
+	return ordered != nil && ordered(device)
+}
+
 // ProviderFailure is Provider.Failure of the policy's provider, if it has one.
 func (v *Verifier) ProviderFailure() error {
 	if provider := v.policy.Load().Provider; provider != nil {

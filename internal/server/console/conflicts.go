@@ -2,6 +2,7 @@ package console
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
@@ -24,5 +25,15 @@ func withToken(c *cluster.Cluster, office http.Handler) http.Handler {
 		r = r.Clone(r.Context())
 		r.Header.Set("Authorization", "Bearer "+token)
 		office.ServeHTTP(w, r)
+	})
+}
+
+// unmarkRegion takes "region=" off the region in a conflict's path. Without it, a browser would drop the regions "." and "..", even escaped.
+func unmarkRegion(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = r.Clone(r.Context())
+		r.URL.RawPath = strings.ReplaceAll(strings.Replace(r.URL.EscapedPath(), "/region=", "/", 1), ".", "%2E")
+		r.URL.Path = strings.Replace(r.URL.Path, "/region=", "/", 1)
+		next.ServeHTTP(w, r)
 	})
 }

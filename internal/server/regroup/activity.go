@@ -49,11 +49,13 @@ type groupActivity struct {
 }
 
 // rates are log bytes per second: all of them, and those that did not add to the group, as an import's do.
-type rates struct{ written, rewritten float64 }
+// Those two count only what this leader has seen of this very group, so that a split does not look like the cause for another.
+// shown is the operator's: it also estimates the group's share of its parents' rate, and of writes that came before it was first seen.
+type rates struct{ written, rewritten, shown float64 }
 
 func (r rates) after(passed time.Duration) rates {
 	left := math.Exp(-passed.Seconds() / rateWindow.Seconds())
-	return rates{r.written * left, r.rewritten * left}
+	return rates{r.written * left, r.rewritten * left, r.shown * left}
 }
 
 // note brings a table's rates up to date, given the log bytes written since the last note. It reports whether the
@@ -80,14 +82,25 @@ func (a *activity) note(name record.Table, groups []Group, written float64, now 
 	}
 	before := t.cursor()
 	next := make([]groupActivity, len(groups))
+	// What the groups that were known do not account for is shared among the others, by size.
+	unplaced, unknown, unknownBytes := written/rateWindow.Seconds(), []int{}, 0.0
+	for i := range t.groups {
+		unplaced += t.groups[i].after(now.Sub(t.at)).shown
+	}
 	for i := range groups {
 		g := &groups[i]
 		next[i] = groupActivity{id: g.ID, logBytes: g.LogBytes, rawBytes: g.RawBytes}
 		if old := before(i, g.ID); old != nil {
 			logged, grown := max(g.LogBytes-old.logBytes, 0), max(g.RawBytes-old.rawBytes, 0)
 			r := old.after(now.Sub(t.at))
-			next[i].rates = rates{r.written + logged/rateWindow.Seconds(), r.rewritten + max(logged-grown, 0)/rateWindow.Seconds()}
+			next[i].rates = rates{r.written + logged/rateWindow.Seconds(), r.rewritten + max(logged-grown, 0)/rateWindow.Seconds(), r.shown + logged/rateWindow.Seconds()}
+			unplaced -= next[i].shown
+		} else {
+			unknown, unknownBytes = append(unknown, i), unknownBytes+g.RawBytes+1
 		}
+	}
+	for _, i := range unknown {
+		next[i].shown = max(unplaced, 0) * (groups[i].RawBytes + 1) / unknownBytes
 	}
 	t.at, t.groups = now, next
 	if records > 2*t.records {

@@ -122,7 +122,7 @@ func (v *tableView) info(group int) GroupInfo {
 	g := &v.groups[group]
 	return GroupInfo{
 		Region: v.name.Region, Type: v.name.Type, Group: g.ID, Index: group, Low: innerBound(g.Range.Low), High: innerBound(g.Range.High),
-		Version: g.Version, Records: uint64(g.Records), Bytes: uint64(g.Bytes), WriteRate: v.rates[group].written, Pinned: v.pinned(group),
+		Version: g.Version, Records: uint64(g.Records), Bytes: uint64(g.Bytes), WriteRate: v.rates[group].shown, Pinned: v.pinned(group),
 	}
 }
 

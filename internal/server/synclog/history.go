@@ -20,6 +20,8 @@ type History struct {
 	Device   string    `json:"device"`
 	Revoked  bool      `json:"revoked"`
 	Attempts []Attempt `json:"attempts"` // newest first
+	// EraseOrdered says that the device is to hand in its work and erase its copy.
+	EraseOrdered bool `json:"erase_ordered"`
 	// Since is when the node that has run for the shortest time started. Its earlier attempts are lost.
 	Since time.Time `json:"since"`
 	// Silent names the nodes that did not answer.
@@ -43,7 +45,7 @@ func (r *Record) Mount(operator *http.ServeMux, c *cluster.Cluster) {
 			return
 		}
 		answers, silent := ask(request.Context(), device)
-		history := History{Device: device, Revoked: c.Verifier().Revokes(device), Attempts: []Attempt{}, Silent: silent}
+		history := History{Device: device, Revoked: c.Verifier().Revokes(device), EraseOrdered: c.Verifier().OrdersErase(device), Attempts: []Attempt{}, Silent: silent}
 		for node, answer := range answers {
 			if answer.Since.After(history.Since) {
 				history.Since = answer.Since

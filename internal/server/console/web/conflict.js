@@ -25,16 +25,27 @@ export function valuesOf({ fields = {}, bytes = {}, absent = [] }, place) {
   ]);
 }
 
+// A browser takes many seconds to lay out a megabyte of text, and the page does nothing else meanwhile.
+const shownCharacters = 10_000;
+
+function shortened(text) {
+  if (text.length <= shownCharacters) return [element("pre", { tabIndex: 0 }, text)];
+  const start = text.slice(0, shownCharacters).replace(/[\uD800-\uDBFF]$/, "");
+  return [element("pre", { tabIndex: 0 }, `${start}…`), element("p", { className: "warn" }, "Only its start is shown: `grouplog office conflicts` has all of it.")];
+}
+
 function side(heading, text, missing, writer) {
   return element("div", { className: heading.toLowerCase() },
     element("span", { className: "note" }, heading),
-    text === undefined ? element("p", {}, missing) : element("pre", { tabIndex: 0 }, text),
+    ...(text === undefined ? [element("p", {}, missing)] : shortened(text)),
     writer === null ? "" : element("span", { className: "note" }, writer ? `by ${who(writer)}, ${time(writer.time)}` : "by a writer that the log does not name"));
 }
 
 // comparison has a row for each value that applying the lost ones would change.
 function comparison(sides) {
-  const { op, code, current, lost_writers: lostBy, current_writers: currentBy } = sides;
+  const { op, code, current } = sides;
+  // A field may have the name of something that every object inherits.
+  const [lostBy, currentBy] = [sides.lost_writers, sides.current_writers].map((writers) => Object.assign(Object.create(null), writers));
   const partial = code === "overwrote" || code === "kept_server";
   const lost = valuesOf(sides.lost, sides.lost_place);
   const now = current ? valuesOf(current, sides.lost_place === undefined ? undefined : current.place) : new Map();
@@ -52,7 +63,7 @@ function comparison(sides) {
 }
 
 export function conflictCard(conflict) {
-  const path = `conflicts/${encodeURIComponent(conflict.region)}/${conflict.id}`;
+  const path = `conflicts/region=${encodeURIComponent(conflict.region)}/${conflict.id}`;
   const name = `${conflict.region}/${conflict.type}/${conflict.record}`;
   const body = element("div", {}, element("p", { className: "note" }, "Loading…"));
   const actions = element("div", { className: "actions" });

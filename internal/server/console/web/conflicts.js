@@ -27,7 +27,18 @@ function show(page) {
   });
 }
 
-const refresh = loader(section, () => get("conflicts", { ...query, limit: pageSize }), show);
+// A full page has a next, whether or not any conflict follows.
+async function load() {
+  const asked = query;
+  const page = await get("conflicts", { ...asked, limit: pageSize });
+  if (page.next) {
+    const following = await get("conflicts", { ...asked, after: page.next, limit: 1 });
+    if (following.conflicts.length === 0 && !following.next) delete page.next;
+  }
+  return page;
+}
+
+const refresh = loader(section, load, show);
 
 async function turnTo(page) {
   [query, next] = [page, undefined];

@@ -27,7 +27,8 @@ function show(history) {
   section.querySelector(".summary").replaceChildren(
     element("strong", {}, `${device}: `),
     history.revoked ? span("bad", "This device is revoked. ") : "",
-    history.attempts.length === 0 ? "No node remembers an attempt: it may be offline, have wrong addresses or an old ca.pem, or send no token. " : "",
+    history.erase_ordered ? span("bad", "This device is ordered to erase its copy. ") : "",
+    history.attempts.length === 0 ? "No node remembers an attempt: it may be offline, have wrong addresses or an old ca.pem, send no token, or have a revoked user. " : "",
     `Nodes forget when they restart; the last started at ${time(history.since)}. `,
     history.silent.length > 0 ? span("warn", `No answer from ${history.silent.join(", ")}.`) : "");
   section.querySelector(".rows").replaceChildren(table(history.attempts, {

@@ -51,8 +51,8 @@ export function onSubmit(form, act) {
   });
 }
 
-// typed returns a name without the spaces that pasting brings.
+// typed returns a name without the spaces that pasting brings. One that the page has put there keeps its own.
 export function typed(input) {
-  input.value = input.value.trim();
+  if (input.value !== input.dataset.shown) input.value = input.value.trim();
   return input.value;
 }

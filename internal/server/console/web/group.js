@@ -85,7 +85,8 @@ async function order(verb, target) {
 
 for (const button of [split, merge]) {
   button.onclick = async () => {
-    if (!confirm(`${button === split ? "Split" : "Merge"} group ${open.group} of ${open.region}/${open.type}?`)) return;
+    const name = `group ${open.group} of ${open.region}/${open.type}`;
+    if (!confirm(button === split ? `Split ${name}?` : `Merge ${name} with the neighbour that costs least, which may not be the one it was split from?`)) return;
     ordering = true;
     outcome.replaceChildren();
     await busy(button, () => order(button.name, open), [split, merge]);

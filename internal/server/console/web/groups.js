@@ -99,7 +99,7 @@ function follow() {
   const moved = region !== scope?.region || type !== scope.type;
   if (moved) {
     [scope, shown] = [{ region, type }, undefined];
-    [form.elements.region.value, form.elements.type.value] = [region, type];
+    for (const [name, value] of Object.entries(scope)) form.elements[name].value = form.elements[name].dataset.shown = value;
     for (const part of section.querySelectorAll(".summary, .maps, .pointed, .scale, .hottest")) part.replaceChildren();
     refresh.forget();
   }

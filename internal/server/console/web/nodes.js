@@ -11,23 +11,33 @@ function sayVerdict(className, textContent) {
   Object.assign(document.querySelector("#verdict"), { className, textContent });
 }
 
+const troubles = (node) => [...(node.faults ?? []), ...(node.warnings ?? []), ...(node.notices ?? [])];
+
 function verdict(status) {
   const down = status.nodes.filter((node) => !node.up).length;
   const leaderless = status.shards.filter((shard) => !shard.leader).length;
+  const moving = status.shards.filter((shard) => shard.moving_to).length;
+  const noted = status.nodes.filter((node) => troubles(node).length > 0).map((node) => node.name);
   const spare = status.spare_failures;
   const words = [
     down > 0 ? `${plural(down, "node")} down.` : "All nodes up.",
     leaderless > 0 ? `${plural(leaderless, "shard")} without a leader.` : "",
     spare < 0 ? "Some shards have no quorum." : spare === 0 ? "No spare failure." : `Can take ${plural(spare, "more failure")}.`,
+    moving > 0 ? `${plural(moving, "replica")} moving.` : "",
+    noted.length > 0 ? `See the health of ${noted.join(", ")}.` : "",
+    status.tablets_held ? "Tablets are held off until `grouplog tablets release`." : "",
+    status.not_upgraded ? `The upgrade is not complete: it waits for ${status.not_upgraded.join(", ")}.` : "",
+    status.published ? `Tablets are told to use ${status.published.join(", ")}.` : "",
   ];
-  const level = spare < 0 || leaderless > 0 ? "bad" : spare === 0 || down > 0 || !status.settled ? "warn" : "good";
-  return [level, words.join(" ")];
+  const bad = spare < 0 || leaderless > 0 || status.tablets_held || status.nodes.some((node) => node.faults);
+  const warn = spare === 0 || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded;
+  return [bad ? "bad" : warn ? "warn" : "good", words.filter(Boolean).join(" ")];
 }
 
 function health(node) {
   if (!node.up) return span("bad", "● down");
-  const troubles = [...(node.faults ?? []), ...(node.warnings ?? [])];
-  return span(node.faults ? "wrap bad" : node.warnings ? "wrap warn" : "good", `● ${troubles.join("; ") || "up"}`);
+  const text = troubles(node).join("; ");
+  return span(node.faults ? "wrap bad" : text ? "wrap warn" : "good", `● ${text || "up"}`);
 }
 
 function show(status) {
@@ -37,7 +47,7 @@ function show(status) {
   section.querySelector(".rows").replaceChildren(table(status.nodes, {
     Node: (node) => span("name", node.name),
     Health: health,
-    Address: (node) => element("a", { href: `https://${node.address}/console/${location.hash}` }, node.address),
+    Address: (node) => element("a", { href: `https://${node.operator_address ?? node.address}/console/${location.hash}` }, node.address),
     Role: (node) => [node.relay ? "relay" : "storage", node.state, node.zone].filter((word) => word && word !== "active").join(", "),
     "#Replicas": (node) => count(node.replicas),
     "#Leads": (node) => count(node.leaders),
