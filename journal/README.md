@@ -101,3 +101,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [The peers](peers.md) | How were PostgreSQL and NATS tuned for a fair comparison? |
 | [Scale](scale.md) | Where did each limit lie on separate machines? |
 | [The figures of 0.1.0](figures-0.1.0.md) | What did the first release measure, on raw bytes? |
+
+## Bugs
+
+The folder [bugs](bugs) has one entry for each bug that has been fixed or attempted: who found it, how it showed, its cause, the fix and its cost, and the test.

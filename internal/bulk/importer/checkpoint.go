@@ -42,7 +42,7 @@ func (c *Checkpoint) Advance(rows int64) error {
 	if rows <= c.Rows {
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {
+	if err := jsonfile.MakeDir(filepath.Dir(c.path)); err != nil {
 		return err
 	}
 	err := jsonfile.Write(c.path, checkpointFormat, Checkpoint{Rows: rows})

@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -83,7 +83,7 @@ type Cluster struct {
 
 // Open reads what this node last knew.
 func Open(config Config) (*Cluster, error) {
-	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+	if err := jsonfile.MakeDir(config.Dir); err != nil {
 		return nil, err
 	}
 	config.Probation = cmp.Or(config.Probation, defaultProbation)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/base/loops"
@@ -152,7 +151,7 @@ func (g *Genesis) Save(dir string) error {
 	var first table
 	first.write(change{Writes: g.Settings})
 	first.write(change{Writes: map[string][]byte{viewKey: view}})
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := jsonfile.MakeDir(dir); err != nil {
 		return err
 	}
 	return jsonfile.Replace(mirrorPath(dir), encode(first))

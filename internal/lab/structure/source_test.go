@@ -46,6 +46,17 @@ func TestTheServerReadsTheTimeFromPackageClock(t *testing.T) {
 	})
 }
 
+// A folder whose parent is never synced may be gone after a power cut, with all that was synced in it.
+func TestTheServerMakesFoldersDurably(t *testing.T) {
+	inspect(t, "internal/server/node", func(node ast.Node, at token.Position) {
+		if selector, ok := node.(*ast.SelectorExpr); ok && selector.Sel.Name == "MkdirAll" {
+			if from, _ := selector.X.(*ast.Ident); from.String() == "os" {
+				t.Errorf("%v: use jsonfile.MakeDir", at)
+			}
+		}
+	})
+}
+
 func TestNoIfHeaderChangesAVariable(t *testing.T) {
 	inspect(t, "...", func(node ast.Node, at token.Position) {
 		statement, ok := node.(*ast.IfStmt)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -134,7 +135,7 @@ func (t *taker) copyFiles(ctx context.Context) error {
 	folders, failed := map[string]bool{}, map[string]bool{}
 	err = eachCatalogued(ctx, t.client, b.Cluster, func(ctx context.Context, e files.Entry) error {
 		path := b.path(attachmentName(e.Hash))
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		if err := jsonfile.MakeDir(filepath.Dir(path)); err != nil {
 			return err
 		}
 		// The backup itself comes first, for what an earlier attempt has left.

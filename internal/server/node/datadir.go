@@ -34,7 +34,7 @@ type label struct {
 
 // claimDir locks the data folder, and makes sure that it is this node's or empty.
 func (n *Node) claimDir() error {
-	if err := os.MkdirAll(n.Dir, 0o700); err != nil {
+	if err := jsonfile.MakeDir(n.Dir); err != nil {
 		return err
 	}
 	id := n.keyring.Identity()
