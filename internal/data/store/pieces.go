@@ -26,7 +26,7 @@ func (s *Shard) Heavy(work func() error) error {
 
 // checkInPieces verifies an extent without holding it.
 func (s *segments) checkInPieces(buffer []byte, at extent) error {
-	var sum uint32
+	sum := s.salt.checksum(nil, at)
 	for from := uint32(0); from < at.size; from += pieceBytes {
 		piece := buffer[:min(at.size-from, pieceBytes)]
 		if err := s.read(piece, at.segment, at.offset+from); err != nil {
@@ -101,7 +101,8 @@ type blockPlace struct {
 	mu     sync.Mutex
 	found  bool
 	offset uint32
-	sum    [checksumSize]byte // of the page, since a Raft snapshot may bring another under its number
+	page   extent // where the page was last
+	sum    uint32 // of its bytes alone, since a Raft snapshot may bring another under its number
 }
 
 func (s *Shard) sendLargeBlock(t *Table, b *largeBlock, send func([]byte) error) error {
@@ -134,22 +135,24 @@ func (s *Shard) locateBlock(t *Table, b *largeBlock) (extent, error) {
 	if err != nil || !stored {
 		return at, cmp.Or(err, ErrGone)
 	}
-	var sum [checksumSize]byte
-	if err := s.store.segments.read(sum[:], at.segment, at.offset+at.size); err != nil {
-		return at, err
-	}
 	place := b.place
 	place.mu.Lock()
 	defer place.mu.Unlock()
-	if place.found && sum == place.sum {
+	if place.found && at == place.page {
 		return at, nil
 	}
-	runs, err := s.store.segments.get(nil, at) // which tells a damaged checksum from another page's
-	if err != nil || place.found {
-		return at, cmp.Or(err, ErrGone)
+	runs, err := s.store.segments.get(nil, at)
+	if err != nil {
+		return at, err
 	}
-	place.offset, err = b.offsetIn(runs)
-	place.found, place.sum = err == nil, sum
+	sum := crc32.Checksum(runs, castagnoli)
+	if !place.found {
+		place.offset, err = b.offsetIn(runs)
+		place.found, place.sum = err == nil, sum
+	} else if sum != place.sum {
+		return at, ErrGone
+	}
+	place.page = at
 	return at, err
 }
 
