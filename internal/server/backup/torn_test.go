@@ -17,11 +17,21 @@ import (
 // One shard is taken from an earlier backup, as if its leader had been pinned before the edits.
 func TestATornBackupOfAnEarlierReleaseIsNoticedAndMended(t *testing.T) {
 	t.Parallel()
+	t.Run("uploaded", func(t *testing.T) { tearAndMend(t, true) })
+	t.Run("yet to be uploaded", func(t *testing.T) { tearAndMend(t, false) })
+}
+
+func tearAndMend(t *testing.T, uploaded bool) {
+	t.Parallel()
 	site := smallSite(t)
 	ana := officeOf(t, site)
 	photos := make([]transfer.File, 30) // so that both shards have some
+	content := func(i int) *strings.Reader { return strings.NewReader(fmt.Sprint("photo ", i)) }
 	for i := range photos {
-		photos[i] = uploadPhoto(t, ana)
+		photos[i], _ = transfer.Describe(content(i))
+		if uploaded {
+			must(t, ana.Files().Upload(site.Ctx, photos[i], content(i), nil))
+		}
 	}
 	early, earlyDir := take(t, site, backup.Options{})
 	for i, photo := range photos {
@@ -47,6 +57,9 @@ func TestATornBackupOfAnEarlierReleaseIsNoticedAndMended(t *testing.T) {
 		}
 		reader := officeOf(t, restored).Files()
 		for i, photo := range photos {
+			if !uploaded {
+				must(t, reader.Upload(site.Ctx, photo, content(i), nil))
+			}
 			must(t, reader.Download(site.Ctx, transfer.Source{Table: record.Table{Region: "north", Type: "orders"}, ID: fmt.Sprint(i), Hash: photo.Hash}, 0, io.Discard, nil))
 		}
 		return

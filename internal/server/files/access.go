@@ -22,6 +22,9 @@ type entitlement struct {
 	counts   bool
 	sponsors []string // otherwise: the writers whose upload would make it count
 	claims   []string // and the claimKeys of those for whom another reference could
+	// A record that moves also brings these of its row.
+	rewriters []string
+	sinceMs   int64
 }
 
 func (s *entitlement) add(other entitlement) {
@@ -156,7 +159,10 @@ func setReference(b *decide.Batch, use *pb.FileUse, row *pb.FileTime) {
 // entitlementFor returns what a use brings. A record that moves brings what it had, whoever moves it.
 func (c *accessCheck) entitlementFor(rows *store.Shard, use *pb.FileUse, byFile map[string]entitlement) (s entitlement, err error) {
 	if use.MovedFrom != "" {
-		had, _, err := entitlementOf(rows, use.Hash, tableKey(use.MovedFrom, use.Type), use.Id)
+		had, row, err := entitlementOf(rows, use.Hash, tableKey(use.MovedFrom, use.Type), use.Id)
+		if len(row.GetRewriters()) > 0 {
+			had.rewriters, had.sinceMs = row.Rewriters, row.SinceMs
+		}
 		if err != nil || had.counts || len(had.sponsors) > 0 {
 			return had, err
 		}
@@ -171,6 +177,9 @@ func (c *accessCheck) entitlementFor(rows *store.Shard, use *pb.FileUse, byFile 
 
 // earned returns what any reference of the writer's to a file gives.
 func (c *accessCheck) earned(rows *store.Shard, hash string) (s entitlement, err error) {
+	if c.Writer == operator { // who may read every file, even one that has yet to come
+		return entitlement{counts: true}, nil
+	}
 	s.sponsors, s.claims = []string{c.writer}, []string{c.claim}
 	s.counts, err = hasRow(rows, uploaderRows+hash+c.writer)
 	if s.counts || err != nil {
@@ -251,7 +260,7 @@ func (c *accessCheck) rowFor(b *decide.Batch, use *pb.FileUse, earned entitlemen
 	if err != nil {
 		return nil, err
 	}
-	if old != nil && !existing.counts && !slices.Contains(existing.sponsors, c.writer) {
+	if old != nil && !existing.counts && c.Writer != operator && !slices.Contains(existing.sponsors, c.writer) {
 		if past, _ := c.historyOf(use.Hash + table + use.Id); past.named {
 			return c.rewritten(b.Shard, use.Hash, old, existing)
 		}
@@ -259,7 +268,10 @@ func (c *accessCheck) rowFor(b *decide.Batch, use *pb.FileUse, earned entitlemen
 	if earned.counts {
 		return new(pb.FileTime), nil
 	}
-	row := &pb.FileTime{Sponsors: earned.sponsors, Claims: earned.claims, CountedUntilMs: old.GetCountedUntilMs(), SinceMs: b.Now.UnixMilli()}
+	row := &pb.FileTime{Sponsors: earned.sponsors, Claims: earned.claims, CountedUntilMs: old.GetCountedUntilMs(), Rewriters: earned.rewriters, SinceMs: b.Now.UnixMilli()}
+	if len(earned.rewriters) > 0 {
+		row.SinceMs = earned.sinceMs
+	}
 	if old == nil || len(old.Rewriters) == 0 && earned.covers(existing) {
 		return row, nil
 	}
@@ -271,7 +283,8 @@ func (c *accessCheck) rowFor(b *decide.Batch, use *pb.FileUse, earned entitlemen
 		return new(pb.FileTime), nil
 	case !removed:
 		existing.add(earned)
-		row.Sponsors, row.Claims, row.Rewriters, row.SinceMs = existing.sponsors, existing.claims, old.Rewriters, cmp.Or(old.SinceMs, row.SinceMs)
+		row.Sponsors, row.Claims = existing.sponsors, existing.claims
+		row.Rewriters, row.SinceMs = union(old.Rewriters, earned.rewriters, maxSponsors), min(cmp.Or(old.SinceMs, row.SinceMs), row.SinceMs)
 	}
 	return row, nil
 }

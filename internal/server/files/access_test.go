@@ -94,3 +94,17 @@ func TestAFileCanBeCopiedFromAConflictThatHasBeenResolved(t *testing.T) {
 	clerk.name("north", "2", p)
 	clerk.wants("", "north", "2", p)
 }
+
+func TestAFileThatIsAttachedAgainMovesWithItsRecordBeforeItsUpload(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	ana, ben, clerk, p := s.user("ana"), s.user("ben"), s.user("clerk"), newPhoto(10)
+	ana.name("north", "1", p) // and never uploads it
+	ben.name("north", "1", p)
+	for _, way := range [][2]string{{"north", "south"}, {"south", "west"}} {
+		move := office.Call{Method: http.MethodPost, Path: []string{"tables", way[0], "orders", "records", "1", "move"}, Body: map[string]string{"to": way[1]}}
+		must(t, clerk.client().Do(s.Ctx, move, new(any)))
+	}
+	ben.upload(p)
+	clerk.wants("", "west", "1", p)
+}

@@ -81,14 +81,14 @@ func (c *Census) InUse() []string {
 	return slices.Sorted(maps.Keys(used))
 }
 
-// Torn lists the references to uploaded files that the catalog lacks, so that their records cannot read them.
+// Torn lists the references that the catalog lacks, so that their records cannot read the files, even those that are uploaded later.
 //
 // Whether the writer could read the file is no longer known. A reference is mendable if that hardly matters: its table has
 // been given the file before, or no other record has.
 func (c *Census) Torn() (mendable, others []Reference) {
 	for _, r := range c.named {
 		switch _, referenced := c.referenced[r.Hash]; {
-		case !c.stored[r.Hash] || c.noted[r.table()+r.ID]:
+		case c.noted[r.table()+r.ID]:
 		case c.counting[r.table()] || !referenced:
 			mendable = append(mendable, r)
 		default:
@@ -104,9 +104,6 @@ func (s *Service) mend(ctx context.Context, references []Reference) error {
 	for _, r := range references {
 		if !record.IsFileHash(r.Hash) {
 			return errBadHash
-		}
-		if err := s.change(ctx, &pb.FileChange{Hash: r.Hash, Uploader: operator}); err != nil {
-			return err
 		}
 		uses.Uses = append(uses.Uses, &pb.FileUse{Hash: r.Hash, Region: r.Region, Type: r.Type, Id: r.ID})
 	}
