@@ -2,7 +2,7 @@
 
 A restore took either the nodes' files or the operator's log, sorted the entries by their clocks, and skipped those from over a minute before the backup. Each of those choices let a revoked device back in.
 
-It now starts from the latest state, by epoch and index in the meta shard, among the backup and the nodes' access files. It then merges every log.
+It now starts from the latest state, by epoch and index in the meta shard, among the backup and the nodes' access files. It then merges every log, and [what the other epochs refused](bugs/later-epoch-drops-backups-revocation.md).
 
 | Entry | Its position | It is applied |
 |---|---|---|

@@ -75,9 +75,11 @@ $ api PUT consumers/billing -d '{}'
 `)
 	shell.Page("../../docs/backup.md")
 	shell.Run(tools + `$ printf 'id,status\n18,open\n' > late.csv && grouplog import late.csv --type orders --region north > /dev/null 2>&1
+$ grouplog device revoke lagging && until grep -q revoked/lagging grouplog-cluster/n1/data/access.json; do sleep 0.1; done
+$ mkdir old-n1 && cp grouplog-cluster/n1/data/access.json old-n1
 $ as ana sync > /dev/null && as ana patch north orders 18 status=done && as ana add north orders 17 hours=10 && as ana sync
 Synced in ...
-$ grouplog device revoke late && grouplog device reinstate back && grouplog tune --dead-after 1h > /dev/null
+$ grouplog device revoke late && grouplog device reinstate back lagging && grouplog tune --dead-after 1h > /dev/null
 $ grouplog backup keyless --without-ca
 Wrote backup ...
 `)
@@ -88,8 +90,9 @@ Wrote backup ...
 	// The new node takes the old one's address, which is all that the tablets know.
 	old := shell.Member(0)
 	node := old.Address + "/" + old.PeerAddress
-	restore := fmt.Sprintf("grouplog restore backups/monday %s --dir restored --hold-tablets --audit grouplog-cluster/n1/data --revoked list", node)
-	shell.Run(`$ echo listed > list
+	restore := fmt.Sprintf("grouplog restore backups/monday %s --dir restored --hold-tablets --audit old-n1 --revoked list", node)
+	// The node's access file lags its audit log, as it can after a kill. So the changes since then come from the logs alone.
+	shell.Run(`$ echo listed > list && cp grouplog-cluster/n1/data/audit.log old-n1
 $ grouplog restore backups/monday ` + node + `
 grouplog: grouplog-cluster holds the keys of a cluster that has been formed: name a new folder with --dir
 $ (mkdir away && cd away && cp -r ../keyless . && sed -i.bak 's/grouplog-cluster/lost/' keyless/manifest.json && grouplog restore keyless ` + node + ` --dir other)
@@ -101,7 +104,7 @@ $ grouplog restore backups/monday --dir other
 grouplog: the folder holds the keys of another cluster or restore: name a new one with --dir
 $ ` + restore + ` --keys-only
 Token keys and revocations are those of ...
-Devices revoked or reinstated from the logs: 0
+Devices revoked or reinstated from the logs: 3
 Done after the backup, and not applied: ... POST /admin/v1/tune {...}
 Restoring backup ...
 $ grouplog init --dir restored

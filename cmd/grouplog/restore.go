@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,15 +47,32 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err := b.CheckRecords(cmd.Context()); err != nil {
 				return err
 			}
-			if err := options.carryOver(dir); err != nil {
-				return err
-			}
-			oldFolders, err := options.oldFolders(b)
+			earlier, err := readRestoreOptions(dir)
 			if err != nil {
 				return err
 			}
 			authority, err := pki.LoadAuthority(dir)
+			if err == nil && authority.Formed {
+				if authority.Backup != b.ID || earlier.Finished {
+					return fmt.Errorf("%s holds the keys of a cluster that has been formed: name a new folder with --dir", dir)
+				}
+				if asNew && authority.Cluster.ID == b.Cluster.ID || cmp.Or(epoch, authority.Cluster.Epoch) != authority.Cluster.Epoch || cmp.Or(copies, authority.Copies) != authority.Copies {
+					return otherKeys(dir)
+				}
+				if err := cmp.Or(enrolFounders(authority, args[1:], nil, dir), options.refuseLate(earlier)); err != nil {
+					return err
+				}
+				return earlier.finish(cmd, b, authority)
+			}
 			fresh := errors.Is(err, pki.ErrNoAuthority)
+			if err != nil && !fresh {
+				return err
+			}
+			options.carryOver(earlier)
+			oldFolders, err := options.oldFolders(b)
+			if err != nil {
+				return err
+			}
 			if fresh {
 				authority, err = b.NewAuthority(dir, time.Now(), oldFolders...)
 			}
@@ -71,12 +89,6 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if asNew && !unrelated {
 				return otherKeys(dir)
 			}
-			if authority.Formed && authority.Backup == b.ID && !options.Finished {
-				return options.finish(cmd, b, authority)
-			}
-			if authority.Formed {
-				return fmt.Errorf("%s holds the keys of a cluster that has been formed: name a new folder with --dir", dir)
-			}
 			if epoch != 0 && (epoch < authority.Cluster.Epoch || !fresh && epoch != authority.Cluster.Epoch) {
 				return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", authority.Cluster.Epoch)
 			}
@@ -88,9 +100,13 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err != nil {
 				return err
 			}
+			var carried backup.Carried
 			if unrelated {
 				genesis.ForgetAccess()
-			} else if err := options.applyAccess(cmd, b, authority, genesis, oldFolders); err != nil {
+			} else {
+				carried, err = options.applyAccess(cmd, b, authority, genesis, oldFolders)
+			}
+			if err != nil {
 				return err
 			}
 			if options.HoldTablets {
@@ -99,7 +115,6 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err := authority.Save(); err != nil {
 				return err
 			}
-			options.Finished = false
 			if err := options.save(dir); err != nil {
 				return err
 			}
@@ -116,7 +131,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			}
 			// The logs come first, since nothing would tell a later run that they were skipped.
 			if !unrelated {
-				warnUnlogged(cmd, backup.AccessLogIn(dir).NoteInherited(cluster.Barred(genesis.Settings)))
+				warnUnlogged(cmd, backup.AccessLogIn(dir).NoteInherited(genesis, carried))
 				for _, folder := range oldFolders {
 					warnUnlogged(cmd, backup.AccessLogIn(folder).NoteRestore(dir, authority.Cluster.Epoch))
 				}
@@ -155,6 +170,8 @@ type restoreOptions struct {
 	Revoked     string   `json:"revoked"`
 	AcceptDoubt bool     `json:"accept_outdated_access"`
 	HoldTablets bool     `json:"hold_tablets"`
+	// RevokedSum is the namesSum of the list as it was applied.
+	RevokedSum string `json:"revoked_sum,omitempty"`
 	// Finished is set once a second run has nothing left to do.
 	Finished bool `json:"finished,omitempty"`
 }
@@ -163,47 +180,79 @@ func (s *restoreOptions) save(dir string) error {
 	return jsonfile.Write(filepath.Join(dir, restoreFile), restoreFormat, s)
 }
 
-// carryOver adds the options of an earlier run into the same folder, so that a second run which leaves one out re-admits nobody.
-func (s *restoreOptions) carryOver(dir string) error {
-	var earlier struct {
+// readRestoreOptions returns the options of an earlier run into a folder, if there was one.
+func readRestoreOptions(dir string) (restoreOptions, error) {
+	var saved struct {
 		restoreOptions
-		OldFolder string `json:"old_dir"` // as releases up to 0.3.0 wrote it
+		OldFolder *string `json:"old_dir"` // as releases up to 0.3.0 wrote it
 	}
-	if err := jsonfile.Read(filepath.Join(dir, restoreFile), restoreFormat, &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if err := jsonfile.Read(filepath.Join(dir, restoreFile), restoreFormat, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return restoreOptions{}, err
 	}
+	if saved.OldFolder != nil {
+		saved.Finished = true // those could not go on once the cluster was formed
+		if _, err := os.Stat(*saved.OldFolder); err == nil {
+			saved.OldFolders = append(saved.OldFolders, *saved.OldFolder)
+		}
+	}
+	return saved.restoreOptions, nil
+}
+
+// carryOver adds the options of an earlier run, so that a second run which leaves one out re-admits nobody.
+func (s *restoreOptions) carryOver(earlier restoreOptions) {
 	if len(s.Audits) == 0 {
 		s.Audits = earlier.Audits
 	}
 	if len(s.OldFolders) == 0 {
 		s.OldFolders = earlier.OldFolders
-		if _, err := os.Stat(earlier.OldFolder); err == nil {
-			s.OldFolders = append(s.OldFolders, earlier.OldFolder)
+	}
+	s.Revoked = cmp.Or(s.Revoked, earlier.Revoked)
+	s.AcceptDoubt, s.HoldTablets = s.AcceptDoubt || earlier.AcceptDoubt, s.HoldTablets || earlier.HoldTablets
+}
+
+// refuseLate refuses an option that the run which formed the cluster lacked, since it would have no effect.
+func (s *restoreOptions) refuseLate(earlier restoreOptions) error {
+	late := func(what, remedy string) error {
+		return fmt.Errorf("the cluster has been formed, so it is too late for %s: finish this restore without it, and %s", what, remedy)
+	}
+	if s.Revoked != "" {
+		names, err := readNames(s.Revoked)
+		if err != nil {
+			return err
+		}
+		if namesSum(names) != earlier.RevokedSum {
+			return late("this list of --revoked", "revoke those devices with `grouplog device revoke`")
 		}
 	}
-	s.Revoked, s.Finished = cmp.Or(s.Revoked, earlier.Revoked), earlier.Finished
-	s.AcceptDoubt, s.HoldTablets = s.AcceptDoubt || earlier.AcceptDoubt, s.HoldTablets || earlier.HoldTablets
+	for _, path := range slices.Concat(s.Audits, s.OldFolders) {
+		if !slices.Contains(slices.Concat(earlier.Audits, earlier.OldFolders), path) {
+			return late(path, "repeat its changes of access, or restore into a new folder")
+		}
+	}
+	if s.HoldTablets && !earlier.HoldTablets {
+		return late("--hold-tablets", "have the office send its writes at once")
+	}
 	return nil
 }
 
-func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, authority *pki.Authority, genesis *cluster.Genesis, oldFolders []string) error {
+func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, authority *pki.Authority, genesis *cluster.Genesis, oldFolders []string) (carried backup.Carried, err error) {
 	var remains backup.Remains
 	for _, path := range s.Audits {
 		if err := remains.Read(path); err != nil {
-			return err
+			return carried, err
 		}
 	}
 	for _, folder := range oldFolders {
 		if err := remains.ReadFolder(folder); err != nil {
-			return err
+			return carried, err
 		}
 	}
-	carried, err := b.CarryAccess(genesis, authority, &remains)
+	carried, err = b.CarryAccess(genesis, authority, &remains)
 	if err != nil {
-		return err
+		return carried, err
 	}
 	if len(carried.Doubts) > 0 && !s.AcceptDoubt {
-		return fmt.Errorf("the new cluster could accept what the old one had stopped accepting:\n  %s\nPass --accept-outdated-access to go on all the same", strings.Join(carried.Doubts, "\n  "))
+		return carried, fmt.Errorf("the new cluster could accept what the old one had stopped accepting:\n  %s\nPass --accept-outdated-access to go on all the same", strings.Join(carried.Doubts, "\n  "))
 	}
 	if !carried.AsOf.IsZero() {
 		say(cmd, "Token keys and revocations are those of %s, from an old node's %s.", carried.AsOf.Format(time.RFC3339), cluster.AccessFile)
@@ -219,13 +268,18 @@ func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, autho
 		say(cmd, "Done after the backup, and not applied: %s %s %s", e.Time.Format(time.RFC3339), e.Action, oneLine(e.Request))
 	}
 	if s.Revoked == "" {
-		return nil
+		return carried, nil
 	}
 	names, err := readNames(s.Revoked)
 	for _, name := range names {
 		genesis.Revoke(name, time.Now())
 	}
-	return err
+	s.RevokedSum = namesSum(names)
+	return carried, err
+}
+
+func namesSum(names []string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(names, "\n"))))
 }
 
 // readNames reads one name from each line, in UTF-8 or, as Windows saves a command's output, in UTF-16 with a byte order mark.
@@ -293,13 +347,14 @@ func (s *restoreOptions) finish(cmd *cobra.Command, b *backup.Backup, authority 
 }
 
 func restoreFiles(cmd *cobra.Command, b *backup.Backup, client *admin.Client) error {
-	excused := 0
+	var lost error
 	if b.Files != nil {
-		excused = b.Files.Missing // the backup failed for those, so the operator knows
-	} else if has, err := backup.HasFiles(cmd.Context(), client, b.Cluster); err != nil || !has {
+		lost = loadFiles(cmd, b, client, b.Files.Missing) // the backup failed for those, so the operator knows
+	} else if has, err := backup.HasFiles(cmd.Context(), client, b.Cluster); err != nil {
 		return err
+	} else if has {
+		lost = loadFiles(cmd, b, client, 0)
 	}
-	lost := loadFiles(cmd, b, client, excused)
 	if lost != nil && !errors.Is(lost, errFilesLost) {
 		return lost
 	}

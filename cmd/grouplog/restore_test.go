@@ -105,3 +105,52 @@ $ grouplog token retire-key other
 grouplog: there is no key "other"
 `)
 }
+
+func TestASecondRestoreRefusesWhomTheFirstDid(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	// A colleague's changes are known only to the node, and one device only to a list.
+	shell.Run(`$ grouplog token issue ana --read '*/*' --out ana.json && grouplog backup monday > /dev/null
+$ mkdir night && cp grouplog-cluster/operator.json night && echo listed > list
+$ night() { grouplog "$@" --profile night/operator.json; }
+$ old=$(night token keys | cut -d' ' -f2); night token rotate-key > /dev/null && night token retire-key "$old" && night device revoke stolen && night device erase lost
+$ echo "$old" > retired
+`)
+	if err := shell.Stop(0); err != nil {
+		t.Fatal(err)
+	}
+	restoreOnto(t, shell, "monday --audit grouplog-cluster/n1/data --revoked list", "...status 0")
+	shell.Run("$ mv restored first && mv new first-data && rm -r mark\n")
+	restoreOnto(t, shell, "monday --old-dir first", "...status 0")
+	shell.Run(`$ export GROUPLOG_PROFILE=restored/operator.json
+$ grouplog device revoked && grouplog device erased && grouplog token keys | grep -cFf retired
+listed
+stolen
+lost
+0
+$ rm first/access.log && grouplog restore monday a.example --dir third --keys-only --old-dir first --old-dir restored
+...Restoring backup ...
+$ rm restored/access.log && grouplog restore monday a.example --dir fourth --keys-only --old-dir first --old-dir restored
+grouplog: the new cluster could accept ...restored is of a later restore, and does not say whom that refused...
+`)
+}
+
+func TestAFormedClusterIsPastAFurtherOptionOfItsRestore(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	shell.Run("$ grouplog backup monday > /dev/null && echo lost > list\n")
+	restoreOnto(t, shell, "monday --revoked list", "...status 0")
+	shell.Run(`$ sed -i.bak 's/"finished": *true/"finished":false/' restored/restore.json && echo stolen >> list
+$ grouplog restore monday --dir restored --revoked list
+grouplog: ...too late for this list of --revoked...
+$ grouplog restore monday --dir restored --audit grouplog-cluster/n1/data
+grouplog: ...too late for grouplog-cluster/n1/data...
+$ grouplog restore monday --dir restored --hold-tablets
+grouplog: ...too late for --hold-tablets...
+$ grouplog restore monday other.example --dir restored
+grouplog: restored holds keys for other nodes or settings...
+$ echo lost > list && grouplog restore monday --dir restored --revoked list
+$ echo '{"format":1,"old_dir":""}' > restored/restore.json && grouplog restore monday --dir restored
+grouplog: restored holds the keys of a cluster that has been formed...
+`)
+}

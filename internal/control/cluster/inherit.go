@@ -64,9 +64,13 @@ func (g *Genesis) setRevocation(key string, at time.Time) {
 }
 
 // Barred lists the names that a cluster's settings revoke or order to erase.
-func Barred(settings map[string][]byte) (names []string) {
+func Barred(settings map[string][]byte) []string {
+	return namesUnder(settings, revokedPrefix, erasePrefix)
+}
+
+func namesUnder(settings map[string][]byte, prefixes ...string) (names []string) {
 	for key := range settings {
-		for _, prefix := range []string{revokedPrefix, erasePrefix} {
+		for _, prefix := range prefixes {
 			if name, found := strings.CutPrefix(key, prefix); found {
 				names = append(names, name)
 			}
@@ -74,6 +78,31 @@ func Barred(settings map[string][]byte) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// AccessSummary is whom a cluster's settings accept and refuse, without any secret.
+type AccessSummary struct {
+	Revoked  []string `json:"revoked,omitempty"`
+	Erased   []string `json:"erased,omitempty"`
+	Keys     []string `json:"keys,omitempty"` // ids, as are the retired ones
+	Retired  []string `json:"retired,omitempty"`
+	Provider string   `json:"provider"` // as the operator's command sends it, which is "null" for none
+}
+
+// SummarizeAccess returns the AccessSummary of a cluster's settings.
+func SummarizeAccess(settings map[string][]byte) (AccessSummary, error) {
+	var access accessSettings
+	if value := settings[accessKey]; value != nil {
+		if err := json.Unmarshal(value, &access); err != nil {
+			return AccessSummary{}, fmt.Errorf("read the earlier cluster's token keys: %w", err)
+		}
+	}
+	provider, err := json.Marshal(access.Provider)
+	summary := AccessSummary{Revoked: namesUnder(settings, revokedPrefix), Erased: namesUnder(settings, erasePrefix), Retired: access.Retired, Provider: string(provider)}
+	for _, key := range access.Keys {
+		summary.Keys = append(summary.Keys, key.ID)
+	}
+	return summary, err
 }
 
 // CountChangedDevices counts the names that are revoked, or ordered to erase, in only one of two sets of settings.
@@ -97,15 +126,16 @@ func (g *Genesis) RetireKey(id string) error {
 			s.addKey()
 		}
 		s.Keys = slices.DeleteFunc(s.Keys, func(key auth.Key) bool { return key.ID == id })
+		if !slices.Contains(s.Retired, id) {
+			s.Retired = append(s.Retired, id)
+		}
 	})
 }
 
 // Provider returns the identity provider's settings as the operator's command sends them, which is "null" for none.
 func (g *Genesis) Provider() (string, error) {
-	var settings accessSettings
-	err := json.Unmarshal(g.Settings[accessKey], &settings)
-	text, _ := json.Marshal(settings.Provider) // it has just been read from JSON
-	return string(text), err
+	summary, err := SummarizeAccess(g.Settings)
+	return summary.Provider, err
 }
 
 // DropProvider ends the trust in the identity provider.

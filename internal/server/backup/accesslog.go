@@ -11,6 +11,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 )
 
 // AccessLogFile is the name of an AccessLog, beside the operator's profile.
@@ -21,7 +22,7 @@ const (
 	backupBegun     = "backup/begun"     // the request is a backup's id
 	backupTaken     = "backup/taken"     // likewise
 	clusterRestored = "backup/restored"  // the new cluster's folder; the position has its epoch
-	accessInherited = "backup/inherited" // the names that a restored cluster began by refusing
+	accessInherited = "backup/inherited" // the standing that a restored cluster began with
 	keysRotated     = "backup/rotated"   // the generation of the keys
 )
 
@@ -74,13 +75,14 @@ func (l AccessLog) NoteRotation(generation int) error {
 	return l.note(keysRotated, strconv.Itoa(generation))
 }
 
-// NoteInherited starts the log of a restored cluster with the names that it refuses, so that no other operator is suspected of those.
-func (l AccessLog) NoteInherited(names []string) error {
-	if len(names) == 0 {
-		return nil
+// NoteInherited starts the log of a restored cluster with whom it refuses. A later restore may have no other evidence of that.
+func (l AccessLog) NoteInherited(genesis *cluster.Genesis, carried Carried) error {
+	summary, err := cluster.SummarizeAccess(genesis.Settings)
+	if err != nil {
+		return err
 	}
-	request, err := json.Marshal(names)
-	return errors.Join(err, l.note(accessInherited, string(request)))
+	request, err := json.Marshal(standing{AccessSummary: summary, Merged: carried.merged, DroppedProvider: carried.droppedProvider})
+	return errors.Join(err, l.add(accessInherited, string(request), http.StatusOK, admin.Position{Epoch: genesis.Cluster.Epoch}))
 }
 
 // NoteRestore records that later changes are made in another folder, under a new epoch. It starts no log.

@@ -111,8 +111,9 @@ func (w *witness) around(b *Backup) (begun, ended int, found bool) {
 	return begun, hold, true
 }
 
-// doubts gives the reasons why the remains may lack a withdrawal of access. saved are the backup's settings, and latest is the latest state.
-func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, latest *cluster.AccessState) (doubts []string) {
+// doubts gives the reasons why the remains may lack a withdrawal of access. saved are the backup's settings, latest is the latest state,
+// and reached is how far the standings tell of each epoch.
+func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, latest *cluster.AccessState, reached []admin.Position) (doubts []string) {
 	generation, epochs := 0, []uint64{latest.Cluster.Epoch, authority.Cluster.Epoch}
 	for _, w := range r.nodes {
 		if w.state != nil {
@@ -122,6 +123,10 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 	for _, w := range r.folders {
 		if w.keys != nil && w.keys.Cluster != authority.Cluster {
 			generation, epochs = max(generation, w.keys.Generation), append(epochs, w.keys.Cluster.Epoch)
+			// Releases up to 0.3.0 did not note what a restore began with.
+			if epoch := w.keys.Cluster.Epoch; w.keys.Formed && epoch > b.Cluster.Epoch && !reaches(reached, admin.Position{Epoch: epoch}) {
+				doubts = append(doubts, fmt.Sprintf("%s is of a later restore, and does not say whom that refused: name a data folder of its nodes with --audit", filepath.Dir(w.path)))
+			}
 		}
 	}
 	// unseen reports whether nothing tells of the cluster that a restore formed. Earlier releases noted no epoch.
@@ -193,12 +198,15 @@ func (r *Remains) gapInFolders(b *Backup, latest *cluster.AccessState) string {
 	}
 	logged := map[string]bool{}
 	for _, w := range r.folders {
+		first, _ := w.inherited()
+		all := slices.Concat(first.Revoked, first.Erased)
 		for _, e := range w.log {
 			var names []string
 			_ = json.Unmarshal([]byte(e.Request), &names) // only requests about devices are lists
-			for _, name := range names {
-				logged[name] = true
-			}
+			all = append(all, names...)
+		}
+		for _, name := range all {
+			logged[name] = true
 		}
 	}
 	for _, name := range cluster.Barred(latest.Settings) {

@@ -26,18 +26,24 @@ type Carried struct {
 	Others []admin.AuditEntry
 	// Doubts are the reasons why the new cluster might accept what the old one had stopped accepting.
 	Doubts []string
+
+	merged          []admin.Position
+	droppedProvider bool
 }
 
-// CarryAccess brings a genesis's keys and revocations up to date: from the latest access file, and then from all the logs.
+const routePrefix = "POST /admin/v1/"
+
+// CarryAccess brings a genesis's keys and revocations up to date: from the latest access file, and then from the other epochs'
+// standings and all the logs.
 //
-// No clock orders them. A withdrawal is applied unless that state is known to have it, or it is known to have been undone.
-// A reinstatement is applied only if it is known to be later than that state.
+// No clock orders them. A withdrawal is applied unless one of those states is known to have it, or it is known to have been undone.
+// A reinstatement is applied only if it is known to be later than the latest.
 func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority, remains *Remains) (carried Carried, err error) {
 	saved, err := b.settings()
 	if err != nil {
 		return carried, err
 	}
-	backedUp := &cluster.AccessState{Cluster: b.Cluster, Index: saved.Index, Settings: saved.Values}
+	backedUp := &cluster.AccessState{Cluster: b.Cluster, Index: saved.Index, Time: b.Time, Settings: saved.Values}
 	latest := backedUp
 	for _, w := range remains.nodes {
 		switch state := w.state; {
@@ -57,8 +63,18 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 			carried.Logs = append(carried.Logs, w.path)
 		}
 	}
-	carried.Doubts = remains.doubts(b, authority, saved, latest)
-	actions := remains.actions(b, backedUp.Position(), latest.Position())
+	standings, err := remains.standings(backedUp, authority.Cluster.Epoch)
+	if err != nil {
+		return carried, err
+	}
+	for _, id := range standings.retired() {
+		if err := genesis.RetireKey(id); err != nil {
+			return carried, err
+		}
+	}
+	carried.merged = standings.positions()
+	carried.Doubts = remains.doubts(b, authority, saved, latest, carried.merged)
+	actions := remains.actions(b, backedUp.Position(), latest.Position(), standings)
 	carried.replayDevices(genesis, actions)
 	err = carried.replayRest(genesis, actions, b.Time)
 	return carried, err
@@ -69,8 +85,10 @@ type action struct {
 	admin.AuditEntry
 	route     string
 	lines     map[*witness]int
-	reflected bool // the latest state has what it did
+	reflected bool // a standing has what it did
+	earlier   bool // the latest state itself has
 	later     bool // it began after that state
+	implied   bool // it is in no log, and stands for part of a standing
 }
 
 func (a *action) done() bool { return a.Status == http.StatusOK }
@@ -99,23 +117,29 @@ func (a *action) follows(other *action) bool {
 }
 
 // actions merges the logs. Several nodes log each action.
-func (r *Remains) actions(b *Backup, backedUp, latest admin.Position) (all []*action) {
-	known := map[admin.AuditEntry]*action{}
+func (r *Remains) actions(b *Backup, backedUp, latest admin.Position, standings standings) []*action {
+	known, reached, all := map[admin.AuditEntry]*action{}, standings.positions(), standings.beside(latest)
+	ofBackup := slices.DeleteFunc(slices.Clone(all), func(a *action) bool { return a.Position != backedUp })
 	for _, w := range slices.Concat(r.nodes, r.folders) {
-		begun, ended, _ := w.around(b)
+		begun, ended, found := w.around(b)
+		for _, a := range ofBackup {
+			if found {
+				a.lines[w] = ended
+			}
+		}
 		for i, e := range w.log {
 			a := known[e]
 			if a == nil {
-				a = &action{AuditEntry: e, route: strings.TrimPrefix(e.Action, "POST /admin/v1/"), lines: map[*witness]int{}}
+				a = &action{AuditEntry: e, route: strings.TrimPrefix(e.Action, routePrefix), lines: map[*witness]int{}}
 				known[e], all = a, append(all, a)
 			}
 			a.lines[w] = i
 			if at := e.Position; at.Known() {
-				// The state of a later epoch may come from a restore that missed the action.
-				a.reflected = at.Compare(backedUp) <= 0 || at.Epoch == latest.Epoch && at.Index <= latest.Index
+				a.reflected, a.earlier = reaches(reached, at), reaches([]admin.Position{latest}, at)
 				a.later = at.Compare(latest) >= 0
 			} else {
 				a.reflected = a.reflected || i < begun
+				a.earlier = a.reflected && latest.Epoch == backedUp.Epoch
 				a.later = a.later || i > ended && latest == backedUp
 			}
 		}
@@ -177,18 +201,19 @@ func (c *Carried) replayRest(genesis *cluster.Genesis, actions []*action, backed
 		// A node of an earlier release answers a repeat, after another node has acted and died, with 404.
 		case a.route == "keys/retire" && (a.wanted() || a.Status == http.StatusNotFound):
 			var id string
-			if json.Unmarshal([]byte(a.Request), &id) == nil && !a.reflected {
+			if json.Unmarshal([]byte(a.Request), &id) == nil && !a.earlier {
 				err = genesis.RetireKey(id)
 			}
 		case a.route == "provider":
 			replaced := slices.ContainsFunc(actions, func(next *action) bool {
-				return next.route == a.route && next.done() && next.follows(a) && (next.Position != a.Position || !a.Position.Known())
+				return next.route == a.route && next.done() && !next.implied && next.follows(a) && (next.Position != a.Position || !a.Position.Known())
 			})
 			// A node's log may have only the start of the request.
 			if same := a.Request != "" && strings.HasPrefix(provider, a.Request); a.wanted() && !a.reflected && !replaced && !same {
 				dropping = append(dropping, a.AuditEntry)
 			}
-		case strings.HasPrefix(a.route, "devices/"), strings.HasPrefix(a.route, "keys/"), a.route == "tokens", strings.Contains(a.route, "backup/"):
+		case strings.HasPrefix(a.route, "devices/"), strings.HasPrefix(a.route, "keys/"), a.route == "tokens":
+		case strings.Contains(a.route, "backup/"), strings.Contains(a.route, "init/"):
 		case a.done() && a.Time.After(backedUp):
 			c.Others = append(c.Others, a.AuditEntry)
 		}
@@ -198,6 +223,7 @@ func (c *Carried) replayRest(genesis *cluster.Genesis, actions []*action, backed
 	if err != nil || len(dropping) == 0 {
 		return err
 	}
+	c.droppedProvider = true
 	// The old provider is no longer trusted, whatever took its place.
 	return genesis.DropProvider()
 }

@@ -3,9 +3,11 @@ package backup_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,15 +34,21 @@ func carryFrom(t *testing.T, b *backup.Backup, nodes [][]admin.AuditEntry, folde
 	for _, folder := range folders {
 		must(t, remains.ReadFolder(folder))
 	}
+	genesis, carried := carryWith(t, b, &remains)
+	return strings.Join(cluster.Barred(genesis.Settings), " "), string(genesis.Settings["cluster/access"]), strings.Join(carried.Doubts, "\n")
+}
+
+func carryWith(t *testing.T, b *backup.Backup, remains *backup.Remains) (*cluster.Genesis, backup.Carried) {
+	t.Helper()
 	authority, err := b.NewAuthority(t.TempDir(), time.Now())
 	must(t, err)
 	_, err = authority.Enrol(pki.Member{Address: "a:1", PeerAddress: "a:2"})
 	must(t, err)
 	genesis, err := b.Genesis(authority)
 	must(t, err)
-	carried, err := b.CarryAccess(genesis, authority, &remains)
+	carried, err := b.CarryAccess(genesis, authority, remains)
 	must(t, err)
-	return strings.Join(cluster.Barred(genesis.Settings), " "), string(genesis.Settings["cluster/access"]), strings.Join(carried.Doubts, "\n")
+	return genesis, carried
 }
 
 func TestNoClockOrdersChangesOfAccess(t *testing.T) {
@@ -131,5 +139,34 @@ func TestTheAccessLogHasACallWhoseCommandDied(t *testing.T) {
 		if _, keys, doubts := carryFrom(t, b, nil, folder); strings.Contains(keys, `"id":"`+key.ID+`"`) != kept || doubts != "" {
 			t.Errorf("the key should be kept: %v; doubts %q", kept, doubts)
 		}
+	}
+}
+
+func TestALaterEpochOutdatesNoWithdrawalThatItsRestoreMissed(t *testing.T) {
+	t.Parallel()
+	site := smallSite(t)
+	post := func(site *devicetest.Site, path string, in any) {
+		must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/"+path, in, nil))
+	}
+	retired, err := site.Admin().SigningKey(site.Ctx)
+	must(t, err)
+	monday, _ := take(t, site, backup.Options{})
+	post(site, "devices/revoke", []string{"stolen", "found"})
+	post(site, "devices/erase", []string{"lost"})
+	post(site, "keys/rotate", nil)
+	post(site, "keys/retire", retired.ID)
+	friday, _ := take(t, site, backup.Options{})
+	hasty := restore(t, monday, 1)
+	post(hasty, "devices/revoke", []string{"since"})
+	post(hasty, "devices/reinstate", []string{"found"})
+	must(t, hasty.Stop(0))
+
+	var remains backup.Remains
+	must(t, remains.Read(hasty.DataDir(0)))
+	genesis, carried := carryWith(t, friday, &remains)
+	got, err := cluster.SummarizeAccess(genesis.Settings)
+	must(t, err)
+	if fmt.Sprint(got.Revoked, got.Erased) != "[since stolen] [lost]" || slices.Contains(got.Keys, retired.ID) || strings.Contains(fmt.Sprint(carried.Others), "/init/") {
+		t.Errorf("%+v, with %s retired; not applied: %v", got, retired.ID, carried.Others)
 	}
 }
