@@ -25,9 +25,11 @@ func (u *Upload) hidesAny(stored *pb.Receipt) bool {
 }
 
 // conflictNumber tells apart an upload's conflicts without counting them, since a count would give away those that redact leaves out.
-// An edit has at most two: of the values that it replaced, and of its own that lost.
+// An edit has at most two. A patch has one of the values that it replaced, and one of its own that lost. An add or an append has one
+// of its place, whichever side won, and one of its fields.
 func conflictNumber(edit int, c *pb.Conflict) uint32 {
-	if c.Code == record.ConflictKeptServer || c.Code == record.ConflictRemoved {
+	accumulates := c.Op == pb.Edit_ADD || c.Op == pb.Edit_APPEND
+	if c.Code == record.ConflictKeptServer && !accumulates || c.Code == record.ConflictRemoved {
 		return uint32(2*edit + 1)
 	}
 	return uint32(2 * edit)

@@ -16,7 +16,9 @@ import (
 // while it is decided. An upload that passes them goes on in the next entry, between two calls; a call that passes them alone is rejected.
 const (
 	maxEffectBytes = 24 << 20  // of the records and conflicts that one call holds
-	maxWorkBytes   = 128 << 20 // that it reads or copies
+	maxReadBytes   = 128 << 20 // of the records that it reads
+	// Work is an estimate of time, in bytes that could have been copied. This much lets a call compare all that it may read.
+	maxWorkBytes = 33 * maxReadBytes
 	// Past these, an entry takes no further call of the upload.
 	sliceEffectBytes = 8 << 20
 	sliceWorkBytes   = 24 << 20
@@ -29,6 +31,9 @@ var (
 
 	tooManyEffects = &pb.Error{
 		Code: record.CodeTooLarge, Message: "edits that commit together may write at most 24 MiB of records and conflicts, and read 128 MiB",
+	}
+	tooMuchWork = &pb.Error{
+		Code: record.CodeTooLarge, Message: "edits that commit together may compare 128 MiB of values, or take about 4 million steps of rules",
 	}
 	abortedByCall    = &pb.Error{Code: record.CodeAborted, Message: "another edit of the same call failed"}
 	abortedByEarlier = &pb.Error{Code: record.CodeAborted, Message: "an earlier create or precondition of one of the call's records failed"}
@@ -62,10 +67,11 @@ type run struct {
 	refusals []refusedCall            // for the office
 	writer   *rules.Writer
 
-	imported   []importedRow
-	held, work int
-	editors    map[*recordDraft]*record.Editor // of the call under way; such a draft is out of date until it is settled
-	series     map[*recordDraft]*record.Editor // likewise, but of calls that have committed
+	imported        []importedRow
+	held, readBytes int
+	work            int64
+	editors         map[*recordDraft]*record.Editor // of the call under way; such a draft is out of date until it is settled
+	series          map[*recordDraft]*record.Editor // likewise, but of calls that have committed
 }
 
 type recordName struct{ typ, id string }
@@ -74,9 +80,7 @@ type recordName struct{ typ, id string }
 func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err error) {
 	r := run{Batch: b, u: u, failed: slices.Clone(from.GetFailed())}
 	r.outcomes = newOutcomes(from.GetReceipt(), len(u.calls) > 0 || b.Entry.Upgraded)
-	for _, i := range r.failed {
-		put(&r.blocked, nameOf(u.edits[i]), nil)
-	}
+	r.recallBlocked()
 	b.applied = store.Applied{
 		Position: b.Entry.Position + 1, Region: u.Upload.Region, Device: u.machine(), User: u.user(),
 		Made: b.applied.Made[:0], Versions: b.applied.Versions[:0],
@@ -114,6 +118,37 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 		}
 	}
 	return r.receipt, nil
+}
+
+// recallBlocked blocks the records whose premises have failed in earlier entries, for the reasons that abort gave then.
+func (r *run) recallBlocked() {
+	calls, outcomes, first, end := r.u.calls, r.receipt.Outcomes, 0, 0
+	var reason *pb.Error
+	for _, premise := range r.failed {
+		if int(premise) >= end {
+			for ; int(premise) >= end; calls = calls[1:] {
+				first, end = end, end+int(calls[0].Edits)
+			}
+			for len(outcomes) > 0 && int(outcomes[0].Edit+outcomes[0].More) < first {
+				outcomes = outcomes[1:]
+			}
+			reason = r.reviewedFor(first, end, outcomes)
+		}
+		put(&r.blocked, nameOf(r.u.edits[premise]), reason)
+	}
+}
+
+// reviewedFor returns the reason for which the office is shown a failed call, or nil. The outcomes start with the call's.
+func (r *run) reviewedFor(first, end int, outcomes []*pb.Outcome) *pb.Error {
+	if at := slices.IndexFunc(r.u.edits[first:end], r.isBlocked); at >= 0 {
+		return r.blocked[nameOf(r.u.edits[first+at])]
+	}
+	for i := 0; i < len(outcomes) && int(outcomes[i].Edit) < end; i++ {
+		if reviewed(outcomes[i].Rejection) {
+			return outcomes[i].Rejection
+		}
+	}
+	return nil
 }
 
 func nameOf(e *pb.Edit) recordName { return recordName{e.Type, e.Id} }
@@ -161,6 +196,14 @@ func (r *run) commit(since savepoint, call int) {
 
 func (r *run) sliceIsFull() bool { return r.held > sliceEffectBytes || r.work > sliceWorkBytes }
 
+// limitReached is the rejection for errOverLimit.
+func (r *run) limitReached() *pb.Error {
+	if r.work > maxWorkBytes {
+		return tooMuchWork
+	}
+	return tooManyEffects
+}
+
 // applyEach takes an upload without calls, whose edits apply or fail one by one and share a position. It returns the first that is left.
 func (r *run) applyEach(first int) (next int, _ error) {
 	start, receipt := r.begin(), r.receipt
@@ -178,7 +221,7 @@ func (r *run) applyEach(first int) (next int, _ error) {
 		}
 		switch {
 		case err == errOverLimit:
-			failure.Rejection = tooManyEffects
+			failure.Rejection = r.limitReached()
 		case err == errNoMemory:
 			r.rollback(start)
 			r.Entry.Position--
@@ -218,7 +261,7 @@ func (r *run) applyCalls(next int) (int, error) {
 			return first, nil
 		}
 		if err == errOverLimit {
-			failure, err = record.Result{Rejection: tooManyEffects}, nil
+			failure, err = record.Result{Rejection: r.limitReached()}, nil
 		}
 		if err == nil && failure.Failed() {
 			r.rollback(start)

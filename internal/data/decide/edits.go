@@ -48,7 +48,7 @@ func (r *run) apply(i int) (failure record.Result, err error) {
 	} else if rejection != nil {
 		return record.Result{Rejection: rejection}, nil
 	}
-	if r.held > maxEffectBytes || !r.receiptHasRoom() || r.work > maxWorkBytes && r.Entry.Upgraded {
+	if r.held > maxEffectBytes || !r.receiptHasRoom() || (r.readBytes > maxReadBytes || r.work > maxWorkBytes) && r.Entry.Upgraded {
 		return failure, errOverLimit
 	}
 	t, err := r.table(record.Table{Region: r.u.Upload.Region, Type: e.Type})
@@ -104,9 +104,10 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	if current.movedTo != "" && !r.ignoresMove(e) && e.Import == nil {
 		return r.movedAway(r.u.whole(i), current.movedTo, r.u.prepared[i].body), nil
 	}
-	r.work += len(current.Body)
+	r.readBytes += len(current.Body)
+	r.work += int64(len(current.Body))
 	if len(current.Body) >= editorBytes {
-		r.work += record.ComparisonCost(current.Body, r.u.whole(i))
+		r.work += int64(record.ComparisonCost(current.Body, r.u.whole(i)))
 	}
 	result, after := r.outcome(i, current, t.keepServer, speculated)
 	if result.Failed() {
@@ -184,9 +185,10 @@ func (r *run) applyInEditor(t *tableDraft, draft *recordDraft, i int) (failure r
 	if editor == nil {
 		editor = record.NewEditor(draft.Record)
 		put(&r.editors, draft, editor)
-		r.work += openingCost * draft.Size
+		r.readBytes += draft.Size
+		r.work += openingCost * int64(draft.Size)
 	}
-	r.work += editor.ComparisonCost(e)
+	r.work += int64(editor.ComparisonCost(e))
 	before := editor.Size()
 	result := editor.Apply(e, r.u.policy(e, t.keepServer))
 	if result.Failed() {

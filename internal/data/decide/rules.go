@@ -37,7 +37,7 @@ func (r *run) checkChange(t *tableDraft, change rules.Change) *pb.Error {
 	}
 	change.Writer = r.writer
 	refusal, work := t.rules.Check(change)
-	r.work += work
+	r.work += int64(work)
 	if refusal == "" {
 		return nil
 	}

@@ -28,7 +28,7 @@ func (r *run) seriesOf(first, end int) (*recordDraft, *record.Editor) {
 	}
 	if r.series[draft] == nil {
 		put(&r.series, draft, record.NewEditor(draft.Record))
-		r.work += draft.Size
+		r.work += int64(draft.Size)
 	}
 	return draft, r.series[draft]
 }
@@ -36,7 +36,7 @@ func (r *run) seriesOf(first, end int) (*recordDraft, *record.Editor) {
 // applyInSeries decides a call of one edit, and logs its patch.
 func (r *run) applyInSeries(draft *recordDraft, editor *record.Editor, i int) (failure record.Result) {
 	e, g := r.u.whole(i), draft.group
-	r.work += editor.ComparisonCost(e)
+	r.work += int64(editor.ComparisonCost(e))
 	result, patch := editor.ApplyAndPatch(e, r.u.policy(e, g.table.keepServer))
 	if result.Failed() {
 		return result
@@ -59,6 +59,6 @@ func (r *run) endSeries(draft *recordDraft) {
 		draft.Current = store.CurrentOf(editor.Record())
 		r.noteDropped(draft.group.table.Name, draft.ID, before, draft.Body)
 		draft.group.head.Add(draft.Current)
-		r.work += openingCost * draft.Size
+		r.work += openingCost * int64(draft.Size)
 	}
 }

@@ -156,7 +156,8 @@ func fillConflicts(shard *store.Shard, region string, outcomes []*pb.Outcome) (i
 		if err != nil {
 			return 0, err
 		}
-		if whole != nil {
+		// Release 0.3.0 could give two conflicts one id, and then stored only the second.
+		if whole != nil && whole.Code == o.Conflict.Code {
 			outcomes[i], room = &pb.Outcome{Edit: o.Edit, Conflict: whole}, room-lostBytes(whole)
 		}
 	}

@@ -146,6 +146,7 @@ func (s *Server) putConsumer(ctx context.Context, r *request) (any, error) {
 	if hold := setup.HoldSeconds; hold != nil && (*hold < 0 || *hold > int64(maxHold.Seconds())) || len(setup.Device) > auth.MaxDeviceBytes {
 		return nil, wire.Refuse(wire.CodeMalformed, "hold_seconds must be from 0 to %.0f, and device at most %d bytes", maxHold.Seconds(), auth.MaxDeviceBytes)
 	}
+	r.writing = true
 	return s.updateConsumer(ctx, name, func(c *Consumer) error {
 		from := setup.Cursor
 		if c.Name == "" {
@@ -181,6 +182,7 @@ func (s *Server) commitConsumer(ctx context.Context, r *request) (any, error) {
 	if err := cmp.Or(checkName("consumer's name", name), r.decode(&commit)); err != nil {
 		return nil, err
 	}
+	r.writing = true
 	return s.updateConsumer(ctx, name, func(c *Consumer) error {
 		if c.Name == "" || !c.usableBy(r.grant) {
 			return noConsumer(name)
@@ -215,6 +217,7 @@ func (s *Server) deleteConsumer(ctx context.Context, r *request) (any, error) {
 	if err := checkName("consumer's name", r.PathValue("name")); err != nil {
 		return nil, err
 	}
+	r.writing = true
 	return struct{}{}, s.cluster.Set(ctx, consumerPrefix+r.PathValue("name"), nil)
 }
 
@@ -235,14 +238,8 @@ func (s *Server) Holds(ctx context.Context, local *route.Local) (held func(posit
 		if err != nil || i < 0 {
 			continue
 		}
-		// One that has expired must start afresh, and has no use for what is left.
-		expired, err := local.Missed(at.positions[i], c.matches)
-		if err != nil {
-			return nil, err
-		}
-		if !expired {
-			holds = append(holds, hold{at.positions[i], time.Duration(c.HoldSeconds) * time.Second})
-		}
+		// Whether it has expired depends on its reader's scopes, which are not known here. Its limit bounds the cost if it has.
+		holds = append(holds, hold{at.positions[i], time.Duration(c.HoldSeconds) * time.Second})
 	}
 	return func(position record.Position, overdue time.Duration) bool {
 		return slices.ContainsFunc(holds, func(h hold) bool { return position > h.after && overdue < h.limit })

@@ -67,6 +67,9 @@ func (e *Edit) proto(upgraded bool) (edit *pb.Edit, err error) {
 	if op != pb.Edit_MOVE && e.MovedTo != "" {
 		return nil, wire.Refuse(wire.CodeMalformed, `"moved_to" belongs to a move, which takes the record there in one step`)
 	}
+	if op != pb.Edit_PATCH && e.Seen != nil {
+		return nil, wire.Refuse(wire.CodeMalformed, `"seen" belongs to a patch: guard any other edit with "require", "require_hash" or If-Match`)
+	}
 	edit = &pb.Edit{Op: op, Type: e.Type, Id: e.ID, Place: e.Place, RequireHash: (*uint64)(e.RequireHash), MovedTo: e.MovedTo}
 	edit.Fields, err = e.fields()
 	if err != nil {

@@ -375,7 +375,7 @@ components:
         <<: *content
         place: {type: string, description: If left out a record stays where it is.}
         seen:
-          description: The values that the writer of a patch saw. A field that has changed since makes a conflict.
+          description: The values that the writer of a patch saw. A field that has changed since makes a conflict. Other edits refuse it.
           allOf: [$ref: "#/components/schemas/Content"]
         require:
           description: Values that the record must hold. The token must be able to read the table.
@@ -606,7 +606,7 @@ components:
         lost_writers: &writers
           description: >
             By field. The empty name stands for the place, or for the whole record if the conflict names no field.
-            A writer whose change is no longer in the log is left out.
+            A writer is left out if the log no longer tells who it was.
           type: object
           additionalProperties: {type: object, additionalProperties: false, properties: {writer: *writer, author: *author, time: *time}}
         current_writers: *writers

@@ -6,6 +6,7 @@ import (
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -72,8 +73,11 @@ var asStored = jsonv2.JoinOptions(
 	jsontext.PreserveRawStrings(true), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsonv2.Deterministic(true),
 )
 
+// Generated messages are tagged omitempty, which by default would also drop an optional place that is set and empty.
+var keepsEmpty = jsonv1.OmitEmptyWithLegacySemantics(true)
+
 var storedJSON = rpc.Codec{
-	Marshal:   func(v any) ([]byte, error) { return jsonv2.Marshal(v, asStored) },
+	Marshal:   func(v any) ([]byte, error) { return jsonv2.Marshal(v, asStored, keepsEmpty) },
 	Unmarshal: func(data []byte, v any) error { return jsonv2.Unmarshal(data, v, asStored) },
 }
 

@@ -194,7 +194,7 @@ func (s *Server) review(ctx context.Context, r *request, apply bool) (*Receipt, 
 		return nil, err
 	}
 	w.Reviews = number
-	receipt, err := s.commit(ctx, w)
+	receipt, err := s.commit(ctx, r, w)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ type request struct {
 	ticket   *admission.Ticket
 	receipt  *admission.Reservation
 	size     int64 // the most that its body can hold
+	writing  bool  // a write has been handed on, and may apply whatever becomes of the token
 	decoding budget
 	release  func() // gives back its share of Server.busy, which may be done early
 	decoded  func() // likewise, of decoding

@@ -16,7 +16,7 @@ type Sides struct {
 	Conflict
 	Current *Record `json:"current,omitzero"` // the record now, if there is one
 	// These go by field. The empty name stands for the place, or for the whole record if the conflict names no field.
-	// A writer whose change is no longer in the log is left out.
+	// A writer is left out if the log no longer tells who it was.
 	LostWriters    map[string]Writer `json:"lost_writers"`
 	CurrentWriters map[string]Writer `json:"current_writers"`
 }
@@ -138,7 +138,7 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 		return nil, err
 	}
 	w.Resolves, w.Shown, w.NeedsRecord = &name.ID, resolution.RequireHash, u.Edits.count > 0
-	receipt, err := s.commit(ctx, w)
+	receipt, err := s.commit(ctx, r, w)
 	if err != nil {
 		return nil, err
 	}

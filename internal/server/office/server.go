@@ -20,6 +20,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -131,7 +132,7 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	defer r.receipt.Release()
 	s.router.Reading(r.grant)
 	gateway.WatchLink(r.Request, r.ticket)
-	r.token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	r.token, _ = auth.Bearer(r.Header.Get("Authorization")) // Authenticate has checked it
 	if err := r.checkParameters(strings.Fields(e.query)); err != nil {
 		return err
 	}
@@ -165,7 +166,10 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 		return err
 	}
 	reply, err := e.serve(ctx, r)
-	if cause := context.Cause(ctx); cause != nil {
+	if cause := context.Cause(ctx); cause != nil && r.writing {
+		// A refusal would say that nothing was done, and a receipt may hold values that the token can no longer read.
+		return wire.Refuse(wire.CodeUnavailable, "the write may or may not have been applied: %v", cause)
+	} else if cause != nil {
 		return gateway.TokenRefusal(cause)
 	}
 	if r.Method == http.MethodGet { // the feed may have waited

@@ -174,12 +174,16 @@ func (s *Server) submit(ctx context.Context, r *request, u upload) (*Receipt, er
 		return nil, err
 	}
 	w.receipt = r.receipt
-	return s.commit(ctx, w)
+	return s.commit(ctx, r, w)
 }
 
 var errKeyReused error = wire.Refuse(wire.CodeSequenceReused, "this Idempotency-Key was used before, for another request")
 
-func (s *Server) commit(ctx context.Context, w write) (*Receipt, error) {
+func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, error) {
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	r.writing = true
 	region := w.Submission.Upload.Region
 	run := s.writeOnce
 	if w.Submission.Upload.Sequence != 0 {

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"bytes"
 	"io"
 	"slices"
 	"time"
@@ -39,19 +40,24 @@ func (s writerSearch) lastWriters(names []string, position record.Position) (map
 	writers := map[string]Writer{}
 	// A put holds every field, so its writer counts only if the field had another value before.
 	values, open := map[string]record.Field{}, slices.Clone(names)
-	err := s.eachChange(position, func(u record.Update, w Writer) error {
+	whole, err := s.eachChange(position, func(u record.Update, w Writer, note *pb.History_Record) error {
 		if len(names) == 0 {
 			writers[""] = w
 		}
 		open = slices.DeleteFunc(open, func(name string) (settled bool) {
 			value, written := writtenBy(u, name)
 			later, found := values[name]
-			if !written {
+			switch {
+			case !written:
 				return false
-			}
-			if !found || record.SameValue(value, later) {
+			case found && value.Kind == pb.Field_APPENDED && bytes.HasSuffix(later.Value, value.Value[1:]):
+				delete(writers, name) // the put may only have repeated the list
+			case found && !record.SameValue(value, later):
+			case note.GetMovedFrom() != "":
+				delete(writers, name) // the value came with the record
+			default:
 				writers[name], values[name] = w, value
-				return u.Op != record.Put
+				return u.Op != record.Put || note.GetCreated()
 			}
 			return true
 		})
@@ -62,6 +68,11 @@ func (s writerSearch) lastWriters(names []string, position record.Position) (map
 	})
 	if err == io.EOF {
 		err = nil
+	}
+	if !whole { // the oldest put that was found need not be the one that created the record
+		for _, name := range open {
+			delete(writers, name)
+		}
 	}
 	return writers, err
 }
@@ -74,11 +85,12 @@ func writtenBy(u record.Update, name string) (value record.Field, written bool) 
 	return value, u.Op != record.Patch || value.Name != nil
 }
 
-// eachChange visits the record's changes up to a position, newest first.
-func (s writerSearch) eachChange(position record.Position, visit func(record.Update, Writer) error) error {
+// eachChange visits the record's changes up to a position, newest first, each with its note if it has one.
+// whole says that it has gone back to the start of the shard's history.
+func (s writerSearch) eachChange(position record.Position, visit func(record.Update, Writer, *pb.History_Record) error) (whole bool, _ error) {
 	t, _, err := s.shard.Table(s.table)
 	if err != nil {
-		return err
+		return false, err
 	}
 	counters, read := s.shard.Counters(), 0
 	// The record's earlier places are in the groups that its puts took it from.
@@ -94,7 +106,7 @@ func (s writerSearch) eachChange(position record.Position, visit func(record.Upd
 		after := max(through-min(through, searchWindow), oldest)
 		calls, err := s.callsBetween(after, through)
 		if err != nil {
-			return err
+			return false, err
 		}
 		for _, call := range slices.Backward(calls) {
 			if call.position > position || !slices.ContainsFunc(call.listed.Groups, func(id uint64) bool { return mayHold(record.GroupID(id)) }) {
@@ -102,15 +114,15 @@ func (s writerSearch) eachChange(position record.Position, visit func(record.Upd
 			}
 			updates, err := netUpdates(s.shard, s.table.Region, call.listed)
 			if err != nil {
-				return err
+				return false, err
 			}
 			for _, u := range updates {
 				read += u.Size()
 				if u.ID != s.key.ID() {
 					continue
 				}
-				if err := visit(u, call.Writer); err != nil {
-					return err
+				if err := visit(u, call.Writer, call.note); err != nil {
+					return false, err
 				}
 				for _, id := range call.listed.Groups {
 					if g := t.Group(record.GroupID(id)); g != nil && u.Op == record.Put && !mayHold(record.GroupID(id)) {
@@ -121,7 +133,7 @@ func (s writerSearch) eachChange(position record.Position, visit func(record.Upd
 		}
 		through = after
 	}
-	return nil
+	return through == 0 && s.shard.Counters().Horizon == 0, nil
 }
 
 // tableCall is a call that changed the table.
@@ -129,15 +141,22 @@ type tableCall struct {
 	Writer
 	position record.Position
 	listed   *pb.History_Table
+	note     *pb.History_Record // of the record that is searched for
 }
 
 func (s writerSearch) callsBetween(after, through record.Position) (calls []tableCall, err error) {
 	err = s.shard.History(after, through, func(_ record.Position, h *pb.History) error {
 		h.Changes = slices.DeleteFunc(h.Changes, func(c *pb.History_Change) bool { return c.Region != s.table.Region })
 		for call := range store.Calls(h) {
+			var note *pb.History_Record
+			for _, n := range call.Records {
+				if n.Type == s.table.Type && n.Id == s.key.ID() {
+					note = n
+				}
+			}
 			for _, listed := range call.Tables {
 				if listed.Type == s.table.Type {
-					calls = append(calls, tableCall{Writer{call.Device, call.Author, time.UnixMilli(h.TimeMs).UTC()}, call.Position, listed})
+					calls = append(calls, tableCall{Writer{call.Device, call.Author, time.UnixMilli(h.TimeMs).UTC()}, call.Position, listed, note})
 				}
 			}
 		}

@@ -1,0 +1,140 @@
+package office
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// TestReview is of what the office is told of its writes, and of the edits and values that it has to decide on.
+func TestReview(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, localcluster.Options{})
+	for _, c := range []struct {
+		name string
+		run  func(user)
+	}{
+		{"seen", seenIsOnlyForPatches}, {"bearer", lowerCaseBearer}, {"revoked writers", revokedWriters},
+		{"writers", moversAreNotWriters}, {"holds", holdDespiteUnreadableChanges}, // these two trim
+	} {
+		t.Run(c.name, func(t *testing.T) { c.run(b.user(t, "desk", everything, everything)) })
+	}
+}
+
+func TestAnEmptyPlaceCrossesBetweenNodes(t *testing.T) {
+	conflict := echoed(t, &pb.Conflict{LostPlace: new("")})
+	edit := echoed(t, &pb.Refused{Edits: []*pb.Edit{{Place: new(""), SeenPlace: new("")}, {}}}).Edits
+	if conflict.LostPlace == nil || edit[0].Place == nil || edit[0].SeenPlace == nil || edit[1].Place != nil {
+		t.Errorf("got %v and %v", conflict, edit)
+	}
+}
+
+func echoed[M any](t *testing.T, message M) M {
+	echo := rpc.Stub[M, M](storedJSON, func(_ context.Context, _ int, data []byte) ([]byte, error) { return data, nil })
+	back, err := echo(t.Context(), 0, message)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return back
+}
+
+func seenIsOnlyForPatches(u user) {
+	const at = " /v1/tables/seen/order/records/1"
+	u.ok("PUT"+at, `{"fields":{"n":2}}`)
+	u.refused("400 malformed", "PUT"+at, `{"fields":{"n":3},"seen":{"fields":{"n":1}}}`)
+	for _, edit := range []string{`"op":"delete"`, `"op":"add","fields":{"n":1}`} {
+		u.refused("400 malformed", "POST /v1/uploads", `{"region":"seen","edits":[{`+edit+`,"type":"order","id":"1","seen":{"fields":{"n":1}}}]}`)
+	}
+	u.shows(`"n":2`, "GET"+at, "")
+}
+
+// once makes a request without trying again, and returns its status, or 0 if its connection broke.
+func (u user) once(method, path, body string) int {
+	r, err := http.NewRequestWithContext(u.Context(), method, "https://"+u.bed.Addrs()[u.node]+path, strings.NewReader(body))
+	if err != nil {
+		return 0
+	}
+	r.Header.Set("Authorization", "Bearer "+u.token)
+	response, err := u.bed.http.Do(r)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func lowerCaseBearer(u user) {
+	u.shows(`"tables"`, "GET /v1/tables", "", "Authorization", "bearer "+u.token)
+}
+
+func revokedWriters(u user) {
+	writer := u.bed.user(u.T, "leaver", everything, everything)
+	var started, ended sync.WaitGroup
+	refused := make([]string, 16)
+	for i := range refused {
+		started.Add(1)
+		ended.Go(func() {
+			for n := 0; u.Context().Err() == nil && refused[i] == ""; n++ {
+				path := fmt.Sprintf("/v1/tables/revoked/order/records/%d-%d", i, n)
+				if writer.once(http.MethodPut, path, `{"fields":{}}`) == http.StatusUnauthorized {
+					refused[i] = path
+				}
+				if n == 0 {
+					started.Done()
+				}
+			}
+		})
+	}
+	started.Wait()
+	u.operate(func() error { return u.bed.Admin().Revoke(u.Context(), "leaver") })
+	ended.Wait()
+	u.fill("revoked", "other", 1, "{}") // after whatever was still on its way
+	for _, path := range refused {
+		u.refused("404 "+wire.CodeNotFound, "GET "+path, "")
+	}
+}
+
+func moversAreNotWriters(u user) {
+	ana, ben := u.bed.user(u.T, "ana", everything, everything), u.bed.user(u.T, "ben", everything, everything)
+	at := func(region, id string) string { return " /v1/tables/" + region + "/order/records/" + id }
+	notBen := func(region, id string) {
+		u.Helper()
+		met := get[Receipt](u, "PATCH"+at(region, id), `{"fields":{"status":"done"},"seen":{"fields":{"status":"open"}}}`)
+		if w := get[Sides](u, "GET /v1/conflicts/"+region+"/"+met.Outcomes[0].Conflict.ID, "").LostWriters["status"]; w.Device == "ben" {
+			u.Errorf("the status of %q is credited to one who never wrote it", id)
+		}
+	}
+	for _, id := range []string{"moved", "placed"} {
+		ana.ok("PUT"+at("east", id), `{"fields":{"status":"unsafe"}}`)
+	}
+	ben.ok("POST"+at("east", "moved")+"/move", `{"to":"west"}`)
+	notBen("west", "moved")
+
+	ana.ok("PUT"+at("east", "listed"), `{"fields":{"status":["`+strings.Repeat("x", 2000)+`"]}}`)
+	ana.ok("POST /v1/uploads", `{"region":"east","edits":[{"op":"append","type":"order","id":"listed","fields":{"status":["y"]}}]}`)
+	ben.ok("PATCH"+at("east", "listed"), `{"place":"b"}`)
+	notBen("east", "listed")
+
+	u.trim(time.Now())
+	ben.ok("PATCH"+at("east", "placed"), `{"place":"b"}`)
+	notBen("east", "placed")
+}
+
+func holdDespiteUnreadableChanges(u user) {
+	worker := u.bed.user(u.T, "worker", []string{"quiet/mine"}, nil)
+	u.ok("PUT /v1/consumers/narrow", `{"region":"quiet","device":"worker","hold_seconds":3600}`)
+	u.fill("quiet", "other", 1, "{}")
+	u.trim(time.Now().Add(2 * time.Hour))
+	u.fill("quiet", "mine", 1, `{"a":1}`)
+	u.trim(time.Now())
+	worker.shows(`"a":1`, "GET /v1/feed?consumer=narrow", "")
+}
