@@ -33,7 +33,7 @@ type Config struct {
 	Token func(ctx context.Context, expired bool) (string, error)
 
 	// User is who is signed in, as UserOf gives it for their token. An edit is sent only under a token of the user who made it.
-	// If it is empty, each Apply asks Token, and on an error takes the user who was known last. SetUser changes it.
+	// If it is empty, each Apply asks Token, and an edit whose user it cannot learn may become a problem. SetUser changes it.
 	User string
 
 	// Key encrypts the store: 32 random bytes, which the app keeps in the system's key store. A store without one is encrypted as it is opened.

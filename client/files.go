@@ -102,7 +102,9 @@ func (c *Client) AddFile(name string, content io.Reader) (File, error) {
 		return File{}, err
 	}
 	var author string
+	var awaited bool
 	err = c.asAuthor(func(user string) (err error) {
+		awaited = c.users.overdue.Load() > 0
 		if user != sqlstore.Undecided {
 			author, err = o.store.Attribute(user)
 		}
@@ -112,8 +114,9 @@ func (c *Client) AddFile(name string, content io.Reader) (File, error) {
 		return File{}, err
 	}
 	added, err := o.files.Add(content, author)
-	if err == nil && author == "" && c.users.overdue.Load() == 0 { // the answer has come while the file was being copied
-		err = o.attribute("")
+	if err == nil && awaited && c.users.overdue.Load() == 0 { // the answer has come while the file was being copied
+		author, err = o.store.Attribute("")
+		err = cmp.Or(err, o.attributeFiles(author))
 	}
 	if err != nil {
 		return File{}, err

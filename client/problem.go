@@ -20,6 +20,7 @@ const (
 	// "aborted" means that another edit of the call failed, or an earlier one that it depends on.
 	Rejected ProblemKind = "rejected"
 	// Parked: the edit may have been saved or not, and only the app can tell. The store is a restored or cloned copy, or was damaged.
+	// With "author_unknown" it was not sent, and only the app can tell whose it is.
 	Parked ProblemKind = "parked"
 )
 

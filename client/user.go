@@ -1,8 +1,8 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -23,6 +23,7 @@ const (
 type users struct {
 	named   atomic.Pointer[string] // by the app
 	overdue atomic.Int32           // calls of Config.Token that an edit has stopped waiting for, and that have yet to return
+	joined  atomic.Bool            // a later edit has gone without an author too
 	saving  sync.RWMutex           // read-locked by each edit, so that a late answer comes after those that have gone without it
 }
 
@@ -35,7 +36,7 @@ func (c *Client) SetUser(user string) {
 	c.current.Load().device.Edited() // so that Live asks for their token
 }
 
-// asAuthor calls save with the signed-in user: "" for whoever was known last, or sqlstore.Undecided if the app is slow to say.
+// asAuthor calls save with the signed-in user: "" for whoever was known last, or sqlstore.Undecided if the app is slow or unable to say.
 func (c *Client) asAuthor(save func(author string) error) error {
 	if named := *c.users.named.Load(); named != "" || c.config.Token == nil {
 		return save(named)
@@ -43,50 +44,63 @@ func (c *Client) asAuthor(save func(author string) error) error {
 	c.users.saving.RLock()
 	defer c.users.saving.RUnlock()
 	if c.users.overdue.Load() > 0 {
+		c.users.joined.Store(true)
 		return save(sqlstore.Undecided)
 	}
 	answer := make(chan string, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(c.open, lateAuthorTimeout)
-		defer cancel()
-		token, _ := c.config.Token(ctx, false) // no token names no user
-		answer <- UserOf(token)
-	}()
+	go func() { answer <- c.askForUser() }()
 	select {
 	case user := <-answer:
-		return save(user)
+		return save(cmp.Or(user, sqlstore.Undecided))
 	case <-time.After(authorTimeout):
-		c.users.overdue.Add(1)
+		if c.users.overdue.Add(1) == 1 {
+			_ = c.use(func(o *opening) error { return o.store.AwaitAuthor() }) // saving reports it
+		}
 		go func() { c.attribute(<-answer) }()
 		return save(sqlstore.Undecided)
 	}
 }
 
+// askForUser returns "" if the app cannot say.
+func (c *Client) askForUser() string {
+	ctx, cancel := context.WithTimeout(c.open, lateAuthorTimeout)
+	defer cancel()
+	token, err := c.config.Token(ctx, false)
+	if err != nil {
+		return ""
+	}
+	return UserOf(token)
+}
+
 // attribute gives a late answer's user the edits and files that have gone without an author.
 func (c *Client) attribute(user string) {
+	// The answer is about the first of them. It holds for the others if the same user is still there.
+	if c.users.joined.Swap(false) && user != "" && c.askForUser() != user {
+		user = ""
+	}
 	c.users.saving.Lock()
 	defer c.users.saving.Unlock()
 	c.users.overdue.Add(-1)
-	if c.open.Err() != nil {
-		return // the call was cut short, and says nothing
-	}
-	_ = c.use(func(o *opening) error { return o.attribute(user) }) // after a failure, the next user to edit or sync gets them
-}
-
-func (o *opening) attribute(user string) error {
-	author, err := o.store.Attribute(user)
-	o.device.Edited()
-	return errors.Join(err, o.attributeFiles(author))
+	_ = c.use(func(o *opening) error { // after a failure, their author is unknown
+		defer o.device.Edited()
+		if err := o.store.Decide(user); err != nil || user == "" {
+			return err
+		}
+		return o.attributeFiles(user)
+	})
 }
 
 // checkUser fails a sync whose token was not that of the user whom the app has named, if that has kept edits back.
 func (c *Client) checkUser(o *opening) error {
 	named := *c.users.named.Load()
-	if named == "" {
+	if named == "" && c.users.overdue.Load() == 0 {
 		return nil
 	}
 	summary, err := o.store.Summary()
-	if err == nil && summary.Unsaved[named] > 0 && o.device.User() != named {
+	if err == nil && summary.Unsaved[sqlstore.Undecided] > 0 {
+		return fmt.Errorf("%w: Config.Token has yet to say who made them", ErrEditsWait)
+	}
+	if err == nil && named != "" && summary.Unsaved[named] > 0 && o.device.User() != named {
 		return fmt.Errorf("%w: the user is %q, and the token names %q", ErrEditsWait, named, o.device.User())
 	}
 	return err

@@ -148,3 +148,39 @@ func TestLiveTakesTheAppsNewerToken(t *testing.T) {
 	user.Store(site.Token("ana"))
 	site.Eventually("the need that was refused is ready", func() bool { return a.Ready(east) })
 }
+
+func TestAnEditWhoseAuthorCannotBeKnownIsAProblem(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	failing := func(context.Context, bool) (string, error) { return "", errNoSignal }
+	hanging := func(ctx context.Context, _ bool) (string, error) { <-ctx.Done(); return "", ctx.Err() }
+	for name, c := range map[string]struct {
+		before []string // the store's users so far
+		token  func(context.Context, bool) (string, error)
+		next   string
+		saved  bool
+	}{
+		"the callback fails, and a second user syncs":    {[]string{"ana"}, failing, "ben", false},
+		"the callback fails on a shared store":           {[]string{"ben", "ana"}, failing, "ana", false},
+		"the app closes first, and a second user syncs":  {[]string{"ana"}, hanging, "ben", false},
+		"the callback fails, and its only user syncs":    {[]string{"ana"}, failing, "ana", true},
+		"the app closes first, and its only user syncs":  {[]string{"ana"}, hanging, "ana", true},
+		"the callback fails before anyone has signed in": {nil, failing, "ben", true},
+	} {
+		a := newApp(t, client.Config{}, north)
+		for _, user := range c.before {
+			a = a.as(configFor(site, user)).sync()
+		}
+		a = a.as(client.Config{Token: c.token}).apply(client.Put(order("north", name), client.Fields{"n": 1})).as(configFor(site, c.next))
+		must(t, a.Sync(t.Context()))
+		problems := a.problems()
+		if c.saved != strings.HasPrefix(a.sees(order("north", name)), "synced") || c.saved != (len(problems) == 0) {
+			t.Fatalf("%s: the record is %s, with problems %+v", name, a.sees(order("north", name)), problems)
+		}
+		if !c.saved {
+			p := a.wantProblems(`parked author_unknown {"n":1} null`)[0]
+			must(t, a.Resolve(p.ID, p.Edit))
+			a.sync().want(order("north", name), `synced  {"n":1}`)
+		}
+	}
+}

@@ -116,5 +116,5 @@ func warnUnlogged(cmd *cobra.Command, err error) {
 
 // say prints a line of a command's output.
 func say(cmd *cobra.Command, format string, args ...any) {
-	_, _ = fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...) // there is nowhere to report a closed output
+	_, _ = fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...) // execute reports a failure
 }

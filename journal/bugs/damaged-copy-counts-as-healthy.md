@@ -13,3 +13,7 @@
 **Cost.** A pass over 927 MB in 800,000 extents took 7 s, from the page cache, on a busy machine. A rolling restart waits that long at each node. A cluster of one copy now stops on damage that it would not have read.
 
 **Test.** `TestAScrubFindsDamageThatNobodyReads`, `TestARunningStoreIsScrubbedAtItsStartAndAgain` and `TestACopyCountsOnlyOnceItsDataIsChecked`. They call the new code, so they do not compile without it.
+
+**A fault test that this outdated.** `TestASyncLeavesANodeWhoseDiskHasStalled` starts a node whose reads hang, and waited for the cluster to settle. Such a node now never finishes its check, and `status` is right to say so. The test waits for everything else that settling means. Its fault, timing and assertions are as they were.
+
+**A clash with another fix.** Sending large blocks in pieces knew a page by its stored checksum, which the salt now changes when the page moves. `TestLargeRecordsAreSentInPiecesWhileTheirFilesAreRewritten` caught it, and the page is known by its bytes.

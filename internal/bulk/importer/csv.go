@@ -15,15 +15,17 @@ import (
 
 type csvSource struct {
 	header
-	export  bool
-	columns flat.Columns // of an export
-	rows    *rowScanner
-	names   []string // of the fields, by column
-	stored  []int    // the columns to store, by name, which saves sorting each row
-	needed  int      // cells that a row must have
+	export    bool
+	baselines bool         // it is an export with the column flat.Exported
+	columns   flat.Columns // of an export
+	rows      *rowScanner
+	names     []string // of the fields, by column
+	stored    []int    // the columns to store, by name, which saves sorting each row
+	needed    int      // cells that a row must have
 
 	later laterHeaders
-	order []int // as laterHeaders.order gave for the last header
+	order []int  // as laterHeaders.order gave for the last header
+	under []byte // that header, if it has another order than the first
 }
 
 func openCSV(r io.Reader, h header, m *Mapping) (source, error) {
@@ -33,7 +35,7 @@ func openCSV(r io.Reader, h header, m *Mapping) (source, error) {
 	if _, err := io.CopyN(io.Discard, r, int64(h.offset)); err != nil {
 		return nil, err
 	}
-	s := &csvSource{header: h, export: isExport(h.cells), rows: newRowScanner(r, h.dialect)}
+	s := &csvSource{header: h, export: isExport(h.cells), baselines: slices.Contains(h.cells, flat.Exported), rows: newRowScanner(r, h.dialect)}
 	s.rows.line = h.number
 	whole, err := s.rows.next()
 	if err != nil {
@@ -55,7 +57,7 @@ func (s *csvSource) nameColumns() error {
 	taken, unnamed := map[string]int{}, 0
 	for i, name := range s.cells {
 		if s.export {
-			name = flat.Unguard(name)
+			name = flat.Unguard(name, s.baselines)
 		} else {
 			name = strings.TrimSpace(name)
 		}
@@ -86,6 +88,7 @@ func (s *csvSource) next() (row, error) {
 	for {
 		r, err := s.rows.next()
 		if err != nil || r.err != nil {
+			r.under = s.under
 			return r, err
 		}
 		if blank(r.cells) {
@@ -104,6 +107,10 @@ func (s *csvSource) next() (row, error) {
 		if err != nil {
 			return r, lineError{r.number, err}
 		}
+		s.under = nil
+		if s.order != nil {
+			s.under = s.join(cells)
+		}
 	}
 }
 
@@ -114,6 +121,7 @@ func (s *csvSource) reorder(r row) row {
 	}
 	r.err = s.checkWidth(r.cells, len(s.order))
 	if r.err != nil {
+		r.under = s.under
 		return r
 	}
 	cells := make([]string, len(s.order))
@@ -146,7 +154,7 @@ func (s *csvSource) parse(r *row, v *values) error {
 		}
 		cell := r.cells[column]
 		if s.export {
-			cell = flat.Unguard(s.withNewlines(cell)) // an export escapes its own returns
+			cell = flat.Unguard(s.withNewlines(cell), s.baselines) // an export escapes its own returns
 		} else if !v.verbatim {
 			cell = s.withNewlines(strings.TrimSpace(cell))
 		}
@@ -181,7 +189,11 @@ func (s *csvSource) unit() string { return "line" }
 func (s *csvSource) rejectsHeader() []byte { return s.withCell([]byte(reasonColumn), s.raw) }
 
 func (s *csvSource) rejected(r *row, reason string) []byte {
-	return s.withCell(s.join([]string{reason}), r.raw)
+	line := s.withCell(s.join([]string{reason}), r.raw)
+	if r.under == nil {
+		return line
+	}
+	return slices.Concat(s.withCell([]byte(reasonColumn), r.under), line, s.rejectsHeader())
 }
 
 func (s *csvSource) withCell(cell, raw []byte) []byte {

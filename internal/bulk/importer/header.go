@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/grouplog/grouplog/internal/format/flat"
@@ -48,7 +49,7 @@ func findHeader(head []byte, m *Mapping) (header, error) {
 			}
 		}
 		if best.cells != nil {
-			return best, nil
+			return best, best.checkTitles(head[:offset])
 		}
 		offset += len(line) + dialect{returns: true}.lineEnd(rest[len(line):])
 	}
@@ -59,6 +60,27 @@ func findHeader(head []byte, m *Mapping) (header, error) {
 		return widest, fmt.Errorf("line %d: %w", widest.number, errNotText)
 	}
 	return widest, fmt.Errorf("%s; line %d has the columns %.80q", m.missingFrom(widest.cells), widest.number, widest.cells[:min(len(widest.cells), 60)])
+}
+
+// checkTitles refuses to skip what looks like data: a row that is as full as the header and has a number, or two such rows.
+// One without a number may be a heading over groups of columns.
+func (h header) checkTitles(above []byte) error {
+	filled := func(cells []string) []string {
+		return slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return strings.TrimSpace(cell) == "" })
+	}
+	width, full := len(filled(h.cells)), 0
+	rows := newRowScanner(bytes.NewReader(above), h.dialect)
+	for r, err := rows.next(); err == nil && width > 1; r, err = rows.next() {
+		cells := filled(r.cells)
+		if len(cells) < width {
+			continue
+		}
+		full++
+		if full > 1 || slices.ContainsFunc(cells, func(cell string) bool { return cell[0] >= '0' && cell[0] <= '9' }) {
+			return fmt.Errorf("line %d names the columns, and %.80q above it looks like data: remove what stands there, or give it the same header", h.number, r.raw)
+		}
+	}
+	return nil
 }
 
 func isExport(header []string) bool {

@@ -31,6 +31,7 @@ type row struct {
 	number int      // of its line, feature or item
 	raw    []byte   // as the file has it
 	cells  []string // in CSV
+	under  []byte   // in CSV, the header of a bad row whose cells are not in the first header's order
 	err    error    // why it is bad, if that is already known
 }
 

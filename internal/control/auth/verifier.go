@@ -172,7 +172,7 @@ func (v *Verifier) checkStillAllowed(g *Grant) error {
 }
 
 var (
-	parser = jwt.NewParser()
+	parser = jwt.NewParser(jwt.WithJSONNumber()) // rules compare claims with fields, which keep all their digits
 	// The leeway is for an identity provider's clock being a little ahead of ours, which would
 	// otherwise make a token that was just issued "not valid yet".
 	validator       = jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(time.Minute))

@@ -116,11 +116,17 @@ func (h inheritance) takesBack(cells []cell, place entry) bool {
 			differing = append(differing, i)
 		}
 	}
-	if len(h.earlier) == 0 || len(differing) > mostTried {
-		return h.hadEarlier(cells, place)
+	if len(h.earlier) == 0 {
+		return false
 	}
-	mixed := slices.Clone(cells)
-	for taken := 1; taken < 1<<len(differing); taken++ {
+	mixed, first := slices.Clone(cells), 1
+	if len(differing) > mostTried { // a field that the row lacks is most likely a technician's
+		differing, first = slices.DeleteFunc(differing, func(i int) bool { return cells[i].given.Kind == pb.Field_ABSENT }), 0
+	}
+	if len(differing) > mostTried {
+		return true // there are too many ways to try, so it may
+	}
+	for taken := first; taken < 1<<len(differing); taken++ {
 		for bit, i := range differing {
 			mixed[i].given = cells[i].held
 			if taken>>bit&1 != 0 {

@@ -18,7 +18,7 @@ const Exported = "_exported"
 // Baseline is fingerprints of a record as it was exported. It tells the cells that have been edited in the file
 // from the values that have been edited in the record.
 //
-// The region, the place and each field have four bytes of the name's hash, and eight of the hash of name and value.
+// The region, the place and each field have 30 bits of the name's hash, two for the form of its CSV column, and eight bytes of the hash of name and value.
 type Baseline []byte
 
 const (
@@ -42,7 +42,20 @@ func RegionField(region string) record.Field {
 	return record.Field{Name: []byte{0, 0}, Kind: pb.Field_BYTES, Value: []byte(region)}
 }
 
-func nameMark(name []byte) uint32 { return uint32(xxhash.Sum64(name)) }
+const formBits = 3
+
+func nameMark(name []byte) uint32 { return uint32(xxhash.Sum64(name)) &^ formBits }
+
+// columnMark is the nameMark of a column's field, with its form: one field may have a column for each.
+func columnMark(column string) uint32 {
+	name, form := cutForm(column)
+	return nameMark([]byte(name)) | uint32(1+slices.Index([]string{formJSON, formBytes, formJSON64}, form))
+}
+
+func fieldMark(f record.Field) uint32 {
+	column, _ := unguardedCell(f)
+	return columnMark(column)
+}
 
 // Mark identifies a field's name and value, however its JSON is spelled.
 func Mark(f record.Field) uint64 {
@@ -65,7 +78,7 @@ func (b Baseline) with(f record.Field) Baseline {
 	if f.Kind == pb.Field_ABSENT {
 		return b
 	}
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b, nameMark(f.Name)), Mark(f))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b, fieldMark(f)), Mark(f))
 }
 
 func (b Baseline) checksum(typ, id string) uint64 {
@@ -99,15 +112,14 @@ func (b Baseline) IsOf(region string) bool {
 	return len(b) > 0 && binary.LittleEndian.Uint64(b[nameSize:]) == Mark(RegionField(region))
 }
 
-// Columns is the fields that a CSV export has columns for.
+// Columns is the columns that a CSV export has.
 type Columns map[uint32]bool
 
 // ColumnsOf returns the Columns of a header whose cells are unguarded.
 func ColumnsOf(header []string) Columns {
-	has := Columns{nameMark(RegionField("").Name): true, nameMark(PlaceField("").Name): true}
+	has := Columns{fieldMark(RegionField("any")): true, fieldMark(PlaceField("any")): true}
 	for _, column := range header {
-		name, _ := cutForm(column)
-		has[nameMark([]byte(name))] = true
+		has[columnMark(column)] = true
 	}
 	return has
 }
@@ -132,7 +144,7 @@ type BaselineIndex struct {
 func (b Baseline) Index() BaselineIndex {
 	x := BaselineIndex{make([]uint32, 0, len(b)/markSize), make([]uint64, 0, len(b)/markSize)}
 	for mark := range slices.Chunk(b, markSize) {
-		x.names, x.marks = append(x.names, binary.LittleEndian.Uint32(mark)), append(x.marks, binary.LittleEndian.Uint64(mark[nameSize:]))
+		x.names, x.marks = append(x.names, binary.LittleEndian.Uint32(mark)&^formBits), append(x.marks, binary.LittleEndian.Uint64(mark[nameSize:]))
 	}
 	slices.Sort(x.names)
 	slices.Sort(x.marks)

@@ -53,6 +53,11 @@ func Member(f record.Field) (name string, value []byte) {
 
 // Cell returns the column and text that stand for f in a CSV row.
 func Cell(f record.Field) (column, text string) {
+	column, text = unguardedCell(f)
+	return Guard(column), Guard(text)
+}
+
+func unguardedCell(f record.Field) (column, text string) {
 	column, text, ok := asBase64(f)
 	if !ok {
 		column, text = string(f.Name)+formJSON, string(f.Value)
@@ -60,7 +65,7 @@ func Cell(f record.Field) (column, text string) {
 			column, text = ownName(f), plain
 		}
 	}
-	return Guard(column), Guard(text)
+	return column, text
 }
 
 func asBase64(f record.Field) (name, text string, ok bool) {
@@ -135,14 +140,26 @@ func Guard(text string) string {
 	if strings.Contains(text, "\r") {
 		return "'" + strconv.Quote(text)
 	}
-	if text != "" && strings.IndexByte("=+-@\t'", text[0]) >= 0 && !negativeNumber.MatchString(text) {
+	if needsGuard(text) {
 		return "'" + text
 	}
 	return text
 }
 
-// Unguard undoes Guard.
-func Unguard(text string) string {
+// needsGuard is also true of a text that Unguard would otherwise change.
+func needsGuard(text string) bool {
+	bare := strings.TrimLeft(text, "'")
+	if bare != text && strings.HasPrefix(bare, `"`) {
+		return true
+	}
+	return bare != "" && strings.IndexByte("=+-@\t", bare[0]) >= 0 && !negativeNumber.MatchString(text)
+}
+
+// Unguard undoes Guard. Exports without the column Exported guarded every text that starts with an apostrophe.
+func Unguard(text string, hasExported bool) string {
+	if hasExported && !needsGuard(text) {
+		return text
+	}
 	text, guarded := strings.CutPrefix(text, "'")
 	if guarded && strings.HasPrefix(text, `"`) {
 		if plain, err := strconv.Unquote(text); err == nil {

@@ -1,7 +1,6 @@
 package sqlstore
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -158,27 +157,20 @@ func (s *Store) SignIn(user string) (adopted bool, err error) {
 	return adopted, err
 }
 
-// Undecided stands for an author whom the app has yet to name. The next user to sign in gets such edits, and none is sent before.
-const Undecided = "\x01undecided"
-
 // Attribute is SignIn for the app's side, and returns the user. An empty one stands for whoever was last signed in.
 func (s *Store) Attribute(user string) (string, error) {
 	err := s.write(lazy, func(t *tx) {
-		user = cmp.Or(user, t.user)
-		t.signIn(user)
+		if user != "" {
+			t.signIn(user)
+		}
+		user = t.user
 	})
 	return user, err
 }
 
 // signIn remembers who uses the store. The first user to be known is the author of all that was done before.
 func (t *tx) signIn(user string) {
-	undecided := false
-	t.setting("undecided", &undecided)
-	if undecided {
-		t.exec("UPDATE edits SET author = ? WHERE author = ?", user, Undecided)
-		t.exec("UPDATE problems SET author = ? WHERE author = ?", user, Undecided)
-		t.saveSetting("undecided", false)
-	}
+	t.settleUndecided(user)
 	if user == t.user {
 		return
 	}

@@ -53,9 +53,14 @@ func (t *tx) withdraw(rows []*editRow) {
 	for _, e := range rows {
 		v.remove(e, false)
 	}
+	v.afterRemovals()
+}
+
+// afterRemovals brings the later edits, and the overlay, in line with the removal of unsent ones.
+func (v *verdicts) afterRemovals() {
 	v.rejectDependents()
 	v.rework()
 	for name := range v.dirty {
-		t.recompute(name)
+		v.recompute(name)
 	}
 }

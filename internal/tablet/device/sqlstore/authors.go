@@ -1,0 +1,69 @@
+package sqlstore
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Undecided stands for an author whom the app has yet to name. No such edit is sent.
+const Undecided = "\x01undecided"
+
+// CodeAuthorUnknown is the code of a problem whose edit may be that of any of the store's users.
+const CodeAuthorUnknown = "author_unknown"
+
+// AwaitAuthor says that the app has been asked who makes the next edits, and that Decide will bring its answer.
+func (s *Store) AwaitAuthor() error {
+	return s.read(func(t *tx) { s.awaited = t.lastEdit() + 1 })
+}
+
+// Decide gives the awaited edits their author. An empty one means that the app could not say.
+func (s *Store) Decide(user string) error {
+	return s.write(durable, func(t *tx) {
+		from := s.awaited
+		s.awaited = 0
+		if user == "" {
+			return
+		}
+		if from > 0 {
+			t.exec("UPDATE edits SET author = ? WHERE author = ? AND number >= ?", user, Undecided, from)
+		}
+		t.signIn(user)
+	})
+}
+
+// settleUndecided deals with the edits whose author the app never named, once a user signs in. If that is the only user
+// whom the store has had, they are that user's. Otherwise nobody can tell, and the app is asked.
+func (t *tx) settleUndecided(user string) {
+	var undecided, shared bool
+	t.setting("shared", &shared)
+	if t.user != "" && user != t.user && !shared {
+		shared = true
+		t.saveSetting("shared", true)
+	}
+	t.setting("undecided", &undecided)
+	if !undecided {
+		return
+	}
+	// Stores of format 2 did not note it.
+	shared = shared || t.number("SELECT 1 FROM chains WHERE author NOT IN ('', ?, ?)", user, Undecided) == 1
+	if !shared {
+		t.exec("UPDATE edits SET author = ? WHERE author = ?", user, Undecided)
+		t.exec("UPDATE problems SET author = ? WHERE author = ?", user, Undecided)
+		t.saveSetting("undecided", false)
+		return
+	}
+	var calls []int64
+	for r := range t.rows("SELECT DISTINCT call FROM edits WHERE author = ? AND position IS NULL AND number < ? ORDER BY call", Undecided, cmp.Or(t.awaited, math.MaxInt64)) {
+		calls = append(calls, r.ColumnInt64(0))
+	}
+	v, why := t.newVerdicts(), &pb.Error{Code: CodeAuthorUnknown, Message: "the app did not say who was signed in, so the edit was not sent: its author should make it again"}
+	for _, call := range calls {
+		v.park(t.callRows(call), why)
+	}
+	v.afterRemovals()
+	t.exec("UPDATE problems SET author = '' WHERE author = ?", Undecided)
+	t.adopted = t.adopted || len(calls) > 0
+	t.saveSetting("undecided", t.awaited > 0)
+}

@@ -1,0 +1,13 @@
+# After the upgrade, a doubted field stops following its file
+
+**Found by** a model testing the fixes of imports.
+
+**How it showed.** A cell that was emptied, or went back to an earlier value, in the first file after the upgrade made a conflict. So did every later value of that field.
+
+**Cause.** 0.3.0's memory cannot tell its own imports from an export's, so the value in a doubted cell counts as another writer's. No later row has agreed with it, so none may replace it.
+
+**Fix.** None: it is open. The tester's idea, to remember the held value as agreed, was worked through and not built. If that value is a technician's, the file's next new value would replace it unseen, which is the loss that the doubt prevents.
+
+**Cost.** Conflicts, until the office applies a lost value or imports with `--overwrite`. Importing the last file again right after the upgrade avoids most.
+
+**Test.** The script in `internal/lab/openbugs`, which is expected to fail.
