@@ -16,7 +16,7 @@ func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.R
 	if t.ignored {
 		return nil
 	}
-	change := &Commit{Table: t.Table, Apply: apply, Live: x.message.Live}
+	change := &Commit{Table: t.Table, Apply: apply}
 	var touched []record.Range
 	for _, r := range cleared {
 		touched = append(touched, record.RangeOf(r))

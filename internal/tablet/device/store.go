@@ -46,6 +46,8 @@ type Store interface {
 	Edits(*Upload) ([]Queued, error)
 	// OwnValues returns the hashes of the large values in a table's sent edits that the copy does not hold yet. Commit can read a log without them.
 	OwnValues(record.Table) ([]uint64, error)
+	// Doubts lists the records that are shown as they were, because the copy may or may not hold an add or an append of the user's.
+	Doubts() ([]Doubt, error)
 	// SaveQueue is durable when it returns if the change says Sending.
 	SaveQueue(*QueueChange) error
 	// Expire drops the uploads that have been retained for this long by both clocks. serverTime is zero if the node gave none.
@@ -62,8 +64,13 @@ type Commit struct {
 	Unstage []record.GroupID // groups whose staging is over
 	Purge   bool             // the table is gone altogether
 	Denied  bool             // with Purge: the user has lost access to it, so their saved edits go too
-	// Live says that the parts may be newer than any edit that is queued, so another copy of the store may have sent it.
-	Live bool
+}
+
+// Doubt is a record that lags behind the copy until an edit has its answer.
+type Doubt struct {
+	Table record.Table
+	Edit  int64
+	Shown Group // the epoch and position of what is shown
 }
 
 // QueueChange is one atomic change to the queue.

@@ -278,12 +278,28 @@ func (r *run) takeUpNeeds() {
 // unfinished takes up new needs, starts on large uploads, and reports whether another request is due.
 func (r *run) unfinished(ctx context.Context) (bool, error) {
 	r.takeUpNeeds()
+	if !r.live { // which begins again after each edit
+		if _, err := r.takeUpDoubts(); err != nil {
+			return true, err
+		}
+	}
 	o, err := r.outboxAndTransfers(ctx)
 	if err != nil {
 		return true, err
 	}
 	r.unsaved = o.unsaved
 	return !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }), nil
+}
+
+// takeUpDoubts adds to the run the edits, made since it began, that keep a record older than its target. It returns the tables with such records.
+func (r *run) takeUpDoubts() (lagging []record.Table, err error) {
+	doubts, err := r.device.store.Doubts()
+	for _, d := range doubts {
+		if target, known := r.targets[d.Table]; known && !d.Shown.Holds(r.device.cluster.Epoch, target) {
+			r.lastEdit, lagging = max(r.lastEdit, d.Edit), append(lagging, d.Table)
+		}
+	}
+	return lagging, err
 }
 
 func (r *run) allSettled() bool {

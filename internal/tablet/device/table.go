@@ -304,8 +304,12 @@ func (x *reading) complete(t *arrival) error {
 	if observe := x.run.device.config.Observer.Table; observe != nil {
 		observe(t.Name, lowest, t.Groups)
 	}
-	if x.run.tell != nil {
+	if x.run.tell == nil {
+		return nil
+	}
+	lagging, err := x.run.takeUpDoubts()
+	if err == nil && !slices.Contains(lagging, t.Name) {
 		x.run.tell(t.Name)
 	}
-	return nil
+	return err
 }

@@ -51,15 +51,17 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 	return s.write(mode, func(t *tx) {
 		departures := t.departures(c.Table.Name, leaving)
 		table, after, before := c.Table.Name, c.After(), t.overlayState.groups
+		a := &applier{tx: t, table: table, dirty: ids{}, models: s.models.of(c.Table.Models)}
+		for _, g := range append(c.Add[:len(c.Add):len(c.Add)], c.Remove...) {
+			maps.Copy(a.dirty, t.tangled(table, g.Range))
+		}
+		foreseen := maps.Clone(a.dirty)
+		a.keepBases(c.Apply, nil)
 		t.overlayState.groups = func(other record.Table) device.Groups {
 			if other == table {
 				return after
 			}
 			return before(other)
-		}
-		a := &applier{tx: t, table: table, dirty: ids{}, models: s.models.of(c.Table.Models)}
-		for _, g := range append(c.Add[:len(c.Add):len(c.Add)], c.Remove...) {
-			maps.Copy(a.dirty, t.tangled(table, g.Range))
 		}
 		if len(c.Apply) > 0 && !after.Whole() && leaving == nil {
 			a.removed = ids{}
@@ -67,9 +69,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		for _, stage := range c.Apply {
 			a.apply(stage)
 		}
-		if c.Live {
-			s.waiting = t.lastEdit()
-		}
+		a.keepBases(c.Apply, foreseen)
 		for _, keys := range c.Drop {
 			if a.removed != nil { // such a row may hide an older one
 				maps.Copy(a.removed, t.tangledCopies(table, keys))
@@ -96,7 +96,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		if c.Purge {
 			t.purge(table, c.Denied, a.dirty)
 		} else {
-			t.refresh(table, a.dirty, max(s.inherited, s.waiting))
+			t.refresh(table, a.dirty)
 		}
 		t.finishMoves(table)
 		s.committed = func() {
@@ -115,6 +115,22 @@ type applier struct {
 	dirty   ids // whose shown row must be worked out again
 	removed ids // that may have left their group; nil if nobody asks
 	models  wire.Models
+}
+
+// keepBases keeps the bases of the dirty records. It runs before the parts are applied, and again, given the ids of that time,
+// for the records that the parts have brought from elsewhere.
+func (a *applier) keepBases(parts []*device.Stage, foreseen ids) {
+	if len(parts) == 0 {
+		return
+	}
+	brought := func(c copied) bool {
+		return foreseen != nil && !c.departed && slices.ContainsFunc(parts, func(s *device.Stage) bool { return s.Goal.Range.Contains(c.Key) })
+	}
+	for id := range a.dirty {
+		if name := (device.RecordName{Table: a.table, ID: id}); !foreseen[id] && a.hasUnansweredAdd(name) {
+			a.keepBase(name, slices.DeleteFunc(a.copies(name), brought))
+		}
+	}
 }
 
 func (a *applier) apply(stage *device.Stage) {

@@ -31,7 +31,7 @@ func (t *tx) mendUnsent() {
 			shown.lay(e.Edit.Edit)
 		}
 		if changed {
-			t.refresh(name.Table, ids{name.ID: true}, 0)
+			t.recompute(name)
 		}
 	}
 }

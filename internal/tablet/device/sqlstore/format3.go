@@ -17,6 +17,12 @@ type migration struct {
 func migrations() []migration {
 	return []migration{
 		{copySchema: `CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID`},
+		{queueSchema: `CREATE TABLE bases (
+  region TEXT, type TEXT, id TEXT,
+  key BLOB NOT NULL, body BLOB NOT NULL, epoch INTEGER NOT NULL, position INTEGER NOT NULL,
+  doubted INTEGER NOT NULL, includes INTEGER NOT NULL, left_out INTEGER NOT NULL,
+  PRIMARY KEY (region, type, id)
+)`, mend: (*tx).mendDoubts},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},

@@ -11,14 +11,14 @@ func (v *verdicts) unsave(u *device.Upload) {
 	if len(rows) == 1 && rows[0].Op == pb.Edit_MOVE && rows[0].span == 2 {
 		rows = append(rows, v.arrivalOf(rows[0])...)
 	}
-	// The copy is still that of before the restore. A record with an add that has been sent keeps what it shows now.
-	pinned := map[device.RecordName]bool{}
+	// The copy is still that of before the restore, so it may hold them. A record with an add keeps what it shows now.
+	last := map[device.RecordName]int64{}
 	for _, e := range rows {
-		if name := e.name(); !pinned[name] {
-			shown, copies := v.current(name)
-			v.show(name, copies, shown, layerPending)
-			pinned[name], v.dirty[name] = true, true
-		}
+		last[e.name()] = max(last[e.name()], e.number)
+	}
+	for name, number := range last {
+		v.pin(name, number)
+		v.dirty[name] = true
 	}
 	for _, e := range rows {
 		if e.Op == opArrival && !e.saved {

@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -64,25 +65,17 @@ func (t *tx) copies(name device.RecordName) (rows []copied) {
 	return rows
 }
 
-// refresh works out again what is shown of these records, except those with an add or an append that the copy may hold already.
-// Until its receipt says so, laying it over the copy could show it twice, so such a record stays as it is.
-// That goes for an edit that has been sent, and for one up to number inherited, which another copy of the store may have sent.
-func (t *tx) refresh(table record.Table, dirty ids, inherited int64) {
-	const inDoubt = `SELECT 1 FROM edits INDEXED BY edits_by_id WHERE region = ? AND type = ? AND id = ? AND settled = 0 AND position IS NULL
-		AND op IN (?, ?) AND (upload IS NOT NULL OR number <= ? AND author = ?)`
+// refresh works out again what is shown of these records.
+func (t *tx) refresh(table record.Table, dirty ids) {
 	for id := range dirty {
-		name := device.RecordName{Table: table, ID: id}
-		if t.number(inDoubt, name, int(pb.Edit_ADD), int(pb.Edit_APPEND), inherited, t.user) == 1 {
-			t.setShown(t.copies(name), layerPending)
-		} else {
-			t.recompute(name)
-		}
+		t.recompute(device.RecordName{Table: table, ID: id})
 	}
 }
 
 // recompute lays a record's edits over its row in the copy, and settles the edits that the copy has come to hold.
 func (t *tx) recompute(name device.RecordName) {
 	copies := t.copies(name)
+	t.reviewBase(name, copies)
 	shown, layer, held := t.overlay(name, copies, math.MaxInt64)
 	for _, number := range held {
 		t.settle(number)
@@ -100,13 +93,17 @@ func (t *tx) settle(number int64) {
 // overlay returns a record with its edits below number end applied, and the numbers of those that the copy holds.
 func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ record.Record, layer int, held []int64) {
 	var shown editing
-	if len(copies) > 0 {
+	b := cmp.Or(t.baseOf(name, copies), new(base))
+	if b.frozen {
+		shown.set(b.Record)
+		layer = layerSaved
+	} else if len(copies) > 0 {
 		shown.set(copies[0].Record)
 	}
 	for r := range t.rows(selectEdits+"region = ? AND type = ? AND id = ? AND settled = 0 AND number < ? ORDER BY number", name, end) {
 		e := r.edit()
-		// Once one edit is laid over the copy, so are all that follow it, wherever they left the record.
-		if e.saved && layer == layerCopy && t.caughtUp(name.Table, copies, e) {
+		// Without a row in the copy, all edits that follow a shown one are shown too, wherever they left the record.
+		if !b.frozen && e.saved && (layer == layerCopy || len(copies) > 0) && t.caughtUp(name.Table, copies, e) {
 			// An older copy shows again if the record moves on before that copy's group catches up.
 			if !slices.ContainsFunc(copies, func(c copied) bool { return !c.group.Holds(e.epoch, e.position) }) {
 				held = append(held, e.number)
@@ -118,6 +115,8 @@ func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ reco
 			layer = layerPending
 		}
 		switch {
+		case b.frozen && (e.number <= b.includes || e.saved && b.group.Holds(e.epoch, e.position)):
+		case !e.saved && e.accumulates() && e.number <= b.leftOut:
 		case e.Op == opArrival, e.saved && e.moving != nil && e.Op != pb.Edit_DELETE && !shown.exists():
 			// It comes from another region, or the group that it left has caught up and the one that it went to has not.
 			shown.set(record.Record{Key: e.key, Body: e.moving})

@@ -46,6 +46,7 @@ func (t *tx) purge(table record.Table, denied bool, dirty ids) {
 	t.touch(table)
 	maps.Copy(dirty, t.tangled(table, record.Range{}))
 	t.exec("DELETE FROM dictionaries WHERE region = ? AND type = ?", table)
+	t.exec("DELETE FROM bases WHERE region = ? AND type = ?", table)
 	t.exec("UPDATE problems SET moving = NULL WHERE region = ? AND type = ?", table)
 	var saved []int64
 	for r := range t.rows("SELECT number FROM edits WHERE region = ? AND type = ? AND settled = 0 AND position IS NOT NULL", table) {
@@ -57,9 +58,7 @@ func (t *tx) purge(table record.Table, denied bool, dirty ids) {
 	if denied {
 		t.exec("DELETE FROM edits WHERE region = ? AND type = ? AND position IS NOT NULL AND author = ?", table, t.user)
 	}
-	for id := range dirty {
-		t.recompute(device.RecordName{Table: table, ID: id})
-	}
+	t.refresh(table, dirty)
 }
 
 // forgetDeleted takes deleted and overwritten values out of the write-ahead log.

@@ -30,6 +30,14 @@ CREATE TABLE edit_values (
 );
 CREATE TRIGGER edit_values_follow AFTER DELETE ON edits BEGIN DELETE FROM edit_values WHERE number = old.number; END;
 
+-- What a record was before a download that may include one of its unanswered adds. doubt.go explains the columns.
+CREATE TABLE bases (
+  region TEXT, type TEXT, id TEXT,
+  key BLOB NOT NULL, body BLOB NOT NULL, epoch INTEGER NOT NULL, position INTEGER NOT NULL,
+  doubted INTEGER NOT NULL, includes INTEGER NOT NULL, left_out INTEGER NOT NULL,
+  PRIMARY KEY (region, type, id)
+);
+
 CREATE TABLE chains (author TEXT NOT NULL, region TEXT NOT NULL, moves INTEGER NOT NULL, description TEXT NOT NULL);
 CREATE UNIQUE INDEX chains_by_id ON chains (author, region, moves);
 

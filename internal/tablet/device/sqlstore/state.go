@@ -141,7 +141,7 @@ func (s *Store) SaveNeeds(needs []device.Need) error {
 				before, was := s.needs[table]
 				if after, is := t.overlayState.needs[table]; was != is || !slices.Equal(before.Ranges, after.Ranges) {
 					t.touch(table)
-					t.refresh(table, t.tangled(table, record.Range{}), max(s.inherited, s.waiting))
+					t.refresh(table, t.tangled(table, record.Range{}))
 				}
 			}
 		}

@@ -290,7 +290,7 @@ func (v *verdicts) finish() {
 	for name, takenBack := range v.dirty {
 		tables[name.Table] = true
 		if takenBack || v.number(awaited, name) == 0 {
-			v.refresh(name.Table, ids{name.ID: true}, max(v.inherited, v.waiting))
+			v.recompute(name)
 		}
 	}
 	for table := range tables {

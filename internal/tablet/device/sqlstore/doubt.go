@@ -1,0 +1,164 @@
+package sqlstore
+
+import (
+	"math"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// An add or an append without a receipt is in doubt once its record has changed in the copy. The change may include it, since this
+// store or a copy of it may have sent it, and laying it on top could then show it twice. So the record's edits are laid over a base,
+// the record as it was before, until the receipt says where the edit stands.
+
+// base is what a record's edits are laid over while some are in doubt.
+type base struct {
+	copied         // it need not exist
+	doubted  int64 // the last edit when the copy last changed
+	includes int64 // the edits up to this one are part of the base
+	leftOut  int64 // adds in doubt up to this one are not shown, since the record came only after them
+	// frozen says that an add in doubt is shown. Otherwise there is nothing to keep, and the copy serves.
+	frozen bool
+}
+
+// mayBeSent is true of the edits that this store has sent, and those that a copy of it may have.
+const mayBeSent = "(upload IS NOT NULL OR author = ?)"
+
+func (e *editRow) accumulates() bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }
+
+// baseOf returns nil unless one of the record's edits is in doubt.
+func (t *tx) baseOf(name device.RecordName, copies []copied) (b *base) {
+	for r := range t.rows("SELECT key, body, epoch, position, doubted, includes, left_out FROM bases WHERE "+ofRecord, name) {
+		b = &base{doubted: r.ColumnInt64(4), includes: r.ColumnInt64(5), leftOut: r.ColumnInt64(6)}
+		b.Record, b.group = record.Record{Key: r.key(0), Body: r.body(1)}, device.Group{Epoch: r.unsigned(2), Position: record.Position(r.unsigned(3))}
+	}
+	if b == nil {
+		return nil
+	}
+	last := t.lastInDoubt(name, copies, b)
+	if last == 0 {
+		return nil
+	}
+	b.frozen = last > b.leftOut
+	return b
+}
+
+// lastInDoubt returns the number of a record's last edit that is in doubt, or 0.
+func (t *tx) lastInDoubt(name device.RecordName, copies []copied, b *base) (last int64) {
+	const edits = "SELECT number, author, op IN (?, ?), " + mayBeSent + ", hops, epoch, position FROM edits INDEXED BY edits_by_id WHERE " +
+		ofRecord + " AND settled = 0 AND number <= ? ORDER BY number"
+	// An author's edits of a record apply in order, so a copy that lacks one lacks those that follow.
+	lacking := map[string]bool{}
+	for r := range t.rows(edits, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user, name, b.doubted) {
+		number, author, accumulates := r.ColumnInt64(0), r.ColumnText(1), r.ColumnBool(2)
+		switch {
+		case r.null(6):
+			if accumulates && r.ColumnBool(3) && !lacking[author] {
+				last = number
+			}
+		case len(copies) == 0:
+		case copies[0].group.Epoch < r.unsigned(5): // it was saved again after a restore, and the copy may hold its first saving
+			if accumulates && number <= b.includes {
+				last = number
+			}
+		case r.ColumnInt(4) == 0 && !copies[0].group.Holds(r.unsigned(5), record.Position(r.unsigned(6))):
+			lacking[author] = true
+		}
+	}
+	return last
+}
+
+func (t *tx) saveBase(name device.RecordName, b *base) {
+	t.exec("REPLACE INTO bases VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", name, b.Key, blob(b.Body), b.group.Epoch, b.group.Position, b.doubted, b.includes, b.leftOut)
+}
+
+// hasUnansweredAdd reports whether a change of the record's copy would put an edit in doubt.
+func (t *tx) hasUnansweredAdd(name device.RecordName) bool {
+	const query = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND settled = 0 AND position IS NULL AND op IN (?, ?) AND " + mayBeSent
+	return t.number(query, name, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user) == 1
+}
+
+// baseOver returns the base that a record has, or else one that shows the same as its copy.
+func (t *tx) baseOver(name device.RecordName, copies []copied) *base {
+	b := t.baseOf(name, copies)
+	if b == nil {
+		b = new(base)
+	}
+	if !b.frozen {
+		b.copied, b.includes = copied{}, 0
+		if len(copies) > 0 {
+			b.copied = copies[0]
+		}
+	}
+	return b
+}
+
+// keepBase is for a record with an unanswered add that a download may change. copies are its rows from before.
+func (t *tx) keepBase(name device.RecordName, copies []copied) {
+	b := t.baseOver(name, copies)
+	b.doubted = t.lastEdit()
+	t.saveBase(name, b)
+}
+
+// pin makes a base of what a record's edits up to a number show, for when the copy may hold any of them.
+func (t *tx) pin(name device.RecordName, through int64) {
+	copies := t.copies(name)
+	b := t.baseOver(name, copies)
+	if through > b.includes {
+		b.Record, _, _ = t.overlay(name, copies, through+1)
+		b.includes, b.doubted = through, max(b.doubted, through)
+		t.saveBase(name, b)
+	}
+}
+
+// reviewBase deletes a record's base if it has no more use, and leaves out the adds that have nothing to be shown on.
+func (t *tx) reviewBase(name device.RecordName, copies []copied) {
+	b := t.baseOf(name, copies)
+	var latest record.Record
+	if len(copies) > 0 {
+		latest = copies[0].Record
+	}
+	switch {
+	case b == nil, b.includes+b.leftOut == 0 && sameRecord(b.Record, latest):
+		t.exec("DELETE FROM bases WHERE "+ofRecord, name)
+	case b.frozen && !b.Exists() && latest.Exists():
+		if shown, _, _ := t.overlay(name, copies, math.MaxInt64); !shown.Exists() {
+			// An edit that has never left this store is shown, rather than left out for fear of a copy of the store.
+			const left = "SELECT max(number) FROM edits INDEXED BY edits_by_id WHERE " + ofRecord +
+				" AND settled = 0 AND position IS NULL AND (upload IS NOT NULL OR hops > 0) AND number <= ?"
+			b.leftOut = t.number(left, name, b.doubted)
+			b.doubted = b.leftOut
+			t.saveBase(name, b)
+		}
+	}
+}
+
+func sameRecord(a, b record.Record) bool { return a.Key == b.Key && string(a.Body) == string(b.Body) }
+
+// Doubts implements device.Store.
+func (s *Store) Doubts() (doubts []device.Doubt, err error) {
+	err = s.read(func(t *tx) {
+		const own = `SELECT b.region, b.type, b.id, max(number), b.epoch, b.position FROM bases b CROSS JOIN edits e INDEXED BY edits_by_id USING (region, type, id)
+			WHERE settled = 0 AND e.position IS NULL AND op IN (?, ?) AND author = ? AND number <= doubted GROUP BY b.region, b.type, b.id`
+		for r := range t.rows(own, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user) {
+			shown := device.Group{Epoch: r.unsigned(4), Position: record.Position(r.unsigned(5))}
+			doubts = append(doubts, device.Doubt{Table: r.name(0).Table, Edit: r.ColumnInt64(3), Shown: shown})
+		}
+	})
+	return doubts, err
+}
+
+// mendDoubts gives a base to each record that an earlier format left as it was, or hid, for an add in doubt.
+func (t *tx) mendDoubts() {
+	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits INDEXED BY edits_unanswered WHERE position IS NULL") {
+		if !t.hasUnansweredAdd(name) {
+			continue
+		}
+		shown, copies := t.current(name)
+		if laid, _, _ := t.overlay(name, copies, math.MaxInt64); !sameRecord(shown, laid) {
+			t.saveBase(name, &base{copied: copied{Record: shown}, doubted: t.lastEdit(), includes: t.lastEdit()})
+			t.recompute(name)
+		}
+	}
+}
