@@ -2,10 +2,12 @@ package device_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
@@ -25,7 +27,18 @@ func TestASyncLeavesANodeWhoseDiskHasStalled(t *testing.T) {
 	must(t, site.Stop(0))                       // which puts the log on disk, and empties the caches
 	must(t, hooks.Conditions{ReadsHang: true}.Impose(site.DataDir(0)))
 	must(t, site.Start(0))
-	must(t, site.WaitSettled(site.Ctx))
+	// The node cannot check its stored data while its reads hang, so the cluster settles in all but that.
+	must(t, site.WaitReady(site.Ctx))
+	must(t, cluster.Await(site.Ctx, site.Admin(), func(s *cluster.Status) string {
+		pending := cluster.Unsettled(s)
+		electing := slices.ContainsFunc(s.Shards, func(shard cluster.ShardStatus) bool {
+			return shard.Leader == "" || shard.MovingTo != nil || shard.Lag > 0
+		})
+		if pending == "n1: checking its stored data for damage" && len(s.Nodes[0].Warnings) == 1 && !electing && !s.MovesDue {
+			return ""
+		}
+		return pending
+	}))
 	config.Observer.Failure = func(_ string, err error) { failures <- err }
 	tab := newTablet(t, config, orders)
 	must(t, hooks.Conditions{SyncTime: 3 * time.Second, ReadsHang: true}.Impose(site.DataDir(0)))
