@@ -342,3 +342,84 @@ func TestDamageToAnyPageOfTheAttachments(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageToTheLogOfAnOpenStoreIsFound(t *testing.T) {
+	t.Parallel()
+	config := client.Config{User: "ana"}
+	a := newApp(t, config, north).as(config).apply(client.Put(seventeen, client.Fields{"note": "marker"}))
+	log, err := os.OpenFile(a.path+"-wal", os.O_WRONLY, 0)
+	must(t, err)
+	_, err = log.WriteAt(bytes.ReplaceAll([]byte(folder(t, a.path)["-wal"]), []byte("marker"), []byte("marked")), 0)
+	must(t, errors.Join(err, log.Close()))
+	if a = a.as(config); strings.Contains(a.sees(seventeen), "marked") || len(a.problems()) == 0 {
+		t.Errorf("the record is %s, with problems %+v", a.sees(seventeen), a.problems())
+	}
+}
+
+func TestDamagedLogBringsBackNoWithdrawnEdit(t *testing.T) {
+	t.Parallel()
+	config := client.Config{User: "ana"}
+	a := newApp(t, config, north).as(config).apply(client.Put(seventeen, client.Fields{"note": "withdrawn"}))
+	calls, err := a.Unsaved()
+	must(t, err)
+	must(t, a.apply(client.Put(order("north", 18), client.Fields{"note": "marker"})).Withdraw(calls[0].ID))
+	path := a.notes(19, 20, 10).kill()
+	flip(t, path+"-wal", func(log []byte) int { return bytes.Index(log, []byte("marker")) })
+	a = reopen(t, path, config)
+	if a.want(seventeen, "none"); a.status().Unsaved != 2 {
+		t.Errorf("%+v", a.status())
+	}
+}
+
+func TestPutThatLeftFieldsToADamagedEditIsAProblem(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	config := configFor(site, "ana")
+	a := newApp(t, config, north).apply(client.Put(seventeen, client.Fields{})).sync()
+	a.apply(client.Patch(seventeen, client.Fields{"status": "done", "padding": strings.Repeat(" ", 3*pageSize) + "marker"}))
+	a.apply(client.Put(seventeen, client.Fields{"status": "done", "hours": 8}))
+	a.damage("marker", func(page []byte) { page[100] ^= 1 })
+	a = reopen(t, a.path, config).sync()
+	if problems := a.problems(); len(problems) != 2 || jsonOf(t, problems[1].Edit.Fields) != `{"hours":8,"status":"done"}` {
+		t.Errorf("the record is %s, with problems %+v", a.sees(seventeen), problems)
+	}
+}
+
+func TestStoreOpensAfterLosingItsStartOrItsEnd(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func([]byte) []byte{
+		"erased": func(file []byte) []byte {
+			return append(bytes.Repeat([]byte{0xff}, 40*pageSize), file[40*pageSize:]...)
+		},
+		"cut": func(file []byte) []byte { return file[:16*pageSize] },
+	} {
+		for _, key := range bothWays {
+			config := client.Config{User: "ana", Key: key}
+			a := newApp(t, config, north).notes(0, 20, 20_000)
+			must(t, a.Close())
+			must(t, os.WriteFile(a.path, spoil([]byte(folder(t, a.path)[""])), 0o600))
+			if a = reopen(t, a.path, config).notes(30, 31, 10); len(a.problems()) == 0 {
+				t.Errorf("%s: the loss is not shown", name)
+			}
+		}
+	}
+}
+
+// A page of zeros has a checksum of zeros.
+func TestEditThatNoLongerDecodesHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	config := configFor(site, "ana")
+	a := newApp(t, config, north).apply(client.Put(seventeen, client.Fields{"a": strings.Repeat(" ", 3*pageSize), "z": "marker"})).notes(1, 2, 1)
+	must(t, a.Close())
+	image := []byte(folder(t, a.path)[""])
+	for at := 0; at < len(image); at += pageSize {
+		if page := image[at:][:pageSize]; page[0] == 0 && bytes.Contains(page, []byte("marker")) { // the end of an overflow chain
+			clear(page)
+		}
+	}
+	must(t, os.WriteFile(a.path, image, 0o600))
+	a = reopen(t, a.path, config).sync()
+	a.want(order("north", 1), `synced  {"note":"1"}`)
+	a.wantProblems("parked store_damaged null null")
+}

@@ -6,7 +6,7 @@
 
 **Cause.** SQLite opened the file for writing before the key was known to be right, took the log that it could not decrypt for empty, and removed it on closing.
 
-**Fix.** Package `dbfile` reads the file and its log around SQLite first. The key is proven by the header, or by the checksum of one of the next 31 pages, and the format is checked too. Only then does SQLite open the file. `STORE-files` goes the same way.
+**Fix.** Package `dbfile` reads the file and its log around SQLite first. The key is proven by the header, or by the checksum of a page in a sample, and the format is checked too. Only then does SQLite open the file. `STORE-files` goes the same way.
 
 **Cost.** An `Open` after a kill reads the log twice. Not timed.
 

@@ -42,6 +42,19 @@ func (c *copier) copyTable(from *sqlite3.Conn, s schema, table object) error {
 	return err
 }
 
+// noteDeleted lists the copied rows that a later state of the table lacks. It says nothing if that cannot be read to its end.
+func (c *copier) noteDeleted(later *sqlite3.Conn, table string) error {
+	rowids, kept := "SELECT rowid FROM "+sqlite3.QuoteIdentifier(table)+" NOT INDEXED", map[int64]bool{}
+	if query(later, rowids, func(r *sqlite3.Stmt) { kept[r.ColumnInt64(0)] = true }) != nil {
+		return nil
+	}
+	return query(c.to, rowids, func(r *sqlite3.Stmt) {
+		if rowid := r.ColumnInt64(0); !kept[rowid] {
+			c.lost = append(c.lost, Deleted(table, rowid))
+		}
+	})
+}
+
 // countsAgree reports whether an index shows that every row has been copied, so that the damaged page held none.
 func (c *copier) countsAgree(from *sqlite3.Conn, s schema, table object) bool {
 	count := func(conn *sqlite3.Conn, suffix string) (n int64, err error) {

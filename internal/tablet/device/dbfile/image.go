@@ -80,11 +80,13 @@ func (im *image) Close() error {
 	return nil
 }
 
-// makesSense reports whether the file starts with a database's header, or has a page with a right checksum near its start.
+// makesSense reports whether the file starts with a database's header, or a sample of its pages has one with a right checksum.
 func (im *image) makesSense() bool {
 	page := make([]byte, im.pageSize)
 	im.checksummed = false
-	for n := int64(1); n < 32 && !im.checksummed; n++ {
+	const sample = 32 // from its start, and as many spread over the rest
+	pages := im.main.size / int64(im.pageSize)
+	for n := int64(1); n < pages && !im.checksummed; n += 1 + min(n/sample, 1)*pages/sample {
 		// A page of zeros has a checksum of zeros.
 		im.checksummed = im.main.read(page, n*int64(im.pageSize)) && hasChecksum(page) && slices.Max(page) != 0
 	}

@@ -22,16 +22,18 @@ type logGuard struct {
 func (g logGuard) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
 	file, flags, err := vfsutil.WrapOpenFilename(g.VFS, name, flags)
 	if err == nil && flags&vfs.OPEN_WAL != 0 {
-		file = &guardedLog{File: file, encrypted: g.encrypted, notePath: strings.TrimSuffix(name.String(), logSuffix) + syncedSuffix}
+		path := strings.TrimSuffix(name.String(), logSuffix)
+		file = &guardedLog{File: file, encrypted: g.encrypted, path: path, sums: acquireSums(path)}
 	}
 	return file, flags, err
 }
 
-// guardedLog leaves no hole in the log after a failed sync, and notes how far each good one has got.
+// guardedLog leaves no hole in the log after a failed sync, notes how far each good one has got, and checks the pages that it reads.
 type guardedLog struct {
 	vfs.File
 	encrypted bool
-	notePath  string
+	path      string // of the database
+	sums      *pageSums
 
 	synced  int64 // all before this offset is on the disk
 	written int64 // the end of the last page that was written
@@ -43,7 +45,21 @@ func (l *guardedLog) WriteAt(p []byte, offset int64) (int, error) {
 	if len(p) != frameHeaderSize {
 		l.written = offset + int64(len(p))
 	}
+	l.sums.note(p, offset) // also a piece, which outdates the page that was there
 	return l.File.WriteAt(p, offset)
+}
+
+func (l *guardedLog) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := l.File.ReadAt(p, offset)
+	if n == len(p) && n >= blockSize && l.sums.contradict(p, offset) {
+		return 0, sqlite3.IOERR_DATA
+	}
+	return n, err
+}
+
+func (l *guardedLog) Close() error {
+	l.sums.release(l.path)
+	return l.File.Close()
 }
 
 func (l *guardedLog) Sync(flags vfs.SyncFlag) error {
@@ -74,7 +90,7 @@ func (l *guardedLog) rewrite() error {
 	buffer := make([]byte, 16*blockSize)
 	for at := l.synced &^ (blockSize - 1); at < size && err == nil; at += int64(len(buffer)) {
 		piece := buffer[:min(int64(len(buffer)), size-at)]
-		_, err = l.ReadAt(piece, at)
+		_, err = l.File.ReadAt(piece, at)
 		if err == nil || errors.Is(err, io.EOF) {
 			_, err = l.File.WriteAt(piece, at)
 		}
@@ -106,7 +122,7 @@ func (l *guardedLog) note() {
 	} else if n, _ := l.ReadAt(last[:], logHeaderSize+(frames-1)*frameSize); n < len(last) || last.commitSize() == 0 {
 		return
 	}
-	if file, err := os.OpenFile(l.notePath, os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
+	if file, err := os.OpenFile(l.path+syncedSuffix, os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
 		_ = binary.Write(file, binary.BigEndian, syncNote{last.salt(), frames})
 		_ = file.Close()
 	}

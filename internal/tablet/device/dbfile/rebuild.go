@@ -17,6 +17,9 @@ const repairTable = "repaired"
 // Anything stands among the Losses for rows of any table.
 const Anything = "*"
 
+// Deleted names, among the Losses, a row that is back although it seems to have been deleted behind the damage in the log.
+func Deleted(table string, rowid int64) string { return fmt.Sprint(table, " ", rowid) }
+
 // Losses reports whether the file has been repaired since EndRepair, and names the tables that have lost rows.
 func Losses(conn *sqlite3.Conn) (repaired bool, tables []string, err error) {
 	err = query(conn, "SELECT 1 FROM sqlite_schema WHERE name = '"+repairTable+"'", func(*sqlite3.Stmt) { repaired = true })
@@ -136,6 +139,11 @@ func (f File) rescue(c *copier, im *image, tables []object) error {
 	defer later.end()
 	for _, table := range s.Objects {
 		unchanged := slices.ContainsFunc(tables, func(o object) bool { return o.SQL == table.SQL })
+		if unchanged && slices.Contains(f.OwnWork, table.Name) {
+			if err := c.noteDeleted(later.conn, table.Name); err != nil {
+				return err
+			}
+		}
 		if unchanged && (table.Name == sequenceTable || slices.Contains(f.OwnWork, table.Name)) {
 			if err := c.copyTable(later.conn, s, table); err != nil {
 				return err

@@ -78,7 +78,7 @@ func (f File) findTables(im *image, commit logView) (*view, schema, error) {
 		}
 		found := kept
 		if way.blank {
-			err = restoreTables(v.conn, kept)
+			err = v.restoreTables(kept)
 		} else {
 			v.lenient = way.lenient
 			found, err = readSchema(v.conn)
@@ -96,13 +96,14 @@ func (f File) findTables(im *image, commit logView) (*view, schema, error) {
 }
 
 // restoreTables writes the tables into an empty list. Reading them needs no index.
-func restoreTables(conn *sqlite3.Conn, s schema) (err error) {
+func (v *view) restoreTables(s schema) (err error) {
 	defer Catch(&err)
 	script := "PRAGMA journal_mode = MEMORY; PRAGMA writable_schema = ON;"
 	for _, o := range s.Objects {
 		if o.Kind == "table" {
+			v.size = max(v.size, uint32(o.Root)) // the file may have been cut short, and the missing pages read as damaged
 			script += fmt.Sprintf("INSERT INTO sqlite_schema VALUES ('table', %[1]s, %[1]s, %d, %s);", sqlite3.Quote(o.Name), o.Root, sqlite3.Quote(o.SQL))
 		}
 	}
-	return conn.Exec(script + "PRAGMA writable_schema = RESET")
+	return v.conn.Exec(script + "PRAGMA writable_schema = RESET")
 }

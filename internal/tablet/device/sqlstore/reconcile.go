@@ -31,8 +31,10 @@ func (s *Store) reconcile() error {
 		// If the table of needs was lost, it is rebuilt from the ranges in needed. Their order is lost.
 		t.exec("INSERT INTO needs (region, type, low, high) SELECT region, type, nullif(low, x''), nullif(high, x'ff') FROM needed WHERE NOT EXISTS (SELECT 1 FROM needs)")
 		t.exec("UPDATE needs SET low = coalesce(low, x''), high = coalesce(high, x'ff') WHERE low IS NOT NULL OR high IS NOT NULL")
+		lost = append(lost, t.dropUndecodable("edit_values", "edit", "asked")...)
+		lost = append(lost, t.dropUndecodable("problems", "edit")...)
 		t.recheckCopy()
-		t.recheckQueue()
+		t.recheckQueue(lost)
 		t.reportLoss(lost)
 		t.recomputeAll()
 	})
@@ -40,6 +42,22 @@ func (s *Store) reconcile() error {
 		s.health.checked = time.Now()
 	}
 	return err
+}
+
+// dropUndecodable deletes the rows whose edits are damaged within sound pages, and returns the table if there were any.
+func (t *tx) dropUndecodable(table string, columns ...string) (lost []string) {
+	var damaged []int64
+	for _, column := range columns {
+		for r := range t.rows("SELECT number, " + column + " FROM " + table) {
+			if proto.Unmarshal(r.ColumnRawBlob(1), new(pb.Edit)) != nil {
+				damaged, lost = append(damaged, r.ColumnInt64(0)), []string{table}
+			}
+		}
+	}
+	for _, number := range damaged {
+		t.exec("DELETE FROM "+table+" WHERE number = ?", number)
+	}
+	return lost
 }
 
 func (t *tx) recheckCopy() {
@@ -100,7 +118,7 @@ func (t *tx) recheckGroups() func(record.Table) device.Groups {
 	return func(table record.Table) device.Groups { return held[table] }
 }
 
-func (t *tx) recheckQueue() {
+func (t *tx) recheckQueue(lost []string) {
 	q := t.loadQueue()
 	if q.Writer == 0 {
 		q.Writer = device.NewWriter()
@@ -135,6 +153,18 @@ func (t *tx) recheckQueue() {
 		HAVING count(*) < max(span) OR max(upload) IS NOT NULL AND max(upload) NOT IN (SELECT number FROM uploads)`
 	for r := range t.rows(incomplete) {
 		broken = append(broken, r.ColumnInt64(0))
+	}
+	// A put is sent without the fields that earlier edits have set, and nobody knows any more which those were.
+	const puts = "SELECT call FROM edits JOIN edit_values USING (number) WHERE type = ? AND id = ? AND number > ? AND upload IS NULL AND asked IS NOT NULL"
+	for _, e := range slices.Concat(emptied, orphans) {
+		for r := range t.rows(puts, e.Type, e.Id, max(e.number, e.call)) {
+			broken = append(broken, r.ColumnInt64(0))
+		}
+	}
+	for r := range t.rows("SELECT number, call FROM edits WHERE position IS NULL") {
+		if slices.Contains(lost, dbfile.Deleted("edits", r.ColumnInt64(0))) { // it may have been withdrawn
+			broken = append(broken, r.ColumnInt64(1))
+		}
 	}
 	for _, call := range broken {
 		v.park(t.callRows(call), why)

@@ -83,7 +83,7 @@ func (t *tx) checkRoom(mode mode) (short bool) {
 // If a query is still reading, later writes overwrite the log instead. The caller holds the mutex.
 func (s *Store) emptyLog() {
 	if s.conn != nil {
-		_ = dbfile.EmptyLog(s.conn) // the next one tries again
+		_ = s.explain(dbfile.EmptyLog(s.conn)) // that notes damage; after another failure, the next one tries again
 	}
 }
 

@@ -249,7 +249,12 @@ func (r row) null(i int) bool       { return r.ColumnType(i) == sqlite3.NULL }
 func (r row) unsigned(i int) uint64 { return uint64(r.ColumnInt64(i)) }
 func (r row) json(i int, into any)  { r.tx.fail(json.Unmarshal(r.ColumnRawText(i), into)) }
 
-func (r row) message(i int, into proto.Message) { r.tx.fail(proto.Unmarshal(r.ColumnRawBlob(i), into)) }
+// message takes a value that does not decode for damage. A page of zeros passes its checksum.
+func (r row) message(i int, into proto.Message) {
+	if err := proto.Unmarshal(r.ColumnRawBlob(i), into); err != nil {
+		r.tx.fail(errors.Join(sqlite3.CORRUPT, err))
+	}
+}
 
 // body is nil only for NULL.
 func (r row) body(i int) record.Body {
