@@ -129,7 +129,11 @@ func (b *Batch) Retract(u *Upload, call *pb.Retraction) (*pb.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.MovedTo, u.prepared[0].livesOn = cmp.Or(e.MovedTo, made.GetDisplaced()), call.Harmless
+	original := e.MovedTo
+	if u.Made(made) { // the redirect that it has replaced may be another record's
+		e.MovedTo = cmp.Or(made.Displaced, original)
+	}
+	u.prepared[0].livesOn = call.Harmless
 	u.Reviewed = true // nobody has asked for this delete, so the office is not offered it if a rule refuses it
 	copied, err := b.readByID(t, e.Id)
 	if err != nil {
@@ -144,7 +148,7 @@ func (b *Batch) Retract(u *Upload, call *pb.Retraction) (*pb.Receipt, error) {
 		id := store.ConflictID{Position: b.Entry.Position}
 		c := &pb.Conflict{
 			Id: id.String(), Type: e.Type, Record: e.Id, Op: pb.Edit_PUT, Device: u.machine(), User: u.user(), TimeMs: b.Now.UnixMilli(),
-			Code: record.ConflictDeleted, MovedTo: e.MovedTo, Lost: fieldsOf(e, copied.Body), LostPlace: new(copied.Key.Place()),
+			Code: record.ConflictDeleted, MovedTo: cmp.Or(original, e.MovedTo), Lost: fieldsOf(e, copied.Body), LostPlace: new(copied.Key.Place()),
 		}
 		if c.MovedTo != "" {
 			c.Code = record.ConflictMoved
@@ -156,8 +160,23 @@ func (b *Batch) Retract(u *Upload, call *pb.Retraction) (*pb.Receipt, error) {
 
 // HandOver logs a record again, with a revision above that of the delete that has left it the only one. The put that made it came
 // before that delete, so a reader that goes by revisions would drop the record. It returns the region that the record has gone on to, if any.
-// The move has the delete's position. It must run alone.
-func (b *Batch) HandOver(m *pb.Move) (movedTo string, err error) {
+// The record gets the arrival's imprint. The move has the delete's position. It must run alone.
+func (b *Batch) HandOver(a *pb.Arrival) (movedTo string, _ error) {
+	return b.handOver(a.Move, func(t record.Table, here bool) error {
+		b.Entry.DeleteCopy(t, a.Move.Id)
+		if !here {
+			return nil
+		}
+		return b.carryImprint(a)
+	})
+}
+
+// HandBack is HandOver for an original whose copy has been taken back, which keeps its imprint, and may itself be an earlier move's copy.
+func (b *Batch) HandBack(a *pb.Arrival) (movedTo string, _ error) {
+	return b.handOver(a.Move, func(record.Table, bool) error { return nil })
+}
+
+func (b *Batch) handOver(m *pb.Move, arrived func(t record.Table, here bool) error) (movedTo string, err error) {
 	from := m.Submission.Upload.Region
 	t, err := b.table(record.Table{Region: m.Target, Type: m.Type})
 	if err == nil {
@@ -178,6 +197,9 @@ func (b *Batch) HandOver(m *pb.Move) (movedTo string, err error) {
 		return "", errMoving // its revisions are settled already
 	}
 	b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))
+	if err := arrived(t.Name, current.Exists()); err != nil {
+		return "", err
+	}
 	if current.Exists() {
 		b.logAgain(t, stepOf(m, m.Target, &pb.Edit{Op: pb.Edit_PUT}, moveStep{from: from}), current)
 	} else {

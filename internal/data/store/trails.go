@@ -52,10 +52,9 @@ func (s *Shard) Handover(t record.Table, id, from string) (*pb.Verdict, error) {
 	return v, err
 }
 
-// SetHandover writes what Handover returns. The record that has come is no longer a mere copy.
+// SetHandover writes what Handover returns.
 func (e *Entry) SetHandover(t record.Table, id, from string, v *pb.Verdict) {
 	e.setMessage(e.shard.trailKey(handoverRows, t, id).text(from), v)
-	e.delete(e.shard.trailKey(copyRows, t, id))
 }
 
 // Copy returns the first step of a two-step move that may have made the id's record, or nil.
@@ -74,3 +73,6 @@ func (s *Shard) Copy(t record.Table, id string) (*pb.Copy, error) {
 func (e *Entry) SetCopy(t record.Table, id string, c *pb.Copy) {
 	e.setMessage(e.shard.trailKey(copyRows, t, id), c)
 }
+
+// DeleteCopy records that the id's record is no longer a mere copy.
+func (e *Entry) DeleteCopy(t record.Table, id string) { e.delete(e.shard.trailKey(copyRows, t, id)) }

@@ -15,7 +15,8 @@ type mover struct {
 	arrive    *Op[*pb.Arrival, *pb.Verdict]
 	locate    *Op[*pb.LocateCall, *pb.Location]
 	retract   *Op[*pb.Retraction, *pb.Receipt]
-	handOver  *Op[*pb.Move, *pb.Location]
+	handOver  handoverOp // to the target of a two-step move
+	handBack  handoverOp // to the original, once the copy has been taken back
 	redirects *Op[*pb.RedirectsCall, *pb.Redirects]
 
 	leavingMu sync.Mutex
@@ -25,7 +26,8 @@ type mover struct {
 func (r *Router) registerMoves() {
 	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", r.decideLocation)
 	r.moves.retract, r.moves.redirects = OnLeader(r, "move-retract", r.decideRetraction), OnReplica(r, "move-redirects", readRedirects)
-	r.moves.handOver = OnLeader(r, "move-hand-over", r.decideHandover)
+	r.moves.handOver = r.onHandover("move-hand-over", (*decide.Batch).HandOver)
+	r.moves.handBack = r.onHandover("move-hand-back", (*decide.Batch).HandBack)
 	r.moves.leaving = map[recordName]int{}
 }
 

@@ -46,18 +46,28 @@ func (r *Router) locate(ctx context.Context, call *pb.LocateCall) (*pb.Location,
 // follow returns the region that holds a record, on its trail from where the call asks. It returns none if the trail comes to avoid
 // or goes round, and only the last location if it ends.
 func (r *Router) follow(ctx context.Context, call *pb.LocateCall, avoid string) (region string, _ *pb.Location, _ error) {
+	last, end, err := r.trail(ctx, call, avoid)
+	return holderAt(last, end), end, err
+}
+
+func holderAt(last *pb.LocateCall, end *pb.Location) string {
+	if end.GetHere() {
+		return last.Region
+	}
+	return ""
+}
+
+// trail is follow, but returns the last call. That has not been made if there is no location.
+func (r *Router) trail(ctx context.Context, call *pb.LocateCall, avoid string) (last *pb.LocateCall, _ *pb.Location, _ error) {
 	for visits := map[string]int{}; call.Region != avoid && visits[call.Region] < maxHops; {
 		visits[call.Region]++
 		location, err := r.locate(ctx, call)
-		if err != nil || location.Here {
-			return call.Region, location, err
-		}
-		if location.MovedTo == "" {
-			return "", location, nil
+		if err != nil || location.MovedTo == "" {
+			return call, location, err
 		}
 		call = &pb.LocateCall{From: call.Region, Region: location.MovedTo, Type: call.Type, Id: call.Id, SeenPlace: call.SeenPlace}
 	}
-	return "", nil, nil
+	return call, nil, nil
 }
 
 // hop is one step of a trail.

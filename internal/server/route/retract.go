@@ -32,7 +32,7 @@ func (r *Router) fateOf(ctx context.Context, d departure, code string) (fate, er
 	case code == record.CodeIDTaken: // the copy gives the id back to the redirect that it replaced
 		return fate{retracts: true, lives: true, certain: true}, nil
 	}
-	region, end, err := r.follow(ctx, d.in(source), d.Target)
+	region, end, err := r.followOriginal(ctx, d)
 	if region != "" {
 		// A client whose original has only changed sends the changes after the copy, and then departs again.
 		return fate{retracts: region != source || code != record.CodePrecondition, region: region, lives: true, certain: true}, err
@@ -40,6 +40,24 @@ func (r *Router) fateOf(ctx context.Context, d departure, code string) (fate, er
 	// Deletes before release 0.3.0 left no tombstone. Without one, a restore may have lost the original, and the copy is then the record.
 	unrestored := r.cluster.Charter().Epoch == 1 && code == record.CodePrecondition
 	return fate{retracts: end != nil && (end.Deleted || unrestored), certain: end.GetDeleted()}, err
+}
+
+// followOriginal is follow from a failed departure's source. If the original has been in the target, the copy lies across its trail.
+func (r *Router) followOriginal(ctx context.Context, d departure) (region string, _ *pb.Location, _ error) {
+	last, end, err := r.trail(ctx, d.in(d.upload.Upload.Region), d.Target)
+	if err != nil || last.Region != d.Target {
+		return holderAt(last, end), end, err
+	}
+	target, err := r.locate(ctx, last)
+	switch {
+	case target.GetDeleted():
+		return "", target, nil
+	case err != nil || !d.upload.Made(target.Copy) || target.Copy.Displaced == "":
+		return "", nil, err
+	}
+	onward := d.in(target.Copy.Displaced)
+	onward.From = d.Target
+	return r.follow(ctx, onward, d.Target)
 }
 
 // retractCopy deletes the record that a failed departure names, if the same device has put it there and no move has ended on it since.
@@ -93,7 +111,7 @@ func (r *Router) retractCopy(ctx context.Context, d departure, code string) erro
 			return err
 		}
 	}
-	return r.handOver(ctx, d, holder, cmp.Or(original.region, source), receipt.Position)
+	return r.logAgain(ctx, r.moves.handBack, d.handover(holder, receipt.Position, nil), cmp.Or(original.region, source))
 }
 
 func (r *Router) decideRetraction(ctx context.Context, local *Local, call *pb.Retraction) (*pb.Receipt, error) {

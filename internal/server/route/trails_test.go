@@ -1,6 +1,8 @@
 package route_test
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -9,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -191,6 +195,126 @@ func TestARedirectLeadsToItsOwnRecord(t *testing.T) {
 		s.twoSteps("a", "b")
 		s.isAt("c=1")
 		s.mirrors("put c")
+	})
+}
+
+// sendAll sends uploads in one request, as a tablet does after a time offline.
+func (s story) sendAll(uploads ...*pb.Upload) (outcomes []string) {
+	body, _ := wire.AppendFrame(nil, wire.SyncRequest, new(pb.SyncRequest))
+	for _, upload := range uploads {
+		body, _ = wire.AppendFrame(body, wire.Upload, upload)
+	}
+	request, err := http.NewRequestWithContext(s.Ctx, http.MethodPost, "https://"+s.Addrs()[0]+wire.FirstSyncPath, bytes.NewReader(body))
+	must(s.t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + s.token}, "Content-Type": {wire.ContentType}}
+	response, err := s.client.Do(request)
+	must(s.t, err)
+	defer func() { _ = response.Body.Close() }()
+	for frames := bufio.NewReader(response.Body); len(outcomes) < len(uploads); {
+		kind, payload, err := wire.ReadFrame(frames)
+		must(s.t, err)
+		if receipt := new(pb.Receipt); kind == wire.Receipt {
+			must(s.t, proto.Unmarshal(payload, receipt))
+			outcomes = append(outcomes, outcome(receipt))
+		}
+	}
+	return outcomes
+}
+
+func TestTwoStepMovesThatWereMadeOffline(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, localcluster.Options{Nodes: 1, Shards: 1})
+	for name, tour := range map[string][]string{"two in one request": {"a"}, "two that lead to an earlier home": {"c", "a"}} {
+		tell(t, site, name, func(s story) {
+			s.set(tour[0], "1")
+			s.travel(tour...)
+			s.send(s.copyTo(s.id, "b"))
+			s.send(s.copyTo(s.id, "c"))
+			if got := s.sendAll(s.depart(s.id, "a", "b"), s.depart(s.id, "b", "c")); !slices.Equal(got, []string{"", ""}) {
+				s.t.Errorf("got %q", got)
+			}
+			s.isAt("c=1")
+		})
+	}
+	tell(t, site, "the same two with the second sent first", func(s story) {
+		s.set("c", "1")
+		s.travel("c", "a")
+		s.send(s.copyTo(s.id, "b"))
+		s.send(s.copyTo(s.id, "c"))
+		s.sendAll(s.depart(s.id, "b", "c"), s.depart(s.id, "a", "b"))
+		s.isAt("c=1")
+	})
+	tell(t, site, "to a region that the record has passed through", func(s story) {
+		s.set("a", "1")
+		s.travel("a", "b", "c")
+		s.hurry("b")
+		s.gets("precondition_failed", s.twoSteps("a", "b"))
+		s.isAt("c=1")
+		s.gets("moved c", s.set("b", "2"))
+		s.mirrors("put c")
+	})
+	for name, tour := range map[string][]string{"to where it has been deleted": {"a", "b"}, "to where it was before it was deleted": {"a", "b", "c"}} {
+		tell(t, site, name, func(s story) {
+			s.set("a", "1")
+			s.travel(tour...)
+			s.remove(tour[len(tour)-1])
+			s.twoSteps("a", "b")
+			s.isAt("")
+			if kept := s.conflictOf("b", s.id); kept != "deleted 1" {
+				s.t.Errorf("the copy is kept as %q", kept)
+			}
+		})
+	}
+	tell(t, site, "two whose second leads there and ends first", func(s story) {
+		s.set("a", "1")
+		s.travel("a", "c", "d")
+		s.send(s.copyTo(s.id, "b"))
+		s.twoSteps("b", "c")
+		s.send(s.depart(s.id, "a", "b"))
+		s.isAt("d=1")
+	})
+	tell(t, site, "a stale one onto the redirect of another record", func(s story) {
+		s.set("b", "2")
+		s.travel("b", "d")
+		s.set("a", "1")
+		s.travel("a", "c")
+		s.twoSteps("a", "b")
+		s.isAt("c=1 d=2")
+		s.gets("moved d", s.set("b", "3"))
+	})
+	tell(t, site, "of a record that the tablet has created", func(s story) {
+		s.set("a", "1")
+		s.travel("a", "b")
+		s.send(s.copyTo(s.id, "d"))
+		s.gets("id_taken", s.twoSteps("d", "a"))
+		s.isAt("b=1 d=1")
+		s.gets("moved b", s.set("a", "3"))
+	})
+}
+
+func TestATwoStepMoveCarriesWhatImportsHaveGiven(t *testing.T) {
+	t.Parallel()
+	tell(t, newSite(t, localcluster.Options{Nodes: 1, Shards: 4}), "there and back", func(s story) {
+		row := func(region string) {
+			e := order(pb.Edit_PUT, s.id, "n", "1")
+			e.Import = new(pb.Import)
+			upload := s.seal(region, false, e)
+			second := s.writer
+			second.path = wire.SyncPath
+			s.gets("", second.send(upload))
+		}
+		filedElsewhere := func() {
+			s.t.Helper()
+			if got := s.ask(http.MethodPost, "/v1/find", `{"type":"order","anywhere":["`+s.id+`"]}`); !strings.Contains(got, `"elsewhere"`) || strings.Contains(got, `"here"`) {
+				s.t.Errorf("the search gives %s", got)
+			}
+		}
+		row("a")
+		s.gets("", s.twoSteps("a", "b"))
+		filedElsewhere()
+		row("b")
+		s.gets("", s.twoSteps("b", "a"))
+		filedElsewhere()
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
@@ -23,7 +24,12 @@ import (
 // somewhere else. If the delete fails for good, because a rival has moved or deleted the record or the writer may not delete it,
 // it takes the copy back. Any client can send such a delete, so nothing that it says is trusted.
 
-const departuresAtOnce = 64
+const (
+	departuresAtOnce = 64
+	// How long a departure waits for an earlier move of its record, which another shard decides, and how often it looks.
+	earlierMoveWait = Timeout / 2
+	earlierMovePoll = earlierMoveWait / 10
+)
 
 var (
 	errLeaving = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
@@ -37,18 +43,32 @@ func (n recordName) table() record.Table { return record.Table{Region: n.region,
 type departure struct {
 	decide.Departure
 	upload *decide.Upload
-	number int // of the upload
+	number int      // of the upload
+	after  []string // the regions that other departures of the same call take the id from, to this one's source
 }
 
 func (d departure) name() recordName { return recordName{d.upload.Upload.Region, d.Type, d.ID} }
 
-func departuresOf(uploads []*decide.Upload) (all []departure) {
+// untilSecondDeparture returns the first uploads, in which no id leaves two regions, and their departures.
+// A record that has been moved twice would otherwise wait for itself, since the target of one departure is left by the other.
+func untilSecondDeparture(uploads []*decide.Upload) ([]*decide.Upload, []departure) {
+	var all []departure
+	end, sources, inbound := len(uploads), map[recordName]string{}, map[recordName][]string{}
 	for number, u := range uploads {
 		for _, d := range u.Departures() {
-			all = append(all, departure{d, u, number})
+			all = append(all, departure{Departure: d, upload: u, number: number})
+			anywhere, target := recordName{"", d.Type, d.ID}, recordName{d.Target, d.Type, d.ID}
+			if source, seen := sources[anywhere]; seen && source != u.Upload.Region {
+				end = min(end, number)
+			}
+			sources[anywhere], inbound[target] = u.Upload.Region, append(inbound[target], u.Upload.Region)
 		}
 	}
-	return all
+	all = slices.DeleteFunc(all, func(d departure) bool { return d.number >= end })
+	for i := range all {
+		all[i].after = inbound[all[i].name()]
+	}
+	return uploads[:end], all
 }
 
 func (m *mover) markLeaving(departures []departure, change int) {
@@ -100,6 +120,7 @@ func eachDeparture(departures []departure, do func(i int) error) error {
 // finding is what a departure's guard has found: why it must not apply, or where its record is.
 type finding struct {
 	rejection *pb.Error
+	forNow    bool // the end of an earlier move may lift the rejection
 	region    string
 	*pb.Location
 }
@@ -113,12 +134,17 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 	}
 	done = func() { r.moves.markLeaving(departures, -1) }
 	found := make([]finding, len(departures))
-	for start, pause := clock.Now(), retryPause; ; pause *= 2 {
+	for start, pause := clock.Now(), retryPause; ; {
 		r.moves.markLeaving(departures, 1)
 		err = eachDeparture(departures, func(i int) (err error) {
 			found[i], err = r.findCopy(ctx, departures[i])
 			return err
 		})
+		if err == nil && clock.Since(start) < earlierMoveWait && slices.ContainsFunc(found, func(f finding) bool { return f.forNow }) {
+			done()
+			time.Sleep(earlierMovePoll)
+			continue
+		}
 		if err == nil {
 			err = r.moves.pass(ctx)
 		}
@@ -130,6 +156,7 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 			return nil, err
 		}
 		time.Sleep(rand.N(pause))
+		pause *= 2
 	}
 	for i, d := range departures {
 		if f := found[i]; f.rejection != nil {
@@ -155,33 +182,36 @@ func (r *Router) findCopy(ctx context.Context, d departure) (f finding, err erro
 	case f.Leaving:
 		err = errLeaving
 	case f.region == d.Target && d.upload.Made(f.Copy) && f.Copy.Displaced != "":
-		f.rejection, err = r.checkDisplaced(ctx, d, f.Copy.Displaced)
+		f.rejection, f.forNow, err = r.checkDisplaced(ctx, d, f.Copy.Displaced)
 	}
 	return f, err
 }
 
 // checkDisplaced rejects a departure whose copy has replaced the redirect of another record.
-func (r *Router) checkDisplaced(ctx context.Context, d departure, displaced string) (*pb.Error, error) {
+func (r *Router) checkDisplaced(ctx context.Context, d departure, displaced string) (_ *pb.Error, forNow bool, _ error) {
 	source := d.upload.Upload.Region
-	// The original may be the copy of an earlier move that has not ended, and then no trail leads to it yet.
-	if original, err := r.locate(ctx, d.in(source)); err != nil || !original.Here || d.upload.Made(original.Copy) {
-		return nil, err
+	original, err := r.locate(ctx, d.in(source))
+	if err != nil || !original.Here {
+		return nil, false, err
 	}
+	// The original may be the copy of an earlier move that has not ended, and then no trail leads to it yet. It may as well be
+	// a record that the device has created, so only that move's departure shows that the two are one.
+	mayBeCopy := d.upload.Made(original.Copy)
 	call := d.in(displaced)
 	call.From = d.Target
 	holder, end, err := r.follow(ctx, call, d.Target)
 	switch {
-	case err != nil || holder == "" || holder == source:
-		return nil, err
+	case err != nil || holder == "" || holder == source || mayBeCopy && slices.Contains(d.after, holder):
+		return nil, false, err
 	case end.Leaving:
-		return nil, errLeaving
+		return nil, false, errLeaving
 	}
-	return decide.IDTaken(d.Target), nil
+	return decide.IDTaken(d.Target), mayBeCopy, nil
 }
 
 // endDepartures hands over the records whose departures have applied, and deletes the copies whose departures have failed for good.
 // A retry of the upload sees to those that are left.
-func (r *Router) endDepartures(ctx context.Context, departures []departure, receipts []*pb.Receipt) error {
+func (r *Router) endDepartures(ctx context.Context, local *Local, departures []departure, receipts []*pb.Receipt) error {
 	if !r.leader.Upgraded() {
 		return nil
 	}
@@ -192,7 +222,11 @@ func (r *Router) endDepartures(ctx context.Context, departures []departure, rece
 		}
 		switch code := failureOf(receipts[d.number], d.Edit); code {
 		case "":
-			return r.handOver(ctx, d, d.upload.Upload.Region, d.Target, receipts[d.number].Position)
+			imprints, err := local.Imprints(d.name().table(), []string{d.ID})
+			if err != nil {
+				return err
+			}
+			return r.logAgain(ctx, r.moves.handOver, d.handover(d.upload.Upload.Region, receipts[d.number].Position, imprints[d.ID]), d.Target)
 		case record.CodePrecondition, record.CodeForbidden, record.CodeRule, record.CodeIDTaken:
 			return r.retractCopy(ctx, d, code)
 		}
@@ -200,14 +234,23 @@ func (r *Router) endDepartures(ctx context.Context, departures []departure, rece
 	})
 }
 
-// handOver has the record logged again, wherever it has got to, after a delete at this position has left it the only one.
-func (r *Router) handOver(ctx context.Context, d departure, from, to string, position uint64) error {
+// handover describes the record that a delete at this position of a region has left the only one.
+func (d departure) handover(from string, position uint64, imprint []byte) *pb.Arrival {
 	s := d.upload.Submission
+	return &pb.Arrival{Imprint: imprint, Move: &pb.Move{
+		Position: position, Type: d.Type, Id: d.ID,
+		Submission: &pb.Submission{Device: s.Device, Machine: s.Machine, User: s.User, Upload: &pb.Upload{Region: from}},
+	}}
+}
+
+type handoverOp = *Op[*pb.Arrival, *pb.Location]
+
+// logAgain has a handover made in a region, and in each that the record has gone on to.
+func (r *Router) logAgain(ctx context.Context, op handoverOp, a *pb.Arrival, to string) error {
 	for hops := 0; to != "" && hops < maxHops && r.cluster.Latest(); hops++ {
-		next, err := r.moves.handOver.Call(ctx, r.ShardOf(to), &pb.Move{
-			Position: position, Type: d.Type, Id: d.ID, Target: to,
-			Submission: &pb.Submission{Device: s.Device, Machine: s.Machine, User: s.User, Upload: &pb.Upload{Region: from}},
-		})
+		call := proto.CloneOf(a)
+		call.Move.Target = to
+		next, err := op.Call(ctx, r.ShardOf(to), call)
 		if err != nil {
 			return err
 		}
@@ -216,15 +259,17 @@ func (r *Router) handOver(ctx context.Context, d departure, from, to string, pos
 	return nil
 }
 
-func (r *Router) decideHandover(ctx context.Context, local *Local, m *pb.Move) (*pb.Location, error) {
-	if err := r.moves.pass(ctx); err != nil {
-		return nil, err
-	}
-	next := new(pb.Location)
-	return next, local.Do(ctx, decide.Job{Region: m.Target, Alone: true, Decide: func(b *decide.Batch) (err error) {
-		next.MovedTo, err = b.HandOver(m)
-		return err
-	}})
+func (r *Router) onHandover(name string, hand func(*decide.Batch, *pb.Arrival) (movedTo string, _ error)) handoverOp {
+	return OnLeader(r, name, func(ctx context.Context, local *Local, a *pb.Arrival) (*pb.Location, error) {
+		if err := r.moves.pass(ctx); err != nil {
+			return nil, err
+		}
+		next := new(pb.Location)
+		return next, local.Do(ctx, decide.Job{Region: a.Move.Target, Alone: true, Decide: func(b *decide.Batch) (err error) {
+			next.MovedTo, err = hand(b, a)
+			return err
+		}})
+	})
 }
 
 // failureOf returns the code with which an edit or its whole upload failed, or "".

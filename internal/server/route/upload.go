@@ -94,7 +94,7 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 	if err := r.freeIDs(ctx, local, uploads); err != nil {
 		return nil, err
 	}
-	departures := departuresOf(uploads)
+	uploads, departures := untilSecondDeparture(uploads)
 	if len(departures) == 0 {
 		return r.commitPastMoves(ctx, local, uploads, decide)
 	}
@@ -107,7 +107,7 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 	if err != nil {
 		return nil, err
 	}
-	return receipts, interrupted(r.endDepartures(ctx, departures, receipts))
+	return receipts, interrupted(r.endDepartures(ctx, local, departures, receipts))
 }
 
 func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }
