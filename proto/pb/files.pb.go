@@ -951,6 +951,7 @@ type FileFlags struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Flags         []bool                 `protobuf:"varint,1,rep,packed,name=flags,proto3" json:"flags,omitempty"`
 	DroppedMs     []int64                `protobuf:"varint,2,rep,packed,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"` // for uses: when a record that does not name its file last did, or 0
+	Unreadable    []bool                 `protobuf:"varint,3,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`                // for a FileCheck: the node has a copy that failed its last reading
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +996,13 @@ func (x *FileFlags) GetFlags() []bool {
 func (x *FileFlags) GetDroppedMs() []int64 {
 	if x != nil {
 		return x.DroppedMs
+	}
+	return nil
+}
+
+func (x *FileFlags) GetUnreadable() []bool {
+	if x != nil {
+		return x.Unreadable
 	}
 	return nil
 }
@@ -1080,11 +1088,14 @@ const file_files_proto_rawDesc = "" +
 	"\tFileCheck\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\tR\x06hashes\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\bR\x03pin\x12\x16\n" +
-	"\x06verify\x18\x03 \x01(\bR\x06verify\"@\n" +
+	"\x06verify\x18\x03 \x01(\bR\x06verify\"`\n" +
 	"\tFileFlags\x12\x14\n" +
 	"\x05flags\x18\x01 \x03(\bR\x05flags\x12\x1d\n" +
 	"\n" +
-	"dropped_ms\x18\x02 \x03(\x03R\tdroppedMsB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"dropped_ms\x18\x02 \x03(\x03R\tdroppedMs\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x03 \x03(\bR\n" +
+	"unreadableB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_files_proto_rawDescOnce sync.Once

@@ -53,7 +53,7 @@ func (s *Status) filesStranded(name string) string {
 	if files == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d attachments have no copy within reach, and %s may have them: start it, run `grouplog files restore BACKUP`, "+
+	return fmt.Sprintf("%d attachments have no copy within reach, and %s may have them: start it or mend its disk, run `grouplog files restore BACKUP`, "+
 		"or give them up with `grouplog node remove %[2]s --abandon-files`", files, name)
 }
 

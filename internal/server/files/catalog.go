@@ -83,6 +83,11 @@ func (s *Service) changeFile(ctx context.Context, local *route.Local, c *pb.File
 		return nil, err
 	}
 	defer unlock()
+	if c.File != nil {
+		if known, _ := hasRow(local.Shard, fileRows+c.Hash); known { // the decision reports an error
+			defer s.repairs.notePlaced(replica.ShardID(local.ID()))
+		}
+	}
 	return new(emptypb.Empty), local.Do(ctx, decide.Job{Decide: func(b *decide.Batch) error { return decideChange(b, c) }})
 }
 

@@ -34,6 +34,9 @@ func TestAPassingReadErrorDeletesNothing(t *testing.T) {
 	if has(true) || has(false) {
 		t.Error("a copy that cannot be read counts, so nothing would replace it")
 	}
+	if reply, err := (&Service{disk: d}).check(t.Context(), &pb.FileCheck{Hashes: []string{p.Hash}}); err != nil || !reply.Unreadable[0] {
+		t.Errorf("the node does not tell of its copy, so it could be removed with the last one: %v", err)
+	}
 	failing.Store(false)
 	if !has(false) {
 		t.Error("the copy is gone, although the disk has recovered")

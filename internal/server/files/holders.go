@@ -74,13 +74,14 @@ func (s *Service) holding(ctx context.Context, file *pb.StoredFile, check *pb.Fi
 }
 
 // mayHold returns those of these nodes that have not answered that they lack a sound copy of a file.
-func (s *Service) mayHold(ctx context.Context, hash string, nodes []peer.NodeID) []peer.NodeID {
+// With orUnreadable it adds those whose copy cannot be read now, since their disks may recover.
+func (s *Service) mayHold(ctx context.Context, hash string, nodes []peer.NodeID, orUnreadable bool) []peer.NodeID {
 	lacking, _ := onEach(nodes, func(node peer.NodeID) error {
 		if !s.alive(node) {
 			return peer.ErrUnreachable
 		}
 		reply, err := s.nodes.check(ctx, node, &pb.FileCheck{Hashes: []string{hash}, Verify: true})
-		if err == nil && reply.Flags[0] {
+		if err == nil && (reply.Flags[0] || orUnreadable && slices.Contains(reply.Unreadable, true)) {
 			return errors.New("the node has a copy")
 		}
 		return err

@@ -163,7 +163,7 @@ func fill(from io.Reader, buffer []byte) (n int, err error) {
 }
 
 func (s *Service) check(ctx context.Context, c *pb.FileCheck) (_ *pb.FileFlags, err error) {
-	reply := &pb.FileFlags{Flags: make([]bool, len(c.Hashes))}
+	reply := &pb.FileFlags{Flags: make([]bool, len(c.Hashes)), Unreadable: make([]bool, len(c.Hashes))}
 	for i := 0; i < len(c.Hashes) && err == nil; i++ {
 		if c.Pin {
 			s.disk.touch(c.Hashes[i])
@@ -172,6 +172,7 @@ func (s *Service) check(ctx context.Context, c *pb.FileCheck) (_ *pb.FileFlags, 
 		if c.Verify || s.disk.doubts(c.Hashes[i]) {
 			reply.Flags[i], err = s.disk.verify(ctx, c.Hashes[i], nil)
 		}
+		reply.Unreadable[i] = s.disk.doubts(c.Hashes[i])
 	}
 	return reply, err
 }

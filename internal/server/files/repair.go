@@ -89,6 +89,7 @@ type repairs struct {
 	mu        sync.Mutex
 	returns   int // of any node, each of which may have come back with an empty disk
 	downSince map[peer.NodeID]time.Time
+	placed    map[replica.ShardID]int // how often a file that the catalog had has been stored again
 	passes    map[replica.ShardID]pass
 	copying   shortage // what the pass under way is working on
 }
@@ -99,6 +100,7 @@ type pass struct {
 	ended     time.Time
 	due       shortage
 	lost      int
+	placed    int                 // the shard's count when the pass began
 	stranded  map[peer.NodeID]int // the lost files that each node may yet have
 	hasFiles  bool
 }
@@ -122,7 +124,20 @@ func (r *repairs) setCopying(s shortage) {
 	r.copying = s
 }
 
+func (r *repairs) notePlaced(id replica.ShardID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.placed[id]++
+}
+
+func (r *repairs) timesPlaced(id replica.ShardID) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.placed[id]
+}
+
 func (s *Service) watchNodes() {
+	s.repairs.placed = map[replica.ShardID]int{}
 	s.repairs.downSince, s.repairs.passes = map[peer.NodeID]time.Time{}, map[replica.ShardID]pass{}
 	s.transport.Watch(func(node peer.NodeID, up bool) {
 		s.repairs.mu.Lock()
@@ -229,7 +244,8 @@ func (s *Service) repairLoop(ctx context.Context) {
 		for _, local := range s.led() {
 			counted, now := s.situation()
 			last, every := s.lastPass(local), recheckEvery
-			if last.due.files > 0 || slices.ContainsFunc(slices.Collect(maps.Keys(last.stranded)), s.alive) {
+			placed := s.repairs.timesPlaced(replica.ShardID(local.ID()))
+			if last.due.files > 0 || last.lost > 0 && placed != last.placed || slices.ContainsFunc(slices.Collect(maps.Keys(last.stranded)), s.alive) {
 				every = retryEvery
 			}
 			if last.situation == now && clock.Since(last.ended) < every || !s.current() {
@@ -239,7 +255,7 @@ func (s *Service) repairLoop(ctx context.Context) {
 			if err != nil {
 				continue // the shard has lost its quorum, which status shows
 			}
-			done.situation, done.ended = now, clock.Now()
+			done.situation, done.ended, done.placed = now, clock.Now(), placed
 			s.repairs.mu.Lock()
 			s.repairs.passes[replica.ShardID(local.ID())] = done
 			s.repairs.mu.Unlock()
@@ -288,7 +304,7 @@ func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted [
 				err := s.secure(ctx, f.Hash, f.File)
 				var hopes []peer.NodeID
 				if errors.Is(err, errLost) {
-					hopes = s.mayHold(ctx, f.Hash, convert[peer.NodeID](f.File.Holders))
+					hopes = s.mayHold(ctx, f.Hash, convert[peer.NodeID](f.File.Holders), true)
 				}
 				mu.Lock()
 				defer mu.Unlock()

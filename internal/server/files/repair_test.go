@@ -2,10 +2,12 @@ package files_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -103,4 +105,46 @@ func TestAFileThatIsShortOfCopiesLeavesNoSpareFailure(t *testing.T) {
 	if status.SpareFailures != 0 || cluster.Balanced(status) == "" {
 		t.Errorf("with one copy of a file, %d failures are spare, and a new node would wait for %q", status.SpareFailures, cluster.Balanced(status))
 	}
+}
+
+func TestALostFileThatIsSentAgainIsNoLongerReported(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	p := newPhoto(1000)
+	s.user("ana").upload(p)
+	must(t, errors.Join(s.Stop(0), os.Remove(s.path(0, p)), s.Start(0)))
+	lost := func(want int) func(*cluster.Status) string {
+		return func(status *cluster.Status) string {
+			if files := status.Nodes[0].Files; files.Checking || files.Lost != want {
+				return fmt.Sprintf("%d files are lost", files.Lost)
+			}
+			return ""
+		}
+	}
+	s.awaitStatus(lost(1))
+	s.user("ana").upload(p)
+	s.awaitStatus(lost(0))
+}
+
+func TestDrainingWaitsForAnOnlyCopyThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs a file whose reading fails with EIO")
+	}
+	s := newSite(t, localcluster.Options{Nodes: 4})
+	p := newPhoto(1000)
+	s.user("ana").upload(p)
+	holders := s.holders(p)
+	only, path := holders[0], s.path(holders[0], p)
+	// Nothing is mapped at the start of a process's memory, so reading there fails as a bad sector does.
+	must(t, errors.Join(os.Rename(path, path+".sound"), os.Symlink("/proc/self/mem", path), os.Remove(s.path(holders[1], p))))
+	s.drain(only, false)
+	status := s.awaitStatus(cluster.Abandoned(s.Name(only)))
+	if reason := cluster.Drained(s.Name(only))(status); !strings.Contains(reason, "--abandon-files") {
+		t.Fatalf("with the only copy on the node, the drain waits for %q", reason)
+	}
+	must(t, os.Rename(path+".sound", path))
+	s.awaitStatus(cluster.Drained(s.Name(only)))
+	s.user("ana").name("north", "1", p)
+	s.user("ana").wants("", "north", "1", p)
 }

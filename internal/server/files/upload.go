@@ -95,7 +95,7 @@ func (s *Service) surelyLost(ctx context.Context, p *pb.FilePart, file *pb.Store
 	holders := slices.DeleteFunc(convert[peer.NodeID](file.Holders), func(id peer.NodeID) bool {
 		return slices.Contains(view.Removed, id) || p.Uploader == operator && !slices.Contains(counted, id)
 	})
-	return len(s.mayHold(ctx, p.Hash, holders)) == 0
+	return len(s.mayHold(ctx, p.Hash, holders, false)) == 0
 }
 
 // gather brings to this node the longest partial that any has, and returns its length.
