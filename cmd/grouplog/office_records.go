@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,36 +39,6 @@ func (o *officeTool) getCommand() *cobra.Command {
 		}
 		return o.show(r, r.ID, r.Place, sentence(r.Summary()))
 	})
-}
-
-func (o *officeTool) listCommand() *cobra.Command {
-	var place string
-	var limit uint
-	cmd := o.command("list REGION TYPE", "List records, in order of place and id", cobra.ExactArgs(2), func(args []string) error {
-		query := map[string]string{"place": place}
-		for shown := uint(0); limit == 0 || shown < limit; {
-			if limit > 0 {
-				query["limit"] = strconv.Itoa(int(min(limit-shown, 1000)))
-			}
-			var page office.Records
-			if err := o.do(office.Call{Path: recordPath(args), Query: query}, &page); err != nil {
-				return err
-			}
-			for _, r := range page.Records {
-				if err := o.show(r, r.ID, r.Place, sentence(r.Summary())); err != nil {
-					return err
-				}
-			}
-			query["after"], shown = page.Next, shown+uint(len(page.Records))
-			if page.Next == "" {
-				break
-			}
-		}
-		return nil
-	})
-	cmd.Flags().StringVar(&place, "place", "", "only places that start with this `text`")
-	cmd.Flags().UintVar(&limit, "limit", 0, "stop after this many (default: all)")
-	return cmd
 }
 
 func (o *officeTool) editCommand(op, short string) *cobra.Command {

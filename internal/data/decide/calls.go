@@ -72,6 +72,7 @@ type run struct {
 	work            int64
 	editors         map[*recordDraft]*record.Editor // of the call under way; such a draft is out of date until it is settled
 	series          map[*recordDraft]*record.Editor // likewise, but of calls that have committed
+	inCompany       bool                            // the call under way has several edits
 }
 
 type recordName struct{ typ, id string }
@@ -286,6 +287,7 @@ func (r *run) tryCall(first, end int) (guilty int, failure record.Result, err er
 			return first + at, record.Result{Rejection: abortedByEarlier}, nil
 		}
 	}
+	r.inCompany = end-first > 1
 	for i := first; i < end; i++ {
 		failure, err = r.apply(i)
 		if err != nil || failure.Failed() {

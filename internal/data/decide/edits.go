@@ -113,6 +113,9 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	if result.Failed() {
 		return result, nil
 	}
+	if r.inCompany && !current.Exists() && !r.changing(draft) && presumesRecord(e) {
+		return record.Result{Conflicts: []*pb.Conflict{{Code: record.ConflictDeleted}}}, nil
+	}
 	if e.Op == pb.Edit_MOVE {
 		r.beginMove(e, current.Key)
 		return failure, nil
@@ -152,6 +155,12 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	r.held += next.Size
 	*draft = recordDraft{next, r.Entry.Position}
 	return failure, nil
+}
+
+// presumesRecord reports whether an edit is a delete whose writer has not said that there was no record.
+// Alone it has nothing to do if the record is gone, but a call's other edits may rest on it.
+func presumesRecord(e *pb.Edit) bool {
+	return e.Op == pb.Edit_DELETE && e.RequireHash == nil && (e.SeenHash == nil || *e.SeenHash != 0)
 }
 
 // ignoresMove reports whether an edit applies to an id that has moved away as if it had been deleted. Only the steps of moves do.

@@ -77,3 +77,14 @@ func TestACallWithinItsLimitsAppliesDespiteRulesAndComparisons(t *testing.T) {
 		t.Errorf("300 comparisons of 1 MiB: %.200s", got)
 	}
 }
+
+func TestADeleteOfAGoneRecordStopsItsCall(t *testing.T) {
+	s := decidetest.New(t, 1, 32<<20)
+	s.Edit(table.Region, edit(pb.Edit_PUT, "ticket", "1"), edit(pb.Edit_PUT, "stock", "10"))
+	take, remove := edit(pb.Edit_ADD, "stock", "-1"), &pb.Edit{Op: pb.Edit_DELETE, Type: table.Type, Id: "ticket"}
+	sawNone := &pb.Edit{Op: pb.Edit_DELETE, Type: table.Type, Id: "ticket", SeenHash: new(uint64)}
+	got := outcomes(s.Submit(called(t, table.Region, call(remove, remove, take), call(remove, take), call(remove), call(sawNone, take)))[0])
+	if got != "3 deleted, 4 aborted" || value(s, "stock") != "8" {
+		t.Errorf("got %q, with a stock of %s", got, value(s, "stock"))
+	}
+}

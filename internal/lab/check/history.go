@@ -79,7 +79,9 @@ type upload struct {
 	content
 	sent time.Time // first
 	// mixed says that a node of the first release may have decided it or passed on its receipt. Those know no lost places.
-	mixed       bool
+	mixed bool
+	// early says that an earlier release may have decided it. Those let a call pass over the delete of a record that is gone.
+	early       bool
 	minPosition uint64 // the region's last acknowledged position by then
 
 	// predecessors are those that it named before it was acknowledged, with nil for none. Two copies of a store can give the same
@@ -233,6 +235,7 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 	u := h.uploads[id]
 	if u == nil {
 		u = &upload{uploadID: id, content: asked, sent: time.Now(), minPosition: h.acked[id.region]}
+		u.early = h.oldNodes
 		u.mixed = h.oldNodes && u.calls == nil && !u.isMove() // calls and moves wait for the upgrade
 		h.uploads[id] = u
 	}

@@ -263,9 +263,25 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 	return outcomes
 }
 
+// missesRecord reports whether an edit deletes a record that was gone before its call, unknown to its writer.
+func (d *draft) missesRecord(edit *pb.Edit, earlier []*pb.Edit) bool {
+	if edit.Op != pb.Edit_DELETE || edit.RequireHash != nil || edit.SeenHash != nil && *edit.SeenHash == 0 {
+		return false
+	}
+	if d.table(table{d.region, edit.Type}).rows[edit.Id].key != "" ||
+		slices.ContainsFunc(earlier, func(e *pb.Edit) bool { return e.Op == pb.Edit_PUT && nameOf(e) == nameOf(edit) }) {
+		return false
+	}
+	return !d.of.early || d.of.outcome(slices.Index(d.of.edits, edit)).GetConflict().GetCode() == "deleted"
+}
+
 func (d *draft) evaluateCall(edits []*pb.Edit) (outcomes []string, failed bool) {
 	for i, edit := range edits {
+		missed := len(edits) > 1 && d.missesRecord(edit, edits[:i])
 		v := d.evaluate(edit, true)
+		if missed && !v.failed {
+			v = verdict{outcome: "deleted", failed: true}
+		}
 		if v.failed {
 			outcomes = slices.Repeat([]string{aborted}, len(edits))
 			outcomes[i] = v.outcome

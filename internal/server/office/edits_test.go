@@ -48,8 +48,9 @@ func atomicUploads(u user) {
 		u.Errorf("%d changed: %v", receipt.Changed, codes)
 	}
 	u.shows(`"changed":1`, "POST /v1/uploads", `{"region":"atomic",`+fmt.Sprintf(edits, 0))
+	u.ok("PUT /v1/tables/atomic/t/records/x", `{"fields":{}}`)
 	for range 2 {
-		u.shows(`"changed":2`, "POST /v1/uploads", `{"region":"atomic","atomic":true,`+fmt.Sprintf(edits, 1), "Idempotency-Key", "k")
+		u.shows(`"changed":3`, "POST /v1/uploads", `{"region":"atomic","atomic":true,`+fmt.Sprintf(edits, 1), "Idempotency-Key", "k")
 	}
 	u.shows(`{"n":3}`, "GET /v1/tables/atomic/t/records/r0", "")
 }
