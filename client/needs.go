@@ -88,6 +88,11 @@ func (o *opening) ready(need Need) bool {
 		return false
 	}
 	// Held groups may reach past the needs, but reads do not.
+	return o.wants(asked) && o.device.Groups(asked.Table).Ready(asked)
+}
+
+// wants reports whether the device's needs include all of this one.
+func (o *opening) wants(asked device.Need) bool {
 	var shown device.Groups
 	for _, n := range o.device.Needs() {
 		if n.Table == asked.Table {
@@ -96,5 +101,5 @@ func (o *opening) ready(need Need) bool {
 			}
 		}
 	}
-	return shown.Cover(asked) && o.device.Groups(asked.Table).Ready(asked)
+	return shown.Cover(asked)
 }

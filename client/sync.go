@@ -68,10 +68,16 @@ func (c *Client) SyncRecords(ctx context.Context) error { return c.sync(ctx, nil
 func (c *Client) SyncFirst(ctx context.Context, needs ...Need) (rest <-chan error, err error) {
 	awaited := map[record.Table]bool{}
 	for _, n := range needs {
-		if !slices.ContainsFunc(c.Needs(), func(held Need) bool { return held.Region == n.Region && held.Type == n.Type }) {
-			return nil, fmt.Errorf("%s/%s is not among the device's needs", n.Region, n.Type)
+		asked, err := n.encode()
+		if err != nil {
+			return nil, err
 		}
-		awaited[record.Table{Region: n.Region, Type: n.Type}] = true
+		// A need without places stands for whatever is needed of its table.
+		wanted := slices.ContainsFunc(c.Needs(), func(held Need) bool { return held.Region == n.Region && held.Type == n.Type })
+		if !wanted || len(asked.Ranges) > 0 && !c.current.Load().wants(asked) {
+			return nil, fmt.Errorf("%s/%s is not among the device's needs, or not with those places", n.Region, n.Type)
+		}
+		awaited[asked.Table] = true
 	}
 	first, ended := make(chan error, 1), make(chan error, 1)
 	var once sync.Once

@@ -3,11 +3,15 @@ package planner
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
+
+// cheapModelBytes of old models are not worth coding a log again for one device. A usual model is about 3 kB.
+const cheapModelBytes = 8 << 10
 
 // part brings one group to a version: perhaps a snapshot, then log.
 type part struct {
@@ -20,7 +24,7 @@ type part struct {
 	snapshot *store.Outgoing // nil if none of run is left to send
 	logFrom  record.Version
 	log      blockLog
-	models   [2]uint32 // the oldest and the newest that log needs
+	models   []uint32 // that log needs
 
 	resumes, keepsPartial bool
 	derived               bool // starts from what its parents leave on the device
@@ -139,9 +143,9 @@ func (p *Plan) withSharedLog(part *part, from record.Version, limit uint64) (*pa
 	}
 	log, err := p.shard.Log(p.table, part.group, from, part.version, limit)
 	if err == nil {
-		oldest, newest, coded := log.Models()
-		if coded && p.options.Encoding.GetModel() {
-			part.log, part.models = blockLog{stored: log, size: log.Size()}, [2]uint32{oldest, newest}
+		if _, _, coded := log.Models(); coded && p.options.Encoding.GetModel() {
+			part.log, part.models = blockLog{stored: log, size: log.Size()}, log.UsedModels()
+			p.shedOldModels(part)
 		} else {
 			part.log, err = p.asZstd(log)
 		}
@@ -150,6 +154,24 @@ func (p *Plan) withSharedLog(part *part, from record.Version, limit uint64) (*pa
 		return nil, nil
 	}
 	return part, err
+}
+
+// shedOldModels codes a part's log again if that is fewer bytes than the log with the old models that it would bring.
+// The newest is not counted, since a snapshot or the next change would bring it too.
+func (p *Plan) shedOldModels(part *part) {
+	var old uint64
+	for _, id := range part.models {
+		if id != p.table.NewestModel() && !slices.Contains(p.request.Models, id) {
+			old += uint64(len(p.table.StoredModel(id).GetContent()))
+		}
+	}
+	if old <= max(part.log.size, cheapModelBytes) {
+		return
+	}
+	// If that fails, the stored log still serves.
+	if recoded, err := p.asZstd(part.log.stored); err == nil && recoded.size < part.log.size+old {
+		part.log, part.models = recoded, nil
+	}
 }
 
 func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*part, error) {

@@ -36,7 +36,7 @@ func (p *Plan) newModels() (models []*pb.Model) {
 			if part.snapshot != nil {
 				bring(part.snapshot.Model())
 			}
-			for id := max(part.models[0], 1); id <= part.models[1]; id++ {
+			for _, id := range part.models {
 				bring(p.table.StoredModel(id))
 			}
 		}

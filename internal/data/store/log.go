@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -77,6 +78,24 @@ func (l Log) Models() (oldest, newest uint32, coded bool) {
 	oldest, coded = first.block(first.from + 1).model()
 	newest, _ = last.block(last.to).model()
 	return oldest, newest, coded
+}
+
+// UsedModels returns the ids of the models that a coded log's blocks use, in order.
+func (l Log) UsedModels() (ids []uint32) {
+	for _, s := range l.spans {
+		for from := s.from; from < s.to; {
+			id, _ := s.block(from + 1).model()
+			ids = append(ids, id)
+			if last, _ := s.block(s.to).model(); last == id {
+				break
+			}
+			from += record.Version(sort.Search(int(s.to-from), func(i int) bool {
+				next, _ := s.block(from + 1 + record.Version(i)).model()
+				return next > id
+			}))
+		}
+	}
+	return slices.Compact(ids)
 }
 
 // Log returns g's versions after from, up to to. It fails with ErrGone if they have been deleted,

@@ -69,6 +69,7 @@ func WriteFrame(w *bufio.Writer, kind Kind, m proto.Message) error {
 }
 
 // ReadFrame reads one frame. It returns io.EOF only between frames. The bytes that follow a Part are read from r itself.
+// If only the payload cannot be read, the kind comes with the error.
 func ReadFrame(r *bufio.Reader) (Kind, []byte, error) {
 	kind, err := r.ReadByte()
 	if err != nil {
@@ -79,7 +80,7 @@ func ReadFrame(r *bufio.Reader) (Kind, []byte, error) {
 		return 0, nil, cutShort(err)
 	}
 	if size > MaxFrameSize {
-		return 0, nil, Refuse(CodeTooLarge, "a frame is %d bytes; the limit is %d", size, MaxFrameSize)
+		return Kind(kind), nil, Refuse(CodeTooLarge, "a frame is %d bytes; the limit is %d", size, MaxFrameSize)
 	}
 	// Memory follows the bytes that arrive, not the size that is claimed.
 	var payload []byte
@@ -87,7 +88,7 @@ func ReadFrame(r *bufio.Reader) (Kind, []byte, error) {
 		have := len(payload)
 		payload = append(payload, make([]byte, min(int(size)-have, max(have, 64<<10)))...)
 		if _, err := io.ReadFull(r, payload[have:]); err != nil {
-			return 0, nil, cutShort(err)
+			return Kind(kind), nil, cutShort(err)
 		}
 	}
 	return Kind(kind), payload, nil

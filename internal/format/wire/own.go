@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -44,6 +45,9 @@ func Elide(plain Block, updates []record.Update, own []uint64) (_ Block, elided 
 	return Block{CodecPlain, record.AppendBytes(payload, rest)}, true
 }
 
+// ErrNoOwnValue reports a block that leaves out a value which its reader cannot find.
+var ErrNoOwnValue = errors.New("the device no longer has its value")
+
 // ReadOwnBlocks is ReadBlocks for a log that may have elided blocks. value returns the one with a hash, or nil.
 func ReadOwnBlocks(log []byte, models Models, value func(sum uint64) []byte, visit func([]record.Update) error) error {
 	for s := record.NewScanner(log); s.More(); {
@@ -71,7 +75,7 @@ func restore(elided []byte, value func(sum uint64) []byte) ([]byte, error) {
 		}
 		own := value(binary.LittleEndian.Uint64(sum))
 		if own == nil {
-			return nil, fmt.Errorf("the device no longer has its value %x", sum)
+			return nil, fmt.Errorf("%w %x", ErrNoOwnValue, sum)
 		}
 		version = append(append(version, own...), s.Bytes()...)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -53,7 +54,9 @@ func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.R
 	for _, r := range touched {
 		change.Drop = append(change.Drop, change.Add.Gaps(r)...)
 	}
-	if err := x.run.device.commit(change); errors.Is(err, ErrMismatch) {
+	if err := x.run.device.commit(change); errors.Is(err, wire.ErrNoOwnValue) && !x.run.wholeValues[t.Name] {
+		return x.askForWholeValues()
+	} else if errors.Is(err, ErrMismatch) {
 		return x.repair(apply, err)
 	} else if err != nil {
 		return err
@@ -118,11 +121,21 @@ func (x *reading) abandon(cause error) error {
 	t := x.table
 	x.run.giveUp(t.Name, cause)
 	x.run.progressed = true
-	change := &Commit{Table: t.Table}
+	return cmp.Or(x.run.device.unstage(t.Table), cause)
+}
+
+// askForWholeValues ends a request whose log leaves out a value that the device has since let go. The copy is sound, so this is no repair.
+func (x *reading) askForWholeValues() error {
+	x.run.wholeValues[x.table.Name] = true
+	return cmp.Or(x.run.device.unstage(x.table.Table), errOutdated)
+}
+
+func (d *Device) unstage(t *Table) error {
+	change := &Commit{Table: t}
 	for _, s := range t.Stages {
 		change.Unstage = append(change.Unstage, s.Goal.ID)
 	}
-	return cmp.Or(x.run.device.commit(change), cause)
+	return d.commit(change)
 }
 
 // repair discards parts that turned out wrong, and marks the groups under them for a snapshot. It returns cause, which ends the request.

@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -23,6 +24,41 @@ func (r *run) giveUp(table record.Table, cause error) {
 	}
 	pause := min(max(2*r.givenUp[table].pause, firstRetry), lastRetry)
 	r.givenUp[table], r.refused[table] = givenUp{cause, pause, time.Now().Add(pause)}, cause
+}
+
+// A live sync also puts off a table that keeps meeting transient faults while others work, so that one unavailable region holds up no other.
+const firstOutageRetry, lastOutageRetry = 2 * time.Second, 16 * time.Second
+
+// outage is a table's transient faults since it last arrived.
+type outage struct {
+	givenUp
+	faults int
+	fresh  bool // the latest request met one
+}
+
+func (r *run) noteOutage(table record.Table, cause error) {
+	o := r.outages[table]
+	o.cause, o.faults, o.fresh = cause, o.faults+1, true
+	r.outages[table] = o
+}
+
+// putOffOutages is called after each request, and reports whether it has put off a table.
+// While no table works, the fault may be the node's, and there is nothing to go on with.
+func (r *run) putOffOutages() (found bool) {
+	for table, o := range r.outages {
+		if r.live && o.fresh && o.faults >= stalledAfter && len(r.done) > 0 {
+			o.pause = min(max(2*o.pause, firstOutageRetry), lastOutageRetry)
+			o.until, r.refused[table], found = time.Now().Add(o.pause), o.cause, true
+		}
+		o.fresh = false
+		r.outages[table] = o
+	}
+	return found
+}
+
+// waitsForOutage reports whether a needed table is put off, so that the device is not up to date.
+func (r *run) waitsForOutage() bool {
+	return slices.ContainsFunc(r.wanted, func(n Need) bool { return r.outages[n.Table].until.After(r.began) && r.refused[n.Table] != nil })
 }
 
 // retryFullDisk takes up again the tables that did not fit, now that others have been purged. It reports whether there are any.
@@ -47,6 +83,11 @@ func (r *run) nextRetry() (wait time.Duration, postponed bool) {
 	for table, g := range r.givenUp {
 		if r.refused[table] != nil && g.until.After(r.began) {
 			consider(g.until)
+		}
+	}
+	for table, o := range r.outages {
+		if r.refused[table] != nil && o.until.After(r.began) {
+			consider(o.until)
 		}
 	}
 	if r.transfers.failure != nil {

@@ -21,6 +21,9 @@ const idleHeartbeats = int(20 * time.Second / wire.WaitingHeartbeat)
 // finishEvery is how often a live reply that stays open does what the end of a sync does.
 const finishEvery = 10 * time.Minute
 
+// maxCutModels is how often in a row the link may drop within a table's models before the device does without them.
+const maxCutModels = 2
+
 var errSplit = errors.New("the request has to be split")
 
 // reading is one reply, as it is read.
@@ -155,6 +158,9 @@ func (x *reading) heartbeat() error {
 func (x *reading) round() error {
 	for {
 		kind, payload, err := x.reply.Next()
+		if err != nil && kind == wire.TableStart && len(x.message.Codecs) > 0 {
+			return x.modelsCut(err)
+		}
 		if err != nil {
 			return err
 		}
@@ -179,6 +185,17 @@ func (x *reading) round() error {
 			return err
 		}
 	}
+}
+
+// modelsCut counts a TableStart that did not arrive. Its models cannot be resumed, so a link that never carries them gets zstd,
+// which needs none, until a sync has finished.
+func (x *reading) modelsCut(cause error) error {
+	if wire.RefusalFor(cause).Code == wire.CodeTooLarge {
+		x.run.device.cutModels = maxCutModels
+		return errOutdated
+	}
+	x.run.device.cutModels++
+	return cause
 }
 
 func handle[M any, P interface {
@@ -238,7 +255,11 @@ func (x *reading) watch(ctx context.Context, cancel context.CancelCauseFunc) err
 		x.watching, x.run.progressed = true, true
 		x.reply.Body.Expect(x.run.liveHeartbeat())
 	}
-	x.run.device.report(func(s *Status) { s.Phase, s.Cause = UpToDate, x.run.refusals() })
+	phase := UpToDate
+	if x.run.waitsForOutage() {
+		phase = Waiting
+	}
+	x.run.device.report(func(s *Status) { s.Phase, s.Cause = phase, x.run.refusals() })
 	if wait, postponed := x.run.nextRetry(); postponed {
 		defer time.AfterFunc(wait, x.run.device.Edited).Stop()
 	}

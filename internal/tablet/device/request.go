@@ -31,7 +31,7 @@ func (r *run) plan() (*plan, error) {
 	p := &plan{message: &pb.SyncRequest{
 		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.Epoch, Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly, Surrender: r.surrender,
 	}}
-	if !r.device.config.StandardCodec {
+	if !r.device.config.StandardCodec && r.device.cutModels < maxCutModels {
 		p.message.Codecs = []pb.Codec{pb.Codec_MODEL}
 	}
 	o, err := r.outbox()
@@ -69,9 +69,11 @@ func (r *run) plan() (*plan, error) {
 		table := r.describe(n, func(g Group) bool {
 			return known && !uploading[region] && !r.levelling[n.Table] && g.Position >= target
 		})
-		table.Own, err = r.device.store.OwnValues(n.Table)
-		if err != nil {
-			return nil, err
+		if !r.wholeValues[n.Table] {
+			table.Own, err = r.device.store.OwnValues(n.Table)
+			if err != nil {
+				return nil, err
+			}
 		}
 		p.message.Tables = append(p.message.Tables, table)
 	}

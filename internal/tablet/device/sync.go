@@ -133,6 +133,9 @@ type run struct {
 	refused   map[record.Table]error
 	repaired  map[record.Table]map[record.GroupID]int
 	givenUp   map[record.Table]givenUp
+
+	wholeValues map[record.Table]bool // requests name none of the device's own values in them
+	outages     map[record.Table]outage
 }
 
 func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, error) {
@@ -151,6 +154,7 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	d.report(func(s *Status) { s.Result = Result{} })
 	r.device, r.backoff = d, exchange.Backoff{First: 100 * time.Millisecond, Longest: 30 * time.Second, Patience: d.config.Patience, Roaming: true}
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
+	r.wholeValues, r.outages = map[record.Table]bool{}, map[record.Table]outage{}
 	err := r.loop(ctx)
 	d.report(func(s *Status) {
 		s.Phase, s.Until = Idle, time.Time{}
@@ -172,6 +176,11 @@ func (r *run) begin() (err error) {
 	for table, g := range r.givenUp {
 		if r.began.Before(g.until) {
 			r.refused[table] = g.cause
+		}
+	}
+	for table, o := range r.outages {
+		if r.began.Before(o.until) {
+			r.refused[table] = o.cause
 		}
 	}
 	if r.device.queue.stale {
@@ -207,8 +216,9 @@ func (r *run) loop(ctx context.Context) error {
 		if r.device.queue.stale { // the store has failed
 			return failure
 		}
+		putOff := r.putOffOutages()
 		// A reply that was cut short after its last table has still done the job.
-		if failure == nil || r.progressed && (r.live || exchange.Retryable(failure) || errors.Is(failure, ErrDiskFull)) {
+		if failure == nil || putOff || r.progressed && (r.live || exchange.Retryable(failure) || errors.Is(failure, ErrDiskFull)) {
 			if ended, err := r.endIfDone(ctx); ended || err != nil {
 				return err
 			}
@@ -320,7 +330,7 @@ func (r *run) settled(table record.Table) bool {
 
 // finish purges the tables that are no longer needed, and the edits that no restore can want any more.
 func (r *run) finish() error {
-	if r.surrender {
+	if r.surrender || r.waitsForOutage() {
 		return nil
 	}
 	needed := make(map[record.Table]bool, len(r.wanted))
@@ -334,6 +344,8 @@ func (r *run) finish() error {
 			}
 		}
 	}
+	r.device.cutModels = 0
+	clear(r.wholeValues)
 	r.finished = time.Now()
 	var serverTime time.Time
 	if r.serverTime != 0 {

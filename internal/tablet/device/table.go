@@ -63,6 +63,7 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	if len(start.Models) == 0 {
 		return nil
 	}
+	x.run.device.cutModels = 0
 	replaced := func(held *pb.Model) bool {
 		return slices.ContainsFunc(start.Models, func(m *pb.Model) bool { return m.Id == held.Id })
 	}
@@ -230,11 +231,13 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 	switch {
 	case refusal.Retryable():
 		delete(x.run.done, name)
+		x.run.noteOutage(name, refusal)
 		x.fault(refusal)
 		return nil
 	case endsRequest(refusal):
 		return refusal
 	}
+	delete(x.run.outages, name)
 	x.run.refused[name], x.run.progressed = refusal, true
 	if refusal.Code == wire.CodeForbidden {
 		return x.run.device.purge(name, true)
@@ -299,6 +302,7 @@ func (x *reading) complete(t *arrival) error {
 		x.run.refused[t.Name] = errors.New("the server closed the table without covering the need")
 		return nil
 	}
+	delete(x.run.outages, t.Name)
 	x.run.done[t.Name], x.run.progressed = lowest, true
 	x.run.device.report(func(s *Status) { s.Tables = len(x.run.done) })
 	if observe := x.run.device.config.Observer.Table; observe != nil {

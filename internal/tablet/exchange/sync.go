@@ -64,7 +64,7 @@ func (r *Reply) Next() (wire.Kind, []byte, error) {
 		kind, payload, err := wire.ReadFrame(r.Reader)
 		switch {
 		case err != nil:
-			return 0, nil, r.cutShort(err)
+			return kind, nil, r.cutShort(err)
 		case kind == wire.Error:
 			var e pb.Error
 			if err := proto.Unmarshal(payload, &e); err != nil {

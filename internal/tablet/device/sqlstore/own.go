@@ -19,6 +19,8 @@ var (
 		"SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ? AND type = ? AND settled = 0 AND upload IS NOT NULL AND size > ?",
 		"SELECT edit FROM edit_values WHERE number = ?",
 	}
+	// A receipt may come between the request that names a value and the part that leaves it out.
+	savedEdits = ownSource{"SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ? AND type = ? AND settled = 0 AND position IS NOT NULL AND size > ?", sentEdits.one}
 	// An edit may fail after the request has named its value, and another device may have written the same.
 	problemEdits = ownSource{"SELECT number FROM problems WHERE region = ? AND type = ? AND length(edit) > ?", "SELECT edit FROM problems WHERE number = ?"}
 )
@@ -67,7 +69,7 @@ func (t *tx) largeValues(from ownSource, number int64) (values [][]byte) {
 func (t *tx) ownValue(table record.Table) func(sum uint64) []byte {
 	rows := map[ownSource]map[uint64]int64{}
 	return func(sum uint64) []byte {
-		for _, from := range []ownSource{sentEdits, problemEdits} {
+		for _, from := range []ownSource{sentEdits, savedEdits, problemEdits} {
 			if rows[from] == nil {
 				rows[from] = maps.Collect(t.ownValues(from, table))
 			}

@@ -90,12 +90,7 @@ func (s *Store) SaveQueue(change *device.QueueChange) error {
 	if change.Sending {
 		mode = durable
 	}
-	return s.write(mode, func(t *tx) {
-		t.saveQueue(change)
-		if change.Sending {
-			s.waiting = t.lastEdit()
-		}
-	})
+	return s.write(mode, func(t *tx) { t.saveQueue(change) })
 }
 
 func (t *tx) saveQueue(change *device.QueueChange) {

@@ -72,7 +72,6 @@ type Store struct {
 
 	mu         sync.Mutex
 	inherited  int64 // the last edit that another copy of the store may have
-	waiting    int64 // the last edit when uploads were last sent, or a live reply was read. A copy of the open store may have sent those that were left out
 	user       string
 	awaited    int64 // the first edit whose author the app has been asked for; 0 if no answer is due
 	erasing    bool  // it is about to be erased
