@@ -950,6 +950,7 @@ type TrimCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BeforeMs      int64                  `protobuf:"varint,1,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
 	KeepBytes     uint64                 `protobuf:"varint,2,opt,name=keep_bytes,json=keepBytes,proto3" json:"keep_bytes,omitempty"` // also trim until no more log than this is left; 0: no limit
+	All           bool                   `protobuf:"varint,3,opt,name=all,proto3" json:"all,omitempty"`                              // whatever the entries' times; before_ms then only says how long consumers have held them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +997,13 @@ func (x *TrimCall) GetKeepBytes() uint64 {
 		return x.KeepBytes
 	}
 	return 0
+}
+
+func (x *TrimCall) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type TrimReply struct {
@@ -1908,11 +1916,12 @@ const file_store_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\"?\n" +
 	"\rRegroupTotals\x12\x16\n" +
 	"\x06splits\x18\x01 \x01(\x04R\x06splits\x12\x16\n" +
-	"\x06merges\x18\x02 \x01(\x04R\x06merges\"F\n" +
+	"\x06merges\x18\x02 \x01(\x04R\x06merges\"X\n" +
 	"\bTrimCall\x12\x1b\n" +
 	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\x12\x1d\n" +
 	"\n" +
-	"keep_bytes\x18\x02 \x01(\x04R\tkeepBytes\"%\n" +
+	"keep_bytes\x18\x02 \x01(\x04R\tkeepBytes\x12\x10\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\"%\n" +
 	"\tTrimReply\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\xdd\x02\n" +
 	"\n" +

@@ -13,6 +13,7 @@ import (
 const (
 	methodAudit     = "cluster.audit"
 	methodBusy      = "cluster.busy"
+	methodClock     = "cluster.clock"
 	methodForward   = "cluster.forward"
 	methodCondition = "cluster.condition"
 	methodPull      = "cluster.pull"

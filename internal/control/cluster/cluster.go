@@ -66,6 +66,7 @@ type Cluster struct {
 	busy       sync.Map // of peer.NodeID to busyNote
 	formats    sync.Map // of peer.NodeID to the format in its last handshake
 	conditions sync.Map // of peer.NodeID to conditionNote
+	clocks     clocks
 	disk       atomic.Pointer[Disk]
 	diskFull   atomic.Bool // this node has left replication for want of space
 
@@ -92,6 +93,7 @@ func Open(config Config) (*Cluster, error) {
 	c.applied = make([]atomic.Uint64, int(placement.FirstRegionShard)+id.Cluster.Shards)
 	c.served = make([]atomic.Uint64, len(c.applied))
 	c.disk.Store(new(Disk))
+	c.clocks.readings = map[peer.NodeID]time.Time{}
 	c.verifier = auth.NewFollower(c.Refresh)
 	c.machine = &machine{path: filepath.Join(config.Dir, "meta"), applied: c.pullSoon}
 	c.mirror.changed = make(chan struct{})
@@ -116,6 +118,7 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	c.transport, c.host = transport, host
 	transport.HandleMessage(methodBusy, c.receiveBusy)
 	transport.HandleMessage(methodCondition, c.hearCondition)
+	handle(c, methodClock, serveClock)
 	handle(c, methodPull, c.servePull)
 	handle(c, methodPropose, c.servePropose)
 	handle(c, methodReport, func(context.Context, struct{}) (report, error) { return c.report(), nil })
@@ -132,6 +135,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group.Go(func() error { c.announceMove(ctx); return nil })
 	group.Go(func() error { c.saveAccess(ctx); return nil })
 	group.Go(func() error { c.shareTrust(ctx); return nil })
+	group.Go(func() error { c.watchClocks(ctx); return nil })
 	group.Go(func() error { c.watchDisk(ctx); return nil })
 	group.Go(func() error { c.repeatCondition(ctx); return nil })
 	if c.config.Busy != nil {

@@ -45,6 +45,8 @@ type Leader struct {
 	Upgraded, Latest func() bool
 	// SettingsCurrent reports whether this node's settings, such as the conflict policy, are recent enough to decide by.
 	SettingsCurrent func() bool
+	// Time returns bounds on the present. Entries are stamped with the later.
+	Time func() (earliest, latest time.Time)
 
 	pools pools
 }
@@ -52,7 +54,8 @@ type Leader struct {
 // NewLeader returns a Leader for a cluster that has no settings and no older nodes.
 func NewLeader() *Leader {
 	always := func() bool { return true }
-	return &Leader{Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32)}
+	ownClock := func() (time.Time, time.Time) { return clock.Now(), clock.Now() }
+	return &Leader{Time: ownClock, Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32)}
 }
 
 func (l *Leader) keepServer(name record.Table) record.KeepServer {
@@ -140,7 +143,8 @@ func (d *Decider) runBatch() {
 	var taken, left []*job
 	err := ErrOvertaken
 	for attempt := 0; attempt < maxAttempts && (err == ErrOvertaken || errors.Is(err, store.ErrGone)); attempt++ {
-		b := newBatch(d.leader, d.shard, clock.Now())
+		_, now := d.leader.Time()
+		b := newBatch(d.leader, d.shard, now)
 		taken, left, err = d.decide(b, jobs)
 		if err == nil {
 			err = d.commit(b)

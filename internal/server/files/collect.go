@@ -49,15 +49,18 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 	if err != nil {
 		return err
 	}
+	now, _ := s.cluster.Time()
+	if now.IsZero() {
+		return nil
+	}
 	var last pb.FileTime
-	if _, err := local.Row(collectedRow, &last); err != nil || clock.Since(time.UnixMilli(last.TimeMs)).Abs() < settings.period() {
+	if _, err := local.Row(collectedRow, &last); err != nil || now.Sub(time.UnixMilli(last.TimeMs)).Abs() < settings.period() {
 		return err
 	}
 	if used, err := rowsUnder(local.Shard, "files/", "collected", 1); len(used) == 0 {
 		return err
 	}
 	// Each step frees the rows of the next.
-	now := clock.Now()
 	expired := func(ms int64) bool { return now.Sub(time.UnixMilli(ms)) > settings.Grace }
 	unreferenced := func(hash, table string) (bool, error) { return noRows(local.Shard, referenceRows+hash+table) }
 	waiting := pending{claims: map[string]bool{}, untold: map[string]bool{}}

@@ -88,6 +88,7 @@ func (s *Service) sweepBucket(ctx context.Context, grace time.Duration) error {
 	if bucket == nil {
 		return err
 	}
+	now, _ := s.cluster.Time()
 	objects := map[string][]string{} // by hash
 	flush := func() error {
 		defer clear(objects)
@@ -105,7 +106,7 @@ func (s *Service) sweepBucket(ctx context.Context, grace time.Duration) error {
 			return bucket.explain(object.Err)
 		}
 		hash, _, _ := strings.Cut(strings.TrimPrefix(object.Key, bucket.prefix), ".")
-		if record.IsFileHash(hash) && clock.Since(object.LastModified) > grace {
+		if record.IsFileHash(hash) && now.Sub(object.LastModified) > grace {
 			objects[hash] = append(objects[hash], object.Key)
 		}
 		if len(objects) == shardsAtOnce*pageRows {

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -17,9 +16,9 @@ import (
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/cluster"
-	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -103,7 +102,8 @@ func (s *Service) Run(ctx context.Context) {
 				return nil
 			}
 			last[id] = trimmed{clock.Now(), written}
-			_, err := s.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: clock.Now().Add(-policy.MaxAge).UnixMilli(), KeepBytes: policy.ShardBytes})
+			now, _ := s.cluster.Time()
+			_, err := s.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: now.Add(-policy.MaxAge).UnixMilli(), KeepBytes: policy.ShardBytes})
 			return err
 		})
 	})
@@ -142,38 +142,28 @@ func (s *Service) eachLed(visit func(replica.ShardID, *route.Local) error) (fail
 	return failures
 }
 
-func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
-	counters := local.Counters()
-	horizon, held := counters.Horizon, func(record.Position, time.Duration) bool { return false }
-	if s.Holds != nil {
-		var err error
-		held, err = s.Holds(ctx, local)
-		if err != nil {
-			return nil, err
-		}
+// TrimOlder drops the log that has reached an age by the cluster's time. Zero drops all of it, whatever any clock has said.
+func (s *Service) TrimOlder(ctx context.Context, age time.Duration) error {
+	earliest, latest := s.cluster.Time()
+	if age == 0 {
+		return s.trimEverywhere(ctx, &pb.TrimCall{BeforeMs: latest.UnixMilli(), All: true})
 	}
-	passed := store.Trimmed{}
-	err := local.History(counters.Horizon, counters.Position, func(position record.Position, h *pb.History) error {
-		tooOld := h.TimeMs <= call.BeforeMs && !held(position, time.UnixMilli(call.BeforeMs).Sub(time.UnixMilli(h.TimeMs)))
-		if tooMuch := call.KeepBytes > 0 && counters.LogBytes-h.LogBytes >= call.KeepBytes; !tooOld && !tooMuch {
-			return io.EOF
-		}
-		horizon = position
-		passed.Add(h)
-		return nil
-	})
-	if err == nil && horizon > counters.Horizon {
-		err = local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error { return b.Entry.Trim(horizon, passed) }})
+	if earliest.IsZero() {
+		return wire.Refuse(wire.CodeUnavailable, "this node has not yet compared its clock with a majority's")
 	}
-	return &pb.TrimReply{Horizon: uint64(horizon)}, err
+	return s.Trim(ctx, earliest.Add(-age))
 }
 
 // Trim drops the log written up to a moment, and returns once every node within reach has done so.
 func (s *Service) Trim(ctx context.Context, before time.Time) error {
+	return s.trimEverywhere(ctx, &pb.TrimCall{BeforeMs: before.UnixMilli()})
+}
+
+func (s *Service) trimEverywhere(ctx context.Context, call *pb.TrimCall) error {
 	var shards errgroup.Group
 	for _, id := range s.router.Shards() {
 		shards.Go(func() error {
-			_, err := s.trim.Call(ctx, id, &pb.TrimCall{BeforeMs: before.UnixMilli()})
+			_, err := s.trim.Call(ctx, id, call)
 			return err
 		})
 	}

@@ -16,6 +16,10 @@ const (
 	PolicyPath = "/admin/v1/retention"
 )
 
+// AgeParameter of TrimPath replaces the request's moment with an age, so that the caller's clock plays no part. It is in the
+// query because a node of an older release refuses a body with a field that it does not know.
+const AgeParameter = "age"
+
 // leastEraseWithin leaves time for the background loops, which look every two seconds.
 const leastEraseWithin = 20 * time.Second
 
@@ -26,7 +30,18 @@ type TrimRequest struct {
 
 // Mount adds the operator routes.
 func (s *Service) Mount(operator *http.ServeMux) {
-	operator.Handle("POST "+TrimPath, admin.Action(func(ctx context.Context, in TrimRequest) error { return s.Trim(ctx, in.Before) }))
+	operator.HandleFunc("POST "+TrimPath, func(w http.ResponseWriter, r *http.Request) {
+		admin.Action(func(ctx context.Context, in TrimRequest) error {
+			if !r.URL.Query().Has(AgeParameter) {
+				return s.Trim(ctx, in.Before)
+			}
+			age, err := time.ParseDuration(r.URL.Query().Get(AgeParameter))
+			if err != nil || age < 0 {
+				return wire.Refuse(wire.CodeMalformed, "age must be a length of time, such as 48h")
+			}
+			return s.TrimOlder(ctx, age)
+		}).ServeHTTP(w, r)
+	})
 	operator.Handle("GET "+PolicyPath, admin.JSON(func(ctx context.Context, _ struct{}) (Policy, error) {
 		if err := s.cluster.Refresh(ctx); err != nil {
 			return Policy{}, err

@@ -1,0 +1,121 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/replication/peer"
+	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
+)
+
+const (
+	// A node reads its peers' clocks once in clockPeriod, and sooner until it knows enough of them.
+	clockPeriod, firstClockPeriod = time.Second, 50 * time.Millisecond
+	// clockTimeout bounds the error of a reading.
+	clockTimeout = time.Second
+	// ClockTolerance is how far a node's clock may be from its peers' and still be used.
+	ClockTolerance = 2 * clockTimeout
+)
+
+// clocks holds what the wall clocks of the other nodes showed when this node started, as their latest readings imply.
+// The monotonic clock carries those forward, so a jump of this node's wall clock is outvoted from its first instant.
+type clocks struct {
+	readings map[peer.NodeID]time.Time // belongs to readClocks
+	votes    atomic.Pointer[clockVotes]
+}
+
+type clockVotes struct {
+	peers []time.Time // in order
+	nodes int         // in the cluster
+	least int         // clocks that it takes to tell the time
+}
+
+// Time returns bounds on the present that a minority of wrong clocks cannot move. Stamp with latest, and let things expire by
+// earliest: then nothing seems older than it is. Both are this node's own time, unless that is outvoted or in dispute.
+// While too few clocks are known, earliest is the zero time. Neither is for measuring a wait.
+func (c *Cluster) Time() (earliest, latest time.Time) {
+	own := clock.Now()
+	if !c.Latest() { // older releases do not tell their time
+		return own, own
+	}
+	return c.clocks.votes.Load().bounds(own, own.Sub(c.started))
+}
+
+// Now returns the time to stamp things with: the later bound of Time.
+func (c *Cluster) Now() time.Time {
+	_, latest := c.Time()
+	return latest
+}
+
+func (v *clockVotes) enough() bool { return v != nil && len(v.peers)+1 >= v.least }
+
+// bounds returns the latest time that a majority of clocks have reached, and the earliest that a majority have not passed.
+// If fewer than a majority are known, all of them must.
+func (v *clockVotes) bounds(own time.Time, running time.Duration) (earliest, latest time.Time) {
+	if !v.enough() {
+		return time.Time{}, own
+	}
+	// This node's clock has a given rank among all, unless it is below the peer before that rank or above the one at it.
+	ranked := func(rank int) time.Time {
+		if rank > 0 {
+			if below := v.peers[rank-1].Add(running); below.Sub(own) > ClockTolerance {
+				return below
+			}
+		}
+		if rank < len(v.peers) {
+			if above := v.peers[rank].Add(running); own.Sub(above) > ClockTolerance {
+				return above
+			}
+		}
+		return own
+	}
+	known := len(v.peers) + 1
+	majority := min(known, v.nodes/2+1)
+	return ranked(known - majority), ranked(majority - 1)
+}
+
+func serveClock(context.Context, struct{}) (int64, error) { return clock.Now().UnixMilli(), nil }
+
+func (c *Cluster) watchClocks(ctx context.Context) {
+	for period := time.Duration(0); loops.Sleep(ctx, period); {
+		period = clockPeriod
+		if c.Latest() {
+			c.readClocks(ctx)
+		}
+		if !c.clocks.votes.Load().enough() {
+			period = firstClockPeriod
+		}
+	}
+}
+
+// readClocks keeps the last reading of a node that is out of reach, since that still tells the time.
+func (c *Cluster) readClocks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	view := c.View()
+	var ids []peer.NodeID
+	for _, n := range view.Nodes {
+		ids = append(ids, n.ID)
+	}
+	fresh, _ := rpc.Broadcast(ctx, c.linked(ids), func(ctx context.Context, id peer.NodeID, none struct{}) (time.Time, error) {
+		asked := clock.Now()
+		ms, err := call[int64](ctx, c, id, methodClock, none)
+		took := clock.Since(asked)
+		if took > clockTimeout { // this node was paused
+			err = context.DeadlineExceeded
+		}
+		return time.UnixMilli(ms).Add(-asked.Sub(c.started) - took/2), err
+	}, struct{}{})
+	maps.Copy(c.clocks.readings, fresh)
+	maps.DeleteFunc(c.clocks.readings, func(id peer.NodeID, _ time.Time) bool { return !slices.Contains(ids, id) })
+	if holders := view.Holders(placement.MetaShard); len(holders) > 0 {
+		// No node serves without a majority of the meta shard, so asking for as many clocks costs no availability.
+		c.clocks.votes.Store(&clockVotes{slices.SortedFunc(maps.Values(c.clocks.readings), time.Time.Compare), len(ids), len(holders)/2 + 1})
+	}
+}

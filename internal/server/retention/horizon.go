@@ -1,0 +1,62 @@
+package retention
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/route"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
+	// The policy always has a size limit, and comes round again. The operator is told that the trim is done, which a leader that
+	// has been deposed or cut off cannot know from its own log.
+	if call.KeepBytes == 0 {
+		catchUp, cancel := context.WithTimeout(ctx, route.Timeout)
+		defer cancel()
+		if err := s.host.Barrier(catchUp, replica.ShardID(local.ID())); err != nil {
+			return nil, wire.Refuse(wire.CodeUnavailable, "shard %d's leader cannot reach a majority", local.ID())
+		}
+	}
+	counters := local.Counters()
+	held := func(record.Position, time.Duration) bool { return false }
+	if s.Holds != nil {
+		var err error
+		held, err = s.Holds(ctx, local)
+		if err != nil {
+			return nil, err
+		}
+	}
+	horizon, future := counters.Horizon, s.cluster.Now().Add(cluster.ClockTolerance).UnixMilli()
+	err := local.History(counters.Horizon, counters.Position, func(position record.Position, h *pb.History) error {
+		overdue := max(time.UnixMilli(call.BeforeMs).Sub(time.UnixMilli(h.TimeMs)), 0)
+		switch {
+		case call.KeepBytes > 0 && counters.LogBytes-h.LogBytes >= call.KeepBytes,
+			(call.All || h.TimeMs <= call.BeforeMs) && !held(position, overdue):
+			horizon = position
+		case h.TimeMs <= future:
+			return io.EOF
+		}
+		// A stamp in the future says nothing of an entry's age. It is at least as old as any later one, and goes with that.
+		return nil
+	})
+	if err != nil || horizon == counters.Horizon {
+		return &pb.TrimReply{Horizon: uint64(horizon)}, err
+	}
+	passed := store.Trimmed{}
+	err = local.History(counters.Horizon, horizon, func(_ record.Position, h *pb.History) error {
+		passed.Add(h)
+		return nil
+	})
+	if err == nil {
+		err = local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error { return b.Entry.Trim(horizon, passed) }})
+	}
+	return &pb.TrimReply{Horizon: uint64(horizon)}, err
+}
