@@ -15,6 +15,8 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
+var errNoMajority = wire.Refuse(wire.CodeUnavailable, "a shard's leader cannot reach a majority")
+
 func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
 	// The policy always has a size limit, and comes round again. The operator is told that the trim is done, which a leader that
 	// has been deposed or cut off cannot know from its own log.
@@ -22,7 +24,7 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 		catchUp, cancel := context.WithTimeout(ctx, route.Timeout)
 		defer cancel()
 		if err := s.host.Barrier(catchUp, replica.ShardID(local.ID())); err != nil {
-			return nil, wire.Refuse(wire.CodeUnavailable, "shard %d's leader cannot reach a majority", local.ID())
+			return nil, errNoMajority
 		}
 	}
 	counters := local.Counters()
@@ -56,7 +58,21 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 		return nil
 	})
 	if err == nil {
-		err = local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error { return b.Entry.Trim(horizon, passed) }})
+		err = commitHorizon(ctx, local, horizon, passed)
 	}
 	return &pb.TrimReply{Horizon: uint64(horizon)}, err
+}
+
+// commitHorizon gives up waiting in the end, since a leader that is cut off never learns what became of its entry.
+func commitHorizon(ctx context.Context, local *route.Local, horizon record.Position, passed store.Trimmed) error {
+	done := make(chan error, 1)
+	go func() {
+		done <- local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error { return b.Entry.Trim(horizon, passed) }})
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(catchUpTimeout):
+		return errNoMajority
+	}
 }

@@ -1,0 +1,38 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAMinorityOfClocksMovesNeitherBoundTheUnsafeWay(t *testing.T) {
+	const running, day = time.Minute, 24 * time.Hour
+	now := time.Unix(1_800_000_000, 0)
+	for name, c := range map[string]struct {
+		nodes            int
+		own              time.Duration
+		peers            []time.Duration
+		earliest, latest time.Duration
+	}{
+		"alone":                  {1, day, nil, day, day},
+		"nearly agreed":          {3, time.Second, []time.Duration{0, 0}, time.Second, time.Second},
+		"ahead":                  {3, day, []time.Duration{0, 0}, 0, 0},
+		"behind":                 {3, -day, []time.Duration{0, 0}, 0, 0},
+		"a peer is ahead":        {3, 0, []time.Duration{0, day}, 0, 0},
+		"ahead of the only peer": {3, day, []time.Duration{0}, 0, day},
+		"two of five are ahead":  {5, day, []time.Duration{0, 0, 0, day}, 0, 0},
+		"and two are unheard":    {5, day, []time.Duration{0, day}, 0, day},
+		"or two are behind":      {5, -day, []time.Duration{-day, 0}, -day, 0},
+	} {
+		votes := &clockVotes{nodes: c.nodes, least: c.nodes/2 + 1}
+		for _, skew := range c.peers {
+			votes.peers = append(votes.peers, now.Add(skew-running))
+		}
+		if earliest, latest := votes.bounds(now.Add(c.own), running); earliest.Sub(now) != c.earliest || latest.Sub(now) != c.latest {
+			t.Errorf("%s: from %v to %v, want %v to %v", name, earliest.Sub(now), latest.Sub(now), c.earliest, c.latest)
+		}
+	}
+	if earliest, _ := (&clockVotes{nodes: 3, least: 2}).bounds(now, running); !earliest.IsZero() {
+		t.Errorf("one clock of three lets things expire up to %v", earliest)
+	}
+}

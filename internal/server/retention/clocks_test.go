@@ -1,0 +1,116 @@
+package retention_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/check/hooks"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/server/retention"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Tokens outlast this, and the policy of these tests does not.
+const wrongBy = 3 * time.Hour
+
+func jumpingSite(t *testing.T, nodes int) *devicetest.Site {
+	return devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Nodes: nodes, Shards: 6, Binary: localcluster.Binary(t, "testhooks")}))
+}
+
+// setClock restarts a node with its clock so far ahead.
+func setClock(t *testing.T, site *devicetest.Site, node int, skew time.Duration) {
+	must(t, site.Stop(node))
+	must(t, hooks.Conditions{Skew: skew}.Impose(site.DataDir(node)))
+	must(t, site.Start(node))
+	must(t, site.WaitSettled(site.Ctx))
+}
+
+func trimOlder(ctx context.Context, site *devicetest.Site, age string) error {
+	return site.Admin().Call(ctx, http.MethodPost, retention.TrimPath+"?age="+age, retention.TrimRequest{Before: time.Now()}, nil)
+}
+
+func put(site *devicetest.Site, region, id string) {
+	site.Write(region, devicetest.Edit(pb.Edit_PUT, orders.Type, id, "", "n", "1"))
+}
+
+// logIsWhole reports whether a region's first write is still in its log.
+func logIsWhole(site *devicetest.Site, region string) bool {
+	return !strings.Contains(site.Office("/v1/tables/"+region+"/order/groups/1?from=0"), `"snapshot"`)
+}
+
+func TestOneWrongClockNeitherStampsNorTrims(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{wrongBy, -wrongBy} {
+		t.Run(skew.String(), func(t *testing.T) {
+			t.Parallel()
+			site := jumpingSite(t, 3)
+			site.Eventually("the clocks are compared", func() bool { return trimOlder(site.Ctx, site, "1h") == nil })
+			must(t, hooks.Conditions{Skew: skew}.Impose(site.DataDir(0)))
+			policy := retention.Policy{MaxAge: time.Hour, ShardBytes: 1 << 30, EraseWithin: 20 * time.Second}
+			must(t, site.Admin().Call(site.Ctx, http.MethodPut, retention.PolicyPath, policy, nil))
+			const regions = 24 // so that each node leads some
+			for i := range regions {
+				put(site, fmt.Sprint("r", i), "a")
+			}
+			time.Sleep(2 * policy.EraseWithin / 8) // the policy is applied meanwhile
+			must(t, trimOlder(site.Ctx, site, "1h"))
+			for i := range regions {
+				region := fmt.Sprint("r", i)
+				if !logIsWhole(site, region) {
+					t.Fatalf("the log of %s was trimmed in its first hour", region)
+				}
+				var page struct{ Changes []struct{ Time time.Time } }
+				must(t, json.Unmarshal([]byte(site.Office("/v1/feed?region="+region)), &page))
+				if len(page.Changes) != 1 || time.Since(page.Changes[0].Time).Abs() > time.Hour {
+					t.Errorf("the changes of %s are dated %v", region, page.Changes)
+				}
+			}
+		})
+	}
+}
+
+// A single node has nobody to outvote its clock.
+func TestAStampInTheFutureStopsNoTrim(t *testing.T) {
+	t.Parallel()
+	site := jumpingSite(t, 1)
+	setClock(t, site, 0, wrongBy)
+	put(site, "north", "a")
+	setClock(t, site, 0, 0)
+	put(site, "north", "b")
+	site.Trim()
+	if logIsWhole(site, "north") {
+		t.Error("a trim by time stopped at the stamp")
+	}
+	setClock(t, site, 0, wrongBy)
+	put(site, "east", "a")
+	setClock(t, site, 0, 0)
+	must(t, trimOlder(site.Ctx, site, "0s"))
+	if logIsWhole(site, "east") {
+		t.Error("a trim of everything left the last entry")
+	}
+}
+
+// The node still takes itself for a leader, and its own log has nothing to trim.
+func TestATrimLeavesANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	site := devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Nodes: 3, Shards: 6, Partitionable: true}))
+	for i := range 24 {
+		put(site, fmt.Sprint("r", i), "a")
+	}
+	must(t, site.Partition([]int{0}, []int{1, 2}))
+	ctx, cancel := context.WithTimeout(site.Ctx, 2*time.Minute)
+	defer cancel()
+	must(t, trimOlder(ctx, site, "0s"))
+	site.Heal()
+	for i := range 24 {
+		if logIsWhole(site, fmt.Sprint("r", i)) {
+			t.Fatalf("the log of r%d is still there", i)
+		}
+	}
+}
