@@ -94,6 +94,7 @@ type Grant struct {
 
 	read, write []scope
 	signer      signer
+	now         func() time.Time // its verifier's
 }
 
 // signer is the key that verified a token: the cluster's own, or one of a provider's.
@@ -106,7 +107,11 @@ type signer struct {
 // CheckExpiry returns ErrExpired once the token has expired. A client chooses how long its request lasts, so each read and each commit
 // of a request that has waited for its client asks again.
 func (g *Grant) CheckExpiry() error {
-	if !clock.Now().Before(g.Expires) {
+	now := g.now
+	if now == nil {
+		now = clock.Now
+	}
+	if !now().Before(g.Expires) {
 		return ErrExpired
 	}
 	return nil

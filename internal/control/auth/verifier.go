@@ -77,9 +77,13 @@ func (p *Policy) trusts(s signer) error {
 
 // Verifier checks tokens against the latest Policy.
 type Verifier struct {
-	policy  atomic.Pointer[Policy]
-	until   atomic.Pointer[time.Time] // nil: the policy never goes stale
-	refresh func(context.Context) error
+	// Now is the time by which tokens expire. It may be replaced before the first use.
+	Now func() time.Time
+
+	policy    atomic.Pointer[Policy]
+	until     atomic.Pointer[time.Time] // nil: the policy never goes stale
+	refresh   func(context.Context) error
+	validator *jwt.Validator
 
 	mu      sync.Mutex
 	watches map[*Grant]context.CancelCauseFunc
@@ -88,7 +92,8 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier that accepts the tokens signed by keys.
 func NewVerifier(keys ...Key) *Verifier {
-	v := &Verifier{watches: map[*Grant]context.CancelCauseFunc{}, refresh: func(context.Context) error { return nil }}
+	v := &Verifier{Now: clock.Now, watches: map[*Grant]context.CancelCauseFunc{}, refresh: func(context.Context) error { return nil }}
+	v.validator = jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(time.Minute), jwt.WithTimeFunc(func() time.Time { return v.Now() }))
 	v.SetPolicy(&Policy{Keys: keys})
 	return v
 }
@@ -175,7 +180,6 @@ var (
 	parser = jwt.NewParser(jwt.WithJSONNumber()) // rules compare claims with fields, which keep all their digits
 	// The leeway is for an identity provider's clock being a little ahead of ours, which would
 	// otherwise make a token that was just issued "not valid yet".
-	validator       = jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(time.Minute))
 	providerMethods = []string{"EdDSA", "ES256", "ES384", "ES512", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
 )
 
@@ -226,14 +230,14 @@ func (v *Verifier) read(token string) (*Grant, error) {
 	}
 	// Expiry comes first: after weeks offline a token's key may be retired too, and either way the device needs a new token.
 	expires, _ := body.GetExpirationTime() // the validator reports a bad one
-	if expires != nil && !clock.Now().Before(expires.Time) {
+	if expires != nil && !v.Now().Before(expires.Time) {
 		return nil, ErrExpired
 	}
 	by, err := v.checkSignature(parsed, body)
 	if err != nil {
 		return nil, err
 	}
-	if err := validator.Validate(body); err != nil {
+	if err := v.validator.Validate(body); err != nil {
 		return nil, err
 	}
 	mapping := ownMapping(body)
@@ -244,7 +248,7 @@ func (v *Verifier) read(token string) (*Grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	grant.Expires, grant.signer = expires.Time, by
+	grant.Expires, grant.signer, grant.now = expires.Time, by, v.Now
 	return grant, nil
 }
 

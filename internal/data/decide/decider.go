@@ -223,3 +223,9 @@ func (d *Decider) commit(b *Batch) error {
 	d.reviewer.note(b.tables)
 	return nil
 }
+
+// Earliest returns a time that has surely been reached. Now is for stamps, and this is for what expires.
+func (b *Batch) Earliest() time.Time {
+	earliest, _ := b.leader.Time()
+	return earliest
+}

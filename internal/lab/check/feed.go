@@ -185,7 +185,7 @@ func (f *follower) verify(_ model, acked []*upload) {
 		for at := range s.uploads {
 			f.Violate(Feed, "%s got changes at position %d of %s, where no call applied", f.who.device, at.position, at.region)
 		}
-		// A consumer holds the log for days. Only the size limit, or a clock that jumps, lets a trim pass the present.
+		// A consumer holds the log for days. Only the size limit, or a majority of clocks that jump, lets a trim pass the present.
 		if f.consumer {
 			reached = s.expired.Add(time.Hour)
 		}

@@ -1,18 +1,22 @@
 package retention_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/retention"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -72,6 +76,48 @@ func TestOneWrongClockNeitherStampsNorTrims(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The token is good for 90 days and a key for seven, and every request goes to the node whose clock is past both.
+func TestOneWrongClockExpiresNoTokenAndNoKey(t *testing.T) {
+	t.Parallel()
+	site := jumpingSite(t, 3)
+	site.Eventually("the clocks are compared", func() bool { return trimOlder(site.Ctx, site, "1h") == nil })
+	config := site.Config("office")
+	node := exchange.New(exchange.Options{Addresses: config.Addresses[:1], TLS: config.TLS, Token: config.Token})
+	defer node.Close()
+	add := func(region, key int) (receipt []byte) {
+		upload := fmt.Appendf(nil, `{"region":"r%d","edits":[{"op":"add","type":"order","id":"a","fields":{"n":1}}]}`, region)
+		site.Eventually("the upload is answered", func() bool {
+			header := http.Header{"Idempotency-Key": {fmt.Sprint(region, "-", key)}, "Content-Type": {"application/json"}}
+			body, err := node.Do(site.Ctx, exchange.Request{Method: http.MethodPost, Path: "/v1/uploads", Header: header, Body: upload})
+			if err != nil {
+				if wire.RefusalFor(err).Code == wire.CodeTokenExpired {
+					t.Fatal(err)
+				}
+				return false
+			}
+			defer body.Close()
+			receipt, err = io.ReadAll(body)
+			return err == nil
+		})
+		return receipt
+	}
+	const regions = 24
+	var first [regions][]byte
+	for i := range regions {
+		put(site, fmt.Sprint("r", i), "a")
+		first[i] = add(i, 0)
+	}
+	must(t, hooks.Conditions{Skew: 100 * 24 * time.Hour}.Impose(site.DataDir(0)))
+	for i := range regions * 24 { // one key in 32 clears up after the old ones
+		add(i%regions, 1+i)
+	}
+	for i := range regions {
+		if again := add(i, 0); !bytes.Equal(again, first[i]) {
+			t.Errorf("the receipt was %s, and is %s for the same key", first[i], again)
+		}
 	}
 }
 
