@@ -54,7 +54,10 @@ type Leader struct {
 // NewLeader returns a Leader for a cluster that has no settings and no older nodes.
 func NewLeader() *Leader {
 	always := func() bool { return true }
-	ownClock := func() (time.Time, time.Time) { return clock.Now(), clock.Now() }
+	ownClock := func() (time.Time, time.Time) {
+		now := clock.Now()
+		return now, now
+	}
 	return &Leader{Time: ownClock, Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32)}
 }
 
@@ -226,6 +229,6 @@ func (d *Decider) commit(b *Batch) error {
 
 // Earliest returns a time that has surely been reached. Now is for stamps, and this is for what expires.
 func (b *Batch) Earliest() time.Time {
-	earliest, _ := b.leader.Time()
-	return earliest
+	earliest, latest := b.leader.Time()
+	return b.Now.Add(earliest.Sub(latest))
 }

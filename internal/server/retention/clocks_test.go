@@ -142,7 +142,6 @@ func TestAStampInTheFutureStopsNoTrim(t *testing.T) {
 	}
 }
 
-// The node still takes itself for a leader, and its own log has nothing to trim.
 func TestATrimLeavesANodeThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	site := devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Nodes: 3, Shards: 6, Partitionable: true}))
