@@ -69,6 +69,7 @@ type Cluster struct {
 	clocks     clocks
 	disk       atomic.Pointer[Disk]
 	diskFull   atomic.Bool // this node has left replication for want of space
+	diskSpent  atomic.Bool // see the condition
 
 	mirror mirror
 	view   atomic.Pointer[placement.View]

@@ -15,6 +15,8 @@ type condition byte
 const (
 	diskLow condition = 1 << iota
 	certificateExpired
+	// diskSpent is that of a node which would leave replication, if a shard could do without it.
+	diskSpent
 )
 
 const (
@@ -36,6 +38,9 @@ func (c *Cluster) conditionOf(id peer.NodeID) (found condition) {
 	}
 	if c.Disk().Low() {
 		found |= diskLow
+	}
+	if c.diskSpent.Load() {
+		found |= diskSpent
 	}
 	if clock.Now().After(c.Identity().Expires()) {
 		found |= certificateExpired

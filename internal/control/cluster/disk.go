@@ -56,29 +56,48 @@ func (c *Cluster) watchDisk(ctx context.Context) {
 }
 
 // CheckSpace refuses writes to a shard that could not commit them without a disk which is down to its reserve.
-// While a majority has room, one node's disk holds up nobody.
+// While a majority has room, one node's disk holds up nobody, unless it is nearly gone and another shard cannot spare the node.
 func (c *Cluster) CheckSpace(shard replica.ShardID) error {
-	holders := c.Holders(shard)
-	low := func(id peer.NodeID) bool { return c.conditionOf(id)&diskLow != 0 }
-	at := slices.IndexFunc(holders, low)
-	if at < 0 || placement.Count(holders, func(id peer.NodeID) bool { return !low(id) && c.transport.Alive(id) }) >= placement.Majority(len(holders)) {
+	view := c.View()
+	if int(shard) >= len(view.Placement) {
 		return nil
 	}
-	refusal := wire.Refuse(wire.CodeOverloaded, "the disk of node %s is nearly full, so writes wait until the operator makes room", c.View().Name(holders[at]))
-	refusal.RetryAfterMS = 10_000
-	return refusal
+	p := view.Placement[shard]
+	for _, nodes := range [][]peer.NodeID{p.Holders, p.Target} {
+		for _, id := range nodes {
+			found := c.conditionOf(id)
+			if found&diskSpent != 0 || found&diskLow != 0 && slices.Contains(p.Holders, id) && !c.majorityHasRoom(p.Holders) {
+				refusal := wire.Refuse(wire.CodeOverloaded, "the disk of node %s is nearly full, so writes wait until the operator makes room", view.Name(id))
+				refusal.RetryAfterMS = 10_000
+				return refusal
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) majorityHasRoom(holders []peer.NodeID) bool {
+	return placement.Count(holders, func(id peer.NodeID) bool { return c.conditionOf(id)&diskLow == 0 && c.transport.Alive(id) }) >= placement.Majority(len(holders))
 }
 
 // stepAsideIfFull takes this node out of replication when others go on writing and half of its reserve is gone.
 // It would otherwise stop at a failed write, and need a restart. It returns when the whole reserve is free.
+// If one of its shards needs it for a majority, it stays for the sake of reads, and has all of them refuse writes.
 func (c *Cluster) stepAsideIfFull(disk Disk) {
 	if !disk.Low() {
 		c.diskFull.Store(false)
 	}
-	if disk.Free >= disk.Reserve/2 || c.diskFull.Load() {
+	view, full := c.View(), disk.Free < disk.Reserve/2 && !c.diskFull.Load()
+	needed := full && slices.ContainsFunc(view.Placement, func(p placement.Replicas) bool {
+		return slices.Contains(p.Holders, c.self) && !c.majorityHasRoom(p.Holders)
+	})
+	if c.diskSpent.Swap(needed) != needed {
+		c.tellCondition()
+	}
+	if !full || needed {
 		return
 	}
-	view, written := c.View(), false
+	written := false
 	for shard := placement.FleetShard; int(shard) < len(view.Placement); shard++ {
 		written = written || view.Placement[shard].Includes(c.self) && c.CheckSpace(shard) == nil
 	}
