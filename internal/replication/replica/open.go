@@ -156,13 +156,17 @@ func (h *Host) recover(found *recovered) error {
 	var raftGroups []*raftGroup
 	for _, shard := range slices.Sorted(maps.Keys(found.states)) {
 		s := found.states[shard]
-		if s.id == tombstoneID(h.self) {
-			h.tombstones[shard] = &tombstone{members: s.members}
-			continue
-		}
 		m, err := h.machine(shard)
 		if err != nil {
 			return err
+		}
+		if s.id == tombstoneID(h.self) {
+			h.tombstones[shard] = &tombstone{members: s.members}
+			// The tombstone is made durable first, so a crash may have left the data.
+			if err := m.empty(); err != nil {
+				return fmt.Errorf("destroy shard %d: %w", shard, err)
+			}
+			continue
 		}
 		s.unverified = s.unverified || !proven
 		g := newRaftGroup(h, shard, m, s, found.log(shard))
