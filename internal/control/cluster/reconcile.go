@@ -96,6 +96,35 @@ func (c *Cluster) latest(ctx context.Context, shard replica.ShardID) (placement.
 	return placement.Replicas{}, nil, replica.ErrNotLeader
 }
 
+// nextAddition picks the node to make a voter now, if any. A holder that lost its vote in a rebuild and is down comes after
+// every other step: it may never return, and the planner can replace it only once this move has ended.
+func nextAddition(p placement.Replicas, members []replica.Member, up func(peer.NodeID) bool) (peer.NodeID, bool) {
+	add := missing(p.Wanted(), members)
+	if at := slices.IndexFunc(add, func(id peer.NodeID) bool { return up(id) || !slices.Contains(p.Holders, id) }); at >= 0 {
+		return add[at], true
+	}
+	if len(add) == 0 || p.Target != nil || len(surplus(p.Holders, members)) > 0 {
+		return 0, false
+	}
+	return add[0], true
+}
+
+// addWhileReached stops waiting for a node that is down, with no error, so that the next step is chosen afresh.
+func (c *Cluster) addWhileReached(ctx context.Context, shard replica.ShardID, id peer.NodeID) error {
+	adding, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for loops.Sleep(adding, 5*time.Second) && c.transport.Alive(id) {
+		}
+	}()
+	err := c.host.AddReplica(adding, shard, id)
+	if adding.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
 // move takes one step at a time: every new replica votes before the placement names it, and an old one
 // goes only after that.
 func (c *Cluster) move(ctx context.Context, shard replica.ShardID) error {
@@ -104,9 +133,9 @@ func (c *Cluster) move(ctx context.Context, shard replica.ShardID) error {
 		if err != nil || !needsWork(p, members) {
 			return err
 		}
-		switch add := missing(p.Wanted(), members); {
-		case len(add) > 0:
-			err = c.host.AddReplica(ctx, shard, add[0])
+		switch add, due := nextAddition(p, members, c.transport.Alive); {
+		case due:
+			err = c.addWhileReached(ctx, shard, add)
 		case p.Target != nil:
 			err = c.updateView(ctx, func(v *placement.View) error {
 				if slices.Equal(v.Placement[shard].Target, p.Target) {
