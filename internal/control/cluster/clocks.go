@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A node reads its peers' clocks once in clockPeriod, and sooner until it knows enough of them.
+	// A node reads its peers' clocks once in clockPeriod, and each for the first time as soon as it can.
 	clockPeriod, firstClockPeriod = time.Second, 50 * time.Millisecond
 	// clockTimeout bounds the error of a reading.
 	clockTimeout = time.Second
@@ -83,9 +83,17 @@ func (v *clockVotes) bounds(own time.Time, running time.Duration) (earliest, lat
 func serveClock(context.Context, struct{}) (int64, error) { return clock.Now().UnixMilli(), nil }
 
 func (c *Cluster) watchClocks(ctx context.Context) {
+	var read time.Time
 	for period := time.Duration(0); loops.Sleep(ctx, period); {
 		period = clockPeriod
-		if c.Latest() {
+		due := clock.Since(read) >= clockPeriod || !c.clocks.votes.Load().enough()
+		for _, n := range c.View().Nodes {
+			if _, heard := c.clocks.readings[n.ID]; !heard && n.ID != c.self && c.Latest() {
+				period, due = firstClockPeriod, due || c.transport.Alive(n.ID)
+			}
+		}
+		if due && c.Latest() {
+			read = clock.Now()
 			c.readClocks(ctx)
 		}
 		if !c.clocks.votes.Load().enough() {
