@@ -54,6 +54,12 @@ func describeEdits(edits []office.Edit) sentence {
 		if e.Place != nil && *e.Place != "" {
 			text.WriteString(" at " + cellText(*e.Place))
 		}
+		if e.Require != nil {
+			text.WriteString(" if " + e.Require.Summary())
+		}
+		if e.RequireHash != nil {
+			text.WriteString(" if its hash is " + e.RequireHash.String())
+		}
 	}
 	return sentence(text.String())
 }

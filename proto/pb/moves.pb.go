@@ -35,6 +35,9 @@ type Move struct {
 	Place         string                 `protobuf:"bytes,7,opt,name=place,proto3" json:"place,omitempty"`                         // in the target
 	MadeMs        int64                  `protobuf:"varint,8,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`        // by the writer's clock
 	ByImport      bool                   `protobuf:"varint,15,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // as in Edit
+	Asked         *Edit                  `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`                        // as its writer sent it, for the list of refused calls; release 0.3.0 kept none
+	Reviews       uint64                 `protobuf:"varint,21,opt,name=reviews,proto3" json:"reviews,omitempty"`                   // the number of the refused call that it makes again, which leaves the list if the target takes the record
+	Conflict      *Conflict              `protobuf:"bytes,22,opt,name=conflict,proto3" json:"conflict,omitempty"`                  // with a rival's place, which counts if the target takes the record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +133,27 @@ func (x *Move) GetByImport() bool {
 		return x.ByImport
 	}
 	return false
+}
+
+func (x *Move) GetAsked() *Edit {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *Move) GetReviews() uint64 {
+	if x != nil {
+		return x.Reviews
+	}
+	return 0
+}
+
+func (x *Move) GetConflict() *Conflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
 }
 
 // Moves is a shard's moves that have not ended.
@@ -772,7 +796,7 @@ var File_moves_proto protoreflect.FileDescriptor
 const file_moves_proto_rawDesc = "" +
 	"\n" +
 	"\vmoves.proto\x12\vgrouplog.v1\x1a\vstore.proto\x1a\n" +
-	"sync.proto\"\xf5\x01\n" +
+	"sync.proto\"\xeb\x02\n" +
 	"\x04Move\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
 	"\n" +
@@ -784,7 +808,10 @@ const file_moves_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x14\n" +
 	"\x05place\x18\a \x01(\tR\x05place\x12\x17\n" +
 	"\amade_ms\x18\b \x01(\x03R\x06madeMs\x12\x1b\n" +
-	"\tby_import\x18\x0f \x01(\bR\bbyImport\"0\n" +
+	"\tby_import\x18\x0f \x01(\bR\bbyImport\x12'\n" +
+	"\x05asked\x18\x14 \x01(\v2\x11.grouplog.v1.EditR\x05asked\x12\x18\n" +
+	"\areviews\x18\x15 \x01(\x04R\areviews\x121\n" +
+	"\bconflict\x18\x16 \x01(\v2\x15.grouplog.v1.ConflictR\bconflict\"0\n" +
 	"\x05Moves\x12'\n" +
 	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"p\n" +
 	"\aArrival\x12%\n" +
@@ -868,21 +895,25 @@ var file_moves_proto_goTypes = []any{
 	(*Redirects)(nil),     // 9: grouplog.v1.Redirects
 	nil,                   // 10: grouplog.v1.Redirects.MovedToEntry
 	(*Submission)(nil),    // 11: grouplog.v1.Submission
-	(*Error)(nil),         // 12: grouplog.v1.Error
+	(*Edit)(nil),          // 12: grouplog.v1.Edit
+	(*Conflict)(nil),      // 13: grouplog.v1.Conflict
+	(*Error)(nil),         // 14: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
 	11, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	0,  // 1: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
-	0,  // 2: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	12, // 3: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
-	6,  // 4: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
-	11, // 5: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
-	10, // 6: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
+	13, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
+	0,  // 3: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
+	0,  // 4: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
+	14, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	6,  // 6: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
+	11, // 7: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
+	10, // 8: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }

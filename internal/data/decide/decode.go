@@ -16,6 +16,8 @@ type Upload struct {
 	Expires bool
 	// Reviewed says that the edits come from the list of refused ones, and must not be listed again.
 	Reviewed bool
+	// Reviews is the number of the refused call that the upload applies or dismisses.
+	Reviews uint64
 	// Office says that the upload came by the office interface.
 	Office bool
 	// Retracts says that the upload is the server's own, for Batch.Retract.

@@ -117,7 +117,7 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 		return record.Result{Conflicts: []*pb.Conflict{{Code: record.ConflictDeleted}}}, nil
 	}
 	if e.Op == pb.Edit_MOVE {
-		r.beginMove(e, current.Key)
+		r.beginMove(r.u.whole(i), current.Key, t.keepServer)
 		return failure, nil
 	}
 	if len(r.u.calls) == 0 && after.Hash != current.Hash {

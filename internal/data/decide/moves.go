@@ -111,6 +111,9 @@ func (b *Batch) holdForMove(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 		if w != nil && mover.Sequence != 0 && mover.Writer == w.name.Number && (u.fromTablet() || m.Submission.Device == u.Device) {
 			u.Awaits = m
 		}
+		if m.Reviews != 0 && m.Reviews == u.Reviews {
+			u.Awaits = m
+		}
 		put(&locked, recordName{m.Type, m.Id}, m)
 	}
 	for i := 0; i < len(u.edits) && u.Awaits == nil && locked != nil; i++ {
@@ -125,18 +128,19 @@ func (b *Batch) holdForMove(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 }
 
 // beginMove is step 1, for an edit that has passed its checks.
-func (r *run) beginMove(e *pb.Edit, at record.Key) {
+func (r *run) beginMove(e *pb.Edit, at record.Key, keep record.KeepServer) {
 	up := r.u.Upload
 	m := &pb.Move{
-		Position: uint64(r.Entry.Position), Sum: r.u.sum, Type: e.Type, Id: e.Id, Target: e.MovedTo, Place: at.Place(),
+		Position: uint64(r.Entry.Position), Sum: r.u.sum, Type: e.Type, Id: e.Id, Target: e.MovedTo, Asked: proto.CloneOf(e), Reviews: r.u.Reviews,
 		Submission: &pb.Submission{
 			Device: r.u.Device, Machine: r.u.Machine, User: r.u.User, Claims: r.u.Claims,
-			Upload: &pb.Upload{Region: up.Region, Writer: up.Writer, Sequence: up.Sequence, After: up.After},
+			Upload: &pb.Upload{Region: up.Region, Writer: up.Writer, Sequence: up.Sequence, After: up.After, Types: []string{e.Type}},
 		},
 	}
 	m.ByImport = e.ByImport
-	if e.Place != nil {
-		m.Place = *e.Place
+	m.Place, m.Conflict = r.u.policy(e, keep).PlaceMove(at, m.Asked)
+	if m.Conflict != nil {
+		r.attribute(m.Conflict, e)
 	}
 	if len(r.u.calls) > 0 {
 		m.MadeMs = r.u.calls[0].TimeMs
@@ -263,6 +267,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 }
 
 // EndMove is step 3. It returns the move's receipt, or one that says the same if the move has ended already.
+// Its job must be alone if the move reviews a refused call.
 func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, err error) {
 	if err := b.loadMoves(); err != nil {
 		return nil, err
@@ -283,13 +288,13 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 	if verdict.Rejection != nil {
 		receipt.Changed, receipt.Outcomes = 0, []*pb.Outcome{{Rejection: verdict.Rejection}}
 	}
-	if at >= 0 && reviewed(verdict.Rejection) {
-		asked := newUpload(m.Submission, []*pb.Edit{{Op: pb.Edit_MOVE, Type: m.Type, Id: m.Id, MovedTo: m.Target, Place: &m.Place}}, nil)
-		if _, err := b.keepRefused(asked, refusedCall{end: 1, madeMS: m.MadeMs, reason: verdict.Rejection}); err != nil {
-			return nil, err
-		}
+	if verdict.Rejection == nil && m.Conflict != nil {
+		receipt.Outcomes = append(receipt.Outcomes, &pb.Outcome{Conflict: b.placeConflict(m, at >= 0)})
 	}
 	if at >= 0 {
+		if err := b.reviewMove(m, verdict.Rejection); err != nil {
+			return nil, err
+		}
 		b.moves.list, b.moves.changed = slices.Delete(b.moves.list, at, at+1), true
 	}
 	if mover.Upload.Sequence == 0 {

@@ -63,12 +63,17 @@ func (r *run) fail(edit int, failure record.Result) {
 func (r *run) meet(edit int, conflicts []*pb.Conflict) {
 	e := r.u.edits[edit]
 	for _, c := range conflicts {
-		c.Type, c.Record, c.Op, c.Device, c.User, c.TimeMs = e.Type, e.Id, e.Op, r.u.machine(), r.u.user(), r.Now.UnixMilli()
+		r.attribute(c, e)
 		r.receipt.Outcomes = append(r.receipt.Outcomes, &pb.Outcome{Edit: uint32(edit), Conflict: c})
 		bare := 64 + len(c.Type) + len(c.Record) + len(c.Device) + len(c.User) + len(c.MovedTo)
 		r.outcomeBytes += bare
 		r.held += 2*(bare+lostBytes(c)) + len(r.u.Upload.Region) // once in its row and once in the reply
 	}
+}
+
+// attribute notes in a conflict which edit has met it, whose that is, and when.
+func (r *run) attribute(c *pb.Conflict, e *pb.Edit) {
+	c.Type, c.Record, c.Op, c.Device, c.User, c.TimeMs = e.Type, e.Id, e.Op, r.u.machine(), r.u.user(), r.Now.UnixMilli()
 }
 
 func lostBytes(c *pb.Conflict) int {

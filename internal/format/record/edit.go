@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -211,6 +212,13 @@ func without(fields, some []*pb.Field) (rest []*pb.Field) {
 		}
 	}
 	return rest
+}
+
+// PlaceMove returns the place that a move gives the record at this key, and its conflict with a rival's place if it has one.
+func (p Policy) PlaceMove(key Key, e *pb.Edit) (string, *pb.Conflict) {
+	var m merger
+	place := m.place(p, key, e).Place()
+	return place, cmp.Or(m.overwrote, m.kept)
 }
 
 // place returns the key that the edit leaves its record at.

@@ -80,7 +80,8 @@ type upload struct {
 	sent time.Time // first
 	// mixed says that a node of the first release may have decided it or passed on its receipt. Those know no lost places.
 	mixed bool
-	// early says that an earlier release may have decided it. Those let a call pass over the delete of a record that is gone.
+	// early says that an earlier release may have decided it. Those let a call pass over the delete of a record that is gone,
+	// and a move over a rival's place.
 	early       bool
 	minPosition uint64 // the region's last acknowledged position by then
 

@@ -354,5 +354,9 @@ func (r *replayer) depart(u *upload) (outcome string) {
 	}
 	c.effects = []effect{{recordName: nameOf(edit), before: moved, movedTo: edit.MovedTo}}
 	r.commit(u, c)
+	held := placeOf(moved.key)
+	if edit.Place != nil && edit.SeenPlace != nil && held != *edit.Place && held != *edit.SeenPlace && (!u.early || u.outcome(0) != nil) {
+		return "overwrote at " + held
+	}
 	return ""
 }

@@ -222,13 +222,13 @@ func decideReview(b *decide.Batch, u *decide.Upload, number uint64) (*pb.Receipt
 	if err != nil {
 		return nil, err
 	}
-	u.Reviewed = true
+	u.Reviewed, u.Reviews = true, number
 	receipt, err := b.Upload(u)
 	if err != nil {
 		return nil, err
 	}
 	failed := slices.ContainsFunc(receipt.Outcomes, func(o *pb.Outcome) bool { return o.Rejection != nil || record.Aborts(o.Conflict.GetCode()) })
-	if u.OwnsMove() || receipt.Error == nil && !failed {
+	if receipt.Error == nil && !failed { // a move has no receipt yet, and its end drops the call
 		err = b.DropRefused(number, item)
 	}
 	return receipt, err

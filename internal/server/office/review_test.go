@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	cel "github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
+	"github.com/grouplog/grouplog/internal/server/rulebook"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -24,6 +26,7 @@ func TestReview(t *testing.T) {
 		run  func(user)
 	}{
 		{"seen", seenIsOnlyForPatches}, {"bearer", lowerCaseBearer}, {"revoked writers", revokedWriters},
+		{"refused moves", refusedMoves},
 		{"writers", moversAreNotWriters}, {"holds", holdDespiteUnreadableChanges}, // these two trim
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(b.user(t, "desk", everything, everything)) })
@@ -137,4 +140,31 @@ func holdDespiteUnreadableChanges(u user) {
 	u.fill("quiet", "mine", 1, `{"a":1}`)
 	u.trim(time.Now())
 	worker.shows(`"a":1`, "GET /v1/feed?consumer=narrow", "")
+}
+
+func refusedMoves(u user) {
+	const here, there = " /v1/tables/live/job/records/1", " /v1/tables/archive/job/records/1"
+	clerk := u.bed.user(u.T, "clerk", everything, everything)
+	rule := cel.Rule{Type: "job", Name: "archive", Check: `region == old_region || user == "desk"`, Message: "No."}
+	u.operate(func() error { return u.bed.Admin().Call(u.Context(), http.MethodPost, rulebook.Path, rule, nil) })
+	for _, address := range u.bed.Addrs() { // listing brings a node up to date
+		u.operate(func() error { return u.bed.Admin().At(address).Call(u.Context(), http.MethodGet, PolicyPath, nil, nil) })
+	}
+	u.ok("PUT"+here, `{"fields":{"status":"done"}}`)
+	clerk.refused("409 rule", "POST"+here+"/move", `{"to":"archive","require":{"fields":{"status":"done"}}}`)
+	listed := u.ok("GET /v1/refused?type=job", "")
+	apply := "POST /v1/refused/live/" + get[RefusedList](u, "GET /v1/refused?type=job", "").Refused[0].ID + "/apply"
+
+	u.ok("PUT"+there, `{"fields":{}}`)
+	u.refused("409 id_taken", apply, "")
+	u.ok("DELETE"+there, "")
+	u.bed.user(u.T, "other", everything, everything).refused("409 rule", apply, "")
+	u.ok("PATCH"+here, `{"fields":{"status":"reopened"}}`)
+	u.refused("412 precondition_failed", apply, "")
+	u.shows(listed, "GET /v1/refused?type=job", "")
+
+	u.ok("PATCH"+here, `{"place":"later","fields":{"status":"done"}}`)
+	u.ok(apply, "")
+	u.shows(`"place":"later"`, "GET"+there, "")
+	u.shows(`"refused":[]`, "GET /v1/refused?type=job", "")
 }

@@ -51,7 +51,7 @@ func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (receipt 
 	if err := r.moves.pass(ctx); err != nil {
 		return nil, err
 	}
-	err = source.Do(ctx, decide.Job{Region: region, Decide: func(b *decide.Batch) (err error) {
+	err = source.Do(ctx, decide.Job{Region: region, Alone: m.Reviews != 0, Decide: func(b *decide.Batch) (err error) {
 		receipt, err = b.EndMove(m, verdict)
 		return err
 	}})

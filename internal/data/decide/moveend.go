@@ -1,0 +1,41 @@
+package decide
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// This file has what the end of a move leaves for the office.
+
+// placeConflict returns the conflict of a move that has succeeded. The step that ends the move also stores it.
+func (b *Batch) placeConflict(m *pb.Move, ends bool) *pb.Conflict {
+	c := proto.CloneOf(m.Conflict)
+	if ends {
+		id := store.ConflictID{Position: b.Entry.Position, Number: conflictNumber(0, c)}
+		c.Id = id.String()
+		b.Entry.SetConflict(m.Submission.Upload.Region, id, c)
+	}
+	return c
+}
+
+// reviewMove lists a move that its target has refused. One that was made from the list stays there as it is, until it succeeds.
+func (b *Batch) reviewMove(m *pb.Move, rejection *pb.Error) error {
+	switch {
+	case m.Reviews != 0 && rejection == nil:
+		item, err := b.Shard.RefusedItem(m.Reviews)
+		if item == nil || err != nil { // it may have made way for others
+			return err
+		}
+		return b.DropRefused(m.Reviews, item)
+	case m.Reviews == 0 && reviewed(rejection):
+		asked := proto.CloneOf(cmp.Or(m.Asked, &pb.Edit{Op: pb.Edit_MOVE, Type: m.Type, Id: m.Id, MovedTo: m.Target, Place: &m.Place}))
+		asked.ByImport = false // it is the office that would make it again
+		_, err := b.keepRefused(newUpload(m.Submission, []*pb.Edit{asked}, nil), refusedCall{end: 1, madeMS: m.MadeMs, reason: rejection})
+		return err
+	}
+	return nil
+}
