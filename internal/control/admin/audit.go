@@ -23,6 +23,9 @@ const AuditFile = "audit.log"
 // auditFileBytes is the size at which the file is set aside. One older file is kept.
 const auditFileBytes = 16 << 20
 
+// auditWait is how long an answer waits for this node's file. It may be the refusal that sends the operator to a sound node.
+const auditWait = 3 * time.Second
+
 // AuditEntry is one operator action.
 type AuditEntry struct {
 	Time    time.Time `json:"time"`
@@ -51,8 +54,17 @@ func (a *Audit) ShareWith(share func(AuditEntry)) { a.share.Store(&share) }
 func (a *Audit) record(entry AuditEntry) {
 	entry.Time, entry.Node = clock.Now().UTC(), a.Node
 	slog.Info("operator action", "from", entry.From, "action", entry.Action, "request", entry.Request, "status", entry.Status)
-	if err := a.Append(entry); err != nil {
-		slog.Error("cannot write the audit log", "error", err)
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		if err := a.Append(entry); err != nil {
+			slog.Error("cannot write the audit log", "error", err)
+		}
+	}()
+	select {
+	case <-saved:
+	case <-time.After(auditWait):
+		slog.Warn("answering before the audit log is on this node's disk, which is slow")
 	}
 	if share := a.share.Load(); share != nil {
 		(*share)(entry)
@@ -61,23 +73,28 @@ func (a *Audit) record(entry AuditEntry) {
 
 // Append durably adds an entry to this node's file.
 func (a *Audit) Append(entry AuditEntry) error {
+	file, err := a.write(entry)
+	if file == nil {
+		return err
+	}
+	// Outside the lock, so that a disk which hangs holds up no reader. The file may be new, by this call or one beside it.
+	return errors.Join(err, file.Sync(), file.Close(), jsonfile.SyncDir(filepath.Dir(a.Path)))
+}
+
+// write returns the file if it could be opened, also with an error.
+func (a *Audit) write(entry AuditEntry) (*os.File, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if info, err := os.Stat(a.Path); err == nil && info.Size() > auditFileBytes {
 		if err := os.Rename(a.Path, a.Path+".1"); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, absent := os.Stat(a.Path)
 	file, err := os.OpenFile(a.Path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	err = errors.Join(endTornLine(file), json.NewEncoder(file).Encode(entry), file.Sync(), file.Close())
-	if err != nil || absent == nil {
-		return err
-	}
-	return jsonfile.SyncDir(filepath.Dir(a.Path))
+	return file, errors.Join(endTornLine(file), json.NewEncoder(file).Encode(entry))
 }
 
 // endTornLine keeps a line that a power loss cut short from swallowing the next.
