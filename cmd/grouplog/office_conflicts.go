@@ -60,8 +60,13 @@ func (o *officeTool) conflictCommand() *cobra.Command {
 		if s.Current != nil {
 			current, hash = office.Update{Place: &s.Current.Place, Content: s.Current.Content}.Summary(), s.Current.Hash
 		}
-		return o.show(s, sentence(fmt.Sprintf("lost     %s  by %s\ncurrent  %s  by %s\nhash     %s",
-			lostText(s.Conflict), writersText(s.LostWriters), current, writersText(s.CurrentWriters), hash)))
+		current += "  by " + writersText(s.CurrentWriters)
+		if moved := "moved to " + cellText(s.CurrentRegion); s.CurrentRegion != "" && s.Current == nil {
+			current = moved
+		} else if s.CurrentRegion != "" {
+			current += "  " + moved
+		}
+		return o.show(s, sentence(fmt.Sprintf("lost     %s  by %s\ncurrent  %s\nhash     %s", lostText(s.Conflict), writersText(s.LostWriters), current, hash)))
 	})
 }
 

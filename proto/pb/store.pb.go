@@ -1591,9 +1591,10 @@ type History_Record struct {
 	MovedFrom string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	Revision  uint64                 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"` // of a departure, which commits after its arrival and must sort before it; 0: the call's position
 	// These are set for types that keep previous values.
-	Previous      []byte  `protobuf:"bytes,7,opt,name=previous,proto3,oneof" json:"previous,omitempty"`                                // the patch that undoes the change; for a record that is gone, its body
-	PreviousPlace *string `protobuf:"bytes,8,opt,name=previous_place,json=previousPlace,proto3,oneof" json:"previous_place,omitempty"` // if that has changed, or the record is gone
-	Created       bool    `protobuf:"varint,9,opt,name=created,proto3" json:"created,omitempty"`
+	Previous      []byte            `protobuf:"bytes,7,opt,name=previous,proto3,oneof" json:"previous,omitempty"`                                // the patch that undoes the change; for a record that is gone, its body
+	PreviousPlace *string           `protobuf:"bytes,8,opt,name=previous_place,json=previousPlace,proto3,oneof" json:"previous_place,omitempty"` // if that has changed, or the record is gone
+	Created       bool              `protobuf:"varint,9,opt,name=created,proto3" json:"created,omitempty"`
+	AppendedAt    map[string]uint32 `protobuf:"bytes,10,rep,name=appended_at,json=appendedAt,proto3" json:"appended_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by field, how many items a list had that the log gives by its new ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1690,13 @@ func (x *History_Record) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *History_Record) GetAppendedAt() map[string]uint32 {
+	if x != nil {
+		return x.AppendedAt
+	}
+	return nil
 }
 
 // Change is one upload. Its calls count from 0 and have consecutive positions. store.Calls gives them one by one.
@@ -1835,7 +1843,7 @@ const file_store_proto_rawDesc = "" +
 	"\bsegments\x18\v \x03(\rR\bsegments\x12\x18\n" +
 	"\aoffsets\x18\f \x03(\rR\aoffsets\x12&\n" +
 	"\x0fshard_log_bytes\x18\r \x01(\x04R\rshardLogBytesB\b\n" +
-	"\x06_model\"\xec\x05\n" +
+	"\x06_model\"\xf9\x06\n" +
 	"\aHistory\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x125\n" +
@@ -1844,7 +1852,7 @@ const file_store_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\x04R\x06groups\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x14\n" +
-	"\x05calls\x18\x04 \x03(\rR\x05calls\x1a\x9d\x02\n" +
+	"\x05calls\x18\x04 \x03(\rR\x05calls\x1a\xaa\x03\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\rR\x04call\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -1855,7 +1863,13 @@ const file_store_proto_rawDesc = "" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x1f\n" +
 	"\bprevious\x18\a \x01(\fH\x00R\bprevious\x88\x01\x01\x12*\n" +
 	"\x0eprevious_place\x18\b \x01(\tH\x01R\rpreviousPlace\x88\x01\x01\x12\x18\n" +
-	"\acreated\x18\t \x01(\bR\acreatedB\v\n" +
+	"\acreated\x18\t \x01(\bR\acreated\x12L\n" +
+	"\vappended_at\x18\n" +
+	" \x03(\v2+.grouplog.v1.History.Record.AppendedAtEntryR\n" +
+	"appendedAt\x1a=\n" +
+	"\x0fAppendedAtEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\v\n" +
 	"\t_previousB\x11\n" +
 	"\x0f_previous_place\x1a\xec\x01\n" +
 	"\x06Change\x12\x1a\n" +
@@ -1968,7 +1982,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_store_proto_goTypes = []any{
 	(*TableInfo)(nil),           // 0: grouplog.v1.TableInfo
 	(*ModelReview)(nil),         // 1: grouplog.v1.ModelReview
@@ -1993,37 +2007,39 @@ var file_store_proto_goTypes = []any{
 	(*History_Table)(nil),       // 20: grouplog.v1.History.Table
 	(*History_Record)(nil),      // 21: grouplog.v1.History.Record
 	(*History_Change)(nil),      // 22: grouplog.v1.History.Change
-	(*Range)(nil),               // 23: grouplog.v1.Range
-	(*Receipt)(nil),             // 24: grouplog.v1.Receipt
-	(*Upload)(nil),              // 25: grouplog.v1.Upload
-	(*TableRequest)(nil),        // 26: grouplog.v1.TableRequest
-	(*TableEnd)(nil),            // 27: grouplog.v1.TableEnd
-	(*Error)(nil),               // 28: grouplog.v1.Error
+	nil,                         // 23: grouplog.v1.History.Record.AppendedAtEntry
+	(*Range)(nil),               // 24: grouplog.v1.Range
+	(*Receipt)(nil),             // 25: grouplog.v1.Receipt
+	(*Upload)(nil),              // 26: grouplog.v1.Upload
+	(*TableRequest)(nil),        // 27: grouplog.v1.TableRequest
+	(*TableEnd)(nil),            // 28: grouplog.v1.TableEnd
+	(*Error)(nil),               // 29: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
-	23, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
+	24, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
 	19, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
 	22, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	24, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
+	25, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
 	7,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
-	24, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
-	24, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	25, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
+	25, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
 	8,  // 7: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	25, // 8: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	26, // 8: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
 	9,  // 9: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	24, // 10: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	26, // 11: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	25, // 10: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	27, // 11: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
 	2,  // 12: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	26, // 13: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	27, // 14: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	28, // 15: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	20, // 16: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	21, // 17: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	27, // 13: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	28, // 14: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	29, // 15: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	23, // 16: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	20, // 17: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	21, // 18: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2040,7 +2056,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

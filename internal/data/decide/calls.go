@@ -70,9 +70,10 @@ type run struct {
 	imported        []importedRow
 	held, readBytes int
 	work            int64
-	editors         map[*recordDraft]*record.Editor // of the call under way; such a draft is out of date until it is settled
-	series          map[*recordDraft]*record.Editor // likewise, but of calls that have committed
-	inCompany       bool                            // the call under way has several edits
+	editors         map[*recordDraft]*record.Editor    // of the call under way; such a draft is out of date until it is settled
+	series          map[*recordDraft]*record.Editor    // likewise, but of calls that have committed
+	lengths         map[*recordDraft]map[string]uint32 // of the lists that a series has appended to
+	inCompany       bool                               // the call under way has several edits
 }
 
 type recordName struct{ typ, id string }

@@ -240,7 +240,11 @@ func (r *run) logChanges(call uint32) {
 			r.noteCopy(&r.touched[i])
 		}
 		r.receipt.Changed++
-		r.noteInHistory(&r.touched[i], call)
+		var update record.Update
+		if after.Exists() {
+			update = r.touched[i].update(r.Entry.Upgraded)
+		}
+		r.noteInHistory(&r.touched[i], call, appendedAt(before.Body, update))
 		if before.Exists() {
 			before.group.head.Remove(before.Current)
 			r.noteDropped(t.Name, after.ID, before.Body, after.Body)
@@ -250,7 +254,7 @@ func (r *run) logChanges(call uint32) {
 		}
 		if after.Exists() {
 			after.group.head.Add(after.Current)
-			r.emit(after.group, r.touched[i].update(r.Entry.Upgraded))
+			r.emit(after.group, update)
 			if before.Exists() && before.group != after.group {
 				before.group.crossed, after.group.crossed = before.group.nextVersion(), after.group.nextVersion()
 			}
@@ -272,12 +276,12 @@ func (r *run) emit(g *groupDraft, update record.Update) {
 }
 
 // noteInHistory keeps what the feed tells of a change and the group's log does not.
-func (r *run) noteInHistory(t *touch, call uint32) {
+func (r *run) noteInHistory(t *touch, call uint32, appendedAt map[string]uint32) {
 	before, after := &t.before, t.now
-	if !t.table.keepPrevious && after.movedTo == "" && r.u.step == nil {
+	if !t.table.keepPrevious && after.movedTo == "" && r.u.step == nil && appendedAt == nil {
 		return
 	}
-	note := &pb.History_Record{Call: call, Type: t.table.Name.Type, Id: after.ID, MovedTo: after.movedTo}
+	note := &pb.History_Record{Call: call, Type: t.table.Name.Type, Id: after.ID, MovedTo: after.movedTo, AppendedAt: appendedAt}
 	if step := r.u.step; step != nil {
 		note.MovedFrom, note.Revision = step.from, step.revision
 	}

@@ -88,3 +88,20 @@ func TestADeleteOfAGoneRecordStopsItsCall(t *testing.T) {
 		t.Errorf("got %q, with a stock of %s", got, value(s, "stock"))
 	}
 }
+
+func TestTheHistorySaysWhereASeriesOfAppendsBegin(t *testing.T) {
+	s := decidetest.New(t, 1, 32<<20)
+	long := `"` + strings.Repeat("x", 20_000) + `"`
+	start := s.Edit(table.Region, edit(pb.Edit_PUT, "a", "["+long+",1]")).Position
+	add := call(edit(pb.Edit_APPEND, "a", "[1,2]"))
+	s.Submit(called(t, table.Region, add, add, add, call(edit(pb.Edit_PATCH, "a", "["+long+"]")), add, add))
+	var got []string
+	for _, c := range historyAfter(s, record.Position(start)) {
+		for _, note := range c.Records {
+			got = append(got, fmt.Sprint(uint64(c.Position)-start, ":", note.AppendedAt["n"]))
+		}
+	}
+	if fmt.Sprint(got) != "[1:2 2:3 3:4 5:1 6:2]" {
+		t.Errorf("got %v", got)
+	}
+}

@@ -45,6 +45,7 @@ func (r *run) applyInSeries(draft *recordDraft, editor *record.Editor, i int) (f
 	if len(patch) > 0 {
 		r.held += len(patch)
 		r.receipt.Changed++
+		r.noteSeriesAppends(draft, editor, patch)
 		r.emit(g, record.Update{Op: record.Patch, ID: e.Id, Body: patch})
 	}
 	return failure
@@ -54,6 +55,7 @@ func (r *run) applyInSeries(draft *recordDraft, editor *record.Editor, i int) (f
 func (r *run) endSeries(draft *recordDraft) {
 	if editor := r.series[draft]; editor != nil {
 		delete(r.series, draft)
+		delete(r.lengths, draft)
 		draft.group.head.Remove(draft.Current)
 		before := draft.Body
 		draft.Current = store.CurrentOf(editor.Record())

@@ -104,7 +104,8 @@ func (f *shardFeed) add(shard *store.Shard, call store.Call, committed time.Time
 		for _, u := range updates {
 			note := notes[u.ID]
 			f.Changes = append(f.Changes, FeedChange{
-				Region: call.Region, Type: table.Type, Update: updateOf(u), MovedTo: note.GetMovedTo(), MovedFrom: note.GetMovedFrom(), Previous: previousOf(note),
+				Region: call.Region, Type: table.Type, Update: updateOf(u), AppendedAt: note.GetAppendedAt(),
+				MovedTo: note.GetMovedTo(), MovedFrom: note.GetMovedFrom(), Previous: previousOf(note),
 				Writer: call.Device, Author: call.Author, Time: committed, Made: plausible(call.Made), Position: call.Position, Revision: cmp.Or(record.Position(note.GetRevision()), call.Position),
 			})
 			f.Size += updateSize(u) + len(note.GetPrevious())

@@ -133,7 +133,7 @@ func previousAndAppendedValues(u user) {
 	feed := u.ok("GET /v1/feed?region=previous", "")
 	for _, want := range []string{
 		`"previous":{"exists":false,"fields":{}}`, `"previous":{"exists":true,"place":"p","fields":{"b":2},"absent":["c"]}`,
-		`"previous":{"exists":true,"place":"q","fields":{"a":1,"c":3}}`, `"appended":{"list":[7]},"writer"`,
+		`"previous":{"exists":true,"place":"q","fields":{"a":1,"c":3}}`, `"appended":{"list":[7]},"appended_at":{"list":1},"writer"`,
 	} {
 		if !strings.Contains(feed, want) {
 			u.Errorf("the feed lacks %s:\n%s", want, strings.ReplaceAll(feed, long, "[...]"))

@@ -33,15 +33,16 @@ type FeedChange struct {
 	Region string `json:"region"`
 	Type   string `json:"type"`
 	Update
-	MovedTo   string          `json:"moved_to,omitzero"`   // of a delete
-	MovedFrom string          `json:"moved_from,omitzero"` // of a put
-	Previous  *Previous       `json:"previous,omitzero"`   // for types that keep it
-	Writer    string          `json:"writer"`
-	Author    string          `json:"author"`
-	Time      time.Time       `json:"time"`
-	Made      time.Time       `json:"made,omitzero"` // by the tablet's clock
-	Position  record.Position `json:"position"`
-	Revision  record.Position `json:"revision"` // rises with each change of the record, in whichever region
+	AppendedAt map[string]uint32 `json:"appended_at,omitzero"` // by field, the index of the first item appended
+	MovedTo    string            `json:"moved_to,omitzero"`    // of a delete
+	MovedFrom  string            `json:"moved_from,omitzero"`  // of a put
+	Previous   *Previous         `json:"previous,omitzero"`    // for types that keep it
+	Writer     string            `json:"writer"`
+	Author     string            `json:"author"`
+	Time       time.Time         `json:"time"`
+	Made       time.Time         `json:"made,omitzero"` // by the tablet's clock
+	Position   record.Position   `json:"position"`
+	Revision   record.Position   `json:"revision"` // rises with each change of the record, in whichever region
 }
 
 // Previous is what a change has replaced: the fields that it changed, or all of a deleted record's.

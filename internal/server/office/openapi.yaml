@@ -538,6 +538,10 @@ components:
         position: *position
         revision: {type: integer, description: Rises with every change of the record and across its moves.}
         moved_to: {type: string, description: Of a delete that is the start of a move.}
+        appended_at:
+          description: By field, the index of the first item of `appended`. Left out for changes that release 0.3.0 or earlier committed.
+          type: object
+          additionalProperties: {type: integer}
         moved_from: {type: string, description: Of a put that is the end of one.}
         previous:
           description: Only for types that keep previous values. The fields that changed as they were, or all of a deleted record.
@@ -603,6 +607,7 @@ components:
       properties:
         <<: *conflictProperties
         current: {$ref: "#/components/schemas/Record"}
+        current_region: {type: string, description: Where the record has moved. `current` is then given if the token may read it there.}
         lost_writers: &writers
           description: >
             By field. The empty name stands for the place, or for the whole record if the conflict names no field.

@@ -33,6 +33,7 @@ type operations struct {
 	feed        operation[feedQuery, shardFeed]
 	conflict    operation[conflictName, *pb.Conflict]
 	sides       operation[conflictName, Sides]
+	currentSide operation[sideQuery, Sides]
 	conflicts   operation[conflictQuery, shardConflicts]
 	refused     operation[refusedQuery, shardRefused]
 	refusedItem operation[refusedName, *pb.Refused]
@@ -54,6 +55,7 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		feed:            callOf[feedQuery, shardFeed](route.OnHolder(router, methodPrefix+"feed", handlerOf(s.feedOn))),
 		conflict:        onReplica(router, "conflict", conflictOn),
 		sides:           onReplica(router, "sides", sidesOn),
+		currentSide:     onReplica(router, "current-side", currentSideOn),
 		conflicts:       onReplica(router, "conflicts", s.conflictsOn),
 		refused:         onReplica(router, "refused", s.refusedOn),
 		refusedItem:     onReplica(router, "refused-item", refusedItemOn),

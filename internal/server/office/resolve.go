@@ -3,7 +3,6 @@ package office
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -15,6 +14,8 @@ import (
 type Sides struct {
 	Conflict
 	Current *Record `json:"current,omitzero"` // the record now, if there is one
+	// CurrentRegion is set if the record has moved. Current is then left out unless the token may read it there.
+	CurrentRegion string `json:"current_region,omitzero"`
 	// These go by field. The empty name stands for the place, or for the whole record if the conflict names no field.
 	// A writer is left out if the log no longer tells who it was.
 	LostWriters    map[string]Writer `json:"lost_writers"`
@@ -39,11 +40,71 @@ func (s *Server) openConflict(ctx context.Context, r *request) (conflictName, *p
 }
 
 func (s *Server) getConflict(ctx context.Context, r *request) (any, error) {
-	name, _, err := s.openConflict(ctx, r)
+	name, c, err := s.openConflict(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return s.sides(ctx, s.router.ShardOf(name.Region), name)
+	return s.sidesOf(ctx, r, name, c)
+}
+
+// sidesOf follows the conflict's record if that has moved.
+func (s *Server) sidesOf(ctx context.Context, r *request, name conflictName, c *pb.Conflict) (Sides, error) {
+	sides, err := s.sides(ctx, s.router.ShardOf(name.Region), name)
+	if err != nil || sides.CurrentRegion == "" || !s.cluster.Latest() {
+		return sides, err
+	}
+	holder, err := s.router.Holder(ctx, record.Table{Region: name.Region, Type: c.Type}, c.Record, sides.CurrentRegion)
+	switch {
+	case err != nil:
+		return Sides{}, err
+	case holder == "":
+		sides.CurrentRegion = ""
+	case r.grant.CanRead(holder, c.Type):
+		there, err := s.currentSide(ctx, s.router.ShardOf(holder), sideQuery{record.Table{Region: holder, Type: c.Type}, c.Record, lostNames(c)})
+		sides.Current, sides.CurrentRegion, sides.CurrentWriters = there.Current, cmp.Or(there.CurrentRegion, holder), there.CurrentWriters
+		return sides, err
+	}
+	return sides, nil
+}
+
+// lostNames returns the fields that a conflict is about. The empty name stands for the place.
+func lostNames(c *pb.Conflict) (names []string) {
+	for _, f := range c.Lost {
+		names = append(names, f.Name)
+	}
+	if c.LostPlace != nil {
+		names = append(names, "")
+	}
+	return names
+}
+
+type sideQuery struct {
+	Table record.Table
+	ID    string
+	Names []string
+}
+
+// currentSideOn returns Sides with only what tells of the record as it is now.
+func currentSideOn(shard *store.Shard, q sideQuery) (Sides, error) {
+	current, movedTo, err := shard.Get(q.Table, q.ID)
+	sides := Sides{CurrentRegion: movedTo, CurrentWriters: map[string]Writer{}}
+	if err != nil || movedTo != "" {
+		return sides, err
+	}
+	if current.Exists() {
+		sides.Current = new(recordOf(current))
+	} else {
+		q.Names = nil
+	}
+	sides.CurrentWriters, err = searchFor(shard, q, sides.Current).lastWriters(q.Names, shard.Counters().Position)
+	return sides, err
+}
+
+func searchFor(shard *store.Shard, q sideQuery, current *Record) writerSearch {
+	if current == nil {
+		return writerSearch{shard: shard, table: q.Table, key: record.MakeKey("", q.ID), anywhere: true}
+	}
+	return writerSearch{shard: shard, table: q.Table, key: record.MakeKey(current.Place, q.ID)}
 }
 
 func sidesOn(shard *store.Shard, name conflictName) (Sides, error) {
@@ -51,41 +112,23 @@ func sidesOn(shard *store.Shard, name conflictName) (Sides, error) {
 	if c == nil {
 		return Sides{}, cmp.Or(err, error(errNoConflict))
 	}
-	table := record.Table{Region: name.Region, Type: c.Type}
-	current, _, err := shard.Get(table, c.Record)
+	q := sideQuery{record.Table{Region: name.Region, Type: c.Type}, c.Record, lostNames(c)}
+	sides, err := currentSideOn(shard, q)
 	if err != nil {
 		return Sides{}, err
 	}
-	sides := Sides{Conflict: conflictOf(name.Region, c), LostWriters: map[string]Writer{}}
-	search := writerSearch{shard: shard, table: table, key: record.MakeKey(current.Key.Place(), c.Record), anywhere: !current.Exists()}
-	if current.Exists() {
-		sides.Current = new(recordOf(current))
-	}
-	var names []string
-	for _, f := range c.Lost {
-		names = append(names, f.Name)
-	}
-	if c.LostPlace != nil {
-		names = append(names, "")
-	}
-	if c.Code == record.ConflictOverwrote {
-		earlier := search
+	sides.Conflict, sides.LostWriters = conflictOf(name.Region, c), map[string]Writer{}
+	if c.Code != record.ConflictOverwrote {
+		for _, field := range append(q.Names, "") {
+			sides.LostWriters[field] = Writer{sides.Writer, sides.Author, sides.Time}
+		}
+	} else {
+		earlier := searchFor(shard, q, sides.Current)
 		if c.LostPlace != nil {
 			earlier.key = record.MakeKey(*c.LostPlace, c.Record)
 		}
-		sides.LostWriters, err = earlier.lastWriters(names, name.ID.Position-1)
-	} else {
-		for _, field := range append(slices.Clip(names), "") {
-			sides.LostWriters[field] = Writer{sides.Writer, sides.Author, sides.Time}
-		}
+		sides.LostWriters, err = earlier.lastWriters(q.Names, name.ID.Position-1)
 	}
-	if err != nil {
-		return Sides{}, err
-	}
-	if !current.Exists() {
-		names = nil
-	}
-	sides.CurrentWriters, err = search.lastWriters(names, shard.Counters().Position)
 	return sides, err
 }
 
@@ -121,6 +164,19 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 	}
 	if !r.grant.CanWrite(name.Region, c.Type) {
 		return nil, wire.Refuse(wire.CodeForbidden, "the token may not write %s/%s", name.Region, c.Type)
+	}
+	if resolution.Keep == KeepCurrent && resolution.RequireHash != nil {
+		// The leader cannot see a record that has moved. Nothing is edited, so it is enough that it is unchanged now.
+		shown, err := s.sidesOf(ctx, r, name, c)
+		if err != nil {
+			return nil, err
+		}
+		if *resolution.RequireHash != cmp.Or(shown.Current, &Record{}).Hash {
+			return nil, errChangedSinceShown
+		}
+		if shown.CurrentRegion != "" {
+			resolution.RequireHash = new(Hash) // it is still not here
+		}
 	}
 	u := upload{Region: name.Region}
 	if resolution.Keep != KeepCurrent {
@@ -158,6 +214,8 @@ func lostEdit(c *pb.Conflict) *pb.Edit {
 	return e
 }
 
+var errChangedSinceShown = wire.Refuse(record.CodePrecondition, "the record has changed since it was shown")
+
 // checkResolution runs on the leader, in an entry of its own.
 func (w write) checkResolution(shard *store.Shard) error {
 	region := w.Submission.Upload.Region
@@ -169,8 +227,10 @@ func (w write) checkResolution(shard *store.Shard) error {
 	switch {
 	case err != nil:
 		return err
+	case w.NeedsRecord && movedTo != "":
+		return wire.Refuse(wire.CodeImpossible, "%s: edit it there, and then keep %q", missing(c.Record, movedTo), KeepCurrent)
 	case w.Shown != nil && uint64(*w.Shown) != current.Hash():
-		return wire.Refuse(record.CodePrecondition, "the record has changed since it was shown")
+		return errChangedSinceShown
 	case w.NeedsRecord && !current.Exists(): // the edit would only become another conflict
 		return wire.Refuse(wire.CodeImpossible, "%s: put one first, or keep %q", missing(c.Record, movedTo), KeepCurrent)
 	}

@@ -27,6 +27,7 @@ func TestReview(t *testing.T) {
 	}{
 		{"seen", seenIsOnlyForPatches}, {"bearer", lowerCaseBearer}, {"revoked writers", revokedWriters},
 		{"refused moves", refusedMoves},
+		{"moved records", conflictOfAMovedRecord}, {"appends", appendsSayWhere},
 		{"writers", moversAreNotWriters}, {"holds", holdDespiteUnreadableChanges}, // these two trim
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(b.user(t, "desk", everything, everything)) })
@@ -167,4 +168,30 @@ func refusedMoves(u user) {
 	u.ok(apply, "")
 	u.shows(`"place":"later"`, "GET"+there, "")
 	u.shows(`"refused":[]`, "GET /v1/refused?type=job", "")
+}
+
+func conflictOfAMovedRecord(u user) {
+	at := func(region string) string { return " /v1/tables/" + region + "/order/records/1" }
+	u.ok("PUT"+at("first"), `{"fields":{"n":2}}`)
+	met := get[Receipt](u, "PATCH"+at("first"), `{"fields":{"n":3},"seen":{"fields":{"n":1}}}`)
+	conflict := " /v1/conflicts/first/" + met.Outcomes[0].Conflict.ID
+	u.ok("POST"+at("first")+"/move", `{"to":"second"}`)
+	u.ok("POST"+at("second")+"/move", `{"to":"third"}`)
+	u.shows(`"fields":{"n":3}},"current_region":"third"`, "GET"+conflict, "")
+	if reply := u.bed.user(u.T, "local", []string{"first/*"}, nil).ok("GET"+conflict, ""); strings.Contains(reply, `"n":3`) || strings.Contains(reply, "third") {
+		u.Errorf("a token for the first region is shown %s", reply)
+	}
+	keep := func() string {
+		return fmt.Sprintf(`{"keep":"current","require_hash":"%s"}`, get[Record](u, "GET"+at("third"), "").Hash)
+	}
+	stale := keep()
+	u.ok("PATCH"+at("third"), `{"fields":{"n":2}}`)
+	u.refused("412 precondition_failed", "POST"+conflict+"/resolve", stale)
+	u.ok("POST"+conflict+"/resolve", keep())
+}
+
+func appendsSayWhere(u user) {
+	u.fill("appends", "log", 1, `{"list":[{"a":[1,2]},"`+strings.Repeat("x,", 1000)+`"]}`)
+	u.ok("POST /v1/uploads", `{"region":"appends","edits":[{"op":"append","type":"log","id":"r0","fields":{"list":7}}]}`)
+	u.shows(`"appended":{"list":[7]},"appended_at":{"list":2}`, "GET /v1/feed?region=appends", "")
 }
