@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/server/office"
@@ -121,12 +124,35 @@ func TestUnsentEditsOfFormat2AreMended(t *testing.T) {
 		site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", id, place, "status", `"open"`, "warning", `"live"`))
 	}
 	a := reopen(t, path, only(site, "ana"))
-	a.want(order("north", "form"), `pending near {"hours":2,"status":"done","warning":"live"}`)
+	a.want(order("north", "form"), `pending near {"hours":2,"status":"open","warning":"live"}`)
 	a.sync().wantProblems(
+		`conflict kept_server {"hours":2,"status":"done","warning":"live"} {"status":"done"}`,
 		`conflict overwrote {"status":"done"} {"status":"open","warning":"live"}`,
 		"conflict changed null null",
-		`conflict overwrote {"hours":2,"status":"done","warning":"live"} {"status":"open"}`,
 	)
+}
+
+// The same store is what a sync that was cut leaves, if it has brought a rival's value of a field that the put did not change.
+func TestUpgradeMakesNoPutOverwriteARivalsValue(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change   string
+		problems []string
+	}{
+		"no edit has left the queue": {"UPDATE edits SET number = 1, call = 1; UPDATE edit_values SET number = 1", nil},
+		"one has":                    {"", []string{`conflict kept_server {"hours":2,"status":"done","warning":"live"} {"status":"done"}`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, path := restoredFor(t, "testdata/format-2-edits.db.gz")
+			conn, err := sqlite3.Open(path)
+			must(t, err)
+			must(t, errors.Join(conn.Exec("DELETE FROM edits WHERE id != 'form';"+c.change), conn.Close()))
+			site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "form", "near", "status", `"open"`, "warning", `"live"`))
+			reopen(t, path, only(site, "ana")).sync().wantProblems(c.problems...)
+			newApp(t, configFor(site, "ben"), north).sync().want(order("north", "form"), `synced near {"hours":2,"status":"open","warning":"live"}`)
+		})
+	}
 }
 
 // The add of its own call keeps the put from carrying the field, as an upload that release 0.3.0 has sealed carries none.

@@ -11,7 +11,7 @@
 - A put that shares an upload with earlier patches of its record *carries* their fields, with what those had seen (`sqlstore/carry.go`). That changes nothing if they applied.
 - Otherwise it is sealed only once the earlier edits have been answered (`readyCalls`). When an edit fails, is parked or is withdrawn, `sqlstore/rework.go` replays the record with and without it, and restates the later unsent edits, across the tablet's own moves too.
 - A put that had been sent without such a field gets the problem `kept_server`, which names the field.
-- Opening a 0.3.0 store gives an unsent put its missing fields, if no sync has ended since it was made. The server keeps what they replace as a conflict.
+- Opening a 0.3.0 store lists an unsent put's missing fields as that problem too. [Adding them to the put was wrong](upgrade-after-cut-sync-undoes-rivals-edit.md).
 
 **Rejected.** Always sending the touched fields would overwrite a rival's later value, or a rival's add, with one that the put did not change. Always waiting costs a request for each save of a form. A flag for the server would be ignored during a rolling upgrade.
 

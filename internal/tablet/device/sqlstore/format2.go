@@ -5,10 +5,11 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // mendUnsent puts right the unsent edits of format 2, as far as the store can tell what happened to them.
-// Where it cannot be sure, the edit applies as asked and the server keeps what it replaces as a conflict.
+// Where it cannot be sure, both values are kept, one of them in a problem.
 func (t *tx) mendUnsent() {
 	var synced time.Time
 	t.setting("synced", &synced)
@@ -17,12 +18,10 @@ func (t *tx) mendUnsent() {
 		var shown editing
 		before, _, _ := t.overlay(name, t.copies(name), edits[0].number)
 		shown.set(before)
-		changed := false
 		for i, e := range edits {
 			unsent := e.upload == 0 && !e.saved && shown.exists()
-			if unsent && e.asked != nil && e.time.After(synced) && restoreLeftOut(e, shown.record().Body) {
-				t.rewrite(e)
-				changed = true
+			if unsent && e.asked != nil && t.mayHaveLostBase(e, synced) {
+				t.reportUnmet(e, shown.record().Body)
 			}
 			if unsent && i == 0 && t.wasHidden(name, e) {
 				claimNothing(e.Edit.Edit)
@@ -30,25 +29,26 @@ func (t *tx) mendUnsent() {
 			}
 			shown.lay(e.Edit.Edit)
 		}
-		if changed {
-			t.recompute(name)
-		}
 	}
 }
 
-// restoreLeftOut gives a put the fields that it left to an edit which has since failed or been withdrawn.
-// With no download since the put was made, nothing else makes its record differ from what it asks for.
-func restoreLeftOut(put *editRow, shown record.Body) bool {
+// mayHaveLostBase reports whether a put may have left fields to an earlier edit which has since failed or been withdrawn.
+// A withdrawal leaves only a gap in the numbers, and after a whole sync a download is by far the likelier cause of a difference.
+func (t *tx) mayHaveLostBase(put *editRow, synced time.Time) bool {
+	return t.number("SELECT 1 FROM problems WHERE region = ? AND type = ? AND id = ? AND call < ?", put.name(), put.call) == 1 ||
+		put.time.After(synced) && t.number("SELECT count(*) FROM edits WHERE number <= ?", put.number) < put.number
+}
+
+// reportUnmet makes a problem of the fields that a put asks for and will not set. They are not added to the put:
+// a sync that was cut leaves no trace, so the values in their place may be another writer's, which the put must not undo.
+func (t *tx) reportUnmet(put *editRow, shown record.Body) {
 	var differ []string
 	for _, f := range fieldsOf(shown.Diff(record.MakeBody(put.asked.Fields))) {
 		differ = append(differ, f.Name)
 	}
-	fields := put.leftOut(differ)
-	for _, f := range fields {
-		f.Seen = new(record.Field{Kind: f.Kind, Value: f.Value}.Fingerprint())
+	if lost := put.leftOut(differ); len(lost) > 0 {
+		t.newVerdicts().addProblem(put, &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictKeptServer, Lost: lost}}, false)
 	}
-	put.Fields = append(put.Fields, fields...)
-	return len(fields) > 0
 }
 
 // wasHidden reports whether a record's first edit claims to have seen it at a place that the table's need leaves out.
