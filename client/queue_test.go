@@ -95,3 +95,32 @@ func TestCallWaitsForAConditionThatFollowsItsRecordTwice(t *testing.T) {
 		t.Errorf("the record is %.80s", got)
 	}
 }
+
+func TestCreateWaitsForTheDeleteThatFreesItsID(t *testing.T) {
+	t.Parallel()
+	remove, create := client.Delete(inTheSouth), client.Put(seventeen, client.Fields{"new": true})
+	for name, play := range map[string]func(site *devicetest.Site, ana *app) *app{
+		"offline":      func(_ *devicetest.Site, ana *app) *app { return ana.apply(remove).apply(create) },
+		"in one apply": func(_ *devicetest.Site, ana *app) *app { return ana.sync().apply(remove, create) },
+		"of another user": func(site *devicetest.Site, ana *app) *app {
+			ana = ana.sync().as(configFor(site, "cy")).apply(remove).as(configFor(site, "ana")).apply(create)
+			if err := ana.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
+				t.Errorf("the create did not wait: %v", err)
+			}
+			ana = ana.as(configFor(site, "cy"))
+			_ = ana.Sync(t.Context()) // the records show whether it has done its part
+			return ana.as(configFor(site, "ana"))
+		},
+		"behind a large call": func(_ *devicetest.Site, ana *app) *app {
+			return ana.apply(client.Patch(inTheSouth, client.Fields{"noise": noise(100_000)})).apply(remove).apply(create)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, ana, ben := pair(t, north, south)
+			play(site, ana.apply(client.Move(seventeen, "south"))).sync().wantProblems()
+			ben.sync().want(seventeen, `synced  {"new":true}`)
+			ben.want(inTheSouth, "none")
+		})
+	}
+}

@@ -34,6 +34,8 @@ type Touch struct {
 	Decides bool // if the call fails, later edits of the record must fail too
 	Relies  bool // see Summary
 	Opaque  bool // a later put cannot repeat its effect, and so has to know its outcome
+	Frees   bool // it deletes the record, which frees its id in every region that it has moved out of
+	Takes   bool // it may give the id to another record
 }
 
 // Summary is what a Call says of one edit.
@@ -57,6 +59,7 @@ func (c *Call) Add(number int64, e Summary) {
 		c.Records = append(c.Records, Touch{
 			RecordName: RecordName{record.Table{Region: region, Type: e.Type}, e.ID},
 			Size:       e.Size, Decides: e.Decides, Relies: e.Relies, Opaque: e.Op != pb.Edit_PATCH && !e.Decides,
+			Frees: e.Op == pb.Edit_DELETE, Takes: e.Op == pb.Edit_PUT || e.Op == pb.Edit_MOVE && region == e.GoesTo,
 		})
 	}
 	c.Edits, c.Size, c.Moves = append(c.Edits, number), c.Size+e.Size, e.Op == pb.Edit_MOVE

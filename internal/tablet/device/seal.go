@@ -25,8 +25,10 @@ func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 		binds  bool // it blocks a put
 	}
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
+	freed := freedIDs{}
 	for _, c := range calls {
-		waits := !maySend(c)
+		waits := !maySend(c) || freed.awaitedBy(c)
+		freed.note(c)
 		for _, t := range c.Records {
 			earlier, found := used[t.RecordName]
 			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies && !c.Sealed) {
@@ -43,6 +45,24 @@ func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 		}
 	}
 	return ready
+}
+
+// freedIDs has the regions of unanswered deletes, by type and id. Until such a delete applies, the id is still its record's in the
+// regions that the record has left, and a create there would follow it. Only the server knows which those are.
+type freedIDs map[[2]string][]string
+
+func (f freedIDs) note(c Call) {
+	for _, t := range c.Records {
+		if id := [2]string{t.Type, t.ID}; t.Frees && !slices.Contains(f[id], t.Region) {
+			f[id] = append(f[id], t.Region)
+		}
+	}
+}
+
+func (f freedIDs) awaitedBy(c Call) bool {
+	return slices.ContainsFunc(c.Records, func(t Touch) bool {
+		return t.Takes && slices.ContainsFunc(f[[2]string{t.Type, t.ID}], func(region string) bool { return region != t.Region })
+	})
 }
 
 // cutter makes uploads of one chain's ready calls.

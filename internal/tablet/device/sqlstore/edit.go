@@ -61,7 +61,7 @@ func (s *Store) enqueue(region string, edits []*pb.Edit, perCall int) (first int
 // It refuses an edit that does not apply to what the app sees, and notes in each what its writer saw. A put or a delete asks for that
 // by having a SeenHash of any value; without one it overwrites. An empty user stands for the one who was last signed in.
 func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
-	edits = slices.SortedStableFunc(slices.Values(edits), func(a, b Edit) int { return cmp.Compare(a.Region, b.Region) })
+	edits = byRegion(edits)
 	return s.write(durable|grows, func(t *tx) {
 		for _, number := range dismiss {
 			t.dismiss(number)
@@ -77,6 +77,26 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 			edits = edits[end:]
 		}
 		w.flush()
+	})
+}
+
+// byRegion sorts edits into calls. One with a delete comes before one that uses the id again, unless that could upset a move.
+func byRegion(edits []Edit) []Edit {
+	rank, deletedIn := map[string]int{}, map[[2]string]string{}
+	for _, e := range edits {
+		id := [2]string{e.Type, e.Id}
+		if e.Op == pb.Edit_MOVE {
+			clear(rank)
+			break
+		}
+		if e.Op == pb.Edit_DELETE {
+			deletedIn[id] = e.Region
+		} else if region, deleted := deletedIn[id]; deleted && region != e.Region {
+			rank[e.Region] = max(rank[e.Region], rank[region]+1)
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(edits), func(a, b Edit) int {
+		return cmp.Or(cmp.Compare(rank[a.Region], rank[b.Region]), cmp.Compare(a.Region, b.Region))
 	})
 }
 
