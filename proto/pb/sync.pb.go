@@ -1383,6 +1383,7 @@ type TableRequest struct {
 	Dictionaries  uint32                 `protobuf:"varint,6,opt,name=dictionaries,proto3" json:"dictionaries,omitempty"` // how many of the table's dictionaries the device holds
 	Models        []uint32               `protobuf:"varint,7,rep,packed,name=models,proto3" json:"models,omitempty"`      // the table's models that the device holds
 	Own           []uint64               `protobuf:"fixed64,8,rep,packed,name=own,proto3" json:"own,omitempty"`           // the XXH64 of values of over 64 KiB that the device has written, which a log may leave out
+	Levels        bool                   `protobuf:"varint,9,opt,name=levels,proto3" json:"levels,omitempty"`             // leave every settled group and goal as asked: the device brings the table to one position unless follows_records is set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1471,6 +1472,13 @@ func (x *TableRequest) GetOwn() []uint64 {
 		return x.Own
 	}
 	return nil
+}
+
+func (x *TableRequest) GetLevels() bool {
+	if x != nil {
+		return x.Levels
+	}
+	return false
 }
 
 // Model is a static code for one table. Its id is never used again in the table. Without content it is the empty model, as model 0 is.
@@ -1746,7 +1754,7 @@ type TableStart struct {
 	EstimatedBytes  uint64                 `protobuf:"varint,5,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
 	Models          []*Model               `protobuf:"bytes,6,rep,name=models,proto3" json:"models,omitempty"` // those that the parts need and the device lacks
 	Model           uint32                 `protobuf:"varint,7,opt,name=model,proto3" json:"model,omitempty"`  // the table's newest. The device drops older ones after the TableEnd
-	// Set if the request has a settled cursor or a goal: no group is left short of a version at which a record changed groups. 0.3.0 does leave them.
+	// Set if the request has a settled cursor or a goal, and no group is left short of a version at which a record changed groups. 0.3.0 never sets it.
 	FollowsRecords bool `protobuf:"varint,8,opt,name=follows_records,json=followsRecords,proto3" json:"follows_records,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2338,7 +2346,7 @@ const file_sync_proto_rawDesc = "" +
 	"\fgoal_version\x18\x06 \x01(\x04R\vgoalVersion\x12\x1f\n" +
 	"\vgoal_digest\x18\a \x01(\x06R\n" +
 	"goalDigest\x12#\n" +
-	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\x8e\x02\n" +
+	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xa6\x02\n" +
 	"\fTableRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12(\n" +
@@ -2347,7 +2355,8 @@ const file_sync_proto_rawDesc = "" +
 	"\x06staged\x18\x05 \x03(\v2\x13.grouplog.v1.StagedR\x06staged\x12\"\n" +
 	"\fdictionaries\x18\x06 \x01(\rR\fdictionaries\x12\x16\n" +
 	"\x06models\x18\a \x03(\rR\x06models\x12\x10\n" +
-	"\x03own\x18\b \x03(\x06R\x03own\"1\n" +
+	"\x03own\x18\b \x03(\x06R\x03own\x12\x16\n" +
+	"\x06levels\x18\t \x01(\bR\x06levels\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"\xb8\x02\n" +

@@ -62,9 +62,6 @@ func (p *Plan) planComponent(c component) error {
 	if !c.replaces {
 		return p.planAlone(c.groups[0], nil)
 	}
-	if p.skipSettled(c) {
-		return nil
-	}
 	d := &descent{Plan: p, reached: map[record.GroupID]*part{}}
 	for _, g := range c.groups {
 		d.budget += p.snapshotSize(g) + 64
@@ -105,25 +102,34 @@ func (p *Plan) snapshotSize(g *store.Group) uint64 {
 	return size
 }
 
-// skipSettled leaves a component alone if groups that are fresh enough cover all that the device needs of it.
-func (p *Plan) skipSettled(c component) bool {
-	var cursors []*pb.Cursor
+// settledCover returns the device's settled groups in a component's place, if they cover all that it needs of it.
+func (p *Plan) settledCover(c component) (cursors []*pb.Cursor) {
+	if !c.replaces {
+		return nil
+	}
 	var ranges []record.Range
 	for id, cursor := range p.held {
 		if r := p.table.Group(id).Range; cursor.Settled && r.Overlaps(c.span) {
-			if slices.ContainsFunc(c.groups, func(g *store.Group) bool { return g.Range.Overlaps(r) && !mayStayAt(g, cursor.Version) }) {
-				return false
-			}
 			cursors, ranges = append(cursors, cursor), append(ranges, r)
 		}
 	}
 	ranges = record.Union(ranges)
 	for _, g := range c.groups {
 		if !slices.ContainsFunc(ranges, func(r record.Range) bool { return r.Covers(g.Range) }) {
+			return nil
+		}
+	}
+	return cursors
+}
+
+// leavesComponent decides whether settled groups stay in place of their descendants.
+func (p *Plan) leavesComponent(c component, settled []*pb.Cursor) bool {
+	for _, cursor := range settled {
+		r := p.table.Group(record.GroupID(cursor.Group)).Range
+		if slices.ContainsFunc(c.groups, func(g *store.Group) bool { return g.Range.Overlaps(r) && !p.leavesAt(g, cursor.Version) }) {
 			return false
 		}
 	}
-	p.skipped = append(p.skipped, cursors...)
 	return true
 }
 

@@ -13,6 +13,9 @@ import (
 // cheapModelBytes of old models are not worth coding a log again for one device. A usual model is about 3 kB.
 const cheapModelBytes = 8 << 10
 
+// maxCatchUpBytes of log may be added to a begun group, past its goal, before the device has any copy of it. Any link carries more.
+const maxCatchUpBytes = 512
+
 // part brings one group to a version: perhaps a snapshot, then log.
 type part struct {
 	group    *store.Group
@@ -174,15 +177,34 @@ func (p *Plan) shedOldModels(part *part) {
 	}
 }
 
+// stopsAtGoal decides whether a resumed part ends at its goal or at the head.
+func (p *Plan) stopsAtGoal(g *store.Group, staged *pb.Staged) bool {
+	if p.leavesAt(g, staged.GoalVersion) {
+		return true
+	}
+	// The head may run away from a link that keeps dropping, and the device would get neither this group nor those after it.
+	arrived := staged.LogThrough == staged.GoalVersion && staged.Snapshot.GetOffset() == staged.Snapshot.GetSize()
+	if p.held[g.ID] != nil || arrived {
+		return false
+	}
+	_, err := p.shard.Log(p.table, g, record.Version(staged.GoalVersion), g.Version, maxCatchUpBytes)
+	far := errors.Is(err, store.ErrLogTooLong) || errors.Is(err, store.ErrGone)
+	p.unfinished = p.unfinished || far
+	return far
+}
+
 func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*part, error) {
 	part := headPart(g)
 	part.resumes = true
 	hasGoal := !g.Closed() && staged.GoalPosition != 0 && staged.LogThrough <= staged.GoalVersion && record.Version(staged.GoalVersion) <= g.Version
 	if hasGoal {
-		if mayStayAt(g, staged.GoalVersion) {
+		if p.stopsAtGoal(g, staged) {
 			part.version, part.digest, part.position = record.Version(staged.GoalVersion), staged.GoalDigest, record.Position(staged.GoalPosition)
 		}
 		limit = max(2*limit, 1<<20) // it was the cheaper choice once, and starting again might never end
+		if p.request.Levels {
+			limit = math.MaxInt64 // a snapshot would stand at another position
+		}
 	}
 	part.run = staged.Snapshot
 	if part.run != nil {

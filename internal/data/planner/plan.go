@@ -37,6 +37,9 @@ type Plan struct {
 	units   []unit
 	skipped []*pb.Cursor // settled, and so left as they are
 
+	apart      bool // a group stays short of a version at which a record changed groups
+	unfinished bool // the same, for a device that has not offered to level the table. It has to ask again
+
 	plainBytes int // of log that goes uncompressed
 
 	// Abandoned is how many staged snapshot bytes the plan cannot continue.
@@ -76,7 +79,7 @@ func (p *Plan) plan() error {
 		switch {
 		case cursor == nil:
 			lacking = append(lacking, g)
-		case cursor.Settled && mayStayAt(g, cursor.Version):
+		case cursor.Settled && p.leavesAt(g, cursor.Version):
 			p.skipped = append(p.skipped, cursor)
 		case record.Version(cursor.Version) != g.Version || cursor.Repair:
 			if err := p.planAlone(g, p.ownStart(g)); err != nil {
@@ -86,7 +89,19 @@ func (p *Plan) plan() error {
 	}
 	refreshed := p.units
 	p.units = nil
+	var outdated []component
 	for _, c := range connect(lacking, former) {
+		if settled := p.settledCover(c); settled == nil {
+			if err := p.planComponent(c); err != nil {
+				return err
+			}
+		} else if p.leavesComponent(c, settled) {
+			p.skipped = append(p.skipped, settled...)
+		} else {
+			outdated = append(outdated, c)
+		}
+	}
+	for _, c := range outdated {
 		if err := p.planComponent(c); err != nil {
 			return err
 		}
@@ -99,6 +114,12 @@ func (p *Plan) plan() error {
 // mayStayAt reports whether a device may keep a group, or its ancestor, at a version while the rest of the table goes to the head.
 // It may not if a record has changed groups since: the device would have that record twice, or not at all.
 func mayStayAt(g *store.Group, version uint64) bool { return record.Version(version) >= g.Crossed }
+
+// leavesAt decides whether a group stays at a version. It always does for a device that levels the table itself.
+func (p *Plan) leavesAt(g *store.Group, version uint64) bool {
+	p.apart = p.apart || p.request.Levels && !mayStayAt(g, version)
+	return p.request.Levels || mayStayAt(g, version)
+}
 
 // asksToStay reports whether the device would keep some group short of the head.
 func asksToStay(request *pb.TableRequest) bool {

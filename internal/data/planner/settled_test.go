@@ -69,3 +69,27 @@ func TestASettledGroupStaysWhileNoRecordChangesGroups(t *testing.T) {
 		t.Errorf("%d bytes came for settled groups", d.received)
 	}
 }
+
+// The device is like one of 0.3.0, which does not level tables.
+func TestABegunGroupArrivesBeforeItsHeadIsChased(t *testing.T) {
+	s, rng, d := decidetest.New(t, 2, 32<<20), rand.New(rand.NewPCG(1, 1)), newDevice(t)
+	write := func(id, place string) {
+		large := note(id, text(rng, 60_000))
+		large.Place = &place
+		s.Edit(table.Region, large)
+	}
+	write("first", "a")
+	write("last", "z")
+	s.Edit(table.Region, placed(pb.Edit_PUT, "crane", "z"))
+	s.Regroup(table, []record.Key{"m"}, nil)
+	link := len(reply(s, 1, d)) / 4
+	for i := 0; len(d.groups) < 2; i++ {
+		if i == 12 {
+			t.Fatalf("%d of 2 groups have arrived", len(d.groups))
+		}
+		sent := reply(s, 1, d)
+		d.read(sent[:min(link, len(sent))])
+		write("first", "a")
+		s.Edit(table.Region, placed(pb.Edit_PATCH, "crane", []string{"a", "z"}[i%2]))
+	}
+}

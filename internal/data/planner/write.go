@@ -49,7 +49,7 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	snapshots, log := p.Size()
 	start := &pb.TableStart{
 		Table: number, Position: uint64(p.position), Models: p.newModels(), Model: p.table.NewestModel(), EstimatedBytes: snapshots + log,
-		FollowsRecords: asksToStay(p.request),
+		FollowsRecords: asksToStay(p.request) && !p.apart && !p.unfinished,
 	}
 	if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
 		return err
@@ -68,7 +68,11 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 		}
 	}
 	p.shard.Metrics().ServedBytes.Add(float64(snapshots + log))
-	return wire.WriteFrame(w, wire.TableEnd, &pb.TableEnd{Table: number})
+	end := &pb.TableEnd{Table: number}
+	if p.unfinished {
+		end.Error = wire.Refuse(wire.CodeUnavailable, "%s has changed while it was sent: ask again for the rest", p.table.Name).Proto()
+	}
+	return wire.WriteFrame(w, wire.TableEnd, end)
 }
 
 func (p *Plan) writePart(w *bufio.Writer, part *part, waits bool, frame *pb.Part) error {

@@ -22,6 +22,8 @@ type plan struct {
 	frames  []*pb.Upload // their content
 	unsent  int          // about how many bytes the user has yet to upload, these included
 	backlog bool         // it is a request for uploads alone
+
+	forGoals bool // it asks for heads, to level tables
 }
 
 // plan decides what the next request carries, and seals the edits that go in it. They are durable before any of them is sent.
@@ -37,6 +39,9 @@ func (r *run) plan() (*plan, error) {
 	o, err := r.outbox()
 	if err != nil {
 		return nil, err
+	}
+	if r.planHeads(p, o) {
+		return p, nil
 	}
 	left, err := r.chooseUploads(p, o)
 	if err != nil {
@@ -66,9 +71,11 @@ func (r *run) plan() (*plan, error) {
 		}
 		target, known := r.target(n.Table)
 		p.needs = append(p.needs, n)
-		table := r.describe(n, func(g Group) bool {
-			return known && !uploading[region] && !r.levelling[n.Table] && g.Position >= target
-		})
+		level := r.levelling[n.Table]
+		fresh := func(g Group) bool { return known && !uploading[region] && level.next == resume && g.Position >= target }
+		table := r.describe(n, fresh)
+		level.goals.aim(table, fresh)
+		table.Levels = known
 		if !r.wholeValues[n.Table] {
 			table.Own, err = r.device.store.OwnValues(n.Table)
 			if err != nil {
@@ -77,10 +84,14 @@ func (r *run) plan() (*plan, error) {
 		}
 		p.message.Tables = append(p.message.Tables, table)
 	}
+	r.nameHome(p)
+	return p, nil
+}
+
+func (r *run) nameHome(p *plan) {
 	if home := r.home(); len(p.needs) == 0 || home != p.needs[0].Table.Region {
 		p.message.Home = home
 	}
-	return p, nil
 }
 
 // due reports whether a table has to be asked for. After a restore, a region first gets its uploads again:
@@ -149,11 +160,15 @@ func (r *run) describe(n Need, fresh func(Group) bool) *pb.TableRequest {
 			staged.PartialSize, staged.PartialSum = uint64(len(s.Partial)), xxhash.Sum64(s.Partial)
 		}
 		if fresh(s.Goal) {
-			staged.GoalVersion, staged.GoalDigest, staged.GoalPosition = uint64(s.Goal.Version), s.Goal.Digest, uint64(s.Goal.Position)
+			setGoal(staged, s.Goal)
 		}
 		request.Staged = append(request.Staged, staged)
 	}
 	return request
+}
+
+func setGoal(s *pb.Staged, goal Group) {
+	s.GoalVersion, s.GoalDigest, s.GoalPosition = uint64(goal.Version), goal.Digest, uint64(goal.Position)
 }
 
 // encode returns the request's frames.

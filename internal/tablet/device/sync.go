@@ -129,7 +129,7 @@ type run struct {
 	targets   map[record.Table]record.Position // the first position learned
 	receipts  map[string]record.Position       // each region's highest
 	done      map[record.Table]record.Position // the lowest position among a complete table's groups
-	levelling map[record.Table]bool            // the next request calls none of their groups settled
+	levelling map[record.Table]levelling
 	refused   map[record.Table]error
 	repaired  map[record.Table]map[record.GroupID]int
 	givenUp   map[record.Table]givenUp
@@ -193,7 +193,7 @@ func (r *run) begin() (err error) {
 }
 
 func (r *run) forgetPositions() {
-	r.levelling = map[record.Table]bool{}
+	r.levelling = map[record.Table]levelling{}
 	r.targets, r.receipts, r.done = map[record.Table]record.Position{}, map[string]record.Position{}, map[record.Table]record.Position{}
 }
 

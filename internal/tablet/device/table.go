@@ -22,6 +22,7 @@ type arrival struct {
 	stage    *Stage                  // the latest part's
 	ignored  bool                    // the table is older than a receipt
 	follows  bool                    // the node leaves no group behind that a record has since entered or left
+	heads    heads                   // set if the parts only name goals
 }
 
 func (a *arrival) inSnapshot() bool { return a.stage != nil && a.stage.Size < a.stage.SnapshotSize }
@@ -58,7 +59,13 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		x.table.ignored = true
 	}
 	delete(x.run.done, t.Name)
-	delete(x.run.levelling, t.Name)
+	if level, begun := x.run.levelling[t.Name]; begun {
+		level.next = resume
+		x.run.levelling[t.Name] = level
+	}
+	if x.forGoals {
+		x.table.heads = x.table.heldHeads(x.run.device.cluster.Epoch)
+	}
 	x.run.device.report(func(s *Status) { s.Phase, s.PartEstimate = Downloading, s.PartBytes+int64(start.EstimatedBytes) })
 	if len(start.Models) == 0 {
 		return nil
@@ -88,6 +95,10 @@ func (a *arrival) leaveBehind(group record.GroupID) {
 // part stages one group's bytes as they arrive, and commits them unless they wait for others.
 func (x *reading) part(part *pb.Part) error {
 	t := x.table
+	if x.forGoals {
+		t.noteHead(part)
+		return nil
+	}
 	if observe := x.run.device.config.Observer.Part; observe != nil {
 		observe(t.Name, part)
 	}
@@ -131,11 +142,13 @@ func (x *reading) stageFor(part *pb.Part) (*Stage, error) {
 		}
 		stage.Goal.Range = record.RangeOf(part.Range)
 	}
+	old := t.staged(record.GroupID(part.Group))
 	switch snapshot := part.Snapshot; {
 	case x.run.headsOnly:
 		return stage, nil
+	case part.Resumes && snapshot == nil && isHeld && (old == nil || old.Size == 0): // the request named only its goal
+		stage.LogThrough = held.Version
 	case part.Resumes:
-		old := t.staged(record.GroupID(part.Group))
 		if old == nil || old.HasSnapshot != (snapshot != nil) || snapshot.GetSum() != old.SnapshotSum || snapshot.GetSize() != old.SnapshotSize ||
 			snapshot.GetOffset() != min(old.Size, old.SnapshotSize) {
 			return wrong("does not continue what is staged")
@@ -203,6 +216,9 @@ func (x *reading) receive(stage *Stage, part *pb.Part) error {
 }
 
 func (x *reading) commitParts(commit *pb.Commit) error {
+	if x.forGoals {
+		return nil
+	}
 	apply := make([]*Stage, len(commit.Apply))
 	for i, group := range commit.Apply {
 		apply[i] = x.table.staged(record.GroupID(group))
@@ -222,6 +238,10 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 	x.table = nil
 	if end.Error == nil && t.ignored {
 		x.fault(wire.Refuse(wire.CodeUnavailable, "%s is out of step with the receipts", name))
+		return nil
+	}
+	if end.Error == nil && x.forGoals {
+		x.run.takeGoals(t)
 		return nil
 	}
 	if end.Error == nil {
@@ -264,11 +284,12 @@ func (a *arrival) lowest(epoch uint64) record.Position {
 // complete moves the groups that had no part to the table's position, and drops the groups and staging that have no more use.
 func (x *reading) complete(t *arrival) error {
 	lowest := t.lowest(x.run.device.cluster.Epoch)
-	if lowest < t.position && !t.follows {
-		// A node of 0.3.0 may have left a record between two groups. Only a table at one position is sure to have none there.
-		x.run.levelling[t.Name], x.run.targets[t.Name], x.run.done[t.Name], x.run.progressed = true, t.position, lowest, true
+	if level := x.run.levelling[t.Name]; lowest < t.position && !t.follows && !level.goals.reached(t) {
+		// A record may lie between two groups. Only a table at one position is sure to have none there.
+		x.run.levelling[t.Name], x.run.targets[t.Name], x.run.done[t.Name], x.run.progressed = level.again(), t.position, lowest, true
 		return nil
 	}
+	delete(x.run.levelling, t.Name)
 	change := &Commit{Table: t.Table}
 	for _, g := range t.Groups {
 		if g.Epoch != x.run.device.cluster.Epoch || !t.need.Overlaps(g.Range) {
