@@ -19,7 +19,7 @@ A node of 0.3.0 does not set `TableStart.follows_records`. The library then asks
 Nor can the server read the moves out of the log, which may have been trimmed.
 
 **Cost.** One to three bytes for each changed group in a Raft entry. A resumed sync fetches the changes of the settled groups that records have entered or left.
-It therefore chases those groups' heads: if writes and trims outdate them faster than the link carries them, the call does not end, where it used to end with a record missing.
+It therefore chases those groups' heads: if writes and trims outdate them faster than the link carries them, the call does not end, where it used to end with a record missing. [moves-starve-later-groups](moves-starve-later-groups.md) mends that.
 
 One run each with `--scale 0.01 --harsh-links`, on a machine busy with other work. The window is then 15 s, so few syncs resume, and these runs say little about that path. No tablet failed.
 
