@@ -24,6 +24,6 @@ Rejected on paper: a second part for the same group in one reply, since a 0.3.0 
 - A 0.3.0 node sends a snapshot of the head in place of a log of over 1 MiB and twice the snapshot, which also spoils a round.
 
 **Cost.** Two bytes for each table of a resumed request. After a drop during which a record changed groups, one more request, which refreshes all changed groups and not only the crossed ones.
-One run each of the case's set-up, in one call: 58 connections with 6 writes for each, 131 with 40, and 121 with 40 against a 0.3.0 node. Those runs set `levels` after three cuts.
+One run each of the case's set-up, in one call: 58 connections with 6 writes for each, 131 with 40, and 121 with 40 against a 0.3.0 node. The run with 131 still set `levels` only after three cuts.
 
 **Tests.** `TestASyncEndsWhileMovesAndWritesOutrunTheLink` and `TestABegunGroupArrivesBeforeItsHeadIsChased`.
