@@ -95,3 +95,77 @@ func TestEditBehindALostCreateThatFailsIsAProblem(t *testing.T) {
 	tablet.wantProblems(`rejected precondition_failed {"kind":"tree"} null`, `rejected aborted {"species":"oak"} null`)
 	tablet.want(seventeen, `problem  {"kind":"pole"}`)
 }
+
+func TestAbsentUserHoldsUpOnlyTheirRecordsAfterARestore(t *testing.T) {
+	t.Parallel()
+	site, tablet, _ := pair(t, north, south)
+	own, moved := order("north", "own"), order("north", "moved")
+	tablet.apply(client.Put(own, client.Fields{}), client.Put(moved, client.Fields{})).sync()
+	restore := site.BackUp()
+	note := func(r client.Ref, n int) client.Edit { return client.Append(r, client.Fields{"log": n}) }
+	tablet.apply(note(seventeen, 0), note(moved, 0)).sync()
+	tablet = tablet.as(configFor(site, "ben"))
+	for _, e := range []client.Edit{note(seventeen, 1), client.Move(moved, "south"), note(own, 1), note(own, 2), note(seventeen, 2)} {
+		tablet.apply(e).sync()
+	}
+	syncWhatCan := func(site *devicetest.Site, log string) {
+		t.Helper()
+		tablet = tablet.as(only(site, "ben"))
+		if err := tablet.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
+			t.Fatal(err)
+		}
+		other := newApp(t, configFor(site, "cy"), north).sync()
+		other.want(own, `synced  {"log":`+log+`}`)
+		other.want(seventeen, `synced p {"status":"open"}`)
+		other.want(moved, `synced  {}`)
+	}
+	finish := func(site *devicetest.Site) {
+		t.Helper()
+		tablet = tablet.as(only(site, "ana"))
+		must(t, tablet.Sync(t.Context()))
+		tablet = tablet.as(only(site, "ben")).sync()
+		tablet.wantProblems()
+		other := newApp(t, configFor(site, "cy"), north, south).sync()
+		other.want(own, `synced  {"log":[1,2,3,4]}`)
+		other.want(seventeen, `synced p {"log":[0,1,2,3],"status":"open"}`)
+		other.want(order("south", "moved"), `synced  {"log":[0]}`)
+	}
+
+	restored := restore()
+	syncWhatCan(restored, "[1,2]")
+	tablet.apply(note(seventeen, 3)).apply(note(own, 3))
+	syncWhatCan(restored, "[1,2,3]")
+	restoreWithGaps := restored.BackUp()
+	tablet.apply(note(own, 4))
+	syncWhatCan(restored, "[1,2,3,4]")
+	finish(restored)
+
+	// This backup has later uploads of Ben's, and lacks earlier ones.
+	restored = restoreWithGaps()
+	syncWhatCan(restored, "[1,2,3,4]")
+	finish(restored)
+}
+
+func TestCreateStaysBehindTheDeleteThatFreesItsIDAfterARestore(t *testing.T) {
+	t.Parallel()
+	for _, creator := range []string{"ana", "ben"} {
+		t.Run(creator, func(t *testing.T) {
+			t.Parallel()
+			site, tablet, _ := pair(t, north, south)
+			tablet.apply(client.Move(seventeen, "south")).sync()
+			restore := site.BackUp()
+			tablet.apply(client.Put(order("south", "other"), client.Fields{})).sync().apply(client.Delete(inTheSouth)).sync()
+			tablet = tablet.as(configFor(site, creator)).apply(client.Put(seventeen, client.Fields{"new": true})).sync()
+			restored := restore()
+			for _, user := range []string{creator, "ana", creator} {
+				tablet = tablet.as(only(restored, user))
+				if err := tablet.Sync(t.Context()); err != nil && !errors.Is(err, client.ErrEditsWait) {
+					t.Fatal(err)
+				}
+			}
+			tablet.wantProblems()
+			tablet.want(seventeen, `synced  {"new":true}`)
+			tablet.want(inTheSouth, "none")
+		})
+	}
+}

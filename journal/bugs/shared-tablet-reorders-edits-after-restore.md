@@ -9,6 +9,6 @@
 **Fix.** Once [probes](shared-tablet-hides-lost-edits-after-restore.md) have found the lost uploads, `behindLost` holds back each sealed upload that shares a record with an earlier one of another chain. New calls wait as they do behind any unanswered call.
 Uploads were numbered in the order of their dependence, so waiting by number cannot deadlock.
 
-**Cost.** A chain is strictly ordered, so a user's later edits to the region wait behind an upload that is held back, and `Sync` returns `ErrEditsWait`. Users who took turns on a record must sync in as many turns.
+**Cost.** `Sync` returns `ErrEditsWait` while an upload is held back. At first that [held up its whole chain](absent-user-blocks-region-after-restore.md). Users who took turns on a record must sync in as many turns.
 
 **Tests.** `TestUsersEditsKeepTheirOrderAfterARestore`, `TestEditBehindALostCreateThatFailsIsAProblem`.

@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -58,9 +59,14 @@ func (r *run) outbox() (*outbox, error) {
 	if err != nil || r.device.user == "" {
 		return new(outbox), err
 	}
-	o, order := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}}, r.restoreOrder()
+	var aside map[record.Sequence]bool
+	shared := r.sharesRestore()
+	if shared {
+		aside = r.setAside(calls)
+	}
+	o, order := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}}, r.restoreOrder(aside)
 	sources := map[ChainID]*source{}
-	if r.sharesRestore() {
+	if shared {
 		if err := r.probe(o, sources); err != nil {
 			return nil, err
 		}
@@ -73,7 +79,10 @@ func (r *run) outbox() (*outbox, error) {
 	}
 	reoffering := func(region string) bool { return o.reoffering[region] }
 	maySend := func(c Call) bool {
-		return r.sendsFor(c.Author) && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
+		if order.awaitsDelete(c.Region, math.MaxUint64) && slices.ContainsFunc(c.Records, func(t Touch) bool { return t.Takes }) {
+			return false
+		}
+		return r.sendsFor(c.Author) && !aside[c.Upload] && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
 	}
 	for id, ready := range readyCalls(calls, maySend) {
 		if sources[id] == nil {
@@ -110,6 +119,7 @@ func (s *source) oldest() int64 {
 func (r *run) pendingSource(o *outbox, order restoreOrder, pending []*Upload) *source {
 	s := &source{id: pending[0].ChainID}
 	for _, u := range pending {
+		u.aside = order.aside[u.ID]
 		if u.Reoffered && !u.Lost {
 			o.noteReoffering(u)
 		}
@@ -121,7 +131,11 @@ func (r *run) pendingSource(o *outbox, order restoreOrder, pending []*Upload) *s
 		return s
 	}
 	for _, u := range pending {
-		if !order.allows(u) {
+		if u.aside {
+			continue
+		}
+		// The server keeps no order around an upload that names no predecessor, so that one travels alone.
+		if !order.allows(u) || u.After == nil && len(s.pending) > 0 {
 			return s
 		}
 		if u.Large && u.frame == nil {
@@ -133,7 +147,7 @@ func (r *run) pendingSource(o *outbox, order restoreOrder, pending []*Upload) *s
 			u.frame = arrived.frame
 		}
 		s.pending = append(s.pending, u)
-		if u.Reoffered && u.Decides {
+		if u.Reoffered && u.Decides || u.After == nil {
 			return s
 		}
 	}
@@ -166,11 +180,15 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 // restoreOrder keeps the uploads that are offered to a restored cluster in their first order, where a move or a record links two chains.
 type restoreOrder struct {
 	firstMove, oldest map[string]record.Sequence // the least ID in each region, among those uploads, of a move and of any
+	firstDelete       map[string]record.Sequence // and of one with a delete whose record is not known
 	behind            map[record.Sequence]bool   // the uploads that wait for a lost one
+	aside             map[record.Sequence]bool   // those that wait for another user, and hold up only their own records
 }
 
-func (r *run) restoreOrder() restoreOrder {
-	order := restoreOrder{firstMove: map[string]record.Sequence{}, oldest: map[string]record.Sequence{}}
+func (r *run) restoreOrder(aside map[record.Sequence]bool) restoreOrder {
+	order := restoreOrder{
+		firstMove: map[string]record.Sequence{}, oldest: map[string]record.Sequence{}, firstDelete: map[string]record.Sequence{}, aside: aside,
+	}
 	lower := func(least map[string]record.Sequence, u *Upload) {
 		for _, region := range u.regions() {
 			least[region] = min(cmp.Or(least[region], u.ID), u.ID)
@@ -178,7 +196,10 @@ func (r *run) restoreOrder() restoreOrder {
 	}
 	for id, pending := range r.device.queue.pending {
 		for _, u := range pending {
-			if !r.sendsFor(id.Author) || !u.Reoffered {
+			if u.Frees && !u.Lost {
+				lower(order.firstDelete, u)
+			}
+			if !r.sendsFor(id.Author) || !u.Reoffered || aside[u.ID] {
 				continue
 			}
 			lower(order.oldest, u)
@@ -190,7 +211,20 @@ func (r *run) restoreOrder() restoreOrder {
 	return order
 }
 
+// awaitsDelete reports whether a create may need an id that an upload below this ID frees in another region.
+func (o restoreOrder) awaitsDelete(region string, id record.Sequence) bool {
+	for other, first := range o.firstDelete {
+		if other != region && first < id {
+			return true
+		}
+	}
+	return false
+}
+
 func (o restoreOrder) allows(u *Upload) bool {
+	if u.Decides && o.awaitsDelete(u.Region, u.ID) {
+		return false
+	}
 	first := o.firstMove
 	if len(u.MovesTo) > 0 {
 		first = o.oldest

@@ -65,12 +65,14 @@ type Upload struct {
 	Claim     bool     `json:",omitempty"` // of a guard; see copies.go
 	Reoffered bool     `json:",omitempty"` // it was acknowledged in an earlier epoch
 	Lost      bool     `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
+	Frees     bool     `json:",omitempty"` // with Reoffered: it has a delete; see freedIDs
 	Writer    uint64
 	Link      Link
-	After     *Link // nil once a restored cluster has lost the predecessor
+	After     *Link // nil once a restored cluster has lost the predecessor, or later uploads may pass this one
 
 	frame  *pb.Upload // the content, while the upload is on its way
 	probes *Upload    // set if it is only a probe for that one
+	aside  bool       // it waits for another user, and its chain goes on without it; see lost.go
 }
 
 // regions returns the upload's region, and those that it takes records to.

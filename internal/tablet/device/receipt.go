@@ -39,7 +39,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	}
 	answer := &Answer{Upload: u, Epoch: x.run.device.cluster.Epoch, Receipt: receipt, Refusal: receipt.Error}
 	chain := q.chain(u.ChainID)
-	first := !slices.ContainsFunc(q.pending[u.ChainID][:at], u.sameWriter)
+	first := !slices.ContainsFunc(q.pending[u.ChainID][:at], func(o *Upload) bool { return u.sameWriter(o) && !o.aside })
 	code := receipt.Error.GetCode()
 	outOfTurn := code == wire.CodeOutOfOrder || code == wire.CodeSequenceReused || code == wire.CodeBelowWatermark
 
@@ -131,11 +131,8 @@ func (q *queue) unlink(u *Upload, at int) {
 	chain := q.chain(u.ChainID)
 	if next := slices.IndexFunc(q.pending[u.ChainID][at+1:], u.sameWriter); next >= 0 {
 		q.renumber(u.ChainID, at+1+next, func(next *Upload) { next.After = u.After })
-	} else if chain.Last == u.Link {
-		chain.Last = Link{}
-		if u.After != nil {
-			chain.Last = *u.After
-		}
+	} else if chain.Last == u.Link && u.After != nil { // otherwise the next upload learns that its predecessor is missing
+		chain.Last = *u.After
 		q.setChain(chain)
 	}
 }

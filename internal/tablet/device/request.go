@@ -19,9 +19,10 @@ type plan struct {
 	message *pb.SyncRequest
 	needs   []Need // one for each of the message's tables
 	uploads []*Upload
-	frames  []*pb.Upload // their content
-	unsent  int          // about how many bytes the user has yet to upload, these included
-	backlog bool         // it is a request for uploads alone
+	frames  []*pb.Upload      // their content
+	unsent  int               // about how many bytes the user has yet to upload, these included
+	backlog bool              // it is a request for uploads alone
+	oldest  []record.Sequence // for each upload, the number of its writer's first pending one in the chain
 
 	forGoals bool // it asks for heads, to level tables
 }
@@ -61,6 +62,8 @@ func (r *run) plan() (*plan, error) {
 			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
 		}
 		p.frames, uploading[u.Region] = append(p.frames, u.frame), true
+		pending := r.device.queue.pending[u.ChainID]
+		p.oldest = append(p.oldest, pending[slices.IndexFunc(pending, u.sameWriter)].Link.Sequence)
 	}
 	// A live reply sends nothing for what the request leaves out or calls settled, so only a run's first request can stay open.
 	p.message.Live = r.live && !p.backlog && !left && len(o.reoffering) == 0 && len(r.targets) == 0
@@ -191,7 +194,7 @@ func (p *plan) encode() (request exchange.Request, err error) {
 		// All before a chain's oldest pending upload is answered. That holds after a restore too, when retained uploads are pending again.
 		key := chain{u.Region, u.Writer}
 		if _, seen := storedThrough[key]; !seen {
-			storedThrough[key] = frame.After.GetSequence()
+			storedThrough[key] = min(frame.After.GetSequence(), uint64(p.oldest[i])-1)
 		}
 		frame.StoredThrough = storedThrough[key]
 		request.MoreSize += int64(1 + protowire.SizeBytes(proto.Size(frame)))

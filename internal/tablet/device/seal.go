@@ -27,8 +27,8 @@ func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
 	freed := freedIDs{}
 	for _, c := range calls {
-		waits := !maySend(c) || freed.awaitedBy(c)
-		freed.note(c)
+		waits := !maySend(c) || freed.awaitedBy(c.Records)
+		freed.note(c.Records)
 		for _, t := range c.Records {
 			earlier, found := used[t.RecordName]
 			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies && !c.Sealed) {
@@ -51,16 +51,16 @@ func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 // regions that the record has left, and a create there would follow it. Only the server knows which those are.
 type freedIDs map[[2]string][]string
 
-func (f freedIDs) note(c Call) {
-	for _, t := range c.Records {
+func (f freedIDs) note(records []Touch) {
+	for _, t := range records {
 		if id := [2]string{t.Type, t.ID}; t.Frees && !slices.Contains(f[id], t.Region) {
 			f[id] = append(f[id], t.Region)
 		}
 	}
 }
 
-func (f freedIDs) awaitedBy(c Call) bool {
-	return slices.ContainsFunc(c.Records, func(t Touch) bool {
+func (f freedIDs) awaitedBy(records []Touch) bool {
+	return slices.ContainsFunc(records, func(t Touch) bool {
 		return t.Takes && slices.ContainsFunc(f[[2]string{t.Type, t.ID}], func(region string) bool { return region != t.Region })
 	})
 }
