@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 )
@@ -24,6 +25,7 @@ type users struct {
 	named   atomic.Pointer[string] // by the app
 	overdue atomic.Int32           // calls of Config.Token that an edit has stopped waiting for, and that have yet to return
 	joined  atomic.Bool            // a later edit has gone without an author too
+	asking  atomic.Bool            // keepAsking is at work
 	saving  sync.RWMutex           // read-locked by each edit, so that a late answer comes after those that have gone without it
 }
 
@@ -51,6 +53,9 @@ func (c *Client) asAuthor(save func(author string) error) error {
 	go func() { answer <- c.askForUser() }()
 	select {
 	case user := <-answer:
+		if user == "" {
+			defer c.keepAsking()
+		}
 		return save(cmp.Or(user, sqlstore.Undecided))
 	case <-time.After(authorTimeout):
 		if c.users.overdue.Add(1) == 1 {
@@ -74,11 +79,18 @@ func (c *Client) askForUser() string {
 
 // attribute gives a late answer's user the edits and files that have gone without an author.
 func (c *Client) attribute(user string) {
-	// The answer is about the first of them. It holds for the others if the same user is still there.
-	if c.users.joined.Swap(false) && user != "" && c.askForUser() != user {
-		user = ""
-	}
+	// An answer is about the edits from before its question. It holds for later ones if the same user is still there.
 	c.users.saving.Lock()
+	for c.users.joined.Swap(false) && user != "" {
+		c.users.saving.Unlock()
+		if c.askForUser() != user {
+			user = ""
+		}
+		c.users.saving.Lock()
+	}
+	if user == "" {
+		defer c.keepAsking()
+	}
 	defer c.users.saving.Unlock()
 	c.users.overdue.Add(-1)
 	_ = c.use(func(o *opening) error { // after a failure, their author is unknown
@@ -88,6 +100,27 @@ func (c *Client) attribute(user string) {
 		}
 		return o.attributeFiles(user)
 	})
+}
+
+// keepAsking signs the user in once the app can say who that is, which settles the edits that have no author.
+// Live would not, since it may see the same token as before.
+func (c *Client) keepAsking() {
+	if c.users.asking.Swap(true) {
+		return
+	}
+	go func() {
+		for wait := time.Second; loops.Sleep(c.open, wait); wait = min(2*wait, lateAuthorTimeout/4) {
+			if user := c.askForUser(); user != "" {
+				c.users.asking.Store(false)
+				_ = c.use(func(o *opening) error { // after a failure, the next edit or sync signs in
+					defer o.device.Edited()
+					_, err := o.store.Attribute(user)
+					return cmp.Or(err, o.attributeFiles(user))
+				})
+				return
+			}
+		}
+	}()
 }
 
 // checkUser fails a sync whose token was not that of the user whom the app has named, if that has kept edits back.

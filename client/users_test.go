@@ -184,3 +184,54 @@ func TestAnEditWhoseAuthorCannotBeKnownIsAProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestLiveSendsAnEditOnceTheTokenCallbackWorksAgain(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	config, failing := configFor(site, "ana"), new(atomic.Bool)
+	working := config.Token
+	config.Token = func(ctx context.Context, expired bool) (string, error) {
+		if failing.Load() {
+			return "", errNoSignal
+		}
+		return working(ctx, expired)
+	}
+	a := newApp(t, config, north)
+	defer a.live()() //nolint:errcheck // it ends with its context
+	site.Eventually("it is live", func() bool { return a.Ready(north) })
+	failing.Store(true)
+	a.apply(client.Put(seventeen, client.Fields{}))
+	failing.Store(false)
+	site.Eventually("the edit is saved", func() bool { return a.status().Unsaved == 0 })
+}
+
+func TestAnEditDuringTheSecondQuestionIsNotTheLastUsers(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	asked, answers := make(chan struct{}, 10), make(chan string)
+	a := newApp(t, configFor(site, "ben"), north).sync().as(configFor(site, "ana")).sync()
+	a = a.as(client.Config{Token: func(ctx context.Context, _ bool) (string, error) {
+		asked <- struct{}{}
+		select {
+		case token := <-answers:
+			return token, nil
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
+	}})
+	a.notes(0, 2, 1)
+	<-asked
+	answers <- site.Token("ana")
+	<-asked
+	a.notes(2, 3, 1) // Ben's
+	answers <- site.Token("ana")
+	go func() {
+		for ben := site.Token("ben"); t.Context().Err() == nil; {
+			select {
+			case answers <- ben:
+			case <-t.Context().Done():
+			}
+		}
+	}()
+	site.Eventually("the edits are problems", func() bool { return len(a.problems()) == 3 })
+}

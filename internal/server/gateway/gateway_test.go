@@ -150,8 +150,18 @@ func TestBadRequestsGetACodeAndChangeNothing(t *testing.T) {
 
 func TestADeviceThatStopsReadingStarvesNoOther(t *testing.T) {
 	longtest.Only(t)
-	// With less memory, the device's share of it would end most of the downloads before it had too many requests.
-	n := startNodeWith(t, localcluster.Options{Nodes: 1, Memory: "1GiB"})
+	t.Run("by its requests", func(t *testing.T) {
+		statuses := stallDownloads(t, startNodeWith(t, localcluster.Options{Nodes: 1, Memory: "1GiB"}), pb.Codec_MODEL)
+		if !slices.Contains(statuses, http.StatusServiceUnavailable) {
+			t.Error("one device was allowed 150 requests at once")
+		}
+	})
+	// Here the device's share of the memory ends most of the downloads before it has too many requests.
+	t.Run("by its memory", func(t *testing.T) { stallDownloads(t, startNode(t)) })
+}
+
+// stallDownloads has one device leave many large replies unread, and checks that another is served.
+func stallDownloads(t *testing.T, n *node, codecs ...pb.Codec) []int {
 	for i := range 8 {
 		photo := make([]byte, 3<<20) // together, more than sockets buffer
 		must(rand.NewChaCha8([32]byte{byte(i)}).Read(photo))
@@ -161,7 +171,7 @@ func TestADeviceThatStopsReadingStarvesNoOther(t *testing.T) {
 	var stalled sync.WaitGroup
 	for i := range statuses {
 		stalled.Go(func() {
-			response := n.post("stalled", frames(&pb.SyncRequest{Tables: poles, Codecs: []pb.Codec{pb.Codec_MODEL}}))
+			response := n.post("stalled", frames(&pb.SyncRequest{Tables: poles, Codecs: codecs}))
 			statuses[i] = response.StatusCode
 			if statuses[i] != http.StatusOK && response.Header.Get("Retry-After") == "" {
 				t.Errorf("a refusal, %s, does not say when to return", response.Status)
@@ -169,10 +179,8 @@ func TestADeviceThatStopsReadingStarvesNoOther(t *testing.T) {
 		})
 	}
 	stalled.Wait()
-	if !slices.Contains(statuses, http.StatusServiceUnavailable) {
-		t.Error("one device was allowed 150 requests at once")
-	}
 	if got := summary(n.post("other", frames(&pb.SyncRequest{Tables: poles}, put("new", nil)))); !strings.HasPrefix(got, "receipt, version") || !strings.HasSuffix(got, "end") {
 		t.Errorf("another device got %q", got)
 	}
+	return statuses
 }

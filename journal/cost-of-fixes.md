@@ -1,0 +1,17 @@
+# What the fixes of 0.4.0 cost
+
+`bench/compare --scale 0.03 --systems grouplog --records FOLDER` ran three times on each of two commits, in turn, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+Commit b5143e3 has the fixes of the worst bugs. Those of clocks, of a sync's progress and of the office came later, also touch every sync, and have not been timed.
+
+| | 0.3.0 (1c0e844) | b5143e3 |
+|---|---|---|
+| CPU-ms a reconnect | 4.48, 4.71, 4.37 | 5.16, 5.13, 5.91 |
+| The same, with deferred work and the day's history | 26.0, 24.6, 22.1 | 26.5, 23.1, 25.9 |
+| The slowest cohort's p99, in seconds | 8.89, 8.88, 8.87 | 8.67, 8.69, 8.88 |
+| Wait on the servers, p99, in seconds | 0.18, 0.17, 0.18 | 0.16, 0.16, 0.20 |
+| kB down | 41 | 41 |
+| The simulated tablets' CPU-s | 23.2, 24.4, 23.9 | 27.7, 28.6, 35.3 |
+| The whole run with its preparation, in seconds | 151, 140, 139 | 164, 157, 169 |
+
+A reconnect costs the servers 15% more at the median, and every run was worse than every run of 0.3.0. In the worst one the machine's host was busy.
+The fixes were not timed one by one. Likely causes are the reservation of memory for each reply, and the check of stored data, which starts again with each node just before the storm.
