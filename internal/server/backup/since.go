@@ -116,6 +116,13 @@ func (a *action) follows(other *action) bool {
 	return shared
 }
 
+// undoes reports whether a reinstatement is known to have met a withdrawal. One of another epoch may not have: the earlier
+// cluster can go on beside a restore, and withdraw access afterwards.
+func (a *action) undoes(withdrawal *action) bool {
+	apart := a.Position.Known() && withdrawal.Position.Known() && a.Position.Epoch != withdrawal.Position.Epoch
+	return !apart && a.follows(withdrawal)
+}
+
 // actions merges the logs. Several nodes log each action.
 func (r *Remains) actions(b *Backup, backedUp, latest admin.Position, standings standings) []*action {
 	known, reached, all := map[admin.AuditEntry]*action{}, standings.positions(), standings.beside(latest)
@@ -136,7 +143,7 @@ func (r *Remains) actions(b *Backup, backedUp, latest admin.Position, standings 
 			a.lines[w] = i
 			if at := e.Position; at.Known() {
 				a.reflected, a.earlier = reaches(reached, at), reaches([]admin.Position{latest}, at)
-				a.later = at.Compare(latest) >= 0
+				a.later = at.Epoch == latest.Epoch && at.Compare(latest) >= 0
 			} else {
 				a.reflected = a.reflected || i < begun
 				a.earlier = a.reflected && latest.Epoch == backedUp.Epoch
@@ -175,7 +182,7 @@ func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {
 	for name, list := range withdrawals {
 		for _, a := range list {
 			switch {
-			case slices.ContainsFunc(reinstatements[name], func(r *action) bool { return r.follows(a) }):
+			case slices.ContainsFunc(reinstatements[name], func(r *action) bool { return r.undoes(a) }):
 			case a.route == "devices/revoke":
 				genesis.Revoke(name, a.Time)
 			default:

@@ -166,7 +166,7 @@ func TestALaterEpochOutdatesNoWithdrawalThatItsRestoreMissed(t *testing.T) {
 	genesis, carried := carryWith(t, friday, &remains)
 	got, err := cluster.SummarizeAccess(genesis.Settings)
 	must(t, err)
-	if fmt.Sprint(got.Revoked, got.Erased) != "[since stolen] [lost]" || slices.Contains(got.Keys, retired.ID) || strings.Contains(fmt.Sprint(carried.Others), "/init/") {
+	if fmt.Sprint(got.Revoked, got.Erased) != "[found since stolen] [lost]" || slices.Contains(got.Keys, retired.ID) || strings.Contains(fmt.Sprint(carried.Others), "/init/") {
 		t.Errorf("%+v, with %s retired; not applied: %v", got, retired.ID, carried.Others)
 	}
 }
