@@ -187,13 +187,19 @@ func (r *run) commit(since savepoint, call int) {
 	r.receipt.Position = uint64(r.Entry.Position)
 	r.rememberImports()
 	for _, o := range r.receipt.Outcomes[since.outcomes:] {
-		if c := o.Conflict; c != nil && (c.Code != record.ConflictMoved || len(r.u.calls) == 0) {
+		if c := o.Conflict; c != nil && r.keeps(c) {
 			id := store.ConflictID{Position: r.Entry.Position, Number: conflictNumber(int(o.Edit), c)}
 			c.Id = id.String()
 			r.Entry.SetConflict(r.u.Upload.Region, id, c)
 		}
 	}
 	r.logChanges(uint32(call))
+}
+
+// keeps reports whether a conflict is stored. One is not if its values wait elsewhere, from where they could be applied a second time:
+// with a call's writer, who may follow a record that has moved, or on the list of refused calls.
+func (r *run) keeps(c *pb.Conflict) bool {
+	return (c.Code != record.ConflictMoved || len(r.u.calls) == 0) && (r.u.Reviews == 0 || !record.Aborts(c.Code))
 }
 
 func (r *run) sliceIsFull() bool { return r.held > sliceEffectBytes || r.work > sliceWorkBytes }
