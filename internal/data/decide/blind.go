@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,15 @@ import (
 // So nothing in its receipt depends on what a field holds.
 
 func (u *Upload) blind(typ string) bool { return slices.Contains(u.Unreadable, typ) }
+
+// blindMargin returns how far short of each limit on sizes an upload is stopped, up to 256 KiB. With an exact limit, the token could
+// pad a call up to it, and tell to the byte what its edit had done to a value. A sum of several draws has no sharp edge either.
+func blindMargin() (bytes int) {
+	for range 4 {
+		bytes += rand.IntN(64 << 10)
+	}
+	return bytes
+}
 
 // hides is blind for a receipt. The token has been checked only for the types that the client chose to list, and a repeat may list
 // fewer than the upload that it repeats.

@@ -35,6 +35,7 @@ type Upload struct {
 	sum        uint64 // that names the upload
 	contentSum uint64
 	refusal    error
+	margin     int           // see blindMargin
 	arena      *record.Arena // of a small upload
 
 	records      *reservation    // for the records that deciding holds; nil if there is no limit
@@ -69,6 +70,9 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
+	if len(s.Unreadable) > 0 {
+		u.margin = blindMargin()
+	}
 	if len(u.edits) > 1 && len(u.edits) <= mostArenaEdits {
 		u.arena = record.NewArena(len(u.edits) * arenaBytesEach)
 	}
@@ -138,7 +142,11 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 }
 
 func (u *Upload) policy(e *pb.Edit, keep record.KeepServer) record.Policy {
-	return record.Policy{Keep: keep, Blind: keep != nil && u.blind(e.Type), Arena: u.arena}
+	p := record.Policy{Keep: keep, Arena: u.arena}
+	if u.blind(e.Type) {
+		p.Blind, p.Margin = true, u.margin
+	}
+	return p
 }
 
 // evaluate is record.Evaluate of edit i.

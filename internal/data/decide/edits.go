@@ -48,7 +48,8 @@ func (r *run) apply(i int) (failure record.Result, err error) {
 	} else if rejection != nil {
 		return record.Result{Rejection: rejection}, nil
 	}
-	if r.held > maxEffectBytes || !r.receiptHasRoom() || (r.readBytes > maxReadBytes || r.work > maxWorkBytes) && r.Entry.Upgraded {
+	margin := r.u.margin
+	if r.held > maxEffectBytes-margin || !r.receiptHasRoom() || (r.readBytes > maxReadBytes-margin || r.work > maxWorkBytes-int64(margin)) && r.Entry.Upgraded {
 		return failure, errOverLimit
 	}
 	t, err := r.table(record.Table{Region: r.u.Upload.Region, Type: e.Type})
@@ -135,7 +136,8 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	case next.Key != current.Key:
 		next.group = r.group(t, t.GroupAt(next.Key))
 	}
-	if next.Hash == current.Hash && next.movedTo == current.movedTo {
+	// A blind writer's edit counts against the limits whether or not the record had its values already.
+	if next.Hash == current.Hash && next.movedTo == current.movedTo && !(next.Exists() && r.u.blind(e.Type)) {
 		return failure, nil
 	}
 	if r.changing(draft) {
@@ -302,6 +304,13 @@ func (r *run) outcome(edit int, current recordState, keep record.KeepServer, spe
 	switch {
 	case r.u.edits[edit].Import != nil:
 		result = r.importRow(edit, current)
+		if e := r.u.edits[edit]; r.u.blind(e.Type) && current.Exists() {
+			size := result.Record.Size()
+			if result.Rejection.GetCode() == record.CodeTooLarge {
+				size = record.MaxSize + 1
+			}
+			result.Rejection = cmp.Or(r.u.policy(e, nil).CheckSize(size), result.Rejection)
+		}
 	case speculated != nil:
 		return record.Result{Record: speculated.after.Record}, speculated.after
 	default:

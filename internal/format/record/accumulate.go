@@ -79,8 +79,8 @@ func add(a, b []byte) ([]byte, error) {
 		return strconv.AppendInt(nil, x+y, 10), nil
 	}
 	sum, places := new(big.Rat), 0
-	for _, text := range [][]byte{a, b} {
-		parts := decimal.FindSubmatch(text)
+	for i, text := range [][]byte{a, b} {
+		parts := [...]*regexp.Regexp{heldDecimal, addedDecimal}[i].FindSubmatch(text)
 		if parts == nil {
 			return nil, errors.New("both values must be numbers, of at most 400 digits each side of the point and 2 in the exponent")
 		}
@@ -92,5 +92,9 @@ func add(a, b []byte) ([]byte, error) {
 	return []byte(sum.FloatString(places)), nil
 }
 
-// The bounds keep a short number such as 1e999999999 from costing gigabytes.
-var decimal = regexp.MustCompile(`^-?\d{1,400}(?:\.(\d{1,400}))?(?:[eE]([-+]?\d{1,2}))?$`)
+// The bounds keep a short number such as 1e999999999 from costing gigabytes. Those on a held number are out of the reach of adds:
+// a writer that may not read could otherwise find the number by pushing it over them.
+var (
+	addedDecimal = regexp.MustCompile(`^-?\d{1,400}(?:\.(\d{1,400}))?(?:[eE]([-+]?\d{1,2}))?$`)
+	heldDecimal  = regexp.MustCompile(`^-?\d{1,600}(?:\.(\d{1,600}))?(?:[eE]([-+]?\d{1,2}))?$`)
+)

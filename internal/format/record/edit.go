@@ -45,6 +45,8 @@ type Policy struct {
 	// Blind is for a writer that may not read the record, and so must not be able to test guesses at its values.
 	// Where the policy keeps the server's value, such a writer gets a conflict even if its value is the same.
 	Blind bool
+	// Margin lowers the limit on the size of a record that an edit is merged into.
+	Margin int
 	// Arena, which may be nil, holds the results.
 	Arena *Arena
 }
@@ -88,7 +90,7 @@ func (p Policy) Evaluate(current Record, e *pb.Edit) Result {
 		return Result{Record: current, Rejection: rejection}
 	}
 	key := m.place(p, current.Key, e)
-	return sized(current, Record{key, p.Arena.Patched(current.Body, p.Arena.MakeBody(m.winners))}, m.conflicts())
+	return p.sized(current, Record{key, p.Arena.Patched(current.Body, p.Arena.MakeBody(m.winners))}, m.conflicts())
 }
 
 // EvaluatePut is Evaluate for a put without a seen hash, whose fields have already been made into a body.
@@ -126,14 +128,25 @@ func replace(current Record, e *pb.Edit, body Body) Result {
 	if !current.Exists() || e.Place != nil && *e.Place != current.Key.Place() {
 		next.Key = MakeKey(e.GetPlace(), e.Id)
 	}
-	return sized(current, next, nil)
+	return Policy{}.sized(current, next, nil)
 }
 
-func sized(current, next Record, conflicts []*pb.Conflict) Result {
-	if size := next.Size(); size > MaxSize {
-		return Result{Record: current, Rejection: tooLarge(size)}
+func (p Policy) sized(current, next Record, conflicts []*pb.Conflict) Result {
+	if rejection := p.CheckSize(next.Size()); rejection != nil {
+		return Result{Record: current, Rejection: rejection}
 	}
 	return Result{Record: next, Conflicts: conflicts}
+}
+
+// CheckSize returns the rejection of an edit that would make a record this large, or nil.
+func (p Policy) CheckSize(size int) *pb.Error {
+	switch {
+	case size <= MaxSize-p.Margin:
+		return nil
+	case p.Blind:
+		return &pb.Error{Code: CodeTooLarge, Message: "the record would be too near the limit of 4 MiB for a token that may not read it"}
+	}
+	return tooLarge(size)
 }
 
 func checkPreconditions(current Record, e *pb.Edit) *pb.Error {

@@ -74,8 +74,8 @@ func (ed *Editor) apply(e *pb.Edit, p Policy, changed *[]*pb.Field) Result {
 		}
 		size += encodedSize(f.Name, f.Kind, length) - encodedSize(f.Name, held.Kind, len(held.Value))
 	}
-	if len(key)+size > MaxSize {
-		return Result{Rejection: tooLarge(len(key) + size)}
+	if rejection := p.CheckSize(len(key) + size); rejection != nil {
+		return Result{Rejection: rejection}
 	}
 	ed.key, ed.size = key, size
 	for _, f := range m.winners {
