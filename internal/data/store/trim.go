@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -109,6 +111,19 @@ func (s *Shard) History(after, through record.Position, visit func(position reco
 		}
 		return visit(record.Position(lastNumber(k)), &h)
 	})
+}
+
+// LastEntry returns the highest position, up to through, under which the history has an entry. It is 0 if there is none.
+func (s *Shard) LastEntry(through record.Position) (position record.Position, _ error) {
+	all := s.key(kindHistory)
+	iter, err := s.store.db.NewIter(&pebble.IterOptions{LowerBound: all, UpperBound: s.key(kindHistory).number(uint64(through)).end()})
+	if err != nil {
+		return 0, err
+	}
+	if iter.Last() {
+		position = record.Position(lastNumber(iter.Key()))
+	}
+	return position, iter.Close()
 }
 
 // Trimmed reports whether this replica has trimmed all history up to a position.

@@ -24,7 +24,7 @@ import (
 )
 
 func (s *Service) serveDownload(w http.ResponseWriter, r *http.Request, grant *auth.Grant) error {
-	use := &pb.FileUse{Hash: r.PathValue("hash"), Region: r.PathValue("region"), Type: r.PathValue("type"), Id: r.PathValue("id")}
+	use := &pb.FileUse{Hash: r.PathValue("hash"), Region: wire.PathName(r, "region"), Type: wire.PathName(r, "type"), Id: wire.PathName(r, "id")}
 	if err := errors.Join(record.CheckName("region", use.Region), record.CheckName("type", use.Type), record.CheckName("id", use.Id)); err != nil {
 		return wire.Refuse(wire.CodeMalformed, "%v", err)
 	}

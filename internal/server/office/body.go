@@ -2,9 +2,10 @@ package office
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"net/http"
+	"io"
 	"slices"
 	"strings"
 
@@ -22,26 +23,45 @@ const decodingFactor = 4
 // The decoder's own check for repeated names holds every name of an object, at ten times their size. checkShape makes it where it matters.
 var anyNames = jsontext.AllowDuplicateNames(true)
 
+// A body is read in pieces that grow to this size, so that its memory follows what has arrived.
+const largestPiece = 256 << 10
+
+// receive reads the body and returns its size. Only the ticket is charged meanwhile, and only for what has arrived. So a slow or
+// stalled client is held to its device's share, and is cut off if slow links hold too much.
+func (r *request) receive() (size int64, err error) {
+	if r.ContentLength > maxBodyBytes {
+		return 0, errBodySize
+	}
+	for err == nil && size != r.ContentLength {
+		var piece []byte
+		wanted := min(max(size, 32<<10), largestPiece)
+		piece, err = io.ReadAll(io.LimitReader(r.Body, wanted))
+		r.body, size = append(r.body, piece), size+int64(len(piece))
+		if size > maxBodyBytes {
+			return 0, errBodySize
+		}
+		err = cmp.Or(err, r.ticket.Add(len(piece)))
+		if int64(len(piece)) < wanted {
+			break
+		}
+	}
+	return size, err
+}
+
 // decode reads the body into v. An empty one leaves v as it is.
-func (r *request) decode(v any) error {
-	body := bytes.NewBuffer(make([]byte, 0, r.size+bytes.MinRead))
-	_, err := body.ReadFrom(http.MaxBytesReader(r.response, r.Body, maxBodyBytes))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return errBodySize
+func (r *request) decode(v any) (err error) {
+	body := bytes.Join(r.body, nil)
+	r.body = nil
+	if len(body) == 0 {
+		return nil
 	}
-	if err == nil {
-		err = r.checkExpiry()
-	}
-	if err != nil || body.Len() == 0 {
-		return err
-	}
-	r.decoded, err = r.decoding.take(r.Context(), decodingFactor*int64(body.Len()))
+	r.decoded, err = r.decoding.take(r.Context(), decodingFactor*int64(len(body)))
 	if err != nil {
 		return err
 	}
-	err = checkShape(jsontext.NewDecoder(bytes.NewBuffer(body.Bytes()), anyNames), "")
+	err = checkShape(jsontext.NewDecoder(bytes.NewBuffer(body), anyNames), "")
 	if err == nil {
-		err = jsonv2.Unmarshal(body.Bytes(), v, jsonv2.RejectUnknownMembers(true), anyNames)
+		err = jsonv2.Unmarshal(body, v, jsonv2.RejectUnknownMembers(true), anyNames)
 	}
 	if _, refused := errors.AsType[*wire.Refusal](err); err == nil || refused {
 		return err

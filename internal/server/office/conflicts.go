@@ -3,7 +3,6 @@ package office
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"io"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -29,6 +29,7 @@ type conflictQuery struct {
 	View  tableScope
 	After conflictName
 	Limit int
+	Probe bool `json:",omitzero"` // only the size is wanted
 }
 
 type shardConflicts struct {
@@ -36,7 +37,6 @@ type shardConflicts struct {
 	Size      int
 }
 
-// listConflicts makes a page's next from its last conflict, so that it names nothing which the token may not read.
 func (s *Server) listConflicts(ctx context.Context, r *request) (any, error) {
 	filter, filterErr := r.filter()
 	limit, limitErr := r.limit()
@@ -53,22 +53,18 @@ func (s *Server) listConflicts(ctx context.Context, r *request) (any, error) {
 		}
 		q.After, shards = conflictName{region, parsed}, shards[slices.Index(shards, s.router.ShardOf(region)):]
 	}
-	var page Conflicts
-	size := 0
-	for _, shard := range shards {
-		q.Limit = limit - len(page.Conflicts)
+	list := shardedList[Conflict]{limit: limit, name: func(c Conflict) string { return c.ID + " " + c.Region }}
+	list.read = func(ctx context.Context, shard replica.ShardID, limit int, probe bool) ([]Conflict, int, error) {
+		q := q
+		q.Limit, q.Probe = limit, probe
+		if shard != shards[0] {
+			q.After = conflictName{}
+		}
 		found, err := s.conflicts(ctx, shard, q)
-		if err != nil {
-			return nil, err
-		}
-		page.Conflicts, size, q.After = append(page.Conflicts, found.Conflicts...), size+found.Size, conflictName{}
-		if len(page.Conflicts) == limit || size >= pageBytes {
-			last := page.Conflicts[len(page.Conflicts)-1]
-			page.Next = base64.RawURLEncoding.EncodeToString([]byte(last.ID + " " + last.Region))
-			break
-		}
+		return found.Conflicts, found.Size, err
 	}
-	return page, nil
+	conflicts, next, err := list.page(ctx, shards)
+	return Conflicts{conflicts, next}, err
 }
 
 func (s *Server) conflictsOn(shard *store.Shard, q conflictQuery) (found shardConflicts, err error) {
@@ -85,6 +81,9 @@ func (s *Server) conflictsOn(shard *store.Shard, q conflictQuery) (found shardCo
 		}
 		return nil
 	})
+	if q.Probe {
+		found.Conflicts = nil
+	}
 	return found, err
 }
 

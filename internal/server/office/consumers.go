@@ -139,7 +139,7 @@ func (s *Server) putConsumer(ctx context.Context, r *request) (any, error) {
 		return nil, errNotOffice
 	}
 	var setup ConsumerSetup
-	name := r.PathValue("name")
+	name := r.pathName("name")
 	if err := cmp.Or(checkName("consumer's name", name), r.decode(&setup), setup.check(r.grant)); err != nil {
 		return nil, err
 	}
@@ -178,7 +178,7 @@ type Commit struct {
 // commitConsumer never moves a consumer back, so a commit that arrives late does no harm.
 func (s *Server) commitConsumer(ctx context.Context, r *request) (any, error) {
 	var commit Commit
-	name := r.PathValue("name")
+	name := r.pathName("name")
 	if err := cmp.Or(checkName("consumer's name", name), r.decode(&commit)); err != nil {
 		return nil, err
 	}
@@ -214,11 +214,11 @@ func (s *Server) deleteConsumer(ctx context.Context, r *request) (any, error) {
 	if !readsAll(r.grant) {
 		return nil, errNotOffice
 	}
-	if err := checkName("consumer's name", r.PathValue("name")); err != nil {
+	if err := checkName("consumer's name", r.pathName("name")); err != nil {
 		return nil, err
 	}
 	r.writing = true
-	return struct{}{}, s.cluster.Set(ctx, consumerPrefix+r.PathValue("name"), nil)
+	return struct{}{}, s.cluster.Set(ctx, consumerPrefix+r.pathName("name"), nil)
 }
 
 // Holds returns the test of whether a consumer still needs a shard's history at a position, which is overdue for trimming by so long.

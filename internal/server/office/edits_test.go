@@ -183,7 +183,8 @@ func TestABodyIsDecodedInMemoryThatFollowsItsSize(t *testing.T) {
 		"spread":  {strings.Repeat(edit(`"fields":{`+manyMembers(4000)+`}`)+",", 249) + edit(`"fields":{}`), ""},
 	} {
 		body := `{"edits":[` + c.edits + `]}`
-		r := request{grant: &auth.Grant{Expires: time.Now().Add(time.Hour)}, Request: httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)), size: int64(len(body)), decoding: newBudget(0)}
+		r := request{Request: httptest.NewRequest(http.MethodPost, "/", nil), body: [][]byte{[]byte(body)}, decoding: newBudget(0)}
+		arrived := r.body // so that freeing it does not hide what decoding keeps
 		var before, after runtime.MemStats
 		var u upload
 		runtime.GC()
@@ -198,6 +199,7 @@ func TestABodyIsDecodedInMemoryThatFollowsItsSize(t *testing.T) {
 			t.Errorf("%s: %v, with %d bytes held for a body of %d", name, err, grown, len(body))
 		}
 		runtime.KeepAlive(u)
+		runtime.KeepAlive(arrived)
 		runtime.KeepAlive(r)
 	}
 }

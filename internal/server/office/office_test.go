@@ -119,7 +119,7 @@ func findsIDs(u user) {
 func oddNames(u user) {
 	client := NewClient(u.access())
 	defer client.Close()
-	for _, name := range []string{"Allston / Brighton", "..", ".", "/a/", "a?b#c%2F", "é\n"} {
+	for _, name := range []string{"Allston / Brighton", "..", ".", "/", "/a/", "a?b#c%2F", "é\n"} {
 		path := []string{"tables", name, name, "records", name}
 		u.check(client.Do(u.Context(), Call{Method: http.MethodPut, Path: path, Key: "k", Body: Content{Fields: []byte("{}")}}, new(Receipt)))
 		var r Record

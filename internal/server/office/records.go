@@ -69,11 +69,11 @@ var errLargeRecord = wire.Refuse(wire.CodeTooLarge, "the record is larger than i
 
 func (s *Server) getRecord(ctx context.Context, r *request) (any, error) {
 	t, err := r.readableTable()
-	err = cmp.Or(err, checkName("id", r.PathValue("id")))
+	err = cmp.Or(err, checkName("id", r.pathName("id")))
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.readRecord(ctx, r, s.router.ShardOf(t.Region), recordQuery{Table: t, ID: r.PathValue("id"), Small: true})
+	found, err := s.readRecord(ctx, r, s.router.ShardOf(t.Region), recordQuery{Table: t, ID: r.pathName("id"), Small: true})
 	if err == nil {
 		r.response.Header().Set("ETag", strconv.Quote(found.Hash.String()))
 	}

@@ -3,7 +3,6 @@ package office
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"io"
 	"maps"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -84,6 +84,7 @@ type refusedQuery struct {
 	View  tableScope
 	After uint64
 	Limit int
+	Probe bool `json:",omitzero"` // only the size is wanted
 }
 
 type shardRefused struct {
@@ -107,21 +108,18 @@ func (s *Server) listRefused(ctx context.Context, r *request) (any, error) {
 		}
 		q.After, shards = number, shards[slices.Index(shards, s.router.ShardOf(region)):]
 	}
-	page, size := RefusedList{Refused: []Refused{}}, 0
-	for _, shard := range shards {
-		q.Limit = limit - len(page.Refused)
+	list := shardedList[Refused]{limit: limit, name: func(r Refused) string { return r.ID + " " + r.Region }}
+	list.read = func(ctx context.Context, shard replica.ShardID, limit int, probe bool) ([]Refused, int, error) {
+		q := q
+		q.Limit, q.Probe = limit, probe
+		if shard != shards[0] {
+			q.After = 0
+		}
 		found, err := s.refused(ctx, shard, q)
-		if err != nil {
-			return nil, err
-		}
-		page.Refused, size, q.After = append(page.Refused, found.Refused...), size+found.Size, 0
-		if len(page.Refused) == limit || size >= pageBytes {
-			last := page.Refused[len(page.Refused)-1]
-			page.Next = base64.RawURLEncoding.EncodeToString([]byte(last.ID + " " + last.Region))
-			break
-		}
+		return found.Refused, found.Size, err
 	}
-	return page, nil
+	refused, next, err := list.page(ctx, shards)
+	return RefusedList{refused, next}, err
 }
 
 // allEdits reports whether may allows every table that a call edits.
@@ -144,6 +142,9 @@ func (s *Server) refusedOn(shard *store.Shard, q refusedQuery) (found shardRefus
 		}
 		return nil
 	})
+	if q.Probe {
+		found.Refused = nil
+	}
 	return found, err
 }
 
@@ -167,7 +168,7 @@ func (s *Server) dismissRefused(ctx context.Context, r *request) (any, error) {
 }
 
 func (s *Server) review(ctx context.Context, r *request, apply bool) (*Receipt, error) {
-	u := upload{Region: r.PathValue("region"), Atomic: true}
+	u := upload{Region: r.pathName("region"), Atomic: true}
 	if err := cmp.Or(checkName("region", u.Region), s.cluster.RequireUpgraded()); err != nil {
 		return nil, err
 	}

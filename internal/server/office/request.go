@@ -1,9 +1,7 @@
 package office
 
 import (
-	"bufio"
 	"cmp"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -24,12 +22,14 @@ type request struct {
 	grant    *auth.Grant
 	ticket   *admission.Ticket
 	receipt  *admission.Reservation
-	size     int64 // the most that its body can hold
-	writing  bool  // a write has been handed on, and may apply whatever becomes of the token
+	body     [][]byte // in the pieces in which it arrived
+	writing  bool     // a write has been handed on, and may apply whatever becomes of the token
 	decoding budget
 	release  func() // gives back its share of Server.busy, which may be done early
 	decoded  func() // likewise, of decoding
 }
+
+func (r *request) pathName(wildcard string) string { return wire.PathName(r.Request, wildcard) }
 
 // checkParameters refuses a misspelt filter, which would otherwise silently widen the answer.
 func (r *request) checkParameters(allowed []string) error {
@@ -44,19 +44,6 @@ func (r *request) checkParameters(allowed []string) error {
 	}
 	r.query = query
 	return nil
-}
-
-// bodySize returns the most that the body can hold. Many clients send even small bodies in chunks, without a length.
-func (r *request) bodySize() int64 {
-	if r.ContentLength >= 0 {
-		return r.ContentLength
-	}
-	body := bufio.NewReaderSize(r.Body, 64<<10)
-	r.Body = io.NopCloser(body) // the server closes the original
-	if start, err := body.Peek(body.Size()); err == io.EOF {
-		return int64(len(start))
-	}
-	return maxBodyBytes
 }
 
 func (r *request) number(name string, fallback, least, most uint64) (uint64, error) {
@@ -84,7 +71,7 @@ func checkName(what, name string) error {
 
 // table returns the table in the path, if may allows it.
 func (r *request) table(verb string, may func(region, typ string) bool) (record.Table, error) {
-	t := record.Table{Region: r.PathValue("region"), Type: r.PathValue("type")}
+	t := record.Table{Region: r.pathName("region"), Type: r.pathName("type")}
 	if err := cmp.Or(checkName("region", t.Region), checkName("type", t.Type)); err != nil {
 		return t, err
 	}

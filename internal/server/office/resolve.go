@@ -25,7 +25,7 @@ type Sides struct {
 // openConflict returns the conflict in the path, if the token may read it.
 func (s *Server) openConflict(ctx context.Context, r *request) (conflictName, *pb.Conflict, error) {
 	id, ok := store.ParseConflictID(r.PathValue("id"))
-	name := conflictName{r.PathValue("region"), id}
+	name := conflictName{r.pathName("region"), id}
 	if err := checkName("region", name.Region); err != nil {
 		return name, nil, err
 	}

@@ -26,7 +26,7 @@ func TestReview(t *testing.T) {
 		run  func(user)
 	}{
 		{"seen", seenIsOnlyForPatches}, {"bearer", lowerCaseBearer}, {"revoked writers", revokedWriters},
-		{"refused moves", refusedMoves},
+		{"refused moves", refusedMoves}, {"failed reviews", failedReviewLeavesNoConflict}, {"stalled clients", stalledClientsShutNobodyOut},
 		{"moved records", conflictOfAMovedRecord}, {"appends", appendsSayWhere},
 		{"writers", moversAreNotWriters}, {"holds", holdDespiteUnreadableChanges}, // these two trim
 	} {
@@ -194,4 +194,18 @@ func appendsSayWhere(u user) {
 	u.fill("appends", "log", 1, `{"list":[{"a":[1,2]},"`+strings.Repeat("x,", 1000)+`"]}`)
 	u.ok("POST /v1/uploads", `{"region":"appends","edits":[{"op":"append","type":"log","id":"r0","fields":{"list":7}}]}`)
 	u.shows(`"appended":{"list":[7]},"appended_at":{"list":2}`, "GET /v1/feed?region=appends", "")
+}
+
+func failedReviewLeavesNoConflict(u user) {
+	const at = " /v1/tables/failing/order/records/17"
+	outsider := u.bed.user(u.T, "outsider", nil, []string{"other/*"})
+	outsider.refused("403 forbidden", "POST /v1/uploads", `{"region":"failing","sequence":1,"edits":[{"op":"add","type":"order","id":"17","fields":{"hours":8}}]}`)
+	apply := "POST /v1/refused/failing/" + get[RefusedList](u, "GET /v1/refused?region=failing", "").Refused[0].ID + "/apply"
+	u.refused("409 impossible", apply, "")
+	if got := get[Conflicts](u, "GET /v1/conflicts?region=failing", "").Conflicts; len(got) > 0 {
+		u.Errorf("the call is still on the list, and also in %+v", got)
+	}
+	u.ok("PUT"+at, `{"fields":{"hours":0}}`)
+	u.ok(apply, "")
+	u.shows(`"hours":8`, "GET"+at, "")
 }

@@ -57,7 +57,7 @@ type Server struct {
 	host    *replica.Host
 	leader  *decide.Leader
 	budgets *admission.Control // shared with the tablets
-	// A body is charged to the second only once it has arrived, so a slow client holds none of that.
+	// These are charged only between a body's arrival and the sending of the reply, so a slow client holds none of them.
 	busy, decoding budget
 	sizing         sync.Mutex // see sizeOrRead
 }
@@ -111,6 +111,10 @@ func (s *Server) Mount(mux *http.ServeMux) {
 		_, _ = w.Write(OpenAPI) // the client has gone
 	})
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
+		if respelled := wire.RespellSlashes(r); respelled != nil {
+			mux.ServeHTTP(w, respelled)
+			return
+		}
 		wire.Refuse(wire.CodeNotFound, "there is no %s %.200s; /v1/openapi.yaml lists what there is", r.Method, r.URL.EscapedPath()).Write(w)
 	})
 }
@@ -141,20 +145,23 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline)); err != nil {
 		return err
 	}
-	staged, err := r.stagedBody()
+	size, err := r.receive()
 	if err != nil {
 		return err
 	}
-	r.size = cmp.Or(staged.Size, r.bodySize())
-	if r.size > maxBodyBytes {
+	staged, err := r.stagedBody(size)
+	if err != nil {
+		return err
+	}
+	if staged.Size > maxBodyBytes {
 		return errBodySize
 	}
-	r.release, err = s.busy.take(r.Context(), e.weight+r.size+staged.Size)
+	r.release, err = s.busy.take(r.Context(), e.weight+size+2*staged.Size)
 	if err != nil {
 		return err
 	}
 	defer func() { r.release(); r.decoded() }()
-	if err := r.ticket.Add(int(r.size)); err != nil {
+	if err := r.ticket.Add(int(staged.Size)); err != nil {
 		return err
 	}
 	ctx, stop := s.cluster.Verifier().Watch(r.Context(), r.grant)
@@ -182,6 +189,15 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	if err != nil {
 		return err
 	}
+	// While the reply waits for its link it counts for its device, like a tablet's. A receipt has been charged already.
+	if !r.writing {
+		if err := r.receipt.Take(int64(len(body))); err != nil {
+			return err
+		}
+	}
+	s.busy.collectAfter(len(body))
+	r.release()
+	r.decoded()
 	header := r.response.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("Content-Length", strconv.Itoa(len(body)))
@@ -193,7 +209,6 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 		}
 	})()
 	_, _ = r.response.Write(body) // the client has gone
-	s.busy.collectAfter(len(body))
 	return nil
 }
 

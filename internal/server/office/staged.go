@@ -1,9 +1,7 @@
 package office
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"strconv"
 	"strings"
 
@@ -16,13 +14,13 @@ import (
 const stagedParameter = "staged"
 
 // stagedBody returns the body that the request names. That is the zero File if it carries its own.
-func (r *request) stagedBody() (transfer.File, error) {
+func (r *request) stagedBody(ownSize int64) (transfer.File, error) {
 	if !r.query.Has(stagedParameter) {
 		return transfer.File{}, nil
 	}
 	hash, digits, _ := strings.Cut(r.query.Get(stagedParameter), ".")
 	size, err := strconv.ParseInt(digits, 10, 64)
-	if err != nil || size <= 0 || !record.IsFileHash(hash) || r.bodySize() != 0 {
+	if err != nil || size <= 0 || !record.IsFileHash(hash) || ownSize != 0 {
 		return transfer.File{}, wire.Refuse(wire.CodeMalformed, "staged must be SHA256.SIZE, in a request without a body")
 	}
 	return transfer.File{Hash: hash, Size: size}, nil
@@ -36,6 +34,6 @@ func (s *Server) loadStaged(ctx context.Context, r *request, body transfer.File)
 	if err != nil {
 		return wire.Refuse(wire.CodeUnavailable, "the staged body cannot be had, so send it again: %v", err)
 	}
-	r.Body = io.NopCloser(bytes.NewReader(content))
+	r.body = [][]byte{content}
 	return nil
 }

@@ -82,7 +82,7 @@ func (s *Server) submitOne(ctx context.Context, r *request, e Edit) (*Receipt, e
 	if err != nil {
 		return nil, err
 	}
-	e.Type, e.ID = t.Type, r.PathValue("id")
+	e.Type, e.ID = t.Type, r.pathName("id")
 	// Outside a call, a leader of release 0.3.0 would take a create for a version 1 client moving the record back.
 	upgraded := s.cluster.Upgraded()
 	u := upload{Region: t.Region, Atomic: upgraded && r.Method == http.MethodPut}

@@ -14,9 +14,9 @@ import (
 
 // Records do not say who wrote them, so the two sides of a conflict are looked up in the history, newest first, within these bounds.
 const (
-	searchedPositions = 300_000
-	searchedBytes     = 64 << 20
-	searchWindow      = 512 // positions that are read at a time
+	searchedCommits = 300_000
+	searchedBytes   = 64 << 20
+	searchWindow    = 512 // positions that are read at a time
 )
 
 // Writer says who made a change.
@@ -101,9 +101,16 @@ func (s writerSearch) eachChange(position record.Position, visit func(record.Upd
 	}
 	// An entry is listed under its last position, which may be above the one wanted.
 	through := min(position+wire.MaxUploadEdits, counters.Position)
-	oldest := max(counters.Horizon, position-min(position, searchedPositions))
-	for through > oldest && read < searchedBytes {
-		after := max(through-min(through, searchWindow), oldest)
+	// A move in from a busier shard leaves a gap in the positions, which costs nothing of the search.
+	for searched := record.Position(0); searched < searchedCommits+wire.MaxUploadEdits && read < searchedBytes; searched += searchWindow {
+		through, err = s.shard.LastEntry(through)
+		if err != nil {
+			return false, err
+		}
+		if through <= counters.Horizon {
+			break
+		}
+		after := max(through-min(through, searchWindow), counters.Horizon)
 		calls, err := s.callsBetween(after, through)
 		if err != nil {
 			return false, err
