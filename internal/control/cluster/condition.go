@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -53,7 +54,19 @@ func (c *Cluster) repeatCondition(ctx context.Context) {
 		if c.conditionOf(c.self) != 0 {
 			c.tellCondition()
 		}
+		c.host.SetUnfit(c.unfitToLead())
 	}
+}
+
+// unfitToLead says why new connections to this node fail, if they do. Snapshots, relays and backups each open one to a shard's leader.
+func (c *Cluster) unfitToLead() string {
+	if c.conditionOf(c.self)&certificateExpired != 0 {
+		return "its certificate has expired"
+	}
+	if peers := c.transport.ShutOut(); len(peers) > 0 {
+		return strings.Join(c.View().Names(peers), ", ") + " cannot open connections to its peer port"
+	}
+	return ""
 }
 
 func (c *Cluster) tellCondition() {

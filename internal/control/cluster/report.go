@@ -95,6 +95,9 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	for _, id := range slices.Sorted(maps.Keys(detours)) {
 		h.Notices = append(h.Notices, fmt.Sprintf("the link to %s is cut or stalled, and goes through %s", view.Name(id), view.Name(detours[id])))
 	}
+	for _, id := range c.transport.ClosedPorts() {
+		h.Notices = append(h.Notices, "is linked to "+view.Name(id)+", but cannot open new connections to it")
+	}
 	behind := 0
 	for i, p := range view.Placement {
 		if slices.Contains(p.Holders, c.self) && !c.host.Holds(replica.ShardID(i)) {

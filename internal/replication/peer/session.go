@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -16,6 +17,9 @@ type session struct {
 	since time.Time
 	health
 	bulkToken chan struct{} // holds a token unless a sender waits for room
+
+	probingPort, portClosed atomic.Bool               // the peer's; see watchPort
+	toldPortClosed          atomic.Pointer[time.Time] // this node's
 
 	state    sync.Mutex // guards the fields below
 	lastCall uint64

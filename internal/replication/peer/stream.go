@@ -33,7 +33,7 @@ func (t *Transport) Stream(ctx context.Context, to NodeID, method string, req []
 	}
 	c := s.idleStream()
 	if c == nil {
-		c, err = l.dial(ctx, s.ctx, purposeStream, s.via)
+		c, err = s.dialStream(ctx)
 		if err != nil {
 			return nil, errors.Join(ctx.Err(), l.unreachable(err))
 		}

@@ -66,6 +66,7 @@ func New(cfg Config) *Transport {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.Handle(methodReaches, t.serveReaches)
+	t.HandleMessage(methodPortClosed, t.hearPortClosed)
 	t.HandleStream(methodFill, serveFill)
 	t.HandleStream(methodOtherLinks, t.serveOtherLinks)
 	return t

@@ -65,7 +65,7 @@ func (g *raftGroup) tickHandover() {
 }
 
 func (h *Host) eligibility() eligibility {
-	if h.draining || h.health.slow != "" {
+	if h.draining || h.health.slow != "" || h.unfit != "" {
 		return ineligible
 	}
 	for _, g := range h.ordered {
@@ -142,4 +142,14 @@ func (h *Host) until(ctx context.Context, done func() (bool, error)) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// SetUnfit is SetDraining for a fault that the host cannot see, and that Status then names. An empty reason ends it.
+func (h *Host) SetUnfit(reason string) {
+	_ = h.locked(func() { // a stopped host leads nothing
+		if reason != h.unfit {
+			h.unfit = reason
+			h.announce()
+		}
+	})
 }

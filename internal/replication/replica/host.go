@@ -61,6 +61,7 @@ type Host struct {
 	routingStale  bool
 	health        health
 	draining      bool
+	unfit         string // see SetUnfit
 	elections     uint64
 	handovers     uint64
 	snapshots     uint64

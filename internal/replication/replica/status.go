@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -96,7 +98,7 @@ func (h *Host) Status() Status {
 	s := Status{Node: h.self}
 	_ = h.locked(func() { // a stopped host has none
 		s.WaitingFor, s.AbsenceHelps, s.LogBytes = h.waitingFor(), h.absenceHelps(), h.wal.Size()
-		s.Copies, s.Slow = h.copies(), h.health.slow
+		s.Copies, s.Slow = h.copies(), cmp.Or(h.unfit, h.health.slow)
 		s.Elections, s.Handovers, s.Syncs, s.Snapshots = h.elections, h.handovers, h.writer.syncs, h.snapshots
 		for _, g := range h.ordered {
 			s.Shards = append(s.Shards, g.status())

@@ -23,6 +23,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
+	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
 
@@ -119,6 +120,10 @@ func TestANodeWithAnExpiredCertificateIsNotReadyAndNoSpare(t *testing.T) {
 	s.await(says(2, "certificate expired"))
 	if status, err := cluster.ReadStatus(within(t), s.admin); err != nil || status.SpareFailures != 0 || status.Settled {
 		t.Errorf("status: %+v, %v", status, err)
+	}
+	// Nothing can connect to it any more, so a backup needs every shard to have another leader.
+	if _, err := backup.Take(within(t), s.admin, t.TempDir(), backup.Options{}); err != nil {
+		t.Errorf("a backup: %v", err)
 	}
 	probe := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 	response, err := probe.Get("https://" + s.authority.Members[2].Address + "/readyz")
