@@ -7,10 +7,26 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 func clusterSum(c *cluster.Cluster) uint64 { return xxhash.Sum64String(c.Charter().ID) }
+
+// roster is what a device needs to find the cluster again, and to trust it.
+type roster struct {
+	view       *placement.View
+	generation int // of the keys
+}
+
+// stillHolds reports whether a device that was told this has nothing new to learn.
+func (r *roster) stillHolds(c *cluster.Cluster) bool {
+	view := c.View()
+	if view != r.view && slices.Equal(view.Addresses(), r.view.Addresses()) {
+		r.view = view // so that the old one can be freed
+	}
+	return r.view == view && r.generation == c.Identity().Generation
+}
 
 // hello lists the nodes, with those that hold the device's home region first, and their usual leader first of all.
 // The device may use the list weeks from now, so it names the usual leader and not a temporary one.
@@ -44,6 +60,7 @@ func (s *session) hello() *pb.Hello {
 	}
 	// The roster covers the CAs too, by the count of changes to the keys, so that they are sent only after one.
 	identity := s.cluster.Identity()
+	s.told = roster{view, identity.Generation}
 	if len(identity.Authorities) > 0 {
 		hello.Roster, hello.Authorities = hello.Roster*31+uint64(identity.Generation), identity.Authorities
 	}

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 const (
@@ -18,7 +21,12 @@ const (
 	liveWait, liveRetry = 30 * time.Second, 2 * time.Second
 	// claimsFactor is the memory of a token's claims and scopes, decoded, for each byte.
 	claimsFactor = 8
+	// renewalSpread keeps the live replies that a change of roster ends from all coming back at once.
+	renewalSpread = 3 * time.Second
 )
+
+// Only a reply's start can tell a device of new CAs and addresses, and one that never reconnected would be shut out by them.
+var errRosterChanged = wire.Refuse(wire.CodeUnavailable, "the cluster's addresses or keys have changed: connect again to learn them")
 
 // follow sends the tables again whenever one changes. The cursors live only as long as the connection.
 func (s *session) follow(ctx context.Context, numbers []int) error {
@@ -47,12 +55,8 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 		if s.postponed.Swap(false) {
 			next = min(period, liveRetry)
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-wake:
-			time.Sleep(liveGather)
-		case <-time.After(next):
+		if err := s.awaitRound(ctx, wake, next); err != nil {
+			return err
 		}
 		if err := s.grant.CheckExpiry(); err != nil {
 			return err
@@ -65,6 +69,25 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 			return err
 		}
 	}
+}
+
+// awaitRound waits for a change, or for so long. A device may have asked for half an hour, so the roster is looked at meanwhile.
+func (s *session) awaitRound(ctx context.Context, wake <-chan struct{}, left time.Duration) error {
+	for ; left > 0; left -= idleHeartbeat {
+		if !s.told.stillHolds(s.cluster) {
+			loops.Sleep(ctx, rand.N(renewalSpread))
+			return errRosterChanged
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-wake:
+			time.Sleep(liveGather)
+			return nil
+		case <-time.After(min(left, idleHeartbeat)):
+		}
+	}
+	return nil
 }
 
 // goLive charges the reply for all that it keeps between rounds.

@@ -37,6 +37,7 @@ type session struct {
 	roundBytes atomic.Uint64                         // of the tables that this round has planned
 	buffers    atomic.Pointer[admission.Reservation] // for the reply's buffers, until they have been flushed
 	postponed  atomic.Bool                           // a table of this round was refused for want of room
+	told       roster                                // by its hello
 }
 
 func (s *session) run(ctx context.Context) error {
