@@ -118,6 +118,9 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 		u.reached = &pb.Progress{
 			Sequence: u.Upload.Sequence, ContentSum: u.contentSum, NextEdit: uint32(next), Receipt: store.WithoutValues(r.receipt), Failed: r.failed,
 		}
+		if b.leader.Latest() { // a leader of an earlier release would not know the upload by its original sum
+			u.reached.ContentSum = u.sum
+		}
 	}
 	return r.receipt, nil
 }
@@ -136,7 +139,9 @@ func (r *run) recallBlocked() {
 			}
 			reason = r.reviewedFor(first, end, outcomes)
 		}
-		put(&r.blocked, nameOf(r.u.edits[premise]), reason)
+		if r.u.edits[premise].Id != "" { // otherwise its writer has taken it out, with all that depends on it
+			put(&r.blocked, nameOf(r.u.edits[premise]), reason)
+		}
 	}
 }
 

@@ -83,7 +83,7 @@ func (b *Batch) answerRepeat(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 		return nil, err
 	case stored != nil && stored.Sum == u.sum:
 		return b.present(u, stored.Receipt, true)
-	case stored != nil || begun != nil && begun.ContentSum != u.contentSum:
+	case stored != nil || begun != nil && !u.continues(begun):
 		return refused(wire.Refuse(wire.CodeSequenceReused, "upload %d was made before, with other content", sequence)), nil
 	case after == nil || begun != nil:
 		return nil, nil
@@ -95,6 +95,12 @@ func (b *Batch) answerRepeat(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 		return refused(wire.Refuse(wire.CodeSequenceReused, "upload %d does not follow this writer's last upload to the region", sequence)), nil
 	}
 	return nil, nil
+}
+
+// continues reports whether an upload is the one that earlier entries have begun. It may have lost edits since, which keep their places.
+// A probe has the upload's sum and no edits, and must not pass for its end.
+func (u *Upload) continues(begun *pb.Progress) bool {
+	return begun.ContentSum == u.contentSum || begun.ContentSum == u.sum && len(u.edits) > int(begun.NextEdit)
 }
 
 // admit returns the refusal of a new upload whose receipt must not be stored, or nil. Receipts stay until their writer releases them,
