@@ -74,6 +74,9 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 				return err
 			}
 			if fresh {
+				if err := b.CheckClock(time.Now()); err != nil && epoch == 0 {
+					return err
+				}
 				authority, err = b.NewAuthority(dir, time.Now(), oldFolders...)
 			}
 			if err != nil {

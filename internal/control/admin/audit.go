@@ -43,6 +43,8 @@ type AuditEntry struct {
 type Audit struct {
 	Path string
 	Node string
+	// Now dates the entries, if it is set. That must be before the first.
+	Now func() time.Time
 
 	mu    sync.Mutex
 	share atomic.Pointer[func(AuditEntry)]
@@ -52,7 +54,11 @@ type Audit struct {
 func (a *Audit) ShareWith(share func(AuditEntry)) { a.share.Store(&share) }
 
 func (a *Audit) record(entry AuditEntry) {
-	entry.Time, entry.Node = clock.Now().UTC(), a.Node
+	now := a.Now
+	if now == nil {
+		now = clock.Now
+	}
+	entry.Time, entry.Node = now().UTC(), a.Node
 	slog.Info("operator action", "from", entry.From, "action", entry.Action, "request", entry.Request, "status", entry.Status)
 	saved := make(chan struct{})
 	go func() {

@@ -49,11 +49,14 @@ func NewKey() Key {
 }
 
 // Issue signs a token.
-func (k Key) Issue(c Claims) (string, error) {
+func (k Key) Issue(c Claims) (string, error) { return k.IssueAt(clock.Now(), c) }
+
+// IssueAt is Issue for a lifetime that starts at this time.
+func (k Key) IssueAt(now time.Time, c Claims) (string, error) {
 	if c.Lifetime == 0 {
 		c.Lifetime = DefaultLifetime
 	}
-	body := jwt.MapClaims{"sub": cmp.Or(c.User, c.Device), "exp": clock.Now().Add(c.Lifetime).Unix()}
+	body := jwt.MapClaims{"sub": cmp.Or(c.User, c.Device), "exp": now.Add(c.Lifetime).Unix()}
 	if body["sub"] != c.Device {
 		body["device"] = c.Device
 	}

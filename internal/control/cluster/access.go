@@ -124,7 +124,7 @@ func (c *Cluster) IssueToken(ctx context.Context, claims auth.Claims) (string, e
 	if err != nil {
 		return "", err
 	}
-	token, err := key.Issue(claims)
+	token, err := key.IssueAt(c.Now(), claims)
 	if err != nil {
 		return "", wire.Refuse(wire.CodeMalformed, "%v", err)
 	}

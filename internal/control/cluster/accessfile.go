@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -72,7 +71,7 @@ func (c *Cluster) saveAccess(ctx context.Context) {
 		if changes == 0 || changes == savedChanges && generation == savedGeneration {
 			continue
 		}
-		state := AccessState{Cluster: c.Charter(), Time: clock.Now().UTC(), Generation: generation}
+		state := AccessState{Cluster: c.Charter(), Time: c.Now().UTC(), Generation: generation}
 		state.Settings, state.Index = c.AllSettings()
 		maps.DeleteFunc(state.Settings, func(key string, _ []byte) bool { return !governsAccess(key) })
 		if err := jsonfile.Write(c.config.AccessPath, accessFileFormat, state); err != nil {

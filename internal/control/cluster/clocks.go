@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -32,7 +33,7 @@ type clocks struct {
 
 type clockVotes struct {
 	peers []time.Time // in order
-	nodes int         // in the cluster
+	nodes int         // whose clocks count, with this one
 	least int         // clocks that it takes to tell the time
 }
 
@@ -76,7 +77,8 @@ func (v *clockVotes) bounds(own time.Time, running time.Duration) (earliest, lat
 		return own
 	}
 	known := len(v.peers) + 1
-	majority := min(known, v.nodes/2+1)
+	// One more clock than may be wrong is enough. But the bounds must not cross, which they could if an even number were all known.
+	majority := min(known, max((v.nodes+1)/2, known/2+1))
 	return ranked(known - majority), ranked(majority - 1)
 }
 
@@ -87,9 +89,9 @@ func (c *Cluster) watchClocks(ctx context.Context) {
 	for period := time.Duration(0); loops.Sleep(ctx, period); {
 		period = clockPeriod
 		due := clock.Since(read) >= clockPeriod || !c.clocks.votes.Load().enough()
-		for _, n := range c.View().Nodes {
-			if _, heard := c.clocks.readings[n.ID]; !heard && n.ID != c.self && c.Latest() {
-				period, due = firstClockPeriod, due || c.transport.Alive(n.ID)
+		for _, id := range c.clockVoters(c.View()) {
+			if _, heard := c.clocks.readings[id]; !heard && id != c.self && c.Latest() {
+				period, due = firstClockPeriod, due || c.transport.Alive(id)
 			}
 		}
 		if due && c.Latest() {
@@ -107,10 +109,7 @@ func (c *Cluster) readClocks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	view := c.View()
-	var ids []peer.NodeID
-	for _, n := range view.Nodes {
-		ids = append(ids, n.ID)
-	}
+	ids := c.clockVoters(view)
 	fresh, _ := rpc.Broadcast(ctx, c.linked(ids), func(ctx context.Context, id peer.NodeID, none struct{}) (time.Time, error) {
 		asked := clock.Now()
 		ms, err := call[int64](ctx, c, id, methodClock, none)
@@ -124,6 +123,36 @@ func (c *Cluster) readClocks(ctx context.Context) {
 	maps.DeleteFunc(c.clocks.readings, func(id peer.NodeID, _ time.Time) bool { return !slices.Contains(ids, id) })
 	if holders := view.Holders(placement.MetaShard); len(holders) > 0 {
 		// No node serves without a majority of the meta shard, so asking for as many clocks costs no availability.
-		c.clocks.votes.Store(&clockVotes{slices.SortedFunc(maps.Values(c.clocks.readings), time.Time.Compare), len(ids), len(holders)/2 + 1})
+		peers := slices.SortedFunc(maps.Values(c.clocks.readings), time.Time.Compare)
+		c.clocks.votes.Store(&clockVotes{peers: peers, nodes: len(ids), least: len(holders)/2 + 1})
+	}
+}
+
+// clockVoters returns this node and the storage nodes that have joined. Relays come in any number, and must not outvote those.
+func (c *Cluster) clockVoters(view *placement.View) []peer.NodeID {
+	ids := []peer.NodeID{c.self}
+	for _, n := range view.Nodes {
+		if n.ID != c.self && !n.Relay && n.State != placement.Joining {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+func (c *Cluster) clockHealth(h *Health) {
+	if !c.Latest() {
+		return
+	}
+	own, votes := clock.Now(), c.clocks.votes.Load()
+	earliest, latest := votes.bounds(own, own.Sub(c.started))
+	linked := placement.Count(c.clockVoters(c.View()), func(id peer.NodeID) bool { return id != c.self && c.transport.Alive(id) })
+	switch {
+	case votes == nil || len(votes.peers) < linked:
+		h.Warnings = append(h.Warnings, "reading the other nodes' clocks")
+	case earliest.IsZero():
+	case latest.Sub(earliest) > ClockTolerance:
+		h.Notices = append(h.Notices, fmt.Sprintf("the clocks that it knows differ by %v, and have no majority", latest.Sub(earliest).Round(time.Second)))
+	case !latest.Equal(own):
+		h.Notices = append(h.Notices, fmt.Sprintf("its clock is off by %v from the other nodes', so it uses theirs", own.Sub(latest).Round(time.Second)))
 	}
 }

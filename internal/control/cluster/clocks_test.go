@@ -1,8 +1,12 @@
 package cluster
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
 func TestAMinorityOfClocksMovesNeitherBoundTheUnsafeWay(t *testing.T) {
@@ -22,6 +26,8 @@ func TestAMinorityOfClocksMovesNeitherBoundTheUnsafeWay(t *testing.T) {
 		"ahead of the only peer": {3, day, []time.Duration{0}, 0, day},
 		"two of five are ahead":  {5, day, []time.Duration{0, 0, 0, day}, 0, 0},
 		"and two are unheard":    {5, day, []time.Duration{0, day}, 0, day},
+		"one of four is unheard": {4, 0, []time.Duration{0, day}, 0, 0},
+		"four are split":         {4, 0, []time.Duration{0, day, day}, 0, day},
 		"or two are behind":      {5, -day, []time.Duration{-day, 0}, -day, 0},
 	} {
 		votes := &clockVotes{nodes: c.nodes, least: c.nodes/2 + 1}
@@ -34,5 +40,16 @@ func TestAMinorityOfClocksMovesNeitherBoundTheUnsafeWay(t *testing.T) {
 	}
 	if earliest, _ := (&clockVotes{nodes: 3, least: 2}).bounds(now, running); !earliest.IsZero() {
 		t.Errorf("one clock of three lets things expire up to %v", earliest)
+	}
+}
+
+func TestOnlyStorageNodesThatHaveJoinedVoteOnTheTime(t *testing.T) {
+	view := &placement.View{Nodes: make([]placement.Node, 4)}
+	for i := range view.Nodes {
+		view.Nodes[i].ID, view.Nodes[i].State = peer.NodeID(i+1), placement.Active
+	}
+	view.Nodes[2].Relay, view.Nodes[3].State = true, placement.Joining
+	if got := (&Cluster{self: 1}).clockVoters(view); !slices.Equal(got, []peer.NodeID{1, 2}) {
+		t.Errorf("the voters are %v", got)
 	}
 }

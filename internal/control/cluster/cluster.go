@@ -194,8 +194,12 @@ func (c *Cluster) VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) err
 	if c.diskFull.Load() {
 		return fmt.Errorf("the disk of node %s is full", c.Self().Name)
 	}
-	c.formats.Store(claimed, pki.PeerFormat(state))
-	if c.lacksFormat(claimed, c.View().Format) {
+	format := pki.PeerFormat(state)
+	// A refused one is not noted, since it may be a clone, and the node itself would then be dropped.
+	if format >= min(c.View().Format, Format) {
+		c.formats.Store(claimed, format)
+	}
+	if format < min(c.View().Format, Format) { // read again, as adoptView may have missed the note
 		return fmt.Errorf("node %d runs an earlier release of grouplog, and the cluster has been upgraded: start it with %s", claimed, c.config.Version)
 	}
 	return nil

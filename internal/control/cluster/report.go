@@ -69,6 +69,7 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	}
 	c.diskHealth(&h)
 	c.trustHealth(&h)
+	c.clockHealth(&h)
 	if err := c.verifier.ProviderFailure(); err != nil {
 		h.Notices = append(h.Notices, "cannot get the identity provider's keys: "+err.Error())
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -39,14 +38,14 @@ func withdrawal[In any](c *Cluster, change func(context.Context, In) error) http
 }
 
 func (c *Cluster) revoke(ctx context.Context, names []string) error {
-	return c.setRevocation(ctx, names, revocationValue(clock.Now()), revokedPrefix)
+	return c.setRevocation(ctx, names, revocationValue(c.Now()), revokedPrefix)
 }
 
 func (c *Cluster) orderErase(ctx context.Context, devices []string) error {
 	if err := c.RequireUpgraded(); err != nil {
 		return err
 	}
-	return c.setRevocation(ctx, devices, revocationValue(clock.Now()), erasePrefix)
+	return c.setRevocation(ctx, devices, revocationValue(c.Now()), erasePrefix)
 }
 
 // reinstate returns a position before its commit, since a restore must not take it to be later than it was.

@@ -251,7 +251,7 @@ func TestDamageIsRefused(t *testing.T) {
 	if _, err := backup.Take(site.Ctx, site.Admin(), dir, backup.Options{}); err == nil || !strings.Contains(err.Error(), "not empty") {
 		t.Errorf("a backup over another: %v", err)
 	}
-	if _, err := b.NewAuthority(t.TempDir(), b.Time.Add(-time.Hour)); err == nil || !strings.Contains(err.Error(), "clock") {
+	if err := b.CheckClock(b.Time.Add(-time.Hour)); err == nil || !strings.Contains(err.Error(), "clock") {
 		t.Errorf("a restore by a clock that is behind: %v", err)
 	}
 	other, err := pki.NewAuthority(t.TempDir(), 1, b.Cluster.Shards, nil)

@@ -54,10 +54,16 @@ func (b *Backup) NewAuthority(dir string, now time.Time, oldFolders ...string) (
 	if old == nil {
 		return nil, errors.New("this backup was taken without the CA's key: name the old cluster's folder with --old-dir")
 	}
-	if now.Before(b.Time.Add(-time.Minute)) {
-		return nil, fmt.Errorf("this machine's clock is behind the backup's time, %s: set it, since it picks the new epoch", b.Time.Format(time.RFC3339))
-	}
 	return old.Successor(dir, epoch, b.ID), nil
+}
+
+// CheckClock refuses a time that is before the backup's, since an epoch picked by it may be below an earlier restore's.
+func (b *Backup) CheckClock(now time.Time) error {
+	if now.Before(b.Time.Add(-time.Minute)) {
+		return fmt.Errorf("this machine's clock is behind the backup's time, %s: set it, since it picks the new epoch. If it is right, pass --epoch %d",
+			b.Time.Format(time.RFC3339), now.Add(time.Hour).UnixMilli())
+	}
+	return nil
 }
 
 // Genesis returns the first state of the cluster that authority describes: its own nodes, and the backup's settings and shards.

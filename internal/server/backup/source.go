@@ -203,7 +203,7 @@ type clusterState struct {
 func (s *Source) settings(ctx context.Context, _ struct{}) (clusterState, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
-	c, now := s.cluster, clock.Now().UTC()
+	c, now := s.cluster, s.cluster.Now().UTC()
 	err := c.Refresh(ctx)
 	settings, index := c.AllSettings()
 	return clusterState{c.Charter(), now, settings, index}, err

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -82,7 +81,7 @@ func (s *Service) Reading(grant *auth.Grant) {
 		clear(r.known)
 	}
 	r.known[key] = struct{}{}
-	r.unsaved = append(r.unsaved, sighting{grant.Subject, grant.ReadScopes, clock.Now().UnixMilli()})
+	r.unsaved = append(r.unsaved, sighting{grant.Subject, grant.ReadScopes, s.cluster.Now().UnixMilli()})
 }
 
 func (s *Service) readersLoop(ctx context.Context) {

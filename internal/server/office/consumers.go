@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -165,7 +164,7 @@ func (s *Server) putConsumer(ctx context.Context, r *request) (any, error) {
 			return nil
 		}
 		at, err := s.startAt(ctx, from, c.Filter)
-		c.Cursor, c.Committed = s.encodeCursor(at, c.Filter), clock.Now().UTC()
+		c.Cursor, c.Committed = s.encodeCursor(at, c.Filter), s.cluster.Now().UTC()
 		return err
 	})
 }
@@ -196,7 +195,7 @@ func (s *Server) commitConsumer(ctx context.Context, r *request) (any, error) {
 				at.positions[i] = max(at.positions[i], position)
 			}
 		}
-		c.Cursor, c.Committed = s.encodeCursor(at, c.Filter), clock.Now().UTC()
+		c.Cursor, c.Committed = s.encodeCursor(at, c.Filter), s.cluster.Now().UTC()
 		return nil
 	})
 }

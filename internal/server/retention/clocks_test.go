@@ -11,9 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/server/retention"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
@@ -55,6 +59,7 @@ func TestOneWrongClockNeitherStampsNorTrims(t *testing.T) {
 			t.Parallel()
 			site := jumpingSite(t, 3)
 			site.Eventually("the clocks are compared", func() bool { return trimOlder(site.Ctx, site, "1h") == nil })
+			must(t, site.WaitSettled(site.Ctx)) // each node has then read every clock
 			must(t, hooks.Conditions{Skew: skew}.Impose(site.DataDir(0)))
 			policy := retention.Policy{MaxAge: time.Hour, ShardBytes: 1 << 30, EraseWithin: 20 * time.Second}
 			must(t, site.Admin().Call(site.Ctx, http.MethodPut, retention.PolicyPath, policy, nil))
@@ -69,10 +74,9 @@ func TestOneWrongClockNeitherStampsNorTrims(t *testing.T) {
 				if !logIsWhole(site, region) {
 					t.Fatalf("the log of %s was trimmed in its first hour", region)
 				}
-				put(site, region, "b") // a node that had heard only one peer so far rightly dated the first by the later clock
 				var page struct{ Changes []struct{ Time time.Time } }
 				must(t, json.Unmarshal([]byte(site.Office("/v1/feed?region="+region)), &page))
-				if len(page.Changes) != 2 || time.Since(page.Changes[1].Time).Abs() > time.Hour {
+				if len(page.Changes) != 1 || time.Since(page.Changes[0].Time).Abs() > time.Hour {
 					t.Errorf("the changes of %s are dated %v", region, page.Changes)
 				}
 			}
@@ -159,4 +163,27 @@ func TestATrimLeavesANodeThatIsCutOff(t *testing.T) {
 			t.Fatalf("the log of r%d is still there", i)
 		}
 	}
+}
+
+func TestOneWrongClockMisdatesNoTokenAndNoBackup(t *testing.T) {
+	t.Parallel()
+	site := jumpingSite(t, 3)
+	must(t, site.WaitSettled(site.Ctx))
+	must(t, hooks.Conditions{Skew: wrongBy}.Impose(site.DataDir(0)))
+	site.Eventually("status tells of the clock", func() bool {
+		status, err := site.Status(site.Ctx)
+		return err == nil && strings.Contains(fmt.Sprint(status.Nodes[0]), "its clock is off by 3h")
+	})
+	fast := site.Admin().At(site.Addrs()[0])
+	token, err := fast.IssueToken(site.Ctx, auth.Claims{Device: "d", Lifetime: time.Hour})
+	must(t, err)
+	var claims jwt.RegisteredClaims
+	_, _, err = jwt.NewParser().ParseUnverified(token, &claims)
+	must(t, err)
+	if left := time.Until(claims.ExpiresAt.Time); (left - time.Hour).Abs() > 10*time.Minute {
+		t.Errorf("a token for an hour has %v left", left)
+	}
+	taken, err := backup.Take(site.Ctx, fast, t.TempDir(), backup.Options{})
+	must(t, err)
+	must(t, taken.CheckClock(time.Now()))
 }
