@@ -30,6 +30,9 @@ type StoredFile struct {
 	Holders       []uint64               `protobuf:"varint,2,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	Object        string                 `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
 	UploadedMs    int64                  `protobuf:"varint,4,opt,name=uploaded_ms,json=uploadedMs,proto3" json:"uploaded_ms,omitempty"` // most lately
+	Sums          []uint32               `protobuf:"fixed32,5,rep,packed,name=sums,proto3" json:"sums,omitempty"`                       // the CRC-32C of each 64 KiB. A file from before format 4 gets them when it is first read
+	Bucket        uint32                 `protobuf:"varint,6,opt,name=bucket,proto3" json:"bucket,omitempty"`                           // the one that has the object: how often the cluster's had been changed by then
+	Lost          bool                   `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`                               // the object was missing or damaged when it was last read. On disks it only tells the leader to look
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +93,27 @@ func (x *StoredFile) GetUploadedMs() int64 {
 		return x.UploadedMs
 	}
 	return 0
+}
+
+func (x *StoredFile) GetSums() []uint32 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+func (x *StoredFile) GetBucket() uint32 {
+	if x != nil {
+		return x.Bucket
+	}
+	return 0
+}
+
+func (x *StoredFile) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // FileUse is a record that names a file.
@@ -528,6 +552,7 @@ type FileQuery struct {
 	Region        string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,5,opt,name=type,proto3" json:"type,omitempty"`
 	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
+	Sums          bool                   `protobuf:"varint,7,opt,name=sums,proto3" json:"sums,omitempty"` // are wanted with each file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +627,13 @@ func (x *FileQuery) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *FileQuery) GetSums() bool {
+	if x != nil {
+		return x.Sums
+	}
+	return false
 }
 
 type FileAnswer struct {
@@ -1011,14 +1043,17 @@ var File_files_proto protoreflect.FileDescriptor
 
 const file_files_proto_rawDesc = "" +
 	"\n" +
-	"\vfiles.proto\x12\vgrouplog.v1\"s\n" +
+	"\vfiles.proto\x12\vgrouplog.v1\"\xb3\x01\n" +
 	"\n" +
 	"StoredFile\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\x04R\aholders\x12\x16\n" +
 	"\x06object\x18\x03 \x01(\tR\x06object\x12\x1f\n" +
 	"\vuploaded_ms\x18\x04 \x01(\x03R\n" +
-	"uploadedMs\"x\n" +
+	"uploadedMs\x12\x12\n" +
+	"\x04sums\x18\x05 \x03(\aR\x04sums\x12\x16\n" +
+	"\x06bucket\x18\x06 \x01(\rR\x06bucket\x12\x12\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"x\n" +
 	"\aFileUse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1053,14 +1088,15 @@ const file_files_proto_rawDesc = "" +
 	"\bsubjects\x18\x01 \x03(\v2\".grouplog.v1.Readers.SubjectsEntryR\bsubjects\x1aP\n" +
 	"\rSubjectsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.grouplog.v1.ReaderR\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.grouplog.v1.ReaderR\x05value:\x028\x01\"\xa5\x01\n" +
 	"\tFileQuery\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\tR\x06hashes\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1a\n" +
 	"\buploader\x18\x03 \x01(\tR\buploader\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x05 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x06 \x01(\tR\x02id\"\x81\x01\n" +
+	"\x02id\x18\x06 \x01(\tR\x02id\x12\x12\n" +
+	"\x04sums\x18\a \x01(\bR\x04sums\"\x81\x01\n" +
 	"\n" +
 	"FileAnswer\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12+\n" +

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
@@ -49,7 +50,7 @@ func (b *Backup) LoadFiles(ctx context.Context, client *admin.Client) (Loaded, e
 		}
 		return persist(ctx, func() error {
 			defer func() { node = client }() // which finds another node, if that one has failed
-			if stored, err := isStored(ctx, client, path); stored || err != nil {
+			if stored, err := isStored(ctx, client, path, e.Size); stored || err != nil {
 				return err
 			}
 			damage := b.checkAttachment(ctx, e)
@@ -93,8 +94,11 @@ func (b *Backup) sendAttachment(ctx context.Context, node *admin.Client, path st
 	})
 }
 
-func isStored(ctx context.Context, client *admin.Client, path string) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, silence)
+// slowestCheck is the bytes a second at which a cluster is expected to read its copy of a file, before it says that it has it.
+const slowestCheck = 2 << 20
+
+func isStored(ctx context.Context, client *admin.Client, path string, size int64) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, silence+time.Duration(size/slowestCheck)*time.Second)
 	defer cancel()
 	response, err := client.Do(ctx, http.MethodPut, path, nil)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
 	"strings"
 	"sync"
@@ -31,27 +32,38 @@ type Bucket struct {
 type bucket struct {
 	Bucket
 	prefix string
+	number uint32 // how many buckets the cluster had before it
 	client *minio.Client
 }
 
-// buckets keeps the client for the present settings.
+// buckets keeps a client for each of the cluster's buckets, by its number.
 type buckets struct {
-	mu      sync.Mutex
-	current *bucket
+	mu     sync.Mutex
+	opened map[uint32]*bucket
 }
 
-// bucket returns nil if files are kept on the nodes.
-func (s *Service) bucket() (_ *bucket, err error) {
+// bucket returns the present one, or nil if files are kept on the nodes.
+func (s *Service) bucket() (*bucket, error) { return s.bucketNumbered(math.MaxUint32) }
+
+// bucketNumbered returns a former bucket, or else the present one.
+func (s *Service) bucketNumbered(number uint32) (*bucket, error) {
 	settings, err := s.settings()
 	if err != nil || settings.Bucket == nil {
 		return nil, err
 	}
+	all := append(settings.Former, *settings.Bucket)
+	number = min(number, uint32(len(settings.Former)))
 	s.buckets.mu.Lock()
 	defer s.buckets.mu.Unlock()
-	if s.buckets.current == nil || s.buckets.current.Bucket != *settings.Bucket {
-		s.buckets.current, err = s.openBucket(*settings.Bucket)
+	if b := s.buckets.opened[number]; b != nil && b.Bucket == all[number] {
+		return b, nil
 	}
-	return s.buckets.current, err
+	b, err := s.openBucket(all[number])
+	if err != nil {
+		return nil, err
+	}
+	b.number, s.buckets.opened[number] = number, b
+	return b, nil
 }
 
 func (s *Service) openBucket(b Bucket) (*bucket, error) {
@@ -62,22 +74,33 @@ func (s *Service) openBucket(b Bucket) (*bucket, error) {
 	if b.AccessKey == "" || b.SecretKey == "" {
 		return nil, errors.New("a bucket needs an access key and a secret key")
 	}
+	secure := endpoint.Scheme == "https"
+	transport, err := impatientTransport(secure)
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(b.AccessKey, b.SecretKey, ""), Secure: endpoint.Scheme == "https", Region: cmp.Or(b.Region, "us-east-1"), MaxRetries: 3,
+		Creds: credentials.NewStaticV4(b.AccessKey, b.SecretKey, ""), Secure: secure, Transport: transport, Region: cmp.Or(b.Region, "us-east-1"), MaxRetries: 3,
 	})
 	if err != nil {
 		return nil, err
 	}
 	charter := s.cluster.Charter()
-	return &bucket{b, fmt.Sprintf("%s-%d/", charter.ID, charter.Epoch), client}, nil
+	return &bucket{Bucket: b, prefix: fmt.Sprintf("%s-%d/", charter.ID, charter.Epoch), client: client}, nil
 }
 
 func (b *bucket) owns(object string) bool { return strings.HasPrefix(object, b.prefix) }
 
+// has reports whether the catalog has a file in this bucket, and knows nothing against it.
+func (b *bucket) has(file *pb.StoredFile) bool {
+	return b.owns(file.Object) && file.Bucket == b.number && !file.Lost
+}
+
 // put sends one request, since the library holds the parts of a multipart upload in memory.
 func (b *bucket) put(ctx context.Context, hash string, from io.Reader, size int64) (object string, err error) {
 	object = b.prefix + hash + "." + rand.Text()[:10]
-	_, err = b.client.PutObject(ctx, b.Name, object, from, size, minio.PutObjectOptions{DisableMultipart: true})
+	// Over plain HTTP, the library would sign an empty body in chunks and send it without a Content-Length.
+	_, err = b.client.PutObject(ctx, b.Name, object, from, size, minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: size == 0})
 	return object, b.explain(err)
 }
 
@@ -87,16 +110,38 @@ func (b *bucket) get(ctx context.Context, object string, offset int64) (io.ReadC
 		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.Name, object, options)
-	return body, b.explain(err)
+	return body, b.explain(lostIfAbsent(object, err))
+}
+
+func lostIfAbsent(object string, err error) error {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey, minio.NoSuchBucket, minio.InvalidRange:
+		return fmt.Errorf("%s: %w", object, errLost)
+	}
+	return err
+}
+
+// verify reads an object through, and fails unless it has this hash.
+func (b *bucket) verify(ctx context.Context, hash, object string) error {
+	body, err := b.get(ctx, object, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	found, _, err := hashOf(ctx, body)
+	if err == nil && found != hash {
+		err = fmt.Errorf("%s is damaged: %w", object, errLost)
+	}
+	return b.explain(err)
 }
 
 // check fails unless the bucket has a file's object.
 func (b *bucket) check(ctx context.Context, file *pb.StoredFile) error {
 	info, err := b.client.StatObject(ctx, b.Name, file.Object, minio.StatObjectOptions{})
-	if err == nil && info.Size != file.Size || minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if err == nil && info.Size != file.Size {
 		err = fmt.Errorf("%s: %w", file.Object, errLost)
 	}
-	return b.explain(err)
+	return b.explain(lostIfAbsent(file.Object, err))
 }
 
 func (b *bucket) remove(ctx context.Context, object string) error {

@@ -84,6 +84,7 @@ func (s *Service) changeFile(ctx context.Context, local *route.Local, c *pb.File
 	}
 	defer unlock()
 	if c.File != nil {
+		defer s.noteIfAstray(replica.ShardID(local.ID()), c.File)
 		if known, _ := hasRow(local.Shard, fileRows+c.Hash); known { // the decision reports an error
 			defer s.repairs.notePlaced(replica.ShardID(local.ID()))
 		}
@@ -120,7 +121,7 @@ func byShard[T any](ctx context.Context, items []T, shardOf func(T) replica.Shar
 
 // find asks the catalog about one file.
 func (s *Service) find(ctx context.Context, hash string, query *pb.FileQuery) (*pb.FileAnswer, error) {
-	query.Hashes = []string{hash}
+	query.Hashes, query.Sums = []string{hash}, true
 	reply, err := s.catalog.query.Call(ctx, s.shardOf(hash), query)
 	if err != nil {
 		return nil, err
@@ -165,6 +166,9 @@ func answerQuery(_ context.Context, local *route.Local, q *pb.FileQuery) (_ *pb.
 	for i := 0; i < len(hashes) && err == nil; i++ {
 		a := &pb.FileAnswer{Hash: hashes[i]}
 		a.File, err = fileRow(local.Shard, a.Hash)
+		if a.File != nil && !q.Sums {
+			a.File.Sums = nil
+		}
 		if err == nil && q.Uploader != "" {
 			a.Uploaded, err = hasRow(local.Shard, uploaderRows+a.Hash+writerKey(q.Uploader))
 		}
@@ -190,6 +194,9 @@ func decideChange(b *decide.Batch, c *pb.FileChange) error {
 	}
 	file := proto.CloneOf(cmp.Or(c.File, old))
 	file.UploadedMs = old.GetUploadedMs()
+	if len(file.Sums) == 0 {
+		file.Sums = old.GetSums()
+	}
 	if c.Uploader != "" {
 		file.UploadedMs = b.Now.UnixMilli()
 		writer := writerKey(c.Uploader)
@@ -208,5 +215,5 @@ func decideChange(b *decide.Batch, c *pb.FileChange) error {
 }
 
 func samePlace(a, b *pb.StoredFile) bool {
-	return a.Object == b.GetObject() && slices.Equal(a.Holders, b.GetHolders())
+	return a.Object == b.GetObject() && a.Bucket == b.GetBucket() && slices.Equal(a.Holders, b.GetHolders())
 }

@@ -29,7 +29,7 @@ func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 		}
 		for _, id := range s.router.Shards() {
 			if s.host.Leading(id) {
-				err = errors.Join(err, s.collectIfDue(ctx, id, settings))
+				err = errors.Join(err, s.collectIfDue(ctx, id, settings.Settings))
 			}
 		}
 		err = errors.Join(err, s.sweep(ctx))
@@ -38,7 +38,7 @@ func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 		}
 		swept = clock.Now()
 		select {
-		case sweeps <- settings:
+		case sweeps <- settings.Settings:
 		default:
 		}
 	}

@@ -68,6 +68,7 @@ type whole struct {
 	path    string
 	lineage uint64
 	crc     uint32
+	sums    []uint32 // set if this node has checked the hash
 }
 
 // withWhole passes a partial to use if it has its hash, or is a true copy of one that has. One that has not is dropped.
@@ -86,13 +87,15 @@ func (d *disk) withWhole(ctx context.Context, p *pb.FilePart, use func(whole) er
 	if p.Crc != nil && p.Lineage != 0 && w.lineage == p.Lineage && w.crc == *p.Crc {
 		return use(w)
 	}
-	switch hash, _, err := hashOf(ctx, w); {
+	var sums blockSums
+	switch hash, _, err := hashOf(ctx, io.TeeReader(w, &sums)); {
 	case err != nil:
 		return err
 	case hash != p.Hash:
 		d.dropPartial(p)
 		return errWrongHash
 	}
+	w.sums = sums.all
 	return use(w)
 }
 

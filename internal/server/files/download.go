@@ -4,22 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
+	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
-	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -70,14 +66,23 @@ func (s *Service) serveDownload(w http.ResponseWriter, r *http.Request, grant *a
 func (s *Service) serveFile(w http.ResponseWriter, r *http.Request, hash string, file *pb.StoredFile) error {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Time{}) // which would end a long download
-	content, err := s.content(r.Context(), hash, file, r.URL.Query().Has("recheck"))
+	if r.URL.Query().Has("recheck") {
+		_ = s.secureSound(r.Context(), hash, file) // a copy that could not be replaced may still be read
+		found, err := s.find(r.Context(), hash, new(pb.FileQuery))
+		if err != nil {
+			return err
+		}
+		file = cmp.Or(found.File, file)
+	}
+	content, err := s.content(r.Context(), hash, file)
 	if err != nil {
 		return err
 	}
 	defer content.close()
-	content.reading = func() { _ = control.SetWriteDeadline(clock.Now().Add(stallLimit)) } // fails only once the write would
+	content.read = func() { _ = control.SetWriteDeadline(clock.Now().Add(stallLimit)) } // fails only once the write would
 	defer context.AfterFunc(r.Context(), func() { _ = control.SetWriteDeadline(clock.Now()) })()
-	header := w.Header()
+	reply := &heldReply{to: w, header: http.Header{}}
+	header := reply.header
 	// Whatever a file holds, a browser must not run it.
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Content-Disposition", "attachment")
@@ -88,96 +93,35 @@ func (s *Service) serveFile(w http.ResponseWriter, r *http.Request, hash string,
 	if strings.Contains(r.Header.Get("Range"), ",") {
 		r.Header.Del("Range")
 	}
-	http.ServeContent(w, r, "", time.Time{}, content)
+	http.ServeContent(reply, r, "", time.Time{}, content)
+	if !reply.begun && content.failure != nil {
+		return content.failure
+	}
+	reply.begin()
 	return nil
 }
 
-// content reads a stored file from whichever copy works, and goes on from another if that one fails.
-type content struct {
-	ctx     context.Context
-	size    int64
-	offset  int64
-	served  prometheus.Counter
-	sources []func(offset int64) (io.ReadCloser, error)
-	open    io.ReadCloser // the first source, at offset
-	reading func()        // if set, is called before each read
+// heldReply keeps back a reply's head until there are bytes to follow it, so that a file which cannot be read gets a refusal.
+type heldReply struct {
+	to     http.ResponseWriter
+	header http.Header
+	status int
+	begun  bool
 }
 
-var errOutOfReach = wire.Refuse(wire.CodeUnavailable, "%v", errLost)
+func (h *heldReply) Header() http.Header { return h.header }
 
-func (s *Service) content(ctx context.Context, hash string, file *pb.StoredFile, verify bool) (*content, error) {
-	c := &content{ctx: ctx, size: file.Size, served: s.servedBytes}
-	if file.Object != "" {
-		bucket, err := s.bucket()
-		if bucket == nil {
-			return nil, cmp.Or[error](err, errOutOfReach)
-		}
-		c.sources = append(c.sources, func(offset int64) (io.ReadCloser, error) { return bucket.get(ctx, file.Object, offset) })
-		return c, bucket.check(ctx, file)
-	}
-	holders := convert[peer.NodeID](file.Holders)
-	if here := slices.Contains(holders, s.self()) && s.disk.has(hash); !here || verify {
-		holders = s.holding(ctx, file, &pb.FileCheck{Hashes: []string{hash}, Verify: verify})
-	}
-	if verify && len(holders) < len(file.Holders) {
-		_ = s.secure(ctx, hash, file) // the next pass of repairs tries again
-	}
-	for _, node := range holders {
-		open := func(offset int64) (io.ReadCloser, error) { return s.open(ctx, node, &pb.FilePart{Hash: hash}, offset) }
-		if node == s.self() {
-			c.sources = slices.Insert(c.sources, 0, open)
-		} else {
-			c.sources = append(c.sources, open)
-		}
-	}
-	if len(c.sources) == 0 {
-		return nil, errOutOfReach
-	}
-	return c, nil
+func (h *heldReply) WriteHeader(status int) { h.status = status }
+
+func (h *heldReply) Write(p []byte) (int, error) {
+	h.begin()
+	return h.to.Write(p)
 }
 
-func (c *content) Read(p []byte) (n int, err error) {
-	if c.offset >= c.size {
-		return 0, io.EOF
+func (h *heldReply) begin() {
+	if !h.begun {
+		h.begun = true
+		maps.Copy(h.to.Header(), h.header)
+		h.to.WriteHeader(cmp.Or(h.status, http.StatusOK))
 	}
-	if c.reading != nil {
-		c.reading()
-	}
-	if err := c.ctx.Err(); err != nil {
-		return 0, err
-	}
-	for ; len(c.sources) > 0; c.sources = c.sources[1:] {
-		if c.open == nil {
-			opened, err := c.sources[0](c.offset)
-			if err != nil {
-				continue
-			}
-			c.open = opened
-		}
-		n, _ = fill(c.open, p[:min(int64(len(p)), c.size-c.offset)])
-		if n > 0 { // an error will come again
-			c.offset += int64(n)
-			c.served.Add(float64(n))
-			return n, nil
-		}
-		c.close()
-	}
-	return 0, errOutOfReach
-}
-
-func (c *content) Seek(offset int64, whence int) (int64, error) {
-	c.close()
-	c.offset = offset + [...]int64{io.SeekStart: 0, io.SeekCurrent: c.offset, io.SeekEnd: c.size}[whence]
-	return c.offset, nil
-}
-
-func (c *content) close() {
-	if c.open == nil {
-		return
-	}
-	if c.offset == c.size {
-		_, _ = c.open.Read(make([]byte, 1)) // a stream's connection is used again only if its end was read
-	}
-	_ = c.open.Close() // it was only read
-	c.open = nil
 }

@@ -48,6 +48,8 @@ type Service struct {
 	nodes     nodeCalls
 	buckets   buckets
 	repairs   repairs
+	summing   *chores
+	mending   *chores
 	deciding  hashLocks
 	readers   readers
 	pulls     sync.Map // a semaphore for each source
@@ -74,6 +76,8 @@ func New(router *route.Router, c *cluster.Cluster, host *replica.Host, transport
 	}
 	transfers := min(uint64(memory)/transferBytes, openFiles.Cur/openFilesPerTransfer)
 	s := &Service{router: router, cluster: c, host: host, transport: transport, disk: d, maxTransfers: int(transfers), bySubject: map[string]int{}}
+	s.buckets.opened = map[uint32]*bucket{}
+	s.summing, s.mending = newChores(summingAtOnce), newChores(repairsAtOnce)
 	transferred := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "grouplog_file_bytes_total", Help: "Bytes of attachments: received from clients, served to them, or copied from other nodes.",
 	}, []string{"way"})
@@ -174,4 +178,6 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Go(func() { s.scrubLoop(ctx, sweeps) })
 	loops.Go(func() { s.readersLoop(ctx) })
 	loops.Wait()
+	s.mending.stop()
+	s.summing.stop()
 }

@@ -43,7 +43,14 @@ type Settings struct {
 // period is the time between collections.
 func (s Settings) period() time.Duration { return min(s.Grace/4, 24*time.Hour) }
 
-func (s *Service) settings() (settings Settings, err error) {
+// storedSettings is what the cluster keeps.
+type storedSettings struct {
+	Settings
+	// Former lists the earlier buckets, oldest first. A file is read from its own until the present one is known to have it.
+	Former []Bucket `json:"former,omitempty"`
+}
+
+func (s *Service) settings() (settings storedSettings, err error) {
 	if value, ok := s.cluster.Get(settingKey); ok {
 		err = json.Unmarshal(value, &settings)
 	}
@@ -95,7 +102,7 @@ func (s *Service) showSettings(ctx context.Context, _ struct{}) (Settings, error
 	if settings.Bucket != nil {
 		settings.Bucket.SecretKey = ""
 	}
-	return settings, err
+	return settings.Settings, err
 }
 
 func (s *Service) changeSettings(ctx context.Context, change Settings) error {
@@ -111,7 +118,13 @@ func (s *Service) changeSettings(ctx context.Context, change Settings) error {
 			return wire.Refuse(wire.CodeMalformed, "%v", err)
 		}
 	}
-	return cluster.UpdateJSON(ctx, s.cluster, settingKey, func(settings *Settings) error {
+	return cluster.UpdateJSON(ctx, s.cluster, settingKey, func(settings *storedSettings) error {
+		if was, now := settings.Bucket, change.Bucket; was != nil && now != nil && (was.Name != now.Name || was.Endpoint != now.Endpoint) {
+			if err := s.cluster.RequireLatest(); err != nil {
+				return err
+			}
+			settings.Former = append(settings.Former, *was)
+		}
 		settings.Grace, settings.Bucket = cmp.Or(change.Grace, settings.Grace), cmp.Or(change.Bucket, settings.Bucket)
 		return nil
 	})

@@ -37,7 +37,7 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 		return err
 	}
 	if bucket != nil && bucket.owns(file.Object) {
-		return bucket.check(ctx, file)
+		return s.secureObject(ctx, hash, file, false)
 	}
 	view, moved := s.cluster.View(), &pb.StoredFile{Size: file.Size}
 	sources := s.holding(ctx, file, &pb.FileCheck{Hashes: []string{hash}, Pin: true})
@@ -57,6 +57,7 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 			continue
 		}
 		if bucket != nil {
+			source.Sums, moved.Bucket = file.Sums, bucket.number
 			moved.Object, err = s.moveToBucket(ctx, bucket, hash, source)
 		} else {
 			staying, err = s.spread(ctx, &pb.FilePart{Hash: hash, Size: file.Size}, sources[i], nil, staying)
@@ -76,12 +77,41 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 }
 
 func (s *Service) moveToBucket(ctx context.Context, b *bucket, hash string, file *pb.StoredFile) (object string, err error) {
-	from, err := s.content(ctx, hash, file, false)
+	from, err := s.content(ctx, hash, file)
 	if err != nil {
 		return "", err
 	}
 	defer from.close()
 	return b.put(ctx, hash, from, file.Size)
+}
+
+// secureSound is secure, but first reads every copy through, so that a damaged one counts as none.
+func (s *Service) secureSound(ctx context.Context, hash string, file *pb.StoredFile) error {
+	bucket, err := s.bucket()
+	if err != nil {
+		return err
+	}
+	if bucket != nil && bucket.owns(file.Object) {
+		return s.secureObject(ctx, hash, file, true)
+	}
+	s.holding(ctx, file, &pb.FileCheck{Hashes: []string{hash}, Verify: true})
+	return s.secure(ctx, hash, file)
+}
+
+// mendSoon has a file's copies checked and replaced, after a reader has met a bad one.
+func (s *Service) mendSoon(hash string) {
+	s.mending.start(hash, func(ctx context.Context) error {
+		found, err := s.find(ctx, hash, new(pb.FileQuery))
+		if err != nil || found.File == nil || found.File.Lost && found.File.Object != "" {
+			return err
+		}
+		err = s.secureSound(ctx, hash, found.File)
+		slog.Warn("a copy of an attachment was missing or damaged", "file", hash, "repair_error", err)
+		if err != nil && found.File.Object == "" { // the shard's leader is to count it, and to try again
+			return s.change(ctx, &pb.FileChange{Hash: hash, File: markedLost(found.File), Was: found.File})
+		}
+		return err
+	})
 }
 
 // repairs is what a node knows of the files in the shards that it leads.
@@ -90,6 +120,7 @@ type repairs struct {
 	returns   int // of any node, each of which may have come back with an empty disk
 	downSince map[peer.NodeID]time.Time
 	placed    map[replica.ShardID]int // how often a file that the catalog had has been stored again
+	astray    map[replica.ShardID]int // how often a file has been given a row that calls for a pass
 	passes    map[replica.ShardID]pass
 	copying   shortage // what the pass under way is working on
 }
@@ -101,6 +132,7 @@ type pass struct {
 	due       shortage
 	lost      int
 	placed    int                 // the shard's count when the pass began
+	astray    int                 // likewise
 	stranded  map[peer.NodeID]int // the lost files that each node may yet have
 	hasFiles  bool
 }
@@ -130,14 +162,24 @@ func (r *repairs) notePlaced(id replica.ShardID) {
 	r.placed[id]++
 }
 
-func (r *repairs) timesPlaced(id replica.ShardID) int {
+// noteIfAstray calls for a pass if a file is lost, or has been stored by a node that had not heard of the bucket yet.
+func (s *Service) noteIfAstray(id replica.ShardID, file *pb.StoredFile) {
+	bucket, _ := s.bucket() // a pass reports the error
+	if file.Lost || bucket != nil && !bucket.has(file) {
+		s.repairs.mu.Lock()
+		defer s.repairs.mu.Unlock()
+		s.repairs.astray[id]++
+	}
+}
+
+func (r *repairs) counts(id replica.ShardID) (placed, astray int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.placed[id]
+	return r.placed[id], r.astray[id]
 }
 
 func (s *Service) watchNodes() {
-	s.repairs.placed = map[replica.ShardID]int{}
+	s.repairs.placed, s.repairs.astray = map[replica.ShardID]int{}, map[replica.ShardID]int{}
 	s.repairs.downSince, s.repairs.passes = map[peer.NodeID]time.Time{}, map[replica.ShardID]pass{}
 	s.transport.Watch(func(node peer.NodeID, up bool) {
 		s.repairs.mu.Lock()
@@ -171,7 +213,7 @@ func (s *Service) situation() (counted []peer.NodeID, text string) {
 			counted = append(counted, n.ID)
 		}
 	}
-	return counted, fmt.Sprint(counted, quorum(view), r.returns, settings.Bucket != nil)
+	return counted, fmt.Sprint(counted, quorum(view), r.returns, settings.Bucket != nil, len(settings.Former))
 }
 
 // led returns the shards that this node leads and that have files.
@@ -224,7 +266,8 @@ func (s *Service) Health(replicas replica.Status) (h cluster.FileHealth) {
 		last := s.lastPass(local)
 		due.add(last.due)
 		h.Lost += last.lost
-		h.Checking = h.Checking || last.situation != now
+		_, astray := s.repairs.counts(shard.Shard)
+		h.Checking = h.Checking || last.situation != now || last.astray != astray
 		for node, files := range last.stranded {
 			if n, member := s.cluster.View().Node(node); member {
 				h.Strand(n.Name, files)
@@ -244,18 +287,18 @@ func (s *Service) repairLoop(ctx context.Context) {
 		for _, local := range s.led() {
 			counted, now := s.situation()
 			last, every := s.lastPass(local), recheckEvery
-			placed := s.repairs.timesPlaced(replica.ShardID(local.ID()))
+			placed, astray := s.repairs.counts(replica.ShardID(local.ID()))
 			if last.due.files > 0 || last.lost > 0 && placed != last.placed || slices.ContainsFunc(slices.Collect(maps.Keys(last.stranded)), s.alive) {
 				every = retryEvery
 			}
-			if last.situation == now && clock.Since(last.ended) < every || !s.current() {
+			if last.situation == now && last.astray == astray && clock.Since(last.ended) < every || !s.current() {
 				continue
 			}
 			done, err := s.repairShard(ctx, replica.ShardID(local.ID()), counted)
 			if err != nil {
 				continue // the shard has lost its quorum, which status shows
 			}
-			done.situation, done.ended, done.placed = now, clock.Now(), placed
+			done.situation, done.ended, done.placed, done.astray = now, clock.Now(), placed, astray
 			s.repairs.mu.Lock()
 			s.repairs.passes[replica.ShardID(local.ID())] = done
 			s.repairs.mu.Unlock()
@@ -311,7 +354,7 @@ func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted [
 				for _, node := range hopes {
 					done.stranded[node]++
 				}
-				if errors.Is(err, errLost) {
+				if errors.Is(err, errLost) && !errors.Is(err, errFormerAway) {
 					done.lost++
 				} else if err != nil {
 					done.due.add(shortage{1, f.copies})
@@ -346,7 +389,7 @@ func (s *Service) shortOfCopies(ctx context.Context, page []*pb.FileAnswer, coun
 	}
 	if bucket != nil {
 		for _, a := range page {
-			if !bucket.owns(a.File.Object) {
+			if !bucket.has(a.File) {
 				short = append(short, shortFile{FileAnswer: a})
 			}
 		}

@@ -74,7 +74,7 @@ func (s *Service) acknowledged(ctx context.Context, p *pb.FilePart) (bool, error
 	if err != nil || !found.Uploaded && p.Uploader != operator || found.File == nil || found.File.Size != p.Size {
 		return false, err
 	}
-	err = s.secure(ctx, p.Hash, found.File)
+	err = s.secureSound(ctx, p.Hash, found.File)
 	if err == nil && p.Uploader != operator { // the grace starts again, as it would if the bytes were sent
 		err = s.change(ctx, &pb.FileChange{Hash: p.Hash, Uploader: p.Uploader})
 	}
@@ -186,7 +186,7 @@ func (s *Service) finish(ctx context.Context, p *pb.FilePart) error {
 		return err
 	}
 	change := &pb.FileChange{Hash: p.Hash, Uploader: p.Uploader}
-	if found.File != nil && s.secure(ctx, p.Hash, found.File) == nil {
+	if found.File != nil && !found.File.Lost && s.secureSound(ctx, p.Hash, found.File) == nil {
 		if err := s.disk.withWhole(ctx, p, func(whole) error { return nil }); err != nil {
 			return err
 		}
@@ -210,7 +210,9 @@ func (s *Service) place(ctx context.Context, p *pb.FilePart) (*pb.StoredFile, er
 		return nil, err
 	}
 	return file, s.disk.withWhole(ctx, p, func(own whole) (err error) {
+		file.Sums = own.sums
 		if bucket != nil {
+			file.Bucket = bucket.number
 			file.Object, err = bucket.put(ctx, p.Hash, io.NewSectionReader(own, 0, p.Size), p.Size)
 			return err
 		}

@@ -251,11 +251,26 @@ func (s Source) path() string {
 	return fmt.Sprintf("/v1/tables/%s/%s/records/%s/files/%s", escape(s.Table.Region), escape(s.Table.Type), escape(s.ID), escape(s.Hash))
 }
 
+// slackAfter is how much longer a download waits after so many silences. Its reply cannot carry heartbeats, so a node that waits for
+// a slow bucket or disk sounds like one that is frozen. Once that is the likelier cause; a second time it is not.
+func slackAfter(silences int) time.Duration {
+	return [...]time.Duration{0, 0, 4 * time.Second, 16 * time.Second, time.Minute}[min(silences, 4)]
+}
+
 // Download writes a file's bytes from offset, which must lie before its end or be 0. The caller checks them against the hash.
 // sized, if set, is told the file's size before any bytes, and may refuse it.
 func (c *Client) Download(ctx context.Context, source Source, offset int64, to io.Writer, sized func(int64) error) error {
+	silences := 0 // attempts in a row that have ended in one, with nothing gained
 	return c.persist(ctx, func(patience time.Duration) (done, progressed bool, err error) {
-		request := exchange.Request{Method: http.MethodGet, Path: source.path(), Header: http.Header{}, Heartbeat: wire.FileHeartbeat, Patience: patience}
+		slack := slackAfter(silences)
+		defer func() {
+			if link, broke := errors.AsType[*exchange.LinkError](err); progressed {
+				silences = min(silences, 1)
+			} else if broke && !link.AllNodes && link.Waited > 0 {
+				silences++
+			}
+		}()
+		request := exchange.Request{Method: http.MethodGet, Path: source.path(), Header: http.Header{}, Heartbeat: wire.FileHeartbeat + slack, Patience: patience}
 		if offset > 0 {
 			request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 		}
@@ -268,7 +283,7 @@ func (c *Client) Download(ctx context.Context, source Source, offset int64, to i
 			return false, false, err
 		}
 		defer body.Close()
-		body.Expect(wire.WaitingHeartbeat) // the bytes are their own heartbeats
+		body.Expect(wire.WaitingHeartbeat + slack) // the bytes are their own heartbeats
 		size, skip := offset+body.Length(), int64(0)
 		if body.Status() != http.StatusPartialContent { // a proxy may ignore the range
 			size, skip = body.Length(), offset

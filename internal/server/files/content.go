@@ -1,0 +1,158 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/peer"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+var errOutOfReach = wire.Refuse(wire.CodeUnavailable, "%v", errLost)
+
+// A source reads one copy of a file from an offset.
+type source func(offset int64) (io.ReadCloser, error)
+
+// sources lists a file's copies, the cheapest first.
+func (s *Service) sources(ctx context.Context, hash string, file *pb.StoredFile) (sources []source, _ error) {
+	if file.Object != "" {
+		own, present, err := s.bucketsOf(ctx, file)
+		for _, b := range slices.Compact([]*bucket{present, own}) {
+			sources = append(sources, func(offset int64) (io.ReadCloser, error) { return b.get(ctx, file.Object, offset) })
+		}
+		return sources, err
+	}
+	holders := convert[peer.NodeID](file.Holders)
+	if !slices.Contains(holders, s.self()) || !s.disk.has(hash) {
+		holders = s.holding(ctx, file, &pb.FileCheck{Hashes: []string{hash}})
+	}
+	for _, node := range holders {
+		open := func(offset int64) (io.ReadCloser, error) { return s.open(ctx, node, &pb.FilePart{Hash: hash}, offset) }
+		if node == s.self() {
+			sources = slices.Insert(sources, 0, open)
+		} else {
+			sources = append(sources, open)
+		}
+	}
+	if len(sources) == 0 {
+		return nil, errOutOfReach
+	}
+	return sources, nil
+}
+
+// content reads a stored file from whichever copy works, and goes on from another if that one fails.
+// No byte leaves it before its block has been checked.
+type content struct {
+	ctx     context.Context
+	size    int64
+	sums    []uint32
+	sources []source
+	served  prometheus.Counter
+	damaged func() // is called for each bad copy
+	read    func() // if set, is called after each read
+
+	offset  int64
+	block   []byte // the last that was checked, which ends at end
+	end     int64
+	open    io.ReadCloser // the first source, at end
+	failure error
+}
+
+func (s *Service) content(ctx context.Context, hash string, file *pb.StoredFile) (*content, error) {
+	sums, err := s.sumsOf(ctx, hash, file)
+	if err != nil {
+		return nil, err
+	}
+	sources, err := s.sources(ctx, hash, file)
+	if err != nil {
+		return nil, err
+	}
+	return &content{
+		ctx: ctx, size: file.Size, sums: sums, sources: sources, served: s.servedBytes, damaged: func() { s.mendSoon(hash) },
+		block: make([]byte, 0, min(blockBytes, file.Size)),
+	}, nil
+}
+
+func (c *content) Read(p []byte) (int, error) {
+	if c.offset >= c.size {
+		return 0, io.EOF
+	}
+	if c.offset >= c.end || c.offset < c.end-int64(len(c.block)) {
+		c.failure = c.load(c.offset / blockBytes)
+	}
+	if c.read != nil {
+		c.read()
+	}
+	if c.failure == nil {
+		c.failure = c.ctx.Err()
+	}
+	if c.failure != nil {
+		return 0, c.failure
+	}
+	n := copy(p, c.block[int64(len(c.block))-(c.end-c.offset):])
+	c.offset += int64(n)
+	c.served.Add(float64(n))
+	return n, nil
+}
+
+// load reads a block from the first source that has it right, and gives up those before it.
+func (c *content) load(index int64) error {
+	start := index * blockBytes
+	if start != c.end {
+		c.close()
+	}
+	block := c.block[:min(blockBytes, c.size-start)]
+	c.block = block[:0]
+	for ; len(c.sources) > 0 && c.ctx.Err() == nil; c.sources = c.sources[1:] {
+		var n int
+		var err error
+		if c.open == nil {
+			var opened io.ReadCloser
+			opened, err = c.sources[0](start)
+			if err == nil {
+				c.open = opened
+			}
+		}
+		if err == nil {
+			n, err = fill(c.open, block)
+		}
+		if n == len(block) && crc32.Checksum(block, blockTable) == c.sums[index] {
+			c.block, c.end = block, start+int64(n)
+			return nil
+		}
+		if n == len(block) || showsDamage(err) {
+			c.damaged()
+		}
+		c.close()
+	}
+	return errOutOfReach
+}
+
+// showsDamage reports whether a read has failed because of the copy, and not of the way to it.
+func showsDamage(err error) bool {
+	return err == io.EOF || errors.Is(err, errLost) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+func (c *content) Seek(offset int64, whence int) (int64, error) {
+	c.offset = offset + [...]int64{io.SeekStart: 0, io.SeekCurrent: c.offset, io.SeekEnd: c.size}[whence]
+	return c.offset, nil
+}
+
+func (c *content) close() {
+	if c.open == nil {
+		return
+	}
+	if c.end == c.size {
+		_, _ = c.open.Read(make([]byte, 1)) // a stream's connection is used again only if its end was read
+	}
+	_ = c.open.Close() // it was only read
+	c.open = nil
+}

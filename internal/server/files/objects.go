@@ -1,0 +1,71 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// errFormerAway goes with errLost while a file's former bucket does not answer. Repairs go on trying, and the file may be sent again.
+var errFormerAway = errors.New("its former bucket does not answer")
+
+// bucketsOf returns the bucket that the catalog has a file's object in, and the present one. They are mostly the same.
+func (s *Service) bucketsOf(ctx context.Context, file *pb.StoredFile) (own, present *bucket, err error) {
+	present, err = s.bucket()
+	if err == nil && (present == nil || file.Bucket > present.number) { // another node has heard of a change first
+		if err := s.cluster.Refresh(ctx); err != nil {
+			return nil, nil, err
+		}
+		present, err = s.bucket()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if present == nil {
+		return nil, nil, errOutOfReach
+	}
+	own, err = s.bucketNumbered(file.Bucket)
+	return own, present, err
+}
+
+// secureObject returns nil once the present bucket has a file that is in any. It believes the catalog and the object's size,
+// unless it is told to verify, or the object is one that has failed before or that the operator may have copied.
+func (s *Service) secureObject(ctx context.Context, hash string, file *pb.StoredFile, verify bool) error {
+	own, present, err := s.bucketsOf(ctx, file)
+	if err != nil {
+		return err
+	}
+	if verify || !present.has(file) {
+		err = present.verify(ctx, hash, file.Object)
+	} else {
+		err = present.check(ctx, file)
+	}
+	now := &pb.StoredFile{Size: file.Size, Object: file.Object, Bucket: present.number}
+	if errors.Is(err, errLost) && own.number != present.number {
+		err = own.verify(ctx, hash, file.Object)
+		if err == nil {
+			now.Object, err = s.moveToBucket(ctx, present, hash, file)
+		} else if !errors.Is(err, errLost) {
+			return fmt.Errorf("%w: %w: %w", errLost, errFormerAway, err)
+		}
+	}
+	switch {
+	case errors.Is(err, errLost) && !file.Lost:
+		if failure := s.change(ctx, &pb.FileChange{Hash: hash, File: markedLost(file), Was: file}); failure != nil {
+			return failure
+		}
+	case err == nil && !present.has(file):
+		return s.change(ctx, &pb.FileChange{Hash: hash, File: now, Was: file})
+	}
+	return err
+}
+
+func markedLost(file *pb.StoredFile) *pb.StoredFile {
+	marked := proto.CloneOf(file)
+	marked.Lost = true
+	return marked
+}
