@@ -19,7 +19,10 @@ func TestStalledRequestToABucketIsRepeated(t *testing.T) {
 	s.set(store.settings("photos"))
 	ctx, cancel := context.WithTimeout(s.Ctx, 50*time.Second)
 	defer cancel()
-	store.setFault(func(http.ResponseWriter, *http.Request) bool {
+	store.setFault(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut {
+			return false
+		}
 		store.setFault(nil)
 		<-ctx.Done()
 		return true
