@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 )
@@ -19,8 +20,15 @@ func (s signingIn) SignIn(user string) (bool, error) {
 	adopted, err := s.Store.SignIn(user)
 	if err == nil {
 		_ = s.o.attributeFiles(user) // records do not wait for files, and the next sync tries again
+		s.o.files.Wake()
 	}
 	return adopted, err
+}
+
+// Expire ends a sync, which may have found the cluster restored without changing any record.
+func (s signingIn) Expire(retain time.Duration, deviceTime, serverTime time.Time) error {
+	defer s.o.files.Wake()
+	return s.Store.Expire(retain, deviceTime, serverTime)
 }
 
 // attributeFiles gives each file that has no author to those of the edits which name it, and the rest to a user.
@@ -46,7 +54,8 @@ func (o *opening) owe(hash, author string) error {
 }
 
 // oweFiles has the files that edits take from other users of the device uploaded for the edits' author too.
-func (c *Client) oweFiles(o *opening, user string, edits []sqlstore.Edit) error {
+// Those of a problem that is retried are shown again: no record has named them, so the cluster may have collected them.
+func (c *Client) oweFiles(o *opening, user string, edits []sqlstore.Edit, retried bool) error {
 	var hashes []string
 	for _, e := range edits {
 		hashes = append(hashes, c.broughtFiles(e)...)
@@ -64,6 +73,9 @@ func (c *Client) oweFiles(o *opening, user string, edits []sqlstore.Edit) error 
 	}
 	for i := 0; i < len(hashes) && err == nil; i++ {
 		err = o.owe(hashes[i], author)
+		if err == nil && retried {
+			err = o.files.OweAgain(hashes[i], author)
+		}
 	}
 	return err
 }

@@ -160,7 +160,7 @@ func (c *Client) applyAs(author string, edits []Edit, dismiss []int64) error {
 				return fmt.Errorf("%s: %w", e.Ref, err)
 			}
 		}
-		if err := c.oweFiles(o, author, encoded); err != nil {
+		if err := c.oweFiles(o, author, encoded, len(dismiss) > 0); err != nil {
 			return err
 		}
 		err := o.store.Apply(author, encoded, dismiss...)

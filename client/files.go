@@ -35,7 +35,8 @@ type File struct {
 
 // FileConfig holds the settings of attachments. Its zero value suits most apps.
 type FileConfig struct {
-	// CacheBytes bounds the files on the device: 2 GiB by default. Files that are open or not yet acknowledged stay even past it.
+	// CacheBytes bounds the files on the device: 2 GiB by default. Files that are open or not yet acknowledged stay even past it,
+	// as do the device's own that a problem or an unsaved edit names.
 	CacheBytes int64
 	// MeteredBytes is the largest file that is uploaded or prefetched after SetMetered(true): 1 MiB by default. Negative allows none.
 	MeteredBytes int64
@@ -74,6 +75,7 @@ func (c *Client) openFiles(o *opening) (*attach.Cache, error) {
 	config := attach.Config{
 		Store: sqlstore.Options{Key: c.config.Key}, Limit: c.config.Files.CacheBytes, MeteredLimit: c.config.Files.MeteredBytes,
 		Retain: c.config.forEngine().Retain, Patience: c.config.Patience, Token: c.config.Token, Connect: o.device.ConnectWith, Epoch: o.device.Epoch,
+		Uses: o.store.FileUses,
 	}
 	if progress := c.config.Files.Progress; progress != nil {
 		config.Changed = func(s attach.Status) { progress(fileStatusOf(s)) }

@@ -76,6 +76,7 @@ func (c *Client) wantedFiles(ctx context.Context) (wanted []attach.Wanted, _ err
 }
 
 // dropUnnamedFiles deletes the files that no record on the device names any longer, so that they leave with their records.
+// The device's own stay while an edit or a problem names them.
 func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening) error {
 	held, err := o.files.Evictable()
 	if err != nil {
@@ -105,6 +106,11 @@ func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening) error {
 			return err
 		}
 	}
+	if len(unnamed) > 0 {
+		if err := o.files.SpareNamed(unnamed); err != nil {
+			return err
+		}
+	}
 	for hash := range unnamed {
 		err = errors.Join(err, o.files.Evict(hash))
 	}
@@ -112,21 +118,30 @@ func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening) error {
 }
 
 // syncFiles uploads the device's files, and then prefetches those that skip does not name. It returns those that could not be had yet.
-func (c *Client) syncFiles(ctx context.Context, o *opening, skip func(hash string) bool) (missed []string, err error) {
+func (c *Client) syncFiles(ctx context.Context, o *opening, live bool, skip func(hash string) bool) (missed []string, err error) {
 	session := o.files.Session()
 	defer session.Close()
 	if err := c.dropUnnamedFiles(ctx, o); err != nil {
 		return nil, err
 	}
-	unsent := session.Send(ctx)
-	if _, some := errors.AsType[*attach.FileError](unsent); unsent != nil && !some {
-		return nil, unsent
+	if err := o.files.Renew(o.device.User()); err != nil {
+		return nil, err
 	}
-	wanted, err := c.wantedFiles(ctx)
-	if err == nil {
-		missed, err = session.Prefetch(ctx, wanted, skip)
+	for {
+		unsent := session.Send(ctx)
+		if _, some := errors.AsType[*attach.FileError](unsent); unsent != nil && !some {
+			return missed, unsent
+		}
+		wanted, err := c.wantedFiles(ctx)
+		if err == nil {
+			var more []string
+			more, err = session.Prefetch(ctx, wanted, live, func(hash string) bool { return slices.Contains(missed, hash) || skip(hash) })
+			missed = append(missed, more...)
+		}
+		if !errors.Is(err, attach.ErrUploadsWait) {
+			return missed, errors.Join(unsent, err)
+		}
 	}
-	return missed, errors.Join(unsent, err)
 }
 
 // followFiles is syncFiles for Live. Failures show in each file's status, and are tried again at growing intervals.
@@ -141,7 +156,7 @@ func (c *Client) followFiles(ctx context.Context, o *opening) {
 		var missed []string
 		var err error
 		if o.device.Status().Phase == device.UpToDate { // records go first
-			missed, err = c.syncFiles(ctx, o, func(hash string) bool {
+			missed, err = c.syncFiles(ctx, o, true, func(hash string) bool {
 				m := misses[hash]
 				if time.Now().After(retryAt(m)) {
 					return false

@@ -100,7 +100,7 @@ func (c *Client) sync(ctx context.Context, current func(record.Table), withFiles
 		if _, someTables := errors.AsType[*device.TableError](err); !withFiles || err != nil && !someTables && !errors.Is(err, ErrEditsWait) {
 			return err
 		}
-		if _, failed := c.syncFiles(ctx, o, func(string) bool { return false }); failed != nil {
+		if _, failed := c.syncFiles(ctx, o, false, func(string) bool { return false }); failed != nil {
 			return errors.Join(err, failed)
 		}
 		return err

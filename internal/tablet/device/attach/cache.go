@@ -45,7 +45,8 @@ type Config struct {
 	Connect      func(token func(context.Context, bool) (string, error)) *exchange.Client
 	Token        func(ctx context.Context, expired bool) (string, error)
 	Epoch        func() uint64 // the cluster's, as of the last sync
-	Changed      func(Status)  // optional
+	Uses         func() ([]sqlstore.FileUse, error)
+	Changed      func(Status) // optional
 }
 
 // Cache is safe for concurrent use.
@@ -54,10 +55,11 @@ type Cache struct {
 	file   dbfile.File
 	flow   flow
 
-	mu     sync.Mutex
-	conn   *sqlite3.Conn // nil until it is first needed
-	closed bool
-	pinned map[int64]int // by file: its readers and downloads, which eviction spares
+	mu      sync.Mutex
+	conn    *sqlite3.Conn // nil until it is first needed
+	closed  bool
+	pinned  map[int64]int        // by file: its readers and downloads, which eviction spares
+	renewed map[string]time.Time // by user
 }
 
 // New returns the cache of the store at storePath, which the caller must have locked.
@@ -66,7 +68,7 @@ func New(storePath string, config Config) *Cache {
 	if config.Store.Space == nil {
 		config.Store.Space = dbfile.Space
 	}
-	c := &Cache{config: config, file: describeFile(storePath, config.Store), pinned: map[int64]int{}}
+	c := &Cache{config: config, file: describeFile(storePath, config.Store), pinned: map[int64]int{}, renewed: map[string]time.Time{}}
 	c.flow.init()
 	return c
 }
@@ -252,8 +254,9 @@ func (c *Cache) remove(hash string, may func(d *db, id int64) bool) error {
 	return c.delete(id)
 }
 
-// makeRoom evicts the files that were used longest ago, until so many more bytes fit in the limit and on the disk. It spares those in keep, and takes last
-// those that a restored cluster might ask for. If the bytes could not fit whatever it did, it evicts only down to the limit.
+// makeRoom evicts the files that were used longest ago, until so many more bytes fit in the limit and on the disk. It spares those in keep, and the device's own
+// that a problem or an unsaved edit names. It takes last those that a restored cluster might ask for.
+// If the bytes could not fit whatever it did, it evicts only down to the limit.
 func (c *Cache) makeRoom(size int64, keep map[string]bool) (fits bool, err error) {
 	return c.evictFor(size, forDownloads, keep)
 }
@@ -269,16 +272,30 @@ func (c *Cache) evictFor(size int64, free reserve, keep map[string]bool) (fits b
 	err = c.transact(ifAny, func(d *db) {
 		overLimit = d.number("SELECT sum(held) FROM files") - c.config.Limit
 		excess = max(excess, overLimit+size)
-		if excess <= 0 {
-			return
-		}
-		d.each(`SELECT id, hash, held FROM files WHERE hash IS NOT NULL AND NOT `+unacknowledged+`
+	})
+	if err != nil || excess <= 0 {
+		return size <= c.config.Limit, err
+	}
+	unsaved, err := c.named()
+	if err != nil {
+		return false, err
+	}
+	var retained []transfer.File
+	err = c.transact(ifAny, func(d *db) {
+		d.each(`SELECT id, hash, held, `+ownFile+` FROM files WHERE hash IS NOT NULL AND NOT `+unacknowledged+`
 			ORDER BY EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash AND acknowledged_ms > ?), used`, func(s *sqlite3.Stmt) {
-			if file := (transfer.File{Hash: s.ColumnText(1), Size: s.ColumnInt64(2)}); c.pinned[s.ColumnInt64(0)] == 0 && !keep[file.Hash] {
+			file, own := transfer.File{Hash: s.ColumnText(1), Size: s.ColumnInt64(2)}, s.ColumnBool(3)
+			needed, named := unsaved[file.Hash]
+			switch {
+			case c.pinned[s.ColumnInt64(0)] > 0 || keep[file.Hash] || own && needed:
+			case own && named:
+				retained, spare = append(retained, file), spare+file.Size
+			default:
 				victims, spare = append(victims, file), spare+file.Size
 			}
 		}, c.retainedSince())
 	})
+	victims = append(victims, retained...)
 	fits = excess <= spare && size <= c.config.Limit
 	if !fits {
 		excess = overLimit
@@ -294,7 +311,8 @@ func (c *Cache) retainedSince() int64 { return time.Now().Add(-c.config.Retain).
 // Evictable lists the files that the device need not keep for the cluster's sake, each with the record that was last known to name it.
 func (c *Cache) Evictable() (files []transfer.Source, err error) {
 	err = c.transact(ifAny, func(d *db) {
-		d.exec("DELETE FROM uploads WHERE acknowledged_ms < ?", time.Now().Add(-rememberUploads).UnixMilli())
+		d.exec("DELETE FROM uploads WHERE acknowledged_ms < ? AND NOT EXISTS (SELECT 1 FROM files WHERE hash = uploads.hash)",
+			time.Now().Add(-rememberUploads).UnixMilli())
 		d.each(`SELECT hash, region, type, record FROM files WHERE hash IS NOT NULL
 			AND NOT EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash AND (acknowledged_ms IS NULL OR acknowledged_ms > ?))`, func(s *sqlite3.Stmt) {
 			files = append(files, transfer.Source{Hash: s.ColumnText(0), Table: record.Table{Region: s.ColumnText(1), Type: s.ColumnText(2)}, ID: s.ColumnText(3)})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -16,6 +17,8 @@ const commitEvery = 500 * time.Millisecond
 var (
 	errWrongHash = wire.Refuse(wire.CodeWrongHash, "the bytes that the server sent do not have the file's hash")
 	errUnwanted  = errors.New("the file is too large to prefetch")
+	// ErrUploadsWait ends a live prefetch when there is something new to send.
+	ErrUploadsWait = errors.New("uploads go first")
 )
 
 // Fetch downloads what the device lacks of a file, whatever the link and the cache's limit, and opens it.
@@ -38,11 +41,13 @@ type Wanted struct {
 
 // Prefetch downloads the files that the link allows, and that fit in the cache beside the others of them. It passes over the
 // device's own, and returns those that could not be had for now.
-func (s *Session) Prefetch(ctx context.Context, wanted []Wanted, skip func(hash string) bool) (missed []string, err error) {
+// A live one is repeated by its caller, so it waits for no file that is unavailable, and stops for uploads.
+func (s *Session) Prefetch(ctx context.Context, wanted []Wanted, live bool, skip func(hash string) bool) (missed []string, err error) {
 	c, keep := s.cache, map[string]bool{}
 	for _, w := range wanted {
 		keep[w.Hash] = true
 	}
+	preempted := func() bool { return live && s.uploadsWait() }
 	for i := 0; i < len(wanted); i++ {
 		w := wanted[i]
 		var e entry
@@ -65,17 +70,24 @@ func (s *Session) Prefetch(ctx context.Context, wanted []Wanted, skip func(hash 
 		if e.whole || own || skip(w.Hash) || admit(size, size-e.held) != nil {
 			continue
 		}
-		err := c.background(ctx, size, func() bool { return false }, func(ctx context.Context) error {
-			content, err := s.fetch(ctx, w.Source, admit)
-			if err == nil {
-				content.release()
-			}
-			return err
+		if preempted() {
+			return missed, ErrUploadsWait
+		}
+		err := s.takeTurn(ctx, w.Hash, func() bool { return live || i+1 < len(wanted) }, func(ctx context.Context) error {
+			return c.background(ctx, size, preempted, func(ctx context.Context) error {
+				content, err := s.fetch(ctx, w.Source, admit)
+				if err == nil {
+					content.release()
+				}
+				return err
+			})
 		})
 		switch {
 		case errors.Is(err, errInterrupted):
 			i--
-		case aboutTheFile(err) || errors.Is(err, errUnwanted):
+		case errors.Is(err, errGaveWay) && !live:
+			wanted = append(slices.Clip(wanted), w)
+		case aboutTheFile(err) || errors.Is(err, errUnwanted) || errors.Is(err, errGaveWay):
 			missed = append(missed, w.Hash)
 		case err != nil:
 			return missed, err

@@ -39,6 +39,9 @@ func (c *Cache) Changed() <-chan struct{} {
 	return c.flow.changed
 }
 
+// Wake says that files may have become due for a reason that the cache cannot see, such as a restore or another user.
+func (c *Cache) Wake() { c.flow.update(func() {}) }
+
 // SetMetered says whether the link is one that large files are kept off.
 func (c *Cache) SetMetered(metered bool) { c.flow.update(func() { c.flow.metered = metered }) }
 
@@ -81,7 +84,7 @@ func (c *Cache) background(ctx context.Context, size int64, preempted func() boo
 			return context.Cause(ctx)
 		}
 	}
-	if c.deferred(size) {
+	if c.deferred(size) || preempted() {
 		return errInterrupted
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -22,11 +22,15 @@ type Session struct {
 	nodes *exchange.Client
 	moves *transfer.Client
 	token string
+
+	turns   map[string]int // by file: how often it has given way
+	stalled time.Duration  // the length of the turns since a transfer last succeeded
+	left    []owed         // what the link allowed, and Send has left all the same
 }
 
 // Session returns a session, which connects on first use. The caller must Close it.
 func (c *Cache) Session() *Session {
-	s := &Session{cache: c}
+	s := &Session{cache: c, turns: map[string]int{}}
 	s.nodes = c.config.Connect(s.presentToken)
 	s.moves = transfer.New(s.nodes)
 	s.moves.Patience, s.moves.Wake = c.config.Patience, c.flow.linkUp
@@ -113,26 +117,40 @@ func (s *Session) send(ctx context.Context, all bool) error {
 		sendable := func(o owed) bool {
 			return !failed[o.Hash] && (all || (o.author == "" || o.author == user) && !c.deferred(o.Size))
 		}
-		next := slices.IndexFunc(due, sendable)
-		if err != nil || next < 0 {
+		// inLine puts last the files that have given way most often.
+		inLine := func(due []owed) []owed {
+			due = slices.DeleteFunc(slices.Clone(due), func(o owed) bool { return !sendable(o) })
+			slices.SortStableFunc(due, func(a, b owed) int { return s.turns[a.Hash] - s.turns[b.Hash] })
+			return due
+		}
+		line := inLine(due)
+		if err != nil || len(line) == 0 {
+			s.left = slices.DeleteFunc(due, func(o owed) bool { return c.deferred(o.Size) })
 			return errors.Join(append(failures, err)...)
 		}
-		file := due[next]
+		file := line[0]
+		othersWait := func() bool {
+			due, _ := c.due() // the next round reports the error
+			return len(inLine(due)) > 1
+		}
 		if all {
-			err = s.upload(ctx, file, func(ctx context.Context, f transfer.File, content io.ReaderAt, progress func(int64)) error {
-				return s.moves.Surrender(ctx, f, file.author, content, progress)
+			err = s.takeTurn(ctx, file.Hash, othersWait, func(ctx context.Context) error {
+				return s.upload(ctx, file, func(ctx context.Context, f transfer.File, content io.ReaderAt, progress func(int64)) error {
+					return s.moves.Surrender(ctx, f, file.author, content, progress)
+				})
 			})
 		} else {
 			// The upload stops if a file that goes ahead of it becomes due, such as a small one behind a video, or if its own file is removed.
 			overtaken := func() bool {
 				due, _ := c.due() // the next round reports the error
-				next := slices.IndexFunc(due, sendable)
-				return next < 0 || due[next] != file
+				return slices.Index(inLine(due), file) != 0
 			}
-			err = c.background(ctx, file.Size, overtaken, func(ctx context.Context) error { return s.upload(ctx, file, s.uploader(file)) })
+			err = s.takeTurn(ctx, file.Hash, othersWait, func(ctx context.Context) error {
+				return c.background(ctx, file.Size, overtaken, func(ctx context.Context) error { return s.upload(ctx, file, s.uploader(file)) })
+			})
 		}
 		switch {
-		case err == nil || errors.Is(err, errInterrupted) || errors.Is(err, ErrNotHeld) && !c.owes(file):
+		case err == nil || errors.Is(err, errInterrupted) || errors.Is(err, errGaveWay) || errors.Is(err, ErrNotHeld) && !c.owes(file):
 		case all && (errors.Is(err, ErrNotHeld) || wire.RefusalFor(err).Code == wire.CodeWrongHash):
 			// Damaged bytes can never be handed in, and must not keep the device from being erased.
 			if err := c.Remove(file.Hash); err != nil {
@@ -144,6 +162,12 @@ func (s *Session) send(ctx context.Context, all bool) error {
 			return errors.Join(append(failures, err)...)
 		}
 	}
+}
+
+// uploadsWait reports whether there is more to send than Send has left.
+func (s *Session) uploadsWait() bool {
+	due, _ := s.cache.due() // the next Send reports the error
+	return slices.ContainsFunc(due, func(o owed) bool { return !s.cache.deferred(o.Size) && !slices.Contains(s.left, o) })
 }
 
 func (c *Cache) owes(file owed) bool {

@@ -25,7 +25,7 @@ func TestFilesLeaveRoomOnTheDisk(t *testing.T) {
 		least = min(least, free)
 		return free, total, err
 	}
-	c := New(filepath.Join(dir, "tablet.db"), Config{Store: sqlstore.Options{Space: space}})
+	c := New(filepath.Join(dir, "tablet.db"), Config{Uses: func() ([]sqlstore.FileUse, error) { return nil, nil }, Store: sqlstore.Options{Space: space}})
 	defer c.Close()
 	if _, err := c.Add(bytes.NewReader(make([]byte, 2*total)), "ana"); !errors.Is(err, device.ErrDiskFull) || least < 1<<20 {
 		t.Errorf("a video that does not fit left %d bytes: %v", least, err)
