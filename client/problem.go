@@ -65,7 +65,8 @@ func (c *Client) Problems() ([]Problem, error) {
 	return problems, err
 }
 
-// Resolve dismisses a problem, and in the same transaction applies any edits that put it right, such as its own Edit again.
+// Resolve dismisses a problem, and in the same transaction applies any edits that put it right. That may be its own Edit again,
+// but only if none of that has applied: see Conflict.
 func (c *Client) Resolve(id int64, edits ...Edit) error { return c.apply(edits, id) }
 
 // ResolveAll is Resolve for several problems, such as those of one call.

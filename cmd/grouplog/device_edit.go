@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -177,13 +178,15 @@ func (t *commandTablet) resolveCommand() *cobra.Command {
 			}
 			switch p := problems[i]; {
 			case retry:
-				return retryCall(c, p, problems)
+				ids, edits, err := retryOf(p, problems)
+				if err != nil {
+					return err
+				}
+				return c.ResolveAll(ids, edits...)
 			case restore && p.Code != record.ConflictOverwrote && p.Code != record.ConflictKeptServer:
 				return errors.New("--restore is for conflicts over a field's value or a place")
 			case restore:
-				patch := client.Patch(p.Edit.Ref, p.Lost)
-				patch.Place = p.LostPlace
-				return c.Resolve(p.ID, patch)
+				return c.Resolve(p.ID, lostPatch(p))
 			default:
 				return c.Resolve(p.ID)
 			}
@@ -195,22 +198,30 @@ func (t *commandTablet) resolveCommand() *cobra.Command {
 	return cmd
 }
 
-func retryCall(c *client.Client, p client.Problem, all []client.Problem) error {
+// lostPatch returns the edit that gives a record the values which lost in a conflict.
+func lostPatch(p client.Problem) client.Edit {
+	patch := client.Patch(p.Edit.Ref, p.Lost)
+	patch.Region, patch.Place = cmp.Or(p.Edit.To, p.Edit.Region), p.LostPlace // a move has applied
+	return patch
+}
+
+// retryOf returns what did not apply of a problem's call, and the problems that queueing it ends.
+func retryOf(p client.Problem, all []client.Problem) (ids []int64, edits []client.Edit, _ error) {
 	switch {
 	case p.Edit.Op == client.OpDelete && p.MovedTo != "" && p.Kind != client.Conflict:
-		return errors.New("this delete ends a move, and repeating it could lose a late edit: compare the two records, then delete the old one")
-	case p.Code == record.ConflictRemoved: // its other fields have applied
-		p.Edit.Fields = p.Lost
-		return c.Resolve(p.ID, p.Edit)
-	case p.Kind == client.Conflict && !record.Aborts(p.Code):
-		return c.Resolve(p.ID, p.Edit)
+		return nil, nil, errors.New("this delete ends a move, and repeating it could lose a late edit: compare the two records, then delete the old one")
+	case p.Code == record.ConflictOverwrote:
+		return nil, nil, errors.New("all of this edit has applied: dismiss the problem, or put back the other writer's values with --restore")
+	case p.Code == record.ConflictKeptServer:
+		return []int64{p.ID}, []client.Edit{lostPatch(p)}, nil
+	case p.Code == record.ConflictRemoved: // its place and its other fields have been decided
+		p.Edit.Fields, p.Edit.Place = p.Lost, nil
+		return []int64{p.ID}, []client.Edit{p.Edit}, nil
 	}
-	var ids []int64
-	var edits []client.Edit
 	for _, other := range all {
 		if other.Call == p.Call && (other.Kind != client.Conflict || record.Aborts(other.Code)) {
 			ids, edits = append(ids, other.ID), append(edits, other.Edit)
 		}
 	}
-	return c.ResolveAll(ids, edits...)
+	return ids, edits, nil
 }

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+func TestARetryRepeatsNothingThatHasApplied(t *testing.T) {
+	ref, lost := client.Ref{Region: "north", Type: "order", ID: "17"}, client.Fields{"status": "done"}
+	moved := client.Ref{Region: "south", Type: "order", ID: "17"}
+	for name, c := range map[string]struct {
+		problem client.Problem
+		want    []client.Edit
+	}{
+		"a put's field":  {client.Problem{Code: "kept_server", Edit: client.Put(ref, client.Fields{"status": "done", "hours": 0}), Lost: lost}, []client.Edit{client.Patch(ref, lost)}},
+		"an add's place": {client.Problem{Code: "kept_server", Edit: client.Add(ref, client.Fields{"n": 5}).At("p"), LostPlace: new("p")}, []client.Edit{client.Patch(ref, nil).At("p")}},
+		"a move's place": {client.Problem{Code: "kept_server", Edit: client.Move(ref, "south").At("p"), LostPlace: new("p")}, []client.Edit{client.Patch(moved, nil).At("p")}},
+		"a winner":       {client.Problem{Code: "overwrote", Edit: client.Add(ref, client.Fields{"n": 5}).At("p")}, nil},
+	} {
+		c.problem.Kind = client.Conflict
+		if _, edits, err := retryOf(c.problem, []client.Problem{c.problem}); !reflect.DeepEqual(edits, c.want) || (err != nil) != (c.want == nil) {
+			t.Errorf("%s: got %+v, %v", name, edits, err)
+		}
+	}
+}
