@@ -40,6 +40,7 @@ type replay struct {
 type cover struct {
 	unproven bool    // perhaps not the replay's value
 	seen     *uint64 // with unproven: its fingerprint, if that is known
+	made     bool    // the first of them saw no such field
 }
 
 // rework brings the edits that follow the removed ones up to date.
@@ -89,9 +90,16 @@ func (r *replay) drop(e removal) {
 			r.with.set(record.Record{Key: e.key})
 		}
 		for _, f := range e.Fields {
-			if !r.changed[f.Name].unproven {
-				r.changed[f.Name] = cover{e.Op == pb.Edit_PATCH && f.GetSeen() != r.with.fingerprint(f.Name), f.Seen}
+			c, changed := r.changed[f.Name]
+			if !changed && e.Op == pb.Edit_PATCH {
+				c.made = f.GetSeen() == record.NoField.Fingerprint()
+			} else if !changed {
+				c.made = !f.Existed
 			}
+			if !c.unproven {
+				c.unproven, c.seen = e.Op == pb.Edit_PATCH && f.GetSeen() != r.with.fingerprint(f.Name), f.Seen
+			}
+			r.changed[f.Name] = c
 		}
 	case pb.Edit_PUT:
 		fields := e.Fields
@@ -172,6 +180,12 @@ func (r *replay) restate(e *editRow) {
 			}
 		}
 		e.Fields = append(e.Fields, r.leftOut(e)...)
+	case e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND:
+		for _, f := range e.Fields { // nobody else has removed a field that only the removed edits had brought back
+			if r.changed[f.Name].made && !r.inDoubt && r.without.fields().Get(f.Name).Kind == pb.Field_ABSENT {
+				f.Existed = false
+			}
+		}
 	}
 	if r.placed && e.Place != nil && r.placeBefore != nil && !r.inDoubt {
 		e.SeenPlace = r.placeBefore
