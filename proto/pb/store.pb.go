@@ -1182,6 +1182,7 @@ type TablesHeader struct {
 	Next          []*TableRequest        `protobuf:"bytes,3,rep,name=next,proto3" json:"next,omitempty"`       // in a live call: what the device will hold afterwards
 	Refused       []*TableEnd            `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"` // copies of the frames that refuse a table
 	Etag          uint64                 `protobuf:"varint,5,opt,name=etag,proto3" json:"etag,omitempty"`      // of the table that the reply was planned from, if asked for and known
+	Erased        *Erased                `protobuf:"bytes,6,opt,name=erased,proto3" json:"erased,omitempty"`   // with etag: what that replica had let go of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,19 +1252,80 @@ func (x *TablesHeader) GetEtag() uint64 {
 	return 0
 }
 
+func (x *TablesHeader) GetErased() *Erased {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
+// Erased is how much of a table's past is no longer sent. That changes a reply's bytes, and not the table's ETag.
+type Erased struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // its log up to here
+	Models        uint32                 `protobuf:"varint,2,opt,name=models,proto3" json:"models,omitempty"`     // so many of its models
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erased) Reset() {
+	*x = Erased{}
+	mi := &file_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erased) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erased) ProtoMessage() {}
+
+func (x *Erased) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erased.ProtoReflect.Descriptor instead.
+func (*Erased) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Erased) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Erased) GetModels() uint32 {
+	if x != nil {
+		return x.Models
+	}
+	return 0
+}
+
 // TableETags gives the versions of the tables of a TablesCall after a barrier, in their order.
 type TableETags struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Etags         []uint64               `protobuf:"varint,1,rep,packed,name=etags,proto3" json:"etags,omitempty"`         // each grows with every change to its table
 	Positions     []uint64               `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"` // as in TableStart
 	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	Erased        []*Erased              `protobuf:"bytes,4,rep,name=erased,proto3" json:"erased,omitempty"` // what a reply must be without
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableETags) Reset() {
 	*x = TableETags{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1337,7 @@ func (x *TableETags) String() string {
 func (*TableETags) ProtoMessage() {}
 
 func (x *TableETags) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1350,7 @@ func (x *TableETags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableETags.ProtoReflect.Descriptor instead.
 func (*TableETags) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TableETags) GetEtags() []uint64 {
@@ -1312,6 +1374,13 @@ func (x *TableETags) GetApplied() uint64 {
 	return 0
 }
 
+func (x *TableETags) GetErased() []*Erased {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
 // CallReply carries an operation's reply or its refusal.
 type CallReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1324,7 +1393,7 @@ type CallReply struct {
 
 func (x *CallReply) Reset() {
 	*x = CallReply{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1405,7 @@ func (x *CallReply) String() string {
 func (*CallReply) ProtoMessage() {}
 
 func (x *CallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1418,7 @@ func (x *CallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReply.ProtoReflect.Descriptor instead.
 func (*CallReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CallReply) GetReply() []byte {
@@ -1394,7 +1463,7 @@ type LocalState_Snapshot struct {
 
 func (x *LocalState_Snapshot) Reset() {
 	*x = LocalState_Snapshot{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1475,7 @@ func (x *LocalState_Snapshot) String() string {
 func (*LocalState_Snapshot) ProtoMessage() {}
 
 func (x *LocalState_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1594,7 @@ type History_Table struct {
 
 func (x *History_Table) Reset() {
 	*x = History_Table{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1606,7 @@ func (x *History_Table) String() string {
 func (*History_Table) ProtoMessage() {}
 
 func (x *History_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1670,7 @@ type History_Record struct {
 
 func (x *History_Record) Reset() {
 	*x = History_Record{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1682,7 @@ func (x *History_Record) String() string {
 func (*History_Record) ProtoMessage() {}
 
 func (x *History_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1784,7 @@ type History_Change struct {
 
 func (x *History_Change) Reset() {
 	*x = History_Change{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1796,7 @@ func (x *History_Change) String() string {
 func (*History_Change) ProtoMessage() {}
 
 func (x *History_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,18 +2022,23 @@ const file_store_proto_rawDesc = "" +
 	"\x05limit\x18\t \x01(\x04R\x05limit\x12\x12\n" +
 	"\x04etag\x18\n" +
 	" \x01(\bR\x04etag\x121\n" +
-	"\bencoding\x18\x10 \x01(\v2\x15.grouplog.v1.EncodingR\bencoding\"\xc6\x01\n" +
+	"\bencoding\x18\x10 \x01(\v2\x15.grouplog.v1.EncodingR\bencoding\"\xf3\x01\n" +
 	"\fTablesHeader\x12%\n" +
 	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12-\n" +
 	"\x04next\x18\x03 \x03(\v2\x19.grouplog.v1.TableRequestR\x04next\x12/\n" +
 	"\arefused\x18\x04 \x03(\v2\x15.grouplog.v1.TableEndR\arefused\x12\x12\n" +
-	"\x04etag\x18\x05 \x01(\x04R\x04etag\"Z\n" +
+	"\x04etag\x18\x05 \x01(\x04R\x04etag\x12+\n" +
+	"\x06erased\x18\x06 \x01(\v2\x13.grouplog.v1.ErasedR\x06erased\"<\n" +
+	"\x06Erased\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06models\x18\x02 \x01(\rR\x06models\"\x87\x01\n" +
 	"\n" +
 	"TableETags\x12\x14\n" +
 	"\x05etags\x18\x01 \x03(\x04R\x05etags\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\"i\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12+\n" +
+	"\x06erased\x18\x04 \x03(\v2\x13.grouplog.v1.ErasedR\x06erased\"i\n" +
 	"\tCallReply\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\x05error\x12\x1c\n" +
@@ -1982,7 +2056,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_store_proto_goTypes = []any{
 	(*TableInfo)(nil),           // 0: grouplog.v1.TableInfo
 	(*ModelReview)(nil),         // 1: grouplog.v1.ModelReview
@@ -2001,45 +2075,48 @@ var file_store_proto_goTypes = []any{
 	(*TrimReply)(nil),           // 14: grouplog.v1.TrimReply
 	(*TablesCall)(nil),          // 15: grouplog.v1.TablesCall
 	(*TablesHeader)(nil),        // 16: grouplog.v1.TablesHeader
-	(*TableETags)(nil),          // 17: grouplog.v1.TableETags
-	(*CallReply)(nil),           // 18: grouplog.v1.CallReply
-	(*LocalState_Snapshot)(nil), // 19: grouplog.v1.LocalState.Snapshot
-	(*History_Table)(nil),       // 20: grouplog.v1.History.Table
-	(*History_Record)(nil),      // 21: grouplog.v1.History.Record
-	(*History_Change)(nil),      // 22: grouplog.v1.History.Change
-	nil,                         // 23: grouplog.v1.History.Record.AppendedAtEntry
-	(*Range)(nil),               // 24: grouplog.v1.Range
-	(*Receipt)(nil),             // 25: grouplog.v1.Receipt
-	(*Upload)(nil),              // 26: grouplog.v1.Upload
-	(*TableRequest)(nil),        // 27: grouplog.v1.TableRequest
-	(*TableEnd)(nil),            // 28: grouplog.v1.TableEnd
-	(*Error)(nil),               // 29: grouplog.v1.Error
+	(*Erased)(nil),              // 17: grouplog.v1.Erased
+	(*TableETags)(nil),          // 18: grouplog.v1.TableETags
+	(*CallReply)(nil),           // 19: grouplog.v1.CallReply
+	(*LocalState_Snapshot)(nil), // 20: grouplog.v1.LocalState.Snapshot
+	(*History_Table)(nil),       // 21: grouplog.v1.History.Table
+	(*History_Record)(nil),      // 22: grouplog.v1.History.Record
+	(*History_Change)(nil),      // 23: grouplog.v1.History.Change
+	nil,                         // 24: grouplog.v1.History.Record.AppendedAtEntry
+	(*Range)(nil),               // 25: grouplog.v1.Range
+	(*Receipt)(nil),             // 26: grouplog.v1.Receipt
+	(*Upload)(nil),              // 27: grouplog.v1.Upload
+	(*TableRequest)(nil),        // 28: grouplog.v1.TableRequest
+	(*TableEnd)(nil),            // 29: grouplog.v1.TableEnd
+	(*Error)(nil),               // 30: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
-	24, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
-	19, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
-	22, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	25, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
+	25, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
+	20, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
+	23, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
+	26, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
 	7,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
-	25, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
-	25, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	26, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
+	26, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
 	8,  // 7: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	26, // 8: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	27, // 8: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
 	9,  // 9: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	25, // 10: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	27, // 11: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	26, // 10: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	28, // 11: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
 	2,  // 12: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	27, // 13: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	28, // 14: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	29, // 15: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	23, // 16: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
-	20, // 17: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	21, // 18: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 13: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	29, // 14: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	17, // 15: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
+	17, // 16: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
+	30, // 17: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	24, // 18: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	21, // 19: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	22, // 20: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2048,15 +2125,15 @@ func file_store_proto_init() {
 		return
 	}
 	file_sync_proto_init()
-	file_store_proto_msgTypes[19].OneofWrappers = []any{}
-	file_store_proto_msgTypes[21].OneofWrappers = []any{}
+	file_store_proto_msgTypes[20].OneofWrappers = []any{}
+	file_store_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

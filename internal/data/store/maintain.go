@@ -71,7 +71,7 @@ func (s *Store) maintain(ctx context.Context, workers int, quiet time.Duration) 
 		work.Go(func() error {
 			shard.maintaining.Lock()
 			defer shard.maintaining.Unlock()
-			failures := []error{shard.compactOvergrown(ctx, quiet), shard.maintainPending(ctx), shard.trim(ctx), shard.sweep(ctx)}
+			failures := []error{shard.compactOvergrown(ctx, quiet), shard.maintainPending(ctx), shard.trim(ctx), shard.purge(ctx), shard.sweep(ctx)}
 			for i, err := range failures {
 				if errors.Is(err, ErrGone) {
 					overtaken.Store(true)
@@ -98,7 +98,11 @@ func (s *Shard) due() bool {
 	if s.applied < s.saved.ahead {
 		return false
 	}
-	return s.hasPending || len(s.overgrown) > 0 || len(s.unswept) > 0 || record.Position(s.trimmedTo.Load()) != s.counters.Horizon
+	if s.hasPending || len(s.overgrown) > 0 || len(s.unswept) > 0 || record.Position(s.trimmedTo.Load()) != s.counters.Horizon {
+		return true
+	}
+	orders, err := s.purgeOrders()
+	return len(orders) > 0 || err != nil // the pass reports it
 }
 
 // lastGrowth is when a group was last seen to grow, and to what size.
@@ -189,12 +193,7 @@ func (s *Shard) maintainPending(ctx context.Context) (err error) {
 		defer s.mu.Unlock()
 		s.hasPending = s.hasPending || err != nil || len(groups) > 0
 	}()
-	all := s.key(kindPending)
-	err = scan(s.store.db, all, all.end(), func(k, _ []byte) error {
-		table, rest := splitTableKey(k)
-		groups = append(groups, GroupKey{parseTable(table), record.GroupID(parseSmall(rest))})
-		return nil
-	})
+	groups, err = s.pendingGroups()
 	room := min(maxRetainedBytes, s.store.limits.Load().ShardLogBytes)
 	for i := 0; i < len(groups) && err == nil; i++ {
 		var retained uint64
@@ -202,6 +201,16 @@ func (s *Shard) maintainPending(ctx context.Context) (err error) {
 		room -= retained
 	}
 	return err
+}
+
+func (s *Shard) pendingGroups() (groups []GroupKey, err error) {
+	all := s.key(kindPending)
+	err = scan(s.store.db, all, all.end(), func(k, _ []byte) error {
+		table, rest := splitTableKey(k)
+		groups = append(groups, GroupKey{parseTable(table), record.GroupID(parseSmall(rest))})
+		return nil
+	})
+	return groups, err
 }
 
 // maintainGroup stops offering a group's log up to a version, and deletes what is then needed no more.

@@ -88,7 +88,7 @@ func (s *Shard) settle(at GroupKey, g *Group, next localState, room uint64) (ret
 				snapshot, marked.replaced = &marked, now.UnixMilli()
 			}
 			holdsTooMuchLog := snapshot.Version < next.trimmed && logBytes-min(snapshot.shardLogBytes, logBytes) > logLimit
-			if holdsTooMuchLog || snapshot.Size > room-retained || !s.store.stillWanted(at, snapshot, !snapshot.Coded && s.Upgraded(), now) {
+			if holdsTooMuchLog || room == 0 || snapshot.Size > room-retained || !s.store.stillWanted(at, snapshot, !snapshot.Coded && s.Upgraded(), now) {
 				s.store.freedBytes.Add(int64(snapshot.Size))
 				continue
 			}

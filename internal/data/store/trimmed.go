@@ -60,6 +60,21 @@ func (s *Shard) trimmedSince(horizon record.Position) (record.Position, error) {
 	return from, err
 }
 
+// Erased returns how much of a table's past this replica no longer sends, and how much none should once it has done its trims.
+func (s *Shard) Erased(name record.Table) (done, due *pb.Erased, err error) {
+	t, _, err := s.Table(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	models := t.NewestModel() - uint32(len(t.models))
+	done, due = &pb.Erased{Position: s.trimmedTo.Load(), Models: models}, &pb.Erased{Models: models}
+	_, err = s.store.get(s.rowKey(trimmedTableRows).table(name), func(value []byte) error {
+		due.Position, _ = binary.Uvarint(value)
+		return nil
+	})
+	return done, due, err
+}
+
 // Missed reports whether a change after a position, to one of the wanted tables, may have been trimmed.
 func (s *Shard) Missed(after record.Position, wanted func(region, typ string) bool) (missed bool, err error) {
 	horizon := s.Counters().Horizon

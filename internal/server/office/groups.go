@@ -113,7 +113,7 @@ func (s *Server) groupOn(shard *store.Shard, q groupQuery) (Catchup, error) {
 	if q.From != nil && (*q.From > g.Version || *q.From < g.Start) {
 		return reply, wire.Refuse(wire.CodeCursorAhead, "group %d has had the versions from %d to %d", g.ID, g.Start, g.Version)
 	}
-	if q.From != nil {
+	if q.From != nil && *q.From >= min(g.Trimmed(), g.Version) { // older log may still be there, for tablets that resume
 		reply.Log, err = readLog(shard, t, g, *q.From)
 		if !errors.Is(err, store.ErrGone) && !errors.Is(err, store.ErrLogTooLong) {
 			return reply, err

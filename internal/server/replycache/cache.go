@@ -174,8 +174,11 @@ func (c *Cache) popular(key string) bool {
 	return count+1 >= popularFrom
 }
 
-// current reports whether the reply is of the table as it was checked, or of a later one.
+// current reports whether the reply is of the table as it was checked, or of a later one, and holds nothing that has been trimmed.
 func (k *cachedReply) current(checked tableVersion) bool {
+	if len(k.parts) > 0 && (k.erased.GetPosition() < checked.erased.GetPosition() || k.erased.GetModels() < checked.erased.GetModels()) {
+		return false
+	}
 	return !k.oversize && (k.etag == checked.etag || k.start != nil && k.position >= checked.position)
 }
 
@@ -215,7 +218,7 @@ func (c *Cache) fetch(ctx context.Context, call *pb.TablesCall) (*cachedReply, e
 	if len(answer.Header.Refused) > 0 {
 		return nil, errNotCacheable
 	}
-	reply := &cachedReply{header: proto.CloneOf(answer.Header), tableVersion: tableVersion{etag: answer.Header.Etag}}
+	reply := &cachedReply{header: proto.CloneOf(answer.Header), tableVersion: tableVersion{etag: answer.Header.Etag, erased: answer.Header.Erased}}
 	_, payload, err := wire.ReadFrame(answer.Frames)
 	if err == io.EOF && call.OnlyChanges {
 		return reply, nil

@@ -23,6 +23,7 @@ const (
 type tableVersion struct {
 	etag     uint64
 	position record.Position
+	erased   *pb.Erased
 }
 
 func tableOf(request *pb.TableRequest) record.Table {
@@ -42,7 +43,11 @@ func (c *check) index(request *pb.TableRequest) int {
 
 func (c *check) tableVersion(request *pb.TableRequest) tableVersion {
 	i := c.index(request)
-	return tableVersion{c.reply.Etags[i], record.Position(c.reply.Positions[i])}
+	version := tableVersion{etag: c.reply.Etags[i], position: record.Position(c.reply.Positions[i])}
+	if i < len(c.reply.Erased) { // a node of an earlier release sends none
+		version.erased = c.reply.Erased[i]
+	}
+	return version
 }
 
 // checker makes one shard's checks.

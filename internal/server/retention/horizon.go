@@ -49,7 +49,7 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 		// A stamp in the future says nothing of an entry's age. It is at least as old as any later one, and goes with that.
 		return nil
 	})
-	if err != nil || horizon == counters.Horizon {
+	if err != nil || horizon == counters.Horizon && (!call.All || horizon == 0) {
 		return &pb.TrimReply{Horizon: uint64(horizon)}, err
 	}
 	passed := store.Trimmed{}
@@ -58,16 +58,22 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 		return nil
 	})
 	if err == nil {
-		err = commitHorizon(ctx, local, horizon, passed)
+		err = commitHorizon(ctx, local, horizon, passed, call.All)
 	}
 	return &pb.TrimReply{Horizon: uint64(horizon)}, err
 }
 
 // commitHorizon gives up waiting in the end, since a leader that is cut off never learns what became of its entry.
-func commitHorizon(ctx context.Context, local *route.Local, horizon record.Position, passed store.Trimmed) error {
+func commitHorizon(ctx context.Context, local *route.Local, horizon record.Position, passed store.Trimmed, purge bool) error {
 	done := make(chan error, 1)
 	go func() {
-		done <- local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error { return b.Entry.Trim(horizon, passed) }})
+		done <- local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error {
+			err := b.Entry.Trim(horizon, passed)
+			if purge {
+				b.Entry.Purge()
+			}
+			return err
+		}})
 	}()
 	select {
 	case err := <-done:

@@ -43,9 +43,13 @@ func (r *Router) fetchForCache(ctx context.Context, call *pb.TablesCall) (*reply
 	return &replycache.Fetched{Header: &answer.header, Frames: answer.frames, Oversize: exceedsLimit(call, answer), Closer: answer}, nil
 }
 
+func tableOf(request *pb.TableRequest) record.Table {
+	return record.Table{Region: request.Region, Type: request.Type}
+}
+
 // etagOf returns a table's ETag. Groups and versions are only ever added, so it grows with every change, alike on all replicas.
 func etagOf(shard *store.Shard, request *pb.TableRequest) (etag uint64, position record.Position, _ error) {
-	table, position, err := shard.Table(record.Table{Region: request.Region, Type: request.Type})
+	table, position, err := shard.Table(tableOf(request))
 	if err != nil {
 		return 0, 0, err
 	}
@@ -59,26 +63,31 @@ func readETags(_ context.Context, local *Local, call *pb.TablesCall) (*pb.TableE
 		if err != nil {
 			return nil, err
 		}
+		_, erased, err := local.Erased(tableOf(request))
+		if err != nil {
+			return nil, err
+		}
 		reply.Etags, reply.Positions = append(reply.Etags, etag), append(reply.Positions, uint64(position))
+		reply.Erased = append(reply.Erased, erased)
 	}
 	reply.Applied = local.Applied()
 	return reply, nil
 }
 
-// planWithETag is plan. If the call asks, it also returns the ETag of its one table, or 0 if that changed meanwhile.
-func (r *Router) planWithETag(ctx context.Context, call *pb.TablesCall) (_ *localAnswer, etag uint64, _ error) {
-	now := func() uint64 {
-		local, err := r.Local(replica.ShardID(call.Shard))
-		if err != nil || !call.Etag || len(call.Tables) != 1 {
-			return 0
-		}
-		etag, _, _ := etagOf(local.Shard, call.Tables[0]) // the plan reports the error
-		return etag
+// planWithETag is plan. If the call asks, it also returns the ETag of its one table, or 0 if that changed meanwhile,
+// and what had been erased beforehand.
+func (r *Router) planWithETag(ctx context.Context, call *pb.TablesCall) (_ *localAnswer, etag uint64, erased *pb.Erased, _ error) {
+	local, err := r.Local(replica.ShardID(call.Shard))
+	if err != nil || !call.Etag || len(call.Tables) != 1 {
+		answer, err := r.plan(ctx, call)
+		return answer, 0, nil, err
 	}
-	etag = now()
+	// The plan reports their errors.
+	etag, _, _ = etagOf(local.Shard, call.Tables[0])
+	erased, _, _ = local.Erased(tableOf(call.Tables[0]))
 	answer, err := r.plan(ctx, call)
-	if now() != etag {
+	if now, _, _ := etagOf(local.Shard, call.Tables[0]); now != etag {
 		etag = 0
 	}
-	return answer, etag, err
+	return answer, etag, erased, err
 }

@@ -76,7 +76,7 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 	defer ticket.Close()
 	memory := ticket.Reservation()
 	defer memory.Release()
-	answer, etag, err := r.planWithETag(withReservation(ctx, memory), call)
+	answer, etag, erased, err := r.planWithETag(withReservation(ctx, memory), call)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (r *Router) serveTablesToPeer(ctx context.Context, _ peer.NodeID, request [
 	}
 	out := wire.BorrowWriter(w)
 	defer wire.ReturnWriter(out)
-	header := &pb.TablesHeader{Refused: answer.Refused(), Etag: etag}
+	header := &pb.TablesHeader{Refused: answer.Refused(), Etag: etag, Erased: erased}
 	header.SnapshotBytes, header.LogBytes = answer.Size()
 	if call.Live {
 		header.Next = answer.Next()
