@@ -17,8 +17,7 @@ type Call struct {
 	Records  []Touch
 	MovesTo  []string
 	Sealed   bool
-	Upload   record.Sequence // the ID of the upload that it is sealed in, if the store has several users
-	Requeued bool            // it was first sent to a region that its records had left
+	Requeued bool // it was first sent to a region that its records had left
 }
 
 // RecordName identifies a record.

@@ -30,9 +30,11 @@ type largeUpload struct {
 	sealed *Upload
 }
 
-func (l largeUpload) first() int64 {
+// key tells transfers apart: a call by its first edit, and an upload by its ID, negated.
+// Several uploads may have the same first edit, since a call that follows its record leaves one behind in each region.
+func (l largeUpload) key() int64 {
 	if l.sealed != nil {
-		return l.sealed.Edits[0]
+		return -int64(l.sealed.ID)
 	}
 	return l.call.Edits[0]
 }
@@ -45,18 +47,18 @@ type transfers struct {
 	failure error // of the last one. It holds up nothing else, and a live sync tries again at retryAt
 	retryAt time.Time
 
-	current atomic.Int64 // the first edit of what is on its way
+	current atomic.Int64 // the key of what is on its way
 
 	mu      sync.Mutex
-	uploads map[int64]*Upload // whose content has arrived, by first edit
+	uploads map[int64]*Upload // whose content has arrived, by key
 	err     error
 }
 
-// arrived returns the upload that starts with this edit, if its content has been transferred.
-func (t *transfers) arrived(edit int64, region string) *Upload {
+// arrived returns the upload with this key, if its content has been transferred.
+func (t *transfers) arrived(key int64, region string) *Upload {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if u := t.uploads[edit]; u != nil && u.Region == region {
+	if u := t.uploads[key]; u != nil && u.Region == region {
 		return u
 	}
 	return nil
@@ -122,7 +124,7 @@ func (r *run) outboxAndTransfers(ctx context.Context) (*outbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	wanted := slices.ContainsFunc(o.large, func(l largeUpload) bool { return l.first() == current })
+	wanted := slices.ContainsFunc(o.large, func(l largeUpload) bool { return l.key() == current })
 	switch {
 	case running && !wanted && !o.arrived[current] && t.current.Load() == current:
 		t.cancel(errOutdated)
@@ -139,7 +141,7 @@ func (r *run) transfer(ctx context.Context, large []largeUpload) {
 	t, done := &r.transfers, make(chan struct{})
 	ctx, t.cancel = context.WithCancelCause(ctx)
 	t.done, t.failure = done, nil
-	t.current.Store(large[0].first())
+	t.current.Store(large[0].key())
 	if t.uploads == nil {
 		t.uploads = map[int64]*Upload{}
 	}
@@ -153,12 +155,12 @@ func (r *run) transfer(ctx context.Context, large []largeUpload) {
 		}()
 		for size := 0; len(large) > 0 && size < mostArrived && t.err == nil; large = large[1:] {
 			var u *Upload
-			t.current.Store(large[0].first())
+			t.current.Store(large[0].key())
 			u, t.err = r.transferOne(ctx, large[0])
 			if u != nil {
 				size += u.Size
 				t.mu.Lock()
-				t.uploads[u.Edits[0]] = u
+				t.uploads[large[0].key()] = u
 				t.mu.Unlock()
 				r.device.Edited()
 			}
@@ -169,7 +171,7 @@ func (r *run) transfer(ctx context.Context, large []largeUpload) {
 func (r *run) transferOne(ctx context.Context, large largeUpload) (u *Upload, err error) {
 	if f := large.sealed; f != nil {
 		u = &Upload{ChainID: f.ChainID, Edits: f.Edits, Size: f.Size}
-		u.frame, err = r.device.content(f)
+		u.frame, err = r.content(f)
 	} else {
 		u, err = r.device.seal([]Call{large.call})
 	}

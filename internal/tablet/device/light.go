@@ -233,6 +233,9 @@ func (l *Light) OwnValues(record.Table) ([]uint64, error) { return nil, nil }
 // Doubts implements Store. It shows no records.
 func (l *Light) Doubts() ([]Doubt, error) { return nil, nil }
 
+// Restoring implements Store. Its calls stay in their uploads, which only their chains put in order.
+func (*Light) Restoring(bool) (Restoring, error) { return Restoring{}, nil }
+
 // Expire implements Store.
 func (l *Light) Expire(retain time.Duration, deviceTime, _ time.Time) error {
 	l.mu.Lock()

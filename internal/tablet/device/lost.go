@@ -2,10 +2,8 @@ package device
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
-	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -25,11 +23,13 @@ func (r *run) sharesRestore() bool {
 	return false
 }
 
+func (u *Upload) unprobed() bool { return u.Reoffered && !u.Lost }
+
 // probe adds a source for each chain with uploads that are not known to be lost or held.
 func (r *run) probe(o *outbox, sources map[ChainID]*source) error {
 	for id, pending := range r.device.queue.pending {
 		for _, u := range pending {
-			if !u.Reoffered || u.Lost || r.surrender {
+			if !u.unprobed() || r.surrender {
 				continue
 			}
 			frame, _, err := wire.SealUpload(u.Region, u.Nonce, nil)
@@ -55,62 +55,4 @@ func provesLost(receipt *pb.Receipt) bool {
 	}
 	refusal := wire.RefusalFor(wire.ErrorOf(receipt.Error))
 	return !refusal.Retryable() && !endsRequest(refusal)
-}
-
-// behindLost returns the sealed uploads that have to wait for an earlier one of another chain, which touches one of their records.
-// Within a chain the server keeps the order. In a region that is still being probed, it is too soon to tell.
-func (q *queue) behindLost(calls []Call, probed map[string]bool) map[record.Sequence]bool {
-	sealed := touchedBy(calls)
-	behind, chains, freed := map[record.Sequence]bool{}, map[RecordName][]ChainID{}, freedIDs{}
-	for _, u := range q.inOrder() {
-		behind[u.ID] = slices.ContainsFunc(u.regions(), func(region string) bool { return probed[region] }) || freed.awaitedBy(sealed[u.ID])
-		freed.note(sealed[u.ID])
-		for _, t := range sealed[u.ID] {
-			if !slices.Contains(chains[t.RecordName], u.ChainID) {
-				chains[t.RecordName] = append(chains[t.RecordName], u.ChainID)
-			}
-			behind[u.ID] = behind[u.ID] || len(chains[t.RecordName]) > 1
-		}
-	}
-	return behind
-}
-
-// setAside marks the user's uploads that wait for another user's, directly or through others, so that their chains go on without them.
-// They stop naming their predecessors, since they will arrive out of turn. They keep their numbers, so that no later restore doubles them,
-// and no request releases those numbers meanwhile.
-func (r *run) setAside(calls []Call) map[record.Sequence]bool {
-	q, sealed := &r.device.queue, touchedBy(calls)
-	aside, held, freed := map[record.Sequence]bool{}, map[RecordName]bool{}, freedIDs{}
-	for _, u := range q.inOrder() {
-		if r.sendsFor(u.Author) && !freed.awaitedBy(sealed[u.ID]) && !slices.ContainsFunc(sealed[u.ID], func(t Touch) bool { return held[t.RecordName] }) {
-			continue
-		}
-		for _, t := range sealed[u.ID] {
-			held[t.RecordName] = true
-		}
-		freed.note(sealed[u.ID])
-		aside[u.ID] = r.sendsFor(u.Author)
-		if aside[u.ID] && u.After != nil {
-			q.renumber(u.ChainID, slices.Index(q.pending[u.ChainID], u), func(u *Upload) { u.After = nil })
-		}
-	}
-	return aside
-}
-
-// touchedBy returns the records of the sealed calls, by upload.
-func touchedBy(calls []Call) map[record.Sequence][]Touch {
-	sealed := map[record.Sequence][]Touch{}
-	for _, c := range calls {
-		if c.Sealed {
-			sealed[c.Upload] = append(sealed[c.Upload], c.Records...)
-		}
-	}
-	return sealed
-}
-
-// inOrder returns the pending uploads of all chains, oldest first.
-func (q *queue) inOrder() []*Upload {
-	uploads := slices.Concat(slices.Collect(maps.Values(q.pending))...)
-	slices.SortFunc(uploads, func(a, b *Upload) int { return cmp.Compare(a.ID, b.ID) })
-	return uploads
 }

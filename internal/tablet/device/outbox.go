@@ -3,7 +3,6 @@ package device
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -38,6 +37,7 @@ type outbox struct {
 	large      []largeUpload   // whose content is still to be transferred
 	arrived    map[int64]bool  // the first edits of the sources' large uploads
 	reoffering map[string]bool // regions that a restored cluster has yet to be brought up to date in
+	kept       record.Sequence // see Restoring
 	unsaved    bool            // the user has edits without an answer, whether they can be sent or not
 }
 
@@ -55,22 +55,22 @@ func (r *run) sendsFor(author string) bool { return author == r.device.user || r
 // outbox looks through the queue.
 func (r *run) outbox() (*outbox, error) {
 	known := r.transfers.known()
+	if r.device.user == "" {
+		return new(outbox), nil
+	}
+	order, err := r.restoreOrder()
+	if err != nil {
+		return nil, err
+	}
 	calls, err := r.device.store.Calls(r.lastEdit)
-	if err != nil || r.device.user == "" {
-		return new(outbox), err
+	if err != nil {
+		return nil, err
 	}
-	var aside map[record.Sequence]bool
-	shared := r.sharesRestore()
-	if shared {
-		aside = r.setAside(calls)
-	}
-	o, order := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}}, r.restoreOrder(aside)
-	sources := map[ChainID]*source{}
-	if shared {
+	o, sources := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}, kept: order.kept}, map[ChainID]*source{}
+	if r.sharesRestore() {
 		if err := r.probe(o, sources); err != nil {
 			return nil, err
 		}
-		order.behind = r.device.queue.behindLost(calls, o.reoffering)
 	}
 	for id, pending := range r.device.queue.pending {
 		if sources[id] == nil && r.sendsFor(id.Author) {
@@ -79,10 +79,7 @@ func (r *run) outbox() (*outbox, error) {
 	}
 	reoffering := func(region string) bool { return o.reoffering[region] }
 	maySend := func(c Call) bool {
-		if order.awaitsDelete(c.Region, math.MaxUint64) && slices.ContainsFunc(c.Records, func(t Touch) bool { return t.Takes }) {
-			return false
-		}
-		return r.sendsFor(c.Author) && !aside[c.Upload] && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
+		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
 	}
 	for id, ready := range readyCalls(calls, maySend) {
 		if sources[id] == nil {
@@ -119,8 +116,7 @@ func (s *source) oldest() int64 {
 func (r *run) pendingSource(o *outbox, order restoreOrder, pending []*Upload) *source {
 	s := &source{id: pending[0].ChainID}
 	for _, u := range pending {
-		u.aside = order.aside[u.ID]
-		if u.Reoffered && !u.Lost {
+		if u.unprobed() {
 			o.noteReoffering(u)
 		}
 		if u.isGuard() {
@@ -131,15 +127,12 @@ func (r *run) pendingSource(o *outbox, order restoreOrder, pending []*Upload) *s
 		return s
 	}
 	for _, u := range pending {
-		if u.aside {
-			continue
-		}
 		// The server keeps no order around an upload that names no predecessor, so that one travels alone.
-		if !order.allows(u) || u.After == nil && len(s.pending) > 0 {
+		if order.behind[u.ID] || u.After == nil && len(s.pending) > 0 {
 			return s
 		}
 		if u.Large && u.frame == nil {
-			arrived := r.transfers.arrived(u.Edits[0], u.Region)
+			arrived := r.transfers.arrived(largeUpload{sealed: u}.key(), u.Region)
 			if arrived == nil {
 				o.large = append(o.large, largeUpload{sealed: u})
 				return s
@@ -175,61 +168,6 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 			}
 		}
 	}
-}
-
-// restoreOrder keeps the uploads that are offered to a restored cluster in their first order, where a move or a record links two chains.
-type restoreOrder struct {
-	firstMove, oldest map[string]record.Sequence // the least ID in each region, among those uploads, of a move and of any
-	firstDelete       map[string]record.Sequence // and of one with a delete whose record is not known
-	behind            map[record.Sequence]bool   // the uploads that wait for a lost one
-	aside             map[record.Sequence]bool   // those that wait for another user, and hold up only their own records
-}
-
-func (r *run) restoreOrder(aside map[record.Sequence]bool) restoreOrder {
-	order := restoreOrder{
-		firstMove: map[string]record.Sequence{}, oldest: map[string]record.Sequence{}, firstDelete: map[string]record.Sequence{}, aside: aside,
-	}
-	lower := func(least map[string]record.Sequence, u *Upload) {
-		for _, region := range u.regions() {
-			least[region] = min(cmp.Or(least[region], u.ID), u.ID)
-		}
-	}
-	for id, pending := range r.device.queue.pending {
-		for _, u := range pending {
-			if u.Frees && !u.Lost {
-				lower(order.firstDelete, u)
-			}
-			if !r.sendsFor(id.Author) || !u.Reoffered || aside[u.ID] {
-				continue
-			}
-			lower(order.oldest, u)
-			if len(u.MovesTo) > 0 {
-				lower(order.firstMove, u)
-			}
-		}
-	}
-	return order
-}
-
-// awaitsDelete reports whether a create may need an id that an upload below this ID frees in another region.
-func (o restoreOrder) awaitsDelete(region string, id record.Sequence) bool {
-	for other, first := range o.firstDelete {
-		if other != region && first < id {
-			return true
-		}
-	}
-	return false
-}
-
-func (o restoreOrder) allows(u *Upload) bool {
-	if u.Decides && o.awaitsDelete(u.Region, u.ID) {
-		return false
-	}
-	first := o.firstMove
-	if len(u.MovesTo) > 0 {
-		first = o.oldest
-	}
-	return !o.behind[u.ID] && !slices.ContainsFunc(u.regions(), func(region string) bool { return first[region] != 0 && first[region] < u.ID })
 }
 
 // fill returns the uploads for one request, and seals those that are new. The chains take turns, so a long one holds up no other.
@@ -272,7 +210,7 @@ func (r *run) nextUpload(s *source, backlog bool) (u *Upload, err error) {
 	case len(s.pending) > 0:
 		u = s.pending[0]
 		if u.frame == nil {
-			u.frame, err = r.device.content(u)
+			u.frame, err = r.content(u)
 		}
 		if err != nil || u.Large && !suits(u) {
 			return nil, err

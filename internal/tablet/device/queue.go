@@ -52,27 +52,27 @@ type Link struct {
 // Upload describes a sealed upload. Its content is made from the store's edits whenever it is needed.
 type Upload struct {
 	ChainID
-	ID        record.Sequence // its first sequence number, which names it in the store even after it is numbered again; random for a guard
-	Types     []string
-	Edits     []int64 // the store's numbers of its edits, in order
-	Nonce     uint64
-	Size      int      // of the content as sent
-	Large     bool     `json:",omitempty"` // its content travels ahead of it; see large.go
-	MovesTo   []string `json:",omitempty"` // the regions that it takes records to
-	Decides   bool     `json:",omitempty"` // later edits may depend on its outcome
-	Requeued  bool     `json:",omitempty"` // it has a call that was first sent to another region
-	Separate  bool     `json:",omitempty"` // it has no calls: each edit applies or fails by itself
-	Claim     bool     `json:",omitempty"` // of a guard; see copies.go
-	Reoffered bool     `json:",omitempty"` // it was acknowledged in an earlier epoch
-	Lost      bool     `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
-	Frees     bool     `json:",omitempty"` // with Reoffered: it has a delete; see freedIDs
-	Writer    uint64
-	Link      Link
-	After     *Link // nil once a restored cluster has lost the predecessor, or later uploads may pass this one
+	ID          record.Sequence // its first sequence number, which names it in the store even after it is numbered again; random for a guard
+	Types       []string
+	Edits       []int64 // the store's numbers of its edits, in order
+	Nonce       uint64
+	Size        int      // of the content as sent
+	Large       bool     `json:",omitempty"` // its content travels ahead of it; see large.go
+	MovesTo     []string `json:",omitempty"` // the regions that it takes records to
+	Decides     bool     `json:",omitempty"` // later edits may depend on its outcome
+	Requeued    bool     `json:",omitempty"` // it has a call that was first sent to another region
+	Separate    bool     `json:",omitempty"` // it has no calls: each edit applies or fails by itself
+	Claim       bool     `json:",omitempty"` // of a guard; see copies.go
+	Reoffered   bool     `json:",omitempty"` // it was acknowledged in an earlier epoch
+	Lost        bool     `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
+	Unanswered  bool     `json:",omitempty"` // it was pending when an epoch ended, and may have applied in that
+	Surrendered bool     `json:"-"`          // its content is to have no Void, which the office would be given to review
+	Writer      uint64
+	Link        Link
+	After       *Link // nil once a restored cluster has lost the predecessor
 
 	frame  *pb.Upload // the content, while the upload is on its way
 	probes *Upload    // set if it is only a probe for that one
-	aside  bool       // it waits for another user, and its chain goes on without it; see lost.go
 }
 
 // regions returns the upload's region, and those that it takes records to.

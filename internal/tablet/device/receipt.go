@@ -39,7 +39,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	}
 	answer := &Answer{Upload: u, Epoch: x.run.device.cluster.Epoch, Receipt: receipt, Refusal: receipt.Error}
 	chain := q.chain(u.ChainID)
-	first := !slices.ContainsFunc(q.pending[u.ChainID][:at], func(o *Upload) bool { return u.sameWriter(o) && !o.aside })
+	first := !slices.ContainsFunc(q.pending[u.ChainID][:at], u.sameWriter)
 	code := receipt.Error.GetCode()
 	outOfTurn := code == wire.CodeOutOfOrder || code == wire.CodeSequenceReused || code == wire.CodeBelowWatermark
 
@@ -51,7 +51,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		// The upload was acknowledged before a restore. The restored watermark is above it, so the backup holds it.
 		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0 && !u.isGuard()
 		if x.run.surrender {
-			answer.Receipt, answer.Retain = withoutHandedIn(receipt), false
+			answer.Receipt, answer.Retain, answer.Surrendered = withoutHandedIn(receipt), false, true
 		}
 		q.answer(answer)
 		x.run.receipts[u.Region] = max(x.run.receipts[u.Region], record.Position(receipt.Position))

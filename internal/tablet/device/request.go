@@ -2,6 +2,7 @@ package device
 
 import (
 	"bufio"
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,7 +23,7 @@ type plan struct {
 	frames  []*pb.Upload      // their content
 	unsent  int               // about how many bytes the user has yet to upload, these included
 	backlog bool              // it is a request for uploads alone
-	oldest  []record.Sequence // for each upload, the number of its writer's first pending one in the chain
+	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
 	forGoals bool // it asks for heads, to level tables
 }
@@ -63,7 +64,8 @@ func (r *run) plan() (*plan, error) {
 		}
 		p.frames, uploading[u.Region] = append(p.frames, u.frame), true
 		pending := r.device.queue.pending[u.ChainID]
-		p.oldest = append(p.oldest, pending[slices.IndexFunc(pending, u.sameWriter)].Link.Sequence)
+		oldest := pending[slices.IndexFunc(pending, u.sameWriter)].Link.Sequence
+		p.oldest = append(p.oldest, min(oldest, cmp.Or(o.kept, oldest)))
 	}
 	// A live reply sends nothing for what the request leaves out or calls settled, so only a run's first request can stay open.
 	p.message.Live = r.live && !p.backlog && !left && len(o.reoffering) == 0 && len(r.targets) == 0

@@ -48,6 +48,8 @@ type Store interface {
 	OwnValues(record.Table) ([]uint64, error)
 	// Doubts lists the records that are shown as they were, because the copy may or may not hold an add or an append of the user's.
 	Doubts() ([]Doubt, error)
+	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.
+	Restoring(outlived bool) (Restoring, error)
 	// SaveQueue is durable when it returns if the change says Sending.
 	SaveQueue(*QueueChange) error
 	// Expire drops the uploads that have been retained for this long by both clocks. serverTime is zero if the node gave none.
@@ -80,6 +82,7 @@ type QueueChange struct {
 	Sealed     []*Upload
 	Renumbered []*Upload
 	Lost       []*Upload // a restored cluster lacks them, so their edits have no answer any more
+	Vacated    []int64   // calls that leave their uploads and are queued again; see turns.go
 	Answered   []*Answer
 	Parked     []Call // another copy of the store may have sent them, so they go to the app
 	// Sending says that uploads are about to leave. They release the receipts stored so far, so those must be on disk too.
@@ -88,10 +91,11 @@ type QueueChange struct {
 
 // Answer is the end of a pending upload. One with a Refusal was not acknowledged, and its edits go to the app.
 type Answer struct {
-	Upload  *Upload
-	Epoch   uint64
-	Receipt *pb.Receipt
-	Refusal *pb.Error
-	Parked  bool // with Refusal: another copy of this store may have saved the edits
-	Retain  bool // keep it, to offer again after a restore
+	Upload      *Upload
+	Epoch       uint64
+	Receipt     *pb.Receipt
+	Refusal     *pb.Error
+	Parked      bool // with Refusal: another copy of this store may have saved the edits
+	Retain      bool // keep it, to offer again after a restore
+	Surrendered bool // the receipt says only that the office has the edits
 }

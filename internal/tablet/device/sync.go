@@ -417,6 +417,16 @@ func (r *run) recover(ctx context.Context, failure error) error {
 
 // changeEpoch follows a cluster that was restored from backup. The groups stay, marked by their old epoch, until their digests are compared.
 func (r *run) changeEpoch(epoch uint64) error {
+	// If an upload that is offered again fails, the edits that depend on it leave these uploads. So their content is made anew.
+	// This backup may hold those that the last one lacked.
+	for id, chain := range r.device.queue.pending {
+		for at := range chain {
+			r.device.queue.renumber(id, at, func(u *Upload) { u.frame, u.Unanswered, u.Lost = nil, !u.isGuard(), false })
+		}
+	}
+	if err := r.device.saveQueue(); err != nil {
+		return err
+	}
 	cluster := r.device.cluster
 	cluster.Epoch, cluster.Roster = epoch, 0
 	again, err := r.device.store.ChangeEpoch(cluster)
@@ -424,12 +434,6 @@ func (r *run) changeEpoch(epoch uint64) error {
 		return err
 	}
 	r.device.cluster = cluster
-	// If an upload that is offered again fails, the edits that depend on it leave these uploads. So their content is made anew.
-	for _, chain := range r.device.queue.pending {
-		for _, u := range chain {
-			u.frame = nil
-		}
-	}
 	r.device.queue.addPending(again)
 	for _, t := range r.device.tables {
 		t.Models, t.Stages = nil, nil

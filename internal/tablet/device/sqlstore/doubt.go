@@ -23,7 +23,7 @@ type base struct {
 }
 
 // mayBeSent is true of the edits that this store has sent, and those that a copy of it may have.
-const mayBeSent = "(upload IS NOT NULL OR author = ?)"
+const mayBeSent = "(upload IS NOT NULL OR author = ? OR EXISTS (" + vacatedUploads + "))"
 
 func (e *editRow) accumulates() bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }
 

@@ -23,6 +23,12 @@ func migrations() []migration {
   doubted INTEGER NOT NULL, includes INTEGER NOT NULL, left_out INTEGER NOT NULL,
   PRIMARY KEY (region, type, id)
 )`, mend: (*tx).mendDoubts},
+		{queueSchema: `CREATE TABLE vacated (
+  number INTEGER, upload INTEGER, call INTEGER NOT NULL,
+  applied INTEGER NOT NULL DEFAULT 0,
+  PRIMARY KEY (number, upload)
+) WITHOUT ROWID;
+CREATE INDEX vacated_by_upload ON vacated (upload)`},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},

@@ -5,9 +5,9 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// unsave makes the edits of an upload that a restore has lost unanswered again, so that they stay on top of the restored copy.
-func (v *verdicts) unsave(u *device.Upload) {
-	rows := v.edits("upload = ?", u.ID)
+// unsave makes the edits of calls that a restore has lost unanswered again, so that they stay on top of the restored copy.
+// It returns their rows, with that of a move's arrival.
+func (v *verdicts) unsave(rows []*editRow) []*editRow {
 	if len(rows) == 1 && rows[0].Op == pb.Edit_MOVE && rows[0].span == 2 {
 		rows = append(rows, v.arrivalOf(rows[0])...)
 	}
@@ -24,8 +24,9 @@ func (v *verdicts) unsave(u *device.Upload) {
 		if e.Op == opArrival && !e.saved {
 			v.insertEdit(e)
 		}
+		v.exec("UPDATE edits SET epoch = NULL, position = NULL, settled = 0 WHERE number = ?", e.number)
 	}
-	v.exec("UPDATE edits SET epoch = NULL, position = NULL, settled = 0 WHERE upload = ?", u.ID)
+	return rows
 }
 
 // arrivalOf makes the row that showed a move's record in its target again, if the store holds the record there.

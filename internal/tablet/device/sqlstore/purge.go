@@ -6,6 +6,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // discard deletes, ahead of a commit and in small transactions, the bulk of what that commit drops. One transaction would need
@@ -41,7 +42,7 @@ func (t *tx) saveGroup(table record.Table, g device.Group) {
 }
 
 // purge removes what is left of a table whose copy is gone. Unsaved edits and problems stay, since the app has yet to deal with them.
-// Saved edits stay for a restore, unless their author has lost access to the table.
+// Saved edits stay for a restore, without their values if their author has lost access to the table.
 func (t *tx) purge(table record.Table, denied bool, dirty ids) {
 	t.touch(table)
 	maps.Copy(dirty, t.tangled(table, record.Range{}))
@@ -56,10 +57,28 @@ func (t *tx) purge(table record.Table, denied bool, dirty ids) {
 		t.settle(number)
 	}
 	if denied {
-		t.exec("DELETE FROM edits WHERE region = ? AND type = ? AND position IS NOT NULL AND author = ?", table, t.user)
+		t.voidSaved(table)
 	}
 	t.refresh(table, dirty)
 }
+
+// voidSaved leaves of the user's saved edits to a table only the names of their records. If a restored cluster lacks one,
+// its call fails whole, and the app hears of it.
+func (t *tx) voidSaved(table record.Table) {
+	var saved []*editRow
+	for r := range t.rows("SELECT number, id FROM edits WHERE region = ? AND type = ? AND position IS NOT NULL AND author = ?", table, t.user) {
+		saved = append(saved, &editRow{number: r.ColumnInt64(0), Edit: Edit{table.Region, &pb.Edit{Op: opLost, Type: table.Type, Id: r.ColumnText(1)}}})
+	}
+	for _, e := range saved {
+		t.rewrite(e)
+		t.exec("UPDATE edits SET key = ? WHERE number = ?", record.MakeKey("", e.Id), e.number)
+	}
+}
+
+// voided is the outcome of such an edit.
+var voided = &pb.Outcome{Rejection: &pb.Error{
+	Code: record.CodeForbidden, Message: "a restore has lost this edit, and its values were deleted when its author lost access to the table",
+}}
 
 // forgetDeleted takes deleted and overwritten values out of the write-ahead log.
 func (s *Store) forgetDeleted() {

@@ -35,7 +35,7 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 		if call := r.ColumnInt64(1); call != open {
 			open = call
 			calls = append(calls, device.Call{
-				ChainID: device.ChainID{Author: r.ColumnText(9), Region: r.ColumnText(2)}, Sealed: !r.null(10), Upload: record.Sequence(r.unsigned(10)), Requeued: r.ColumnBool(11),
+				ChainID: device.ChainID{Author: r.ColumnText(9), Region: r.ColumnText(2)}, Sealed: !r.null(10), Requeued: r.ColumnBool(11),
 			})
 		}
 		calls[len(calls)-1].Add(r.ColumnInt64(0), device.Summary{
@@ -50,11 +50,13 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 	err = s.read(func(t *tx) {
 		var rows []*editRow
-		for _, number := range u.Edits {
-			rows = append(rows, t.edits("number = ? AND upload IS nullif(?, 0)", number, u.ID)...)
-		}
 		if u.ID == 0 {
+			for _, number := range u.Edits {
+				rows = append(rows, t.edits("number = ? AND upload IS NULL", number)...)
+			}
 			carry(rows)
+		} else {
+			rows = t.sealedEdits(u)
 		}
 		for _, e := range rows {
 			queued = append(queued, device.Queued{ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit})
@@ -118,7 +120,10 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 	}
 	v := t.newVerdicts()
 	for _, u := range change.Lost {
-		v.unsave(u)
+		v.unsave(v.edits(inUpload+" AND position IS NOT NULL", u.ID))
+	}
+	for _, call := range change.Vacated {
+		v.vacate(call)
 	}
 	for _, a := range change.Answered {
 		v.answer(a)
@@ -136,6 +141,8 @@ func (t *tx) saveUpload(u *device.Upload) {
 // dropUpload forgets an upload, and those of its edits that only it has kept.
 func (t *tx) dropUpload(id record.Sequence) {
 	t.exec("DELETE FROM edits WHERE upload = ? AND settled", id)
+	t.exec("DELETE FROM edits WHERE number IN (SELECT number FROM vacated WHERE upload = ? AND applied)", id)
+	t.exec("DELETE FROM vacated WHERE upload = ?", id)
 	t.exec("UPDATE edits SET upload = NULL WHERE upload = ?", id)
 	t.exec("DELETE FROM uploads WHERE number = ?", id)
 }

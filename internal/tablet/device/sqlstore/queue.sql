@@ -50,6 +50,14 @@ CREATE TABLE uploads (
 );
 CREATE INDEX uploads_by_time ON uploads (retained, server_ms);
 
+-- The edits that have left an upload since a restore. The edit itself may be gone.
+CREATE TABLE vacated (
+  number INTEGER, upload INTEGER, call INTEGER NOT NULL,
+  applied INTEGER NOT NULL DEFAULT 0, -- there, by the upload's latest answer
+  PRIMARY KEY (number, upload)
+) WITHOUT ROWID;
+CREATE INDEX vacated_by_upload ON vacated (upload);
+
 CREATE TABLE problems (
   number INTEGER PRIMARY KEY AUTOINCREMENT, region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
   call INTEGER NOT NULL, author TEXT NOT NULL,

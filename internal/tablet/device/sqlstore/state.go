@@ -112,7 +112,7 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 		t.exec("DELETE FROM staged")
 		again = t.uploads("retained")
 		for _, u := range again {
-			u.Reoffered, u.Frees = true, t.number("SELECT 1 FROM edits WHERE upload = ? AND op = ?", u.ID, int(pb.Edit_DELETE)) == 1
+			u.Reoffered = true
 			t.saveUpload(u)
 		}
 		t.exec("UPDATE uploads SET retained = 0, device_ms = NULL, server_ms = NULL WHERE retained")

@@ -23,13 +23,18 @@ func (s *Store) Unsaved() (calls []Call, err error) {
 	err = s.read(func(t *tx) {
 		for _, e := range t.edits("position IS NULL AND op >= 0") {
 			if len(calls) == 0 || calls[len(calls)-1].Number != e.call {
-				calls = append(calls, Call{Number: e.call, Author: e.author, Time: e.time, Sent: e.upload != 0})
+				calls = append(calls, Call{Number: e.call, Author: e.author, Time: e.time, Sent: t.mayBeHeld(e)})
 			}
 			last := &calls[len(calls)-1]
 			last.Edits = append(last.Edits, e.shownEdit())
 		}
 	})
 	return calls, err
+}
+
+// mayBeHeld reports whether the cluster may have an edit.
+func (t *tx) mayBeHeld(e *editRow) bool {
+	return e.upload != 0 || e.saved || t.number("SELECT 1 FROM edits WHERE number = ? AND "+mayHaveApplied, e.number) == 1
 }
 
 // Withdraw takes back a call that has not been sent. Later calls that depend on it become problems.
@@ -40,7 +45,7 @@ func (s *Store) Withdraw(call int64) error {
 		switch {
 		case len(rows) == 0:
 			t.fail(fmt.Errorf("call %d: %w", call, ErrNotFound))
-		case rows[0].upload != 0 || rows[0].saved:
+		case t.mayBeHeld(rows[0]):
 			t.fail(fmt.Errorf("call %d: %w", call, ErrSent))
 		default:
 			t.withdraw(rows)

@@ -42,11 +42,12 @@ func (t *tx) newVerdicts() *verdicts {
 func (v *verdicts) answer(a *device.Answer) {
 	v.answered = a
 	u := a.Upload
+	v.settleVacated(a)
 	switch {
 	case a.Parked:
-		v.park(v.edits("upload = ?", u.ID), a.Refusal)
+		v.park(v.edits(inUpload, u.ID), a.Refusal)
 	case a.Refusal != nil:
-		v.reject(v.edits("upload = ?", u.ID), func(*editRow) *pb.Outcome { return &pb.Outcome{Rejection: a.Refusal} })
+		v.reject(v.edits(inUpload, u.ID), func(*editRow) *pb.Outcome { return &pb.Outcome{Rejection: a.Refusal} })
 	default:
 		v.report(u, a.Receipt.Outcomes)
 		const acknowledge = `UPDATE edits SET epoch = ?, position = iif(op = ?, ?, ?) WHERE upload = ? AND settled = 0 RETURNING region, type, id`
@@ -71,38 +72,34 @@ func (v *verdicts) report(u *device.Upload, outcomes []*pb.Outcome) {
 	if len(outcomes) == 0 {
 		return
 	}
-	var reported []string
-	for r := range v.rows("SELECT reported FROM uploads WHERE number = ?", u.ID) {
-		r.json(0, &reported)
-	}
-	earlier := map[string]bool{}
-	for _, name := range reported {
-		earlier[name] = true
-	}
+	told := v.loadReported(u.ID)
+	const decided = "number = ?1 AND (upload = ?2 OR EXISTS (SELECT 1 FROM vacated v WHERE v.number = ?1 AND v.upload = ?2 AND applied))"
 	var failed failedCall
 	for o := range wire.EachOutcome(outcomes) {
 		if int(o.Edit) >= len(u.Edits) {
 			v.fail(fmt.Errorf("the receipt of upload %d names edit %d of %d", u.ID, o.Edit, len(u.Edits)))
 			return
 		}
-		for _, e := range v.edits("number = ? AND upload = ?", u.Edits[o.Edit], u.ID) {
+		for _, e := range v.edits(decided, u.Edits[o.Edit], u.ID) {
 			if e.call != failed.call {
 				v.takeBack(failed)
 				failed = failedCall{e.call, map[int64]*pb.Outcome{}}
 			}
 			if device.Failed(o) {
 				failed.outcomes[e.number] = o
+				if e.Op == opLost {
+					failed.outcomes[e.number] = voided
+				}
 				continue
 			}
-			if name := fmt.Sprint(o.Edit, " ", o.Conflict.GetCode()); !earlier[name] {
-				reported = append(reported, name)
+			if told.add(o, v.answered.Epoch) {
 				v.addProblem(e, o, false)
 			}
 			v.dropLost(e, o.Conflict)
 		}
 	}
 	v.takeBack(failed)
-	v.exec("UPDATE uploads SET reported = ? WHERE number = ?", asJSON{reported}, u.ID)
+	v.saveReported(u.ID, told)
 }
 
 // failedCall gathers the outcomes of a call's edits that did not apply, by number.
@@ -181,6 +178,7 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 			v.exec("DELETE FROM edits WHERE number = ?", e.number)
 			continue
 		}
+		v.noteVacated(e)
 		// Later edits of the record will follow it too, and edits made in its new region must not overtake them.
 		v.exec(followers, target, e.name(), e.number, e.upload, int(pb.Edit_MOVE))
 		if e.Op == pb.Edit_MOVE { // somebody else has taken the record there, and only its place is left to set
@@ -203,6 +201,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		shutOut[e.call] = shutOut[e.call] || e.origin != "" && outcome(e).Rejection.GetCode() == record.CodeForbidden
 	}
 	for _, e := range rows {
+		v.noteVacated(e)
 		v.remove(e, false)
 		o := outcome(e)
 		if shutOut[e.call] {
@@ -233,7 +232,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	if !e.decides {
 		return
 	}
-	again := e.origin != "" || v.answered.Upload != nil && v.answered.Upload.Lost
+	again := e.origin != "" || v.answered.Upload != nil && v.answered.Upload.Reoffered
 	b := blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)

@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Two users append to records that the office moves about, while any of the backups so far is restored, and often too soon for both to return.
+func TestEachAppendComesBackOnceAndInOrderWhateverIsRestored(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, regions, users := rand.New(rand.NewPCG(seed, 35)), [2]string{"north", "south"}, [2]string{"ana", "ben"}
+			type places [3]int // by record
+			site, where, made := devicetest.NewSite(t, 1), places{}, [3][]int{}
+			move := func(id int) {
+				site.Write(regions[where[id]], &pb.Edit{Op: pb.Edit_MOVE, Type: "order", Id: fmt.Sprint(id), MovedTo: regions[1-where[id]]})
+				where[id] = 1 - where[id]
+			}
+			for id := range where {
+				site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", fmt.Sprint(id), "", "log", "[0]"))
+				made[id] = []int{0}
+				move(id) // so that each region knows of it
+			}
+			var restores []func()
+			backUp := func() {
+				restore, then := site.BackUp(), where
+				restores = append(restores, func() { site, where = restore(), then })
+			}
+			backUp()
+			tablet := newApp(t, only(site, "ana"), north, south).sync()
+			for step := 1; step <= 60; step++ {
+				switch id, choice := random.IntN(len(where)), random.IntN(20); {
+				case step%15 == 0:
+					restores[random.IntN(len(restores))]()
+					move(id)
+				case choice < 2:
+					backUp()
+				case choice < 4:
+					move(id)
+				case choice < 11:
+					tablet = tablet.returnsTo(site, users[random.IntN(2)])
+				default:
+					for _, region := range regions {
+						if ref := order(region, id); tablet.sees(ref) != "none" {
+							tablet.apply(logs(ref, step))
+							made[id] = append(made[id], step)
+							break
+						}
+					}
+				}
+			}
+			for turn := 0; turn < 2 || tablet.status().Unsaved > 0 && turn < 60; turn++ {
+				tablet = tablet.returnsTo(site, users[turn%2])
+			}
+			tablet.sync().wantProblems()
+			for id, log := range made {
+				tablet.want(order(regions[where[id]], id), "synced  "+jsonOf(t, client.Fields{"log": log}))
+			}
+		})
+	}
+}

@@ -1,0 +1,207 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+func logs(r client.Ref, n int) client.Edit { return client.Append(r, client.Fields{"log": n}) }
+
+func officeMoves(site *devicetest.Site, from, to string) *devicetest.Site {
+	site.Write(from, &pb.Edit{Op: pb.Edit_MOVE, Type: "order", Id: "17", MovedTo: to})
+	return site
+}
+
+// returnsTo syncs with a restored cluster as a user, who need not be the author of all that waits.
+func (a *app) returnsTo(site *devicetest.Site, user string) *app {
+	a.t.Helper()
+	a = a.as(only(site, user))
+	if err := a.Sync(a.t.Context()); err != nil && !errors.Is(err, client.ErrEditsWait) {
+		a.t.Fatal(err)
+	}
+	return a
+}
+
+func TestEditsOfARecordThatOthersMoveKeepTheirOrderAfterRestores(t *testing.T) {
+	t.Parallel()
+	for _, second := range []string{"ana", "ben"} {
+		t.Run(second, func(t *testing.T) {
+			t.Parallel()
+			site, tablet, _ := pair(t, north, south)
+			other := order("south", "other")
+			tablet.apply(client.Put(other, client.Fields{})).sync()
+			monday := site.BackUp()
+			tablet.apply(client.Patch(seventeen, client.Fields{"status": "started"})).apply(logs(seventeen, 1)).sync()
+			tuesday := officeMoves(site, "north", "south").BackUp()
+			tablet = tablet.as(configFor(site, second)).sync()
+			tablet.apply(client.Patch(inTheSouth, client.Fields{"status": "done"})).apply(logs(other, 1)).apply(logs(inTheSouth, 2)).sync()
+			wednesday := site.BackUp()
+			tablet.apply(logs(inTheSouth, 3))
+
+			check := func(site *devicetest.Site) *devicetest.Site {
+				t.Helper()
+				tablet = tablet.returnsTo(site, second).returnsTo(site, "ana").returnsTo(site, second).sync()
+				tablet.wantProblems()
+				for _, a := range []*app{tablet, newApp(t, configFor(site, "cy"), north, south).sync()} {
+					a.want(inTheSouth, `synced p {"log":[1,2,3],"status":"done"}`)
+					a.want(other, `synced  {"log":[1]}`)
+				}
+				return site
+			}
+			thursday := check(officeMoves(monday(), "north", "south")).BackUp()
+			friday := check(wednesday()).BackUp()
+			check(thursday())
+			check(tuesday())
+			check(officeMoves(monday(), "north", "south"))
+			check(friday())
+		})
+	}
+}
+
+func TestAnEditThatFollowsItsRecordAfterOneRestoreIsNotDoubledByTheNext(t *testing.T) {
+	t.Parallel()
+	for name, send := range map[string]func(*app, *devicetest.Site) *app{
+		"acknowledged": func(a *app, _ *devicetest.Site) *app { return a.sync() },
+		"receipt lost": func(a *app, site *devicetest.Site) *app { return a.loseReceipts(site, "ana") },
+		"receipt released": func(a *app, _ *devicetest.Site) *app {
+			return a.sync().apply(client.Put(order("north", 18), client.Fields{})).sync()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, ana, _ := pair(t, north, south)
+			monday := site.BackUp()
+			ana = send(ana.apply(client.Add(seventeen, client.Fields{"hours": 8})), site)
+			tuesday := officeMoves(site, "north", "south").BackUp()
+			check := func(site *devicetest.Site) *devicetest.Site {
+				t.Helper()
+				ana = ana.as(only(site, "ana")).sync()
+				ana.apply(client.Put(order("north", 19), client.Fields{})).sync() // which would release the receipts before it
+				ana.wantProblems()
+				ana.want(inTheSouth, `synced p {"hours":8,"status":"open"}`)
+				return site
+			}
+			wednesday := check(officeMoves(monday(), "north", "south")).BackUp()
+			check(tuesday())
+			check(wednesday())
+			check(officeMoves(monday(), "north", "south"))
+		})
+	}
+}
+
+func TestAProblemIsParkedIfTheNextRestoreHoldsItsEdit(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north)
+	monday := site.BackUp()
+	ana.apply(client.Add(seventeen, client.Fields{"hours": 8}).If(client.Fields{"status": "open"})).sync()
+	tuesday, restored := site.BackUp(), monday()
+	restored.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "status", `"closed"`))
+	for _, site := range []*devicetest.Site{restored, monday()} {
+		ana = ana.as(only(site, "ana")).sync()
+		ana.wantProblems(`rejected precondition_failed {"hours":8} null`)
+	}
+	ana = ana.as(only(tuesday(), "ana")).sync()
+	ana.wantProblems(`parked sequence_reused {"hours":8} null`)
+	ana.want(seventeen, `problem p {"hours":8,"status":"open"}`)
+}
+
+func TestAbsentUserHoldsUpNoOtherCallOfAnUpload(t *testing.T) {
+	t.Parallel()
+	site, tablet, _ := pair(t, north)
+	own := order("north", "own")
+	tablet.apply(client.Put(own, client.Fields{})).sync()
+	monday := site.BackUp()
+	tablet.apply(logs(seventeen, 1)).sync()
+	tablet = tablet.as(configFor(site, "ben")).apply(logs(seventeen, 2)).apply(logs(own, 1)).sync()
+	tuesday := site.BackUp()
+	withoutAna := func(site *devicetest.Site) *devicetest.Site {
+		t.Helper()
+		tablet = tablet.returnsTo(site, "ben")
+		tablet.want(seventeen, `pending p {"log":[1,2],"status":"open"}`)
+		other := newApp(t, configFor(site, "cy"), north).sync()
+		other.want(own, `synced  {"log":[1]}`)
+		other.want(seventeen, `synced p {"status":"open"}`)
+		return site
+	}
+	finished := func() {
+		t.Helper()
+		tablet.sync().wantProblems()
+		tablet.want(seventeen, `synced p {"log":[1,2],"status":"open"}`)
+		tablet.want(own, `synced  {"log":[1]}`)
+	}
+
+	wednesday := withoutAna(monday()).BackUp()
+	tablet = tablet.returnsTo(tuesday(), "ben") // which holds the call that is waiting
+	finished()
+	restored := withoutAna(wednesday())
+	tablet = tablet.returnsTo(restored, "ana").returnsTo(restored, "ben")
+	finished()
+	tablet = tablet.returnsTo(tuesday(), "ana")
+	finished()
+}
+
+func TestACallWithAnEditOfALostTableComesBackWholeOrAsAProblem(t *testing.T) {
+	t.Parallel()
+	permits, permit := client.Need{Region: "north", Type: "permit"}, client.Ref{Region: "north", Type: "permit", ID: "17"}
+	site, ana, _ := pair(t, north, permits)
+	without := site.BackUp()
+	ana.apply(client.Patch(seventeen, client.Fields{"status": "done"}), client.Put(permit, client.Fields{"holder": "Ms Secret"})).sync()
+	ana.apply(client.Patch(permit, client.Fields{"holder": "Mr Secret"})).sync()
+	with := site.BackUp()
+	ana = ana.as(configFor(site, "ana", "north/order"))
+	if err := ana.Sync(t.Context()); client.Code(err) != "forbidden" || ana.filesHold("Secret") {
+		t.Fatalf("the values are kept: %v", err)
+	}
+	must(t, ana.SetNeeds(north))
+
+	ana = ana.as(only(with(), "ana", "north/order")).sync()
+	ana.wantProblems()
+	ana = ana.as(only(without(), "ana")).sync()
+	ana.wantProblems(`rejected aborted {"status":"done"} null`, "rejected forbidden null null", "rejected aborted null null")
+	ana.want(seventeen, `problem p {"status":"open"}`)
+}
+
+func TestAConflictOverOtherValuesAfterARestoreIsAnotherProblem(t *testing.T) {
+	t.Parallel()
+	for winner, want := range map[string][]string{
+		"server": {`conflict kept_server {"crew":"ana","reading":42} {"crew":"ana"}`, `conflict kept_server {"reading":42} {"reading":42}`},
+		"":       {`conflict overwrote {"crew":"ana","reading":42} {"crew":"office"}`, `conflict overwrote {"crew":"ana","reading":42} {"crew":"office","reading":7}`},
+	} {
+		site, ana, _ := pair(t, north)
+		if winner != "" {
+			must(t, site.Admin().Call(site.Ctx, http.MethodPost, office.PolicyPath, office.Rule{Type: "order", Winner: office.WinnerServer}, nil))
+		}
+		site.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "crew", `"office"`))
+		restore := site.BackUp()
+		ana.apply(client.Patch(seventeen, client.Fields{"crew": "ana", "reading": 42})).sync()
+		ana = ana.as(only(restore(), "ana")).sync()
+		ana.wantProblems(want[0])
+		restored := restore()
+		restored.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "reading", "7"))
+		ana.as(only(restored, "ana")).sync().wantProblems(want...)
+	}
+}
+
+func TestALargeCallThatHasLeftARegionAndComeBackIsOfferedAgain(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	officeMoves(officeMoves(site, "north", "south"), "south", "north")
+	restore := site.BackUp()
+	ana.sync().apply(client.Patch(seventeen, client.Fields{"sketch": noise(80_000)}), client.Add(seventeen, client.Fields{"hours": 8}))
+	officeMoves(site, "north", "south")
+	ana.sync()
+	for range 3 {
+		ana = ana.as(only(restore(), "ana")).sync()
+		ana.wantProblems()
+		r, err := ana.Get(t.Context(), seventeen)
+		if err != nil || jsonOf(t, r.Fields["hours"]) != "8" || r.Fields["sketch"] == nil {
+			t.Fatalf("%v hours, %v", r.Fields["hours"], err)
+		}
+	}
+}

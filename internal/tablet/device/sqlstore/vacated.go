@@ -1,0 +1,146 @@
+package sqlstore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// The table "vacated" remembers the edits that have left an upload which some backup may hold them in. See device/turns.go.
+
+const (
+	vacatedUploads = "SELECT v.upload FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = edits.number"
+	// appliedElsewhere is true of an edit that the cluster holds from an upload that it has vacated. A restore ends that.
+	appliedElsewhere = "EXISTS (" + vacatedUploads + " AND applied AND retained)"
+	// mayHaveApplied is true of an edit until that is known.
+	mayHaveApplied = "EXISTS (" + vacatedUploads + " AND NOT retained)"
+	// inUpload selects the edits that stand or fall with an upload.
+	inUpload = "upload = ? AND NOT " + appliedElsewhere
+)
+
+// Restoring implements device.Store.
+func (s *Store) Restoring(outlived bool) (restoring device.Restoring, err error) {
+	err = s.read(func(t *tx) {
+		restoring.Kept = record.Sequence(t.number("SELECT min(upload) FROM vacated"))
+		const displaced = "SELECT 1 FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND number IN (SELECT number FROM vacated)"
+		if outlived || restoring.Kept != 0 && t.number(displaced) == 1 {
+			restoring.Turns = t.turns()
+		}
+	})
+	return restoring, err
+}
+
+func (t *tx) turns() (turns []device.Turn) {
+	const query = `SELECT region, type, id, goes_to, call, upload, EXISTS (` + vacatedUploads + `), ` + mayHaveApplied + ` FROM edits
+		WHERE number IN (SELECT number FROM edits INDEXED BY edits_unanswered WHERE position IS NULL
+			UNION SELECT e.number FROM uploads u CROSS JOIN edits e ON e.upload = u.number WHERE retained = 0
+			UNION SELECT v.number FROM uploads u CROSS JOIN vacated v ON v.upload = u.number WHERE retained = 0)
+		AND op >= 0 AND NOT ` + appliedElsewhere + " ORDER BY number"
+	for r := range t.rows(query) {
+		if n, call := len(turns), r.ColumnInt64(4); n == 0 || turns[n-1].Call != call {
+			turns = append(turns, device.Turn{Call: call, Upload: record.Sequence(r.unsigned(5)), Displaced: r.ColumnBool(6), InDoubt: r.ColumnBool(7)})
+		}
+		turn, name := &turns[len(turns)-1], r.name(0)
+		turn.Records = append(turn.Records, name)
+		if !r.null(3) {
+			name.Region = r.ColumnText(3)
+			turn.Records = append(turn.Records, name)
+		}
+	}
+	return turns
+}
+
+// noteVacated is for an edit that is about to leave its upload.
+func (t *tx) noteVacated(e *editRow) {
+	if e.upload != 0 && e.Op != opArrival {
+		t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call) SELECT ?, number, ? FROM uploads
+			WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')`, e.number, e.call, e.upload)
+	}
+}
+
+// vacate takes a call out of its upload, and queues it again.
+func (v *verdicts) vacate(call int64) {
+	rows := v.callRows(call)
+	if len(rows) > 0 && rows[0].saved {
+		rows = v.unsave(rows)
+	}
+	for _, e := range rows {
+		v.noteVacated(e)
+		v.exec("UPDATE edits SET upload = NULL WHERE number = ?", e.number)
+	}
+}
+
+// sealedEdits returns what a sealed upload is to be sent with.
+func (t *tx) sealedEdits(u *device.Upload) (rows []*editRow) {
+	rows = t.edits(inUpload+" AND op >= 0", u.ID)
+	for r := range t.rows("SELECT number, call FROM vacated WHERE upload = ?", u.ID) {
+		rows = append(rows, &editRow{number: r.ColumnInt64(0), call: r.ColumnInt64(1), Edit: Edit{Edit: &pb.Edit{Op: opLost}}})
+	}
+	if u.Surrendered {
+		rows = slices.DeleteFunc(rows, func(e *editRow) bool { return e.Op == opLost })
+	}
+	for _, e := range rows {
+		if e.Op == opLost {
+			e.Edit.Edit = device.Void()
+		}
+	}
+	slices.SortFunc(rows, func(a, b *editRow) int { return cmp.Compare(a.number, b.number) })
+	return rows
+}
+
+// settleVacated learns from an upload's answer whether the calls that have vacated it have applied there.
+func (v *verdicts) settleVacated(a *device.Answer) {
+	u, calls := a.Upload, map[int64]int64{}
+	for r := range v.rows("SELECT number, call FROM vacated WHERE upload = ?", u.ID) {
+		calls[r.ColumnInt64(0)] = r.ColumnInt64(1)
+	}
+	if len(calls) == 0 {
+		return
+	}
+	applied := map[int64]bool{}
+	for _, call := range calls {
+		applied[call] = a.Refusal == nil && !a.Surrendered
+	}
+	for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
+		if int(o.Edit) < len(u.Edits) && device.Failed(o) {
+			applied[calls[u.Edits[o.Edit]]] = false
+		}
+	}
+	for number, call := range calls {
+		v.exec("UPDATE vacated SET applied = ? WHERE number = ? AND upload = ?", applied[call], number, u.ID)
+	}
+	for call, did := range applied {
+		switch rows := v.callRows(call); {
+		case len(rows) == 0 || rows[0].call != call:
+		case did:
+			v.settleElsewhere(rows, a)
+		case rows[0].saved && rows[0].upload == 0 && v.number("SELECT 1 FROM edits WHERE number = ? AND "+appliedElsewhere, rows[0].number) == 0:
+			v.unsave(rows) // it had applied here in the last history
+		}
+	}
+	v.correctProblems(applied)
+}
+
+// settleElsewhere takes a call out of the overlay and the queue, and keeps it for the next restore.
+func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
+	for _, e := range rows {
+		v.dirty[e.name()] = true
+		v.exec("DELETE FROM edits WHERE number = ? AND op = ?", e.number, int(opArrival))
+		v.exec("UPDATE edits SET epoch = ?, position = ?, settled = 1 WHERE number = ?", a.Epoch, a.Receipt.Position, e.number)
+	}
+}
+
+// correctProblems parks the problems of calls that failed after one restore, and that the next has brought back.
+func (v *verdicts) correctProblems(applied map[int64]bool) {
+	why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed after a restore, but the backup that was restored next holds it"}}
+	for _, p := range v.problems() {
+		if applied[p.Call] && device.Failed(p.Outcome) {
+			v.exec("UPDATE problems SET parked = 1, outcome = ? WHERE number = ?", why, p.Number)
+			v.touch(record.Table{Region: p.Edit.Region, Type: p.Edit.Type})
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package device
+
+import (
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A restored cluster gets the calls that touch one type and id in the order in which they were made, whatever their regions:
+// others may have moved the record between two of them.
+//
+// Mostly that is the order of their uploads, so an upload stays behind the earlier ones of other chains that share a record with it.
+// But a call may have to wait for another user, or for a call that is now in a later upload. It then vacates its own, which goes on
+// without it, and is queued again under its old number. So does a call that follows its record to another region.
+//
+// A later restore may bring back a history in which the call applied in the upload that it has vacated. So that upload keeps a
+// Void in its place, and its receipt tells the two histories apart. The call waits for that receipt, and is sent only if it failed there.
+
+// Turn is a call that the cluster may lack.
+type Turn struct {
+	Call      int64           // its first edit
+	Upload    record.Sequence // 0 if it is in none
+	Records   []RecordName
+	Displaced bool // it has vacated an upload
+	InDoubt   bool // one of those has had no answer since the latest restore
+}
+
+// Restoring is what a store has yet to settle with a restored cluster.
+type Restoring struct {
+	Turns []Turn // oldest first; none unless an upload has outlived its epoch, or a displaced call has no answer
+	// Kept is the oldest upload that a call has vacated, or 0. Its receipt must stay, since a released one passes for a success.
+	Kept record.Sequence
+}
+
+// Outlived reports whether the upload was sealed before the latest restore, so that a backup may hold it.
+func (u *Upload) Outlived() bool { return u.Reoffered || u.Unanswered }
+
+// Void returns an edit of no record. It is rejected as invalid, and so its call fails whole.
+func Void() *pb.Edit { return &pb.Edit{Op: pb.Edit_PATCH} }
+
+// content makes a sealed upload's content for this run.
+func (r *run) content(u *Upload) (*pb.Upload, error) {
+	described := *u
+	described.Surrendered = r.surrender
+	return r.device.content(&described)
+}
+
+// restoreOrder says what has to wait.
+type restoreOrder struct {
+	behind   map[record.Sequence]bool // uploads
+	waiting  map[int64]bool           // calls that are in none
+	vacating []Turn
+	kept     record.Sequence
+}
+
+// restoreOrder also takes out of their uploads the calls that cannot go with them.
+func (r *run) restoreOrder() (restoreOrder, error) {
+	q, outlived := &r.device.queue, false
+	for _, pending := range q.pending {
+		outlived = outlived || slices.ContainsFunc(pending, (*Upload).Outlived)
+	}
+	restoring, err := r.device.store.Restoring(outlived)
+	if err != nil || len(restoring.Turns) == 0 || r.surrender { // nothing that is surrendered applies
+		return restoreOrder{kept: restoring.Kept}, err
+	}
+	uploads := map[record.Sequence]*Upload{}
+	for _, pending := range q.pending {
+		for _, u := range pending {
+			uploads[u.ID] = u
+		}
+	}
+	order := r.orderTurns(restoring, uploads)
+	if len(order.vacating) == 0 {
+		return order, nil
+	}
+	for _, t := range order.vacating {
+		uploads[t.Upload].frame = nil
+		q.change.Vacated = append(q.change.Vacated, t.Call)
+	}
+	if err := r.device.saveQueue(); err != nil {
+		return order, err
+	}
+	return r.restoreOrder()
+}
+
+// turn is a Turn that has been given its place.
+type turn struct {
+	Turn
+	upload *Upload // nil if it is in none, or is about to vacate it
+	waits  bool
+}
+
+func (t *turn) restoring() bool { return t.Displaced || t.upload != nil && t.upload.Outlived() }
+
+func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Upload) restoreOrder {
+	order := restoreOrder{behind: map[record.Sequence]bool{}, waiting: map[int64]bool{}, kept: restoring.Kept}
+	latest, probing := map[[2]string]map[string]*turn{}, r.sharesRestore() // by type and id, and then by region
+	for _, next := range restoring.Turns {
+		t := &turn{Turn: next, upload: uploads[next.Upload], waits: next.InDoubt}
+		blocked := false
+		for _, name := range t.Records {
+			for region, earlier := range latest[[2]string{name.Type, name.ID}] {
+				if t.upload == nil {
+					// Those that are queued for one region are left to readyCalls, which lets them share an upload.
+					t.waits = t.waits || earlier.waits || earlier.restoring() && (earlier.upload != nil || region != name.Region)
+				} else {
+					waits, long := r.follows(t, earlier)
+					t.waits, blocked = t.waits || waits, blocked || long
+				}
+			}
+		}
+		switch u := t.upload; {
+		case u == nil:
+			order.waiting[t.Call] = t.waits
+		case blocked && u.Outlived() && r.sendsFor(u.Author) && !(probing && u.unprobed()):
+			order.vacating, t.upload, t.Displaced = append(order.vacating, next), nil, true
+		case t.waits:
+			order.behind[u.ID] = true
+		}
+		for _, name := range t.Records {
+			id := [2]string{name.Type, name.ID}
+			if latest[id] == nil {
+				latest[id] = map[string]*turn{}
+			}
+			latest[id][name.Region] = t
+		}
+	}
+	return order
+}
+
+// follows tells how a sealed call stands to an earlier one with the same type and id: whether its upload waits for that one's,
+// or it is blocked by what its upload must not wait for. Uploads wait only for lower IDs, so they cannot deadlock.
+func (r *run) follows(t, earlier *turn) (waits, blocked bool) {
+	switch u := earlier.upload; {
+	case u == t.upload || !t.restoring() && !earlier.restoring():
+		return false, false
+	case u == nil || u.ID > t.upload.ID: // unless it is displaced, it has never come first
+		return false, earlier.Displaced
+	case !r.sendsFor(u.Author) && !u.unprobed():
+		return false, true
+	default:
+		return u.ChainID != t.upload.ChainID, false
+	}
+}
