@@ -211,3 +211,17 @@ func TestCommands(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatStopsCompressingWellIsSplit(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, localcluster.Options{Nodes: 1})
+	plain := puts(0, 1500, 8, 1000)
+	for _, e := range plain {
+		clear(e.Fields[0].Value)
+	}
+	b.put(plain)
+	b.reconnect([]tablet{b.tablet(device.Need{Table: north})})
+	b.eventually("a snapshot that tells how well they compress", func() bool { return b.list(regroup.ListRequest{})[0].Bytes < 100_000 })
+	b.put(puts(1500, 900, 8, 1000))
+	b.eventually("a split", func() bool { return len(b.list(regroup.ListRequest{})) > 1 })
+}

@@ -133,14 +133,22 @@ func (r routed) Groups(name record.Table) ([]Group, error) {
 }
 
 // snapshotBytes estimates the size of a snapshot at g's head, from how well its last one or an ancestor's compressed.
-// If none is large enough to tell, and the group might be past the limit, it compacts the group.
+// If that cannot tell, and the group might be past the limit, it compacts the group.
 func snapshotBytes(s *store.Shard, t *store.Table, g *store.Group) (float64, error) {
 	scaled := func(like *store.Snapshot) float64 {
 		return float64(g.RawBytes) * float64(like.Size) / float64(max(like.RawBytes, 1))
 	}
 	for relative := g; relative != nil; relative = t.Group(relative.Parents[0]) {
 		if like := relative.Snapshot(relative.Version); like != nil && like.RawBytes >= min(tellingBytes, g.RawBytes/2) {
-			return scaled(like), nil
+			// What has been written since may compress far worse. The log bounds that. The eighth spares a group near the limit a compaction at each look.
+			most := g.LogBytes
+			if relative == g {
+				most += like.Size - like.LogBytes
+			}
+			if scaled(like) > costmodel.Default.Bytes || float64(min(most, g.RawBytes)) <= costmodel.Default.Bytes*9/8 {
+				return scaled(like), nil
+			}
+			break
 		}
 		if len(relative.Parents) == 0 {
 			break
