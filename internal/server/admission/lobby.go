@@ -28,7 +28,7 @@ type Lobby struct {
 // Visitor is a connection's place in the lobby.
 type Visitor struct {
 	lobby  *Lobby
-	link   Link
+	evict  func()
 	inside atomic.Bool
 
 	// The lobby's mutex guards the rest.
@@ -38,8 +38,8 @@ type Visitor struct {
 	gone     bool
 }
 
-// Visitor returns the place of a new connection, which has yet to enter.
-func (l *Lobby) Visitor(link Link) *Visitor { return &Visitor{lobby: l, link: link} }
+// Visitor returns the place of a new connection, which has yet to enter. evict must close it.
+func (l *Lobby) Visitor(evict func()) *Visitor { return &Visitor{lobby: l, evict: evict} }
 
 func (v *Visitor) bytes() int64 { return visitorBytes + headerFactor*v.received }
 
@@ -106,7 +106,7 @@ func (v *Visitor) placeLocked(in *list.List, received int64) {
 
 // change runs do under the lock, and then closes the connections that no longer fit.
 func (v *Visitor) change(do func()) {
-	var evicted []Link
+	var evicted []*Visitor
 	l := v.lobby
 	l.mu.Lock()
 	do()
@@ -118,10 +118,10 @@ func (v *Visitor) change(do func()) {
 		}
 		visitor := oldest.Value.(*Visitor)
 		visitor.closeLocked()
-		evicted = append(evicted, visitor.link)
+		evicted = append(evicted, visitor)
 	}
 	l.mu.Unlock()
-	for _, link := range evicted {
-		link.Abort()
+	for _, visitor := range evicted {
+		visitor.evict()
 	}
 }

@@ -78,14 +78,11 @@ func TestSharedBytesCountOnceUntilTheirLastUserEnds(t *testing.T) {
 
 type closable struct{ closed bool }
 
-func (*closable) Progress() (int64, bool) { return 0, false }
-func (l *closable) Abort()                { l.closed = true }
-
 func TestTheLobbyClosesHeavyConnectionsFirstAndThenTheOldest(t *testing.T) {
 	lobby := New(512 << 20).Lobby
 	enter := func(bytes int) (*closable, *Visitor) {
 		link := new(closable)
-		v := lobby.Visitor(link)
+		v := lobby.Visitor(func() { link.closed = true })
 		v.Enter()
 		v.Received(bytes)
 		return link, v

@@ -36,7 +36,7 @@ func (l gatheringListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	s := &socket{Conn: conn, release: release}
-	s.visitor = l.budgets.Lobby.Visitor(s)
+	s.visitor = l.budgets.Lobby.Visitor(s.hangUp)
 	s.visitor.Enter()
 	return s, nil
 }

@@ -49,6 +49,11 @@ func (s *socket) Abort() {
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0) // it fails only once closed
 	}
+	s.hangUp()
+}
+
+// hangUp closes the connection, but lets the kernel deliver what it has: a connection is idle as soon as its reply's end is in there.
+func (s *socket) hangUp() {
 	_ = s.Conn.Close()
 	s.broke()
 }
