@@ -18,17 +18,22 @@ import (
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
 
+// operate runs one of the operator's commands.
+func operate(t *testing.T, site *devicetest.Site, args ...string) {
+	t.Helper()
+	command := exec.CommandContext(site.Ctx, localcluster.Binary(t), args...)
+	command.Env = append(os.Environ(), "GROUPLOG_PROFILE="+site.ProfilePath())
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+}
+
 func TestALiveTabletLearnsANewCAAndKeepsItThroughAnErasure(t *testing.T) {
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	rotate := func() {
-		for _, step := range []string{"rotate-ca", "wait"} {
-			command := exec.CommandContext(site.Ctx, localcluster.Binary(t), "certs", step, "--dir", site.Dir())
-			command.Env = append(os.Environ(), "GROUPLOG_PROFILE="+site.ProfilePath())
-			if output, err := command.CombinedOutput(); err != nil {
-				t.Fatalf("%v: %s", err, output)
-			}
-		}
+		operate(t, site, "certs", "rotate-ca", "--dir", site.Dir())
+		operate(t, site, "certs", "wait", "--dir", site.Dir())
 	}
 	operator := func() *admin.Client {
 		p, err := profile.Load(site.ProfilePath())

@@ -124,3 +124,13 @@ func TestAReadersLogIsRightOrGoneAfterARaftSnapshot(t *testing.T) {
 		t.Errorf("the log has the records %s, and the error %v", ids, err)
 	}
 }
+
+func TestAWatcherHearsThatItsReplicaHasGone(t *testing.T) {
+	s, wake := decidetest.New(t, 1, 1<<20), make(chan struct{}, 1)
+	put(s, "a", "1")
+	defer s.Replicas[0].Watch(assets, wake)()
+	s.Check(s.Replicas[0].Destroy())
+	if len(wake) == 0 {
+		t.Error("it was not woken")
+	}
+}

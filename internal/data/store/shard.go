@@ -194,7 +194,7 @@ func (s *Shard) TakeWritten() map[record.Table]uint64 {
 	return written
 }
 
-// Watch sends to wake, without blocking, whenever the table's groups change, until stop is called.
+// Watch sends to wake, without blocking, whenever the table's groups change or the replica is replaced or destroyed, until stop is called.
 func (s *Shard) Watch(name record.Table, wake chan<- struct{}) (stop func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

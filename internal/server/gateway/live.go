@@ -31,29 +31,27 @@ var errRosterChanged = wire.Refuse(wire.CodeUnavailable, "the cluster's addresse
 // follow sends the tables again whenever one changes. The cursors live only as long as the connection.
 func (s *session) follow(ctx context.Context, numbers []int) error {
 	wake := make(chan struct{}, 1)
-	wake <- struct{}{} // for what changed before the watch began
 	// A quiet round now and then passes a barrier, and so tells the device if this node has been cut off.
 	// It comes just before the heartbeat would, and takes its place.
 	_, idle := heartbeats(s.http)
-	period := idle - idle/16
-	for _, n := range numbers {
-		table := s.request.Tables[n]
-		id := s.router.ShardOf(table.Region)
-		if !s.host.Holds(id) {
-			period = livePoll
-			continue
-		}
-		local, err := s.router.Local(id)
-		if err != nil {
-			return err
-		}
-		defer local.Watch(record.Table{Region: table.Region, Type: table.Type}, wake)()
-	}
 	s.reply.setHeartbeat(idle)
+	watches := make([]func(), len(numbers))
+	defer func() {
+		for _, stop := range watches {
+			if stop != nil {
+				stop()
+			}
+		}
+	}()
 	for {
-		next := period
+		next := idle - idle/16
+		if all, err := s.watchHeld(numbers, watches, wake); err != nil {
+			return err
+		} else if !all {
+			next = livePoll
+		}
 		if s.postponed.Swap(false) {
-			next = min(period, liveRetry)
+			next = min(next, liveRetry)
 		}
 		if err := s.awaitRound(ctx, wake, next); err != nil {
 			return err
@@ -69,6 +67,27 @@ func (s *session) follow(ctx context.Context, numbers []int) error {
 			return err
 		}
 	}
+}
+
+// watchHeld starts a watch, and notes how to stop it, on each table that this node has come to hold. It reports whether it holds all.
+// Replicas come and go, so it is asked before every round.
+func (s *session) watchHeld(numbers []int, watches []func(), wake chan struct{}) (all bool, _ error) {
+	all = true
+	for i, n := range numbers {
+		table := s.request.Tables[n]
+		id := s.router.ShardOf(table.Region)
+		if !s.host.Holds(id) {
+			all = false
+		} else if watches[i] == nil {
+			local, err := s.router.Local(id)
+			if err != nil {
+				return false, err
+			}
+			watches[i] = local.Watch(record.Table{Region: table.Region, Type: table.Type}, wake)
+			loops.Signal(wake) // for what changed before the watch began
+		}
+	}
+	return all, nil
 }
 
 // awaitRound waits for a change, or for so long. A device may have asked for half an hour, so the roster is looked at meanwhile.
