@@ -93,7 +93,8 @@ func (s *Service) surelyLost(ctx context.Context, p *pb.FilePart, file *pb.Store
 	view := s.cluster.View()
 	counted, _ := s.situation()
 	holders := slices.DeleteFunc(convert[peer.NodeID](file.Holders), func(id peer.NodeID) bool {
-		return slices.Contains(view.Removed, id) || p.Uploader == operator && !slices.Contains(counted, id)
+		_, member := view.Node(id) // a restored catalog names the nodes of the cluster that was backed up
+		return !member || slices.Contains(view.Removed, id) || p.Uploader == operator && !slices.Contains(counted, id)
 	})
 	return len(s.mayHold(ctx, p.Hash, holders, false)) == 0
 }
