@@ -127,7 +127,11 @@ func (c *Client) AddFile(name string, content io.Reader) (File, error) {
 }
 
 // Attach is AddFile, and a Patch that sets one field of a record to the file.
+// It counts as of its call: an edit of that field during the copy has the last word, and a SetUser does not change its author.
 func (c *Client) Attach(ref Ref, field, name string, content io.Reader) (File, error) {
+	begun, end := c.attaching.begin(ref, field)
+	defer end()
+	user := *c.users.named.Load()
 	// A mistake in the record's name should not cost a copy of the file.
 	if _, err := c.Get(c.open, ref); err != nil {
 		return File{}, err
@@ -139,7 +143,20 @@ func (c *Client) Attach(ref Ref, field, name string, content io.Reader) (File, e
 	if err != nil {
 		return File{}, err
 	}
-	return file, c.Apply(Patch(ref, Fields{field: file}))
+	patch := func(author string) error {
+		return c.applyAs(author, []Edit{Patch(ref, Fields{field: file})}, nil, begun)
+	}
+	if user == "" {
+		return file, c.asAuthor(patch)
+	}
+	err = patch(user)
+	if now := *c.users.named.Load(); now != user {
+		_ = c.use(func(o *opening) error { // after a failure, the next edit or sync signs in
+			_, err := o.store.Attribute(now) // the store takes the last author for its user
+			return err
+		})
+	}
+	return file, err
 }
 
 // Fetch opens a file that a record names, and first downloads what the device lacks of it, on any link.

@@ -186,6 +186,9 @@ func (p *play) stage(step object) any {
 		return p.link.state()
 	case "makeFile":
 		must(p.t, os.WriteFile(step["path"].(string), p.random(integer("size")), 0o600))
+	case "exists":
+		_, err := os.Stat(step["path"].(string))
+		return err == nil
 	case "sameFiles":
 		return bytes.Equal(p.read(words("paths")[0]), p.read(words("paths")[1]))
 	default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -21,39 +22,84 @@ func (f *fileJSON) UnmarshalJSON(text []byte) error { return json.Unmarshal(text
 
 // fileWriter takes an attachment piece by piece, since an app may have only a stream and the file may not fit in memory.
 type fileWriter struct {
-	pipe   *io.PipeWriter
-	end    context.CancelFunc
-	result func() Reply
+	pipe      *io.PipeWriter
+	pieces    turns
+	stepAside context.CancelFunc
+	end       context.CancelFunc
+	result    func() Reply
 }
 
 type addFileRequest struct {
-	Name  string      `json:"name"`
-	Ref   *client.Ref `json:"ref"`
-	Field string      `json:"field"`
+	Name   string      `json:"name"`
+	Ref    *client.Ref `json:"ref"`
+	Field  string      `json:"field"`
+	InTurn bool        `json:"inTurn"`
 }
 
-func (t *tablet) addFile(_ context.Context, r addFileRequest) Reply {
-	content, pipe := io.Pipe()
-	added := make(chan Reply, 1)
-	go func() {
-		added <- run(t.open, func(context.Context) Reply {
-			defer content.Close()
-			if r.Ref == nil {
-				return result(t.AddFile(r.Name, content))
-			}
-			return result(t.Attach(*r.Ref, r.Field, r.Name, content))
-		})
-	}()
-	life, end := context.WithCancel(t.open)
-	return created(t.adopt(life, &fileWriter{pipe, end, sync.OnceValue(func() Reply { return <-added })}), nil)
+// longestFeed is how long, in all, a file that is added in turn holds up other calls while it waits for the app's bytes.
+// Those may depend on one of these calls, or come from a recording.
+const longestFeed = 2 * time.Second
+
+// bindAddFile replies at once. The file takes a write's turn until its user and its place among the edits are fixed,
+// or if it is added in turn, until it is finished.
+func (t *tablet) bindAddFile(request []byte) action {
+	var r addFileRequest
+	if err := parse(request, &r); err != nil {
+		return refuse(err)
+	}
+	begun, endTurn := t.writes.take()
+	return func(context.Context) Reply {
+		source, pipe := io.Pipe()
+		holding, stepAside := context.WithCancel(context.Background())
+		if !r.InTurn {
+			stepAside()
+		}
+		content := &feed{source, sync.OnceFunc(func() { context.AfterFunc(holding, endTurn) }), stepAside, longestFeed}
+		added := make(chan Reply, 1)
+		go func() {
+			defer stepAside()
+			defer endTurn()
+			<-begun
+			added <- run(t.open, func(context.Context) Reply {
+				defer source.Close()
+				if r.Ref == nil {
+					return result(t.AddFile(r.Name, content))
+				}
+				return result(t.Attach(*r.Ref, r.Field, r.Name, content))
+			})
+		}()
+		life, end := context.WithCancel(t.open)
+		return created(t.adopt(life, &fileWriter{pipe: pipe, stepAside: stepAside, end: end, result: sync.OnceValue(func() Reply { return <-added })}), nil)
+	}
+}
+
+// feed is a file's content. It says when the copy has begun, and when it has waited too long for the app.
+type feed struct {
+	source    io.Reader
+	begun     func()
+	stepAside func()
+	patience  time.Duration
+}
+
+func (f *feed) Read(p []byte) (int, error) {
+	f.begun()
+	defer time.AfterFunc(f.patience, f.stepAside).Stop()
+	defer func(began time.Time) { f.patience -= time.Since(began) }(time.Now())
+	return f.source.Read(p)
 }
 
 func (w *fileWriter) bind(method string, request []byte) action {
-	if method != "write" && method != "finish" {
+	if method == "stepAside" {
+		w.stepAside()
+		return func(context.Context) Reply { return done(nil) }
+	} else if method != "write" && method != "finish" {
 		return noSuchMethod(method)
 	}
+	begun, end := w.pieces.take()
 	return func(ctx context.Context) Reply {
+		defer end()
 		defer context.AfterFunc(ctx, w.release)()
+		<-begun
 		if method == "finish" {
 			_ = w.pipe.Close() // it cannot fail
 			return w.result()

@@ -26,10 +26,10 @@ func writes[Request any](body func(*tablet, Request) error) method {
 
 type none struct{}
 
-// methods are a tablet's.
+// methods are a tablet's, but for addFile, whose turn outlasts its reply.
 var methods = map[string]method{
 	"close":   writes(func(t *tablet, _ none) error { return t.close() }),
-	"suspend": writes(func(t *tablet, _ none) error { return t.Suspend() }),
+	"suspend": writes(func(t *tablet, _ none) error { return t.suspend() }),
 	"resume":  writes(func(t *tablet, _ none) error { return t.Resume() }),
 
 	"setToken":      writes((*tablet).setToken),
@@ -87,7 +87,6 @@ var methods = map[string]method{
 		return result(statusOf(status), err)
 	}),
 
-	"addFile":      reads((*tablet).addFile),
 	"fetch":        reads((*tablet).fetch),
 	"openFile":     reads(func(t *tablet, _ context.Context, f fileJSON) Reply { return t.reader(t.OpenFile(f.File)) }),
 	"removeFile":   writes(func(t *tablet, f fileJSON) error { return t.RemoveFile(f.File) }),

@@ -202,6 +202,7 @@ func (t *tablet) watchQuery(_ context.Context, q queryRequest) Reply {
 				}
 			}
 			stale = false
+			closings := t.closings.Load()
 			c, err := t.query(s.life, q)
 			reply := done(err)
 			if err == nil {
@@ -210,6 +211,11 @@ func (t *tablet) watchQuery(_ context.Context, q queryRequest) Reply {
 			switch {
 			case errors.Is(err, client.ErrSuspended), errors.Is(err, client.ErrClosed):
 				continue // opening the store again counts as a change
+			case reply.Status == Failed && s.life.Err() != nil:
+				return t.ended()
+			case reply.Status == Failed && (closings%2 == 1 || closings != t.closings.Load()):
+				stale = true // the store was closed under the query, and the next one will be told so
+				continue
 			case reply.Status == Failed:
 				return reply
 			}

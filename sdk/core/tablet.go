@@ -3,7 +3,7 @@ package core
 import (
 	"cmp"
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/client"
@@ -18,9 +18,8 @@ type tablet struct {
 	tokens   tokens
 	progress broadcast[client.Progress]
 	files    broadcast[client.FileStatus]
-
-	mu        sync.Mutex
-	lastWrite chan struct{} // closed when every write that has been started has ended
+	writes   turns
+	closings atomic.Int64 // odd while the store is being suspended, and from when it is being closed
 }
 
 type openRequest struct {
@@ -106,9 +105,8 @@ func open(ctx context.Context, r openRequest) Reply {
 	if err != nil {
 		return failure(err)
 	}
-	t := &tablet{lastWrite: make(chan struct{})}
-	close(t.lastWrite)
-	t.tokens = tokens{current: token, refreshes: r.Refreshes, requests: make(chan int64, 1)}
+	t := new(tablet)
+	t.tokens = tokens{current: token, named: r.User, refreshes: r.Refreshes, requests: make(chan int64, 1)}
 	config.Token, config.Progress, config.Files.Progress = t.tokens.get, t.progress.send, t.files.send
 	t.Client, err = client.Open(r.Path, config)
 	if err != nil {
@@ -121,14 +119,15 @@ func open(ctx context.Context, r openRequest) Reply {
 
 // bind makes each call wait for the writes that were started before it. So an app need not await one edit to keep the next in order.
 func (t *tablet) bind(name string, request []byte) action {
+	if name == "addFile" {
+		return t.bindAddFile(request)
+	}
 	m, ok := methods[name]
 	if !ok {
 		return noSuchMethod(name)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	before := t.lastWrite
 	if !m.writes {
+		before := t.writes.taken()
 		return func(ctx context.Context) Reply {
 			select {
 			case <-before:
@@ -138,10 +137,9 @@ func (t *tablet) bind(name string, request []byte) action {
 			}
 		}
 	}
-	ended := make(chan struct{})
-	t.lastWrite = ended
+	before, end := t.writes.take()
 	return func(ctx context.Context) Reply {
-		defer close(ended)
+		defer end()
 		<-before
 		return m.run(ctx, t, request)
 	}
@@ -151,8 +149,15 @@ func (t *tablet) release() { go run(context.Background(), t.bind("close", nil)) 
 
 func (t *tablet) close() error {
 	objects.Delete(t.handle)
+	t.closings.Or(1)
 	defer t.end() // last, so that a running sync ends as closed and not as cancelled
 	return t.Close()
+}
+
+func (t *tablet) suspend() error {
+	t.closings.Add(1)
+	defer t.closings.Add(1)
+	return t.Suspend()
 }
 
 // adopt registers an object that is released with the tablet at the latest. The object must end its context when it is released.

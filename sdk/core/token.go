@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/grouplog/grouplog/client"
@@ -15,6 +16,7 @@ type tokens struct {
 
 	mu      sync.Mutex
 	current string
+	named   string   // the user, if the app has said who that is
 	pending *refresh // shared by all who find the token expired meanwhile
 	asked   int64
 }
@@ -73,6 +75,7 @@ func (t *tablet) setToken(token string) error {
 	}
 	t.tokens.mu.Lock()
 	defer t.tokens.mu.Unlock()
+	t.tokens.named = client.UserOf(token)
 	t.takeTokenLocked(token)
 	return nil
 }
@@ -91,6 +94,7 @@ func (t *tablet) setUser(user string) error {
 	k := &t.tokens
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.named = user
 	if client.UserOf(k.current) != user {
 		k.current = ""
 		k.settleLocked("", noToken("the user changed while the token was being refreshed"))
@@ -119,6 +123,7 @@ type tokenAnswer struct {
 }
 
 // answerToken ignores an answer that comes after setToken or setUser, since it may be the last user's.
+// For the same reason a refresh cannot change a user whom the app has named.
 func (t *tablet) answerToken(_ context.Context, answer tokenAnswer) Reply {
 	k := &t.tokens
 	k.mu.Lock()
@@ -129,6 +134,8 @@ func (t *tablet) answerToken(_ context.Context, answer tokenAnswer) Reply {
 		k.settleLocked("", noToken(answer.Error))
 	case answer.Token == "":
 		k.settleLocked("", noToken("the refresh gave no token"))
+	case k.named != "" && client.UserOf(answer.Token) != k.named:
+		k.settleLocked("", noToken(fmt.Sprintf("the user is %q, and the refreshed token names %q", k.named, client.UserOf(answer.Token))))
 	default:
 		t.takeTokenLocked(answer.Token)
 	}

@@ -12,23 +12,49 @@ export function filesIn(fields: Changes): Attachment[] {
   return invokeSync<Attachment[]>(library, "filesIn", encodeFields(fields)).value;
 }
 
-export async function writeFile(tablet: number, request: unknown, content: Content, options?: Cancellable): Promise<Attachment> {
+/** Takes its turn before it returns. While the writer needs this thread for its next piece, it is among `streaming`. */
+export async function writeFile(
+  tablet: number,
+  request: unknown,
+  content: Content,
+  streaming: Set<number>,
+  options?: Cancellable,
+): Promise<Attachment> {
+  const whole = content instanceof Uint8Array;
   let writer = 0;
-  const begin = async () => {
-    writer ||= (await invoke(tablet, "addFile", request, options)).handle;
-  };
+  let refused: unknown;
   try {
-    // The loop starts before any wait, so that a stream which fails to open has a listener.
-    for await (const chunk of content instanceof Uint8Array ? [content] : content) {
-      if (!(chunk instanceof Uint8Array)) throw new TypeError("a file's content must be bytes");
-      await begin();
-      for (let at = 0; at < chunk.length; at += pieceSize) await invoke(writer, "write", chunk.subarray(at, at + pieceSize), options);
+    options?.signal?.throwIfAborted();
+    writer = invokeSync(tablet, "addFile", request).handle;
+  } catch (error) {
+    if (whole) throw error;
+    refused = error;
+  }
+  try {
+    const writes: Promise<unknown>[] = [];
+    if (whole) {
+      for (const piece of piecesOf(content)) writes.push(invoke(writer, "write", piece));
+    } else {
+      if (writer !== 0) streaming.add(writer);
+      // The loop starts before any wait, and even after a refusal, so that a stream which fails to open has a listener.
+      for await (const chunk of content) {
+        if (!(chunk instanceof Uint8Array)) throw new TypeError("a file's content must be bytes");
+        if (writer === 0) break;
+        for (const piece of piecesOf(chunk)) await invoke(writer, "write", piece, options);
+      }
+      if (writer === 0) throw refused;
     }
-    await begin();
-    return (await invoke<Attachment>(writer, "finish", undefined, options)).value;
+    const finished = invoke<Attachment>(writer, "finish", undefined, options);
+    // If a piece fails, so does `finish`, and that gives an abort's reason.
+    return (await Promise.all([finished, Promise.allSettled(writes)]))[0].value;
   } finally {
+    streaming.delete(writer);
     release(writer);
   }
+}
+
+function* piecesOf(bytes: Uint8Array): Generator<Uint8Array> {
+  for (let at = 0; at < bytes.length; at += pieceSize) yield bytes.subarray(at, at + pieceSize);
 }
 
 /** Reads an attachment, which stays on the device until the reader is closed. Iterating gives all of it, in pieces. */

@@ -1,5 +1,5 @@
 import { type Content, FileReader, writeFile } from "./files.js";
-import { type Cancellable, GrouplogError, invoke, invokeSync, itemsOf, library, own, release } from "./native.js";
+import { type Cancellable, GrouplogError, invoke, invokeSync, itemsOf, library, own, type Reply, release } from "./native.js";
 import {
   base64,
   decodeCall,
@@ -40,6 +40,7 @@ export function userOf(token: string): string {
 export class Tablet implements AsyncDisposable {
   readonly #handle: number;
   readonly #disown: () => void;
+  readonly #streaming = new Set<number>();
   #closing: Promise<void> | undefined;
 
   private constructor(handle: number) {
@@ -172,11 +173,11 @@ export class Tablet implements AsyncDisposable {
 
   /** `apply` on this thread, which it blocks until the edits are on disk. The `Sync` forms save two switches of thread. */
   applySync(...edits: readonly Edit[]): void {
-    invokeSync(this.#handle, "apply", edits.map(encodeEdit));
+    this.#callSync("apply", edits.map(encodeEdit));
   }
 
   getSync(ref: Ref): LocalRecord | undefined {
-    const record = invokeSync<LocalRecord | null>(this.#handle, "get", encodeRef(ref)).value;
+    const record = this.#callSync<LocalRecord | null>("get", encodeRef(ref)).value;
     return record ? decodeRecord(record) : undefined;
   }
 
@@ -243,12 +244,12 @@ export class Tablet implements AsyncDisposable {
 
   /** Copies a file to the device, durably, and returns the value that refers to it. The name's extension gives the media type. */
   addFile(name: string, content: Content, options?: Cancellable): Promise<Attachment> {
-    return writeFile(this.#handle, { name }, content, options);
+    return writeFile(this.#handle, { name }, content, this.#streaming, options);
   }
 
-  /** `addFile`, and a patch that sets one field to the file. */
+  /** `addFile`, and a patch that sets one field to the file. Later calls wait for it, but not for a stream that is slow to give its bytes. */
   attach(ref: Ref, field: string, name: string, content: Content, options?: Cancellable): Promise<Attachment> {
-    return writeFile(this.#handle, { name, ref: encodeRef(ref), field }, content, options);
+    return writeFile(this.#handle, { name, ref: encodeRef(ref), field, inTurn: true }, content, this.#streaming, options);
   }
 
   /** Opens a file that a record names, and first downloads what the device lacks of it. */
@@ -295,6 +296,12 @@ export class Tablet implements AsyncDisposable {
     return (await invoke<T>(this.#handle, method, request, options)).value ?? (undefined as T);
   }
 
+  /** A blocked thread cannot feed a stream, so it does not wait for one. */
+  #callSync<T>(method: string, request: unknown): Reply<T> {
+    for (const writer of this.#streaming) void invoke(writer, "stepAside").catch(ignoreClosed);
+    return invokeSync<T>(this.#handle, method, request);
+  }
+
   async #all<T>(method: string, query: unknown, decode: (item: T) => T, options?: Cancellable): Promise<T[]> {
     const pages: T[][] = [];
     for await (const page of this.#pages<T>(method, query, options)) pages.push(page.map(decode));
@@ -302,7 +309,7 @@ export class Tablet implements AsyncDisposable {
   }
 
   #allSync<T>(method: string, query: unknown): T[] {
-    const { handle, value } = invokeSync<T[]>(this.#handle, method, query);
+    const { handle, value } = this.#callSync<T[]>(method, query);
     if (handle === 0) return value;
     try {
       for (let page = invokeSync<T[]>(handle, "next"); !page.ended; page = invokeSync(handle, "next")) {

@@ -140,3 +140,30 @@ test("signals that Node handles do not disturb calls", { skip: process.platform 
     await tablet.close();`;
   execFileSync(process.execPath, ["--input-type=module", "-e", script]);
 });
+
+test("a call sees an attach that was not awaited", async (t) => {
+  const path = newPath();
+  const tablet = await Tablet.open(path);
+  await tablet.setNeeds([{ region: "north", type: "order" }]);
+  void tablet.apply(put(ref, {}));
+  const first = tablet.attach(ref, "photo", "first", Buffer.alloc(5_000_000));
+  assert.deepEqual(tablet.getSync(ref)?.fields, { photo: await first });
+  const second = tablet.attach(ref, "photo", "second", createReadStream(new URL(import.meta.url)));
+  await tablet.close();
+  const again = await Tablet.open(path);
+  t.after(() => again.close());
+  assert.deepEqual((await again.get(ref))?.fields, { photo: await second });
+});
+
+test("a stream that is being attached may itself call the tablet", async (t) => {
+  const tablet = await open(t);
+  await tablet.apply(put(ref, {}));
+  async function* report() {
+    yield Buffer.from(stringify(await tablet.get(ref)));
+  }
+  async function* blockingReport() {
+    yield Buffer.from(stringify(tablet.getSync(ref)));
+  }
+  const files = { a: await tablet.attach(ref, "a", "", report()), b: await tablet.attach(ref, "b", "", blockingReport()) };
+  assert.deepEqual((await tablet.get(ref))?.fields, files);
+});
