@@ -128,6 +128,9 @@ func (s *Store) Erase(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := s.removeOldManifests(); err != nil {
+		return err
+	}
 	return s.noteErased(began)
 }
 

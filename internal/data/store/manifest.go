@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	pebblelog "github.com/cockroachdb/pebble/v2/record"
@@ -41,4 +43,36 @@ func checkManifest(files vfs.FS, dir string) error {
 		}
 	}
 	return nil
+}
+
+// removeOldManifests deletes those before the one in use. Pebble always keeps one, which only a person would read.
+func (s *Store) removeOldManifests() error {
+	files, dir := &failStop{FS: s.options.FS, fatal: s.options.Fatal}, s.options.Dir
+	found, err := pebble.Peek(dir, files)
+	if err != nil || !found.Exists { // its marker may be moving
+		return err
+	}
+	if err := files.syncDir(dir); err != nil { // or a crash could bring back an older marker
+		return err
+	}
+	names, err := files.List(dir)
+	inUse := manifestNumber(files.PathBase(found.ManifestFilename))
+	for _, name := range names {
+		if n := manifestNumber(name); n > 0 && n < inUse {
+			if failure := files.Remove(files.PathJoin(dir, name)); !errors.Is(failure, fs.ErrNotExist) {
+				err = errors.Join(err, failure)
+			}
+		}
+	}
+	return err
+}
+
+// manifestNumber returns 0 for any other file.
+func manifestNumber(name string) uint64 {
+	digits, is := strings.CutPrefix(name, "MANIFEST-")
+	if !is {
+		return 0
+	}
+	n, _ := strconv.ParseUint(digits, 10, 64)
+	return n
 }

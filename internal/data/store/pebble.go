@@ -48,6 +48,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	o.Experimental.ReadSamplingMultiplier = -1
 	// Without a write-ahead log, an ingestion that waits in the memtable queue is not yet durable.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A manifest has the first and last key of every file since it began, and keys hold ids. With this, Pebble begins a new one
+	// whenever as many files have come and gone as there are, so at least once in each erasure.
+	o.MaxManifestFileSize = 1
 	o.EnsureDefaults()
 	return o
 }
