@@ -256,6 +256,8 @@ func (r *run) applyEach(first int) (next int, _ error) {
 
 // applyCalls takes an upload's calls from the one that starts at this edit. It returns the first edit that is left.
 func (r *run) applyCalls(next int) (int, error) {
+	r.recallCalls(next)
+	defer func() { r.u.failedPatches = nil }()
 	end, made := 0, int64(0)
 	for _, call := range r.u.calls {
 		first := end
@@ -283,6 +285,7 @@ func (r *run) applyCalls(next int) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		r.noteCall(first, end, failure.Failed())
 		r.commit(start, len(r.applied.Made))
 		r.applied.Made = append(r.applied.Made, made)
 	}

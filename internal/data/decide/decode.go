@@ -46,6 +46,8 @@ type Upload struct {
 	ownsMove     bool            // Awaits is the upload's own move
 	step         *moveStep       // set if the upload is the server's own, and carries out part of a move
 	arrivals     map[int]arrival // by edit, where its departures' records are
+
+	failedPatches map[recordName]*record.FailedPatches // while its calls are being decided; see corrections.go
 }
 
 type preparedEdit struct {
@@ -142,7 +144,7 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 }
 
 func (u *Upload) policy(e *pb.Edit, keep record.KeepServer) record.Policy {
-	p := record.Policy{Keep: keep, Arena: u.arena}
+	p := record.Policy{Keep: keep, Failed: u.failedPatches[nameOf(e)], Arena: u.arena}
 	if u.blind(e.Type) {
 		p.Blind, p.Margin = true, u.margin
 	}

@@ -47,6 +47,8 @@ type Policy struct {
 	Blind bool
 	// Margin lowers the limit on the size of a record that an edit is merged into.
 	Margin int
+	// Failed, which may be nil, is what the writer has seen of the record and was never saved.
+	Failed *FailedPatches
 	// Arena, which may be nil, holds the results.
 	Arena *Arena
 }
@@ -199,7 +201,7 @@ func (p Policy) patch(get func(string) Field, e *pb.Edit) merger {
 			seen = *f.Seen
 		}
 		held := get(f.Name)
-		unseen := !held.hasFingerprint(seen) && !SameValue(held, fieldOf(f))
+		unseen := !held.hasFingerprint(seen) && !SameValue(held, fieldOf(f)) && !p.Failed.coversValue(f.Name, seen, held)
 		if (unseen || p.Blind) && p.Keep != nil && p.Keep(f.Name) {
 			c := conflict(&m.kept, ConflictKeptServer)
 			c.Lost = append(c.Lost, fieldOf(f).Proto())
@@ -240,7 +242,7 @@ func (m *merger) place(p Policy, key Key, e *pb.Edit) Key {
 		return key
 	}
 	held, guarded := key.Place(), e.SeenPlace != nil || e.Op == pb.Edit_PUT
-	unseen := guarded && held != *e.Place && held != e.GetSeenPlace()
+	unseen := guarded && held != *e.Place && held != e.GetSeenPlace() && !p.Failed.coversPlace(e.GetSeenPlace(), held)
 	if (unseen || guarded && p.Blind) && p.Keep != nil && p.Keep("") {
 		conflict(&m.kept, ConflictKeptServer).LostPlace = e.Place
 		return key

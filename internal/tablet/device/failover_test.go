@@ -171,12 +171,13 @@ func TestLostAcknowledgementsAndEditsMidUpload(t *testing.T) {
 	site.Write(orders.Region, edit(pb.Edit_PUT, orders.Type, "other", "q"))
 	site.Trim()
 	proxy.Pass()
-	if result := tab.sync(site.Ctx); result.Requests != 1 || result.Uploads != 4 {
+	// The later adds have waited for the first one's receipt, and then share an upload.
+	if result := tab.sync(site.Ctx); result.Requests != 2 || result.Uploads != 2 {
 		t.Errorf("%+v", result)
 	}
 	tab.wantTally(orders, 31)
 	if versions := tab.Groups(orders)[0].Version - before; versions != 5 {
-		t.Errorf("five uploads made %d versions", versions)
+		t.Errorf("five calls made %d versions", versions)
 	}
 }
 

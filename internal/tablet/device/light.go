@@ -230,6 +230,9 @@ func (l *Light) forget(numbers []int64) {
 // OwnValues implements Store. It names none, since it keeps no records to put them in.
 func (l *Light) OwnValues(record.Table) ([]uint64, error) { return nil, nil }
 
+// Standing implements Store. No call follows its record here, so none has to wait for one that might.
+func (*Light) Standing(RecordName) (Standing, error) { return Unborn, nil }
+
 // Doubts implements Store. It shows no records.
 func (l *Light) Doubts() ([]Doubt, error) { return nil, nil }
 

@@ -81,7 +81,16 @@ func (r *run) outbox() (*outbox, error) {
 	maySend := func(c Call) bool {
 		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
 	}
-	for id, ready := range readyCalls(calls, maySend) {
+	stays := func(name RecordName) bool {
+		does, failure := r.stays(name)
+		err = cmp.Or(err, failure)
+		return does
+	}
+	chains := readyCalls(calls, maySend, stays)
+	if err != nil {
+		return nil, err
+	}
+	for id, ready := range chains {
 		if sources[id] == nil {
 			sources[id] = &source{id: id, open: true}
 		}
@@ -152,7 +161,7 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 	if !s.open {
 		return
 	}
-	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}, sealed: map[RecordName]bool{}}
+	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}}
 	chain := r.device.queue.chain(s.id)
 	for _, call := range ready {
 		switch {

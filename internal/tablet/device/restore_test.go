@@ -28,7 +28,13 @@ func TestRestoredTabletNeitherDoublesNorLoses(t *testing.T) {
 	}{
 		"the original sent nothing":         {func(*tablet, record.Table) {}, 10011, 0},
 		"the original sent the same upload": {func(tab *tablet, _ record.Table) { tab.sync(site.Ctx) }, 10011, 0},
-		"the original went on":              {func(tab *tablet, table record.Table) { tab.add(table, 100); tab.sync(site.Ctx) }, 10111, 0},
+		"the original went on": {func(tab *tablet, table record.Table) {
+			_, err := tab.store.Enqueue(table.Region, edit(pb.Edit_PUT, table.Type, "other", "p"))
+			must(tab.t, err)
+			tab.sync(site.Ctx)
+		}, 10011, 0},
+		// That add waits for the receipt of the first, and so releases it.
+		"the original went on with the record": {func(tab *tablet, table record.Table) { tab.add(table, 100); tab.sync(site.Ctx) }, 10111, 1},
 		"the original released the receipt": {func(tab *tablet, table record.Table) {
 			tab.sync(site.Ctx)
 			tab.add(table, 100)

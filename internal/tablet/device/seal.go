@@ -15,23 +15,24 @@ const (
 )
 
 // readyCalls returns, by chain, the calls that may be sent, are not sealed and wait for no other chain.
-// A call waits for every earlier one that touches one of its records, unless the server will see to their order and their outcome:
-// the two are in one chain, and either nothing depends on the earlier one's outcome or they share an upload. A cutter checks the last.
+// A call waits for the answer to every earlier one that touches one of its records, unless the two share an upload; a cutter checks that.
+// The order of a chain is not enough: a record may be away when one upload arrives, and back for the next.
 // A put depends on the outcome of every earlier call, and may share an upload only with those whose fields it can carry.
-func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
+func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName) Standing) map[ChainID][]Call {
 	type use struct {
 		chain  ChainID
 		blocks bool
 		binds  bool // it blocks a put
 	}
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
-	freed := freedIDs{}
+	freed, others := freedIDs{}, newNamesakes(standing)
 	for _, c := range calls {
-		waits := !maySend(c) || freed.awaitedBy(c.Records)
+		waits := !maySend(c) || freed.awaitedBy(c.Records) || !c.Sealed && others.awaitedBy(c)
 		freed.note(c.Records)
+		others.note(c)
 		for _, t := range c.Records {
 			earlier, found := used[t.RecordName]
-			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies && !c.Sealed) {
+			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies) {
 				waits = true
 			}
 		}
@@ -39,9 +40,9 @@ func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 			ready[c.ChainID] = append(ready[c.ChainID], c)
 		}
 		for _, t := range c.Records {
-			blocks := waits || c.Moves || c.Sealed && t.Decides || !c.Sealed && c.large()
+			blocks := waits || c.Moves || c.Sealed || c.large()
 			earlier := used[t.RecordName]
-			used[t.RecordName] = use{c.ChainID, blocks || earlier.blocks, c.Sealed || t.Opaque || earlier.binds}
+			used[t.RecordName] = use{c.ChainID, blocks || earlier.blocks, t.Opaque || earlier.binds}
 		}
 	}
 	return ready
@@ -71,40 +72,47 @@ type cutter struct {
 	calls   []Call              // none of them large
 	budget  int                 // raw bytes for the next upload, guessed from how well the last one compressed
 	waiting map[RecordName]bool // their later calls wait for a receipt
-	sealed  map[RecordName]bool // their later puts do
 }
 
 // next returns the next upload, without its numbers, or nil.
 func (c *cutter) next() (*Upload, error) {
+	early := map[int64]bool{}
 	for {
-		calls, raw, end := c.take()
+		calls, raw, end := c.take(early)
 		if len(calls) == 0 {
 			c.calls = nil
 			return nil, nil
 		}
-		u, err := c.device.seal(calls)
+		u, queued, err := c.device.gather(calls)
 		if err != nil {
+			return nil, err
+		}
+		if numbers := premature(queued); len(numbers) > 0 {
+			for _, number := range numbers {
+				early[number] = true
+			}
+			continue
+		}
+		if err := u.freeze(queued); err != nil {
 			return nil, err
 		}
 		c.budget = min(int(int64(raw)*uploadBytes/int64(u.Size))*15/16, mostRaw)
 		if u.Size <= uploadBytes || len(calls) == 1 {
-			c.advance(calls, end)
+			c.advance(end)
 			return u, nil
 		}
 	}
 }
 
 // take returns the first calls that fit the budget, or the first alone, and how many it has looked at.
-// It passes over those that wait. Inherited calls never share an upload with newer ones.
-func (c *cutter) take() (taken []Call, raw, end int) {
+// It passes over those that wait, or have an early edit. Inherited calls never share an upload with newer ones.
+func (c *cutter) take(early map[int64]bool) (taken []Call, raw, end int) {
 	edits, types, passed := 0, map[string]bool{}, map[RecordName]bool{}
 	carried, sizes := 0, map[RecordName]int{} // a put may grow by all that comes before it for its record
-	waits := func(t Touch) bool {
-		return c.waiting[t.RecordName] || passed[t.RecordName] || t.Relies && c.sealed[t.RecordName]
-	}
+	waits := func(t Touch) bool { return c.waiting[t.RecordName] || passed[t.RecordName] }
 	for ; end < len(c.calls); end++ {
 		call := c.calls[end]
-		if slices.ContainsFunc(call.Records, waits) {
+		if slices.ContainsFunc(call.Records, waits) || slices.ContainsFunc(call.Edits, func(number int64) bool { return early[number] }) {
 			for _, t := range call.Records {
 				passed[t.RecordName] = true
 			}
@@ -128,17 +136,10 @@ func (c *cutter) take() (taken []Call, raw, end int) {
 }
 
 // advance drops the first calls, of which some have been taken and the others passed over.
-func (c *cutter) advance(taken []Call, end int) {
+func (c *cutter) advance(end int) {
 	for _, call := range c.calls[:end] {
-		passed := len(taken) == 0 || taken[0].Edits[0] != call.Edits[0]
-		if !passed {
-			taken = taken[1:]
-		}
 		for _, t := range call.Records {
-			c.sealed[t.RecordName] = true
-			if passed || t.Decides {
-				c.waiting[t.RecordName] = true
-			}
+			c.waiting[t.RecordName] = true
 		}
 	}
 	c.calls = c.calls[end:]
@@ -146,6 +147,15 @@ func (c *cutter) advance(taken []Call, end int) {
 
 // seal returns the upload of these calls, without its numbers.
 func (d *Device) seal(calls []Call) (*Upload, error) {
+	u, queued, err := d.gather(calls)
+	if err != nil {
+		return nil, err
+	}
+	return u, u.freeze(queued)
+}
+
+// gather returns the upload of these calls, without its content, and its edits.
+func (d *Device) gather(calls []Call) (*Upload, []Queued, error) {
 	u := &Upload{ChainID: calls[0].ChainID, Large: calls[0].large()}
 	for _, call := range calls {
 		u.Edits, u.MovesTo = append(u.Edits, call.Edits...), append(u.MovesTo, call.MovesTo...)
@@ -153,19 +163,19 @@ func (d *Device) seal(calls []Call) (*Upload, error) {
 		u.Decides = u.Decides || slices.ContainsFunc(call.Records, func(t Touch) bool { return t.Decides })
 	}
 	queued, err := d.store.Edits(u)
-	if err != nil {
-		return nil, err
-	}
+	return u, queued, err
+}
+
+func (u *Upload) freeze(queued []Queued) (err error) {
 	if len(queued) > 0 {
 		// The nonce is the first edit's, so a restored store that cuts its queue as the original did gets the original's receipt.
 		u.Nonce = queued[0].Nonce
 	}
 	u.frame, u.Link.Sum, err = u.encode(queued)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		u.Size, u.Types = len(u.frame.Content), u.frame.Types
 	}
-	u.Size, u.Types = len(u.frame.Content), u.frame.Types
-	return u, nil
+	return err
 }
 
 // content makes a sealed upload's content again. The store keeps no edit that has failed or been purged, so what is offered

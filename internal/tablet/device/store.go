@@ -42,6 +42,8 @@ type Store interface {
 	LastEdit() (int64, error)
 	// Calls returns the calls that have no answer, oldest first, up to edit number last.
 	Calls(last int64) ([]Call, error)
+	// Standing tells what is known of a record that such a call edits.
+	Standing(RecordName) (Standing, error)
 	// Edits returns those of an upload's edits that the store still has for it, in order. An upload without an ID is not sealed yet.
 	Edits(*Upload) ([]Queued, error)
 	// OwnValues returns the hashes of the large values in a table's sent edits that the copy does not hold yet. Commit can read a log without them.

@@ -35,6 +35,7 @@ func (s *Store) Decide(user string) error {
 
 // settleUndecided deals with the edits whose author the app never named, once a user signs in. If that is the only user
 // whom the store has had, they are that user's. Otherwise nobody can tell, and the app is asked.
+// Those whose answer is still to come wait for it.
 func (t *tx) settleUndecided(user string) {
 	var undecided, shared bool
 	t.setting("shared", &shared)
@@ -48,14 +49,15 @@ func (t *tx) settleUndecided(user string) {
 	}
 	// Stores of format 2 did not note it.
 	shared = shared || t.number("SELECT 1 FROM chains WHERE author NOT IN ('', ?, ?)", user, Undecided) == 1
+	end := cmp.Or(t.awaited, math.MaxInt64)
+	t.saveSetting("undecided", t.awaited > 0)
 	if !shared {
-		t.exec("UPDATE edits SET author = ? WHERE author = ?", user, Undecided)
-		t.exec("UPDATE problems SET author = ? WHERE author = ?", user, Undecided)
-		t.saveSetting("undecided", false)
+		t.exec("UPDATE edits SET author = ? WHERE author = ? AND number < ?", user, Undecided, end)
+		t.exec("UPDATE problems SET author = ? WHERE author = ? AND call < ?", user, Undecided, end)
 		return
 	}
 	var calls []int64
-	for r := range t.rows("SELECT DISTINCT call FROM edits WHERE author = ? AND position IS NULL AND number < ? ORDER BY call", Undecided, cmp.Or(t.awaited, math.MaxInt64)) {
+	for r := range t.rows("SELECT DISTINCT call FROM edits WHERE author = ? AND position IS NULL AND number < ? ORDER BY call", Undecided, end) {
 		calls = append(calls, r.ColumnInt64(0))
 	}
 	v, why := t.newVerdicts(), &pb.Error{Code: CodeAuthorUnknown, Message: "the app did not say who was signed in, so the edit was not sent: its author should make it again"}
@@ -65,5 +67,12 @@ func (t *tx) settleUndecided(user string) {
 	v.afterRemovals()
 	t.exec("UPDATE problems SET author = '' WHERE author = ?", Undecided)
 	t.adopted = t.adopted || len(calls) > 0
-	t.saveSetting("undecided", t.awaited > 0)
+}
+
+// reserveAwaited keeps the awaited edits of a store that has had no user from the first to sign in, who need not be their author.
+func (t *tx) reserveAwaited() {
+	if t.awaited > 0 {
+		t.exec("UPDATE edits SET author = ? WHERE author = '' AND number >= ?", Undecided, t.awaited)
+		t.saveSetting("undecided", true)
+	}
 }

@@ -113,7 +113,7 @@ type writer struct {
 func (t *tx) newWriter(user string) *writer {
 	switch {
 	case user == Undecided && t.user == "":
-		user = "" // the first user to be known gets all edits anyway
+		user = "" // the first user to be known gets them, unless their author is awaited
 	case user == Undecided:
 		t.saveSetting("undecided", true)
 	case user != "":

@@ -32,6 +32,7 @@ CREATE INDEX vacated_by_upload ON vacated (upload)`},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},
+		{mend: (*tx).mendArrivedMoves},
 	}
 }
 

@@ -182,6 +182,7 @@ func (t *tx) signIn(user string) {
 		for _, call := range t.calls(math.MaxInt64) {
 			t.exec("INSERT OR IGNORE INTO chains VALUES (?, ?, ?, ?)", call.Author, call.Region, call.Moves, asJSON{q.NewChain(call.ChainID)})
 		}
+		t.reserveAwaited()
 		t.exec("UPDATE edits SET author = ? WHERE author = ''", user)
 		t.exec("UPDATE problems SET author = ? WHERE author = ''", user)
 		t.exec("UPDATE OR IGNORE chains SET author = ? WHERE author = ''", user)

@@ -14,6 +14,9 @@ import (
 // maxHops bounds how often a call follows its records to another region. After that it is a problem.
 const maxHops = 8
 
+// hopsOfArrivedMove marks a move that found its record in its target, and has become a patch of the place. It follows no further.
+const hopsOfArrivedMove = maxHops + 1
+
 // verdicts takes edits out of the queue within one transaction: as saved, as problems, or to follow their records.
 type verdicts struct {
 	*tx
@@ -185,11 +188,23 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 			e.Op, e.MovedTo = pb.Edit_PATCH, ""
 			v.rewrite(e)
 			v.exec("UPDATE edits SET span = 1 WHERE number = ?", e.number)
+			e.hops = hopsOfArrivedMove
+		} else {
+			e.hops++
 		}
-		v.exec(`UPDATE edits SET origin = coalesce(origin, region), region = ?, op = ?, hops = hops + 1, goes_to = NULL,
-			upload = NULL, epoch = NULL, position = NULL, settled = 0 WHERE number = ?`, target, int(e.Op), e.number)
+		v.exec(`UPDATE edits SET origin = coalesce(origin, region), region = ?, op = ?, hops = ?, goes_to = NULL,
+			upload = NULL, epoch = NULL, position = NULL, settled = 0 WHERE number = ?`, target, int(e.Op), e.hops, e.number)
 		e.Region = target
 		v.dirty[e.name()] = true
+	}
+}
+
+// mendArrivedMoves marks the moves that an earlier format has made patches of.
+func (t *tx) mendArrivedMoves() {
+	for _, e := range t.edits("op = ? AND decides AND origin IS NOT NULL", int(pb.Edit_PATCH)) {
+		if len(e.Fields) == 0 && !record.HasPrecondition(e.Edit.Edit) {
+			t.exec("UPDATE edits SET hops = ? WHERE number = ?", hopsOfArrivedMove, e.number)
+		}
 	}
 }
 
@@ -207,6 +222,8 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		if shutOut[e.call] {
 			o = &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictMoved, MovedTo: e.Region}}
 			e.Region = e.origin
+		} else if e.hops == hopsOfArrivedMove && o.Conflict.GetCode() == record.ConflictMoved {
+			e.Op, e.MovedTo, e.Region = pb.Edit_MOVE, e.Region, e.origin
 		}
 		if o.Conflict != nil && o.Conflict.Lost == nil {
 			o.Conflict.Lost = e.Fields

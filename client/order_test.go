@@ -1,0 +1,100 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+var inTheEast = order("east", 17)
+
+func step(ref client.Ref, name string) client.Edit {
+	return client.Append(ref, client.Fields{"steps": name})
+}
+
+func TestSecondUserWaitsOnARecordThatHasMoved(t *testing.T) {
+	t.Parallel()
+	site, ana, office := pair(t, north, south)
+	ana.apply(step(seventeen, "first"))
+	office.apply(client.Move(seventeen, "south")).sync()
+	ben := ana.as(configFor(site, "ben"))
+	must(t, ben.Sync(t.Context()))
+	if err := ben.apply(step(inTheSouth, "second")).Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
+		t.Errorf("the sync ended with %v", err)
+	}
+	ana = ben.as(configFor(site, "ana"))
+	must(t, ana.Sync(t.Context()))
+	ana.as(configFor(site, "ben")).sync().want(inTheSouth, `synced p {"status":"open","steps":["first","second"]}`)
+}
+
+func TestSecondUserDoesNotWaitForAnotherRecordWithTheSameID(t *testing.T) {
+	t.Parallel()
+	for _, live := range []bool{false, true} {
+		site, ana, office := pair(t, north, south)
+		site.Write("south", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "n", "1"), devicetest.Edit(pb.Edit_PUT, "order", "18", "p", "n", "1"))
+		ana.sync().apply(step(seventeen, "ana")).apply(client.Move(seventeen, "east")).apply(step(inTheEast, "ana"))
+		ana.apply(client.Put(order("north", 18), client.Fields{})).apply(step(order("north", 18), "ana"))
+		ben := ana.as(configFor(site, "ben"))
+		if live {
+			defer ben.live()() //nolint:errcheck // it is cancelled
+		}
+		ben.apply(step(inTheSouth, "ben"), step(order("south", 18), "ben"))
+		if live {
+			site.Eventually("the call is saved", func() bool { return ben.status().Unsaved == 5 })
+		} else {
+			must(t, ben.Sync(t.Context()))
+		}
+		office.sync().want(inTheSouth, `synced p {"n":1,"steps":["ben"]}`)
+	}
+}
+
+func TestCallsKeepTheirOrderWhenTheRecordMovesBack(t *testing.T) {
+	t.Parallel()
+	site, ana, office := pair(t, north, south)
+	office.apply(client.Move(seventeen, "south")).sync()
+	ana = ana.apply(step(seventeen, "first")).loseReceipts(site, "ana").apply(step(seventeen, "second"))
+	office.apply(client.Move(inTheSouth, "north")).sync()
+	ana.sync().want(seventeen, `synced p {"status":"open","steps":["first","second"]}`)
+}
+
+func TestOwnMoveWaitsForACallThatFollowsTheRecord(t *testing.T) {
+	t.Parallel()
+	site, ana, office := pair(t, north, south, east)
+	ana.apply(step(seventeen, "first")).apply(client.Move(seventeen, "east")).apply(step(inTheEast, "second"))
+	office.apply(client.Move(seventeen, "south")).sync()
+	// The first call learns of the south. The link drops on its way there, and the record returns to the north.
+	proxy, config := site.NewProxy(), configFor(site, "ana")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	var requests atomic.Int32
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		if requests.Add(1) != 2 {
+			_, _ = w.Write(forward())
+			return
+		}
+		if err := errors.Join(office.Apply(client.Move(inTheSouth, "north")), office.Sync(t.Context())); err != nil {
+			t.Error(err)
+		}
+		devicetest.Cut(w, nil)
+	})
+	ana = ana.as(config)
+	ana.sync().wantProblems()
+	ana.want(inTheEast, `synced p {"status":"open","steps":["first","second"]}`)
+}
+
+func TestMoveDoesNotFollowARivalOnFromItsTarget(t *testing.T) {
+	t.Parallel()
+	_, ana, office := pair(t, north, south, east)
+	must(t, ana.Move(seventeen, "east", "q"))
+	ana.apply(step(inTheEast, "after"))
+	office.apply(client.Move(seventeen, "east")).apply(client.Move(inTheEast, "south")).sync()
+	lost := ana.sync().wantProblems("conflict moved null null", `rejected aborted {"steps":"after"} null`)[0]
+	if lost.MovedTo != "south" || lost.Edit.Ref != seventeen || lost.Edit.To != "east" {
+		t.Errorf("%+v", lost)
+	}
+	ana.want(inTheSouth, `synced p {"status":"open"}`)
+}
