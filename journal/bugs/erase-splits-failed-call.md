@@ -8,6 +8,6 @@
 
 **Fix.** It queues the failed edits of one call together, also one that the office has as a conflict. Only a call whose puts, now whole, pass the limits of an upload is still divided.
 
-**Left.** A call that a rule refused is listed twice, whole each time. If the order is withdrawn midway, the call is sent as an ordinary one and is judged again, whole (`reinstate-applies-failed-edits`).
+**Left.** A call that a rule refused is listed twice, whole each time.
 
 **Test.** `TestEraseHandsInWhatFailedBeforeTheOrder` counts the items.

@@ -86,7 +86,8 @@ type Device struct {
 	inherited int64
 	client    *exchange.Client
 	running   *run
-	cutModels int // how often in a row a TableStart has been cut short
+	handingIn bool // see awaitsOrder
+	cutModels int  // how often in a row a TableStart has been cut short
 
 	mu        sync.Mutex
 	tables    map[record.Table]*Table // the running sync alone changes it and its tables' Groups, so it reads them unlocked

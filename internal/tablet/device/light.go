@@ -231,7 +231,13 @@ func (l *Light) forget(numbers []int64) {
 func (l *Light) OwnValues(record.Table) ([]uint64, error) { return nil, nil }
 
 // Standing implements Store. No call follows its record here, so none has to wait for one that might.
-func (*Light) Standing(RecordName) (Standing, error) { return Unborn, nil }
+func (*Light) Standing(RecordName) (Standing, error) { return Stays, nil }
+
+// HandingIn implements Store. It keeps no failed calls.
+func (*Light) HandingIn() (bool, error) { return false, nil }
+
+// Reinstate implements Store.
+func (*Light) Reinstate() error { return nil }
 
 // Doubts implements Store. It shows no records.
 func (l *Light) Doubts() ([]Doubt, error) { return nil, nil }

@@ -66,6 +66,9 @@ func (r *run) outbox() (*outbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	if awaits, err := r.awaitsOrder(); awaits || err != nil {
+		return new(outbox), err
+	}
 	o, sources := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}, kept: order.kept}, map[ChainID]*source{}
 	if r.sharesRestore() {
 		if err := r.probe(o, sources); err != nil {
@@ -81,12 +84,12 @@ func (r *run) outbox() (*outbox, error) {
 	maySend := func(c Call) bool {
 		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
 	}
-	stays := func(name RecordName) bool {
-		does, failure := r.stays(name)
+	standing := func(name RecordName) Standing {
+		s, failure := r.standing(name)
 		err = cmp.Or(err, failure)
-		return does
+		return s
 	}
-	chains := readyCalls(calls, maySend, stays)
+	chains := readyCalls(calls, maySend, standing)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		// The upload was acknowledged before a restore. The restored watermark is above it, so the backup holds it.
 		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0 && !u.isGuard()
 		if x.run.surrender {
-			answer.Receipt, answer.Retain, answer.Surrendered = withoutHandedIn(receipt), false, true
+			answer.surrender()
 		}
 		q.answer(answer)
 		x.run.receipts[u.Region] = max(x.run.receipts[u.Region], record.Position(receipt.Position))
@@ -114,14 +114,16 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	return nil
 }
 
-// withoutHandedIn leaves out the outcomes of the edits that the office has taken for review, so that those which depend on them follow.
+// surrender sets apart the edits that the office has taken for review. They have not failed, so that those which depend on them follow.
 // The upload may have been decided, wholly or in part, before the order to erase. What failed then has yet to be handed in.
-func withoutHandedIn(receipt *pb.Receipt) *pb.Receipt {
-	decided := receipt.Outcomes
+func (a *Answer) surrender() {
+	receipt, decided := a.Receipt, a.Receipt.Outcomes
 	if at := slices.IndexFunc(decided, func(o *pb.Outcome) bool { return o.Rejection.GetCode() == record.CodeErased }); at >= 0 {
+		a.HandedIn = a.Upload.Edits[min(int(decided[at].Edit), len(a.Upload.Edits)):]
 		decided = decided[:at]
 	}
-	return &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Outcomes: decided}
+	a.Retain, a.Surrendered = false, true
+	a.Receipt = &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Outcomes: decided}
 }
 
 func (u *Upload) sameWriter(o *Upload) bool { return u.Writer == o.Writer }

@@ -64,6 +64,9 @@ func (r *run) request(ctx context.Context) (err error) {
 	if err := x.hello(x.reply.Hello); err != nil {
 		return err
 	}
+	if r.device.handingIn {
+		return r.device.reinstate()
+	}
 	err = x.round()
 	for err == nil && x.message.Live {
 		err = x.watch(ctx, cancel)

@@ -52,6 +52,10 @@ type Store interface {
 	Doubts() ([]Doubt, error)
 	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.
 	Restoring(outlived bool) (Restoring, error)
+	// HandingIn reports whether failed calls have been queued again for an order to erase.
+	HandingIn() (bool, error)
+	// Reinstate makes problems of those again.
+	Reinstate() error
 	// SaveQueue is durable when it returns if the change says Sending.
 	SaveQueue(*QueueChange) error
 	// Expire drops the uploads that have been retained for this long by both clocks. serverTime is zero if the node gave none.
@@ -97,7 +101,8 @@ type Answer struct {
 	Epoch       uint64
 	Receipt     *pb.Receipt
 	Refusal     *pb.Error
-	Parked      bool // with Refusal: another copy of this store may have saved the edits
-	Retain      bool // keep it, to offer again after a restore
-	Surrendered bool // the receipt says only that the office has the edits
+	Parked      bool    // with Refusal: another copy of this store may have saved the edits
+	Retain      bool    // keep it, to offer again after a restore
+	Surrendered bool    // the receipt says only that the office has the edits
+	HandedIn    []int64 // with Surrendered: the edits that it has taken, which are the upload's last
 }

@@ -29,6 +29,7 @@ func migrations() []migration {
   PRIMARY KEY (number, upload)
 ) WITHOUT ROWID;
 CREATE INDEX vacated_by_upload ON vacated (upload)`},
+		{queueSchema: `CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL)`},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},

@@ -53,6 +53,7 @@ func (v *verdicts) answer(a *device.Answer) {
 		v.reject(v.edits(inUpload, u.ID), func(*editRow) *pb.Outcome { return &pb.Outcome{Rejection: a.Refusal} })
 	default:
 		v.report(u, a.Receipt.Outcomes)
+		v.handedIn(a)
 		const acknowledge = `UPDATE edits SET epoch = ?, position = iif(op = ?, ?, ?) WHERE upload = ? AND settled = 0 RETURNING region, type, id`
 		for r := range v.rows(acknowledge, a.Epoch, int(opArrival), a.Receipt.TargetPosition, a.Receipt.Position, u.ID) {
 			if name := r.name(0); !v.dirty[name] {
@@ -242,6 +243,7 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 
 func (v *verdicts) remove(e *editRow, parked bool) {
 	v.exec("DELETE FROM edits WHERE number = ?", e.number)
+	v.unpin(e)
 	v.dirty[e.name()] = true
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked})
