@@ -68,7 +68,7 @@ type watchedBody struct {
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
-	b.socket.blocking.Add(1)
-	defer b.socket.blocking.Add(-1)
+	b.socket.reading.Add(1)
+	defer b.socket.reading.Add(-1)
 	return b.ReadCloser.Read(p)
 }

@@ -19,6 +19,9 @@ import (
 // and until then a slow link would look like a stalled one.
 const probePeriod = 500 * time.Millisecond
 
+// heartbeatBytes is more than a heartbeat takes, with its HTTP chunk and its TLS record.
+const heartbeatBytes = 128
+
 // socket is the connection beneath a device's TLS. It is an admission.Link.
 type socket struct {
 	net.Conn
@@ -29,8 +32,9 @@ type socket struct {
 	silenced atomic.Bool  // TLS may add nothing: it was shed before its handshake, a write has failed, or the device has gone
 	queued   atomic.Int64 // nanoseconds that the handshake waited
 
-	moved         atomic.Int64                       // bytes, either way
-	blocking      atomic.Int32                       // writes, and reads of a request's body
+	moved         atomic.Int64 // bytes, either way
+	writing       atomic.Int32
+	reading       atomic.Int32                       // a request's body
 	writeDeadline atomic.Int64                       // the caller's, in Unix nanoseconds; 0 for none
 	onBreak       atomic.Pointer[context.CancelFunc] // called when it is closed or reset, or a write fails
 
@@ -42,7 +46,9 @@ type socket struct {
 // takeQueueTime returns the handshake's wait to the connection's first sync.
 func (s *socket) takeQueueTime() time.Duration { return time.Duration(s.queued.Swap(0)) }
 
-func (s *socket) Progress() (bytes int64, waiting bool) { return s.moved.Load(), s.blocking.Load() > 0 }
+func (s *socket) Progress() (bytes int64, waiting bool) {
+	return s.moved.Load(), s.writing.Load() > 0 || s.reading.Load() > 0
+}
 
 // Abort resets the connection, which also frees what the kernel holds for it.
 func (s *socket) Abort() {
@@ -109,15 +115,18 @@ func (s *socket) send(p []byte) (written int, failure error) {
 	if s.silenced.Load() {
 		return 0, net.ErrClosed
 	}
-	s.blocking.Add(1)
-	defer s.blocking.Add(-1)
+	s.writing.Add(1)
+	defer s.writing.Add(-1)
 	for {
 		if err := s.scheduleProbe(); err != nil {
 			return written, err
 		}
 		n, err := s.Conn.Write(p[written:])
 		written += n
-		s.moved.Add(int64(n))
+		// The kernel takes heartbeats for hours whether or not anybody reads, so they must not hide a body that has stopped.
+		if len(p) > heartbeatBytes || s.reading.Load() == 0 {
+			s.moved.Add(int64(n))
+		}
 		deadline := s.writeDeadline.Load()
 		if !errors.Is(err, os.ErrDeadlineExceeded) || deadline != 0 && deadline <= clock.Now().UnixNano() {
 			return written, err
