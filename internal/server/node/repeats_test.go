@@ -3,6 +3,10 @@
 package node_test
 
 import (
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -68,5 +72,29 @@ func TestNginxSendsAWriteOnlyOnce(t *testing.T) {
 		if status, _ := ask(write[0], write[1], write[2]); status != http.StatusBadGateway || writes.Load() != 1 {
 			t.Errorf("%s reached a node %d times, and got %d", write[:2], writes.Load(), status)
 		}
+	}
+}
+
+func TestAnUploadThatIsCutBehindNginxResumes(t *testing.T) {
+	t.Parallel()
+	config, err := os.ReadFile("../../../deploy/nginx.conf")
+	must(t, err)
+	b := balancer{program: "nginx", config: string(config)}
+	b.start(t)
+	token, content := fullAccess(t, b.cluster, "desk").Token, strings.Repeat("x", 70<<20) // more than a sync request may hold
+	address, path := b.profile.Addresses[0], fmt.Sprintf("/v1/files/%x?size=%d", sha256.Sum256([]byte(content)), len(content))
+	link, err := tls.Dial("tcp", address, b.profile.TLS())
+	must(t, err)
+	_, err = fmt.Fprintf(link, "PUT %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", path, token, len(content), content[:20<<20])
+	must(t, errors.Join(err, link.Close()))
+	var reply struct{ Offset int }
+	eventually(t, func() string {
+		if _, text := fetch(t, b.profile, http.MethodPut, "https://"+address+path, token, ""); json.Unmarshal([]byte(text), &reply) != nil || reply.Offset == 0 {
+			return "the upload stands at " + text
+		}
+		return ""
+	})
+	if status, text := fetch(t, b.profile, http.MethodPut, fmt.Sprint("https://", address, path, "&offset=", reply.Offset), token, content[reply.Offset:]); status != http.StatusOK {
+		t.Errorf("the rest gets %d %s", status, text)
 	}
 }
