@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/bulk/exporter"
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/server/office"
 )
 
@@ -39,14 +41,7 @@ func exportCommand() *cobra.Command {
 		}
 		client := office.NewClient(access)
 		defer client.Close()
-		tables, err := client.Tables(cmd.Context(), filter)
-		if err != nil {
-			return err
-		}
-		if len(tables) == 0 {
-			return errors.New("no table that the token may read matches; `grouplog office tables` lists them")
-		}
-		copied, err := exporter.Fetch(cmd.Context(), access, tables)
+		copied, err := exporter.Fetch(cmd.Context(), access, exportSource{client, filter})
 		if err != nil {
 			return err
 		}
@@ -62,7 +57,7 @@ func exportCommand() *cobra.Command {
 			return err
 		}
 		if path != "-" {
-			say(cmd, "%d records of %d tables written to %s", summary.Records, len(tables), path)
+			say(cmd, "%d records of %d tables written to %s", summary.Records, len(copied.Tables()), path)
 		}
 		if summary.WithoutGeometry > 0 {
 			cmd.PrintErrf("%d of %d features have no geometry: their records have none, and no coordinates in the fields that --lat and --lon name\n", summary.WithoutGeometry, summary.Records)
@@ -70,4 +65,21 @@ func exportCommand() *cobra.Command {
 		return summary.Shortfall
 	}
 	return cmd
+}
+
+// exportSource is a cluster, as an export sees it.
+type exportSource struct {
+	*office.Client
+	filter office.Filter
+}
+
+func (s exportSource) Tables(ctx context.Context) ([]record.Table, error) {
+	return s.Client.Tables(ctx, s.filter)
+}
+
+func (s exportSource) Departures(ctx context.Context, cursor string, visit func(record.Table, string, string)) (string, error) {
+	if s.filter.Region != "" { // no move stays within one region
+		return "", nil
+	}
+	return s.Client.Departures(ctx, s.filter, cmp.Or(cursor, office.FromNow), visit)
 }

@@ -87,19 +87,30 @@ type importTarget struct {
 	access exchange.Options
 }
 
-func (t importTarget) Tables() ([]record.Table, error) {
+func (t importTarget) office() *office.Client {
 	client := office.NewClient(t.access)
+	client.Patience = sender.DefaultPatience
+	return client
+}
+
+func (t importTarget) Tables() ([]record.Table, error) {
+	client := t.office()
 	defer client.Close()
-	return client.WritableTables(t.Context())
+	readable, err := client.Tables(t.Context(), office.Filter{})
+	if err != nil {
+		return nil, err
+	}
+	writable, err := client.WritableTables(t.Context())
+	return append(readable, writable...), err
 }
 
 func (t importTarget) Find(typ string, ids map[string][]string) ([]importer.Holder, error) {
-	client := office.NewClient(t.access)
+	client := t.office()
 	defer client.Close()
 	found, err := client.Find(t.Context(), typ, ids)
 	holders := make([]importer.Holder, len(found))
 	for i, f := range found {
-		holders[i] = importer.Holder(f)
+		holders[i] = importer.Holder{Region: f.Region, ID: f.ID, State: f.State, Imported: f.Imported, Moving: f.Moving}
 	}
 	return holders, err
 }

@@ -117,3 +117,53 @@ $ rows 1 | grouplog import - --type order --region-column area --ids unique 2> /
 60000 rows: 3 written, 59997 unchanged, 3 moved from other regions, 0 rejected...
 `)
 }
+
+func TestARowReplacesNoTechniciansRecordThatWasMovedToItsID(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ grouplog office put east order 7 '{"status":"open","note":"wood"}' > /dev/null
+$ grouplog office move east order 7 west > /dev/null
+$ for status in open scrapped; do load 7,west,$status,concrete --ids per-region | head -1; done; where
+line 2: ...another writer has moved a record with this id to the region...
+line 2: ...another writer has moved a record with this id to the region...
+west,7,open
+`)
+}
+
+func TestARejectedRowMovesNothing(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ grouplog rules add order status --check 'new == null || new.status != "lost"' --message 'Nothing is lost.' > /dev/null
+$ grouplog rules add order south --check 'region != "south"' --message 'South is closed.' > /dev/null
+$ until ! grouplog office put south order 0 '{"status":"open"}'; do grouplog office delete south order 0; done > /dev/null 2>&1; listed=$(grouplog office refused)
+$ load '1,east,open,a 2,east,open,b' > /dev/null
+$ load '1,west,lost,a' --ids unique | head -2; load 2,south,open,b --ids unique | head -1; where
+line 2: ...Nothing is lost.
+1 rows: 0 written, 0 unchanged, 1 rejected
+line 2: ...South is closed.
+east,1,1,a,open east,2,2,b,open
+$ diff <(echo "$listed") <(grouplog office refused)
+$ load 1,west,done,a --ids unique; where
+1 rows: 1 written, 0 unchanged, 1 moved from other regions, 0 rejected
+east,2,2,b,open west,1,1,a,done
+`)
+}
+
+func TestAnImportLooksWhereverItsTokenMayRead(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ load 1,east,open,a > /dev/null
+$ grouplog token issue clerk --read '*/*' --write 'west/*' --out clerk.json > /dev/null 2>&1
+$ load 1,west,open,a --profile clerk.json | head -1; where
+line 2: the id "1" is in the region "east"...
+east,1,1,a,open
+$ grouplog token issue blind --write 'west/*' --out blind.json > /dev/null 2>&1; load 2,west,open,a --profile blind.json | head -1
+1 rows: 1 written, ...
+`)
+}
+
+func TestARowWithSeparateAccentsMovesTheRecordOfTheComposedID(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ load $'\xc3\xa9,east,open,a' > /dev/null
+$ load $'e\xcc\x81,west,done,a' --ids unique; where | cut -d, -f1,2,5-
+1 rows: 1 written, 0 unchanged, 1 moved from other regions, 0 rejected
+west,é,done
+`)
+}

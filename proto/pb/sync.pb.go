@@ -332,6 +332,7 @@ type Edit struct {
 	SeenHash      *uint64 `protobuf:"fixed64,10,opt,name=seen_hash,json=seenHash,proto3,oneof" json:"seen_hash,omitempty"`
 	Import        *Import `protobuf:"bytes,15,opt,name=import,proto3" json:"import,omitempty"`                      // in a put, outside a call
 	ByImport      bool    `protobuf:"varint,16,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // in a move: a file's row asks for it, so that a later row may move the record again
+	Row           []byte  `protobuf:"bytes,17,opt,name=row,proto3" json:"row,omitempty"`                            // in a move: an EditList of the imported row that is to follow. The target takes the record only if it would accept that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +449,13 @@ func (x *Edit) GetByImport() bool {
 		return x.ByImport
 	}
 	return false
+}
+
+func (x *Edit) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
 }
 
 // Import marks a put as a row of a file. It changes only what differs from the last import of its record, and no other writer has changed.
@@ -2228,7 +2236,7 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bAPPENDED\x10\x03B\a\n" +
-	"\x05_seen\"\x9f\x04\n" +
+	"\x05_seen\"\xb1\x04\n" +
 	"\x04Edit\x12$\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x14.grouplog.v1.Edit.OpR\x02op\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -2243,7 +2251,8 @@ const file_sync_proto_rawDesc = "" +
 	"\tseen_hash\x18\n" +
 	" \x01(\x06H\x03R\bseenHash\x88\x01\x01\x12+\n" +
 	"\x06import\x18\x0f \x01(\v2\x13.grouplog.v1.ImportR\x06import\x12\x1b\n" +
-	"\tby_import\x18\x10 \x01(\bR\bbyImport\"M\n" +
+	"\tby_import\x18\x10 \x01(\bR\bbyImport\x12\x10\n" +
+	"\x03row\x18\x11 \x01(\fR\x03row\"M\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\t\n" +
 	"\x05PATCH\x10\x01\x12\n" +

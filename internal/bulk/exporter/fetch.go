@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,22 +24,45 @@ const (
 	tablesPerTablet = 512
 )
 
-// Copy is tables fetched as tablets fetch them, so each group is at one version and has passed its digest. It lies in a temporary folder.
+// Cluster tells what there is to export, and what moves meanwhile.
+type Cluster interface {
+	Tables(context.Context) ([]record.Table, error)
+	// Departures visits each move that had not ended at the cursor and has begun before the call, and returns the next cursor.
+	// An empty cursor means now.
+	Departures(ctx context.Context, cursor string, visit func(from record.Table, id, to string)) (string, error)
+	// Follow reads a record in its table, or wherever it has moved from there.
+	Follow(ctx context.Context, t record.Table, id string) (record.Table, record.Record, error)
+}
+
+var errNoTables = errors.New("no table that the token may read matches; `grouplog office tables` lists them")
+
+// Copy is tables fetched as tablets fetch them, so each group has passed its digest. It lies in a temporary folder.
 type Copy struct {
 	dir    string
 	shares [][]record.Table
 	stores []*sqlstore.Store
+
+	outdated map[name]bool                    // in the stores
+	moved    map[record.Table][]record.Record // what stands for those, in order of key
 }
 
-// Fetch copies tables. The caller must Close the copy.
-func Fetch(ctx context.Context, options exchange.Options, tables []record.Table) (*Copy, error) {
+// Fetch copies a cluster's tables. The caller must Close the copy.
+func Fetch(ctx context.Context, options exchange.Options, cluster Cluster) (*Copy, error) {
+	cursor, err := cluster.Departures(ctx, "", func(record.Table, string, string) {})
+	if err != nil {
+		return nil, err
+	}
+	tables, err := cluster.Tables(ctx)
+	if len(tables) == 0 || err != nil {
+		return nil, cmp.Or(err, errNoTables)
+	}
 	dir, err := os.MkdirTemp("", "grouplog-export-")
 	if err != nil {
 		return nil, err
 	}
 	c := &Copy{dir: dir, shares: slices.Collect(slices.Chunk(tables, min(len(tables)/tablets+1, tablesPerTablet)))}
-	c.stores = make([]*sqlstore.Store, len(c.shares))
-	group, ctx := errgroup.WithContext(ctx)
+	c.stores, c.outdated, c.moved = make([]*sqlstore.Store, len(c.shares)), map[name]bool{}, map[record.Table][]record.Record{}
+	group, syncing := errgroup.WithContext(ctx)
 	group.SetLimit(tablets)
 	for i, share := range c.shares {
 		group.Go(func() (err error) {
@@ -46,10 +70,14 @@ func Fetch(ctx context.Context, options exchange.Options, tables []record.Table)
 			if err != nil {
 				return err
 			}
-			return syncTables(ctx, c.stores[i], options, share)
+			return syncTables(syncing, c.stores[i], options, share)
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err = group.Wait()
+	if err == nil {
+		err = c.settleMoves(ctx, cluster, cursor)
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -71,19 +99,52 @@ func syncTables(ctx context.Context, store device.Store, options exchange.Option
 	return err
 }
 
+// Tables lists the tables that the copy has, in order.
+func (c *Copy) Tables() []record.Table {
+	tables := slices.AppendSeq(slices.Concat(c.shares...), maps.Keys(c.moved))
+	slices.SortFunc(tables, func(a, b record.Table) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Type, b.Type))
+	})
+	return slices.Compact(tables)
+}
+
 // Walk returns a walk of the records table by table, in order of place and id, that stops when ctx ends.
 func (c *Copy) Walk(ctx context.Context) Walk {
+	stores := map[record.Table]*sqlstore.Store{}
+	for i, share := range c.shares {
+		for _, table := range share {
+			stores[table] = c.stores[i]
+		}
+	}
 	return func(visit func(record.Table, record.Record) error) error {
-		for i, share := range c.shares {
-			for _, table := range share {
-				err := c.stores[i].Records(table, func(r record.Record) error { return cmp.Or(ctx.Err(), visit(table, r)) })
-				if err != nil {
-					return err
-				}
+		for _, table := range c.Tables() {
+			err := c.walkTable(table, stores[table], func(r record.Record) error { return cmp.Or(ctx.Err(), visit(table, r)) })
+			if err != nil {
+				return err
 			}
 		}
 		return nil
 	}
+}
+
+// walkTable merges the moved records with those of the store, which is nil for a table that a move has started.
+func (c *Copy) walkTable(table record.Table, store *sqlstore.Store, visit func(record.Record) error) (err error) {
+	moved := c.moved[table]
+	if store != nil {
+		err = store.Records(table, func(r record.Record) (err error) {
+			for ; len(moved) > 0 && moved[0].Key < r.Key && err == nil; moved = moved[1:] {
+				err = visit(moved[0])
+			}
+			if err != nil || c.outdated[name{table, r.Key.ID()}] {
+				return err
+			}
+			return visit(r)
+		})
+	}
+	for ; len(moved) > 0 && err == nil; moved = moved[1:] {
+		err = visit(moved[0])
+	}
+	return err
 }
 
 // Close deletes the copy.

@@ -123,7 +123,7 @@ func appendFeature(dst []byte, t record.Table, r record.Record, geometry []byte,
 	}
 	dst = appendMembers(append(dst, `,"properties":`...), t, r, asStored)
 	if geometry != nil && !asStored {
-		dst = append(dst, `,"`+flat.Derived+`":true`...)
+		dst = appendString(append(dst, `,"`+flat.Derived+`":`...), string(geometry))
 	}
 	return append(dst, "}}"...)
 }

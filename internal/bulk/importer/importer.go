@@ -30,7 +30,7 @@ type Sender interface {
 	Close() error
 	// Identity tells the cluster from all others, and from its own restored backups.
 	Identity() (string, error)
-	// Tables lists the tables that have been written, of those that the token may write.
+	// Tables lists the tables that have been written, of those that the token may read or write.
 	Tables() ([]record.Table, error)
 	// Find looks for ids of a type, which are given by region, or under "" for any.
 	Find(typ string, ids map[string][]string) ([]Holder, error)

@@ -211,8 +211,10 @@ func (v *values) openFeature() error {
 		}
 	}
 	v.export = v.hasIdentity()
-	if v.export && v.take(flat.Derived) != nil {
-		v.geometry = nil
+	if v.export && v.get(flat.Derived) != nil {
+		if err := v.dropDerivedGeometry(); err != nil {
+			return err
+		}
 	}
 	if v.geometry != nil {
 		if own := v.take(flat.Geometry); own != nil {

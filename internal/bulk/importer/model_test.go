@@ -68,9 +68,9 @@ func (s shardSender) Find(_ string, ids map[string][]string) (holders []Holder, 
 		imprints, err := s.Replicas[0].Imprints(table, []string{"1"})
 		s.Check(err)
 		if where.Exists && (ids[""] != nil || ids[table.Region] != nil) {
-			holders = append(holders, Holder{table.Region, "1", "present", decide.WhereImported(imprints["1"], table.Region)})
+			holders = append(holders, Holder{Region: table.Region, ID: "1", State: "present", Imported: decide.WhereImported(imprints["1"], table.Region)})
 		} else if where.MovedTo != "" && ids[table.Region] != nil {
-			holders = append(holders, Holder{table.Region, "1", "moved", ""})
+			holders = append(holders, Holder{Region: table.Region, ID: "1", State: "moved"})
 		}
 	}
 	return holders, nil

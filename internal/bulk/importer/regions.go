@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -31,8 +32,11 @@ const (
 	movesAtOnce    = 256
 )
 
-// Holder is a region that knows an id. State and Imported are as the office's search gives them.
-type Holder struct{ Region, ID, State, Imported string }
+// Holder is a region that knows an id. It is as the office's search gives it.
+type Holder struct {
+	Region, ID, State, Imported string
+	Moving                      bool
+}
 
 // waiting is a good row that has not joined a batch.
 type waiting struct {
@@ -135,7 +139,11 @@ func (c *collector) checkRegions(ctx context.Context, end bool) error {
 		}
 		for i := range s.rows {
 			w := &s.rows[i]
-			c.sort(w, s.found[typedID{w.typ, w.id}], s.anywhere)
+			holders := s.found[typedID{w.typ, w.id}]
+			if len(holders) == 0 {
+				holders = s.found[typedID{w.typ, w.composedID()}]
+			}
+			c.sort(w, holders, s.anywhere)
 		}
 		k.searches[0] = nil
 	}
@@ -180,11 +188,28 @@ func (s *search) ended() bool {
 	}
 }
 
+// composedID returns the other spelling that the row's record may have, or "".
+func (p *put) composedID() string {
+	if !p.respelt || norm.NFC.IsNormalString(p.id) {
+		return ""
+	}
+	return norm.NFC.String(p.id)
+}
+
 func (s *search) run(cluster Sender, stored map[record.Table]bool) error {
+	if err := s.find(cluster, stored, func(p *put) string { return p.id }); err != nil {
+		return err
+	}
+	return s.find(cluster, stored, (*put).composedID)
+}
+
+// find looks for one spelling of the rows' ids.
+func (s *search) find(cluster Sender, stored map[record.Table]bool, spell func(*put) string) error {
 	wanted := map[string]map[string][]string{} // by type and region
 	for i := range s.rows {
 		w, region := &s.rows[i], ""
-		if !s.anywhere && !stored[w.table.Table] {
+		id := spell(&w.put)
+		if id == "" || !s.anywhere && !stored[w.table.Table] {
 			continue
 		}
 		if !s.anywhere {
@@ -193,7 +218,7 @@ func (s *search) run(cluster Sender, stored map[record.Table]bool) error {
 		if wanted[w.typ] == nil {
 			wanted[w.typ] = map[string][]string{}
 		}
-		wanted[w.typ][region] = append(wanted[w.typ][region], w.id)
+		wanted[w.typ][region] = append(wanted[w.typ][region], id)
 	}
 	for typ, ids := range wanted {
 		holders, err := cluster.Find(typ, ids)
@@ -210,7 +235,10 @@ func (s *search) run(cluster Sender, stored map[record.Table]bool) error {
 // formerHome returns the region that a row's record may have been in until now, if there is one. An id that has two records shows that ids repeat.
 func (c *collector) formerHome(w *waiting, holders []Holder) Holder {
 	present := slices.DeleteFunc(slices.Clone(holders), func(h Holder) bool { return h.State != "present" })
+	moving := slices.IndexFunc(present, func(h Holder) bool { return h.Moving })
 	switch {
+	case moving >= 0 && len(slices.DeleteFunc(slices.Clone(present), func(h Holder) bool { return h.Moving })) < 2:
+		return present[moving]
 	case len(holders) == 0 || len(present) > 1:
 		return Holder{}
 	case w.leftOwn && (len(present) == 0 || !c.options.Overwrite && !w.disputesMove(present[0])):
@@ -256,6 +284,8 @@ func (c *collector) settle(ctx context.Context, rows []waiting) error {
 	for i := 0; i < len(rows) && ctx.Err() == nil; i++ {
 		switch w := &rows[i]; {
 		case c.listsToo(w):
+		case w.holder.Moving:
+			refusals[i] = fmt.Errorf("a record with the id %q is being moved from the region %q: import the row again", w.id, w.holder.Region)
 		case c.options.IDs != IDsUnique:
 			refusals[i] = fmt.Errorf("the id %q is %s the region %q: give --ids %s if the row is that record, or --ids %s if it is another",
 				w.id, map[string]string{"present": "in", "deleted": "that of a deleted record of"}[w.holder.State], w.holder.Region, IDsUnique, IDsPerRegion)
@@ -291,7 +321,7 @@ func (c *collector) settle(ctx context.Context, rows []waiting) error {
 
 func (c *collector) move(w *waiting) (refusal, _ error) {
 	// To other files, what an export changes is another writer's edit.
-	move := &pb.Edit{Op: pb.Edit_MOVE, Type: w.typ, Id: w.id, MovedTo: w.table.Region, ByImport: !w.exported}
+	move := &pb.Edit{Op: pb.Edit_MOVE, Type: w.typ, Id: w.holder.ID, MovedTo: w.table.Region, ByImport: !w.exported, Row: w.encoded}
 	receipt, err := c.options.Sender.Do(w.holder.Region, []*pb.Edit{move})
 	switch {
 	case err != nil:

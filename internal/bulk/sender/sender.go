@@ -31,8 +31,11 @@ type Options struct {
 	Unsequenced bool
 	// Ordered applies a region's uploads in the order that they were handed over. A region then has one request in flight.
 	Ordered  bool
-	Patience time.Duration // how long to retry without progress; default two minutes
+	Patience time.Duration // how long to retry without progress; default DefaultPatience
 }
+
+// DefaultPatience outlasts the ordinary faults of a cluster.
+const DefaultPatience = 2 * time.Minute
 
 // For returns the options that reach the profile's cluster with its token.
 func For(p *profile.Profile) Options {
@@ -75,7 +78,7 @@ func (j *job) weight() int64 { return int64(min(len(j.upload.Content), requestBy
 // New starts a sender, which stops when ctx ends. The caller must Close it.
 func New(ctx context.Context, options Options) *Sender {
 	options.InFlight = cmp.Or(options.InFlight, 8)
-	options.Patience = cmp.Or(options.Patience, 2*time.Minute)
+	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	s := &Sender{
 		options: options,
 		writer:  rand.Uint64(),

@@ -248,39 +248,3 @@ func (b *Batch) setImprint(name imprintName, imprint []byte) {
 	b.Entry.SetImprint(name.table, name.id, imprint)
 	put(&b.imprints, name, imprint)
 }
-
-// carryImprint gives a record that has arrived the imprint that it had in its source, so that its next row is merged as it would be there.
-func (b *Batch) carryImprint(a *pb.Arrival) error {
-	m := a.Move
-	name := imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}
-	p, err := parseImprint(a.Imprint, m.Submission.Upload.Region)
-	if err != nil {
-		return err
-	}
-	stored, err := b.Shard.Imprints(name.table, []string{m.Id})
-	if err != nil {
-		return err
-	}
-	left, _ := parseImprint(b.newestImprint(name, stored), m.Target) // damage must not hold up the move, which replaces it
-	if p == nil && (!m.ByImport || !b.leader.Latest()) {
-		if left != nil { // it is of an earlier record with this id
-			b.Entry.DeleteImprint(name.table, name.id)
-			put(&b.imprints, name, nil)
-		}
-		return nil
-	}
-	p = cmp.Or(p, new(imprint))
-	if len(p.entries) == 0 {
-		p.recall(left)
-	}
-	p.placed = m.ByImport
-	if m.ByImport {
-		p.region = xxhash.Sum64String(m.Target)
-	}
-	if len(p.entries) > 0 && !b.leader.Latest() {
-		b.setImprint(name, p.encodeShort(m.Target))
-	} else {
-		b.setImprint(name, p.encode())
-	}
-	return nil
-}

@@ -31,7 +31,7 @@ func (b *Batch) reviewMove(m *pb.Move, rejection *pb.Error) error {
 			return err
 		}
 		return b.DropRefused(m.Reviews, item)
-	case m.Reviews == 0 && reviewed(rejection):
+	case m.Reviews == 0 && reviewed(rejection) && len(m.Asked.GetRow()) == 0: // an import keeps its own rejects
 		asked := proto.CloneOf(cmp.Or(m.Asked, &pb.Edit{Op: pb.Edit_MOVE, Type: m.Type, Id: m.Id, MovedTo: m.Target, Place: &m.Place}))
 		asked.ByImport = false // it is the office that would make it again
 		_, err := b.keepRefused(newUpload(m.Submission, []*pb.Edit{asked}, nil), refusedCall{end: 1, madeMS: m.MadeMs, reason: rejection})

@@ -249,8 +249,16 @@ func (b *Batch) keptForAnother(m *pb.Move, trail Trail) (bool, error) {
 
 func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 	m := a.Move
+	imprint, err := b.arrivingImprint(a)
+	if err != nil {
+		return nil, err
+	}
 	// So a record's revision, the position of its last change, rises across the move.
 	b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))
+	if rejection, err := b.tryRow(a, imprint); rejection != nil || err != nil {
+		b.Entry.Position++
+		return &pb.Verdict{Move: m.Position, Rejection: rejection}, err
+	}
 	step := moveStep{from: m.Submission.Upload.Region, original: record.Record{Key: record.Key(a.Key), Body: a.Body}}
 	u := stepOf(m, m.Target, &pb.Edit{Op: pb.Edit_PUT, Place: &m.Place, RequireHash: new(uint64(0))}, step)
 	u.prepared[0].body = a.Body
@@ -259,7 +267,8 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 	case err != nil:
 		return nil, err
 	case len(receipt.Outcomes) == 0:
-		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, b.carryImprint(a)
+		b.carryImprint(m, imprint)
+		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, nil
 	case receipt.Outcomes[0].Rejection.GetCode() == record.CodePrecondition:
 		return &pb.Verdict{Move: m.Position, Rejection: IDTaken(m.Target)}, nil
 	}

@@ -167,7 +167,11 @@ func (b *Batch) HandOver(a *pb.Arrival) (movedTo string, _ error) {
 		if !here {
 			return nil
 		}
-		return b.carryImprint(a)
+		imprint, err := b.arrivingImprint(a)
+		if err == nil {
+			b.carryImprint(a.Move, imprint)
+		}
+		return err
 	})
 }
 

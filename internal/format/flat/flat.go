@@ -33,6 +33,7 @@ var Identity = []string{Region, Type, ID, Place}
 const Geometry = "geometry"
 
 // Derived marks an exported feature whose geometry was made from other fields, and is not itself stored.
+// It holds that geometry as text, which shows whether the feature has been moved since. Releases up to 0.3.0 wrote true.
 const Derived = "_derived_geometry"
 
 // The forms of a value.

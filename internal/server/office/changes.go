@@ -26,6 +26,7 @@ type feedQuery struct {
 	Through record.Position // a position that the shard has reached; a replica that has it needs no barrier
 	Limit   int
 	Bytes   int
+	Moves   bool `json:",omitzero"` // only calls that take a record to another region are wanted, with the moves that have begun
 }
 
 type shardFeed struct {
@@ -50,7 +51,32 @@ func (s *Server) feedOn(ctx context.Context, local *route.Local, q feedQuery) (s
 	if err != nil {
 		return shardFeed{}, err
 	}
+	if q.Moves {
+		if err := awaitMoves(ctx, local.Shard, shows); err != nil {
+			return shardFeed{}, err
+		}
+	}
 	return readChanges(local.Shard, q, shows)
+}
+
+// awaitMoves waits for the end of the moves that have begun. Until then their records may be in both regions, and the history does not say so.
+func awaitMoves(ctx context.Context, shard *store.Shard, shows func(region, typ string) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
+	defer cancel()
+	for through := shard.Counters().Position; ; {
+		moves, err := shard.Moves()
+		begun := func(m *pb.Move) bool {
+			return record.Position(m.Position) <= through && shows(m.Submission.Upload.Region, m.Type)
+		}
+		if err != nil || !slices.ContainsFunc(moves, begun) {
+			return err
+		}
+		select {
+		case <-time.After(pollPeriod / 10):
+		case <-ctx.Done():
+			return wire.Refuse(wire.CodeUnavailable, "a move to another region has not ended yet")
+		}
+	}
 }
 
 func readChanges(shard *store.Shard, q feedQuery, shows func(region, typ string) bool) (shardFeed, error) {
@@ -66,7 +92,8 @@ func readChanges(shard *store.Shard, q feedQuery, shows func(region, typ string)
 				continue
 			}
 			scanned++
-			call.Tables = slices.DeleteFunc(call.Tables, func(t *pb.History_Table) bool { return !shows(call.Region, t.Type) })
+			wanted := !q.Moves || slices.ContainsFunc(call.Records, func(r *pb.History_Record) bool { return r.MovedTo != "" })
+			call.Tables = slices.DeleteFunc(call.Tables, func(t *pb.History_Table) bool { return !wanted || !shows(call.Region, t.Type) })
 			if len(call.Tables) > 0 && (len(out.Changes) >= q.Limit || out.Size >= room) || scanned > maxScanned {
 				out.Position, out.More = call.Position-1, true
 				return io.EOF

@@ -20,12 +20,17 @@ import (
 )
 
 // Client calls the interface on whichever node answers.
-type Client struct{ nodes *exchange.Client }
+type Client struct {
+	// Patience is how long a call is tried again through retryable faults. It starts as half a minute.
+	Patience time.Duration
+
+	nodes *exchange.Client
+}
 
 // NewClient returns a client. The caller must Close it.
 func NewClient(options exchange.Options) *Client {
 	options.Stall = cmp.Or(options.Stall, timeout)
-	return &Client{exchange.New(options)}
+	return &Client{Patience: 30 * time.Second, nodes: exchange.New(options)}
 }
 
 // Close drops the client's connections.
@@ -34,7 +39,7 @@ func (c *Client) Close() { c.nodes.Close() }
 // Files returns a client for attachments, which shares the connections.
 func (c *Client) Files() *transfer.Client {
 	files := transfer.New(c.nodes)
-	files.Patience = 30 * time.Second
+	files.Patience = c.Patience
 	return files
 }
 
@@ -47,6 +52,7 @@ type Call struct {
 	Body   any
 
 	search bool // its body is never staged, since a token that only reads may store nothing
+	prefer string
 }
 
 func (call Call) target(query url.Values) string {
@@ -66,11 +72,14 @@ func (call Call) target(query url.Values) string {
 // largeBody is the size above which a body is staged, so that it resumes after a drop.
 const largeBody = 64 << 10
 
-// Do makes a call and decodes its reply. It tries again through retryable faults for half a minute.
+// Do makes a call and decodes its reply.
 func (c *Client) Do(ctx context.Context, call Call, reply any) (err error) {
 	request := exchange.Request{Method: cmp.Or(call.Method, http.MethodGet), Path: call.target(url.Values{}), Header: http.Header{}}
 	if call.Key != "" {
 		request.Header.Set("Idempotency-Key", call.Key)
+	}
+	if call.prefer != "" {
+		request.Header.Set("Prefer", call.prefer)
 	}
 	if call.Body != nil {
 		request.Header.Set("Content-Type", "application/json")
@@ -83,7 +92,7 @@ func (c *Client) Do(ctx context.Context, call Call, reply any) (err error) {
 		}
 	}
 	whole := request
-	for backoff := (exchange.Backoff{Patience: 30 * time.Second}); ; {
+	for backoff := (exchange.Backoff{Patience: c.Patience}); ; {
 		if len(whole.Body) > largeBody && !call.search { // on a retry this only asks whether the cluster still has it
 			file, err := c.Files().Stage(ctx, whole.Body)
 			if err != nil {

@@ -136,6 +136,7 @@ type Record struct {
 	Place string `json:"place"`
 	Hash  Hash   `json:"hash"`
 	Content
+	Spelled map[string][]byte `json:"spelled,omitzero"` // on request: the JSON values that may have lost white space in Fields
 }
 
 func recordOf(r record.Record) Record {

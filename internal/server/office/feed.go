@@ -82,7 +82,7 @@ func (s *Server) readFeed(ctx context.Context, r *request) (any, error) {
 		return nil, err
 	}
 	for until := clock.Now().Add(time.Duration(wait) * time.Second); ; {
-		page, err := s.readPage(ctx, &at, tableScope{Filter: filter, Token: r.token}, limit)
+		page, err := s.readPage(ctx, &at, tableScope{Filter: filter, Token: r.token}, limit, r.prefers(preferMoves))
 		if err != nil || len(page.Changes) > 0 || page.More || clock.Now().Add(pollPeriod).After(until) {
 			page.Cursor = s.encodeCursor(at, filter)
 			return page, err
@@ -140,12 +140,12 @@ func onEach[In, Out any](ctx context.Context, shards []replica.ShardID, run oper
 
 // readPage advances the cursor over the changes that it returns. One round of barriers tells which shards have moved on.
 // It then reads those a few at a time, each for its share of the room that is left, so that nothing is decoded in vain.
-func (s *Server) readPage(ctx context.Context, at *cursor, v tableScope, limit int) (Feed, error) {
+func (s *Server) readPage(ctx context.Context, at *cursor, v tableScope, limit int, moves bool) (Feed, error) {
 	shards, page := s.shardsOf(v.Filter), Feed{Changes: []FeedChange{}}
 	heads, failures := s.heads(ctx, shards)
 	var behind []int
 	for n := range shards {
-		if i := (at.first + n) % len(shards); failures[i] == nil && heads[i].Position != at.positions[i] {
+		if i := (at.first + n) % len(shards); failures[i] == nil && (moves || heads[i].Position != at.positions[i]) {
 			behind = append(behind, i)
 		}
 	}
@@ -159,7 +159,7 @@ func (s *Server) readPage(ctx context.Context, at *cursor, v tableScope, limit i
 		found := make([]shardFeed, count)
 		var reads sync.WaitGroup
 		for n, i := range behind[:count] {
-			q := feedQuery{View: v, After: at.positions[i], Through: heads[i].Position, Limit: room / count, Bytes: (pageBytes - size) / count}
+			q := feedQuery{View: v, After: at.positions[i], Through: heads[i].Position, Limit: room / count, Bytes: (pageBytes - size) / count, Moves: moves}
 			reads.Go(func() { found[n], failures[i] = s.feed(ctx, shards[i], q) })
 		}
 		reads.Wait()

@@ -3,6 +3,7 @@ package office
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,6 +43,10 @@ type Find struct {
 	Region string `json:"region"`
 	ID     string `json:"id"`
 	State  string `json:"state"` // present, moved or deleted
+	// MovedTo is for a record that has moved, and was looked for in this region.
+	MovedTo string `json:"moved_to,omitzero"`
+	// Moving says that a record which was found anywhere has left since. Another find of its id may be the same record.
+	Moving bool `json:"moving,omitzero"`
 	// Imported is for a record that was found anywhere and has been imported: here if an import put it here,
 	// agreed if its last row only found it here, and elsewhere if that named another region.
 	Imported string `json:"imported,omitzero"`
@@ -52,6 +57,15 @@ type searchQuery struct {
 	In       []RegionIDs
 	Anywhere []byte // sorted, with zero bytes between them, since every shard has to decode them
 	Token    string
+	Region   string // if set, the only one that Anywhere means
+	Trails   bool   // give the redirects of the ids in Anywhere, which a node of release 0.3.0 would pass on
+}
+
+// shardFind is a Find, with what it takes to settle the moves that a search of Anywhere has met.
+type shardFind struct {
+	Find
+	Redirect bool            `json:",omitzero"` // it is only a step on a trail
+	Since    record.Position `json:",omitzero"` // of the shard, before the record was found present
 }
 
 func (s *Server) find(ctx context.Context, r *request) (any, error) {
@@ -76,13 +90,14 @@ func (s *Server) find(ctx context.Context, r *request) (any, error) {
 		}
 	}
 	slices.Sort(search.Anywhere)
-	ask := func(ctx context.Context, shard replica.ShardID, anywhere []byte) ([]Find, error) {
+	ask := func(ctx context.Context, shard replica.ShardID, anywhere []byte) ([]shardFind, error) {
 		if len(anywhere)+len(byShard[shard]) == 0 {
 			return nil, nil
 		}
-		return s.search(ctx, shard, searchQuery{search.Type, byShard[shard], anywhere, r.token})
+		return s.search(ctx, shard, searchQuery{Type: search.Type, In: byShard[shard], Anywhere: anywhere, Token: r.token, Trails: true})
 	}
-	reply, records := Finds{Found: []Find{}}, map[string]int{}
+	var all []shardFind
+	records := map[string]int{}
 	for shards := range slices.Chunk(s.router.Shards(), searchedAtOnce/max(len(search.Anywhere), 1)) {
 		search.Anywhere = slices.DeleteFunc(search.Anywhere, func(id string) bool { return records[id] >= enoughRecords })
 		found, err := onEach(ctx, shards, ask, []byte(strings.Join(search.Anywhere, "\x00")))
@@ -93,14 +108,14 @@ func (s *Server) find(ctx context.Context, r *request) (any, error) {
 			if f.State == "present" && len(search.Anywhere) > 0 {
 				records[f.ID]++
 			}
-			reply.Found = append(reply.Found, f)
+			all = append(all, f)
 		}
 	}
-	return reply, nil
+	return s.settleFinds(ctx, tableScope{Filter: Filter{Type: search.Type}, Token: r.token}, all)
 }
 
-func (s *Server) searchOn(shard *store.Shard, q searchQuery) (all []Find, _ error) {
-	shows, err := s.open(tableScope{Filter: Filter{Type: q.Type}, Token: q.Token})
+func (s *Server) searchOn(shard *store.Shard, q searchQuery) (all []shardFind, _ error) {
+	shows, err := s.open(tableScope{Filter: Filter{Region: q.Region, Type: q.Type}, Token: q.Token})
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +125,9 @@ func (s *Server) searchOn(shard *store.Shard, q searchQuery) (all []Find, _ erro
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, found...)
+			for _, f := range found {
+				all = append(all, shardFind{Find: f})
+			}
 		}
 	}
 	if len(q.Anywhere) == 0 {
@@ -121,7 +138,7 @@ func (s *Server) searchOn(shard *store.Shard, q searchQuery) (all []Find, _ erro
 		return nil, err
 	}
 	found, err := findAnywhere(shard, slices.DeleteFunc(tables, func(t record.Table) bool { return !shows(t.Region, t.Type) }), strings.Split(string(q.Anywhere), "\x00"))
-	return append(all, found...), err
+	return append(all, slices.DeleteFunc(found, func(f shardFind) bool { return f.Redirect && !q.Trails })...), err
 }
 
 func findIn(shard *store.Shard, t record.Table, ids []string) (found []Find, _ error) {
@@ -135,7 +152,7 @@ func findIn(shard *store.Shard, t record.Table, ids []string) (found []Find, _ e
 		case location.Exists:
 			found = append(found, Find{Region: t.Region, ID: id, State: "present"})
 		case known:
-			found = append(found, Find{Region: t.Region, ID: id, State: "moved"})
+			found = append(found, Find{Region: t.Region, ID: id, State: "moved", MovedTo: location.MovedTo})
 		default:
 			missing = append(missing, id)
 		}
@@ -154,34 +171,35 @@ func findIn(shard *store.Shard, t record.Table, ids []string) (found []Find, _ e
 	return found, err
 }
 
-// findAnywhere gives each id's first records in these tables, and its first tombstone.
-func findAnywhere(shard *store.Shard, tables []record.Table, ids []string) (found []Find, _ error) {
+// findAnywhere gives each id's first records in these tables, its first delete, and its redirects.
+func findAnywhere(shard *store.Shard, tables []record.Table, ids []string) (found []shardFind, _ error) {
 	hashed, records, deleted := store.HashIDs(ids...), map[string]int{}, map[string]bool{}
+	since := shard.Counters().Position
 	for _, t := range tables {
 		locations, err := shard.Locations(t, ids)
 		if err != nil {
 			return nil, err
 		}
-		var present []string
+		imprints, err := shard.Imprints(t, ids)
+		if err != nil {
+			return nil, err
+		}
 		for id, location := range locations {
-			if location.Exists && records[id] < enoughRecords {
-				present, records[id] = append(present, id), records[id]+1
+			if !location.Exists {
+				found = append(found, shardFind{Find: Find{Region: t.Region, ID: id, State: "moved", MovedTo: location.MovedTo}, Redirect: true})
+			} else if records[id] < enoughRecords {
+				records[id]++
+				found = append(found, shardFind{Find: Find{Region: t.Region, ID: id, State: "present", Imported: decide.WhereImported(imprints[id], t.Region)}, Since: since})
 			}
 		}
-		imprints, err := shard.Imprints(t, present)
+		remains, err := shard.Tombstones(t, hashed)
 		if err != nil {
 			return nil, err
 		}
-		for _, id := range present {
-			found = append(found, Find{Region: t.Region, ID: id, State: "present", Imported: decide.WhereImported(imprints[id], t.Region)})
-		}
-		tombstones, err := shard.Tombstones(t, hashed)
-		if err != nil {
-			return nil, err
-		}
-		for id := range tombstones {
+		maps.Copy(remains, imprints) // as in findIn
+		for id := range remains {
 			if _, known := locations[id]; !known && !deleted[id] {
-				found, deleted[id] = append(found, Find{Region: t.Region, ID: id, State: "deleted"}), true
+				found, deleted[id] = append(found, shardFind{Find: Find{Region: t.Region, ID: id, State: "deleted"}}), true
 			}
 		}
 	}

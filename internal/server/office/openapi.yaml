@@ -195,6 +195,7 @@ paths:
         - $ref: "#/components/parameters/regionFilter"
         - $ref: "#/components/parameters/typeFilter"
         - $ref: "#/components/parameters/limit"
+        - {name: Prefer, in: header, description: 'With `moves`, a page may leave out all but the deletes that end moves, and waits for the moves that have begun.', schema: {type: string}}
         - {name: wait, in: query, description: Seconds to wait for a change., schema: {type: integer, minimum: 0, maximum: 60}}
       responses:
         "200":
@@ -464,12 +465,20 @@ components:
               region: {type: string}
               id: {type: string}
               state: {type: string, enum: [present, moved, deleted]}
+              moved_to: {type: string, description: Of a record that has moved.}
+              moving: {type: boolean, description: 'With `anywhere`: the record has left this region during the search, so another find of its id may be the same record.'}
               imported: {type: string, enum: [here, agreed, elsewhere], description: 'With `anywhere`: an import put the record here, its last row only found it here, or that row named another region.'}
     Record:
       type: object
       additionalProperties: false
       required: [id, place, hash, fields]
-      properties: {id: {type: string}, place: {type: string}, hash: {$ref: "#/components/schemas/Hash"}, fields: *fields, bytes: *bytes}
+      properties:
+        id: {type: string}
+        place: {type: string}
+        hash: {$ref: "#/components/schemas/Hash"}
+        fields: *fields
+        bytes: *bytes
+        spelled: {type: object, additionalProperties: {type: string}, description: 'If one record is read with `Prefer: spelling`: in base64, the stored text of the values that have lost white space in `fields`.'}
     Records:
       type: object
       additionalProperties: false

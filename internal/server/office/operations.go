@@ -25,7 +25,7 @@ type operation[In, Out any] func(context.Context, replica.ShardID, In) (Out, err
 type operations struct {
 	counters    operation[struct{}, store.Counters]
 	tables      operation[tableScope, []Table]
-	search      operation[searchQuery, []Find]
+	search      operation[searchQuery, []shardFind]
 	record      operation[recordQuery, Record]
 	records     operation[pageQuery, Records]
 	groups      operation[record.Table, Groups]

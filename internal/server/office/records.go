@@ -62,6 +62,7 @@ type recordQuery struct {
 	Table record.Table
 	ID    string
 	Small bool // the request has been charged only for a small record
+	Spell bool `json:",omitzero"` // give Record.Spelled
 }
 
 // errLargeRecord never reaches a client. Most records are small, so a request reserves memory for a large one only after this error.
@@ -73,7 +74,7 @@ func (s *Server) getRecord(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.readRecord(ctx, r, s.router.ShardOf(t.Region), recordQuery{Table: t, ID: r.pathName("id"), Small: true})
+	found, err := s.readRecord(ctx, r, s.router.ShardOf(t.Region), recordQuery{Table: t, ID: r.pathName("id"), Small: true, Spell: r.prefers(preferSpelling)})
 	if err == nil {
 		r.response.Header().Set("ETag", strconv.Quote(found.Hash.String()))
 	}
@@ -113,7 +114,11 @@ func recordOn(shard *store.Shard, q recordQuery) (Record, error) {
 	if found.Size() > requestBytes && q.Small {
 		return Record{}, errLargeRecord
 	}
-	return recordOf(found), err
+	reply := recordOf(found)
+	if q.Spell {
+		reply.Spelled = spelledOf(found.Body)
+	}
+	return reply, err
 }
 
 // amongLargeRecords reports whether a record's group could hold a large one. The read that follows meets any failure.

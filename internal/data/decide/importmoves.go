@@ -1,0 +1,91 @@
+package decide
+
+import (
+	"cmp"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// This file has what a move's target does for imports.
+
+// arrivingImprint returns the imprint that a record is to have in its target, or nil. It is that of the source,
+// so that the next row is merged as it would be there.
+func (b *Batch) arrivingImprint(a *pb.Arrival) (*imprint, error) {
+	m := a.Move
+	p, err := parseImprint(a.Imprint, m.Submission.Upload.Region)
+	if err != nil || p == nil && !b.leader.Latest() {
+		return nil, err
+	}
+	name := imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}
+	stored, err := b.Shard.Imprints(name.table, []string{m.Id})
+	if err != nil {
+		return nil, err
+	}
+	left, _ := parseImprint(b.newestImprint(name, stored), m.Target) // damage must not hold up the move, which replaces it
+	if p == nil && !m.ByImport {
+		left = nil // it is of an earlier record with this id
+	}
+	p = cmp.Or(p, new(imprint))
+	if len(p.entries) == 0 {
+		p.recall(left)
+	}
+	// A record that no file has named has been moved in as well, and the target's file may have a row of its own under the id.
+	p.placed, p.region = m.ByImport, cmp.Or(p.region, unknownHash)
+	if m.ByImport {
+		p.region = xxhash.Sum64String(m.Target)
+	}
+	return p, nil
+}
+
+// carryImprint gives a record that has arrived its arrivingImprint.
+func (b *Batch) carryImprint(m *pb.Move, p *imprint) {
+	name := imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}
+	switch {
+	case p == nil:
+		b.Entry.DeleteImprint(name.table, name.id)
+		put(&b.imprints, name, nil)
+	case len(p.entries) > 0 && !b.leader.Latest():
+		b.setImprint(name, p.encodeShort(m.Target))
+	default:
+		b.setImprint(name, p.encode())
+	}
+}
+
+var errNoRow = &pb.Error{Code: record.CodeInvalid, Message: "a move's row must be one imported row of its type"}
+
+// tryRow returns the rejection that the row for which an import moves a record would meet once that had arrived, or nil.
+// It changes nothing: the row is sent when the move has ended.
+func (b *Batch) tryRow(a *pb.Arrival, last *imprint) (*pb.Error, error) {
+	m, s := a.Move, a.Move.Submission
+	if len(m.Asked.GetRow()) == 0 {
+		return nil, nil
+	}
+	u := Decode(&pb.Submission{
+		Device: s.Device, Machine: s.Machine, User: s.User, Claims: s.Claims,
+		Upload: &pb.Upload{Region: m.Target, Types: []string{m.Type}, Content: m.Asked.Row},
+	})
+	switch {
+	case u.refusal != nil:
+		return wire.RefusalFor(u.refusal).Proto(), nil
+	case len(u.edits) != 1 || u.edits[0].Import == nil || u.rejections[0] == skipped:
+		return errNoRow, nil
+	case u.rejections[0] != nil:
+		return u.rejections[0], nil
+	}
+	t, err := b.table(record.Table{Region: m.Target, Type: m.Type})
+	if err != nil {
+		return nil, err
+	}
+	u.edits[0].Id, u.prepared[0].lastImport = m.Id, last
+	r, arrived := run{Batch: b, u: u}, record.Record{Key: record.MakeKey(m.Place, m.Id), Body: a.Body}
+	result := r.importRow(0, recordState{ID: m.Id, Current: store.CurrentOf(arrived)})
+	if result.Failed() || result.Record.Hash() == arrived.Hash() {
+		return result.Rejection, nil
+	}
+	return r.checkRules(t, 0, arrived, result.Record), nil
+}

@@ -1,0 +1,93 @@
+package office
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// This file has the calls by which a reader of many tables keeps up with the records that move between them.
+
+// These go in the Prefer header, since a node of release 0.3.0 ignores that and refuses an unknown parameter.
+const (
+	preferMoves    = "moves"    // the feed may leave out all but the departures of moves, and includes those of the moves that have begun
+	preferSpelling = "spelling" // see Record.Spelled
+)
+
+func (r *request) prefers(what string) bool { return slices.Contains(r.Header.Values("Prefer"), what) }
+
+func spelledOf(body record.Body) map[string][]byte {
+	spelled := map[string][]byte{}
+	for f := range body.Fields() {
+		if f.Kind == pb.Field_JSON && bytes.ContainsAny(f.Value, " \t\r\n") && oneLine(f.Value) != string(f.Value) {
+			spelled[string(f.Name)] = f.Value
+		}
+	}
+	return spelled
+}
+
+// Departures visits each move out of the filter's tables that had not ended at the cursor, and has begun before the call.
+// It returns the next cursor.
+func (c *Client) Departures(ctx context.Context, f Filter, cursor string, visit func(from record.Table, id, to string)) (string, error) {
+	for query := f.Query(); ; {
+		var page Feed
+		query["cursor"] = cursor
+		if err := c.Do(ctx, Call{Path: []string{"feed"}, Query: query, prefer: preferMoves}, &page); err != nil {
+			return "", err
+		}
+		for _, change := range page.Changes {
+			if change.MovedTo != "" {
+				visit(record.Table{Region: change.Region, Type: change.Type}, change.ID, change.MovedTo)
+			}
+		}
+		cursor = page.Cursor
+		if !page.More {
+			return cursor, nil
+		}
+	}
+}
+
+// Follow reads a record as it is stored, in its table or wherever it has moved from there. There is none if it has been deleted,
+// or has passed through a region that the token may not read.
+func (c *Client) Follow(ctx context.Context, t record.Table, id string) (record.Table, record.Record, error) {
+	for range maxTrail {
+		found, err := c.Find(ctx, t.Type, map[string][]string{t.Region: {id}})
+		if err != nil || len(found) == 0 || found[0].State == "deleted" {
+			return t, record.Record{}, err
+		}
+		if found[0].State == "moved" {
+			t.Region = cmp.Or(found[0].MovedTo, t.Region) // a node of release 0.3.0 does not say
+			continue
+		}
+		var reply Record
+		err = c.Do(ctx, Call{Path: []string{"tables", t.Region, t.Type, "records", id}, prefer: preferSpelling}, &reply)
+		if err == nil {
+			r, err := reply.stored()
+			return t, r, err
+		}
+		if wire.RefusalFor(err).Code != wire.CodeNotFound {
+			return t, record.Record{}, err
+		}
+	}
+	return t, record.Record{}, errStillMoving
+}
+
+func (r Record) stored() (record.Record, error) {
+	fields, err := r.fields()
+	for _, f := range fields {
+		if value, differs := r.Spelled[f.Name]; differs {
+			f.Value = value
+		}
+	}
+	stored := record.Record{Key: record.MakeKey(r.Place, r.ID), Body: record.MakeBody(fields)}
+	if err == nil && Hash(stored.Hash()) != r.Hash {
+		err = fmt.Errorf("record %q does not have its hash", r.ID)
+	}
+	return stored, err
+}
