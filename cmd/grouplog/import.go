@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/grouplog/grouplog/internal/server/office"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 )
+
+// importGCPercent keeps the collector from doubling the rows that an import holds.
+const importGCPercent = 30
 
 func importCommand() *cobra.Command {
 	var (
@@ -57,6 +61,7 @@ func importCommand() *cobra.Command {
 		if job.Geohash < 1 {
 			return errors.New("--geohash must be 1 to 12")
 		}
+		defer debug.SetGCPercent(debug.SetGCPercent(importGCPercent))
 		if !dry {
 			access, err := officeAccess(conn)
 			if err != nil {

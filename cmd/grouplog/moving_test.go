@@ -24,14 +24,17 @@ const trucks, truckRegions = 8, 12
 // truck has white space that the office interface would drop.
 var truck = []*pb.Field{{Name: "load", Value: []byte(" [1,\n2]")}, {Name: "plate", Value: []byte{0}, Kind: pb.Field_BYTES}}
 
-// driveTrucks keeps records moving between regions until the test ends. The region "yard" has other records with their ids.
-func driveTrucks(t *testing.T, parked bool) exchange.Options {
-	cluster := localcluster.ForTest(t, localcluster.Options{Nodes: 1})
+func accessTo(t *testing.T, cluster *localcluster.Cluster) exchange.Options {
 	token, err := cluster.IssueToken(auth.Claims{Device: "office", Read: []string{"*/*"}, Write: []string{"*/*"}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	access := exchange.Options{Addresses: cluster.Addrs(), TLS: cluster.TLS(), Token: exchange.FixedToken(token)}
+	return exchange.Options{Addresses: cluster.Addrs(), TLS: cluster.TLS(), Token: exchange.FixedToken(token)}
+}
+
+// driveTrucks keeps records moving between regions until the test ends. If parked, the region "yard" has other records with their ids.
+func driveTrucks(t *testing.T, parked bool) exchange.Options {
+	access := accessTo(t, localcluster.ForTest(t, localcluster.Options{Nodes: 1}))
 	driver := sender.New(t.Context(), sender.Options{Options: access})
 	do := func(region string, e *pb.Edit) {
 		if receipt, err := driver.Do(region, []*pb.Edit{e}); t.Context().Err() == nil && (err != nil || len(receipt.Outcomes) > 0) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -28,12 +29,16 @@ const (
 type batch struct {
 	table   *table
 	puts    []placed
-	page    []byte // holds the latest puts
-	size    int
+	page    []byte       // holds the latest puts
+	size    int          // of its rows
+	held    int          // the memory that they take
 	first   int64        // index of its first row
 	left    bool         // handed to the sender
 	unsaved atomic.Int64 // puts
 }
+
+// room is the memory of the list of puts, which for short rows is more than their own.
+func (b *batch) room() int { return cap(b.puts) * int(reflect.TypeFor[placed]().Size()) }
 
 type placed struct {
 	place   string
@@ -50,7 +55,7 @@ type batches struct {
 
 	changed, moved, kept, conflicts, refused atomic.Int64 // records
 
-	held    int      // bytes in batches that have not left
+	held    int      // the memory of the batches that have not left
 	full    []*batch // have not left
 	byAge   []*batch // from the oldest that has not left
 	mu      sync.Mutex
@@ -73,13 +78,16 @@ func (b *batches) add(t *table, p *put, from origin, row int64) {
 	}
 	// Each page is half as large as all before it, so a rare table wastes little and nothing is copied twice.
 	next, size := t.batch, len(p.encoded)
+	taken := len(p.place) - next.room()
 	if cap(next.page)-len(next.page) < size {
 		next.page = make([]byte, 0, max(size, min(next.size/2, uploadBytes)))
+		taken += cap(next.page)
 	}
 	next.page = append(next.page, p.encoded...)
 	next.puts = append(next.puts, placed{p.place, next.page[len(next.page)-size:], from})
-	size += len(from.raw)
-	next.size, b.held = next.size+size, b.held+size
+	next.size += size + len(from.raw)
+	taken += next.room() + len(from.raw)
+	next.held, b.held = next.held+taken, b.held+taken
 	if next.size >= batchBytes {
 		b.full, t.batch = append(b.full, t.batch), nil
 	}
@@ -129,7 +137,7 @@ func (b *batches) post(ctx context.Context, next *batch) error {
 	if next.left {
 		return nil
 	}
-	next.left, b.held = true, b.held-next.size
+	next.left, b.held = true, b.held-next.held
 	select {
 	case b.outbox <- next:
 		return nil

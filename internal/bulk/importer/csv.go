@@ -23,9 +23,10 @@ type csvSource struct {
 	stored    []int    // the columns to store, by name, which saves sorting each row
 	needed    int      // cells that a row must have
 
-	later laterHeaders
-	order []int  // as laterHeaders.order gave for the last header
-	under []byte // that header, if it has another order than the first
+	lastID string // in the last row of data
+	later  laterHeaders
+	order  []int  // as laterHeaders.order gave for the last header
+	under  []byte // that header, if it has another order than the first
 }
 
 func openCSV(r io.Reader, h header, m *Mapping) (source, error) {
@@ -101,17 +102,28 @@ func (s *csvSource) next() (row, error) {
 		}
 		// A record of an export may have any id, even "_id".
 		if s.export && !isExport(cells) || !s.later.matches(cells) {
-			return s.reorder(r), nil
+			return s.dataRow(r), nil
 		}
-		s.order, err = s.later.order(cells)
+		order, err := s.later.order(cells)
+		if err != nil && !s.export && s.later.isData(cells, s.order, s.lastID) {
+			return s.dataRow(r), nil
+		}
 		if err != nil {
 			return r, lineError{r.number, err}
 		}
-		s.under = nil
+		s.order, s.under = order, nil
 		if s.order != nil {
 			s.under = s.join(cells)
 		}
 	}
+}
+
+func (s *csvSource) dataRow(r row) row {
+	r = s.reorder(r)
+	if r.err == nil && s.later.id < len(r.cells) {
+		s.lastID = r.cells[s.later.id]
+	}
+	return r
 }
 
 // reorder puts a row's cells in the order of the first header.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/grouplog/grouplog/internal/format/flat"
@@ -122,6 +123,49 @@ func (h laterHeaders) matches(cells []string) bool {
 		}
 	}
 	return known >= other && (known >= 2 || namesID)
+}
+
+// isData reports whether a row that matches, and has other columns than the header above it, is one of that header's rows after all.
+// So it is if its id looks like the last row's. Otherwise it must have each name in that name's column, as ticked boxes are saved,
+// and either a digit in its id or a box left empty. order is that of the header above, and lastID is empty before the first row.
+func (h laterHeaders) isData(cells []string, order []int, lastID string) bool {
+	if len(cells) != len(h.first) {
+		return false
+	}
+	under := func(column int) string {
+		if order != nil {
+			column = order[column]
+		}
+		return cells[column]
+	}
+	id := under(h.id)
+	if lastID != "" && shapeOf(id) == shapeOf(lastID) {
+		return true
+	}
+	unticked := false
+	for i, name := range h.first {
+		cell := flat.Fold(under(i))
+		if cell != "" && h.names[cell] && (cell != flat.Fold(name) || i == h.id) {
+			return false
+		}
+		unticked = unticked || cell == "" && flat.Fold(name) != ""
+	}
+	return unticked || strings.ContainsFunc(id, unicode.IsDigit)
+}
+
+// shapeOf keeps only the case of a text's letters, and where it has digits and signs.
+func shapeOf(text string) string {
+	return strings.Map(func(r rune) rune {
+		switch {
+		case unicode.IsDigit(r):
+			return '0'
+		case unicode.IsUpper(r):
+			return 'A'
+		case unicode.IsLetter(r):
+			return 'a'
+		}
+		return r
+	}, text)
 }
 
 var errOtherHeader = errors.New("it is the header of another file, with other columns: import each file by itself")

@@ -37,3 +37,23 @@ func TestALeadingApostropheIsText(t *testing.T) {
 		}
 	}
 }
+
+func TestARowOfColumnNamesIsNotAlwaysAHeader(t *testing.T) {
+	for file, records := range map[string]int{
+		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,\nP-3,east,,,\n":         2,
+		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,rotten\nP-3,east,,,\n":   2,
+		"id,area,leaning,cracked,rotten\nelm,east,leaning,cracked,\nP-3,east,,,\n":         2,
+		"id,leaning,cracked\nash,,\nleaning,cracked,id\nleaning,cracked,elm\n,,oak\n":      3,
+		"id,name\nIA,Iowa\nID,Idaho\nIL,Illinois\n":                                        3,
+		"id,area,height\nP-1,east,9\nkey,area,height\nP-2,east,9\n":                        0,
+		"id,area,height\nP-1,east,9\nID,name,colour\nP-2,elm,red\n":                        0,
+		"id,area,height,note\nP-1,east,9,\nid,area,colour,\nP-2,east,red,\n":               0,
+		"id,area,height,note\nP-1,east,9,\ncolumn1,height,area,note\nP-2,9,east,leaning\n": 0,
+	} {
+		m := newMemory()
+		o := m.load(file, Mapping{Type: "t", Region: "r"})
+		if stopped := records == 0; (o.err != nil) != stopped || len(m.records) != max(records, 1) {
+			t.Errorf("%q gave %v and\n%s", file, o.err, m)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -58,7 +59,7 @@ type waitList struct {
 func (l *waitList) add(w waiting) {
 	// A row must not keep its whole chunk in memory.
 	w.encoded, w.from.raw = slices.Clone(w.encoded), slices.Clone(w.from.raw)
-	l.rows, l.bytes = append(l.rows, w), l.bytes+len(w.encoded)+len(w.from.raw)+len(w.baseline)
+	l.rows, l.bytes = append(l.rows, w), l.bytes+len(w.encoded)+len(w.from.raw)+len(w.baseline)+int(reflect.TypeFor[waiting]().Size())
 }
 
 // take empties the list if it is full, or if the file has ended.

@@ -91,6 +91,8 @@ type View struct {
 	Published []string `json:"published,omitempty"`
 	// Format is the one that every member is known to read. See cluster.Cluster.Upgraded.
 	Format int `json:"format,omitempty"`
+	// OldDeletes says that the cluster came to this release from one before 0.3.0, whose deletes left no tombstones.
+	OldDeletes bool `json:"old_deletes,omitempty"`
 }
 
 // Holders lists the nodes with a replica of the shard. It is empty until this node has joined.

@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"slices"
+
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -30,6 +32,26 @@ func (b *Batch) tombstonesOf(table record.Table, ids ...string) (map[string][]by
 		found[id] = []byte{}
 	}
 	return found, err
+}
+
+// NoteDeleted gives a tombstone to each of these ids that has neither that, nor a record or a redirect. Its job must run alone.
+func (b *Batch) NoteDeleted(table record.Table, ids []string) error {
+	locations, err := b.Shard.Locations(table, ids)
+	if err != nil {
+		return err
+	}
+	tombstones, err := b.tombstonesOf(table, ids...)
+	for _, id := range ids {
+		if _, known := locations[id]; err == nil && !known && tombstones[id] == nil {
+			b.Entry.SetTombstone(table, id, nil)
+		}
+	}
+	return err
+}
+
+// Imports reports whether the upload has a row of a file.
+func (u *Upload) Imports() bool {
+	return slices.ContainsFunc(u.edits, func(e *pb.Edit) bool { return e.Import != nil })
 }
 
 // Remnant is an id whose record has been deleted, here or in the region that it went on to from MovedTo.

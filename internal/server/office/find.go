@@ -116,6 +116,9 @@ func (s *Server) find(ctx context.Context, r *request) (any, error) {
 
 func (s *Server) searchOn(shard *store.Shard, q searchQuery) (all []shardFind, _ error) {
 	shows, err := s.open(tableScope{Filter: Filter{Region: q.Region, Type: q.Type}, Token: q.Token})
+	if err == nil {
+		err = s.router.RequireTombstones(shard)
+	}
 	if err != nil {
 		return nil, err
 	}

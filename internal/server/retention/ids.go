@@ -39,3 +39,12 @@ func (s *Service) sweepIDs(ctx context.Context) {
 		})
 	})
 }
+
+func (s *Service) noteOldDeletes(ctx context.Context) {
+	s.every(ctx, reviewPeriod, "could not read the deletes from before the upgrade, and will try again", func(Policy) error {
+		if !s.cluster.View().OldDeletes {
+			return nil
+		}
+		return s.eachLed(func(_ replica.ShardID, local *route.Local) error { return s.router.NoteOldDeletes(ctx, local) })
+	})
+}

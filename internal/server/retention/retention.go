@@ -88,6 +88,7 @@ func (s *Service) Run(ctx context.Context) {
 	reviewing.Go(func() { s.reviewWritten(ctx) })
 	reviewing.Go(func() { s.auditModels(ctx) })
 	reviewing.Go(func() { s.sweepIDs(ctx) })
+	reviewing.Go(func() { s.noteOldDeletes(ctx) })
 	type trimmed struct {
 		at       time.Time
 		logBytes uint64

@@ -82,6 +82,9 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 			return nil, err
 		}
 	}
+	if err := r.holdImports(local, uploads); err != nil {
+		return nil, err
+	}
 	if err := r.referFor(ctx, uploads); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,78 @@
+package route
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+)
+
+// Before release 0.3.0 a delete left no tombstone. After an upgrade from then, each shard makes them once from its logs, and imports wait for that.
+
+// deletesNotedRow marks a shard that has done so.
+const deletesNotedRow = "deletes-noted"
+
+var errDeletesUnnoted = wire.Refuse(wire.CodeUnavailable, "imports wait until the deletes from before the upgrade have been read from the logs")
+
+// RequireTombstones returns a retryable refusal while the shard's logs may have deletes without tombstones.
+func (r *Router) RequireTombstones(shard *store.Shard) error {
+	if !r.cluster.View().OldDeletes {
+		return nil
+	}
+	if noted, err := shard.Row(deletesNotedRow, new(emptypb.Empty)); noted || err != nil {
+		return err
+	}
+	return errDeletesUnnoted
+}
+
+func (r *Router) holdImports(local *Local, uploads []*decide.Upload) error {
+	if !r.cluster.View().OldDeletes || !slices.ContainsFunc(uploads, (*decide.Upload).Imports) {
+		return nil
+	}
+	return r.RequireTombstones(local.Shard)
+}
+
+// NoteOldDeletes makes the tombstones that RequireTombstones waits for, in a shard that this node leads.
+func (r *Router) NoteOldDeletes(ctx context.Context, local *Local) error {
+	if err := r.RequireTombstones(local.Shard); err != errDeletesUnnoted {
+		return err
+	}
+	var through record.Position
+	deleted, count := map[record.Table][]string{}, 0
+	commit := func(last bool) error {
+		defer clear(deleted)
+		count = 0
+		return local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error {
+			for table, ids := range deleted {
+				if err := b.NoteDeleted(table, ids); err != nil {
+					return err
+				}
+			}
+			if last {
+				b.Entry.SetRow(deletesNotedRow, new(emptypb.Empty))
+			}
+			through = b.Entry.Position
+			return nil
+		}})
+	}
+	// Only a job's position is sure to be past all that earlier leaders have committed.
+	if err := commit(false); err != nil {
+		return err
+	}
+	err := local.LoggedDeletes(ctx, through, func(table record.Table, id string) error {
+		deleted[table], count = append(deleted[table], id), count+1
+		if count < idsAtOnce {
+			return nil
+		}
+		return commit(false)
+	})
+	if err != nil {
+		return err
+	}
+	return commit(true)
+}
