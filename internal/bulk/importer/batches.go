@@ -20,7 +20,8 @@ const (
 	// A batch is sorted by place before it is cut into uploads, so that each touches few of a large table's groups.
 	batchBytes = 16 << 20
 	// In a file that is not sorted by region every table's batch fills at once, and this is what they share.
-	heldBytes = 192 << 20
+	// Those that have left take about as much again, until they are acknowledged.
+	heldBytes = 96 << 20
 	// A batch leaves after this many rows, so that a rare region does not hold back the point to resume from.
 	batchAge = 2_000_000
 )
@@ -165,6 +166,7 @@ func (b *batches) send(ctx context.Context) error {
 			}
 			puts, size = puts[n:], size-len(content)
 			upload := wire.Pack(next.table.Region, []string{next.table.Type}, content)
+			upload.Content = slices.Clone(upload.Content) // its buffer has room for all of it unpacked
 			err := b.sender.SendUpload(upload, func(r *pb.Receipt) error { return b.acknowledged(next, origins, r) })
 			err = cmp.Or(err, ctx.Err())
 			if err != nil {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -73,7 +74,15 @@ type job struct {
 	staged *pb.Upload // what is sent in its place, once its content has gone ahead
 }
 
-func (j *job) weight() int64 { return int64(min(len(j.upload.Content), requestBytes)) }
+// weight is the job's share of the queue. One that packs very well counts for more, since its caller holds memory for each of its edits.
+func (j *job) weight() int64 {
+	size := uint64(len(j.upload.Content))
+	var frame zstd.Header
+	if j.upload.Compressed && frame.Decode(j.upload.Content) == nil {
+		size = max(size, frame.FrameContentSize/3)
+	}
+	return int64(min(size, requestBytes))
+}
 
 // New starts a sender, which stops when ctx ends. The caller must Close it.
 func New(ctx context.Context, options Options) *Sender {

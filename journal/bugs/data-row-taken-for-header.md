@@ -1,0 +1,13 @@
+# A row of ticked boxes was taken for a header
+
+**Found by** a model testing import and export in release 0.3.0.
+
+**How it showed.** `P-2,east,leaning,cracked,` stopped the import as "the header of another file".
+
+**Cause.** A row was a header if half of its filled cells named columns, or if its id was the name of the id's column.
+
+**Fix.** A row of the header's width is data if its id has the shape of the last row's, as `ID` after `IA`. It is data too if each name stands in its own column, and its id has a digit or a box is empty.
+
+**Cost.** It is still a guess. A row with every box ticked, whose id has no digit and is unlike the last one, stops the import: it cannot be told from a header with another name for the id, whose rows must not be misread.
+
+**Test.** `TestARowOfColumnNamesIsNotAlwaysAHeader`.
