@@ -48,7 +48,7 @@ type Copy struct {
 
 // Fetch copies a cluster's tables. The caller must Close the copy.
 func Fetch(ctx context.Context, options exchange.Options, cluster Cluster) (*Copy, error) {
-	cursor, err := cluster.Departures(ctx, "", func(record.Table, string, string) {})
+	began, err := startNow(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func Fetch(ctx context.Context, options exchange.Options, cluster Cluster) (*Cop
 	}
 	err = group.Wait()
 	if err == nil {
-		err = c.settleMoves(ctx, cluster, cursor)
+		err = c.settleMoves(ctx, cluster, began)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())

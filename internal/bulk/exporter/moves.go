@@ -37,25 +37,37 @@ func (t trails) root(n name) name {
 	return n
 }
 
-// trailsSince returns the names of each record that has been moving since the cursor.
-func trailsSince(ctx context.Context, cluster Cluster, cursor string) (map[name][]name, error) {
-	joined := trails{}
-	var moved []name
-	join := func(from record.Table, id, to string) {
-		moved = append(moved, name{from, id})
-		joined[joined.root(name{from, id})] = joined.root(name{record.Table{Region: to, Type: from.Type}, id})
+// start is where an export begins in the feed. A cursor has each shard at its own moment, so a reading from one, or up to one, can lack
+// the middle of a record's trail. But whatever ends after cursor has begun after wholeFrom.
+type start struct{ wholeFrom, cursor string }
+
+func startNow(ctx context.Context, cluster Cluster) (s start, err error) {
+	ignore := func(record.Table, string, string) {}
+	s.wholeFrom, err = cluster.Departures(ctx, "", ignore)
+	if err == nil {
+		s.cursor, err = cluster.Departures(ctx, s.wholeFrom, ignore)
 	}
-	cursor, err := cluster.Departures(ctx, cursor, join)
+	return s, err
+}
+
+// trails returns the names of each record that has been moving since the start.
+func (s start) trails(ctx context.Context, cluster Cluster) (map[name][]name, error) {
+	var moved []name
+	_, err := cluster.Departures(ctx, s.cursor, func(from record.Table, id, _ string) { moved = append(moved, name{from, id}) })
+	if err != nil || len(moved) == 0 {
+		return nil, err
+	}
+	// This reading has every move between two of the first.
+	joined := trails{}
+	_, err = cluster.Departures(ctx, s.wholeFrom, func(from record.Table, id, to string) {
+		a, b := joined.root(name{from, id}), joined.root(name{record.Table{Region: to, Type: from.Type}, id})
+		joined[a] = b
+	})
 	if err != nil {
 		return nil, err
 	}
-	// Shards are read at their own moments too. A second reading has every move that led to one of the first.
-	first := len(moved)
-	if _, err := cluster.Departures(ctx, cursor, join); err != nil {
-		return nil, err
-	}
 	byRoot := map[name][]name{}
-	for _, n := range moved[:first] {
+	for _, n := range moved {
 		byRoot[joined.root(n)] = nil
 	}
 	for n := range joined {
@@ -67,8 +79,8 @@ func trailsSince(ctx context.Context, cluster Cluster, cursor string) (map[name]
 }
 
 // settleMoves sets c.outdated and c.moved.
-func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, cursor string) error {
-	all, err := trailsSince(ctx, cluster, cursor)
+func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) error {
+	all, err := began.trails(ctx, cluster)
 	if err != nil {
 		return fmt.Errorf("look for records that have moved during the export: %w", err)
 	}
