@@ -104,7 +104,7 @@ func (s *Shard) build(t *Table, g *Group, version record.Version, small bool, he
 	if err != nil {
 		return nil, err
 	}
-	built, sum := &Snapshot{Version: version, Coded: s.Upgraded(), Model: t.NewestModel()}, xxhash.New()
+	built, sum := &Snapshot{Version: version, Coded: s.Upgraded(), Model: t.NewestModel(), builtHere: true}, xxhash.New()
 	chunks := chunker{coded: built.Coded, id: built.Model, emit: func(chunk []byte, first, last record.Key) error {
 		_, _ = sum.Write(chunk) // it cannot fail
 		at, err := s.store.segments.write(chunkStream, chunk, held)

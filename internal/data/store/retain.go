@@ -59,7 +59,8 @@ func (s *Store) stillWanted(group GroupKey, snapshot *Snapshot, fromEarlierRelea
 	s.served.mu.Lock()
 	served, replaced := time.UnixMilli(s.served.times[snapshot.key(group)]), time.UnixMilli(snapshot.replaced)
 	s.served.mu.Unlock()
-	if (fromEarlierRelease || replaced.Before(s.opened)) && served.Before(s.opened) {
+	mayHaveBeenSent := fromEarlierRelease || replaced.Before(s.opened) || !snapshot.builtHere && !snapshot.key(group).small
+	if mayHaveBeenSent && served.Before(s.opened) {
 		served = s.opened
 	}
 	longest := keepAfterReplaced

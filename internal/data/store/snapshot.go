@@ -30,6 +30,7 @@ type Snapshot struct {
 	keys          []byte // each chunk's first key, and then the last chunk's last
 	replaced      int64  // Unix ms
 	shardLogBytes uint64 // when it was built
+	builtHere     bool   // by this process, which so knows when it was sent. It is not stored
 }
 
 type chunkEntry struct {

@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sort"
 	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -27,7 +31,37 @@ type Group struct {
 }
 
 func groupOf(g *store.Group) Group {
-	return Group{g.ID, string(g.Range.Low), string(g.Range.High), g.Version, Hash(g.Digest), g.Records, g.Children}
+	return Group{g.ID, boundText(g.Range.Low), boundText(g.Range.High), g.Version, Hash(g.Digest), g.Records, g.Children}
+}
+
+// boundText returns the least text that is not below a boundary, or "" if there is none. The edge of a need may not be UTF-8, which JSON
+// cannot carry. Every key is, so the two divide the keys alike.
+func boundText(bound record.Key) string {
+	text := string(bound)
+	for at, r := range text {
+		if r != utf8.RuneError || strings.HasPrefix(text[at:], string(utf8.RuneError)) {
+			continue
+		}
+		for {
+			// UTF-8 sorts as its runes do. The search passes over the surrogates, which have no encoding.
+			const firstSurrogate, surrogates = 0xD800, 0x800
+			runeAt := func(n int) string {
+				if n >= firstSurrogate {
+					n += surrogates
+				}
+				return string(rune(n))
+			}
+			const runes = unicode.MaxRune + 1 - surrogates
+			if n := sort.Search(runes, func(n int) bool { return runeAt(n) > text[at:] }); n < runes {
+				return text[:at] + runeAt(n)
+			} else if at == 0 {
+				return ""
+			}
+			_, size := utf8.DecodeLastRuneInString(text[:at])
+			at -= size
+		}
+	}
+	return text
 }
 
 // Groups is a table's live groups, in key order.
