@@ -8,6 +8,6 @@
 
 **Fix.** The office's read treats trimmed log as gone. `trim 0s` also commits an order to purge (`store/purge.go`): each replica drops its replaced snapshots and their log once it has trimmed. The order is a row, so a node that was away carries it out when it returns. Other trims leave downloads alone.
 
-**Cost.** `trim 0s` starts a group's download again if its snapshot has been replaced. Each pass of maintenance looks for orders in each idle shard.
+**Cost.** `trim 0s` starts a group's download again if its snapshot has been replaced, and a value has been removed since. Each pass of maintenance looks for orders in each idle shard.
 
 **Test.** `TestLogThatIsKeptForDownloadsReachesNoNewReader`.

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // purgeRows go on with a horizon. Like the history's rows, each replica deletes its own once it has carried it out.
@@ -12,6 +15,7 @@ const purgeRows = "trimmed/purge/"
 
 // Purge orders every replica to drop its replaced snapshots, and the log that they keep, once it has trimmed up to the entry's horizon.
 // They are there for downloads that resume, but a replica cannot tell those from a new reader's claim to one.
+// Those that hold no removed value stay.
 func (e *Entry) Purge() { e.set(e.shard.rowKey(purgeRows).number(uint64(e.Horizon))) }
 
 // purgeOrders lists the horizons of the purges that this replica has yet to carry out.
@@ -35,7 +39,9 @@ func (s *Shard) purge(ctx context.Context) error {
 	}
 	groups, err := s.pendingGroups()
 	for i := 0; i < len(groups) && err == nil; i++ {
-		_, err = s.maintainGroup(ctx, groups[i], 0, 0)
+		if !s.onlyAdded(ctx, groups[i]) {
+			_, err = s.maintainGroup(ctx, groups[i], 0, 0)
+		}
 	}
 	if err != nil {
 		return err
@@ -50,4 +56,62 @@ func (s *Shard) purge(ctx context.Context) error {
 		return ErrGone
 	}
 	return s.commitLocal(done)
+}
+
+// mostCompared bounds the updates that onlyAdded holds, in bytes.
+const mostCompared = 4 << 20
+
+var errRemoves = errors.New("an update may remove a value")
+
+// onlyAdded reports whether a group is known to have every value that its oldest snapshot and the log after it hold.
+func (s *Shard) onlyAdded(ctx context.Context, at GroupKey) bool {
+	t, g, err := s.group(ctx, at)
+	if err != nil || g.Closed() || len(g.snapshots) < 2 {
+		return false
+	}
+	oldest := g.snapshots[0]
+	log, err := s.Log(t, g, oldest.Version, g.Version, mostCompared)
+	if err != nil {
+		return false
+	}
+	updates, size := map[string][]record.Update{}, 0
+	err = log.Versions(func(version []record.Update) error {
+		for _, u := range version {
+			updates[u.ID], size = append(updates[u.ID], u), size+u.Size()
+			if u.Op == record.Delete || size > mostCompared {
+				return errRemoves
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return false
+	}
+	before, err := s.recordsOver(t, g, oldest, oldest.Version)
+	if err == nil {
+		err = before.eachRecord(g.Range, func(key record.Key) bool { return updates[key.ID()] != nil }, func(r record.Record) error {
+			defer delete(updates, r.Key.ID())
+			return checkOnlyAdds(r, updates[r.Key.ID()])
+		})
+	}
+	for _, created := range updates {
+		err = cmp.Or(err, checkOnlyAdds(record.Record{}, created))
+	}
+	return err == nil
+}
+
+func checkOnlyAdds(r record.Record, updates []record.Update) error {
+	for _, u := range updates {
+		next := u.Apply(r)
+		if r.Exists() && r.Key != next.Key {
+			return errRemoves
+		}
+		for f := range next.Body.Diff(r.Body).Fields() { // what would undo the update
+			if f.Kind != pb.Field_ABSENT {
+				return errRemoves
+			}
+		}
+		r = next
+	}
+	return nil
 }

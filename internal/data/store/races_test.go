@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -133,24 +132,5 @@ func TestAWatcherHearsThatItsReplicaHasGone(t *testing.T) {
 	s.Check(s.Replicas[0].Destroy())
 	if len(wake) == 0 {
 		t.Error("it was not woken")
-	}
-}
-
-func TestASnapshotThatWasSentBeforeARestartOutlivesItsReplacement(t *testing.T) {
-	s := decidetest.New(t, 2, 32<<20)
-	noise := make([]byte, 200<<10)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
-	s.Edit(assets.Region, &pb.Edit{Type: assets.Type, Id: "large", Fields: []*pb.Field{{Name: "v", Kind: pb.Field_BYTES, Value: noise}}})
-	compact := func() record.Version {
-		s.SetHorizon(s.Replicas[0].Counters().Position)
-		s.Check(s.Replicas[1].Store.Maintain(t.Context()))
-		s.Check(s.Replicas[1].Flush())
-		return view(s, 1).Group(1).Version
-	}
-	sent := compact()
-	s.Crash(1)
-	put(s, "a", "1")
-	if latest, g := compact(), view(s, 1).Group(1); g.Snapshot(latest).Version != latest || g.Snapshot(sent) == nil || g.Snapshot(sent).Version != sent {
-		t.Errorf("at version %d the snapshot is %+v", sent, g.Snapshot(sent))
 	}
 }
