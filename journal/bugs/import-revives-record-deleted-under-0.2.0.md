@@ -10,7 +10,7 @@
 
 **Cost.** A field in the view and a row in each shard. After such an upgrade, imports get `unavailable` until the logs have been read, which was not timed on a large cluster. Clusters that come from 0.3.0 read nothing.
 
-**What remains.** A delete that the log had lost by the upgrade, of a record that no import had named, has left no trace. Nor is the log of a cluster read that went through 0.3.0, since nothing says that it is older.
+**What remains** is `trimmed-delete-of-0.2.0-revived`, which has a script in `internal/lab/openbugs`. A delete that the log had lost by the upgrade, of a record that no import had named, has left no trace. Nor is the log of a cluster read that went through 0.3.0, since nothing says that it is older.
 Making a conflict of every exported row that finds no record in an old table was rejected: it would stop every row that is added to an export.
 
 **Test.** `TestAnImportRevivesNothingThatAnEarlierReleaseDeleted`, on the data of each release.
