@@ -791,6 +791,59 @@ func (x *Redirects) GetPosition() uint64 {
 	return 0
 }
 
+// Claim reserves a conflict for one attempt to resolve it in the region that its record has moved to.
+type Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // random
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_moves_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Claim) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Claim) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 var File_moves_proto protoreflect.FileDescriptor
 
 const file_moves_proto_rawDesc = "" +
@@ -867,7 +920,10 @@ const file_moves_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x1a:\n" +
 	"\fMovedToEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
+	"\x05Claim\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattemptB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_moves_proto_rawDescOnce sync.Once
@@ -881,7 +937,7 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_moves_proto_goTypes = []any{
 	(*Move)(nil),          // 0: grouplog.v1.Move
 	(*Moves)(nil),         // 1: grouplog.v1.Moves
@@ -893,22 +949,23 @@ var file_moves_proto_goTypes = []any{
 	(*Retraction)(nil),    // 7: grouplog.v1.Retraction
 	(*RedirectsCall)(nil), // 8: grouplog.v1.RedirectsCall
 	(*Redirects)(nil),     // 9: grouplog.v1.Redirects
-	nil,                   // 10: grouplog.v1.Redirects.MovedToEntry
-	(*Submission)(nil),    // 11: grouplog.v1.Submission
-	(*Edit)(nil),          // 12: grouplog.v1.Edit
-	(*Conflict)(nil),      // 13: grouplog.v1.Conflict
-	(*Error)(nil),         // 14: grouplog.v1.Error
+	(*Claim)(nil),         // 10: grouplog.v1.Claim
+	nil,                   // 11: grouplog.v1.Redirects.MovedToEntry
+	(*Submission)(nil),    // 12: grouplog.v1.Submission
+	(*Edit)(nil),          // 13: grouplog.v1.Edit
+	(*Conflict)(nil),      // 14: grouplog.v1.Conflict
+	(*Error)(nil),         // 15: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
-	11, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	12, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
-	13, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
+	12, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	13, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
+	14, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
 	0,  // 3: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
 	0,  // 4: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	14, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	15, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
 	6,  // 6: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
-	11, // 7: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
-	10, // 8: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	12, // 7: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
+	11, // 8: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -929,7 +986,7 @@ func file_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -329,10 +329,11 @@ type Edit struct {
 	MovedTo     string                 `protobuf:"bytes,9,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`                     // in a move: the target region. In a delete: the region that the writer itself has put the record in
 	// The hash of the record as its writer saw it. A delete applies only to that record. In a put, 0 says that the writer saw none,
 	// so the put merges with a record that exists. Unset, the edit overwrites on purpose.
-	SeenHash      *uint64 `protobuf:"fixed64,10,opt,name=seen_hash,json=seenHash,proto3,oneof" json:"seen_hash,omitempty"`
-	Import        *Import `protobuf:"bytes,15,opt,name=import,proto3" json:"import,omitempty"`                      // in a put, outside a call
-	ByImport      bool    `protobuf:"varint,16,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // in a move: a file's row asks for it, so that a later row may move the record again
-	Row           []byte  `protobuf:"bytes,17,opt,name=row,proto3" json:"row,omitempty"`                            // in a move: an EditList of the imported row that is to follow. The target takes the record only if it would accept that
+	SeenHash      *uint64   `protobuf:"fixed64,10,opt,name=seen_hash,json=seenHash,proto3,oneof" json:"seen_hash,omitempty"`
+	Import        *Import   `protobuf:"bytes,15,opt,name=import,proto3" json:"import,omitempty"`                      // in a put, outside a call
+	ByImport      bool      `protobuf:"varint,16,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // in a move: a file's row asks for it, so that a later row may move the record again
+	Row           []byte    `protobuf:"bytes,17,opt,name=row,proto3" json:"row,omitempty"`                            // in a move: an EditList of the imported row that is to follow. The target takes the record only if it would accept that
+	Followed      *Followed `protobuf:"bytes,20,opt,name=followed,proto3" json:"followed,omitempty"`                  // in a call that is sent again after it has met "moved"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +459,74 @@ func (x *Edit) GetRow() []byte {
 	return nil
 }
 
+func (x *Edit) GetFollowed() *Followed {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
+}
+
+// Followed names the redirect that an edit has followed. If that may no longer lead to its record, the edit meets "moved" to its origin.
+type Followed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`      // the region that the edit was made for
+	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`          // the last one that has answered "moved"
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // of that receipt
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Followed) Reset() {
+	*x = Followed{}
+	mi := &file_sync_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Followed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Followed) ProtoMessage() {}
+
+func (x *Followed) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Followed.ProtoReflect.Descriptor instead.
+func (*Followed) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Followed) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Followed) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Followed) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Import marks a put as a row of a file. It changes only what differs from the last import of its record, and no other writer has changed.
 type Import struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -473,7 +542,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_sync_proto_msgTypes[3]
+	mi := &file_sync_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +554,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[3]
+	mi := &file_sync_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +567,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{3}
+	return file_sync_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Import) GetOverwrite() bool {
@@ -554,7 +623,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_sync_proto_msgTypes[4]
+	mi := &file_sync_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +635,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[4]
+	mi := &file_sync_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +648,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{4}
+	return file_sync_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Call) GetEdits() uint32 {
@@ -608,7 +677,7 @@ type EditList struct {
 
 func (x *EditList) Reset() {
 	*x = EditList{}
-	mi := &file_sync_proto_msgTypes[5]
+	mi := &file_sync_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +689,7 @@ func (x *EditList) String() string {
 func (*EditList) ProtoMessage() {}
 
 func (x *EditList) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[5]
+	mi := &file_sync_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +702,7 @@ func (x *EditList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditList.ProtoReflect.Descriptor instead.
 func (*EditList) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{5}
+	return file_sync_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EditList) GetNonce() uint64 {
@@ -678,7 +747,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_sync_proto_msgTypes[6]
+	mi := &file_sync_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +759,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[6]
+	mi := &file_sync_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +772,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{6}
+	return file_sync_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Upload) GetRegion() string {
@@ -794,7 +863,7 @@ type StagedContent struct {
 
 func (x *StagedContent) Reset() {
 	*x = StagedContent{}
-	mi := &file_sync_proto_msgTypes[7]
+	mi := &file_sync_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +875,7 @@ func (x *StagedContent) String() string {
 func (*StagedContent) ProtoMessage() {}
 
 func (x *StagedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[7]
+	mi := &file_sync_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +888,7 @@ func (x *StagedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedContent.ProtoReflect.Descriptor instead.
 func (*StagedContent) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{7}
+	return file_sync_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StagedContent) GetSha256() string {
@@ -849,7 +918,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_sync_proto_msgTypes[8]
+	mi := &file_sync_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +930,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[8]
+	mi := &file_sync_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +943,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{8}
+	return file_sync_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Error) GetCode() string {
@@ -919,13 +988,14 @@ type Conflict struct {
 	Op            Edit_Op                `protobuf:"varint,9,opt,name=op,proto3,enum=grouplog.v1.Edit_Op" json:"op,omitempty"`
 	LostPlace     *string                `protobuf:"bytes,10,opt,name=lost_place,json=lostPlace,proto3,oneof" json:"lost_place,omitempty"` // set if a place lost
 	User          string                 `protobuf:"bytes,11,opt,name=user,proto3" json:"user,omitempty"`                                  // the edit's author, if that is not the device
+	Replaces      bool                   `protobuf:"varint,12,opt,name=replaces,proto3" json:"replaces,omitempty"`                         // with moved: the edit was to replace the record, whatever that held
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_sync_proto_msgTypes[9]
+	mi := &file_sync_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1007,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[9]
+	mi := &file_sync_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1020,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{9}
+	return file_sync_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Conflict) GetId() string {
@@ -1030,6 +1100,13 @@ func (x *Conflict) GetUser() string {
 	return ""
 }
 
+func (x *Conflict) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
 // Outcome tells of an edit that did not simply apply. Exactly one of rejection and conflict is set.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1043,7 +1120,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_sync_proto_msgTypes[10]
+	mi := &file_sync_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1132,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[10]
+	mi := &file_sync_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1145,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{10}
+	return file_sync_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetEdit() uint32 {
@@ -1115,7 +1192,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_sync_proto_msgTypes[11]
+	mi := &file_sync_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1204,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[11]
+	mi := &file_sync_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1217,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{11}
+	return file_sync_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetUpload() uint32 {
@@ -1208,7 +1285,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_sync_proto_msgTypes[12]
+	mi := &file_sync_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1297,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[12]
+	mi := &file_sync_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1310,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{12}
+	return file_sync_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cursor) GetGroup() uint64 {
@@ -1296,7 +1373,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_sync_proto_msgTypes[13]
+	mi := &file_sync_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1385,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[13]
+	mi := &file_sync_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1398,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{13}
+	return file_sync_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Staged) GetGroup() uint64 {
@@ -1398,7 +1475,7 @@ type TableRequest struct {
 
 func (x *TableRequest) Reset() {
 	*x = TableRequest{}
-	mi := &file_sync_proto_msgTypes[14]
+	mi := &file_sync_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1487,7 @@ func (x *TableRequest) String() string {
 func (*TableRequest) ProtoMessage() {}
 
 func (x *TableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[14]
+	mi := &file_sync_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1500,7 @@ func (x *TableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRequest.ProtoReflect.Descriptor instead.
 func (*TableRequest) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{14}
+	return file_sync_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableRequest) GetRegion() string {
@@ -1500,7 +1577,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_sync_proto_msgTypes[15]
+	mi := &file_sync_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1589,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[15]
+	mi := &file_sync_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1602,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{15}
+	return file_sync_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Model) GetId() uint32 {
@@ -1561,7 +1638,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_sync_proto_msgTypes[16]
+	mi := &file_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1650,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[16]
+	mi := &file_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1663,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{16}
+	return file_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SyncRequest) GetEpoch() uint64 {
@@ -1675,7 +1752,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1764,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1777,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{17}
+	return file_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -1770,7 +1847,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1859,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1872,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{18}
+	return file_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -1867,7 +1944,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1956,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1969,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{19}
+	return file_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -1943,7 +2020,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2032,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2045,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{20}
+	return file_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -2060,7 +2137,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2149,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2162,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{21}
+	return file_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -2121,7 +2198,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2210,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2223,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{22}
+	return file_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -2173,7 +2250,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2262,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2275,7 @@ func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload_Predecessor.ProtoReflect.Descriptor instead.
 func (*Upload_Predecessor) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{6, 0}
+	return file_sync_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Upload_Predecessor) GetSequence() uint64 {
@@ -2236,7 +2313,7 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bAPPENDED\x10\x03B\a\n" +
-	"\x05_seen\"\xb1\x04\n" +
+	"\x05_seen\"\xe4\x04\n" +
 	"\x04Edit\x12$\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x14.grouplog.v1.Edit.OpR\x02op\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -2252,7 +2329,8 @@ const file_sync_proto_rawDesc = "" +
 	" \x01(\x06H\x03R\bseenHash\x88\x01\x01\x12+\n" +
 	"\x06import\x18\x0f \x01(\v2\x13.grouplog.v1.ImportR\x06import\x12\x1b\n" +
 	"\tby_import\x18\x10 \x01(\bR\bbyImport\x12\x10\n" +
-	"\x03row\x18\x11 \x01(\fR\x03row\"M\n" +
+	"\x03row\x18\x11 \x01(\fR\x03row\x121\n" +
+	"\bfollowed\x18\x14 \x01(\v2\x15.grouplog.v1.FollowedR\bfollowed\"M\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\t\n" +
 	"\x05PATCH\x10\x01\x12\n" +
@@ -2267,7 +2345,11 @@ const file_sync_proto_rawDesc = "" +
 	"\v_seen_placeB\x0f\n" +
 	"\r_require_hashB\f\n" +
 	"\n" +
-	"_seen_hash\"\xc8\x01\n" +
+	"_seen_hash\"R\n" +
+	"\bFollowed\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc8\x01\n" +
 	"\x06Import\x12\x1c\n" +
 	"\toverwrite\x18\x01 \x01(\bR\toverwrite\x12\x1f\n" +
 	"\vcomposed_id\x18\x02 \x01(\tR\n" +
@@ -2308,7 +2390,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xbb\x02\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd7\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
@@ -2322,7 +2404,8 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"lost_place\x18\n" +
 	" \x01(\tH\x00R\tlostPlace\x88\x01\x01\x12\x12\n" +
-	"\x04user\x18\v \x01(\tR\x04userB\r\n" +
+	"\x04user\x18\v \x01(\tR\x04user\x12\x1a\n" +
+	"\breplaces\x18\f \x01(\bR\breplacesB\r\n" +
 	"\v_lost_place\"\x96\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04edit\x18\x01 \x01(\rR\x04edit\x120\n" +
@@ -2443,7 +2526,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                 // 0: grouplog.v1.Codec
 	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
@@ -2451,61 +2534,63 @@ var file_sync_proto_goTypes = []any{
 	(*Range)(nil),              // 3: grouplog.v1.Range
 	(*Field)(nil),              // 4: grouplog.v1.Field
 	(*Edit)(nil),               // 5: grouplog.v1.Edit
-	(*Import)(nil),             // 6: grouplog.v1.Import
-	(*Call)(nil),               // 7: grouplog.v1.Call
-	(*EditList)(nil),           // 8: grouplog.v1.EditList
-	(*Upload)(nil),             // 9: grouplog.v1.Upload
-	(*StagedContent)(nil),      // 10: grouplog.v1.StagedContent
-	(*Error)(nil),              // 11: grouplog.v1.Error
-	(*Conflict)(nil),           // 12: grouplog.v1.Conflict
-	(*Outcome)(nil),            // 13: grouplog.v1.Outcome
-	(*Receipt)(nil),            // 14: grouplog.v1.Receipt
-	(*Cursor)(nil),             // 15: grouplog.v1.Cursor
-	(*Staged)(nil),             // 16: grouplog.v1.Staged
-	(*TableRequest)(nil),       // 17: grouplog.v1.TableRequest
-	(*Model)(nil),              // 18: grouplog.v1.Model
-	(*SyncRequest)(nil),        // 19: grouplog.v1.SyncRequest
-	(*Hello)(nil),              // 20: grouplog.v1.Hello
-	(*TableStart)(nil),         // 21: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),        // 22: grouplog.v1.SnapshotRun
-	(*Part)(nil),               // 23: grouplog.v1.Part
-	(*Commit)(nil),             // 24: grouplog.v1.Commit
-	(*TableEnd)(nil),           // 25: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil), // 26: grouplog.v1.Upload.Predecessor
+	(*Followed)(nil),           // 6: grouplog.v1.Followed
+	(*Import)(nil),             // 7: grouplog.v1.Import
+	(*Call)(nil),               // 8: grouplog.v1.Call
+	(*EditList)(nil),           // 9: grouplog.v1.EditList
+	(*Upload)(nil),             // 10: grouplog.v1.Upload
+	(*StagedContent)(nil),      // 11: grouplog.v1.StagedContent
+	(*Error)(nil),              // 12: grouplog.v1.Error
+	(*Conflict)(nil),           // 13: grouplog.v1.Conflict
+	(*Outcome)(nil),            // 14: grouplog.v1.Outcome
+	(*Receipt)(nil),            // 15: grouplog.v1.Receipt
+	(*Cursor)(nil),             // 16: grouplog.v1.Cursor
+	(*Staged)(nil),             // 17: grouplog.v1.Staged
+	(*TableRequest)(nil),       // 18: grouplog.v1.TableRequest
+	(*Model)(nil),              // 19: grouplog.v1.Model
+	(*SyncRequest)(nil),        // 20: grouplog.v1.SyncRequest
+	(*Hello)(nil),              // 21: grouplog.v1.Hello
+	(*TableStart)(nil),         // 22: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),        // 23: grouplog.v1.SnapshotRun
+	(*Part)(nil),               // 24: grouplog.v1.Part
+	(*Commit)(nil),             // 25: grouplog.v1.Commit
+	(*TableEnd)(nil),           // 26: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil), // 27: grouplog.v1.Upload.Predecessor
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
 	2,  // 1: grouplog.v1.Edit.op:type_name -> grouplog.v1.Edit.Op
 	4,  // 2: grouplog.v1.Edit.fields:type_name -> grouplog.v1.Field
 	4,  // 3: grouplog.v1.Edit.require:type_name -> grouplog.v1.Field
-	6,  // 4: grouplog.v1.Edit.import:type_name -> grouplog.v1.Import
-	5,  // 5: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
-	7,  // 6: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	26, // 7: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
-	10, // 8: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	4,  // 9: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
-	2,  // 10: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
-	11, // 11: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
-	12, // 12: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
-	13, // 13: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
-	11, // 14: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
-	3,  // 15: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	22, // 16: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 17: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
-	15, // 18: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
-	16, // 19: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	17, // 20: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 21: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	18, // 22: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	3,  // 23: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	22, // 24: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 25: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	11, // 26: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 4: grouplog.v1.Edit.import:type_name -> grouplog.v1.Import
+	6,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
+	5,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
+	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
+	27, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
+	4,  // 10: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
+	2,  // 11: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
+	12, // 12: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
+	13, // 13: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
+	14, // 14: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
+	12, // 15: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
+	3,  // 16: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
+	23, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 18: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
+	16, // 19: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
+	17, // 20: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
+	18, // 21: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 22: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	19, // 23: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	3,  // 24: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	23, // 25: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 26: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 27: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -2515,14 +2600,14 @@ func file_sync_proto_init() {
 	}
 	file_sync_proto_msgTypes[1].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[9].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -343,6 +343,9 @@ func (r *run) abort(call refusedCall, guilty int, failure record.Result) error {
 			if err != nil {
 				return err
 			}
+			if origin := r.u.edits[i].Followed.GetOrigin(); origin == failure.Conflicts[0].MovedTo {
+				movedTo = origin // the call goes back whole
+			}
 			if movedTo != "" {
 				outcome = r.movedAway(r.u.edits[i], movedTo, nil)
 			}

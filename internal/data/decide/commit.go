@@ -56,13 +56,21 @@ type Decide func(*Batch, *Upload) (*pb.Receipt, error)
 
 // Commit commits the first of these uploads, in order, and returns their receipts: as many as fit one entry, and one at least,
 // unless the first awaits a move. An upload that takes several entries gets them.
-func (d *Decider) Commit(ctx context.Context, uploads []*Upload, decide Decide) (receipts []*pb.Receipt, _ error) {
+func (d *Decider) Commit(ctx context.Context, uploads []*Upload, decide Decide) ([]*pb.Receipt, error) {
+	return d.CommitAfter(ctx, uploads, decide, func() error { return nil })
+}
+
+// CommitAfter is Commit with a step that runs once the records have been read ahead, and before anything is decided.
+func (d *Decider) CommitAfter(ctx context.Context, uploads []*Upload, decide Decide, step func() error) (receipts []*pb.Receipt, _ error) {
 	records := &reservation{pool: d.leader.pools.records, free: uncountedRecordBytes}
 	defer records.release()
 	for _, u := range uploads {
 		u.records = records
 	}
 	d.Prefetch(uploads)
+	if err := step(); err != nil {
+		return nil, err
+	}
 	for entries := 0; ; entries++ {
 		answered, unfinished, err := d.commitEntry(ctx, uploads[len(receipts):], decide)
 		receipts = append(receipts, answered...)

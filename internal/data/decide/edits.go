@@ -56,6 +56,10 @@ func (r *run) apply(i int) (failure record.Result, err error) {
 	if err != nil {
 		return failure, err
 	}
+	strayed, err := r.strayed(t.Name, e)
+	if strayed || err != nil {
+		return r.movedAway(e, e.Followed.Origin, nil), err
+	}
 	draft := t.records[e.Id]
 	r.endSeries(draft)
 	checksEach := t.rules != nil && len(r.u.calls) == 0
@@ -177,7 +181,8 @@ func (r *run) ignoresMove(e *pb.Edit) bool {
 func (r *run) movedAway(e *pb.Edit, to string, body record.Body) record.Result {
 	c := &pb.Conflict{Code: record.ConflictMoved, MovedTo: to}
 	if len(r.u.calls) == 0 {
-		c.Lost, c.LostPlace = fieldsOf(e, body), e.Place
+		creates := e.RequireHash != nil && *e.RequireHash == 0
+		c.Lost, c.LostPlace, c.Replaces = fieldsOf(e, body), e.Place, replaces(e) && !creates
 	}
 	return record.Result{Conflicts: []*pb.Conflict{c}}
 }

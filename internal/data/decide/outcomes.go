@@ -74,6 +74,9 @@ func (r *run) meet(edit int, conflicts []*pb.Conflict) {
 // attribute notes in a conflict which edit has met it, whose that is, and when.
 func (r *run) attribute(c *pb.Conflict, e *pb.Edit) {
 	c.Type, c.Record, c.Op, c.Device, c.User, c.TimeMs = e.Type, e.Id, e.Op, r.u.machine(), r.u.user(), r.Now.UnixMilli()
+	if e.Import != nil && !e.Import.Overwrite { // such a row is merged
+		c.Op = pb.Edit_PATCH
+	}
 }
 
 func lostBytes(c *pb.Conflict) int {

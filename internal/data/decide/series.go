@@ -12,7 +12,7 @@ import (
 // seriesOf returns the draft and the editor with which a call can go on, or no editor if it must be decided in the usual way.
 func (r *run) seriesOf(first, end int) (*recordDraft, *record.Editor) {
 	e := r.u.edits[first]
-	if end-first > 1 || r.u.rejections[first] != nil || !record.EditsFields(e) || e.Place != nil || r.isBlocked(e) || !r.receiptHasRoom() {
+	if end-first > 1 || r.u.rejections[first] != nil || !record.EditsFields(e) || e.Place != nil || e.Followed != nil || r.isBlocked(e) || !r.receiptHasRoom() {
 		return nil, nil
 	}
 	t := r.lastTable

@@ -99,14 +99,3 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 	}
 	return nil
 }
-
-// Creates returns, by table, the ids that the upload would create records under if they were free and had no redirect.
-func (u *Upload) Creates() (ids map[record.Table][]string) {
-	for i, e := range u.edits {
-		if e.Op == pb.Edit_PUT && e.Import == nil && e.GetSeenHash() == 0 && u.prepared[i].hint == "" && u.rejections[i] == nil {
-			table := record.Table{Region: u.Upload.Region, Type: e.Type}
-			put(&ids, table, append(ids[table], e.Id))
-		}
-	}
-	return ids
-}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -32,6 +34,12 @@ func (s *Shard) end(t record.Table, id string) (uint64, error) {
 
 // EndedSinceArrival reports whether the last record that came from a region under this id is known to have been deleted.
 func (s *Shard) EndedSinceArrival(t record.Table, id, from string) (bool, error) {
+	return s.MayHaveEnded(t, id, from, math.MaxUint64, false)
+}
+
+// MayHaveEnded is EndedSinceArrival for the record that had last come from a region as of a position of that region's shard.
+// Only the latest move is known, so after another one, which may be arriving now, any end of the id here counts.
+func (s *Shard) MayHaveEnded(t record.Table, id, from string, asOf record.Position, arriving bool) (bool, error) {
 	end, err := s.end(t, id)
 	if end == 0 || err != nil {
 		return false, err
@@ -41,8 +49,8 @@ func (s *Shard) EndedSinceArrival(t record.Table, id, from string) (bool, error)
 		return false, err
 	}
 	handover, err := s.Handover(t, id, from)
-	arrival := max(verdict.Position, handover.Position)
-	return arrival != 0 && end > arrival, err
+	departure, arrival := max(verdict.Move, handover.Move), max(verdict.Position, handover.Position)
+	return arriving || departure > uint64(asOf) || arrival != 0 && end > arrival, err
 }
 
 // Handover is Verdict for a move in two steps.

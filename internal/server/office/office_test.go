@@ -260,8 +260,7 @@ func conflicts(u user) {
 	u.ok(resolve(0), `{"fields":{"note":"both"}}`)
 	u.ok(resolve(1), `{"keep":"lost"}`)
 	u.refused("404 not_found", resolve(0), `{"keep":"lost"}`)
-	u.refused("409 impossible", resolve(2), `{"keep":"lost"}`)
-	u.ok(resolve(2), `{"keep":"current"}`)
+	u.shows(`"changed":1`, resolve(2), `{"keep":"lost"}`)
 	u.shows(`{"crew":7,"note":"both","status":"done"}`, "GET"+at, "")
 	u.shows(`"conflicts":[]`, "GET /v1/conflicts?region=clash", "")
 

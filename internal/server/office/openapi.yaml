@@ -274,8 +274,8 @@ paths:
   /v1/conflicts/{region}/{id}/resolve:
     post:
       operationId: resolveConflict
-      summary: Edit the record and drop the conflict, in one commit
-      description: The token must be able to read and write the table. A second resolution gets not_found, and changes nothing.
+      summary: Edit the record and drop the conflict, both or neither
+      description: The token must be able to read and write the table, and to edit a record that has moved, also the one that it is in. A second resolution gets not_found, and changes nothing.
       parameters:
         - $ref: "#/components/parameters/region"
         - {name: id, in: path, required: true, schema: {type: string}}
@@ -545,7 +545,7 @@ components:
         time: &time {type: string, format: date-time}
         made: {type: string, format: date-time, description: When the tablet's user saved it by the tablet's clock.}
         position: *position
-        revision: {type: integer, description: Rises with every change of the record and across its moves.}
+        revision: {type: integer, description: Rises with every change of the record and across its moves. It does not order two records that have had the same id in different regions.}
         moved_to: {type: string, description: Of a delete that is the start of a move.}
         appended_at:
           description: By field, the index of the first item of `appended`. Left out for changes that release 0.3.0 or earlier committed.

@@ -23,20 +23,23 @@ import (
 type operation[In, Out any] func(context.Context, replica.ShardID, In) (Out, error)
 
 type operations struct {
-	counters    operation[struct{}, store.Counters]
-	tables      operation[tableScope, []Table]
-	search      operation[searchQuery, []shardFind]
-	record      operation[recordQuery, Record]
-	records     operation[pageQuery, Records]
-	groups      operation[record.Table, Groups]
-	group       operation[groupQuery, Catchup]
-	feed        operation[feedQuery, shardFeed]
-	conflict    operation[conflictName, *pb.Conflict]
-	sides       operation[conflictName, Sides]
-	currentSide operation[sideQuery, Sides]
-	conflicts   operation[conflictQuery, shardConflicts]
-	refused     operation[refusedQuery, shardRefused]
-	refusedItem operation[refusedName, *pb.Refused]
+	counters     operation[struct{}, store.Counters]
+	tables       operation[tableScope, []Table]
+	search       operation[searchQuery, []shardFind]
+	record       operation[recordQuery, Record]
+	records      operation[pageQuery, Records]
+	groups       operation[record.Table, Groups]
+	group        operation[groupQuery, Catchup]
+	feed         operation[feedQuery, shardFeed]
+	conflict     operation[conflictName, *pb.Conflict]
+	sides        operation[conflictName, Sides]
+	currentSide  operation[sideQuery, Sides]
+	conflicts    operation[conflictQuery, shardConflicts]
+	refused      operation[refusedQuery, shardRefused]
+	refusedItem  operation[refusedName, *pb.Refused]
+	redirect     operation[recordQuery, string]
+	editDistant  operation[distantEdit, *pb.Receipt]
+	closeAttempt operation[*pb.Claim, bool]
 	// A write without a sequence number must not be sent again when its outcome is unknown.
 	writeOnce, writeRepeatably operation[write, *pb.Receipt]
 }
@@ -48,7 +51,7 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		counters:        onReplica(router, "counters", func(shard *store.Shard, _ struct{}) (store.Counters, error) { return shard.Counters(), nil }),
 		tables:          onReplica(router, "tables", s.tablesOn),
 		search:          onReplica(router, "search", s.searchOn),
-		record:          onReplica(router, "record", s.sizeOrRead),
+		record:          callOf[recordQuery, Record](route.OnReplica(router, methodPrefix+"record", handlerOf(s.recordOrTrail))),
 		records:         onReplica(router, "records", recordsOn),
 		groups:          onReplica(router, "groups", s.groupsOn),
 		group:           onReplica(router, "group", s.groupOn),
@@ -59,11 +62,12 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		conflicts:       onReplica(router, "conflicts", s.conflictsOn),
 		refused:         onReplica(router, "refused", s.refusedOn),
 		refusedItem:     onReplica(router, "refused-item", refusedItemOn),
+		redirect:        onReplica(router, "redirect", redirectOn),
+		editDistant:     onceOnLeader(router, "edit-distant", s.decideDistantEdit),
+		closeAttempt:    callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"close-attempt", handlerOf(decideClose))),
+		writeOnce:       onceOnLeader(router, "write-once", s.decideWrite),
 		writeRepeatably: callOf[write, *pb.Receipt](route.OnLeader(router, methodPrefix+"write", handlerOf(s.decideWrite))),
 	}
-	once := route.OnLeader(router, methodPrefix+"write-once", handlerOf(s.decideWrite))
-	once.Repeatable = func([]byte) bool { return false }
-	s.writeOnce = callOf[write, *pb.Receipt](once)
 	return s
 }
 
@@ -101,6 +105,12 @@ func onReplica[In, Out any](router *route.Router, name string, read func(*store.
 	})))
 }
 
+func onceOnLeader[In, Out any](router *route.Router, name string, run route.Handler[In, Out]) operation[In, Out] {
+	op := route.OnLeader(router, methodPrefix+name, handlerOf(run))
+	op.Repeatable = func([]byte) bool { return false }
+	return callOf[In, Out](op)
+}
+
 func (s *Server) epoch() uint64 { return s.cluster.Charter().Epoch }
 
 func (s *Server) shardsOf(f Filter) []replica.ShardID {
@@ -117,13 +127,20 @@ const keyLifetime = 7 * 24 * time.Hour
 const sweepEvery = 32
 
 func (s *Server) decideWrite(ctx context.Context, local *route.Local, w write) (*pb.Receipt, error) {
-	uploads, release, err := s.leader.Decode(ctx, []*pb.Submission{w.Submission})
+	if w.Resolves != nil {
+		return s.decideResolution(ctx, local, w)
+	}
+	return s.commitHere(ctx, local, w.Submission, w.Reviews != 0, w.decide)
+}
+
+func (s *Server) commitHere(ctx context.Context, local *route.Local, submission *pb.Submission, alone bool, decide decide.Decide) (*pb.Receipt, error) {
+	uploads, release, err := s.leader.Decode(ctx, []*pb.Submission{submission})
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	uploads[0].Office, uploads[0].Alone = true, w.Resolves != nil || w.Reviews != 0
-	receipts, err := s.router.Commit(ctx, local, uploads, w.decide)
+	uploads[0].Office, uploads[0].Alone = true, alone
+	receipts, err := s.router.Commit(ctx, local, uploads, decide)
 	if err != nil {
 		return nil, err
 	}

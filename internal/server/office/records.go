@@ -13,6 +13,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/route"
 )
 
 // Table names a region and type.
@@ -94,6 +95,23 @@ func (s *Server) readRecord(ctx context.Context, r *request, shard replica.Shard
 	}
 	q.Small = false
 	return s.record(ctx, shard, q)
+}
+
+// recordOrTrail is sizeOrRead, but sends nobody after a record that has been deleted since it moved: another may have its id there.
+func (s *Server) recordOrTrail(ctx context.Context, local *route.Local, q recordQuery) (Record, error) {
+	found, failure := s.sizeOrRead(local.Shard, q)
+	if failure == nil || wire.RefusalFor(failure).Code != wire.CodeNotFound || !s.cluster.Latest() {
+		return found, failure
+	}
+	movedTo, err := redirectOn(local.Shard, q)
+	if err != nil || movedTo == "" {
+		return found, cmp.Or(err, failure)
+	}
+	holder, err := s.router.Holder(ctx, q.Table, q.ID, movedTo)
+	if err != nil || holder != nil {
+		return found, cmp.Or(err, failure)
+	}
+	return found, wire.Refuse(wire.CodeNotFound, "%s", missing(q.ID, ""))
 }
 
 // sizeOrRead is recordOn. Only decoding a record tells its size, so among large ones the requests that are charged little take turns.

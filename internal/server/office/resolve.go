@@ -53,8 +53,8 @@ func (s *Server) sidesOf(ctx context.Context, r *request, name conflictName, c *
 	if err != nil || sides.CurrentRegion == "" || !s.cluster.Latest() {
 		return sides, err
 	}
-	holder, err := s.router.Holder(ctx, record.Table{Region: name.Region, Type: c.Type}, c.Record, sides.CurrentRegion)
-	switch {
+	found, err := s.holderOf(ctx, name, c, sides.CurrentRegion)
+	switch holder := found.GetRegion(); {
 	case err != nil:
 		return Sides{}, err
 	case holder == "":
@@ -65,6 +65,26 @@ func (s *Server) sidesOf(ctx context.Context, r *request, name conflictName, c *
 		return sides, err
 	}
 	return sides, nil
+}
+
+// holderOf follows a conflict's record from where the conflict says that it went. The id's redirect may be another record's by now.
+func (s *Server) holderOf(ctx context.Context, name conflictName, c *pb.Conflict, redirect string) (*pb.LocateCall, error) {
+	return s.router.Holder(ctx, record.Table{Region: name.Region, Type: c.Type}, c.Record, cmp.Or(c.MovedTo, redirect))
+}
+
+// movedRecordOf returns where a conflict's record is, if that is in another region.
+func (s *Server) movedRecordOf(ctx context.Context, name conflictName, c *pb.Conflict) (*pb.LocateCall, error) {
+	table := record.Table{Region: name.Region, Type: c.Type}
+	redirect, err := s.redirect(ctx, s.router.ShardOf(name.Region), recordQuery{Table: table, ID: c.Record})
+	if err != nil || redirect == "" {
+		return nil, err
+	}
+	return s.holderOf(ctx, name, c, redirect)
+}
+
+func redirectOn(shard *store.Shard, q recordQuery) (string, error) {
+	where, err := shard.Locate(q.Table, q.ID)
+	return where.MovedTo, err
 }
 
 // lostNames returns the fields that a conflict is about. The empty name stands for the place.
@@ -145,7 +165,7 @@ type Resolution struct {
 	RequireHash *Hash `json:"require_hash,omitzero"` // of the record as the resolver saw it
 }
 
-// resolveConflict edits the record and drops the conflict in one commit. Of two resolutions, only the first does either.
+// resolveConflict edits the record and drops the conflict, both or neither. Of two resolutions, only the first does.
 func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 	var resolution Resolution
 	if err := r.decode(&resolution); err != nil {
@@ -189,11 +209,10 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 			return nil, err
 		}
 	}
-	w, err := r.prepare(u, "")
+	w, err := s.prepareResolution(ctx, r, name, c, u, resolution.RequireHash)
 	if err != nil {
 		return nil, err
 	}
-	w.Resolves, w.Shown, w.NeedsRecord = &name.ID, resolution.RequireHash, u.Edits.count > 0
 	receipt, err := s.commit(ctx, r, w)
 	if err != nil {
 		return nil, err
@@ -201,11 +220,39 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 	return receipt, receipt.failure()
 }
 
+// prepareResolution addresses a resolution's edit, if it has one, to the region that holds the record.
+func (s *Server) prepareResolution(ctx context.Context, r *request, name conflictName, c *pb.Conflict, u upload, shown *Hash) (write, error) {
+	var holder *pb.LocateCall
+	var err error
+	if u.Edits.count > 0 && s.cluster.Latest() {
+		holder, err = s.movedRecordOf(ctx, name, c)
+	}
+	if err != nil {
+		return write{}, err
+	}
+	var distant *distantEdit
+	if holder != nil {
+		if !r.grant.CanRead(holder.Region, c.Type) || !r.grant.CanWrite(holder.Region, c.Type) {
+			return write{}, wire.Refuse(wire.CodeForbidden, "the record has moved to a region that the token may not both read and write")
+		}
+		u.Region = holder.Region
+		there, err := r.prepare(u, "")
+		if err != nil {
+			return write{}, err
+		}
+		distant, u = &distantEdit{Submission: there.Submission, Record: holder, Shown: shown}, upload{Region: name.Region}
+	}
+	w, err := r.prepare(u, "")
+	w.Resolves, w.Shown, w.NeedsRecord, w.Distant = &name.ID, shown, u.Edits.count > 0, distant
+	return w, err
+}
+
 // lostEdit returns the edit that applies a conflict's lost values.
 func lostEdit(c *pb.Conflict) *pb.Edit {
 	e := &pb.Edit{Op: c.Op, Type: c.Type, Id: c.Record, Place: c.LostPlace}
-	// Only some of the edit's values lost, so as a put they would remove the rest.
-	if c.Code == record.ConflictOverwrote || c.Code == record.ConflictKeptServer || c.Op == pb.Edit_MOVE {
+	// A put would remove the fields that the conflict does not name, which is right only if its writer meant to replace this record.
+	merges := c.Op == pb.Edit_PUT && !c.Replaces && c.Code != record.ConflictChanged
+	if merges || c.Code == record.ConflictOverwrote || c.Code == record.ConflictKeptServer || c.Op == pb.Edit_MOVE {
 		e.Op = pb.Edit_PATCH
 	}
 	for _, f := range c.Lost {
@@ -214,21 +261,24 @@ func lostEdit(c *pb.Conflict) *pb.Edit {
 	return e
 }
 
-var errChangedSinceShown = wire.Refuse(record.CodePrecondition, "the record has changed since it was shown")
+var (
+	errChangedSinceShown = wire.Refuse(record.CodePrecondition, "the record has changed since it was shown")
+	errGoneMeanwhile     = wire.Refuse(wire.CodeImpossible, "the record has just been moved or deleted: look at the conflict again")
+)
 
 // checkResolution runs on the leader, in an entry of its own.
 func (w write) checkResolution(shard *store.Shard) error {
 	region := w.Submission.Upload.Region
-	c, err := shard.Conflict(region, *w.Resolves)
-	if c == nil {
-		return cmp.Or(err, error(errNoConflict))
+	c, err := unclaimedConflict(shard, conflictName{region, *w.Resolves})
+	if err != nil {
+		return err
 	}
 	current, movedTo, err := shard.Get(record.Table{Region: region, Type: c.Type}, c.Record)
 	switch {
 	case err != nil:
 		return err
 	case w.NeedsRecord && movedTo != "":
-		return wire.Refuse(wire.CodeImpossible, "%s: edit it there, and then keep %q", missing(c.Record, movedTo), KeepCurrent)
+		return wire.Refuse(wire.CodeImpossible, "%s: try again, or edit it there and keep %q", missing(c.Record, movedTo), KeepCurrent)
 	case w.Shown != nil && uint64(*w.Shown) != current.Hash():
 		return errChangedSinceShown
 	case w.NeedsRecord && !current.Exists(): // the edit would only become another conflict

@@ -60,6 +60,7 @@ type Server struct {
 	// These are charged only between a body's arrival and the sending of the reply, so a slow client holds none of them.
 	busy, decoding budget
 	sizing         sync.Mutex // see sizeOrRead
+	resolving      sync.Map   // see takeTurn
 }
 
 type endpoint struct {

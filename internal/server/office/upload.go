@@ -129,6 +129,7 @@ type write struct {
 	Resolves    *store.ConflictID // a conflict to drop in the same commit
 	Shown       *Hash             // the hash that its record must have
 	NeedsRecord bool              // and whether that must exist
+	Distant     *distantEdit      `json:",omitzero"` // the resolution's edit, if the record has moved
 
 	receipt *admission.Reservation // on the node that took the request; nil for a review or a resolution
 }

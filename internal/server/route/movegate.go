@@ -63,3 +63,6 @@ func (g *moveGate) pass(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
+
+// AwaitCut waits for the end of any hold. It comes before a commit that follows an earlier step in another shard.
+func (r *Router) AwaitCut(ctx context.Context) error { return r.moves.pass(ctx) }

@@ -11,7 +11,7 @@ import (
 )
 
 // A record that moves leaves a redirect under its id. The region that later deletes it does not know of those, so each is
-// checked from its own side: when an upload would use the id again, and in a sweep.
+// checked from its own side: when an upload names the id, and in a sweep.
 
 // idsAtOnce bounds a lookup in another shard, and a job that all of a shard's regions wait for.
 const idsAtOnce = 1000
@@ -125,13 +125,14 @@ func forget(ctx context.Context, local *Local, table record.Table, remnants []de
 	return local.Do(ctx, decide.Job{Region: table.Region, Alone: true, Decide: func(b *decide.Batch) error { return b.Forget(table, remnants) }})
 }
 
-// freeIDs lets the uploads create records under ids whose earlier records have moved away and been deleted.
+// freeIDs drops the redirects that the uploads would meet, if their records have been deleted. So a create finds its id free,
+// and no other edit is sent on to whatever has the id there now.
 func (r *Router) freeIDs(ctx context.Context, local *Local, uploads []*decide.Upload) error {
 	if !r.cluster.Current() {
 		return nil
 	}
 	for _, u := range uploads {
-		for table, ids := range u.Creates() {
+		for table, ids := range u.Unfound() {
 			found, err := local.Locations(table, ids)
 			redirects := map[string]string{}
 			for id, location := range found {

@@ -161,6 +161,32 @@ func TestARedirectLeadsToItsOwnRecord(t *testing.T) {
 		s.gets("moved d", s.set("b", "5"))
 		s.isAt("a=4 c=2 d=3")
 	})
+	tell(t, site, "no edit is sent on to a stranger", func(s story) {
+		for _, c := range []struct {
+			edit *pb.Edit
+			want string
+		}{{order(pb.Edit_PATCH, s.id, "n", "9"), "deleted"}, {order(pb.Edit_DELETE, s.id), ""}, {move(s.id, "c"), "deleted"}} {
+			s.set("a", "1")
+			s.travel("a", "b")
+			s.remove("b")
+			s.set("b", "2")
+			if got := s.ask(http.MethodGet, "/v1/tables/a/order/records/"+s.id, ""); !strings.Contains(got, "there is no record") {
+				s.t.Errorf("the office gets %s", got)
+			}
+			s.gets(c.want, s.call("a", c.edit))
+			s.isAt("b=2")
+			s.remove("b")
+		}
+	})
+	tell(t, site, "a row that overwrites brings a record back", func(s story) {
+		row := order(pb.Edit_PUT, s.id, "n", "1")
+		row.Import = &pb.Import{Overwrite: true}
+		s.send(s.seal("a", false, row))
+		s.travel("a", "b")
+		s.remove("b")
+		s.gets("", s.send(s.seal("a", false, row)))
+		s.isAt("a=1")
+	})
 	tell(t, site, "a later record takes the same way in two steps", func(s story) {
 		s.set("a", "1")
 		s.travel("a", "b")

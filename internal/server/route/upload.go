@@ -94,9 +94,6 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 			return nil, err
 		}
 	}
-	if err := r.freeIDs(ctx, local, uploads); err != nil {
-		return nil, err
-	}
 	uploads, departures := untilSecondDeparture(uploads)
 	if len(departures) == 0 {
 		return r.commitPastMoves(ctx, local, uploads, decide)
@@ -116,7 +113,7 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }
 
 func (r *Router) commitPastMoves(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
-	receipts, err := local.Commit(ctx, uploads, decide)
+	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error { return r.freeIDs(ctx, local, uploads) })
 	for err == nil && len(receipts) < len(uploads) && uploads[len(receipts)].Awaits != nil {
 		waiting := uploads[len(receipts)]
 		moved, failure := r.carry(ctx, local, waiting.Awaits)

@@ -187,12 +187,12 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 		v.exec(followers, target, e.name(), e.number, e.upload, int(pb.Edit_MOVE))
 		if e.Op == pb.Edit_MOVE { // somebody else has taken the record there, and only its place is left to set
 			e.Op, e.MovedTo = pb.Edit_PATCH, ""
-			v.rewrite(e)
 			v.exec("UPDATE edits SET span = 1 WHERE number = ?", e.number)
 			e.hops = hopsOfArrivedMove
 		} else {
 			e.hops++
 		}
+		v.noteRedirect(e, target)
 		v.exec(`UPDATE edits SET origin = coalesce(origin, region), region = ?, op = ?, hops = ?, goes_to = NULL,
 			upload = NULL, epoch = NULL, position = NULL, settled = 0 WHERE number = ?`, target, int(e.Op), e.hops, e.number)
 		e.Region = target
