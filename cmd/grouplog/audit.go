@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,8 +28,7 @@ func auditCommand() *cobra.Command {
 			}
 			all = append(all, entries...)
 		}
-		slices.SortFunc(all, func(a, b admin.AuditEntry) int { return a.Time.Compare(b.Time) })
-		all = slices.Compact(all) // several nodes hold each entry
+		all = admin.MergeAudits(all)
 		all = all[max(0, len(all)-int(last)):]
 		if asJSON {
 			return writeJSON(cmd.OutOrStdout(), all)

@@ -73,11 +73,15 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err != nil {
 				return err
 			}
+			chosen, err := options.chosenEpoch(authority, fresh)
+			if err != nil {
+				return err
+			}
 			if fresh {
 				if err := b.CheckClock(time.Now()); err != nil && epoch == 0 {
 					return err
 				}
-				authority, err = b.NewAuthority(dir, time.Now(), oldFolders...)
+				authority, err = b.NewAuthorityOf(chosen, dir, time.Now(), oldFolders...)
 			}
 			if err != nil {
 				return err
@@ -148,6 +152,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", defaultDir, "new `folder` for the cluster's keys")
 	flags.StringArrayVar(&options.OldFolders, "old-dir", nil, "an operator's `folder` of the old cluster, for its access log and any later CA and operator credential; may be repeated, and adds to "+defaultDir+" and the folder that the backup was taken from")
+	flags.StringVar(&options.KeysFrom, "keys-from", "", "like --old-dir, for the `folder` whose CA and operator credential count if an earlier restore's have diverged from the others")
 	flags.IntVar(&copies, "copies", 0, "most copies of each shard (default: the backup's, or as many as the nodes allow)")
 	flags.Uint64Var(&epoch, "epoch", 0, "the new epoch, if an earlier restore had a clock that ran ahead (default: the time in milliseconds)")
 	flags.StringArrayVar(&options.Audits, "audit", nil, "an old node's data `folder` or audit.log, for the keys and revocations since the backup; may be repeated")
@@ -156,6 +161,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 	flags.BoolVar(&asNew, "as-new-cluster", false, "make an unrelated cluster with the same records, for practice: no tablet, token or key of the old one works on it")
 	flags.StringVar(&options.Revoked, "revoked", "", "`file` of further devices to revoke, one on each line")
 	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "audit")
+	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "keys-from")
 	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "revoked")
 	flags.BoolVar(&keysOnly, "keys-only", false, "make the keys and stop; run restore again to form the cluster")
 	return cmd
@@ -170,6 +176,7 @@ const (
 type restoreOptions struct {
 	Audits      []string `json:"audits"`
 	OldFolders  []string `json:"old_dirs"`
+	KeysFrom    string   `json:"keys_from,omitempty"`
 	Revoked     string   `json:"revoked"`
 	AcceptDoubt bool     `json:"accept_outdated_access"`
 	HoldTablets bool     `json:"hold_tablets"`
@@ -209,7 +216,7 @@ func (s *restoreOptions) carryOver(earlier restoreOptions) {
 	if len(s.OldFolders) == 0 {
 		s.OldFolders = earlier.OldFolders
 	}
-	s.Revoked = cmp.Or(s.Revoked, earlier.Revoked)
+	s.Revoked, s.KeysFrom = cmp.Or(s.Revoked, earlier.Revoked), cmp.Or(s.KeysFrom, earlier.KeysFrom)
 	s.AcceptDoubt, s.HoldTablets = s.AcceptDoubt || earlier.AcceptDoubt, s.HoldTablets || earlier.HoldTablets
 }
 
@@ -227,8 +234,8 @@ func (s *restoreOptions) refuseLate(earlier restoreOptions) error {
 			return late("this list of --revoked", "revoke those devices with `grouplog device revoke`")
 		}
 	}
-	for _, path := range slices.Concat(s.Audits, s.OldFolders) {
-		if !slices.Contains(slices.Concat(earlier.Audits, earlier.OldFolders), path) {
+	for _, path := range slices.Concat(s.Audits, s.namedFolders()) {
+		if !slices.Contains(slices.Concat(earlier.Audits, earlier.namedFolders()), path) {
 			return late(path, "repeat its changes of access, or restore into a new folder")
 		}
 	}
@@ -239,7 +246,7 @@ func (s *restoreOptions) refuseLate(earlier restoreOptions) error {
 }
 
 func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, authority *pki.Authority, genesis *cluster.Genesis, oldFolders []string) (carried backup.Carried, err error) {
-	var remains backup.Remains
+	remains := backup.Remains{KeysChosen: s.KeysFrom != ""}
 	for _, path := range s.Audits {
 		if err := remains.Read(path); err != nil {
 			return carried, err
@@ -256,6 +263,9 @@ func (s *restoreOptions) applyAccess(cmd *cobra.Command, b *backup.Backup, autho
 	}
 	if len(carried.Doubts) > 0 && !s.AcceptDoubt {
 		return carried, fmt.Errorf("the new cluster could accept what the old one had stopped accepting:\n  %s\nPass --accept-outdated-access to go on all the same", strings.Join(carried.Doubts, "\n  "))
+	}
+	if n := len(authority.Former); n > 0 && authority.Former[n-1].Epoch != b.Cluster.Epoch {
+		say(cmd, "The CA and operator credential are those of epoch %d. If that was only a trial, restore into a new folder with --keys-from.", authority.Former[n-1].Epoch)
 	}
 	if !carried.AsOf.IsZero() {
 		say(cmd, "Token keys and revocations are those of %s, from an old node's %s.", carried.AsOf.Format(time.RFC3339), cluster.AccessFile)
@@ -298,11 +308,33 @@ func readNames(path string) (names []string, err error) {
 	return strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' }), nil
 }
 
+func (s *restoreOptions) namedFolders() []string {
+	if s.KeysFrom == "" {
+		return s.OldFolders
+	}
+	return append(slices.Clone(s.OldFolders), s.KeysFrom)
+}
+
+// chosenEpoch returns the epoch whose keys the operator has chosen, or 0. Keys that an earlier run has made must be of that one.
+func (s *restoreOptions) chosenEpoch(made *pki.Authority, fresh bool) (uint64, error) {
+	if s.KeysFrom == "" {
+		return 0, nil
+	}
+	keys, err := pki.LoadAuthority(s.KeysFrom)
+	if err != nil {
+		return 0, err
+	}
+	if n := len(made.Former); !fresh && (n == 0 || made.Former[n-1].Epoch != keys.Cluster.Epoch) {
+		return 0, fmt.Errorf("%s already holds other keys than those of %s: name a new folder with --dir", made.Dir(), s.KeysFrom)
+	}
+	return keys.Cluster.Epoch, nil
+}
+
 // oldFolders returns those that were named, and the usual places unless they are another cluster's.
 func (s *restoreOptions) oldFolders(b *backup.Backup) (folders []string, _ error) {
 	var seen []os.FileInfo
-	for i, folder := range slices.Concat(s.OldFolders, []string{defaultDir, b.Folder, b.KeysFolder}) {
-		named := i < len(s.OldFolders)
+	for i, folder := range slices.Concat(s.namedFolders(), []string{defaultDir, b.Folder, b.KeysFolder}) {
+		named := i < len(s.namedFolders())
 		info, err := os.Stat(folder)
 		if err != nil && named {
 			return nil, err

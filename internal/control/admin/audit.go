@@ -9,12 +9,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // AuditFile is the audit log's name in a data folder.
@@ -26,6 +28,9 @@ const auditFileBytes = 16 << 20
 // auditWait is how long an answer waits for this node's file. It may be the refusal that sends the operator to a sound node.
 const auditWait = 3 * time.Second
 
+// auditReadWait is how long a reader waits for it, with time to spare for two full files.
+const auditReadWait = 10 * time.Second
+
 // AuditEntry is one operator action.
 type AuditEntry struct {
 	Time    time.Time `json:"time"`
@@ -36,6 +41,36 @@ type AuditEntry struct {
 	Status  int       `json:"status"`
 	// Position is that of a change of access which has succeeded.
 	Position Position `json:"position,omitzero"`
+}
+
+// Unplaced returns the entry as a node of a release up to 0.3.0 keeps it, which is the same for all its copies.
+func (e AuditEntry) Unplaced() AuditEntry {
+	e.Position = Position{}
+	return e
+}
+
+// Placed returns the position of each entry that has one in any of its copies, by its Unplaced form.
+func Placed(entries []AuditEntry) map[AuditEntry]Position {
+	positions := map[AuditEntry]Position{}
+	for _, e := range entries {
+		if e.Position.Known() {
+			positions[e.Unplaced()] = e.Position
+		}
+	}
+	return positions
+}
+
+// MergeAudits returns each entry of several nodes' logs once, oldest first.
+func MergeAudits(entries []AuditEntry) []AuditEntry {
+	positions, seen, merged := Placed(entries), map[AuditEntry]bool{}, []AuditEntry{}
+	for _, e := range entries {
+		e.Position = positions[e.Unplaced()]
+		if !seen[e] {
+			seen[e], merged = true, append(merged, e)
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b AuditEntry) int { return a.Time.Compare(b.Time) })
+	return merged
 }
 
 // Audit keeps operator actions, as JSON lines. It stays off the Raft path, so that it also records what
@@ -115,6 +150,23 @@ func endTornLine(file *os.File) error {
 	}
 	_, err = file.WriteString("\n")
 	return err
+}
+
+// LastInTime is Last for a node's answer, which a disk that hangs must not hold up.
+func (a *Audit) LastInTime(n int) ([]AuditEntry, error) {
+	var entries []AuditEntry
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		entries, err = a.Last(n)
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return entries, err
+	case <-time.After(auditReadWait):
+		return nil, wire.Refuse(wire.CodeUnavailable, "this node's disk has not given its audit log in %v", auditReadWait)
+	}
 }
 
 // Last returns the newest n entries, oldest first.

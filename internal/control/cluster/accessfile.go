@@ -4,12 +4,15 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"reflect"
 	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
 // AccessFile is the name of the file, in a node's data folder, that holds an AccessState.
@@ -27,6 +30,24 @@ type AccessState struct {
 	Settings map[string][]byte `json:"settings"`
 	// Generation is the latest that the node knew of, which every rotation of the CA or the operator credential raises.
 	Generation int `json:"generation"`
+	// KeysSum is the pki.Mark.Sum of that generation. Releases up to 0.3.0 wrote neither it, nor Node, nor Voters.
+	KeysSum string      `json:"keys_sum,omitempty"`
+	Node    peer.NodeID `json:"node,omitempty"`
+	Voters  Voters      `json:"voters,omitzero"`
+}
+
+// Voters are the holders of the meta shard, a majority of which takes part in each change of access.
+type Voters struct {
+	placement.Replicas
+	Nodes int `json:"nodes"` // in the whole cluster
+}
+
+// VotersIn returns a view's Voters.
+func VotersIn(view *placement.View) Voters {
+	if len(view.Placement) == 0 {
+		return Voters{}
+	}
+	return Voters{view.Placement[placement.MetaShard], len(view.Nodes)}
 }
 
 // Position returns where the state stands in the cluster's history.
@@ -58,7 +79,8 @@ func (u update) changesAccess() bool {
 // saveAccess keeps the access file current. It is apart from follow, whose pulls must not wait for a disk.
 func (c *Cluster) saveAccess(ctx context.Context) {
 	var savedChanges uint64
-	var savedGeneration int
+	var savedKeys pki.Mark
+	var savedVoters Voters
 	for running := true; running; {
 		changed := c.Changed()
 		select {
@@ -67,17 +89,20 @@ func (c *Cluster) saveAccess(ctx context.Context) {
 		case <-changed:
 		case <-time.After(2 * time.Second): // for a new identity
 		}
-		changes, generation := c.accessChanges.Load(), c.config.Keyring.Trust().Generation
-		if changes == 0 || changes == savedChanges && generation == savedGeneration {
+		changes, keys := c.accessChanges.Load(), c.config.Keyring.Trust().Mark()
+		if changes == 0 || changes == savedChanges && keys == savedKeys && reflect.DeepEqual(VotersIn(c.View()), savedVoters) {
 			continue
 		}
-		state := AccessState{Cluster: c.Charter(), Time: c.Now().UTC(), Generation: generation}
+		state := AccessState{Cluster: c.Charter(), Time: c.Now().UTC(), Generation: keys.Generation, KeysSum: keys.Sum, Node: c.Self().ID}
 		state.Settings, state.Index = c.AllSettings()
+		if view, err := ViewIn(state.Settings); err == nil { // the one that goes with the index
+			state.Voters = VotersIn(&view)
+		}
 		maps.DeleteFunc(state.Settings, func(key string, _ []byte) bool { return !governsAccess(key) })
 		if err := jsonfile.Write(c.config.AccessPath, accessFileFormat, state); err != nil {
 			slog.Error("cannot save the keys and revocations for a restore", "error", err)
 			continue
 		}
-		savedChanges, savedGeneration = changes, generation
+		savedChanges, savedKeys, savedVoters = changes, keys, state.Voters
 	}
 }

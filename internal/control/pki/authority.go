@@ -53,6 +53,8 @@ type Authority struct {
 	Generation int               `json:"generation"`
 	Roots      Rotating[KeyPair] `json:"roots"`
 	Operator   Rotating[string]  `json:"operator"`
+	// Former are the keys that these took the place of, by a step of a rotation or by a restore, oldest first.
+	Former []Mark `json:"former,omitempty"`
 
 	dir    string
 	stored string // its content when it was last read or written
@@ -75,7 +77,7 @@ func NewAuthority(dir string, epoch uint64, shards int, names []string) (*Author
 
 // Successor returns the keys of a cluster, as yet without nodes, that is restored from a backup of this one. Tablets and operators trust it as they do this one.
 func (a *Authority) Successor(dir string, epoch uint64, backup string) *Authority {
-	next := &Authority{Cluster: a.Cluster, Backup: backup, Names: a.Names, Generation: a.Generation, Roots: a.Roots, Operator: a.Operator, dir: dir}
+	next := &Authority{Cluster: a.Cluster, Backup: backup, Names: a.Names, Generation: a.Generation, Roots: a.Roots, Operator: a.Operator, Former: a.Lineage(), dir: dir}
 	next.Cluster.Epoch = epoch
 	return next
 }
@@ -244,8 +246,6 @@ func (a *Authority) saveIdentity(m Member) error {
 			id.Moves[other.ID] = other.Moved
 		}
 	}
-	for _, credential := range a.Operator.accepted() {
-		id.Operators = append(id.Operators, hashCredential(credential))
-	}
+	id.Operators = a.operatorHashes()
 	return jsonfile.Write(a.IdentityPath(m.Name), format, id)
 }

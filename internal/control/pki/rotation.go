@@ -40,6 +40,7 @@ func (a *Authority) Renew() { a.Generation++ }
 
 // RotateRoot takes the next of the three steps to a new CA, and returns its number.
 func (a *Authority) RotateRoot() (int, error) {
+	a.Former = a.Lineage()
 	a.Renew()
 	root, err := a.newRoot()
 	if err != nil {
@@ -50,6 +51,7 @@ func (a *Authority) RotateRoot() (int, error) {
 
 // RotateOperator takes the next of the three steps to a new operator credential, and returns its number.
 func (a *Authority) RotateOperator() int {
+	a.Former = a.Lineage()
 	a.Renew()
 	return a.Operator.advance(rand.Text())
 }

@@ -11,16 +11,19 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
-	"github.com/grouplog/grouplog/internal/control/placement"
 )
 
 // Remains is what the old nodes' disks and the operators' folders tell of access after a backup. A restore takes all of it together.
-type Remains struct{ nodes, folders []*witness }
+type Remains struct {
+	// KeysChosen is set if the operator has said which epoch's CA and operator credential count.
+	KeysChosen bool
+
+	nodes, folders []*witness
+}
 
 // witness is one node's disk, or one operator's folder.
 type witness struct {
@@ -50,6 +53,10 @@ func (r *Remains) Read(path string) error {
 	}
 	if info.IsDir() {
 		path = filepath.Join(path, admin.AuditFile)
+	}
+	// A log's older part is read with it, and is no second node.
+	if whole, older := strings.CutSuffix(path, admin.AuditFile+".1"); older {
+		path = whole + admin.AuditFile
 	}
 	w := &witness{path: path}
 	w.log, err = (&admin.Audit{Path: path}).Last(math.MaxInt)
@@ -114,15 +121,10 @@ func (w *witness) around(b *Backup) (begun, ended int, found bool) {
 // doubts gives the reasons why the remains may lack a withdrawal of access. saved are the backup's settings, latest is the latest state,
 // and reached is how far the standings tell of each epoch.
 func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, latest *cluster.AccessState, reached []admin.Position) (doubts []string) {
-	generation, epochs := 0, []uint64{latest.Cluster.Epoch, authority.Cluster.Epoch}
-	for _, w := range r.nodes {
-		if w.state != nil {
-			generation = max(generation, w.state.Generation)
-		}
-	}
+	epochs := []uint64{latest.Cluster.Epoch, authority.Cluster.Epoch}
 	for _, w := range r.folders {
 		if w.keys != nil && w.keys.Cluster != authority.Cluster {
-			generation, epochs = max(generation, w.keys.Generation), append(epochs, w.keys.Cluster.Epoch)
+			epochs = append(epochs, w.keys.Cluster.Epoch)
 			// Releases up to 0.3.0 did not note what a restore began with.
 			if epoch := w.keys.Cluster.Epoch; w.keys.Formed && epoch > b.Cluster.Epoch && !reaches(reached, admin.Position{Epoch: epoch}) {
 				doubts = append(doubts, fmt.Sprintf("%s is of a later restore, and does not say whom that refused: name a data folder of its nodes with --audit", filepath.Dir(w.path)))
@@ -137,20 +139,15 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 		return epoch > latest.Cluster.Epoch && !slices.Contains(epochs, epoch)
 	}
 	for _, w := range r.folders {
-		_, ended, found := w.around(b)
+		_, ended, _ := w.around(b)
 		for i, e := range w.log {
-			switch {
-			case e.Action == keysRotated && (found || w.keys != nil):
-				rotated, _ := strconv.Atoi(e.Request)
-				generation = max(generation, rotated)
-			case e.Action == clusterRestored && unseen(e.Position.Epoch, i > ended):
+			if e.Action == clusterRestored && unseen(e.Position.Epoch, i > ended) {
 				doubts = append(doubts, fmt.Sprintf("the cluster has since been restored into %s, and %s lacks what was changed there: name that folder too with --old-dir", e.Request, w.path))
 			}
 		}
 	}
-	if generation > authority.Generation {
-		doubts = append(doubts, "the certificates, the CA or the operator credential were changed after these keys were copied: "+
-			"name the cluster's latest folder with --old-dir, and a new one with --dir")
+	if gap := r.gapInKeys(b, authority); gap != "" {
+		doubts = append(doubts, gap)
 	}
 	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, latest)
 	switch {
@@ -160,33 +157,6 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 		return append(doubts, ofFolders)
 	}
 	return append(doubts, ofNodes, ofFolders)
-}
-
-// gapInNodes says why the nodes' files may lack a change, or returns "". A node that was down has missed some, and cannot tell.
-// So it takes as many nodes as a change needs.
-func (r *Remains) gapInNodes(b *Backup, saved settings) string {
-	reaching, present := 0, false
-	for _, w := range r.nodes {
-		_, _, sawBackup := w.around(b)
-		hasState := w.state != nil && w.state.Cluster.Epoch >= b.Cluster.Epoch
-		// Only a node that holds no shard has no entry for the backup, and needs its clock to place that.
-		if hasState || sawBackup || len(w.log) > 0 && !w.log[0].Time.After(b.Time) {
-			reaching++
-			present = present || sawBackup || hasState && w.state.Position().Compare(b.position(saved)) > 0 || len(w.log) > 0 && w.log[len(w.log)-1].Time.After(b.Time)
-		} else if len(r.nodes) == 1 && len(w.log) > 0 {
-			return fmt.Sprintf("the audit log begins at %s, after the backup, so it may lack revocations: give its %s too", w.log[0].Time.Format(time.RFC3339), cluster.AccessFile)
-		}
-	}
-	view, err := cluster.ViewIn(saved.Values)
-	switch needed := placement.Majority(len(view.Holders(placement.MetaShard))); {
-	case err != nil:
-		return err.Error()
-	case reaching < needed:
-		return fmt.Sprintf("the files of %d nodes reach back to the backup, and it takes %d to be sure that one was up at each change: name more with --audit", reaching, needed)
-	case !present:
-		return "the nodes' files end before the backup"
-	}
-	return ""
 }
 
 // gapInFolders is gapInNodes for the operators' logs.

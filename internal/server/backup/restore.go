@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,13 +28,18 @@ const loadsPerNode = 3
 
 // NewAuthority returns the keys of a cluster that continues the backup's, to be kept in dir. They are the latest among the
 // backup's copy and those in the old cluster's folders.
-//
-// The epoch is the time in milliseconds, since nothing but the clock can know of every earlier restore.
 func (b *Backup) NewAuthority(dir string, now time.Time, oldFolders ...string) (*pki.Authority, error) {
+	return b.NewAuthorityOf(0, dir, now, oldFolders...)
+}
+
+// NewAuthorityOf is NewAuthority with the latest keys of one epoch, or of any if that is 0.
+//
+// The new epoch is the time in milliseconds, since nothing but the clock can know of every earlier restore.
+func (b *Backup) NewAuthorityOf(chosen uint64, dir string, now time.Time, oldFolders ...string) (*pki.Authority, error) {
 	if b.Authority != nil {
 		oldFolders = append(slices.Clone(oldFolders), b.dir)
 	}
-	var old *pki.Authority
+	var old []*pki.Authority
 	epoch := max(uint64(now.UnixMilli()), b.Cluster.Epoch+1)
 	for _, folder := range oldFolders {
 		keys, err := pki.LoadAuthority(folder)
@@ -46,15 +50,15 @@ func (b *Backup) NewAuthority(dir string, now time.Time, oldFolders ...string) (
 			return nil, err
 		case keys.Cluster.ID != b.Cluster.ID:
 			return nil, fmt.Errorf("%s holds the keys of cluster %s, and the backup is of cluster %s", folder, keys.Cluster.ID, b.Cluster.ID)
-		case old == nil || cmp.Or(cmp.Compare(keys.Generation, old.Generation), cmp.Compare(keys.Cluster.Epoch, old.Cluster.Epoch)) > 0:
-			old = keys
+		case chosen == 0 || keys.Cluster.Epoch == chosen:
+			old = append(old, keys)
 		}
 		epoch = max(epoch, keys.Cluster.Epoch+1)
 	}
 	if old == nil {
 		return nil, errors.New("this backup was taken without the CA's key: name the old cluster's folder with --old-dir")
 	}
-	return old.Successor(dir, epoch, b.ID), nil
+	return b.latestKeys(old).Successor(dir, epoch, b.ID), nil
 }
 
 // CheckClock refuses a time that is before the backup's, since an epoch picked by it may be below an earlier restore's.

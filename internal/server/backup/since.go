@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -127,6 +128,11 @@ func (a *action) undoes(withdrawal *action) bool {
 func (r *Remains) actions(b *Backup, backedUp, latest admin.Position, standings standings) []*action {
 	known, reached, all := map[admin.AuditEntry]*action{}, standings.positions(), standings.beside(latest)
 	ofBackup := slices.DeleteFunc(slices.Clone(all), func(a *action) bool { return a.Position != backedUp })
+	var shared []admin.AuditEntry
+	for _, w := range r.nodes {
+		shared = append(shared, w.log...)
+	}
+	positions := admin.Placed(shared)
 	for _, w := range slices.Concat(r.nodes, r.folders) {
 		begun, ended, found := w.around(b)
 		for _, a := range ofBackup {
@@ -135,6 +141,7 @@ func (r *Remains) actions(b *Backup, backedUp, latest admin.Position, standings 
 			}
 		}
 		for i, e := range w.log {
+			e.Position = cmp.Or(e.Position, positions[e])
 			a := known[e]
 			if a == nil {
 				a = &action{AuditEntry: e, route: strings.TrimPrefix(e.Action, routePrefix), lines: map[*witness]int{}}

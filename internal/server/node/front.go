@@ -142,7 +142,7 @@ func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {
 			admin.Reply(w, nil, wire.Refuse(wire.CodeMalformed, "say how many entries with ?last=N"))
 			return
 		}
-		entries, err := audit.Last(last)
+		entries, err := audit.LastInTime(last)
 		admin.Reply(w, entries, err)
 	})
 	guard := admin.NewGuard(audit, n.Metrics)
