@@ -1,0 +1,41 @@
+package flat
+
+import (
+	"testing"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+func FuzzCells(f *testing.F) {
+	f.Add("note", []byte(`"'=a\r"`), false)
+	f.Add("_a:json", []byte(`{"type":"Polygon","coordinates":[[[1,2]]]}`), false)
+	f.Add("photo", []byte{0, 255}, true)
+	f.Fuzz(func(t *testing.T, name string, value []byte, isBytes bool) {
+		_ = Positions(value, func(_, _ float64) {})
+		Degrees(string(value))
+		ParseBaseline(string(value), "t", name).Index()
+
+		field := &pb.Field{Name: name, Value: value}
+		if isBytes {
+			field.Kind = pb.Field_BYTES
+		}
+		if record.Validate(&pb.Edit{Type: "t", Id: "i", Fields: []*pb.Field{field}}) != nil {
+			return
+		}
+		stored := record.Field{Name: []byte(name), Kind: field.Kind, Value: value}
+		column, text := Cell(stored)
+		fromCell := &pb.Field{Name: Unguard(column, true)}
+		fromCell.Value, _ = jsontext.AppendQuote(nil, Unguard(text, true))
+		fromMember := new(pb.Field)
+		fromMember.Name, fromMember.Value = Member(stored)
+		for _, back := range []*pb.Field{fromCell, fromMember} {
+			if err := Restore(back); err != nil || !proto.Equal(back, field) {
+				t.Errorf("%v came back as %v: %v", field, back, err)
+			}
+		}
+	})
+}
