@@ -124,8 +124,10 @@ func (r *run) importRow(i int, current recordState) (result record.Result) {
 	case current.Exists():
 		result = applyCells(current.Record, row.cells, e.Place)
 	case repeats && !e.Import.Overwrite:
-	case current.movedTo != "":
+	case current.movedTo != "" && e.Import.Overwrite:
 		result = r.movedAway(e, current.movedTo, row.body)
+	case current.movedTo != "":
+		result.Conflicts = []*pb.Conflict{row.changesLost(current.movedTo)}
 	default:
 		result.Conflicts = []*pb.Conflict{{Code: record.ConflictDeleted, Lost: fieldsOf(e, row.body), LostPlace: e.Place}}
 	}
@@ -184,6 +186,21 @@ func (row *rowImport) mergeFiled(last *imprint, tombstone []byte) (_ []byte, rep
 		return encoded, m.repeats
 	}
 	return nil, m.repeats
+}
+
+// changesLost is the conflict of a merged row whose record has moved. Its other cells say nothing new, and would undo later edits.
+func (row *rowImport) changesLost(movedTo string) *pb.Conflict {
+	lost := &pb.Conflict{Code: record.ConflictMoved, MovedTo: movedTo}
+	for _, c := range row.cells {
+		switch {
+		case c.verdict == cellStays:
+		case c.isPlace():
+			lost.LostPlace = row.Place
+		default:
+			lost.Lost = append(lost.Lost, c.given.Proto())
+		}
+	}
+	return lost
 }
 
 // mayBeAnother reports whether a merged row may be of another record than the one that has been moved to its region and id.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/bulk/sender"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
@@ -79,6 +80,42 @@ func TestLostValuesReachARecordThatHasMoved(t *testing.T) {
 		u.shows(fmt.Sprintf(`{"n":%d}`, added.Load()), "GET"+recordAt("b", id), "")
 	}
 	u.shows(`"conflicts":[]`, "GET /v1/conflicts", "")
+}
+
+func TestKeepingALostRowChangesOnlyWhatTheFileChanged(t *testing.T) {
+	t.Parallel()
+	u := newBed(t, localcluster.Options{Nodes: 1}).user(t, "desk", everything, everything)
+	rows := sender.New(t.Context(), sender.Options{Options: u.access()})
+	defer func() { u.check(rows.Close()) }()
+	load := func(id, height string, overwrite bool) (resolve string) {
+		fields := []*pb.Field{{Name: "height", Value: []byte(height)}, {Name: "kind", Value: []byte(`"wood"`)}}
+		receipt, err := rows.Do("a", []*pb.Edit{{Type: "order", Id: id, Fields: fields, Import: &pb.Import{Overwrite: overwrite}}})
+		u.check(err)
+		for _, o := range receipt.Outcomes {
+			resolve = "POST /v1/conflicts/a/" + o.Conflict.GetId() + "/resolve"
+		}
+		return resolve
+	}
+	for id, want := range map[string]string{
+		"away": `{"finding":"rot","height":10,"kind":"steel"}`, "back": `{"finding":"rot","height":10,"kind":"steel"}`, "overwritten": `{"height":10,"kind":"wood"}`,
+	} {
+		load(id, "9", false)
+		u.ok("PATCH"+recordAt("a", id), `{"fields":{"finding":"rot","kind":"steel"}}`)
+		u.ok("POST"+recordAt("a", id)+"/move", `{"to":"b"}`)
+		resolve, region := load(id, "10", id == "overwritten"), "b"
+		if id != "away" {
+			u.ok("POST"+recordAt("b", id)+"/move", `{"to":"a"}`)
+			region = "a"
+		}
+		u.ok(resolve, keepLost)
+		u.shows(want, "GET"+recordAt(region, id), "")
+	}
+	load("deleted", "9", false)
+	u.ok("DELETE"+recordAt("a", "deleted"), "")
+	resolve := load("deleted", "10", false)
+	u.ok("PUT"+recordAt("a", "deleted"), `{"fields":{"finding":"rot"}}`)
+	u.ok(resolve, keepLost)
+	u.shows(`{"finding":"rot","height":10,"kind":"wood"}`, "GET"+recordAt("a", "deleted"), "")
 }
 
 // Each conflict is resolved until it is gone, while the other nodes crash.
