@@ -101,6 +101,9 @@ func (s *Store) Verify(ctx context.Context) error {
 		return stmt.Err()
 	})
 	if err == nil {
+		err = s.checkEnds(ctx, r)
+	}
+	if err == nil {
 		s.health.mu.Lock()
 		defer s.health.mu.Unlock()
 		s.health.checked = time.Now()

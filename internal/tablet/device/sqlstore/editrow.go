@@ -34,7 +34,7 @@ func (t *tx) insertEdit(e *editRow) {
 		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, nullif(?, ''), ?, ?, ?, ?, nullif(?, 0), ?, ?)`,
 		e.number, e.call, e.span, e.table(), e.Id, e.key, int(e.Op), s.Size, s.Decides || e.decides, s.GoesTo, e.author, e.time.UnixMilli(), e.nonce, e.hops, e.upload,
 		nullUnless(e.saved, e.epoch), nullUnless(e.saved, e.position))
-	t.exec("INSERT INTO edit_values VALUES (?, ?, ?, ?)", e.number, e.Edit.Edit, nullUnless(e.asked != nil, e.asked), nullUnless(e.moving != nil, e.moving))
+	t.exec("INSERT INTO edit_values (number, edit, asked, moving) VALUES (?, ?, ?, ?)", e.number, e.Edit.Edit, nullUnless(e.asked != nil, e.asked), nullUnless(e.moving != nil, e.moving))
 }
 
 func nullUnless(set bool, value any) any {
@@ -44,7 +44,7 @@ func nullUnless(set bool, value any) any {
 	return nil
 }
 
-const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides
+const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides, tail
 	FROM edits CROSS JOIN edit_values USING (number) WHERE `
 
 func (r row) edit() *editRow {
@@ -53,6 +53,7 @@ func (r row) edit() *editRow {
 		author: r.ColumnText(5), time: time.UnixMilli(r.ColumnInt64(6)), nonce: r.unsigned(7), origin: r.ColumnText(8), hops: r.ColumnInt64(9),
 		upload: record.Sequence(r.unsigned(10)), epoch: r.unsigned(11), position: record.Position(r.unsigned(12)), saved: !r.null(12), moving: r.body(15), decides: r.ColumnBool(16),
 	}
+	r.checkTail(17)
 	r.message(13, e.Edit.Edit)
 	if !r.null(14) {
 		e.asked = new(pb.Edit)

@@ -15,6 +15,9 @@ func (t *tx) mendUnsent() {
 	t.setting("synced", &synced)
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND upload IS NULL") {
 		edits := t.edits("region = ? AND type = ? AND id = ? AND settled = 0", name)
+		if len(edits) == 0 { // their values lay on a damaged page
+			continue
+		}
 		var shown editing
 		before, _, _ := t.overlay(name, t.copies(name), edits[0].number)
 		shown.set(before)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
 
 // A migration is one of the differences between formats 2 and 3. Any of its parts may be missing.
@@ -30,6 +31,8 @@ func migrations() []migration {
 ) WITHOUT ROWID;
 CREATE INDEX vacated_by_upload ON vacated (upload)`},
 		{queueSchema: `CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL)`},
+		{queueSchema: `ALTER TABLE edit_values ADD tail INTEGER NOT NULL DEFAULT 255;
+ALTER TABLE problems ADD tail INTEGER NOT NULL DEFAULT 255`, mend: (*tx).writeTails},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},
@@ -47,6 +50,12 @@ func (t *tx) migrate(version int64) {
 	}
 	if version == 1 {
 		t.migrateFormat1()
+	}
+	// The mends read edits, and come before the rest of a repair.
+	repaired, _, err := dbfile.Losses(t.conn)
+	t.fail(err)
+	if repaired {
+		t.dropUndecodable("edit_values", "edit", "asked")
 	}
 	t.setting("user", &t.user)
 	for _, m := range migrations() {

@@ -49,11 +49,12 @@ func (s *Store) Problems() (problems []Problem, err error) {
 }
 
 func (t *tx) problems() (problems []Problem) {
-	for r := range t.rows("SELECT number, time_ms, region, edit, outcome, parked, call, author FROM problems ORDER BY number") {
+	for r := range t.rows("SELECT number, time_ms, region, edit, outcome, parked, call, author, tail FROM problems ORDER BY number") {
 		p := Problem{
 			Number: r.ColumnInt64(0), Time: time.UnixMilli(r.ColumnInt64(1)), Edit: Edit{r.ColumnText(2), new(pb.Edit)}, Outcome: new(pb.Outcome),
 			Parked: r.ColumnBool(5), Call: r.ColumnInt64(6), Author: r.ColumnText(7),
 		}
+		r.checkTail(8)
 		r.message(3, p.Edit.Edit)
 		r.message(4, p.Outcome)
 		p.forgetGuess()

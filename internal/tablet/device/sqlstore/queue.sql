@@ -26,7 +26,8 @@ CREATE TABLE edit_values (
   number INTEGER PRIMARY KEY,
   edit BLOB NOT NULL,
   asked BLOB, -- the put that the app made, if it is sent as a patch
-  moving BLOB -- the record's body, if the edit takes it to another place or region
+  moving BLOB, -- the record's body, if the edit takes it to another place or region
+  tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );
 CREATE TRIGGER edit_values_follow AFTER DELETE ON edits BEGIN DELETE FROM edit_values WHERE number = old.number; END;
 
@@ -66,7 +67,8 @@ CREATE TABLE problems (
   call INTEGER NOT NULL, author TEXT NOT NULL,
   time_ms INTEGER NOT NULL, parked INTEGER NOT NULL, epoch INTEGER NOT NULL, position INTEGER NOT NULL,
   outcome BLOB NOT NULL, edit BLOB NOT NULL,
-  moving BLOB -- the body that format 1 sent to another region, while the store may still finish that move
+  moving BLOB, -- the body that format 1 sent to another region, while the store may still finish that move
+  tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );
 CREATE INDEX problems_by_id ON problems (region, type, id);
 CREATE INDEX problems_moving ON problems (region, type) WHERE moving IS NOT NULL;

@@ -48,8 +48,8 @@ func (s *Store) reconcile() error {
 func (t *tx) dropUndecodable(table string, columns ...string) (lost []string) {
 	var damaged []int64
 	for _, column := range columns {
-		for r := range t.rows("SELECT number, " + column + " FROM " + table) {
-			if proto.Unmarshal(r.ColumnRawBlob(1), new(pb.Edit)) != nil {
+		for r := range t.rows("SELECT number, " + column + ", tail FROM " + table) {
+			if r.ColumnInt(2) != tail || decode(r.ColumnRawBlob(1), new(pb.Edit)) != nil {
 				damaged, lost = append(damaged, r.ColumnInt64(0)), []string{table}
 			}
 		}

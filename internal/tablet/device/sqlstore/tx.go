@@ -251,7 +251,7 @@ func (r row) json(i int, into any)  { r.tx.fail(json.Unmarshal(r.ColumnRawText(i
 
 // message takes a value that does not decode for damage. A page of zeros passes its checksum.
 func (r row) message(i int, into proto.Message) {
-	if err := proto.Unmarshal(r.ColumnRawBlob(i), into); err != nil {
+	if err := decode(r.ColumnRawBlob(i), into); err != nil {
 		r.tx.fail(errors.Join(sqlite3.CORRUPT, err))
 	}
 }
