@@ -18,19 +18,40 @@ import (
 // knows too. Whoever opens a store whose last session never ended sends that session's guard before anything else. The original sends
 // its own, as a claim, before it uses a new writer. If the claim is refused, a copy was first, and the original parks its edits.
 //
+// If a guard is refused, the original was first, and the copy parks them. Both kinds are retained, and go to a restored cluster
+// ahead of their chain's other uploads, since either store may be the first to return.
+//
 // An app that was merely killed cannot tell itself from such a copy, so it sends guards too. They share one writer.
 
+// Cover names the edits that a store may send only if its guard is accepted: those with these numbers, under this writer.
+type Cover struct {
+	Writer      uint64
+	First, Last int64
+}
+
+func (c Cover) includes(u *Upload) bool {
+	return !u.isGuard() && u.Writer == c.Writer && u.Edits[0] <= c.Last && u.Edits[len(u.Edits)-1] >= c.First
+}
+
 // Guard returns the guard of a session's edits in a chain. types are some that the chain's author may write.
-func (q Queue) Guard(session uint64, chain Chain, types []string) *Upload {
+func (q Queue) Guard(session uint64, chain Chain, types []string, covers Cover) *Upload {
 	number := xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, session), chain.Writer))
 	// It takes no number from the queue: both copies must go on numbering alike, so that equal uploads get one receipt.
-	u := &Upload{ChainID: chain.ChainID, ID: record.Sequence(rand.Uint64() | 1<<63), Types: types, Nonce: rand.Uint64(), Writer: q.writerFor("", "guards")}
+	u := &Upload{ChainID: chain.ChainID, ID: record.Sequence(rand.Uint64() | 1<<63), Types: types, Covers: covers, Nonce: number, Writer: q.writerFor("", "guards")}
+	// Copies send under one writer, so their guards are equal and all accepted. A claim equals no other.
+	u.Claim = covers.Writer != chain.Writer
+	if u.Claim {
+		u.Nonce = rand.Uint64()
+	}
 	_, sum, _ := u.encode(nil) // there is nothing to fail
 	u.Link = Link{record.Sequence(number>>2 | 1), sum}
 	return u
 }
 
 func (u *Upload) isGuard() bool { return len(u.Edits) == 0 }
+
+// Reoffer marks a retained upload that is pending again after a restore. A guard is simply sent as it was the first time.
+func (u *Upload) Reoffer() { u.Reoffered = !u.isGuard() }
 
 // fresh reports whether no backup of the store can have sent these edits.
 func (d *Device) fresh(edits []int64, requeued bool) bool { return edits[0] > d.inherited && !requeued }
@@ -60,9 +81,9 @@ func (d *Device) fork(a *Answer) error {
 func (d *Device) changeWriter(chain Chain, a *Answer) error {
 	q, u := &d.queue, a.Upload
 	last, err := d.store.LastEdit()
-	claim := q.Guard(d.session, chain, u.Types)
-	claim.Claim = true
-	q.setChain(Chain{ChainID: u.ChainID, Writer: NewWriter(), Shared: max(chain.Shared, d.inherited), SharedRequeued: last})
+	writer := NewWriter()
+	claim := q.Guard(d.session, chain, u.Types, Cover{Writer: writer, Last: last})
+	q.setChain(Chain{ChainID: u.ChainID, Writer: writer, Shared: max(chain.Shared, d.inherited), SharedRequeued: last})
 	for at := 0; at < len(q.pending[u.ChainID]); {
 		switch next := q.pending[u.ChainID][at]; {
 		case next.Writer != u.Writer:
@@ -78,16 +99,18 @@ func (d *Device) changeWriter(chain Chain, a *Answer) error {
 	return err
 }
 
-// disown parks all that a chain has queued, after its claim was refused.
-func (d *Device) disown(id ChainID, refusal *pb.Error) error {
-	q := &d.queue
-	last, err := d.store.LastEdit()
-	chain := q.chain(id)
-	for _, u := range append([]*Upload(nil), q.pending[id]...) {
-		if u.Writer == chain.Writer {
+// disown parks what a guard covers, after it was refused.
+func (d *Device) disown(guard *Upload, refusal *pb.Error) {
+	q, id := &d.queue, guard.ChainID
+	for at := 0; at < len(q.pending[id]); {
+		if u := q.pending[id][at]; guard.Covers.includes(u) {
+			q.unlink(u, at)
 			q.answer(&Answer{Upload: u, Epoch: d.cluster.Epoch, Refusal: refusal, Parked: true})
+		} else {
+			at++
 		}
 	}
-	q.setChain(Chain{ChainID: id, Writer: chain.Writer, Shared: last})
-	return err
+	chain := q.chain(id)
+	chain.Shared = max(chain.Shared, guard.Covers.Last)
+	q.setChain(chain)
 }

@@ -100,7 +100,7 @@ func (l *Light) SaveNeeds([]Need) error { return nil }
 func (l *Light) ChangeEpoch(Cluster) ([]*Upload, error) {
 	var again []*Upload
 	for _, r := range l.retained {
-		r.upload.Reoffered = true
+		r.upload.Reoffer()
 		again = append(again, r.upload)
 	}
 	l.retained, l.snapshots = nil, nil

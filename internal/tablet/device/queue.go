@@ -63,6 +63,7 @@ type Upload struct {
 	Requeued    bool     `json:",omitempty"` // it has a call that was first sent to another region
 	Separate    bool     `json:",omitempty"` // it has no calls: each edit applies or fails by itself
 	Claim       bool     `json:",omitempty"` // of a guard; see copies.go
+	Covers      Cover    `json:",omitzero"`  // of a guard
 	Reoffered   bool     `json:",omitempty"` // it was acknowledged in an earlier epoch
 	Lost        bool     `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
 	Unanswered  bool     `json:",omitempty"` // it was pending when an epoch ended, and may have applied in that

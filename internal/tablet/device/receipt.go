@@ -49,7 +49,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		q.change.Lost = append(q.change.Lost, u)
 	case refusal == nil || code == wire.CodeBelowWatermark && u.Reoffered:
 		// The upload was acknowledged before a restore. The restored watermark is above it, so the backup holds it.
-		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0 && !u.isGuard()
+		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0
 		if x.run.surrender {
 			answer.surrender()
 		}
@@ -75,11 +75,8 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		return refusal
 	case u.isGuard():
 		q.answer(answer)
-		if u.Claim && code != wire.CodeForbidden {
-			if err := x.run.device.disown(u.ChainID, receipt.Error); err != nil {
-				q.stale = true
-				return err
-			}
+		if code == wire.CodeSequenceReused || u.Claim && code != wire.CodeForbidden {
+			x.run.device.disown(u, receipt.Error)
 		}
 	case outOfTurn && !first:
 		return nil // the predecessor's own fault has been noted

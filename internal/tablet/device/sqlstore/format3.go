@@ -37,6 +37,7 @@ ALTER TABLE problems ADD tail INTEGER NOT NULL DEFAULT 255`, mend: (*tx).writeTa
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},
 		{mend: (*tx).mendArrivedMoves},
+		{mend: (*tx).mendClaims},
 	}
 }
 

@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -32,11 +33,12 @@ func (s *Store) beginSession() error {
 
 // guard queues a guard in each chain that has edits to send.
 func (t *tx) guard(session uint64) {
-	types := map[device.ChainID][]string{}
+	types, first := map[device.ChainID][]string{}, map[device.ChainID]int64{}
 	for _, call := range t.calls(math.MaxInt64) {
 		if call.Author == Undecided {
 			call.Author = t.user // the likeliest, and a chain of its own would never be sent
 		}
+		first[call.ChainID] = cmp.Or(first[call.ChainID], call.Edits[0])
 		if typ := call.Records[0].Type; len(types[call.ChainID]) < 16 && !slices.Contains(types[call.ChainID], typ) {
 			types[call.ChainID] = append(types[call.ChainID], typ)
 		}
@@ -51,9 +53,21 @@ func (t *tx) guard(session uint64) {
 		if !started {
 			chain = q.NewChain(id)
 		}
-		change.Sealed = append(change.Sealed, q.Guard(session, chain, types[id]))
+		covers := device.Cover{Writer: chain.Writer, First: first[id], Last: t.inherited}
+		change.Sealed = append(change.Sealed, q.Guard(session, chain, types[id], covers))
 	}
 	t.saveQueue(change)
+}
+
+// mendClaims says what the unanswered claims of an earlier format cover: all that their chains have queued.
+func (t *tx) mendClaims() {
+	q := t.loadQueue()
+	for _, u := range q.Pending {
+		if at := slices.IndexFunc(q.Chains, func(c device.Chain) bool { return c.ChainID == u.ChainID }); u.Claim && at >= 0 {
+			u.Covers = device.Cover{Writer: q.Chains[at].Writer, Last: t.lastEdit()}
+			t.saveUpload(u)
+		}
+	}
 }
 
 func (s *Store) endSession() {

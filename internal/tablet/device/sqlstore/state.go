@@ -112,7 +112,7 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 		t.exec("DELETE FROM staged")
 		again = t.uploads("retained")
 		for _, u := range again {
-			u.Reoffered = true
+			u.Reoffer()
 			t.saveUpload(u)
 		}
 		t.exec("UPDATE uploads SET retained = 0, device_ms = NULL, server_ms = NULL WHERE retained")

@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+)
+
+// cloneOpen opens a copy of a store that stays open.
+func (a *app) cloneOpen(config client.Config) *app {
+	a.t.Helper()
+	dir := filepath.Join(a.t.TempDir(), "clone")
+	must(a.t, os.CopyFS(dir, os.DirFS(filepath.Dir(a.path))))
+	return reopen(a.t, filepath.Join(dir, filepath.Base(a.path)), config)
+}
+
+func wantHours(t *testing.T, site *devicetest.Site, hours string) {
+	t.Helper()
+	newApp(t, configFor(site, "cy"), north).sync().want(seventeen, `synced p {"hours":`+hours+`}`)
+}
+
+// following is the configuration of an app that stays open across a restore, and talks to whichever site is current.
+func following(site **devicetest.Site, name string) client.Config {
+	config := configFor(*site, name)
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) { return (*site).Dial(ctx, address) }
+	return config
+}
+
+func TestEditThatACopyHasSentAppliesOnceAfterARestore(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	restore, config := site.BackUp(), following(&site, "ana")
+	original := newApp(t, config, north).sync().apply(addHours(5))
+	copied := original.cloneOpen(config).sync()
+	original.apply(addHours(100))
+
+	site = restore()
+	copied.sync().wantProblems()
+	original.sync().wantProblems(`parked sequence_reused {"hours":5} null`, `parked sequence_reused {"hours":100} null`)
+	wantHours(t, site, "15")
+}
+
+// A third copy has taken the chain, so the original sends its add under a new writer. That copy never returns.
+func TestEditUnderANewWriterAppliesOnceAfterARestore(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"original", "copy"} {
+		t.Run(first, func(t *testing.T) {
+			t.Parallel()
+			site := siteWithHours(t)
+			restore, config := site.BackUp(), following(&site, "ana")
+			original := newApp(t, config, north).sync()
+			original.clone(config).notes(1, 2, 1).sync()
+			original = reopen(t, original.path, config).apply(addHours(5))
+			copied := original.cloneOpen(config)
+			original.sync().apply(addHours(100)).sync().wantProblems()
+
+			site = restore()
+			winner, loser := original, copied
+			if first == "copy" {
+				winner, loser = copied, original
+			}
+			winner.sync().wantProblems()
+			loser.sync().wantProblems(`parked sequence_reused {"hours":5} null`)
+			loser.apply(addHours(1000)).sync()
+			wantHours(t, site, "1115")
+		})
+	}
+}
+
+func TestTwoCopiesOfAnOpenStoreParkNothingThatTheySendAlike(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	config := configFor(site, "ana")
+	original := newApp(t, config, north).sync().apply(addHours(5))
+	for range 2 {
+		original.cloneOpen(config).sync().wantProblems()
+	}
+	wantHours(t, site, "15")
+}
