@@ -242,6 +242,12 @@ func (*Light) Reinstate() error { return nil }
 // Doubts implements Store. It shows no records.
 func (l *Light) Doubts() ([]Doubt, error) { return nil, nil }
 
+// AbsentDoubts implements Store.
+func (*Light) AbsentDoubts() ([]AbsentDoubt, error) { return nil, nil }
+
+// EndDoubts implements Store.
+func (*Light) EndDoubts([]RecordName) error { return nil }
+
 // Restoring implements Store. Its calls stay in their uploads, which only their chains put in order.
 func (*Light) Restoring(bool) (Restoring, error) { return Restoring{}, nil }
 

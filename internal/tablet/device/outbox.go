@@ -38,6 +38,7 @@ type outbox struct {
 	arrived    map[int64]bool  // the first edits of the sources' large uploads
 	reoffering map[string]bool // regions that a restored cluster has yet to be brought up to date in
 	kept       record.Sequence // see Restoring
+	doubts     []AbsentDoubt   // that the sources' inquiries are for
 	unsaved    bool            // the user has edits without an answer, whether they can be sent or not
 }
 
@@ -79,6 +80,9 @@ func (r *run) outbox() (*outbox, error) {
 		if sources[id] == nil && r.sendsFor(id.Author) {
 			sources[id] = r.pendingSource(o, order, pending)
 		}
+	}
+	if err := r.inquire(o, sources); err != nil {
+		return nil, err
 	}
 	reoffering := func(region string) bool { return o.reoffering[region] }
 	maySend := func(c Call) bool {

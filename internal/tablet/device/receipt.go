@@ -29,6 +29,9 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 
 // answer acts on a receipt.
 func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
+	if u.inquiry {
+		return x.answerInquiry(u, receipt)
+	}
 	q := &x.run.device.queue
 	lost := u.probes != nil && provesLost(receipt)
 	u = cmp.Or(u.probes, u)

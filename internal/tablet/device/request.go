@@ -25,7 +25,8 @@ type plan struct {
 	backlog bool              // it is a request for uploads alone
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
-	forGoals bool // it asks for heads, to level tables
+	doubts   []AbsentDoubt // that its inquiries may end
+	forGoals bool          // it asks for heads, to level tables
 }
 
 // plan decides what the next request carries, and seals the edits that go in it. They are durable before any of them is sent.
@@ -56,13 +57,18 @@ func (r *run) plan() (*plan, error) {
 			return nil, err
 		}
 	}
-	p.unsent = o.unsent(p.uploads)
+	p.unsent, p.doubts = o.unsent(p.uploads), o.doubts
 	uploading := map[string]bool{}
 	for _, u := range p.uploads {
-		if !uploading[u.Region] {
+		if !slices.Contains(p.message.UploadsTo, u.Region) {
 			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
 		}
-		p.frames, uploading[u.Region] = append(p.frames, u.frame), true
+		p.frames = append(p.frames, u.frame)
+		if u.inquiry { // it releases no receipt, and changes no table
+			p.oldest = append(p.oldest, 1)
+			continue
+		}
+		uploading[u.Region] = true
 		pending := r.device.queue.pending[u.ChainID]
 		oldest := pending[slices.IndexFunc(pending, u.sameWriter)].Link.Sequence
 		p.oldest = append(p.oldest, min(oldest, cmp.Or(o.kept, oldest)))

@@ -50,6 +50,10 @@ type Store interface {
 	OwnValues(record.Table) ([]uint64, error)
 	// Doubts lists the records that are shown as they were, because the copy may or may not hold an add or an append of the user's.
 	Doubts() ([]Doubt, error)
+	// AbsentDoubts lists the records that are shown as they were only because another copy of the store may have sent other users' adds.
+	AbsentDoubts() ([]AbsentDoubt, error)
+	// EndDoubts says of such records that the copy lacks those adds.
+	EndDoubts([]RecordName) error
 	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.
 	Restoring(outlived bool) (Restoring, error)
 	// HandingIn reports whether failed calls have been queued again for an order to erase.

@@ -329,12 +329,21 @@ func (x *reading) complete(t *arrival) error {
 	if observe := x.run.device.config.Observer.Table; observe != nil {
 		observe(t.Name, lowest, t.Groups)
 	}
-	if x.run.tell == nil {
+	return x.run.tellIfCurrent(t.Name)
+}
+
+// tellIfCurrent names a table that is done, unless the run has yet to bring one of its records out of doubt.
+func (r *run) tellIfCurrent(table record.Table) error {
+	if r.tell == nil {
 		return nil
 	}
-	lagging, err := x.run.takeUpDoubts()
-	if err == nil && !slices.Contains(lagging, t.Name) {
-		x.run.tell(t.Name)
+	lagging, err := r.takeUpDoubts()
+	if err != nil || slices.Contains(lagging, table) {
+		return err
+	}
+	doubts, err := r.absentDoubts()
+	if err == nil && !slices.ContainsFunc(doubts, func(d AbsentDoubt) bool { return d.Table == table }) {
+		r.tell(table)
 	}
 	return err
 }

@@ -20,10 +20,18 @@ type base struct {
 	leftOut  int64 // adds in doubt up to this one are not shown, since the record came only after them
 	// frozen says that an add in doubt is shown. Otherwise there is nothing to keep, and the copy serves.
 	frozen bool
+	// absent has other users' unsent calls that are in doubt, unless an edit that awaits a receipt keeps the base frozen anyway.
+	absent     []device.Call
+	lastAbsent int64 // the last edit in doubt of such calls
 }
 
-// mayBeSent is true of the edits that this store has sent, and those that a copy of it may have.
-const mayBeSent = "(upload IS NOT NULL OR author = ? OR EXISTS (" + vacatedUploads + "))"
+// holds reports whether the base is in use, and has an edit in it.
+func (b *base) holds(e *editRow) bool {
+	return b.frozen && (e.number <= b.includes || e.saved && b.group.Holds(e.epoch, e.position))
+}
+
+// awaitsReceipt is true of the edits that this store has sent, or that the user can send. For the others, see device/absent.go.
+const awaitsReceipt = "(upload IS NOT NULL OR author = ? OR EXISTS (" + vacatedUploads + "))"
 
 func (e *editRow) accumulates() bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }
 
@@ -36,17 +44,24 @@ func (t *tx) baseOf(name device.RecordName, copies []copied) (b *base) {
 	if b == nil {
 		return nil
 	}
-	last := t.lastInDoubt(name, copies, b)
-	if last == 0 {
+	last, absent := t.inDoubt(name, copies, b)
+	if last == 0 && len(absent) == 0 {
 		return nil
 	}
-	b.frozen = last > b.leftOut
+	if last <= b.leftOut {
+		b.absent = absent
+	}
+	b.frozen = max(last, b.lastAbsent) > b.leftOut
 	return b
 }
 
-// lastInDoubt returns the number of a record's last edit that is in doubt, or 0.
-func (t *tx) lastInDoubt(name device.RecordName, copies []copied, b *base) (last int64) {
-	const edits = "SELECT number, author, op IN (?, ?), " + mayBeSent + ", hops, epoch, position FROM edits INDEXED BY edits_by_id WHERE " +
+// inDoubt returns the number of a record's last edit that is in doubt and awaits a receipt, or 0, and the other calls that are in doubt.
+func (t *tx) inDoubt(name device.RecordName, copies []copied, b *base) (last int64, absent []device.Call) {
+	var beforeSent int64 // adds up to here are left out together with one that was sent
+	if b.leftOut > 0 {
+		beforeSent = t.lastSent(name, b.leftOut)
+	}
+	const edits = "SELECT number, author, op IN (?, ?), " + awaitsReceipt + ", hops, epoch, position, call FROM edits INDEXED BY edits_by_id WHERE " +
 		ofRecord + " AND settled = 0 AND number <= ? ORDER BY number"
 	// An author's edits of a record apply in order, so a copy that lacks one lacks those that follow.
 	lacking := map[string]bool{}
@@ -54,8 +69,14 @@ func (t *tx) lastInDoubt(name device.RecordName, copies []copied, b *base) (last
 		number, author, accumulates := r.ColumnInt64(0), r.ColumnText(1), r.ColumnBool(2)
 		switch {
 		case r.null(6):
-			if accumulates && r.ColumnBool(3) && !lacking[author] {
+			switch {
+			case !accumulates || lacking[author]:
+			case r.ColumnBool(3):
 				last = number
+			case number > beforeSent:
+				b.lastAbsent = number
+				chain := device.ChainID{Author: author, Region: name.Region}
+				absent = append(absent, device.Call{ChainID: chain, Edits: []int64{r.ColumnInt64(7)}, Requeued: r.ColumnInt(4) > 0})
 			}
 		case len(copies) == 0:
 		case copies[0].group.Epoch < r.unsigned(5): // it was saved again after a restore, and the copy may hold its first saving
@@ -66,7 +87,7 @@ func (t *tx) lastInDoubt(name device.RecordName, copies []copied, b *base) (last
 			lacking[author] = true
 		}
 	}
-	return last
+	return last, absent
 }
 
 func (t *tx) saveBase(name device.RecordName, b *base) {
@@ -75,8 +96,8 @@ func (t *tx) saveBase(name device.RecordName, b *base) {
 
 // hasUnansweredAdd reports whether a change of the record's copy would put an edit in doubt.
 func (t *tx) hasUnansweredAdd(name device.RecordName) bool {
-	const query = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND settled = 0 AND position IS NULL AND op IN (?, ?) AND " + mayBeSent
-	return t.number(query, name, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user) == 1
+	const query = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND settled = 0 AND position IS NULL AND op IN (?, ?)"
+	return t.number(query, name, int(pb.Edit_ADD), int(pb.Edit_APPEND)) == 1
 }
 
 // baseOver returns the base that a record has, or else one that shows the same as its copy.
@@ -124,14 +145,19 @@ func (t *tx) reviewBase(name device.RecordName, copies []copied) {
 		t.exec("DELETE FROM bases WHERE "+ofRecord, name)
 	case b.frozen && !b.Exists() && latest.Exists():
 		if shown, _, _ := t.overlay(name, copies, math.MaxInt64); !shown.Exists() {
-			// An edit that has never left this store is shown, rather than left out for fear of a copy of the store.
-			const left = "SELECT max(number) FROM edits INDEXED BY edits_by_id WHERE " + ofRecord +
-				" AND settled = 0 AND position IS NULL AND (upload IS NOT NULL OR hops > 0) AND number <= ?"
-			b.leftOut = t.number(left, name, b.doubted)
+			// The user's own edit that has never left this store is shown, rather than left out for fear of a copy of the store.
+			b.leftOut = max(t.lastSent(name, b.doubted), b.lastAbsent)
 			b.doubted = b.leftOut
 			t.saveBase(name, b)
 		}
 	}
+}
+
+// lastSent returns the number of a record's last edit, up to a number, that has left this store and has no answer.
+func (t *tx) lastSent(name device.RecordName, through int64) int64 {
+	const query = "SELECT max(number) FROM edits INDEXED BY edits_by_id WHERE " + ofRecord +
+		" AND settled = 0 AND position IS NULL AND (upload IS NOT NULL OR hops > 0) AND number <= ?"
+	return t.number(query, name, through)
 }
 
 func sameRecord(a, b record.Record) bool { return a.Key == b.Key && string(a.Body) == string(b.Body) }
@@ -147,6 +173,29 @@ func (s *Store) Doubts() (doubts []device.Doubt, err error) {
 		}
 	})
 	return doubts, err
+}
+
+// AbsentDoubts implements device.Store.
+func (s *Store) AbsentDoubts() (doubts []device.AbsentDoubt, err error) {
+	err = s.read(func(t *tx) {
+		for _, name := range t.names("SELECT region, type, id FROM bases") {
+			if b := t.baseOf(name, t.copies(name)); b != nil && b.absent != nil {
+				doubts = append(doubts, device.AbsentDoubt{RecordName: name, Calls: b.absent})
+			}
+		}
+	})
+	return doubts, err
+}
+
+// EndDoubts implements device.Store.
+func (s *Store) EndDoubts(names []device.RecordName) error {
+	return s.write(lazy, func(t *tx) {
+		for _, name := range names {
+			sent := t.lastSent(name, t.number("SELECT left_out FROM bases WHERE "+ofRecord, name))
+			t.exec("UPDATE bases SET doubted = ?, left_out = ? WHERE "+ofRecord, sent, sent, name)
+			t.recompute(name)
+		}
+	})
 }
 
 // mendDoubts gives a base to each record that an earlier format left as it was, or hid, for an add in doubt.

@@ -22,6 +22,7 @@ type editRow struct {
 	hops               int64
 	upload             record.Sequence // 0 if it is in none
 	saved, decides     bool
+	settled            bool
 	epoch              uint64
 	position           record.Position
 	asked              *pb.Edit
@@ -44,7 +45,7 @@ func nullUnless(set bool, value any) any {
 	return nil
 }
 
-const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides, tail
+const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides, tail, settled
 	FROM edits CROSS JOIN edit_values USING (number) WHERE `
 
 func (r row) edit() *editRow {
@@ -52,6 +53,7 @@ func (r row) edit() *editRow {
 		number: r.ColumnInt64(0), call: r.ColumnInt64(1), span: r.ColumnInt64(2), Edit: Edit{r.ColumnText(3), new(pb.Edit)}, key: r.key(4),
 		author: r.ColumnText(5), time: time.UnixMilli(r.ColumnInt64(6)), nonce: r.unsigned(7), origin: r.ColumnText(8), hops: r.ColumnInt64(9),
 		upload: record.Sequence(r.unsigned(10)), epoch: r.unsigned(11), position: record.Position(r.unsigned(12)), saved: !r.null(12), moving: r.body(15), decides: r.ColumnBool(16),
+		settled: r.ColumnBool(18),
 	}
 	r.checkTail(17)
 	r.message(13, e.Edit.Edit)

@@ -41,3 +41,16 @@ func (t *tx) arrivalOf(move *editRow) []*editRow {
 	arrival.number, arrival.key, arrival.moving, arrival.saved, arrival.decides = move.number+1, shown.Key, blob(shown.Body), false, false
 	return []*editRow{&arrival}
 }
+
+// pinFollower is for an edit that is about to follow its record. If it may have applied before a restore, and the target's copy is
+// still that of before, the record came there with the edit in it.
+func (v *verdicts) pinFollower(e *editRow, target string) {
+	name := e.name()
+	name.Region = target
+	if v.number("SELECT 1 FROM vacated WHERE number = ?", e.number) == 0 {
+		return
+	}
+	if copies := v.copies(name); len(copies) > 0 && copies[0].group.Epoch < v.answered.Epoch {
+		v.pin(name, e.number)
+	}
+}

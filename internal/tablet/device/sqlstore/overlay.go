@@ -115,7 +115,7 @@ func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ reco
 			layer = layerPending
 		}
 		switch {
-		case b.frozen && (e.number <= b.includes || e.saved && b.group.Holds(e.epoch, e.position)):
+		case b.holds(e):
 		case !e.saved && e.accumulates() && e.number <= b.leftOut:
 		case e.Op == opArrival, e.saved && e.moving != nil && e.Op != pb.Edit_DELETE && !shown.exists():
 			// It comes from another region, or the group that it left has caught up and the one that it went to has not.
@@ -130,6 +130,15 @@ func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ reco
 		}
 	}
 	return shown.record(), layer, held
+}
+
+// beneath returns a function that reports whether a record's overlay starts from a state that has an edit in it already.
+func (t *tx) beneath(name device.RecordName, copies []copied) func(*editRow) bool {
+	b := cmp.Or(t.baseOf(name, copies), new(base))
+	return func(e *editRow) bool {
+		inCopy := !b.frozen && e.saved && len(copies) > 0 && t.caughtUp(name.Table, copies, e)
+		return e.name() == name && (e.settled || inCopy || b.holds(e))
+	}
 }
 
 // caughtUp reports whether the copy holds a saved edit, or never will.

@@ -28,8 +28,10 @@ type removal struct {
 type replay struct {
 	*verdicts
 	with, without editing
-	changed       map[string]cover // the fields whose values come from removed edits
-	placed        bool             // so does the place
+	inStart       func(*editRow) bool // the record that the replay starts from has the edit in it: after a restore, even a later one
+	reset         map[string]bool     // the fields that the replay has set since
+	changed       map[string]cover    // the fields whose values come from removed edits
+	placed        bool                // so does the place
 	placeBefore   *string
 	deleted       bool // a removed edit has deleted the record
 	unproven      bool // the app may not have seen what that delete covered
@@ -54,8 +56,9 @@ func (v *verdicts) rework() {
 		if len(later) == 0 {
 			continue
 		}
-		r := &replay{verdicts: v, changed: map[string]cover{}}
-		before, _, _ := v.overlay(name, v.copies(name), removed[0].number)
+		copies := v.copies(name)
+		r := &replay{verdicts: v, inStart: v.beneath(name, copies), reset: map[string]bool{}, changed: map[string]cover{}}
+		before, _, _ := v.overlay(name, copies, removed[0].number)
 		r.with.set(before)
 		r.without.set(before)
 		for _, e := range later {
@@ -145,8 +148,11 @@ func (r *replay) keep(e *editRow) {
 	} else {
 		r.reportLeftOut(e)
 	}
-	r.with.lay(made)
-	r.without.lay(e.Edit.Edit)
+	r.with.lay(r.outstanding(e, made, &r.with))
+	r.without.lay(r.outstanding(e, e.Edit.Edit, &r.without))
+	for _, f := range e.Fields {
+		r.reset[f.Name] = r.reset[f.Name] || !e.accumulates()
+	}
 
 	switch made.Op {
 	case pb.Edit_PUT, pb.Edit_DELETE:
@@ -164,6 +170,18 @@ func (r *replay) keep(e *editRow) {
 		r.exec("UPDATE edits SET key = ? WHERE number = ?", r.without.key(), e.number)
 		r.dirty[e.name()] = true
 	}
+}
+
+// outstanding returns one form of an edit without the adds that a state has in it already.
+func (r *replay) outstanding(e *editRow, form *pb.Edit, state *editing) *pb.Edit {
+	if !e.accumulates() || !r.inStart(e) {
+		return form
+	}
+	rest := proto.CloneOf(form)
+	rest.Fields = slices.DeleteFunc(rest.Fields, func(f *pb.Field) bool {
+		return !r.reset[f.Name] && state.fields().Get(f.Name).Kind != pb.Field_ABSENT
+	})
+	return rest
 }
 
 // restate makes of an edit that has not been sent what it would have been without the removed ones.

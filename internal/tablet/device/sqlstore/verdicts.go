@@ -183,6 +183,7 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 			continue
 		}
 		v.noteVacated(e)
+		v.pinFollower(e, target)
 		// Later edits of the record will follow it too, and edits made in its new region must not overtake them.
 		v.exec(followers, target, e.name(), e.number, e.upload, int(pb.Edit_MOVE))
 		if e.Op == pb.Edit_MOVE { // somebody else has taken the record there, and only its place is left to set

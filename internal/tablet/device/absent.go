@@ -1,0 +1,96 @@
+package device
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// On a shared tablet, an add that an absent user has queued may have been sent by another copy of the store. So a download that
+// changes its record may hold it, and only its author can get the receipt that tells. Instead, whoever is signed in sends an inquiry:
+// an empty upload of that author's writer, whose predecessor is the number after the chain's last. It is always refused. If that is
+// because the predecessor has not arrived, no copy has gone further than this store, and all that was downloaded before lacks the add.
+
+// AbsentDoubt is a record that lags behind the copy only for adds of other users, which this store has not sent.
+type AbsentDoubt struct {
+	RecordName
+	Calls []Call // each has only its first edit
+}
+
+// absentDoubts returns those that inquiries can end now.
+func (r *run) absentDoubts() ([]AbsentDoubt, error) {
+	doubts, err := r.device.store.AbsentDoubts()
+	copied := func(call Call) bool {
+		chain := r.device.queue.chain(call.ChainID)
+		return chain.Forked || chain.shares(call) || r.overtaken[chain]
+	}
+	return slices.DeleteFunc(doubts, func(d AbsentDoubt) bool {
+		// Until its table is done, the copy may change again, or be that of an earlier epoch.
+		_, done := r.done[d.Table]
+		return !done || slices.ContainsFunc(d.Calls, copied)
+	}), err
+}
+
+// inquire adds a source for each chain that such a record waits for.
+func (r *run) inquire(o *outbox, sources map[ChainID]*source) error {
+	doubts, err := r.absentDoubts()
+	if err != nil {
+		return err
+	}
+	o.doubts = slices.DeleteFunc(doubts, func(d AbsentDoubt) bool { return o.reoffering[d.Table.Region] })
+	for _, d := range o.doubts {
+		for _, call := range d.Calls {
+			if sources[call.ChainID] != nil {
+				continue
+			}
+			frame, _, err := wire.SealUpload(call.Region, rand.Uint64(), nil)
+			if err != nil {
+				return err
+			}
+			chain := r.device.queue.chain(call.ChainID)
+			never := Link{chain.Last.Sequence + 1, rand.Uint64()}
+			u := &Upload{ChainID: call.ChainID, Writer: chain.Writer, Link: Link{Sequence: never.Sequence + 1}, After: &never, frame: frame, inquiry: true}
+			sources[u.ChainID] = &source{id: u.ChainID, pending: []*Upload{u}}
+		}
+	}
+	return nil
+}
+
+// answerInquiry ends the doubts whose chains have all been vouched for in this reply, which has their region's receipts before its tables.
+func (x *reading) answerInquiry(u *Upload, receipt *pb.Receipt) error {
+	switch refusal := wire.ErrorOf(receipt.Error); {
+	case receipt.Error.GetCode() == wire.CodeOutOfOrder:
+		x.vouched = append(x.vouched, u.ChainID)
+	case refusal != nil && wire.RefusalFor(refusal).Retryable():
+		x.run.faults[u.ChainID]++
+		x.fault(wire.RefusalFor(refusal))
+		return nil
+	case refusal != nil && endsRequest(wire.RefusalFor(refusal)):
+		return refusal
+	default:
+		x.run.overtaken[x.run.device.queue.chain(u.ChainID)] = true
+	}
+	x.run.progressed = true
+	delete(x.run.faults, u.ChainID)
+	var ended []RecordName
+	tables := map[record.Table]bool{}
+	for _, d := range x.doubts {
+		if !slices.ContainsFunc(d.Calls, func(c Call) bool { return c.ChainID == u.ChainID }) {
+			continue
+		}
+		tables[d.Table] = true
+		if !slices.ContainsFunc(d.Calls, func(c Call) bool { return !slices.Contains(x.vouched, c.ChainID) }) {
+			ended = append(ended, d.RecordName)
+		}
+	}
+	err := x.run.device.store.EndDoubts(ended)
+	for table := range tables {
+		if err == nil {
+			err = x.run.tellIfCurrent(table)
+		}
+	}
+	return err
+}
