@@ -12,4 +12,4 @@
 
 **Test.** `TestEditThatNoLongerDecodesHoldsUpNoOther`. It fails without the fix.
 
-**Left.** A zero page cannot simply be refused: a value of zeros makes one too. In a store without a key, zeros that fall wholly within one value of an edit still decode, and are sent. That takes a checksum for each edit, which is not built.
+**Left.** A zero page cannot simply be refused: a value of zeros makes one too. Zeros that fall wholly within one value of an edit still decode: see [zeroed-value-is-sent](zeroed-value-is-sent.md).
