@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -56,4 +58,33 @@ func TestEraseHandsInAllUnsentWorkFirst(t *testing.T) {
 			t.Errorf("the office's list has %s %d times", text, got)
 		}
 	}
+}
+
+func TestReadsGoOnDuringAnErasure(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	a := newApp(t, configFor(site, "ana"), north).sync()
+	must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/devices/erase", []string{"ana"}, nil))
+	ctx, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				_, err := a.Get(t.Context(), seventeen)
+				if errors.Is(err, client.ErrNotFound) {
+					_, err = a.Problems()
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	for range 10 {
+		if err := a.Sync(t.Context()); !errors.Is(err, client.ErrErased) {
+			t.Error(err)
+		}
+	}
+	stop()
+	readers.Wait()
 }

@@ -104,7 +104,14 @@ func (c *Client) use(work func(*opening) error) error {
 		if attempt == 3 || !errors.Is(err, ErrClosed) && !errors.Is(err, ErrDamaged) {
 			return err
 		}
+		c.awaitErasure()
 	}
+}
+
+// awaitErasure waits for one that is under way. The store refuses calls for a moment before its opening ends.
+func (c *Client) awaitErasure() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 }
 
 // run runs a sync. It takes it up again after a suspension or a repair, and obeys an order to erase the device.

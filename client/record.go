@@ -148,13 +148,23 @@ func (c *Client) List(ctx context.Context, region, typ string) iter.Seq2[Record,
 // Select yields the records that match an SQL condition over the columns that Query describes. It may end in ORDER BY or LIMIT.
 func (c *Client) Select(ctx context.Context, where string, args ...any) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		rows, err := c.Query(ctx, "SELECT region, type, id, place, state, fields FROM records WHERE "+where, args...)
+		var rows *sql.Rows
+		var more bool
+		// Until the app has seen a row, the query can start again on a store that was erased or repaired.
+		err := c.use(func(o *opening) (err error) {
+			rows, err = o.store.Query(ctx, "SELECT region, type, id, place, state, fields FROM records WHERE "+where, args...)
+			if err != nil {
+				return err
+			}
+			more = rows.Next()
+			return rows.Err()
+		})
 		if err != nil {
 			yield(Record{}, err)
 			return
 		}
 		defer func() { _ = rows.Close() }() // Err has the same to say
-		for rows.Next() {
+		for ; more; more = rows.Next() {
 			var r Record
 			err := rows.Scan(&r.Region, &r.Type, &r.ID, &r.Place, &r.State, &r.Fields)
 			if !yield(r, err) || err != nil {

@@ -41,10 +41,11 @@ type queries struct {
 
 // Query runs read-only SQL over the view "records". It sees one moment, and holds up no edit or sync. Closing the store ends it.
 func (s *Store) Query(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	if s.queries.open.Err() != nil {
+	rows, err := s.readers.QueryContext(ctx, query, args...)
+	if err != nil && s.queries.open.Err() != nil { // database/sql has an error of its own for that
 		return nil, ErrClosed
 	}
-	return s.readers.QueryContext(ctx, query, args...)
+	return rows, err
 }
 
 // endQueries closes every connection that reads, also beneath rows that the app has left open, so that none keeps a lock.

@@ -47,12 +47,13 @@ type cover struct {
 
 // rework brings the edits that follow the removed ones up to date.
 func (v *verdicts) rework() {
+	v.groundCreates()
 	for _, name := range slices.SortedFunc(maps.Keys(v.removed), func(a, b device.RecordName) int {
 		return cmp.Compare(v.removed[a][0].number, v.removed[b][0].number)
 	}) {
 		removed := v.removed[name]
 		slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.number, b.number) })
-		later := v.laterEdits(name, removed[0].number)
+		later := untilReplaced(v.laterEdits(name, removed[0].number))
 		if len(later) == 0 {
 			continue
 		}
@@ -82,6 +83,44 @@ func (t *tx) laterEdits(name device.RecordName, after int64) []*editRow {
 	}
 	name.Region = later[at].MovedTo
 	return append(later[:at+1], t.laterEdits(name, later[at].number)...)
+}
+
+// untilReplaced cuts a record's later edits off where another record with its id is moved in.
+func untilReplaced(later []*editRow) []*editRow {
+	for i, e := range later {
+		if e.Op == opArrival && (i == 0 || later[i-1].call != e.call) {
+			return later[:i]
+		}
+	}
+	return later
+}
+
+// groundCreates keeps a create from following a redirect if an earlier delete of its type and id has been removed.
+// The app meant a new record, and the redirect may lead to the one that it took for deleted.
+func (v *verdicts) groundCreates() {
+	deleted := map[[2]string]removal{}
+	for _, removed := range v.removed {
+		for _, e := range removed {
+			id := [2]string{e.Type, e.Id}
+			if first, found := deleted[id]; e.Op == pb.Edit_DELETE && (!found || e.number < first.number) {
+				deleted[id] = e
+			}
+		}
+	}
+	if len(deleted) == 0 {
+		return
+	}
+	const creates = "SELECT region, type, id, number, call, span FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND upload IS NULL AND op = ?"
+	spans := map[int64]int64{}
+	for r := range v.rows(creates, int(pb.Edit_PUT)) {
+		name := r.name(0)
+		if e, found := deleted[[2]string{name.Type, name.ID}]; found && e.Region != name.Region && e.number < r.ColumnInt64(3) {
+			spans[r.ColumnInt64(4)] = r.ColumnInt64(5)
+		}
+	}
+	for call, span := range spans {
+		v.exec("UPDATE edits SET hops = iif(hops > 0, ?, ?) WHERE number >= ? AND number < ?", maxHops, hopsOfGrounded, call, call+span)
+	}
 }
 
 // drop notes what a removed edit had changed.

@@ -17,6 +17,9 @@ const maxHops = 8
 // hopsOfArrivedMove marks a move that found its record in its target, and has become a patch of the place. It follows no further.
 const hopsOfArrivedMove = maxHops + 1
 
+// hopsOfGrounded marks a call that has followed no record, and must not.
+const hopsOfGrounded = -1
+
 // verdicts takes edits out of the queue within one transaction: as saved, as problems, or to follow their records.
 type verdicts struct {
 	*tx
@@ -161,7 +164,7 @@ func destination(rows []*editRow, outcome func(*editRow) *pb.Outcome) (target st
 		// A conflict with an id is on the office's list, from where it may be applied.
 		c := outcome(e).Conflict
 		target = cmp.Or(target, c.GetMovedTo())
-		if c.GetCode() != record.ConflictMoved || c.Id != "" || c.MovedTo != target || e.hops >= maxHops || e.MovedTo != "" && e.MovedTo != target {
+		if c.GetCode() != record.ConflictMoved || c.Id != "" || c.MovedTo != target || e.hops >= maxHops || e.hops == hopsOfGrounded || e.MovedTo != "" && e.MovedTo != target {
 			return ""
 		}
 	}
