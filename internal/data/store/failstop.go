@@ -94,7 +94,8 @@ func (f failStopFile) ReadAt(p []byte, offset int64) (int, error) {
 func (f failStopFile) Sync() error     { return f.check(f.File.Sync()) }
 func (f failStopFile) SyncData() error { return f.check(f.File.SyncData()) }
 
-const rebuildAdvice = "empty the data folder, and the node will be rebuilt from its peers"
+const rebuildAdvice = "if other nodes hold its shards, empty the data folder, and the node will be rebuilt from its peers; " +
+	"if it has the only copy, keep the folder and restore a backup"
 
 // advice says what to do about a failure. Only damage is a reason to give up the data.
 func advice(err error) string {
@@ -104,5 +105,5 @@ func advice(err error) string {
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return "free its disk, and start it again"
 	}
-	return "mend the cause and start it again, or if its files are damaged, empty its folder to rebuild it from its peers"
+	return "mend the cause and start it again, or if its files are damaged: " + rebuildAdvice
 }

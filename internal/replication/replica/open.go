@@ -128,7 +128,8 @@ func Open(cfg Config) (*Host, error) {
 
 func adviseOn(err error) error {
 	if errors.Is(err, ErrCorrupt) {
-		return fmt.Errorf("%w; remove the Raft log's directory and start again, and the node will be rebuilt from its peers", err)
+		return fmt.Errorf("%w; if other nodes hold its shards, remove the Raft log's directory and start again, and the node will be rebuilt from its peers; "+
+			"if it has the only copy, keep the folder and restore a backup", err)
 	}
 	return err
 }

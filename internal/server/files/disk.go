@@ -33,9 +33,10 @@ var errWrongHash = wire.Refuse(wire.CodeWrongHash, "the bytes do not have the SH
 
 // disk is one node's files: stored/XX/HASH for whole ones, and partial/ for uploads under way.
 type disk struct {
-	fs   vfs.FS
-	dir  string
-	room room
+	fs    vfs.FS
+	dir   string
+	room  room
+	probe probe
 	// A partial is synced before it grows past a multiple of syncEvery. That bounds what a power cut can spoil,
 	// and keeps a large file from saving up a flush that would hold up the Raft log's.
 	syncEvery int64

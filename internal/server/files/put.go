@@ -59,14 +59,27 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, aut
 	if watching {
 		w.Header().Set("X-Accel-Buffering", "no")
 	}
+	hung, refused := s.watchUpload(), false
 	stop := every(wire.FileHeartbeat, func() {
 		u.body.wake()
-		if watching {
+		switch {
+		case refused:
+		case hung(arrived.Load()): // receive cannot be called back from the disk, so the answer goes out from here
+			refused = true
+			if watching {
+				answer(wire.FileProgress{Offset: arrived.Load(), Error: errHung})
+			} else {
+				refuseNow(w, errHung)
+			}
+		case watching:
 			answer(wire.FileProgress{Offset: arrived.Load(), More: true})
 		}
 	})
 	progress, err := s.receive(ctx, u)
 	stop()
+	if refused {
+		panic(http.ErrAbortHandler)
+	}
 
 	if !watching {
 		if err != nil {
@@ -90,6 +103,15 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, aut
 		panic(http.ErrAbortHandler) // the rest of the request must not be taken for the next
 	}
 	return nil
+}
+
+// refuseNow sends a whole refusal while the handler goes on, which takes a stated length.
+func refuseNow(w http.ResponseWriter, refusal *wire.Refusal) {
+	text, _ := json.Marshal(refusal) // it holds only text and numbers
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)+len("\n")))
+	w.Header().Set("Connection", "close")
+	refusal.Write(w)
+	_ = http.NewResponseController(w).Flush() // a client that has gone will ask again
 }
 
 func parseUpload(r *http.Request, uploader string) (u upload, err error) {

@@ -31,7 +31,13 @@ type origin struct {
 // readOrigin must come before the Raft log is opened.
 func (n *Node) readOrigin() (found origin, _ error) {
 	path := filepath.Join(n.Dir, originFile)
-	if err := jsonfile.Read(path, originFormat, &found); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := jsonfile.Read(path, originFormat, &found)
+	if _, unread := errors.AsType[*fs.PathError](err); err != nil && !unread {
+		// It may have said so, and a copy only has more to prove to its peers.
+		n.Logger.Warn("taking this data folder for a copy, since the file that tells is damaged", "error", err)
+		found = origin{Copied: true}
+		return found, jsonfile.Write(path, originFormat, found)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return found, err
 	}
 	born := birthTime(n.raftDir())
