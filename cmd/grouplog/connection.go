@@ -96,10 +96,20 @@ func (c *connection) asOperator(run func(cmd *cobra.Command, client *admin.Clien
 	}
 }
 
+func (c *connection) accessLog() backup.AccessLog {
+	return backup.AccessLogIn(filepath.Dir(c.profilePath()))
+}
+
+// nameFolder has the cluster note that access is managed from the profile's folder, so that a restore asks for its log.
+func (c *connection) nameFolder(client *admin.Client) {
+	client.Folder, _ = c.accessLog().NoteFolder() // a restore refuses a log that lacks the name
+}
+
 // changeAccess makes a call that a restore must not undo, and logs it beside the profile.
 func (c *connection) changeAccess(cmd *cobra.Command, client *admin.Client, route string, in any) error {
 	path := "/admin/v1/" + route
-	err, unlogged := backup.AccessLogIn(filepath.Dir(c.profilePath())).Call(path, in, func() (at admin.Position, err error) {
+	c.nameFolder(client)
+	err, unlogged := c.accessLog().Call(path, in, func() (at admin.Position, err error) {
 		err = client.Call(cmd.Context(), http.MethodPost, path, in, &at)
 		return at, err
 	})

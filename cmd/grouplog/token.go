@@ -61,6 +61,7 @@ func tokenCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 			var id string
+			conn.nameFolder(client)
 			if err := client.Call(cmd.Context(), http.MethodPost, "/admin/v1/keys/rotate", nil, &id); err != nil {
 				return err
 			}
@@ -99,6 +100,7 @@ Writing does not imply reading. Every token may read the region _fleet.`,
 				return errors.New("--ca and --system-ca describe the profile that --out writes")
 			}
 			claims.Device = args[0]
+			conn.nameFolder(client)
 			token, err := client.IssueToken(cmd.Context(), claims)
 			if err != nil {
 				return err

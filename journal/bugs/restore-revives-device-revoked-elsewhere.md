@@ -13,4 +13,10 @@
 **What was weighed.** To a restore, this history looks exactly like one with a single operator. So the only fix on that side is to refuse every restore that has no nodes' files, which would make `--accept-outdated-access` a habit.
 Refusing a revocation from a second folder would leave a stolen tablet in. Writing to the first folder's log by its path helps only on one machine. A real fix needs a store outside the cluster that every node can write to.
 
-**Tests.** `TestARestoreTakesAnOldNodesFilesAndTheOperatorsLogTogether` shows the second folder being given.
+**A second reading,** by another model, agrees for a folder that is first used after the backup. Take two histories that differ only in that revocation: the backup and the first folder are the same bytes in both, and every node is lost, so a restore must refuse both or neither.
+The argument does not cover a folder that was in use before. The commands that issue tokens or change access now name their folder (host and path) to the cluster, which notes it, and write that name in `access.log`, so the folder may move. Without enough nodes' files, a restore refuses until it has each folder that the backup lists.
+That leaves a folder which was first used after the backup, or only by 0.3.0, and calls to the routes that no command makes.
+
+**Cost.** One write to the meta shard for each new folder. A folder that is gone, or read-only, stays listed until the next restore, which then needs the nodes' files or `--accept-outdated-access`.
+
+**Tests.** `TestARestoreTakesAnOldNodesFilesAndTheOperatorsLogTogether` shows the second folder being given. `TestARestoreAsksForEachFolderThatHasManagedAccess` fails without the list.

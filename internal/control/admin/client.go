@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	neturl "net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,12 +26,20 @@ import (
 type Client struct {
 	// Slow, if set, is called every few seconds while a node has not answered.
 	Slow func(address string, waited time.Duration)
+	// Folder, if set, names the operator's folder to the cluster, in at most MaxFolderBytes.
+	Folder string
 
 	profile *profile.Profile
 	http    *http.Client
 	through string       // a path that forwards to one node, if any
 	first   atomic.Int64 // index of the address that last answered
 }
+
+// FolderHeader carries Client.Folder, escaped as in a path.
+const (
+	FolderHeader   = "Grouplog-Folder"
+	MaxFolderBytes = 200
+)
 
 // NewClient returns a client for the cluster in p, which must hold the operator credential.
 func NewClient(p *profile.Profile) (*Client, error) {
@@ -170,6 +179,9 @@ func (c *Client) send(ctx context.Context, method, url string, body io.Reader) (
 	}
 	request.Header.Set("Authorization", "Bearer "+c.profile.Operator)
 	request.Header.Set("Content-Type", "application/json")
+	if c.Folder != "" {
+		request.Header.Set(FolderHeader, neturl.PathEscape(c.Folder))
+	}
 	answered := c.reportWait(request.URL.Host)
 	response, err := c.http.Do(request)
 	answered()

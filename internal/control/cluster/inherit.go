@@ -27,6 +27,7 @@ func InheritedGenesis(authority *pki.Authority, settings map[string][]byte) (*Ge
 	maps.Copy(genesis.Settings, settings)
 	delete(genesis.Settings, viewKey)
 	delete(genesis.Settings, holdKey)
+	maps.DeleteFunc(genesis.Settings, func(key string, _ []byte) bool { return strings.HasPrefix(key, folderPrefix) })
 	genesis.View.Published = old.Published
 	return genesis, nil
 }

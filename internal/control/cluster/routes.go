@@ -51,16 +51,16 @@ func (c *Cluster) Mount(operator *http.ServeMux) {
 		return nil
 	}))
 
-	operator.Handle("POST /admin/v1/tokens", admin.JSON(c.IssueToken))
+	operator.Handle("POST /admin/v1/tokens", c.notingFolder(admin.JSON(c.IssueToken)))
 	operator.Handle("GET /admin/v1/access", admin.JSON(c.describeAccess))
 	operator.Handle("POST /admin/v1/keys/export", admin.JSON(c.signingKey))
-	operator.Handle("POST /admin/v1/keys/rotate", admin.JSON(c.rotateKey))
-	operator.Handle("POST /admin/v1/keys/retire", withdrawal(c, c.retireKey))
-	operator.Handle("POST /admin/v1/provider", withdrawal(c, c.setProvider))
-	operator.Handle("POST /admin/v1/devices/revoke", withdrawal(c, c.revoke))
-	operator.Handle("POST /admin/v1/devices/reinstate", admin.Ordered(c.reinstate))
+	operator.Handle("POST /admin/v1/keys/rotate", c.notingFolder(admin.JSON(c.rotateKey)))
+	operator.Handle("POST /admin/v1/keys/retire", c.notingFolder(withdrawal(c, c.retireKey)))
+	operator.Handle("POST /admin/v1/provider", c.notingFolder(withdrawal(c, c.setProvider)))
+	operator.Handle("POST /admin/v1/devices/revoke", c.notingFolder(withdrawal(c, c.revoke)))
+	operator.Handle("POST /admin/v1/devices/reinstate", c.notingFolder(admin.Ordered(c.reinstate)))
 	operator.Handle("GET /admin/v1/devices/revoked", admin.JSON(c.listRevocations(revokedPrefix)))
-	operator.Handle("POST /admin/v1/devices/erase", withdrawal(c, c.orderErase))
+	operator.Handle("POST /admin/v1/devices/erase", c.notingFolder(withdrawal(c, c.orderErase)))
 	operator.Handle("GET /admin/v1/devices/erased", admin.JSON(c.listRevocations(erasePrefix)))
 
 	operator.Handle("POST /admin/v1/tablets/publish", admin.Action(c.publish))

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/admin"
@@ -23,6 +25,7 @@ const (
 	backupTaken     = "backup/taken"     // likewise
 	clusterRestored = "backup/restored"  // the new cluster's folder; the position has its epoch
 	accessInherited = "backup/inherited" // the standing that a restored cluster began with
+	folderNamed     = "backup/folder"    // what the cluster is told that this folder is called
 	keysRotated     = "backup/rotated"   // the generation of the keys
 )
 
@@ -62,6 +65,28 @@ func (l AccessLog) Call(path string, in any, call func() (admin.Position, error)
 		return outcome, nil // either entry tells a restore enough
 	}
 	return outcome, unlogged
+}
+
+// name is what the log's folder is called where it now is.
+func (l AccessLog) name() (string, error) {
+	host, err := os.Hostname()
+	dir, unknown := filepath.Abs(filepath.Dir(l.file.Path))
+	name := host + ":" + dir
+	return strings.ToValidUTF8(name[:min(len(name), admin.MaxFolderBytes)], ""), errors.Join(err, unknown)
+}
+
+// NoteFolder returns the folder's name for admin.Client.Folder. The log keeps each, so that a restore knows it wherever it is by then.
+// The name holds even if the log cannot be written.
+func (l AccessLog) NoteFolder() (string, error) {
+	name, err := l.name()
+	if err != nil {
+		return "", err
+	}
+	entries, err := l.file.Last(math.MaxInt)
+	if err != nil || (&witness{log: entries}).find(folderNamed, name) >= 0 {
+		return name, err
+	}
+	return name, l.note(folderNamed, name)
 }
 
 // NoteBeginning records that an attempt at a backup begins, which will so hold all that the log has by now.

@@ -149,7 +149,7 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 	if gap := r.gapInKeys(b, authority); gap != "" {
 		doubts = append(doubts, gap)
 	}
-	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, latest)
+	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, saved, latest)
 	switch {
 	case ofNodes == "" || ofFolders == "":
 		return slices.Compact(doubts)
@@ -160,11 +160,17 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 }
 
 // gapInFolders is gapInNodes for the operators' logs.
-func (r *Remains) gapInFolders(b *Backup, latest *cluster.AccessState) string {
+func (r *Remains) gapInFolders(b *Backup, saved settings, latest *cluster.AccessState) string {
 	kept := slices.IndexFunc(r.folders, func(w *witness) bool { return w.find(backupTaken, b.ID) >= 0 })
 	if kept < 0 {
 		return "nothing tells which devices were revoked, or keys retired, after the backup: " +
 			"name the old nodes' data folders with --audit, or the folder that the backup was taken from with --old-dir"
+	}
+	absent := slices.DeleteFunc(cluster.OperatorFolders(saved.Values), func(name string) bool {
+		return slices.ContainsFunc(r.folders, func(w *witness) bool { return w.find(folderNamed, name) >= 0 })
+	})
+	if len(absent) > 0 {
+		return fmt.Sprintf("access was also managed from %s, and may have been withdrawn there since the backup: name those folders with --old-dir, or the old nodes' with --audit", strings.Join(absent, ", "))
 	}
 	logged := map[string]bool{}
 	for _, w := range r.folders {
