@@ -26,3 +26,19 @@ $ grouplog backup tuesday > /dev/null && grouplog restore tuesday a.example --di
 ...Restoring backup ...
 `)
 }
+
+func TestASecondRestoreReplaysNothingThatTheFirstDid(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	shell.Run("$ grouplog backup monday > /dev/null && grouplog device revoke found stolen && grouplog device erase wiped\n")
+	restoreOnto(t, shell, "monday", "...status 0")
+	shell.Run(`$ grouplog device reinstate found wiped --profile restored/operator.json && grouplog backup tuesday --profile restored/operator.json > /dev/null
+$ grouplog device revoke since && mv restored first && mv new first-data && rm -r mark
+`)
+	restoreOnto(t, shell, "tuesday --old-dir first", "...status 0")
+	shell.Run(`$ export GROUPLOG_PROFILE=restored/operator.json
+$ grouplog device revoked && grouplog device erased
+since
+stolen
+`)
+}

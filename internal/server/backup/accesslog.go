@@ -106,7 +106,7 @@ func (l AccessLog) NoteInherited(genesis *cluster.Genesis, carried Carried) erro
 	if err != nil {
 		return err
 	}
-	request, err := json.Marshal(standing{AccessSummary: summary, Merged: carried.merged, DroppedProvider: carried.droppedProvider})
+	request, err := json.Marshal(standing{AccessSummary: summary, Merged: carried.merged, DroppedProvider: carried.droppedProvider, Replayed: carried.replayed})
 	return errors.Join(err, l.add(accessInherited, string(request), http.StatusOK, admin.Position{Epoch: genesis.Cluster.Epoch}))
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -29,6 +30,7 @@ type Carried struct {
 	Doubts []string
 
 	merged          []admin.Position
+	replayed        []string
 	droppedProvider bool
 }
 
@@ -76,6 +78,7 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 	carried.merged = standings.positions()
 	carried.Doubts = remains.doubts(b, authority, saved, latest, carried.merged)
 	actions := remains.actions(b, backedUp.Position(), latest.Position(), standings)
+	carried.replayed = skipReplayed(actions, standings.replayed())
 	carried.replayDevices(genesis, actions)
 	err = carried.replayRest(genesis, actions, b.Time)
 	return carried, err
@@ -159,6 +162,28 @@ func (r *Remains) actions(b *Backup, backedUp, latest admin.Position, standings 
 		}
 	}
 	return all
+}
+
+// skipReplayed marks the withdrawals that an earlier restore took from a log as reflected, since its own epoch may have undone them.
+// It returns their sums, and those of the withdrawals that are left for this restore.
+func skipReplayed(actions []*action, earlier map[string]bool) []string {
+	sums := maps.Clone(earlier)
+	for _, a := range actions {
+		if slices.Contains([]string{"devices/revoke", "devices/erase", "provider"}, a.route) && a.wanted() && !a.implied && !a.reflected {
+			sum := a.sum()
+			a.reflected, sums[sum] = earlier[sum], true
+		}
+	}
+	return slices.Sorted(maps.Keys(sums))
+}
+
+// sum identifies an action. With a position, it is the same in a node's log as in an operator's.
+func (a *action) sum() string {
+	text := fmt.Appendln(nil, a.Action, a.Request, a.Position)
+	if !a.Position.Known() {
+		text = fmt.Appendln(text, a.Node, a.Time.UnixNano())
+	}
+	return fmt.Sprintf("%.12x", sha256.Sum256(text))
 }
 
 func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {

@@ -19,6 +19,8 @@ type standing struct {
 	// A restore notes the positions of the standings that it merged, and whether a log made it drop the provider.
 	Merged          []admin.Position `json:"merged,omitempty"`
 	DroppedProvider bool             `json:"dropped_provider,omitempty"`
+	// Replayed are the sums of the logged withdrawals that it, or a restore before it, took in beyond those positions.
+	Replayed []string `json:"replayed,omitempty"`
 
 	at   admin.Position
 	time time.Time
@@ -73,6 +75,16 @@ func (all standings) positions() (positions []admin.Position) {
 	}
 	slices.SortFunc(positions, func(p, q admin.Position) int { return q.Compare(p) })
 	return slices.CompactFunc(positions, func(p, q admin.Position) bool { return p.Epoch == q.Epoch })
+}
+
+func (all standings) replayed() map[string]bool {
+	sums := map[string]bool{}
+	for _, s := range all {
+		for _, sum := range s.Replayed {
+			sums[sum] = true
+		}
+	}
+	return sums
 }
 
 func (all standings) outdated(s standing) bool {
