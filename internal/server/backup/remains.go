@@ -166,12 +166,6 @@ func (r *Remains) gapInFolders(b *Backup, saved settings, latest *cluster.Access
 		return "nothing tells which devices were revoked, or keys retired, after the backup: " +
 			"name the old nodes' data folders with --audit, or the folder that the backup was taken from with --old-dir"
 	}
-	absent := slices.DeleteFunc(cluster.OperatorFolders(saved.Values), func(name string) bool {
-		return slices.ContainsFunc(r.folders, func(w *witness) bool { return w.find(folderNamed, name) >= 0 })
-	})
-	if len(absent) > 0 {
-		return fmt.Sprintf("access was also managed from %s, and may have been withdrawn there since the backup: name those folders with --old-dir, or the old nodes' with --audit", strings.Join(absent, ", "))
-	}
 	logged := map[string]bool{}
 	for _, w := range r.folders {
 		first, _ := w.inherited()
@@ -189,6 +183,12 @@ func (r *Remains) gapInFolders(b *Backup, saved settings, latest *cluster.Access
 		if !logged[name] {
 			return fmt.Sprintf("%s lacks the revocation of %q, so it may lack later ones too: name the other operators' folders with --old-dir", r.folders[kept].path, name)
 		}
+	}
+	absent := slices.DeleteFunc(cluster.OperatorFolders(saved.Values), func(name string) bool {
+		return slices.ContainsFunc(r.folders, func(w *witness) bool { return w.find(folderNamed, name) >= 0 })
+	})
+	if len(absent) > 0 {
+		return fmt.Sprintf("access was also managed from %s, and may have been withdrawn there since the backup: name those folders with --old-dir, or the old nodes' with --audit", strings.Join(absent, ", "))
 	}
 	return ""
 }
