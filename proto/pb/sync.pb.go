@@ -1841,8 +1841,10 @@ type TableStart struct {
 	Model           uint32                 `protobuf:"varint,7,opt,name=model,proto3" json:"model,omitempty"`  // the table's newest. The device drops older ones after the TableEnd
 	// Set if the request has a settled cursor or a goal, and no group is left short of a version at which a record changed groups. 0.3.0 never sets it.
 	FollowsRecords bool `protobuf:"varint,8,opt,name=follows_records,json=followsRecords,proto3" json:"follows_records,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sum of the needed groups' digests at the position, modulo 2^32. It is set if one of them gets no part.
+	Digest        *uint32 `protobuf:"fixed32,9,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableStart) Reset() {
@@ -1929,6 +1931,13 @@ func (x *TableStart) GetFollowsRecords() bool {
 		return x.FollowsRecords
 	}
 	return false
+}
+
+func (x *TableStart) GetDigest() uint32 {
+	if x != nil && x.Digest != nil {
+		return *x.Digest
+	}
+	return 0
 }
 
 // SnapshotRun announces a snapshot's bytes from offset to size.
@@ -2473,7 +2482,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x04home\x18\x04 \x01(\rR\x04home\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x15\n" +
 	"\x06time_s\x18\a \x01(\x03R\x05timeS\x12 \n" +
-	"\vauthorities\x18\b \x03(\fR\vauthorities\"\xa1\x02\n" +
+	"\vauthorities\x18\b \x03(\fR\vauthorities\"\xc9\x02\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -2483,7 +2492,9 @@ const file_sync_proto_rawDesc = "" +
 	"\x0festimated_bytes\x18\x05 \x01(\x04R\x0eestimatedBytes\x12*\n" +
 	"\x06models\x18\x06 \x03(\v2\x12.grouplog.v1.ModelR\x06models\x12\x14\n" +
 	"\x05model\x18\a \x01(\rR\x05model\x12'\n" +
-	"\x0ffollows_records\x18\b \x01(\bR\x0efollowsRecords\"e\n" +
+	"\x0ffollows_records\x18\b \x01(\bR\x0efollowsRecords\x12\x1b\n" +
+	"\x06digest\x18\t \x01(\aH\x00R\x06digest\x88\x01\x01B\t\n" +
+	"\a_digest\"e\n" +
 	"\vSnapshotRun\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x12\n" +
@@ -2601,6 +2612,7 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[1].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

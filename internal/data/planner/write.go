@@ -44,12 +44,25 @@ func (p *Plan) newModels() (models []*pb.Model) {
 	return models
 }
 
+// digest lets the device check the groups that get no part: after a fork, its copy may have their versions and other records.
+func (p *Plan) digest() *uint32 {
+	var sum uint64
+	unsent := false
+	for _, g := range p.needed {
+		sum, unsent = sum+g.Digest, unsent || p.held[g.ID] != nil && p.held[g.ID].Version == uint64(g.Version)
+	}
+	if !unsent {
+		return nil
+	}
+	return new(uint32(sum))
+}
+
 // Write sends the table, as this number in the device's request. After an error the reply is cut short, and must end.
 func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	snapshots, log := p.Size()
 	start := &pb.TableStart{
 		Table: number, Position: uint64(p.position), Models: p.newModels(), Model: p.table.NewestModel(), EstimatedBytes: snapshots + log,
-		FollowsRecords: asksToStay(p.request) && !p.apart && !p.unfinished,
+		FollowsRecords: asksToStay(p.request) && !p.apart && !p.unfinished, Digest: p.digest(),
 	}
 	if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
 		return err

@@ -46,17 +46,22 @@ func (r *run) inquire(o *outbox, sources map[ChainID]*source) error {
 			if sources[call.ChainID] != nil {
 				continue
 			}
-			frame, _, err := wire.SealUpload(call.Region, rand.Uint64(), nil)
+			chain := r.device.queue.chain(call.ChainID)
+			u, err := chain.inquiry(chain.Last.Sequence + 1)
 			if err != nil {
 				return err
 			}
-			chain := r.device.queue.chain(call.ChainID)
-			never := Link{chain.Last.Sequence + 1, rand.Uint64()}
-			u := &Upload{ChainID: call.ChainID, Writer: chain.Writer, Link: Link{Sequence: never.Sequence + 1}, After: &never, frame: frame, inquiry: true}
 			sources[u.ChainID] = &source{id: u.ChainID, pending: []*Upload{u}}
 		}
 	}
 	return nil
+}
+
+// inquiry returns an upload that is always refused, and with predecessor_missing only if the cluster has not got as far as this number.
+func (c Chain) inquiry(after record.Sequence) (*Upload, error) {
+	frame, _, err := wire.SealUpload(c.Region, rand.Uint64(), nil)
+	never := Link{after, rand.Uint64()}
+	return &Upload{ChainID: c.ChainID, Writer: c.Writer, Link: Link{Sequence: after + 1}, After: &never, frame: frame, inquiry: true}, err
 }
 
 // answerInquiry ends the doubts whose chains have all been vouched for in this reply, which has their region's receipts before its tables.

@@ -61,6 +61,9 @@ func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.R
 	} else if err != nil {
 		return err
 	}
+	if snapshots > 0 && slices.ContainsFunc(change.Remove, func(g Group) bool { return g.Epoch == x.run.device.cluster.Epoch }) {
+		x.doubtChains(t.Name.Region)
+	}
 	x.run.progressed = true
 	x.run.device.report(func(s *Status) { s.Commits, s.Snapshots = s.Commits+len(change.Add), s.Snapshots+snapshots })
 	return nil

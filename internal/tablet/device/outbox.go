@@ -103,6 +103,9 @@ func (r *run) outbox() (*outbox, error) {
 		}
 		r.addCalls(o, sources[id], ready)
 	}
+	if err := r.inquireAfterForks(sources); err != nil {
+		return nil, err
+	}
 	r.transfers.keep(known, o.arrived)
 	o.unsaved = slices.ContainsFunc(calls, func(c Call) bool { return r.sendsFor(c.Author) })
 	for id, s := range sources {

@@ -29,6 +29,9 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 
 // answer acts on a receipt.
 func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
+	if u.seeksFork {
+		return x.answerForkInquiry(u, receipt)
+	}
 	if u.inquiry {
 		return x.answerInquiry(u, receipt)
 	}
@@ -84,6 +87,9 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	case outOfTurn && !first:
 		return nil // the predecessor's own fault has been noted
 	case code == wire.CodeOutOfOrder && u.After != nil && (!chain.Forked || chain.Writer != u.Writer):
+		if x.run.device.lostPredecessor(u) {
+			return errForked
+		}
 		// The predecessor was acknowledged, so a restore has lost it. The number stays, so that no later restore can double this upload.
 		q.renumber(u.ChainID, at, func(u *Upload) { u.After = nil })
 	case outOfTurn:

@@ -118,14 +118,14 @@ func (x *reading) connected(address string) {
 
 func (x *reading) hello(h *pb.Hello) error {
 	cluster := x.run.device.cluster
-	if cluster.Epoch != 0 && h.Epoch != cluster.Epoch {
+	if cluster.Epoch != 0 && h.Epoch != cluster.clusterEpoch() {
 		return &wire.Refusal{Code: wire.CodeEpochChanged, Message: "the reply is from another epoch", Epoch: h.Epoch}
 	}
 	x.run.serverTime, x.run.heardAt = h.TimeS, time.Now()
-	if cluster.ID == h.Cluster && cluster.Epoch == h.Epoch && len(h.Addresses) == 0 {
+	if cluster.ID == h.Cluster && cluster.clusterEpoch() == h.Epoch && len(h.Addresses) == 0 {
 		return nil
 	}
-	cluster.ID, cluster.Epoch = h.Cluster, h.Epoch
+	cluster.ID, cluster.Epoch = h.Cluster, h.Epoch+cluster.Forks
 	if len(h.Addresses) > 0 {
 		cluster.Roster, cluster.Addresses, cluster.Home = h.Roster, h.Addresses, int(h.Home)
 		cluster.Authorities = cluster.Authorities.Follow(x.run.device.config.TLS, h.Authorities)

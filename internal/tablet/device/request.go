@@ -34,7 +34,7 @@ func (r *run) plan() (*plan, error) {
 	r.device.sealing.Lock()
 	defer r.device.sealing.Unlock()
 	p := &plan{message: &pb.SyncRequest{
-		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.Epoch, Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly, Surrender: r.surrender,
+		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.clusterEpoch(), Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly, Surrender: r.surrender,
 	}}
 	if !r.device.config.StandardCodec && r.device.cutModels < maxCutModels {
 		p.message.Codecs = []pb.Codec{pb.Codec_MODEL}

@@ -23,10 +23,13 @@ type State struct {
 // Cluster is what the device has learned from replies.
 type Cluster struct {
 	ID        uint64 // the same for all its restores. A store keeps it for life
-	Epoch     uint64
+	Epoch     uint64 // the device's own, which is the cluster's plus Forks
 	Roster    uint64
 	Addresses []string
 	Home      int // how many of the first addresses hold the device's home region
+
+	Forks uint64          `json:",omitempty"` // how many the device has met; see forks.go
+	Began record.Sequence `json:",omitempty"` // the last number given to an upload before this epoch
 
 	Authorities profile.Authorities `json:",omitempty"`
 }

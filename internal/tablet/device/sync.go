@@ -137,6 +137,9 @@ type run struct {
 
 	wholeValues map[record.Table]bool // requests name none of the device's own values in them
 	outages     map[record.Table]outage
+
+	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
+	forked  bool             // it has met a fork, and not caught up since
 }
 
 func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, error) {
@@ -156,6 +159,7 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	r.device, r.backoff = d, exchange.Backoff{First: 100 * time.Millisecond, Longest: 30 * time.Second, Patience: d.config.Patience, Roaming: true}
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
 	r.wholeValues, r.outages, r.overtaken = map[record.Table]bool{}, map[record.Table]outage{}, map[Chain]bool{}
+	r.doubted = map[ChainID]bool{}
 	err := r.loop(ctx)
 	d.report(func(s *Status) {
 		s.Phase, s.Until = Idle, time.Time{}
@@ -216,6 +220,12 @@ func (r *run) loop(ctx context.Context) error {
 		}
 		if r.device.queue.stale { // the store has failed
 			return failure
+		}
+		if errors.Is(failure, errForked) {
+			if err := r.followFork(); err != nil {
+				return err
+			}
+			continue
 		}
 		putOff := r.putOffOutages()
 		// A reply that was cut short after its last table has still done the job.
@@ -345,7 +355,7 @@ func (r *run) finish() error {
 			}
 		}
 	}
-	r.device.cutModels = 0
+	r.device.cutModels, r.forked = 0, false
 	clear(r.wholeValues)
 	r.finished = time.Now()
 	var serverTime time.Time
@@ -381,8 +391,8 @@ func (r *run) recover(ctx context.Context, failure error) error {
 		return context.Cause(ctx)
 	case errors.Is(failure, errOutdated) || errors.Is(failure, ErrMismatch) || errors.Is(failure, ErrDiskFull) && r.progressed:
 		return nil
-	case refused && refusal.Code == wire.CodeEpochChanged && refusal.Epoch > r.device.cluster.Epoch:
-		return r.changeEpoch(refusal.Epoch)
+	case refused && refusal.Code == wire.CodeEpochChanged && refusal.Epoch > r.device.cluster.clusterEpoch():
+		return r.changeEpoch(refusal.Epoch, r.device.cluster.Forks)
 	case errors.Is(failure, errSplit):
 		return nil
 	case refused && refusal.Code == wire.CodeTokenExpired && !r.refreshed:
@@ -416,8 +426,8 @@ func (r *run) recover(ctx context.Context, failure error) error {
 	return exchange.Pause(ctx, pause, wake, failure)
 }
 
-// changeEpoch follows a cluster that was restored from backup. The groups stay, marked by their old epoch, until their digests are compared.
-func (r *run) changeEpoch(epoch uint64) error {
+// changeEpoch follows a cluster that was restored from backup, or has forked. The groups stay, marked by their old epoch, until their digests are compared.
+func (r *run) changeEpoch(epoch, forks uint64) error {
 	// If an upload that is offered again fails, the edits that depend on it leave these uploads. So their content is made anew.
 	// This backup may hold those that the last one lacked.
 	for id, chain := range r.device.queue.pending {
@@ -429,7 +439,7 @@ func (r *run) changeEpoch(epoch uint64) error {
 		return err
 	}
 	cluster := r.device.cluster
-	cluster.Epoch, cluster.Roster = epoch, 0
+	cluster.Epoch, cluster.Forks, cluster.Began, cluster.Roster = epoch+forks, forks, r.device.queue.Sequence, 0
 	again, err := r.device.store.ChangeEpoch(cluster)
 	if err != nil {
 		return err
@@ -440,5 +450,6 @@ func (r *run) changeEpoch(epoch uint64) error {
 		t.Models, t.Stages = nil, nil
 	}
 	r.forgetPositions()
+	clear(r.doubted)
 	return nil
 }

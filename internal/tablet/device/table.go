@@ -22,6 +22,7 @@ type arrival struct {
 	stage    *Stage                  // the latest part's
 	ignored  bool                    // the table is older than a receipt
 	follows  bool                    // the node leaves no group behind that a record has since entered or left
+	digest   *uint32                 // see TableStart.digest
 	heads    heads                   // set if the parts only name goals
 }
 
@@ -46,7 +47,7 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		x.run.device.tables[need.Table] = t
 		x.run.device.mu.Unlock()
 	}
-	x.table = &arrival{Table: t, index: start.Table, need: need, position: record.Position(start.Position), model: start.Model, follows: start.FollowsRecords}
+	x.table = &arrival{Table: t, index: start.Table, need: need, position: record.Position(start.Position), model: start.Model, follows: start.FollowsRecords, digest: start.Digest}
 	for _, c := range x.message.Tables[start.Table].Cursors {
 		if c.Settled {
 			x.table.leaveBehind(record.GroupID(c.Group))
@@ -256,6 +257,8 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 		return nil
 	case endsRequest(refusal):
 		return refusal
+	case refusal.Code == wire.CodeCursorAhead:
+		return errForked
 	}
 	delete(x.run.outages, name)
 	x.run.refused[name], x.run.progressed = refusal, true
@@ -283,6 +286,9 @@ func (a *arrival) lowest(epoch uint64) record.Position {
 
 // complete moves the groups that had no part to the table's position, and drops the groups and staging that have no more use.
 func (x *reading) complete(t *arrival) error {
+	if t.diverges(x.run.device.cluster.Epoch) {
+		return errForked
+	}
 	lowest := t.lowest(x.run.device.cluster.Epoch)
 	if level := x.run.levelling[t.Name]; lowest < t.position && !t.follows && !level.goals.reached(t) {
 		// A record may lie between two groups. Only a table at one position is sure to have none there.

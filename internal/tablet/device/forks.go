@@ -1,0 +1,95 @@
+package device
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A cluster's history forks when an old disk passes for a current one, as on a machine that is restored with its memory. The cluster
+// then lacks uploads that it has acknowledged, gives their versions to others, and does not know. A device that meets a sign of that
+// begins an epoch of its own, and does all that it does after a restore. The signs are:
+//
+//   - the cluster has never had a version that the device holds;
+//   - groups that are at the cluster's versions have other digests;
+//   - the cluster lacks an upload that it has acknowledged in this epoch. The next upload of the chain shows that. So does an
+//     inquiry, which is sent when a snapshot replaces a group, since that hides what the group held.
+
+var errForked = errors.New("the cluster has lost changes that it had saved")
+
+// clusterEpoch is the epoch as the cluster knows it.
+func (c Cluster) clusterEpoch() uint64 { return c.Epoch - c.Forks }
+
+// followFork begins a new epoch. Another sign before the run has caught up cannot be of a fork, and must not keep it busy for ever.
+func (r *run) followFork() error {
+	if r.forked {
+		return errForked
+	}
+	r.forked = true
+	return r.changeEpoch(r.device.cluster.clusterEpoch(), r.device.cluster.Forks+1)
+}
+
+// lostPredecessor reports whether an upload that is refused with predecessor_missing shows a fork.
+// A predecessor from an earlier epoch may have been lost by a restore.
+func (d *Device) lostPredecessor(u *Upload) bool { return u.After.Sequence > d.cluster.Began }
+
+// diverges reports whether a table that has arrived whole differs from the cluster's.
+func (a *arrival) diverges(epoch uint64) bool {
+	if a.digest == nil || len(a.behind) > 0 {
+		return false
+	}
+	// The cluster takes an empty range for no need at all.
+	ranges := slices.DeleteFunc(a.need.Disjoint(), func(r record.Range) bool { return !r.EndsAfter(r.Low) })
+	var sum uint64
+	for _, g := range a.Groups {
+		if g.Epoch == epoch && slices.ContainsFunc(ranges, g.Range.Overlaps) {
+			sum += g.Digest
+		}
+	}
+	return uint32(sum) != *a.digest
+}
+
+// doubtChains notes that a snapshot has replaced a group of this epoch, and so which chains are to be inquired after.
+func (x *reading) doubtChains(region string) {
+	d := x.run.device
+	for id, chain := range d.queue.chains {
+		sent := slices.ContainsFunc(x.uploads, func(u *Upload) bool { return u.ChainID == id })
+		if id.Region == region && chain.Last.Sequence > d.cluster.Began && !chain.Forked && !sent {
+			x.run.doubted[id] = true
+		}
+	}
+}
+
+// inquireAfterForks adds a source for each doubted chain, to ask whether the cluster has its last upload.
+func (r *run) inquireAfterForks(sources map[ChainID]*source) error {
+	for id := range r.doubted {
+		if len(r.device.queue.pending[id]) > 0 { // that upload will ask the same
+			delete(r.doubted, id)
+			continue
+		}
+		if s := sources[id]; s != nil && s.holdsMore() {
+			continue
+		}
+		chain := r.device.queue.chain(id)
+		u, err := chain.inquiry(chain.Last.Sequence)
+		if err != nil {
+			return err
+		}
+		u.seeksFork = true
+		sources[id] = &source{id: id, pending: []*Upload{u}}
+	}
+	return nil
+}
+
+// answerForkInquiry takes any answer as final, since a cluster that accepts no uploads must still let a sync end.
+func (x *reading) answerForkInquiry(u *Upload, receipt *pb.Receipt) error {
+	delete(x.run.doubted, u.ChainID)
+	x.run.progressed = true
+	if receipt.Error.GetCode() == wire.CodeOutOfOrder {
+		return errForked
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+# After a fork, tablets kept a copy that differed, and lost their edits
+
+**Found by** a model reading the limits that the manual admitted. Release 0.3.0 has it.
+
+**How it showed.** One machine of three came back as from a snapshot with its memory, beside a node that was behind. The two went on without writes that had been acknowledged. A tablet then synced with no error, showed two records that the server lacked, and lacked two that it had. With fewer or more new writes, the tablet got `cursor_ahead` for good, or its saved edit vanished without a problem.
+
+**Cause.** Within an epoch, a group's version was taken to name its content, and an acknowledged upload to be there.
+
+**Fix.** A tablet that meets a fork begins an epoch of its own, which is the cluster's plus a count of forks. It then does all that it does after a restore: it offers its retained edits and files again, and has its groups compared by digest. Each history's length has its sign:
+
+| The cluster's group is | Sign |
+|---|---|
+| Behind the tablet's | `cursor_ahead` |
+| At the same version | `TableStart.digest`, the sum of the needed groups' digests, differs |
+| Ahead | The group comes as a snapshot, at once or as a repair. The tablet then asks whether the cluster has its last upload |
+| Any | The next upload gets `predecessor_missing` for one that was sealed in this epoch |
+
+**Rejected.**
+- A new epoch for the whole cluster. Any tablet's word would then stop every reader of the feed.
+- A random name for each leader's term. A restored leader goes on under the same name.
+- Asking after the last upload in every sync. That takes every idle tablet to a leader.
+
+**Still open.** `internal/lab/openbugs/testdata/restored-machine-passes-as-current` shows that the office's acknowledged write is lost.
+- No rule can prevent the fork. The restored node and the one that is behind hold the very bytes, in memory and on disk, that they would if the first had only been paused at the snapshot and the third had died then. In that case they are a majority with every write, and must go on. Only the third node knows better, and it is away. When it returns it keeps the lost writes, and `status` says `FORKED`.
+- A lost edit waits for its tablet's next upload to the region if no sign shows it: the tablet does not need the table, the other history has overwritten the same values, or the app is killed between the snapshot and the question. The copy is right meanwhile.
+- Tablets on 0.3.0 and earlier, and readers of the feed, are not told.
+
+**Cost.** Five bytes in a table's reply if some group is unchanged, and a sum over its groups. One more round trip after a snapshot has replaced a group, if the tablet has written to the region before and not in that request. Not timed. A store that has been through a restore under an earlier release may offer its edits once more without need. The store's cluster setting has two more members.
+
+**Test.** `TestATabletThatMeetsAForkOffersItsEditsAgain` and `TestATabletFollowsARestoreAfterAFork`. Every case fails without the fix.
