@@ -388,3 +388,22 @@ No server logged an error in any of them. The follower reads small pages on purp
 ## Fuzzing
 
 At 367f4e6, each of the eight fuzz targets, five in `internal/wire` and three in `internal/replica`, ran for ten minutes with no failure. The format of bundles has changed since.
+
+For 0.4.0 each of fourteen targets ran for ten minutes, at 6e4a825 or 4ef0020, with no failure. Each had one worker on a busy machine, and the ten older ones spent part of that time shrinking inputs. The readers of tablets' stores, backups and imprints have no target.
+
+| Target | Package | Inputs |
+|---|---|--:|
+| `FuzzBlocks` | `internal/format/wire` | 1,477,711 |
+| `FuzzBodies` | `internal/server/office` | 1,209,117 |
+| `FuzzCells` | `internal/format/flat` | 6,104,219 |
+| `FuzzChunks` | `internal/format/wire` | 1,615,354 |
+| `FuzzDecode` | `internal/format/codec` | 811,023 |
+| `FuzzFiles` | `internal/bulk/importer` | 324,844 |
+| `FuzzFrame` | `internal/replication/replica` | 2,429,024 |
+| `FuzzFrames` | `internal/format/wire` | 752,214 |
+| `FuzzLogRecords` | `internal/replication/replica` | 3,679,306 |
+| `FuzzOpen` | `internal/format/codec` | 2,158,988 |
+| `FuzzParseList` | `internal/format/wire` | 2,103,874 |
+| `FuzzSegment` | `internal/replication/replica/wal` | 2,957,956 |
+| `FuzzUploads` | `internal/format/wire` | 2,456,983 |
+| `FuzzValues` | `internal/format/record` | 3,749,690 |
