@@ -186,7 +186,7 @@ func (t *commandTablet) resolveCommand() *cobra.Command {
 			case restore && p.Code != record.ConflictOverwrote && p.Code != record.ConflictKeptServer:
 				return errors.New("--restore is for conflicts over a field's value or a place")
 			case restore:
-				return c.Resolve(p.ID, lostPatch(p))
+				return c.Resolve(p.ID, lostEdit(p))
 			default:
 				return c.Resolve(p.ID)
 			}
@@ -198,8 +198,12 @@ func (t *commandTablet) resolveCommand() *cobra.Command {
 	return cmd
 }
 
-// lostPatch returns the edit that gives a record the values which lost in a conflict.
-func lostPatch(p client.Problem) client.Edit {
+// lostEdit returns the edit that gives a record the values which lost in a conflict.
+func lostEdit(p client.Problem) client.Edit {
+	if accumulates := p.Edit.Op == client.OpAdd || p.Edit.Op == client.OpAppend; accumulates && len(p.Lost) > 0 { // what lost is an amount or an item
+		p.Edit.Fields, p.Edit.Place = p.Lost, p.LostPlace
+		return p.Edit
+	}
 	patch := client.Patch(p.Edit.Ref, p.Lost)
 	patch.Region, patch.Place = cmp.Or(p.Edit.To, p.Edit.Region), p.LostPlace // a move has applied
 	return patch
@@ -213,7 +217,7 @@ func retryOf(p client.Problem, all []client.Problem) (ids []int64, edits []clien
 	case p.Code == record.ConflictOverwrote:
 		return nil, nil, errors.New("all of this edit has applied: dismiss the problem, or put back the other writer's values with --restore")
 	case p.Code == record.ConflictKeptServer:
-		return []int64{p.ID}, []client.Edit{lostPatch(p)}, nil
+		return []int64{p.ID}, []client.Edit{lostEdit(p)}, nil
 	case p.Code == record.ConflictRemoved: // its place and its other fields have been decided
 		p.Edit.Fields, p.Edit.Place = p.Lost, nil
 		return []int64{p.ID}, []client.Edit{p.Edit}, nil

@@ -14,10 +14,11 @@ func TestARetryRepeatsNothingThatHasApplied(t *testing.T) {
 		problem client.Problem
 		want    []client.Edit
 	}{
-		"a put's field":  {client.Problem{Code: "kept_server", Edit: client.Put(ref, client.Fields{"status": "done", "hours": 0}), Lost: lost}, []client.Edit{client.Patch(ref, lost)}},
-		"an add's place": {client.Problem{Code: "kept_server", Edit: client.Add(ref, client.Fields{"n": 5}).At("p"), LostPlace: new("p")}, []client.Edit{client.Patch(ref, nil).At("p")}},
-		"a move's place": {client.Problem{Code: "kept_server", Edit: client.Move(ref, "south").At("p"), LostPlace: new("p")}, []client.Edit{client.Patch(moved, nil).At("p")}},
-		"a winner":       {client.Problem{Code: "overwrote", Edit: client.Add(ref, client.Fields{"n": 5}).At("p")}, nil},
+		"a put's field":   {client.Problem{Code: "kept_server", Edit: client.Put(ref, client.Fields{"status": "done", "hours": 0}), Lost: lost}, []client.Edit{client.Patch(ref, lost)}},
+		"an add's place":  {client.Problem{Code: "kept_server", Edit: client.Add(ref, client.Fields{"n": 5}).At("p"), LostPlace: new("p")}, []client.Edit{client.Patch(ref, nil).At("p")}},
+		"a move's place":  {client.Problem{Code: "kept_server", Edit: client.Move(ref, "south").At("p"), LostPlace: new("p")}, []client.Edit{client.Patch(moved, nil).At("p")}},
+		"an add's amount": {client.Problem{Code: "kept_server", Edit: client.Add(ref, client.Fields{"n": 5, "m": 1}), Lost: client.Fields{"n": 5}}, []client.Edit{client.Add(ref, client.Fields{"n": 5})}},
+		"a winner":        {client.Problem{Code: "overwrote", Edit: client.Add(ref, client.Fields{"n": 5}).At("p")}, nil},
 	} {
 		c.problem.Kind = client.Conflict
 		if _, edits, err := retryOf(c.problem, []client.Problem{c.problem}); !reflect.DeepEqual(edits, c.want) || (err != nil) != (c.want == nil) {

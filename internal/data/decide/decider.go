@@ -43,6 +43,8 @@ type Leader struct {
 	Rules func(record.Table) *rules.Set
 	// Upgraded reports whether entries may use format 2, and Latest whether they may use this release's.
 	Upgraded, Latest func() bool
+	// Epoch returns the cluster's epoch. It may be nil.
+	Epoch func() uint64
 	// SettingsCurrent reports whether this node's settings, such as the conflict policy, are recent enough to decide by.
 	SettingsCurrent func() bool
 	// Time returns bounds on the present. Entries are stamped with the later.

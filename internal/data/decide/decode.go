@@ -35,8 +35,9 @@ type Upload struct {
 	sum        uint64 // that names the upload
 	contentSum uint64
 	refusal    error
-	margin     int           // see blindMargin
-	arena      *record.Arena // of a small upload
+	totals     map[recordName]record.Totals // see totals.go
+	margin     int                          // see blindMargin
+	arena      *record.Arena                // of a small upload
 
 	records      *reservation    // for the records that deciding holds; nil if there is no limit
 	heldBefore   int             // of that, by the caller's earlier uploads in this batch
@@ -144,7 +145,7 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 }
 
 func (u *Upload) policy(e *pb.Edit, keep record.KeepServer) record.Policy {
-	p := record.Policy{Keep: keep, Failed: u.failedPatches[nameOf(e)], Arena: u.arena}
+	p := record.Policy{Keep: keep, Failed: u.failedPatches[nameOf(e)], Totals: u.totals[nameOf(e)], Arena: u.arena}
 	if u.blind(e.Type) {
 		p.Blind, p.Margin = true, u.margin
 	}

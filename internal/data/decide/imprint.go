@@ -32,6 +32,7 @@ type column struct {
 	written     bool    // an import made the record so, and no import has found it otherwise since
 	inherited   bool    // written is release 0.3.0's word
 	past        hashSet // the values before the last
+	totalIn     uint64  // the epoch, after a restore, in which an import wrote what may be a total; see totals.go
 }
 
 // Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, and the columns.
@@ -73,8 +74,12 @@ func parseImprint(stored []byte, region string) (*imprint, error) {
 		p.corrections, p.entries, p.earlier = s.Bytes(), s.Bytes(), s.Bytes()
 		for s.More() {
 			c := column{name: s.Uint64(), value: s.Uint64()}
-			readFlags(&s, &c.written, &c.inherited)
+			var total bool
+			readFlags(&s, &c.written, &c.inherited, &total)
 			c.past = s.Bytes()
+			if total {
+				c.totalIn = s.Uvarint()
+			}
 			p.columns = append(p.columns, c)
 		}
 	default:
@@ -92,7 +97,10 @@ func (p *imprint) encode() []byte {
 	stored = record.AppendBytes(record.AppendBytes(record.AppendBytes(stored, p.corrections), p.entries), p.earlier)
 	for _, c := range p.columns {
 		stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, c.name), c.value)
-		stored = record.AppendBytes(append(stored, flagsOf(c.written, c.inherited)), c.past)
+		stored = record.AppendBytes(append(stored, flagsOf(c.written, c.inherited, c.totalIn != 0)), c.past)
+		if c.totalIn != 0 {
+			stored = binary.AppendUvarint(stored, c.totalIn)
+		}
 	}
 	return stored
 }

@@ -38,6 +38,9 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 	if err := b.readImprints(u); err != nil {
 		return nil, err
 	}
+	if err := b.readTotals(u); err != nil {
+		return nil, err
+	}
 	if held, err := b.holdForMove(w, u); held != nil || err != nil {
 		return held, err
 	}

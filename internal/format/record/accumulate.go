@@ -12,8 +12,23 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
+// Totals returns the fingerprint of a field's value, if a restored cluster has been given one that may include adds which it has lost.
+type Totals func(field string) (fingerprint uint64, given bool)
+
+// LongestSeenTotal bounds the values that are fingerprinted for this, so that many appends do not each read a long list.
+const LongestSeenTotal = 4 << 10
+
+// mayInclude reports whether a field may hold an add or an append already. It does not if that was made on top of the total, or of what is there now.
+func (p Policy) mayInclude(held Field, f *pb.Field) bool {
+	if p.Totals == nil || f.Seen == nil {
+		return false
+	}
+	total, given := p.Totals(f.Name)
+	return given && (p.Blind || *f.Seen != total && (len(held.Value) > LongestSeenTotal || !held.hasFingerprint(*f.Seen)))
+}
+
 // accumulate finds the values that an add or an append leaves in the fields that it names. extend is given each list and its new item.
-func (m *merger) accumulate(get func(string) Field, e *pb.Edit, extend func(list, item []byte) ([]byte, error)) *pb.Error {
+func (m *merger) accumulate(p Policy, get func(string) Field, e *pb.Edit, extend func(list, item []byte) ([]byte, error)) *pb.Error {
 	combine := add
 	if e.Op == pb.Edit_APPEND {
 		combine = extend
@@ -26,6 +41,11 @@ func (m *merger) accumulate(get func(string) Field, e *pb.Edit, extend func(list
 		}
 		if held.Kind == pb.Field_ABSENT && f.Existed {
 			c := conflict(&m.removed, ConflictRemoved)
+			c.Lost = append(c.Lost, fieldOf(f).Proto())
+			continue
+		}
+		if p.mayInclude(held, f) {
+			c := conflict(&m.kept, ConflictKeptServer)
 			c.Lost = append(c.Lost, fieldOf(f).Proto())
 			continue
 		}

@@ -49,6 +49,8 @@ type Policy struct {
 	Margin int
 	// Failed, which may be nil, is what the writer has seen of the record and was never saved.
 	Failed *FailedPatches
+	// Totals may be nil. It is asked about the fields of an add or an append that say what their writer saw.
+	Totals Totals
 	// Arena, which may be nil, holds the results.
 	Arena *Arena
 }
@@ -88,7 +90,7 @@ func (p Policy) Evaluate(current Record, e *pb.Edit) Result {
 	get := current.Body.getter(e.Fields)
 	if e.Op == pb.Edit_PUT || e.Op == pb.Edit_PATCH {
 		m = p.patch(get, e)
-	} else if rejection := m.accumulate(get, e, appendTo); rejection != nil {
+	} else if rejection := m.accumulate(p, get, e, appendTo); rejection != nil {
 		return Result{Record: current, Rejection: rejection}
 	}
 	key := m.place(p, current.Key, e)

@@ -63,7 +63,7 @@ func (ed *Editor) apply(e *pb.Edit, p Policy, changed *[]*pb.Field) Result {
 	var m merger
 	if e.Op == pb.Edit_PATCH {
 		m = p.patch(ed.Get, e)
-	} else if rejection := m.accumulate(ed.Get, e, listEnding); rejection != nil {
+	} else if rejection := m.accumulate(p, ed.Get, e, listEnding); rejection != nil {
 		return Result{Rejection: rejection}
 	}
 	key, size := m.place(p, ed.key, e), ed.size

@@ -139,7 +139,7 @@ func comparisonCost(required, patched func(string) Field, e *pb.Edit) (cost int)
 		cost += perByte * len(required(f.Name).Value)
 	}
 	for _, f := range e.Fields {
-		if f.Seen != nil || e.Op == pb.Edit_PUT || e.Op == pb.Edit_ADD {
+		if f.Seen != nil && e.Op != pb.Edit_APPEND || e.Op == pb.Edit_PUT || e.Op == pb.Edit_ADD {
 			cost += perByte * len(patched(f.Name).Value)
 		}
 	}

@@ -252,7 +252,8 @@ func lostEdit(c *pb.Conflict) *pb.Edit {
 	e := &pb.Edit{Op: c.Op, Type: c.Type, Id: c.Record, Place: c.LostPlace}
 	// A put would remove the fields that the conflict does not name, which is right only if its writer meant to replace this record.
 	merges := c.Op == pb.Edit_PUT && !c.Replaces && c.Code != record.ConflictChanged
-	if merges || c.Code == record.ConflictOverwrote || c.Code == record.ConflictKeptServer || c.Op == pb.Edit_MOVE {
+	adds := (c.Op == pb.Edit_ADD || c.Op == pb.Edit_APPEND) && len(c.Lost) > 0
+	if merges || c.Code == record.ConflictOverwrote || c.Code == record.ConflictKeptServer && !adds || c.Op == pb.Edit_MOVE {
 		e.Op = pb.Edit_PATCH
 	}
 	for _, f := range c.Lost {

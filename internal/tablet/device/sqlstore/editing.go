@@ -68,7 +68,11 @@ func (r *editing) noteSeen(e *pb.Edit) {
 	case pb.Edit_ADD, pb.Edit_APPEND:
 		// A field that only an unsaved edit has made is absent if that edit fails, and then nobody has removed it.
 		for _, f := range e.Fields {
-			f.Existed = len(r.copies) > 0 && r.copies[0].Body.Get(f.Name).Kind != pb.Field_ABSENT && r.fields().Get(f.Name).Kind != pb.Field_ABSENT
+			held := r.fields().Get(f.Name)
+			f.Existed = len(r.copies) > 0 && r.copies[0].Body.Get(f.Name).Kind != pb.Field_ABSENT && held.Kind != pb.Field_ABSENT
+			if len(held.Value) <= record.LongestSeenTotal {
+				f.Seen = new(held.Fingerprint())
+			}
 		}
 	default:
 	}

@@ -59,6 +59,7 @@ func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 			rows = t.sealedEdits(u)
 		}
 		for _, e := range rows {
+			t.tellSeenTotals(e, u)
 			queued = append(queued, device.Queued{ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit})
 		}
 	})

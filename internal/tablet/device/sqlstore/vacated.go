@@ -92,6 +92,21 @@ func (t *tx) sealedEdits(u *device.Upload) (rows []*editRow) {
 	return rows
 }
 
+// tellSeenTotals leaves what its writer saw in an add or an append only if it is offered again, since an import may have counted it by now.
+func (t *tx) tellSeenTotals(e *editRow, u *device.Upload) {
+	if !e.accumulates() {
+		return
+	}
+	again := u.Outlived() || t.number("SELECT 1 FROM vacated WHERE number = ?", e.number) == 1
+	for _, f := range e.Fields {
+		if again {
+			f.Seen = new(f.GetSeen())
+		} else {
+			f.Seen = nil
+		}
+	}
+}
+
 // settleVacated learns from an upload's answer whether the calls that have vacated it have applied there.
 func (v *verdicts) settleVacated(a *device.Answer) {
 	u, calls := a.Upload, map[int64]int64{}

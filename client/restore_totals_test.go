@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+func TestAFileThatHasTakenInAnAddDoesNotDoubleItAfterARestore(t *testing.T) {
+	t.Parallel()
+	imports := func(site *devicetest.Site, id string, pairs ...string) {
+		row := devicetest.Edit(pb.Edit_PUT, "order", id, "p", pairs...)
+		row.Import = new(pb.Import)
+		site.Write("north", row)
+	}
+	site := devicetest.NewSite(t, 1)
+	imports(site, "17", "hours", "0", "log", "[]", "parts", "5")
+	restore := site.BackUp()
+	imports(site, "18", "stock", "100")
+	stocked := order("north", 18)
+	ana := newApp(t, configFor(site, "ana"), north).sync()
+	ana.apply(client.Add(seventeen, client.Fields{"hours": 8, "parts": 1}), logs(seventeen, 1)).sync()
+	ana.apply(client.Add(seventeen, client.Fields{"hours": 2})).apply(client.Add(seventeen, client.Fields{"hours": 1})).sync()
+	ana.apply(client.Add(stocked, client.Fields{"stock": -3})).apply(client.Add(stocked, client.Fields{"stock": -4})).sync()
+
+	// The file has the first call's hours and item. The other adds were made on top of what it holds.
+	restored := restore()
+	imports(restored, "17", "hours", "8", "log", "[1]", "parts", "5")
+	imports(restored, "18", "stock", "100")
+	ana = ana.as(only(restored, "ana")).sync()
+	lost := []string{`conflict kept_server {"hours":8,"parts":1} {"hours":8}`, `conflict kept_server {"log":1} {"log":1}`}
+	ana.wantProblems(lost...)
+	ana.want(seventeen, `problem p {"hours":11,"log":[1],"parts":6}`)
+	ana.want(stocked, `synced p {"stock":93}`)
+
+	// No file can hold an add that is sent for the first time, whatever its writer saw.
+	restored.Write("north", devicetest.Edit(pb.Edit_ADD, "order", "18", "", "stock", "-10"))
+	ana.apply(client.Add(stocked, client.Fields{"stock": -1})).sync().wantProblems(lost...)
+	ana.want(stocked, `synced p {"stock":82}`)
+}
