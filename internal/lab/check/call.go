@@ -137,6 +137,10 @@ type call struct {
 	minPositions map[string]uint64 // by region, the position that the reply must hold
 	body         io.Closer
 	frames       *bufio.Reader
+
+	// Of the last TableStart:
+	open     table
+	position uint64
 }
 
 // refusal is an HTTP error in place of a reply.
@@ -275,7 +279,8 @@ func (c *call) check(f frame) error {
 		c.history.answered(u, m)
 		c.minPositions[u.region] = max(c.minPositions[u.region], m.Position)
 	case *pb.TableStart:
-		c.checkStart(c.table(m.Table), m)
+		c.open, c.position = c.table(m.Table), m.Position
+		c.checkStart(c.open, m)
 	case *pb.TableEnd:
 		if t := c.table(m.Table); m.Error.GetCode() == "forbidden" && !slices.Contains(c.who.regions, t.region) {
 			c.history.count("tables forbidden", 1)

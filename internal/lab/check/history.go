@@ -156,6 +156,12 @@ type redownload struct {
 	released     bool // it speaks version 1, whose logs cannot hold added items
 }
 
+// sentPart is a version of a group that a tablet was sent. It may not have arrived.
+type sentPart struct {
+	versionID
+	digest, position uint64
+}
+
 // tabletView is what an app read from the client library. It has either positions or cursors.
 type tabletView struct {
 	table
@@ -165,6 +171,7 @@ type tabletView struct {
 	edited    []string     // keys with pending edits on top
 	positions []uint64     // at which the replies stood, in the complete sync just before
 	cursors   []*pb.Cursor // in the request just after
+	sent      []sentPart   // all before the read
 
 	// Records that lie within the span from the position since to the position until must show. since is 0 if nothing is owed.
 	since, until uint64
@@ -180,6 +187,7 @@ type history struct {
 	acked       map[string]uint64 // by region, the last position acknowledged
 	marks       map[stream]uint64 // the highest stored_through sent
 	sightings   []sighting
+	ranges      map[groupID]span // as tablets were told them
 	updates     map[versionID][]byte
 	appends     map[versionID]bool // those that were sent as a list's added items
 	redownloads []redownload
@@ -188,14 +196,15 @@ type history struct {
 	trims       []trim
 	maxAge      time.Duration // of the log, if the run has set it
 	report      Report
-	oldNodes    bool // some node may still run the first release
+	oldNodes    bool // some node may still run an earlier release
+	firstNodes  bool // and that is the first
 }
 
 func newHistory() *history {
 	return &history{
 		uploads: map[uploadID]*upload{}, acked: map[string]uint64{}, marks: map[stream]uint64{}, updates: map[versionID][]byte{},
-		appends: map[versionID]bool{},
-		report:  Report{Counts: map[string]int{}, Broken: map[Promise]int{}},
+		appends: map[versionID]bool{}, ranges: map[groupID]span{},
+		report: Report{Counts: map[string]int{}, Broken: map[Promise]int{}},
 	}
 }
 
@@ -237,7 +246,7 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 	if u == nil {
 		u = &upload{uploadID: id, content: asked, sent: time.Now(), minPosition: h.acked[id.region]}
 		u.early = h.oldNodes
-		u.mixed = h.oldNodes && u.calls == nil && !u.isMove() // calls and moves wait for the upgrade
+		u.mixed = h.firstNodes && u.calls == nil && !u.isMove() // calls and moves wait for the upgrade
 		h.uploads[id] = u
 	}
 	u.frame = frame

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -52,6 +51,7 @@ type tablet struct {
 	old, upgrades bool
 	// lastRead is what the app saw after the last order, if the store has not changed since.
 	lastRead *appAnswer
+	lastSent []sentPart // before that read
 
 	app     App // nil while it is not running
 	orders  *json.Encoder
@@ -128,10 +128,10 @@ func (t *tablet) ask(ctx context.Context, order appOrder, lossy bool) (*appAnswe
 		return nil, tapped{}, errors.Join(err, ctx.Err())
 	}
 	seen := t.tap.end()
-	t.lastRead = answer
 	if before != nil {
 		t.noteLocalCopy(before, seen)
 	}
+	t.lastRead, t.lastSent = answer, seen.sent
 	t.judge(order, answer, seen)
 	if answer.Error != "" {
 		return answer, seen, errors.New(answer.Error)
@@ -191,9 +191,6 @@ func (t *tablet) judge(order appOrder, answer *appAnswer, seen tapped) {
 	if answer.Unsaved > len(order.Midway) {
 		t.history.violate(Finishes, "%s completed a sync with %d edits unsaved", t.who.device, answer.Unsaved)
 	}
-	if len(order.Midway) > 0 {
-		return
-	}
 	for _, need := range t.needs {
 		view := t.view(need, answer)
 		view.positions = seen.positions[view.table]
@@ -201,7 +198,9 @@ func (t *tablet) judge(order appOrder, answer *appAnswer, seen tapped) {
 			view.since, view.until = slices.Min(view.positions), slices.Max(view.positions)
 			t.synced[need.Type] = view.since
 		}
-		t.history.locked(func() { t.history.views = append(t.history.views, view) })
+		if len(order.Midway) == 0 {
+			t.history.locked(func() { t.history.views = append(t.history.views, view) })
+		}
 	}
 }
 
@@ -217,11 +216,13 @@ func (t *tablet) view(need client.Need, answer *appAnswer) tabletView {
 func (t *tablet) noteLocalCopy(read *appAnswer, next tapped) {
 	for _, held := range next.first.GetTables() {
 		view := t.view(t.needs[slices.Index(types, held.Type)], read)
-		view.cursors, view.since, view.until = held.Cursors, t.synced[held.Type], math.MaxUint64
-		if later := next.positions[view.table]; len(later) > 0 {
-			view.until = slices.Max(later)
+		view.cursors, view.sent, view.since = held.Cursors, t.lastSent, t.synced[held.Type]
+		for _, part := range view.sent {
+			if part.table == view.table {
+				view.until = max(view.until, part.position)
+			}
 		}
-		if view.since > 0 {
+		if !t.old {
 			view.earlier, t.read[held.Type] = t.read[held.Type], &view
 		}
 		t.history.locked(func() { t.history.localCopies = append(t.history.localCopies, view) })
@@ -307,6 +308,7 @@ func (t *tablet) clone(ctx context.Context) error {
 		return err
 	}
 	t.forked, twin.needs, twin.old = true, t.needs, t.old
+	twin.tap.inherit(t.tap)
 	twin.store, err = t.copyTo(twin.dir)
 	if err == nil {
 		t.workers.Go(func() error { return twin.work(ctx, false) })

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	cryptorand "crypto/rand"
@@ -37,6 +38,7 @@ type tap struct {
 	steps   int
 	current *tapped
 	notice  []byte // for the tablet's next hint
+	sent    []sentPart
 }
 
 // tapped is what passed through a tap during one sync. The tap's mutex guards it.
@@ -46,6 +48,7 @@ type tapped struct {
 	first      *pb.SyncRequest // which says what the tablet held before the sync
 	positions  map[table][]uint64
 	downloaded int
+	sent       []sentPart // in this sync and all before it
 }
 
 func (w *Workload) newTap(who identity, random *rand.Rand) (*tap, error) {
@@ -99,8 +102,19 @@ func (t *tap) end() (seen tapped) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	seen = *t.current
+	seen.sent = slices.Clip(t.sent)
 	t.current.positions = map[table][]uint64{}
 	return seen
+}
+
+// inherit takes over what another tablet has been sent, for a copy of its store.
+func (t *tap) inherit(from *tap) {
+	from.mu.Lock()
+	sent := slices.Clip(from.sent)
+	from.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sent = sent
 }
 
 // admit returns the sync that a request belongs to, and how many bytes of the reply the link will carry.
@@ -173,6 +187,11 @@ func (t *tap) note(seen *tapped, c *call, f frame) {
 	case *pb.TableStart:
 		seen.positions[c.table(m.Table)] = append(seen.positions[c.table(m.Table)], m.Position)
 	case *pb.Part:
+		id := groupID{c.open, m.Group}
+		t.sent = append(t.sent, sentPart{versionID{id, m.Version}, m.Digest, cmp.Or(m.Position, c.position)})
+		if m.Range != nil {
+			t.history.locked(func() { t.history.ranges[id] = spanOf(m.Range) })
+		}
 		if m.Resumes {
 			t.history.count("parts resumed", 1)
 		}

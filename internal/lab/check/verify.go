@@ -16,9 +16,9 @@ func (h *history) verify(actors []actor) {
 		return cmp.Or(cmp.Compare(a.region, b.region), cmp.Compare(a.receipt.Position, b.receipt.Position), a.sent.Compare(b.sent))
 	})
 	m := h.replay(acked)
-	spans, digests := h.verifySightings(m)
+	spans := h.verifySightings(m)
 	for _, view := range h.localCopies {
-		h.verifyLocalCopy(m.table(view.table), view, spans, digests)
+		h.verifyLocalCopy(localCopy{view, m.table(view.table), spans})
 		h.verifyEveryRecordShows(m.table(view.table), view)
 		h.verifyNoRecordGoesBack(m.table(view.table), view)
 	}
@@ -35,9 +35,9 @@ func (h *history) verify(actors []actor) {
 	}
 }
 
-// verifySightings checks that each group has one range and one history, and that this history is the model's.
-func (h *history) verifySightings(m model) (map[groupID]span, map[versionID]uint64) {
-	spans, digests := map[groupID]span{}, map[versionID]uint64{}
+// verifySightings checks that each group has one range and one history, and that this history is the model's. It returns the ranges.
+func (h *history) verifySightings(m model) map[groupID]span {
+	spans, digests := maps.Clone(h.ranges), map[versionID]uint64{}
 	for _, s := range h.sightings {
 		if known, seen := spans[s.groupID]; seen && known != s.span {
 			h.violate(Order, "%v has two ranges, %q and %q", s.groupID, known, s.span)
@@ -53,7 +53,7 @@ func (h *history) verifySightings(m model) (map[groupID]span, map[versionID]uint
 		h.count("versions compared", len(s.digests))
 		h.verifySighting(m.table(s.table).timeline(s.span), s)
 	}
-	return spans, digests
+	return spans
 }
 
 func (h *history) verifySighting(line timeline, s sighting) {
@@ -86,67 +86,6 @@ func (h *history) verifyView(t *tableModel, view tabletView) {
 			return
 		}
 	}
-}
-
-// verifyLocalCopy checks that each group that an app could read in full was exactly the version that its library claimed.
-func (h *history) verifyLocalCopy(t *tableModel, view tabletView, spans map[groupID]span, digests map[versionID]uint64) {
-	// claims reports whether a key may have been in this state in one of the versions that the library claimed, or have departed from it.
-	claims := func(key string, st state) bool {
-		if st.position <= view.until && view.mayHaveDropped(key, spans) {
-			return true
-		}
-		return slices.ContainsFunc(view.cursors, func(cursor *pb.Cursor) bool {
-			id := versionID{groupID{view.table, cursor.Group}, cursor.Version}
-			digest, seen := digests[id]
-			matches := func(at state) bool {
-				return at.hash == digest && (t.keys[key][t.keys[key].index(at.position)] == st || at.position > st.position && t.keys[key].at(at.position) == 0)
-			}
-			return spans[id.groupID].holds(key) && (!seen || slices.ContainsFunc(t.timeline(spans[id.groupID]), matches))
-		})
-	}
-	for _, cursor := range view.cursors {
-		id := versionID{groupID{view.table, cursor.Group}, cursor.Version}
-		want, seen := digests[id]
-		group := spans[id.groupID]
-		inNeed := view.holds(group.low) && (view.high == "" || group.high != "" && group.high <= view.high)
-		if !seen || !inNeed || slices.ContainsFunc(view.edited, group.holds) {
-			continue
-		}
-		h.count("tablet groups compared", 1)
-		shows := func(st state) bool { return st.hash == want && view.shows(t, group, st.position, claims) }
-		if !slices.ContainsFunc(t.timeline(group), shows) {
-			h.violate(Whole, "%s claimed version %d of %v, and showed other records", view.device, id.version, id.groupID)
-		}
-	}
-}
-
-// shows reports whether the app saw a range as it was at a position. An id is shown once, so a record may be missing
-// if the library has had it in another group at a later position. The app must then see it there, unless that is outside the need.
-// A record that has left the range may still show as it was, until its table is whole: verifyView judges that moment.
-func (view tabletView) shows(t *tableModel, group span, position uint64, claims func(key string, st state) bool) bool {
-	movedOn := func(key string) bool {
-		for place := range places {
-			other := keyOf(placeName(place), idOf(key))
-			later := func(st state) bool {
-				return st.position > position && st.hash != 0 && (st.hash == view.hashes[other] || !view.holds(other) && claims(other, st))
-			}
-			if !group.holds(other) && slices.ContainsFunc(t.keys[other], later) {
-				return true
-			}
-		}
-		return false
-	}
-	for _, key := range view.keys(t) {
-		got, want := view.hashes[key], t.keys[key].at(position)
-		if !group.holds(key) || got == want {
-			continue
-		}
-		departed := want == 0 && slices.ContainsFunc(t.keys[key], func(st state) bool { return st.hash == got && st.position < position })
-		if !departed && (got != 0 || !movedOn(key)) {
-			return false
-		}
-	}
-	return true
 }
 
 // keys lists those that the app saw, and those that the table has ever had.

@@ -89,7 +89,7 @@ type Workload struct {
 // Start creates the records, which needs a working cluster, and starts the load. The caller must call Finish.
 func Start(ctx context.Context, options Options) (*Workload, error) {
 	w := &Workload{Options: options, history: newHistory(), devices: map[string]identity{}, prefix: fmt.Sprintf("check-%x-", options.Seed)}
-	w.history.oldNodes = w.FromFirstRelease
+	w.history.oldNodes, w.history.firstNodes = w.OldApp != nil, w.FromFirstRelease
 	w.Regions, w.Probes = cmp.Or(w.Regions, 4), cmp.Or(w.Probes, 12)
 	w.Pause, w.Deadline = cmp.Or(w.Pause, 40*time.Millisecond), cmp.Or(w.Deadline, time.Minute)
 	w.transport = &http.Transport{
@@ -249,11 +249,13 @@ func (w *Workload) Counted(what string) (n int) {
 func (w *Workload) UpgradeApps() { w.appsUpgraded.Store(true) }
 
 // NodesUpgraded says that no node runs the release of OldApp any more.
-func (w *Workload) NodesUpgraded() { w.history.locked(func() { w.history.oldNodes = false }) }
+func (w *Workload) NodesUpgraded() {
+	w.history.locked(func() { w.history.oldNodes, w.history.firstNodes = false, false })
+}
 
 // nodesAreCurrent reports whether every node knows this release's JSON interface.
 func (w *Workload) nodesAreCurrent() (current bool) {
-	w.history.locked(func() { current = !w.history.oldNodes })
+	w.history.locked(func() { current = !w.history.firstNodes })
 	return current
 }
 
