@@ -151,29 +151,39 @@ func TestBadRequestsGetACodeAndChangeNothing(t *testing.T) {
 func TestADeviceThatStopsReadingStarvesNoOther(t *testing.T) {
 	longtest.Only(t)
 	t.Run("by its requests", func(t *testing.T) {
-		statuses := stallDownloads(t, startNodeWith(t, localcluster.Options{Nodes: 1, Memory: "1GiB"}), pb.Codec_MODEL)
-		if !slices.Contains(statuses, http.StatusServiceUnavailable) {
+		replies := stallDownloads(t, startNodeWith(t, localcluster.Options{Nodes: 1, Memory: "1GiB"}), pb.Codec_MODEL)
+		if !slices.ContainsFunc(replies, func(r *http.Response) bool { return r.StatusCode == http.StatusServiceUnavailable }) {
 			t.Error("one device was allowed 150 requests at once")
 		}
 	})
 	// Here the device's share of the memory ends most of the downloads before it has too many requests.
-	t.Run("by its memory", func(t *testing.T) { stallDownloads(t, startNode(t)) })
+	t.Run("by its memory", func(t *testing.T) {
+		said := map[string]int{}
+		for _, reply := range stallDownloads(t, startNode(t)) {
+			said[summary(reply)]++
+		}
+		if said["table overloaded, end"]+said["503 overloaded"] <= stalledDownloads/2 {
+			t.Errorf("most of one device's downloads should be told to retry, and got %v", said)
+		}
+	})
 }
 
+const stalledDownloads = 150
+
 // stallDownloads has one device leave many large replies unread, and checks that another is served.
-func stallDownloads(t *testing.T, n *node, codecs ...pb.Codec) []int {
+func stallDownloads(t *testing.T, n *node, codecs ...pb.Codec) []*http.Response {
 	for i := range 8 {
 		photo := make([]byte, 3<<20) // together, more than sockets buffer
 		must(rand.NewChaCha8([32]byte{byte(i)}).Read(photo))
 		summary(n.post("office", frames(&pb.SyncRequest{}, put(fmt.Sprint(i), photo))))
 	}
-	statuses := make([]int, 150)
+	replies := make([]*http.Response, stalledDownloads)
 	var stalled sync.WaitGroup
-	for i := range statuses {
+	for i := range replies {
 		stalled.Go(func() {
 			response := n.post("stalled", frames(&pb.SyncRequest{Tables: poles, Codecs: codecs}))
-			statuses[i] = response.StatusCode
-			if statuses[i] != http.StatusOK && response.Header.Get("Retry-After") == "" {
+			replies[i] = response
+			if response.StatusCode != http.StatusOK && response.Header.Get("Retry-After") == "" {
 				t.Errorf("a refusal, %s, does not say when to return", response.Status)
 			}
 		})
@@ -182,5 +192,5 @@ func stallDownloads(t *testing.T, n *node, codecs ...pb.Codec) []int {
 	if got := summary(n.post("other", frames(&pb.SyncRequest{Tables: poles}, put("new", nil)))); !strings.HasPrefix(got, "receipt, version") || !strings.HasSuffix(got, "end") {
 		t.Errorf("another device got %q", got)
 	}
-	return statuses
+	return replies
 }
