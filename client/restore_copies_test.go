@@ -82,3 +82,20 @@ func TestTwoCopiesOfAnOpenStoreParkNothingThatTheySendAlike(t *testing.T) {
 	}
 	wantHours(t, site, "15")
 }
+
+// The original learns that Ana's call has failed, and so Ben's is a problem there. The clone learns only that hers may have been sent.
+func TestCloneParksACallThatDependsOnAParkedOne(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	ana, ben := configFor(site, "ana"), configFor(site, "ben")
+	original := newApp(t, ana, north).sync().apply(addHours(1).If(client.Fields{"hours": 10})).as(ben).apply(addHours(5))
+	spare := original.clone(ana)
+	officeAdds(site, "100")
+	original = reopen(t, original.path, ana).sync().notes(1, 2, 1).sync()
+	original.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`)
+
+	must(t, spare.Sync(t.Context()))
+	spare = spare.as(ben).sync()
+	wantHours(t, site, "110")
+	spare.wantProblems(`parked below_mark {"hours":1} null`, `parked below_mark {"hours":5} null`)
+}

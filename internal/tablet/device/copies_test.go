@@ -2,6 +2,7 @@ package device_test
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -162,9 +163,15 @@ func TestParkingAnEditShowsNoLaterOneTwice(t *testing.T) {
 	ctx, drop := context.WithCancel(site.Ctx)
 	defer drop()
 	config := site.Config("ana")
+	var conn net.Conn
+	config.Dial = func(ctx context.Context, address string) (_ net.Conn, err error) {
+		conn, err = site.Dial(ctx, address)
+		return conn, err
+	}
 	config.Observer.Request = func(_ string, _ *pb.SyncRequest, uploads []*device.Upload) {
-		if len(uploads) > 0 {
+		if len(uploads) > 0 && ctx.Err() == nil {
 			drop()
+			_ = conn.Close() // the context closes it in the background, and the reply could come first
 		}
 	}
 	original := newTablet(t, config, orders)

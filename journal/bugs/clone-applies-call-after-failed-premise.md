@@ -1,0 +1,13 @@
+# A clone applied a call whose premise had failed
+
+**Found by** a model that ran random restores and clones while checking [restore-forgets-guard-so-clone-doubles-edit](restore-forgets-guard-so-clone-doubles-edit.md).
+
+**How it showed.** A shared store was cloned with Ana's conditional call queued, and Ben's append behind it. On the original hers failed, and his became the problem `aborted`. The clone parked hers and sent his, which applied. Retrying the problem would have doubled it.
+
+**Cause.** What depended on a parked call was left to the server, which knows nothing of that dependence.
+
+**Fix.** A parked create, move or condition takes with it the later unsent calls to its record that the other copy may have too (`sharedDependents`).
+
+**Cost.** Those calls are parked also where the premise had applied, and the app has to look at them.
+
+**Test.** `TestCloneParksACallThatDependsOnAParkedOne`. It fails without the fix.
