@@ -99,3 +99,21 @@ func TestCloneParksACallThatDependsOnAParkedOne(t *testing.T) {
 	wantHours(t, site, "110")
 	spare.wantProblems(`parked below_mark {"hours":1} null`, `parked below_mark {"hours":5} null`)
 }
+
+func TestOriginalParksANewCallThatItsOpenCopyHasSeenFail(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	ana, user := configFor(site, "ana"), "ben"
+	shared := ana
+	shared.Token = func(context.Context, bool) (string, error) { return site.Token(user), nil }
+	original := newApp(t, ana, north).sync().apply(addHours(1).If(client.Fields{"hours": 10})).as(shared).apply(addHours(5))
+	officeAdds(site, "100")
+	copied := original.cloneOpen(ana).sync().notes(1, 2, 1).sync()
+	copied.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`)
+
+	for _, user = range []string{"ana", "ben"} {
+		must(t, original.Sync(t.Context()))
+	}
+	wantHours(t, site, "110")
+	original.wantProblems(`parked below_mark {"hours":1} null`, `parked sequence_reused {"hours":5} null`)
+}

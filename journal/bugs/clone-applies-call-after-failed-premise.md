@@ -6,8 +6,10 @@
 
 **Cause.** What depended on a parked call was left to the server, which knows nothing of that dependence.
 
-**Fix.** A parked create, move or condition takes with it the later unsent calls to its record that the other copy may have too (`sharedDependents`).
+**Fix.** A parked create, move or condition takes with it the later unsent calls to its record that the other copy may have too (`sqlstore/park.go`). The first attempt took those to be the calls from before this opening, and the next random run showed the gap: a copy of an open store has newer ones too. They are parked when the store's claim is refused.
 
 **Cost.** Those calls are parked also where the premise had applied, and the app has to look at them.
 
-**Test.** `TestCloneParksACallThatDependsOnAParkedOne`. It fails without the fix.
+**Left.** Such a newer call still goes if the link breaks before the claim's answer and its author syncs first, or if the app has dismissed the parked problem by then.
+
+**Test.** `TestCloneParksACallThatDependsOnAParkedOne` and `TestOriginalParksANewCallThatItsOpenCopyHasSeenFail`. Each fails without the fix.

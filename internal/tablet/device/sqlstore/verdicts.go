@@ -52,6 +52,8 @@ func (v *verdicts) answer(a *device.Answer) {
 	switch {
 	case a.Parked:
 		v.park(v.edits(inUpload, u.ID), a.Refusal)
+	case u.Claim && a.Refusal.GetCode() == wire.CodeSequenceReused:
+		v.parkFreshDependents(u.Covers.Last, a.Refusal)
 	case a.Refusal != nil:
 		v.reject(v.edits(inUpload, u.ID), func(*editRow) *pb.Outcome { return &pb.Outcome{Rejection: a.Refusal} })
 	default:
@@ -235,40 +237,6 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		}
 		v.addProblem(e, o, false)
 	}
-}
-
-// park makes problems of edits that another copy of the store may have saved.
-// That copy may also have seen them fail, so the calls that it knew to depend on them go too. Newer ones are left to the server.
-func (v *verdicts) park(rows []*editRow, why *pb.Error) {
-	var dependents []int64
-	for {
-		for _, e := range rows {
-			v.remove(e, true)
-			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
-			if e.decides && why.GetCode() != CodeDamaged {
-				dependents = append(dependents, v.sharedDependents(e)...)
-			}
-		}
-		if len(dependents) == 0 || v.err != nil {
-			return
-		}
-		slices.Sort(dependents)
-		dependents = slices.Compact(dependents)
-		rows, dependents = v.callRows(dependents[0]), dependents[1:]
-	}
-}
-
-// sharedDependents returns the later unsent calls to an edit's record that another copy of the store may have too.
-func (t *tx) sharedDependents(e *editRow) (calls []int64) {
-	const later = "SELECT call FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND number > ? AND number <= ? AND upload IS NULL AND position IS NULL"
-	last := t.inherited
-	if e.number > last { // the copy was made while the store was open
-		last = t.lastEdit()
-	}
-	for r := range t.rows(later, e.name(), e.number, last) {
-		calls = append(calls, r.ColumnInt64(0))
-	}
-	return calls
 }
 
 func (v *verdicts) remove(e *editRow, parked bool) {

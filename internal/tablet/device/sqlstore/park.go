@@ -1,0 +1,58 @@
+package sqlstore
+
+import (
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// park makes problems of edits that another copy of the store may have saved.
+// That copy may also have seen them fail, so the calls that it knew to depend on them go too. Newer ones are left to the server.
+func (v *verdicts) park(rows []*editRow, why *pb.Error) {
+	var dependents []int64
+	for {
+		for _, e := range rows {
+			v.remove(e, true)
+			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
+			if e.decides && why.GetCode() != CodeDamaged {
+				dependents = append(dependents, v.unsentCalls(e.name(), e.number, v.lastShared(e))...)
+			}
+		}
+		if len(dependents) == 0 || v.err != nil {
+			return
+		}
+		slices.Sort(dependents)
+		dependents = slices.Compact(dependents)
+		rows, dependents = v.callRows(dependents[0]), dependents[1:]
+	}
+}
+
+// lastShared returns the last edit that another copy of the store is known to share, if it has this one.
+func (t *tx) lastShared(e *editRow) int64 {
+	if e.number > t.inherited { // the copy was made while the store was open
+		return t.lastEdit()
+	}
+	return t.inherited
+}
+
+// parkFreshDependents is for a refused claim, which shows that the other copy has edits of this opening too, whoever made them.
+func (v *verdicts) parkFreshDependents(last int64, why *pb.Error) {
+	for _, p := range v.problems() {
+		if p.Parked && record.IsPremise(p.Edit.Edit) {
+			for _, call := range v.unsentCalls(p.Edit.name(), p.Call, last) {
+				v.park(v.callRows(call), why)
+			}
+		}
+	}
+}
+
+// unsentCalls returns those that edit a record after one number, and up to another.
+func (t *tx) unsentCalls(name device.RecordName, after, last int64) (calls []int64) {
+	const query = "SELECT call FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND number > ? AND number <= ? AND upload IS NULL AND position IS NULL ORDER BY number"
+	for r := range t.rows(query, name, after, last) {
+		calls = append(calls, r.ColumnInt64(0))
+	}
+	return calls
+}
