@@ -1,9 +1,21 @@
-# The test of a skipped barrier now and then names another promise
+# The test of a skipped barrier now and then finds no breach of P6
 
 **Found by** a model running the project's checks side by side, at a load of about twice the machine's cores.
 
-**How it showed.** `TestCheckerCatchesPlantedFaults/a_skipped_barrier` failed once with "no breach of P6 fresh, only P1 saved and P3 order". Twelve more runs on a quieter machine each had 8 to 32 breaches of P6.
+**How it showed.** `TestCheckerCatchesPlantedFaults/a_skipped_barrier` failed once with "no breach of P6 fresh, only P1 saved and P3 order".
 
-**Cause.** Likely, and not proven: a node that is cut off answers for only a moment, and on a busy machine few requests fall into it. In the failed run, those that met old state held newer cursors, so their tables were refused with `cursor_ahead`. The checker counts that as a breach of P1 and P3, and sees no position to hold against P6. The planted fault was caught, under other names.
+**Cause.** The test counts on luck. Only a request without uploads depends on the barrier, and probes make few during a partition, since they soon have uploads queued. One must reach a node that is behind, within the test's single round.
+If it holds newer cursors it is refused with `cursor_ahead`, which counts against P1 and P3. More often no such request comes at all.
 
-**Fix.** None yet, and the test is as it was. A probe that is told `cursor_ahead` could ask the same node again at once without its cursors. A sound cluster never gives that answer, so no other run would change.
+These are runs of the test's options, four at a time on two cores of a busy machine:
+
+| Checker | Runs | No breach of P6 | Of those, no `cursor_ahead` either |
+|---|--:|--:|--:|
+| As it was | 64 | 34 | 24 |
+| Asks again without cursors after `cursor_ahead` | 32 | 9 | 4 |
+| A reader for each node asks for one region every 40 ms | 32 | 1 | 1 |
+| That reader asks for every region's heads every 10 ms | 48 | 0 | 0 |
+
+**Failed attempt.** Asking again cannot help a run that had no refusal, and five runs that did ask still found nothing.
+
+**Fix.** None yet, and the test is as it was. No way of judging the record can help where it holds no stale answer. The last row's reader changes the workload, so it means replacing the test.

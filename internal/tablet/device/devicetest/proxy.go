@@ -35,7 +35,7 @@ func (s *Site) NewProxy() *Proxy {
 		handle := p.handle
 		p.mu.Unlock()
 		handle(w, func() []byte {
-			request, err := http.NewRequestWithContext(r.Context(), r.Method, "https://"+s.Addrs()[0]+r.URL.Path, bytes.NewReader(body))
+			request, err := http.NewRequestWithContext(r.Context(), r.Method, "https://"+s.Addrs()[0]+r.URL.RequestURI(), bytes.NewReader(body))
 			abortOn(err)
 			request.Header = r.Header
 			response, err := upstream.RoundTrip(request)
