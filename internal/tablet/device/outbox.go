@@ -171,7 +171,7 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 	if !s.open {
 		return
 	}
-	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}}
+	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}, sealed: map[RecordName]bool{}}
 	chain := r.device.queue.chain(s.id)
 	for _, call := range ready {
 		switch {

@@ -23,9 +23,12 @@ func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName)
 		chain  ChainID
 		blocks bool
 		binds  bool // it blocks a put
+		// brief says that it blocks only until its chain's uploads are answered, which later ones would have to follow anyway.
+		brief bool
 	}
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
 	freed, others := freedIDs{}, newNamesakes(standing)
+	paused := map[ChainID]bool{}
 	for _, c := range calls {
 		waits := !maySend(c) || freed.awaitedBy(c.Records) || !c.Sealed && others.awaitedBy(c)
 		freed.note(c.Records)
@@ -34,15 +37,17 @@ func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName)
 			earlier, found := used[t.RecordName]
 			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies) {
 				waits = true
+				paused[c.ChainID] = paused[c.ChainID] || earlier.brief && earlier.chain == c.ChainID && !c.Sealed && !c.large()
 			}
 		}
+		waits = waits || paused[c.ChainID] && !c.Sealed
 		if !waits && !c.Sealed {
 			ready[c.ChainID] = append(ready[c.ChainID], c)
 		}
 		for _, t := range c.Records {
 			blocks := waits || c.Moves || c.Sealed || c.large()
 			earlier := used[t.RecordName]
-			used[t.RecordName] = use{c.ChainID, blocks || earlier.blocks, t.Opaque || earlier.binds}
+			used[t.RecordName] = use{c.ChainID, blocks || earlier.blocks, t.Opaque || earlier.binds, c.Sealed && !c.Moves && !c.large() && !t.Decides}
 		}
 	}
 	return ready
@@ -71,7 +76,8 @@ type cutter struct {
 	device  *Device
 	calls   []Call              // none of them large
 	budget  int                 // raw bytes for the next upload, guessed from how well the last one compressed
-	waiting map[RecordName]bool // their later calls wait for a receipt
+	waiting map[RecordName]bool // their later calls wait for a receipt, and others overtake them
+	sealed  map[RecordName]bool // their later calls do too, but only for a round trip, so the rest of the chain stays behind them
 }
 
 // next returns the next upload, without its numbers, or nil.
@@ -98,25 +104,29 @@ func (c *cutter) next() (*Upload, error) {
 		}
 		c.budget = min(int(int64(raw)*uploadBytes/int64(u.Size))*15/16, mostRaw)
 		if u.Size <= uploadBytes || len(calls) == 1 {
-			c.advance(end)
+			c.advance(calls, end)
 			return u, nil
 		}
 	}
 }
 
 // take returns the first calls that fit the budget, or the first alone, and how many it has looked at.
-// It passes over those that wait, or have an early edit. Inherited calls never share an upload with newer ones.
+// It passes over those that wait, and stops at one that has an early edit or follows a sealed one. Inherited calls never share an upload with newer ones.
 func (c *cutter) take(early map[int64]bool) (taken []Call, raw, end int) {
 	edits, types, passed := 0, map[string]bool{}, map[RecordName]bool{}
 	carried, sizes := 0, map[RecordName]int{} // a put may grow by all that comes before it for its record
 	waits := func(t Touch) bool { return c.waiting[t.RecordName] || passed[t.RecordName] }
 	for ; end < len(c.calls); end++ {
 		call := c.calls[end]
-		if slices.ContainsFunc(call.Records, waits) || slices.ContainsFunc(call.Edits, func(number int64) bool { return early[number] }) {
+		if slices.ContainsFunc(call.Records, waits) {
 			for _, t := range call.Records {
 				passed[t.RecordName] = true
 			}
 			continue
+		}
+		isEarly := slices.ContainsFunc(call.Edits, func(number int64) bool { return early[number] })
+		if isEarly || slices.ContainsFunc(call.Records, func(t Touch) bool { return c.sealed[t.RecordName] }) {
+			break
 		}
 		for _, t := range call.Records {
 			types[t.Type] = true
@@ -136,10 +146,17 @@ func (c *cutter) take(early map[int64]bool) (taken []Call, raw, end int) {
 }
 
 // advance drops the first calls, of which some have been taken and the others passed over.
-func (c *cutter) advance(end int) {
+func (c *cutter) advance(taken []Call, end int) {
 	for _, call := range c.calls[:end] {
+		passed := len(taken) == 0 || taken[0].Edits[0] != call.Edits[0]
+		if !passed {
+			taken = taken[1:]
+		}
 		for _, t := range call.Records {
-			c.waiting[t.RecordName] = true
+			c.sealed[t.RecordName] = true
+			if passed || t.Decides {
+				c.waiting[t.RecordName] = true
+			}
 		}
 	}
 	c.calls = c.calls[end:]
