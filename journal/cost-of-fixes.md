@@ -15,3 +15,8 @@ Commit b5143e3 has the fixes of the worst bugs. Those of clocks, of a sync's pro
 
 A reconnect costs the servers 15% more at the median, and every run was worse than every run of 0.3.0. In the worst one the machine's host was busy.
 The fixes were not timed one by one. Likely causes are the reservation of memory for each reply, and the check of stored data, which starts again with each node just before the storm.
+
+## At ef4c05e
+
+The same comparison, three runs each: 4.70, 4.77 and 4.86 CPU-ms a reconnect, against 4.29, 4.22 and 4.23 for 1c0e844, so 13% more. Bytes were the same, and the wait over the link rose from 0.05 to 0.22 s.
+Each of the three new runs also reported 125 tablets whose edits applied out of order, which is [a bug](bugs/held-call-overtaken.md) whose fix came later and was not timed.
