@@ -18,4 +18,7 @@ These are runs of the test's options, four at a time on two cores of a busy mach
 
 **Failed attempt.** Asking again cannot help a run that had no refusal, and five runs that did ask still found nothing.
 
-**Fix.** None yet, and the test is as it was. No way of judging the record can help where it holds no stale answer. The last row's reader changes the workload, so it means replacing the test.
+**Fix.** The test is replaced by one with the last row's reader (`Lookouts`), since no way of judging the record can help where it holds no stale answer. Its bug, seed, round, faults and expected promise are the same, and no other run has that reader.
+`TestCheckerCatchesPlantedFaultsInVirtualTime` still has the usual clients catch this bug.
+
+**Test.** `TestCheckerCatchesPlantedFaults/a_skipped_barrier`. The fewest breaches in those 48 runs were 3.

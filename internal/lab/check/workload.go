@@ -47,6 +47,8 @@ type Options struct {
 	Wide bool
 	// Crowd has every other device send admission hints, and adds crews whose requests are alike.
 	Crowd bool
+	// Lookouts adds a reader for each node, which never writes.
+	Lookouts bool
 	// Restores has the load last through restores from backup. It replaces all other clients by apps on the library.
 	Restores bool
 	// Deadline is how long everyone may take to finish once the faults have stopped. The default is a minute.
@@ -129,6 +131,11 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	}
 	for _, a := range w.actors {
 		w.workers.Go(func() error { a.work(working); return nil })
+	}
+	if w.Lookouts {
+		for _, address := range w.Addresses() {
+			w.workers.Go(func() error { w.lookOut(working, address); return nil })
+		}
 	}
 	w.workers.Go(func() error { w.operate(working, random); return nil })
 	return w, nil

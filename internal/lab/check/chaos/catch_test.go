@@ -21,7 +21,8 @@ func TestCheckerCatchesPlantedFaults(t *testing.T) {
 			} else if planted.fault == "clock-jump" { // it holds nothing up, so the rarer edits get their turn
 				rounds = 6
 			}
-			report := play(t, Options{Seed: 1, Rounds: rounds, Faults: []string{planted.fault}, Deadline: 30 * time.Second}, planted.patch)
+			options := Options{Seed: 1, Rounds: rounds, Faults: []string{planted.fault}, Deadline: 30 * time.Second, Lookouts: planted.want == check.Fresh}
+			report := play(t, options, planted.patch)
 			if report.Broken[planted.want] == 0 {
 				t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)
 			}

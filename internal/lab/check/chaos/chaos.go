@@ -47,6 +47,7 @@ type Options struct {
 	Strained bool
 	// LeastCachedReplies has a strained run play its rounds again, up to mostRepeats times, until the nodes have sent so many replies from memory.
 	LeastCachedReplies int
+	Lookouts           bool // as in check.Options
 	// Cramped leaves each node room for some thirty requests.
 	Cramped bool
 	// Restores takes a backup amid faults, and later replaces the cluster by one restored from it. See check.Options.Restores.
@@ -97,7 +98,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, Seed: r.Seed, Deadline: r.Deadline,
 		Wide: r.Wide, Trim: !r.NoTrim && retention == nil, Retention: retention,
 		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir, Crowd: r.Strained,
-		Restores: r.Restores, Platform: r.Machines,
+		Restores: r.Restores, Lookouts: r.Lookouts, Platform: r.Machines,
 	}
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
