@@ -56,6 +56,9 @@ func (s *Shell) Page(path string) {
 
 var command = regexp.MustCompile(`(?m)^\$ (.*<<'EOF'\n(?s:.*?)\nEOF|.*)\n`)
 
+// An import reports its progress only if it takes over a second, which is the machine's doing.
+var progress = regexp.MustCompile(`(?m)^\d+ rows read( \(\d+%\))?(, \d+ saved, \d+ a second)?\n`)
+
 // Run runs commands and their expected output, with the variable URL set to the first node's.
 func (s *Shell) Run(transcript string) {
 	s.t.Helper()
@@ -80,7 +83,7 @@ func (s *Shell) Run(transcript string) {
 	}
 	for i, c := range commands {
 		pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(wanted[i])), `\.\.\.`, `.*`)
-		if !regexp.MustCompile("(?s)^" + pattern + "$").MatchString(strings.TrimSpace(printed[i])) {
+		if !regexp.MustCompile("(?s)^" + pattern + "$").MatchString(strings.TrimSpace(progress.ReplaceAllString(printed[i], ""))) {
 			s.t.Errorf("$ %s\nprinted:\n%s\nand should print:\n%s", c[1], printed[i], wanted[i])
 		}
 	}
