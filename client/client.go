@@ -82,14 +82,13 @@ func (c Config) forEngine() device.Config {
 
 // Client is one device's store, and its connection to the cluster.
 type Client struct {
-	path      string
-	config    Config
-	users     users
-	watchers  watchers
-	attaching attaching
-	open      context.Context // ends on Close
-	close     context.CancelCauseFunc
-	syncs     sync.RWMutex // read-locked by each Sync and Live, so that Close can wait for them
+	path     string
+	config   Config
+	users    users
+	watchers watchers
+	open     context.Context // ends on Close
+	close    context.CancelCauseFunc
+	syncs    sync.RWMutex // read-locked by each Sync and Live, so that Close can wait for them
 
 	mu      sync.Mutex // held while the store is opened or closed
 	current atomic.Pointer[opening]
@@ -111,5 +110,6 @@ func Open(path string, config Config) (*Client, error) {
 		c.close(err)
 		return nil, err
 	}
+	_ = c.use(func(o *opening) error { return o.store.AbandonAll() }) // they do no harm until the next Open
 	return c, nil
 }

@@ -147,10 +147,10 @@ func decodeEdit(e sqlstore.Edit) Edit {
 func (c *Client) Apply(edits ...Edit) error { return c.apply(edits) }
 
 func (c *Client) apply(edits []Edit, dismiss ...int64) error {
-	return c.asAuthor(func(author string) error { return c.applyAs(author, edits, dismiss, nil) })
+	return c.asAuthor(func(author string) error { return c.applyAs(author, edits, dismiss) })
 }
 
-func (c *Client) applyAs(author string, edits []Edit, dismiss []int64, of *attachment) error {
+func (c *Client) applyAs(author string, edits []Edit, dismiss []int64) error {
 	return c.use(func(o *opening) error {
 		encoded := make([]sqlstore.Edit, len(edits))
 		for i, e := range edits {
@@ -163,7 +163,7 @@ func (c *Client) applyAs(author string, edits []Edit, dismiss []int64, of *attac
 		if err := c.oweFiles(o, author, encoded, len(dismiss) > 0); err != nil {
 			return err
 		}
-		err := c.attaching.inOrder(edits, of, func() error { return o.store.Apply(author, encoded, dismiss...) })
+		err := o.store.Apply(author, encoded, dismiss...)
 		if err == nil && len(edits) > 0 {
 			o.device.Edited()
 		}

@@ -115,7 +115,7 @@ func (c *Client) AddFile(name string, content io.Reader) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	added, err := o.files.Add(content, author)
+	file, err := c.copyFile(name, content, author)
 	if err == nil && awaited && c.users.overdue.Load() == 0 { // the answer has come while the file was being copied
 		author, err = o.store.Attribute("")
 		err = cmp.Or(err, o.attributeFiles(author))
@@ -123,40 +123,21 @@ func (c *Client) AddFile(name string, content io.Reader) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	return File{Hash: added.Hash, Size: added.Size, Name: name, MediaType: mime.TypeByExtension(path.Ext(name))}, nil
+	return file, nil
 }
 
-// Attach is AddFile, and a Patch that sets one field of a record to the file.
-// It counts as of its call: an edit of that field during the copy has the last word, and a SetUser does not change its author.
-func (c *Client) Attach(ref Ref, field, name string, content io.Reader) (File, error) {
-	begun, end := c.attaching.begin(ref, field)
-	defer end()
-	user := *c.users.named.Load()
-	// A mistake in the record's name should not cost a copy of the file.
-	if _, err := c.Get(c.open, ref); err != nil {
-		return File{}, err
-	}
-	if err := record.CheckName("field name", cmp.Or(field, "any")); err != nil {
-		return File{}, wire.Refuse(record.CodeInvalid, "%v", err)
-	}
-	file, err := c.AddFile(name, content)
+func (c *Client) copyFile(name string, content io.Reader, author string) (File, error) {
+	o, err := c.opened()
 	if err != nil {
 		return File{}, err
 	}
-	patch := func(author string) error {
-		return c.applyAs(author, []Edit{Patch(ref, Fields{field: file})}, nil, begun)
+	added, err := o.files.Add(content, author)
+	if cause := context.Cause(o.open); errors.Is(err, ErrClosed) && errors.Is(cause, ErrSuspended) {
+		return File{}, cause
+	} else if err != nil {
+		return File{}, err
 	}
-	if user == "" {
-		return file, c.asAuthor(patch)
-	}
-	err = patch(user)
-	if now := *c.users.named.Load(); now != user {
-		_ = c.use(func(o *opening) error { // after a failure, the next edit or sync signs in
-			_, err := o.store.Attribute(now) // the store takes the last author for its user
-			return err
-		})
-	}
-	return file, err
+	return File{Hash: added.Hash, Size: added.Size, Name: name, MediaType: mime.TypeByExtension(path.Ext(name))}, nil
 }
 
 // Fetch opens a file that a record names, and first downloads what the device lacks of it, on any link.

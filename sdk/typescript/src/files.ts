@@ -30,26 +30,44 @@ export async function writeFile(
     if (whole) throw error;
     refused = error;
   }
+  // An abort does not wait for a stream's next piece. It drops the file unless that has its last byte, and `finish` tells which.
+  const signal = options?.signal;
+  let abort = () => {};
+  const aborted = new Promise<void>((resolve) => {
+    abort = () => {
+      release(writer);
+      resolve();
+    };
+  });
+  signal?.addEventListener("abort", abort);
+  if (signal?.aborted) abort();
   try {
     const writes: Promise<unknown>[] = [];
     if (whole) {
       for (const piece of piecesOf(content)) writes.push(invoke(writer, "write", piece));
     } else {
       if (writer !== 0) streaming.add(writer);
-      // The loop starts before any wait, and even after a refusal, so that a stream which fails to open has a listener.
-      for await (const chunk of content) {
-        if (!(chunk instanceof Uint8Array)) throw new TypeError("a file's content must be bytes");
-        if (writer === 0) break;
-        for (const piece of piecesOf(chunk)) await invoke(writer, "write", piece, options);
-      }
+      await Promise.race([feed(writer, content), aborted]);
       if (writer === 0) throw refused;
     }
-    const finished = invoke<Attachment>(writer, "finish", undefined, options);
-    // If a piece fails, so does `finish`, and that gives an abort's reason.
-    return (await Promise.all([finished, Promise.allSettled(writes)]))[0].value;
+    // If a piece fails, so does `finish`.
+    return (await Promise.all([invoke<Attachment>(writer, "finish"), Promise.allSettled(writes)]))[0].value;
+  } catch (error) {
+    signal?.throwIfAborted();
+    throw error;
   } finally {
+    signal?.removeEventListener("abort", abort);
     streaming.delete(writer);
     release(writer);
+  }
+}
+
+/** The loop starts before any wait, and even without a writer, so that a stream which fails to open has a listener. */
+async function feed(writer: number, content: AsyncIterable<Uint8Array> | Iterable<Uint8Array>): Promise<void> {
+  for await (const chunk of content) {
+    if (!(chunk instanceof Uint8Array)) throw new TypeError("a file's content must be bytes");
+    if (writer === 0) break;
+    for (const piece of piecesOf(chunk)) await invoke(writer, "write", piece);
   }
 }
 

@@ -167,3 +167,22 @@ test("a stream that is being attached may itself call the tablet", async (t) => 
   const files = { a: await tablet.attach(ref, "a", "", report()), b: await tablet.attach(ref, "b", "", blockingReport()) };
   assert.deepEqual((await tablet.get(ref))?.fields, files);
 });
+
+test("an abort ends an attach whose stream has stalled, and one that rejects has attached nothing", { timeout: 60_000 }, async (t) => {
+  const tablet = await open(t);
+  await tablet.apply(put(ref, {}));
+  const stop = new AbortController();
+  async function* stalled() {
+    yield Buffer.from("half");
+    stop.abort(new Error("given up"));
+    await new Promise(() => {});
+  }
+  await assert.rejects(tablet.attach(ref, "photo", "a.jpg", stalled(), stop), /given up/);
+  assert.deepEqual((await tablet.get(ref))?.fields, {});
+
+  const late = new AbortController();
+  const attached = tablet.attach(ref, "photo", "b.jpg", Buffer.from("whole"), late);
+  const fields = tablet.getSync(ref)?.fields;
+  late.abort();
+  assert.deepEqual(fields, { photo: await attached });
+});

@@ -27,7 +27,7 @@ func (s *Store) Decide(user string) error {
 			return
 		}
 		if from > 0 {
-			t.exec("UPDATE edits SET author = ? WHERE author = ? AND number >= ?", user, Undecided, from)
+			t.setAuthor(Undecided, user, from, math.MaxInt64)
 		}
 		t.signIn(user)
 	})
@@ -52,7 +52,7 @@ func (t *tx) settleUndecided(user string) {
 	end := cmp.Or(t.awaited, math.MaxInt64)
 	t.saveSetting("undecided", t.awaited > 0)
 	if !shared {
-		t.exec("UPDATE edits SET author = ? WHERE author = ? AND number < ?", user, Undecided, end)
+		t.setAuthor(Undecided, user, 0, end)
 		t.exec("UPDATE problems SET author = ? WHERE author = ? AND call < ?", user, Undecided, end)
 		return
 	}
@@ -72,7 +72,13 @@ func (t *tx) settleUndecided(user string) {
 // reserveAwaited keeps the awaited edits of a store that has had no user from the first to sign in, who need not be their author.
 func (t *tx) reserveAwaited() {
 	if t.awaited > 0 {
-		t.exec("UPDATE edits SET author = ? WHERE author = '' AND number >= ?", Undecided, t.awaited)
+		t.setAuthor("", Undecided, t.awaited, math.MaxInt64)
 		t.saveSetting("undecided", true)
 	}
+}
+
+// setAuthor replaces the author of the edits in a range of numbers, and of the late patches that were begun among them.
+func (t *tx) setAuthor(old, author string, from, end int64) {
+	t.exec("UPDATE edits SET author = ? WHERE author = ? AND number >= ? AND number < ?", author, old, from, end)
+	t.exec("UPDATE late SET author = ? WHERE author = ? AND next >= ? AND next < ?", author, old, from, end)
 }

@@ -33,6 +33,12 @@ CREATE INDEX vacated_by_upload ON vacated (upload)`},
 		{queueSchema: `CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL)`},
 		{queueSchema: `ALTER TABLE edit_values ADD tail INTEGER NOT NULL DEFAULT 255;
 ALTER TABLE problems ADD tail INTEGER NOT NULL DEFAULT 255`, mend: (*tx).writeTails},
+		{queueSchema: `CREATE TABLE late (
+  number INTEGER PRIMARY KEY AUTOINCREMENT, handle INTEGER NOT NULL, next INTEGER NOT NULL, author TEXT NOT NULL, time_ms INTEGER NOT NULL,
+  region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
+  complete INTEGER NOT NULL DEFAULT 0, ended INTEGER NOT NULL DEFAULT 0, doomed INTEGER NOT NULL DEFAULT 0, queued INTEGER NOT NULL DEFAULT 0,
+  edit BLOB NOT NULL, tail INTEGER NOT NULL DEFAULT 255
+)`},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},

@@ -31,7 +31,7 @@ func (s *Store) takeLock(path string) (err error) {
 	s.file = dbfile.File{
 		Path: path, Key: s.options.Key, VFS: s.options.VFS, PageSize: pageSize, AutoVacuum: "INCREMENTAL",
 		ApplicationID: applicationID, Accept: accept, Functions: addFunctions,
-		OwnWork: []string{"edits", "edit_values", "problems"},
+		OwnWork: []string{"edits", "edit_values", "problems", "late"},
 		// The server can send the rest again.
 		Essential: map[string]string{"stored": "layer > 0 OR tangled", "staged": "0", "dictionaries": "0"},
 	}

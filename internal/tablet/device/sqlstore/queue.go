@@ -184,7 +184,7 @@ func (t *tx) signIn(user string) {
 			t.exec("INSERT OR IGNORE INTO chains VALUES (?, ?, ?, ?)", call.Author, call.Region, call.Moves, asJSON{q.NewChain(call.ChainID)})
 		}
 		t.reserveAwaited()
-		t.exec("UPDATE edits SET author = ? WHERE author = ''", user)
+		t.setAuthor("", user, 0, math.MaxInt64)
 		t.exec("UPDATE problems SET author = ? WHERE author = ''", user)
 		t.exec("UPDATE OR IGNORE chains SET author = ? WHERE author = ''", user)
 		t.exec("UPDATE uploads SET description = json_set(description, '$.Author', ?) WHERE description ->> '$.Author' = ''", user)

@@ -62,6 +62,14 @@ CREATE INDEX vacated_by_upload ON vacated (upload);
 -- The edits that were problems, and are queued only to be handed in for an order to erase.
 CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL);
 
+-- The patches whose values come after their calls, while other edits may bear on them. late.go explains the columns.
+CREATE TABLE late (
+  number INTEGER PRIMARY KEY AUTOINCREMENT, handle INTEGER NOT NULL, next INTEGER NOT NULL, author TEXT NOT NULL, time_ms INTEGER NOT NULL,
+  region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
+  complete INTEGER NOT NULL DEFAULT 0, ended INTEGER NOT NULL DEFAULT 0, doomed INTEGER NOT NULL DEFAULT 0, queued INTEGER NOT NULL DEFAULT 0,
+  edit BLOB NOT NULL, tail INTEGER NOT NULL DEFAULT 255
+);
+
 CREATE TABLE problems (
   number INTEGER PRIMARY KEY AUTOINCREMENT, region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
   call INTEGER NOT NULL, author TEXT NOT NULL,

@@ -33,10 +33,12 @@ func (s *Store) reconcile() error {
 		t.exec("UPDATE needs SET low = coalesce(low, x''), high = coalesce(high, x'ff') WHERE low IS NOT NULL OR high IS NOT NULL")
 		lost = append(lost, t.dropUndecodable("edit_values", "edit", "asked")...)
 		lost = append(lost, t.dropUndecodable("problems", "edit")...)
+		lost = append(lost, t.dropUndecodable("late", "edit")...)
 		t.recheckCopy()
 		t.recheckQueue(lost)
 		t.reportLoss(lost)
 		t.recomputeAll()
+		t.reviewAllLate()
 	})
 	if err == nil {
 		s.health.checked = time.Now()
@@ -75,7 +77,7 @@ func (t *tx) recomputeAll() {
 // reportLoss adds a problem that names no record, if work may be gone of which no row is left to say what it was.
 func (t *tx) reportLoss(tables []string) {
 	has := func(table string) bool { return slices.Contains(tables, table) }
-	if has(dbfile.Anything) || has("problems") || has("edits") && has("edit_values") {
+	if has(dbfile.Anything) || has("problems") || has("late") || has("edits") && has("edit_values") {
 		why := &pb.Error{Code: CodeDamaged, Message: "the store was damaged, and some of its edits or problems may be gone: check the work since the last sync"}
 		t.newVerdicts().addProblem(&editRow{Edit: Edit{Edit: new(pb.Edit)}}, &pb.Outcome{Rejection: why}, true)
 	}

@@ -68,4 +68,5 @@ func (v *verdicts) afterRemovals() {
 	for name := range v.dirty {
 		v.recompute(name)
 	}
+	v.reviewAllLate()
 }

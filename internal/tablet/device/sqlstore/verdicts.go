@@ -59,6 +59,7 @@ func (v *verdicts) answer(a *device.Answer) {
 	default:
 		v.report(u, a.Receipt.Outcomes)
 		v.handedIn(a)
+		v.lateAfterSaving(u)
 		const acknowledge = `UPDATE edits SET epoch = ?, position = iif(op = ?, ?, ?) WHERE upload = ? AND settled = 0 RETURNING region, type, id`
 		for r := range v.rows(acknowledge, a.Epoch, int(opArrival), a.Receipt.TargetPosition, a.Receipt.Position, u.ID) {
 			if name := r.name(0); !v.dirty[name] {
@@ -242,6 +243,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 func (v *verdicts) remove(e *editRow, parked bool) {
 	v.exec("DELETE FROM edits WHERE number = ?", e.number)
 	v.unpin(e)
+	v.lateAfterRemoving(e)
 	v.dirty[e.name()] = true
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked})
@@ -312,4 +314,5 @@ func (v *verdicts) finish() {
 	for table := range tables {
 		v.finishMoves(table)
 	}
+	v.reviewAllLate()
 }

@@ -1,0 +1,212 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// beginAttach returns once the copy is under way. The file's content is its name.
+func (a *app) beginAttach(name string) (finish func() error) {
+	a.t.Helper()
+	content, feed := io.Pipe()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := a.Attach(seventeen, "photo", name, content)
+		content.CloseWithError(err)
+		ended <- err
+	}()
+	_, err := io.WriteString(feed, name)
+	must(a.t, err)
+	return func() error { return errors.Join(feed.Close(), <-ended) }
+}
+
+// undo withdraws the latest call of an operation.
+func (a *app) undo(op client.Op) {
+	a.t.Helper()
+	calls, err := a.Unsaved()
+	must(a.t, err)
+	var id int64
+	for _, call := range calls {
+		if call.Edits[0].Op == op {
+			id = call.ID
+		}
+	}
+	must(a.t, a.Withdraw(id))
+}
+
+// photo describes the field wherever the record is, as "region value".
+func (a *app) photo() string {
+	a.t.Helper()
+	var found []string
+	for r, err := range a.Select(a.t.Context(), "id = '17'") {
+		must(a.t, err)
+		value := strings.Trim(jsonOf(a.t, r.Fields["photo"]), `"`)
+		if files := r.Fields.Files(); len(files) > 0 {
+			value = files[0].Name
+		}
+		found = append(found, fmt.Sprint(r.Region, " ", value))
+	}
+	return strings.Join(found, ", ")
+}
+
+func (a *app) problemCodes() (codes string) {
+	a.t.Helper()
+	problems, err := a.Problems()
+	must(a.t, err)
+	for _, p := range problems {
+		codes += fmt.Sprint(p.Edit.Op, ":", p.Code, " ")
+	}
+	return strings.TrimSpace(codes)
+}
+
+// Each story is told with the copy ending after each of its steps, and must end as it does when the attach is awaited.
+func TestASlowAttachEndsAsIfItWereAwaited(t *testing.T) {
+	t.Parallel()
+	type step func(ana, ben *app)
+	own := func(e client.Edit) step { return func(ana, _ *app) { ana.apply(e) } }
+	others := func(e client.Edit) step { return func(_, ben *app) { ben.apply(e).sync() } }
+	undo := func(op client.Op) step { return func(ana, _ *app) { ana.undo(op) } }
+	sync := func(ana, _ *app) { ana.sync() }
+	set := func(ref client.Ref, field, value string) client.Edit {
+		return client.Patch(ref, client.Fields{field: value})
+	}
+	remove, move, replace := client.Delete(seventeen), client.Move(seventeen, "south"), client.Put(seventeen, client.Fields{"photo": "none"})
+	ifOpen := client.Fields{"status": "open"}
+	urgent := others(set(seventeen, "status", "urgent"))
+	for name, story := range map[string]struct {
+		before, during  []step
+		photo, problems string
+	}{
+		"delete":           {during: []step{own(remove), sync}},
+		"withdrawn delete": {during: []step{own(remove), undo(client.OpDelete)}, photo: "north pole"},
+		"refused delete":   {during: []step{urgent, own(remove), sync}, photo: "north pole", problems: "delete:changed"},
+		"put":              {during: []step{own(replace), sync}, photo: "north none"},
+		"withdrawn put":    {during: []step{own(replace), undo(client.OpPut)}, photo: "north pole"},
+		"one of two withdrawn": {
+			during: []step{own(remove), own(replace), undo(client.OpDelete), sync}, photo: "north none",
+		},
+		"refused patch": {
+			during: []step{urgent, own(set(seventeen, "photo", "none").If(ifOpen)), sync}, photo: "north pole", problems: "patch:precondition_failed",
+		},
+		"refused patch of another field": {
+			during: []step{urgent, own(set(seventeen, "status", "done").If(ifOpen)), sync}, photo: "north pole", problems: "patch:precondition_failed",
+		},
+		"move":            {during: []step{own(move), sync}, photo: "south pole"},
+		"move and back":   {during: []step{own(move), sync, own(client.Move(inTheSouth, "north")), sync}, photo: "north pole"},
+		"withdrawn move":  {during: []step{own(move), undo(client.OpMove)}, photo: "north pole"},
+		"move and patch":  {during: []step{own(move), own(set(inTheSouth, "photo", "none")), sync}, photo: "south none"},
+		"another's move":  {during: []step{others(move), sync}, photo: "south pole"},
+		"following patch": {during: []step{others(move), own(set(seventeen, "photo", "none")), sync}, photo: "south none"},
+		"rival move":      {during: []step{others(move), own(move), own(set(inTheSouth, "photo", "none")), sync}, photo: "south none"},
+		"another's photo": {during: []step{others(set(seventeen, "photo", "ben's")), sync}, photo: "north pole", problems: "patch:overwrote"},
+		"another's delete": {
+			during: []step{others(remove), sync}, problems: "patch:deleted",
+		},
+		"earlier put withdrawn": {before: []step{own(replace)}, during: []step{undo(client.OpPut)}, photo: "north pole"},
+		"earlier condition fails": {
+			before: []step{urgent, own(set(seventeen, "status", "done").If(ifOpen))}, during: []step{sync},
+			photo: "north null", problems: "patch:precondition_failed patch:aborted",
+		},
+	} {
+		for end := range len(story.during) + 1 {
+			t.Run(fmt.Sprint(name, " ", end), func(t *testing.T) {
+				t.Parallel()
+				site, ana, ben := pair(t, north, south)
+				play := func(steps []step) {
+					for _, s := range steps {
+						s(ana, ben)
+					}
+				}
+				play(story.before)
+				finish := ana.beginAttach("pole")
+				play(story.during[:end])
+				must(t, finish())
+				ana = ana.as(configFor(site, "ana"))
+				play(story.during[end:])
+				if story.problems == "" && ana.photo() != story.photo && name != "another's move" && ana.status().Unsaved > 0 {
+					t.Errorf("before the sync, the photo is %q", ana.photo())
+				}
+				ana.sync()
+				if got, problems := ben.sync().photo(), ana.problemCodes(); got != story.photo || ana.photo() != got || problems != story.problems {
+					t.Fatalf("the photo is %q, and %q on its tablet, with the problems %q", got, ana.photo(), problems)
+				}
+				for r, err := range ben.Select(t.Context(), "id = '17'") {
+					must(t, err)
+					for _, file := range r.Fields.Files() {
+						content, err := ben.Fetch(t.Context(), r.Ref, file)
+						must(t, err)
+						must(t, content.Close())
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestTheLaterOfTwoSlowAttachesWins(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][2]int{{0, 1}, {1, 0}} {
+		for _, between := range []string{"nothing", "sync", "delete and undo"} {
+			_, ana, ben := pair(t, north)
+			finish := []func() error{ana.beginAttach("first"), ana.beginAttach("retake")}
+			if between == "delete and undo" {
+				ana.apply(client.Delete(seventeen))
+			}
+			must(t, finish[order[0]]())
+			if between == "sync" {
+				ana.sync()
+			}
+			must(t, finish[order[1]]())
+			if between == "delete and undo" {
+				ana.undo(client.OpDelete)
+			}
+			ana.sync().wantProblems()
+			if got := ben.sync().photo(); got != "north retake" {
+				t.Errorf("in the order %v, with %s between them, the photo is %q", order, between, got)
+			}
+		}
+	}
+}
+
+func TestASlowAttachKeepsTheUserWhomTheTokenNamed(t *testing.T) {
+	t.Parallel()
+	for _, slowToken := range []bool{false, true} {
+		site, ana, _ := pair(t, north)
+		config, token, answer := configFor(site, "ana"), site.Token("ana"), make(chan struct{})
+		var asked atomic.Bool
+		config.Token = func(context.Context, bool) (string, error) {
+			if !asked.Swap(true) && slowToken {
+				<-answer
+			}
+			return token, nil
+		}
+		ana = ana.as(config)
+		finish := ana.beginAttach("pole")
+		close(answer)
+		ana.SetUser("ben")
+		ana.apply(client.Put(order("north", 18), client.Fields{}))
+		must(t, finish())
+		site.Eventually("the attach is Ana's", func() bool {
+			calls, err := ana.Unsaved()
+			return err == nil && len(calls) == 2 && calls[0].Author == "ben" && calls[1].Author == "ana"
+		})
+	}
+}
+
+func TestSuspendFailsASlowAttachAsSuspended(t *testing.T) {
+	t.Parallel()
+	_, ana, _ := pair(t, north)
+	finish := ana.beginAttach("pole")
+	must(t, errors.Join(ana.Suspend(), ana.Resume()))
+	if err := finish(); !errors.Is(err, client.ErrSuspended) {
+		t.Errorf("it ended with %v", err)
+	}
+	ana.sync().want(seventeen, `synced p {"status":"open"}`)
+}
