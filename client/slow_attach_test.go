@@ -210,3 +210,21 @@ func TestSuspendFailsASlowAttachAsSuspended(t *testing.T) {
 	}
 	ana.sync().want(seventeen, `synced p {"status":"open"}`)
 }
+
+func TestAFormThatIsSavedDuringARetakeKeepsItWithoutAConflict(t *testing.T) {
+	t.Parallel()
+	_, ana, ben := pair(t, north)
+	must(t, ana.beginAttach("first")())
+	for _, synced := range []bool{false, true} {
+		finish := ana.sync().beginAttach(fmt.Sprint(synced))
+		ana.apply(client.Put(seventeen, client.Fields{"status": "done"}))
+		if synced {
+			ana.sync()
+		}
+		must(t, finish())
+		ana.sync().wantProblems()
+		if got := ben.sync().photo(); got != fmt.Sprint("north ", synced) {
+			t.Errorf("the photo is %q", got)
+		}
+	}
+}

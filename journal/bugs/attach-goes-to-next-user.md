@@ -1,19 +1,13 @@
-# An attach becomes the next user's edit if no user had been named
+# An attach became the next user's edit if no user had been named
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes.
 
-**Kind.** Wrong author. A gap in 343b9fd.
+**How it showed.** An app gave only a way to get a token. Ana began a slow attach, Ben signed in before it ended, and the patch was sent under his token.
 
-**Promise.** T8: an edit is sent only under its author's token. docs/typescript.md: a stream's patch "comes later, as its user's".
+**Cause.** `Attach` kept only a user whom the app had named. Otherwise it asked after the copy.
 
-**Trigger.** The app opens the store with only `refreshToken`, and has not synced since (it may be offline). Ana, the store's user, begins the attach of a slow stream. Ben signs in with `setToken` before it ends.
+**Fix.** The patch gets its author at the call, as any edit does, and so does a late answer of `Config.Token` reach it. See [the design](undone-delete-drops-attach.md).
 
-**Got.** `unsaved()` gives Ben as the patch's author, and it is sent under his token. **Expected** Ana, as when the attach is awaited, or when `open` is given her token.
+**Cost.** None of its own.
 
-**Cause.** client/files.go:134 takes only the *named* user. If that is "", line 149 asks who the user is after the copy, though `AddFile` has already found the author before it.
-
-**Repeats** 3 of 3. The control passes.
-
-**Fix.** Give the patch the author that `AddFile` found.
-
-**Elsewhere** (not run). Every Go app that has `Config.Token` and no `Config.User`.
+**Test.** `TestASlowAttachKeepsTheUserWhomTheTokenNamed`.

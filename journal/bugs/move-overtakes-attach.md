@@ -1,19 +1,13 @@
-# A later move makes an attach fail
+# A later move made an attach fail
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes.
 
-**Kind.** Wrong order: the photo is not attached, and the app gets an error. 343b9fd (`unawaited-attach-overtaken`) left this input out.
+**How it showed.** A record was moved while a stream was being attached to it. `attach` used up the stream and rejected with `not_found`.
 
-**Promise.** L4, and docs/typescript.md: a stream's patch "comes later, as its user's, unless a later call has edited its field". `Attach` "counts as of its call".
+**Cause.** The patch was made after the copy, for the record's old region.
 
-**Trigger.** `attach` of a stream, not awaited, and then a `move` of the record: `applySync` after `fs.createReadStream`, or `apply` during a stream that pauses for 3 s.
+**Fix.** The patch follows the app's own moves, and returns if such a move is withdrawn or refused. After another's move it is queued for the old region, and follows as an offline edit does. See [the design](undone-delete-drops-attach.md).
 
-**Got.** `attach` rejects with `not_found` once it has used up the stream. The moved record has no photo, and the app gets no reference with which to try again. **Expected** the photo on the moved record.
+**Cost.** None of its own.
 
-**Cause.** client/files.go:146 patches the old ref after the copy. `inOrder` (client/attaching.go:49) notes later edits of the field and deletes, but not moves.
-
-**Repeats** 3 of 3, in both ways. The control passes.
-
-**Fix.** Let a pending attachment follow a saved move, or give the patch its place in the queue at the call.
-
-**Elsewhere** (not run). A move that a sync brings during the copy; Go, C, Kotlin and Swift, which do not wait for an attach.
+**Tests.** `TestASlowAttachEndsAsIfItWereAwaited`, and the conformance case `slow-attach`.

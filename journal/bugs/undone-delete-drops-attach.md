@@ -1,20 +1,27 @@
-# A delete that never applies drops an earlier attach, silently
+# A delete that never applied dropped an earlier attach
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes.
 
-**Kind.** Lost work, with no problem. New in 343b9fd (`unawaited-attach-overtaken`).
+**How it showed.** A record was deleted while an attach to it was still copying, and the delete was then withdrawn or refused. `attach` resolved, the record had no photo, and no problem held it.
 
-**Promise.** P7: an edit ends as applied or as a visible problem. `Attach` "counts as of its call".
+**Cause.** The fix of `unawaited-attach-overtaken` left the patch out as soon as a later edit was queued, whatever became of that.
 
-**Trigger.** A record is deleted while an attach to it is still copying. The delete is then withdrawn (Undo), or the server refuses it as stale (`changed`).
-The check uses TypeScript: a stream that pauses for 3 s, and an ordinary `fs.createReadStream` followed by `applySync`.
+**Fix.** The store notes a *late patch* at the call (`sqlstore/late.go`), with its author and what its writer saw. That replaces the list in memory.
+Once it has its value it joins the queue, unless a later edit sets its field or deletes the record. It then stands by, durably, until that edit is saved, which ends it, or gone, which queues it within the same sync.
+The same mistake, of judging by the state after the copy, had other forms, which this removes:
 
-**Got.** `attach` resolves. The record lives on without the photo, and no problem holds the attach. **Expected** the photo on the record, as when the attach is awaited.
+- Another's photo that a sync brought during the copy was overwritten without a conflict, and another's delete or move failed the attach.
+- The patch failed with a later conditional edit that it had come to stand behind, and did not fail with an earlier one.
+- Of two attaches, the retake could meet a conflict with the first.
 
-**Cause.** client/attaching.go:49 marks the attach as overtaken when the later edit is only queued, and line 39 then returns nil and saves nothing.
+**Rejected:** a place in the queue at the call. The record's later edits could not have been sent until the last byte, which for a recording takes minutes, and a stream that awaits a sync would hang.
 
-**Repeats** 3 of 3, in both ways. The control passes.
+**Also.** `Suspend` failed a copy as `closed`, and now does as `suspended`. In TypeScript, an abort waited for a stalled stream's next piece, and one that came after the patch rejected an attach that had applied.
 
-**Fix.** Give the patch its place in the queue at the call, or keep the overtaken patch with the call that overtook it, and queue it or make it a problem if that call is withdrawn or fails.
+**Cost.** One more small commit for each attach, without a wait for the disk, and a table in store format 3. Each receipt, and each edit that fails, reads that table, which is nearly always empty.
 
-**Elsewhere** (from the code, not run). A later patch of the field that is withdrawn, fails its condition, or is aborted with its call. Go, C, Kotlin and Swift do not wait for an attach at all, so there any delete during a copy does it.
+**What is left.** A patch that has given way to a saved edit is gone, so it does not return if a restored cluster then refuses that edit; the edit's own problem shows.
+If others move the record during the copy, and the app edits the field in the new region before any earlier edit has followed it there, the patch comes last and meets a conflict.
+Reads do not show a stream's patch before its last byte.
+
+**Tests.** `TestASlowAttachEndsAsIfItWereAwaited` ends the copy after each step of nineteen stories. The other tests in `client/slow_attach_test.go`, and one in `sdk/typescript/test/client.test.ts`.

@@ -36,9 +36,14 @@ type lateRow struct {
 
 func (l *lateRow) field() *pb.Field { return l.Fields[0] }
 
-// overtakenBy takes a put that lacks the field for a removal only if its writer has seen a value there.
+// overtakenBy does not count a put without the field: its writer has not seen the value, and so has not removed it.
 func (l *lateRow) overtakenBy(e *editRow) bool {
-	return e.Op == pb.Edit_DELETE || fieldOf(e.Edit.Edit, l.field().Name) != nil || fieldOf(e.asked, l.field().Name) != nil
+	return e.Op == pb.Edit_DELETE || fieldOf(e.shownEdit().Edit, l.field().Name) != nil
+}
+
+// clearedBy reports whether an edit that does not overtake the patch is such a put, and removes what the field held before.
+func (l *lateRow) clearedBy(e *editRow) bool {
+	return e.Op == pb.Edit_PUT || fieldOf(e.Edit.Edit, l.field().Name) != nil
 }
 
 func fieldOf(e *pb.Edit, name string) *pb.Field {
@@ -164,9 +169,11 @@ func (t *tx) reviewLate(l *lateRow) *pb.Error {
 		return nil
 	}
 	e := Edit{l.Region, proto.CloneOf(l.Edit.Edit)}
-	for _, move := range later {
-		if move.Op == pb.Edit_MOVE {
-			e.Region = move.MovedTo
+	for _, ahead := range later {
+		if ahead.Op == pb.Edit_MOVE {
+			e.Region = ahead.MovedTo
+		} else if l.clearedBy(ahead) {
+			e.Fields[0].Seen = new(record.NoField.Fingerprint())
 		}
 	}
 	rejection := t.queueLate(l, e, len(later) > 0)
@@ -239,17 +246,21 @@ func (t *tx) lateAfterSaving(u *device.Upload) {
 	}
 	for _, l := range t.latePatches("NOT ended") {
 		for _, e := range t.editsAfter(l) {
+			if e.upload != u.ID || e.number == l.queued {
+				continue
+			}
 			switch {
-			case e.upload != u.ID || e.number == l.queued:
 			case l.overtakenBy(e):
 				t.endLate(l)
 			case e.Op == pb.Edit_MOVE:
 				l.Region, l.next = e.MovedTo, e.number+1
-				t.saveLate(l)
 			case e.origin == l.Region:
 				l.Region = e.Region
-				t.saveLate(l)
 			}
+			if l.clearedBy(e) {
+				l.field().Seen = new(record.NoField.Fingerprint())
+			}
+			t.saveLate(l)
 		}
 	}
 }
