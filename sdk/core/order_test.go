@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,27 @@ func TestAWatchWhoseQueryRunsOutlivesSuspendAndEndsAsClosed(t *testing.T) {
 		succeed(t, tablet, "close", "")
 		if reply := <-next; reply.Status == Failed {
 			wantCode(t, reply, "closed")
+		}
+	}
+}
+
+func TestTheFirstTokenReachesTheAttachThatWaitsForIt(t *testing.T) {
+	tablet := succeed(t, 0, "open", fmt.Sprintf(`{"path": %q, "refreshes": true}`, filepath.Join(t.TempDir(), "a.db"))).Handle
+	defer succeed(t, tablet, "close", "")
+	requests := succeed(t, tablet, "tokenRequests", "").Handle
+	succeed(t, tablet, "apply", put)
+	request := succeed(t, requests, "next", "").Data
+	photo := succeed(t, tablet, "addFile", strings.Replace(fmt.Sprintf(attachPhoto, "ana's"), "{", `{"inTurn": true, `, 1)).Handle
+	signedIn := start(tablet, "setUser", `"ben"`, 0)
+	succeed(t, tablet, "answerToken", fmt.Sprintf(`{"request": %s, "token": %q}`, request, anasToken))
+	succeed(t, photo, "finish", "")
+	<-signedIn
+	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		unsaved := string(succeed(t, tablet, "unsaved", "").Data)
+		if strings.Count(unsaved, `"author":"ana"`) == 2 {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the edits are not Ana's: %s", unsaved)
 		}
 	}
 }

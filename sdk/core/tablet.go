@@ -128,6 +128,9 @@ func (t *tablet) bind(name string, request []byte) action {
 	}
 	if !m.writes {
 		before := t.writes.taken()
+		if name == "answerToken" && t.tokens.anonymous() { // the write whose turn it is may be waiting to learn its author
+			before = noWait
+		}
 		return func(ctx context.Context) Reply {
 			select {
 			case <-before:

@@ -55,6 +55,13 @@ func (k *tokens) get(ctx context.Context, expired bool) (string, error) {
 	}
 }
 
+// anonymous reports whether nothing has said yet who the user is.
+func (k *tokens) anonymous() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.current == "" && k.named == ""
+}
+
 // settleLocked ends the pending refresh, if there is one.
 func (k *tokens) settleLocked(token string, err error) {
 	if k.pending == nil {
