@@ -30,7 +30,7 @@ type Cluster interface {
 	// Departures visits each move that had not ended at the cursor and has begun before the call, and returns the next cursor.
 	// An empty cursor means now.
 	Departures(ctx context.Context, cursor string, visit func(from record.Table, id, to string)) (string, error)
-	// Follow reads a record in its table, or wherever it has moved from there.
+	// Follow reads a record in its table, or wherever it has moved from there. It may fail with office.ErrTrailEnds.
 	Follow(ctx context.Context, t record.Table, id string) (record.Table, record.Record, error)
 }
 
@@ -61,7 +61,7 @@ func Fetch(ctx context.Context, options exchange.Options, cluster Cluster) (*Cop
 		return nil, err
 	}
 	c := &Copy{dir: dir, shares: slices.Collect(slices.Chunk(tables, min(len(tables)/tablets+1, tablesPerTablet)))}
-	c.stores, c.outdated, c.moved = make([]*sqlstore.Store, len(c.shares)), map[name]bool{}, map[record.Table][]record.Record{}
+	c.stores = make([]*sqlstore.Store, len(c.shares))
 	group, syncing := errgroup.WithContext(ctx)
 	group.SetLimit(tablets)
 	for i, share := range c.shares {

@@ -3,6 +3,7 @@ package exporter
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/server/office"
 )
 
 // Each table is copied at its own moment, so a record that moves meanwhile may be in several of the copies, or in none.
@@ -78,8 +80,44 @@ func (s start) trails(ctx context.Context, cluster Cluster) (map[name][]name, er
 	return byRoot, nil
 }
 
+// readings bounds how often the trails are read again for a record that has moved past the end of its own.
+const readings = 8
+
 // settleMoves sets c.outdated and c.moved.
-func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) error {
+func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) (err error) {
+	for range readings {
+		c.outdated, c.moved = map[name]bool{}, map[record.Table][]record.Record{}
+		err = c.readMoved(ctx, cluster, began)
+		if !errors.Is(err, office.ErrTrailEnds) {
+			break
+		}
+	}
+	return err
+}
+
+// follow reads the record that has had these names. A trail breaks off at a region that the token may not read,
+// and at a node of release 0.3.0, so each name is tried.
+func follow(ctx context.Context, cluster Cluster, names []name) (name, record.Record, error) {
+	left := 0
+	for _, n := range names {
+		table, r, err := cluster.Follow(ctx, n.Table, n.id)
+		if errors.Is(err, office.ErrTrailEnds) {
+			left++
+			if left < len(names) {
+				continue
+			}
+		}
+		if err != nil {
+			return n, r, fmt.Errorf("read %q, which has moved from or to %s during the export: %w", n.id, n.Table, err)
+		}
+		if r.Exists() {
+			return name{table, n.id}, r, nil
+		}
+	}
+	return name{}, record.Record{}, nil
+}
+
+func (c *Copy) readMoved(ctx context.Context, cluster Cluster, began start) error {
 	all, err := began.trails(ctx, cluster)
 	if err != nil {
 		return fmt.Errorf("look for records that have moved during the export: %w", err)
@@ -93,19 +131,13 @@ func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) er
 			c.outdated[n] = true
 		}
 		group.Go(func() error {
-			for _, n := range names { // a trail breaks off at a region that the token may not read
-				table, r, err := cluster.Follow(ctx, n.Table, n.id)
-				if err != nil {
-					return fmt.Errorf("read %q, which has moved from or to %s during the export: %w", n.id, n.Table, err)
-				}
-				if r.Exists() {
-					mu.Lock()
-					found[name{table, n.id}] = r
-					mu.Unlock()
-					break
-				}
+			n, r, err := follow(ctx, cluster, names)
+			if r.Exists() {
+				mu.Lock()
+				defer mu.Unlock()
+				found[n] = r
 			}
-			return nil
+			return err
 		})
 	}
 	err = group.Wait()

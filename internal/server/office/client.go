@@ -52,7 +52,7 @@ type Call struct {
 	Body   any
 
 	search bool // its body is never staged, since a token that only reads may store nothing
-	prefer string
+	prefer []string
 }
 
 func (call Call) target(query url.Values) string {
@@ -78,8 +78,8 @@ func (c *Client) Do(ctx context.Context, call Call, reply any) (err error) {
 	if call.Key != "" {
 		request.Header.Set("Idempotency-Key", call.Key)
 	}
-	if call.prefer != "" {
-		request.Header.Set("Prefer", call.prefer)
+	for _, preference := range call.prefer {
+		request.Header.Add("Prefer", preference)
 	}
 	if call.Body != nil {
 		request.Header.Set("Content-Type", "application/json")

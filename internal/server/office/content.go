@@ -86,14 +86,20 @@ func (c Content) fields() ([]*pb.Field, error) {
 		fields = append(fields, &pb.Field{Name: name, Value: value, Kind: kind})
 	}
 	if len(c.Fields) > 0 && string(c.Fields) != "null" {
-		d := jsontext.NewDecoder(bytes.NewBuffer(c.Fields), anyNames)
+		d := jsontext.NewDecoder(bytes.NewBuffer(c.Fields), asStored)
 		if open, err := d.ReadToken(); err != nil || open.Kind() != '{' {
 			return nil, wire.Refuse(wire.CodeMalformed, `"fields" must be an object`)
 		}
 		for d.PeekKind() == '"' {
-			token, _ := d.ReadToken() // the request as a whole has been checked
+			token, err := d.ReadToken()
+			if err != nil {
+				return nil, err
+			}
 			name := token.String()
-			value, _ := d.ReadValue()
+			value, err := d.ReadValue()
+			if err != nil {
+				return nil, err
+			}
 			end := int(d.InputOffset())
 			value = c.Fields[end-len(value) : end : end]
 			if bytes.ContainsAny(value, " \t\r\n") && value[0] != '"' { // a large value is worth not copying

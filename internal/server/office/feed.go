@@ -57,6 +57,8 @@ type Feed struct {
 	Changes []FeedChange `json:"changes"`
 	Cursor  string       `json:"cursor"`
 	More    bool         `json:"more"` // if not, every change acknowledged before the request has been given
+	// ShardsRead is for a reading of departures, whose next page should skip so many.
+	ShardsRead int `json:"shards_read,omitzero"`
 }
 
 func (s *Server) readFeed(ctx context.Context, r *request) (any, error) {
@@ -81,8 +83,14 @@ func (s *Server) readFeed(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	shards, v := s.shardsOf(filter), tableScope{Filter: filter, Token: r.token}
 	for until := clock.Now().Add(time.Duration(wait) * time.Second); ; {
-		page, err := s.readPage(ctx, &at, tableScope{Filter: filter, Token: r.token}, limit, r.prefers(preferMoves))
+		var page Feed
+		if r.prefers(preferMoves) {
+			page, err = s.readDepartures(ctx, shards, &at, v, limit, r.shardsSkipped())
+		} else {
+			page, err = s.readPage(ctx, shards, &at, v, limit)
+		}
 		if err != nil || len(page.Changes) > 0 || page.More || clock.Now().Add(pollPeriod).After(until) {
 			page.Cursor = s.encodeCursor(at, filter)
 			return page, err
@@ -139,50 +147,100 @@ func onEach[In, Out any](ctx context.Context, shards []replica.ShardID, run oper
 }
 
 // readPage advances the cursor over the changes that it returns. One round of barriers tells which shards have moved on.
-// It then reads those a few at a time, each for its share of the room that is left, so that nothing is decoded in vain.
-func (s *Server) readPage(ctx context.Context, at *cursor, v tableScope, limit int, moves bool) (Feed, error) {
-	shards, page := s.shardsOf(v.Filter), Feed{Changes: []FeedChange{}}
-	heads, failures := s.heads(ctx, shards)
+func (s *Server) readPage(ctx context.Context, shards []replica.ShardID, at *cursor, v tableScope, limit int) (Feed, error) {
+	all := s.statesOf(ctx, shards, at.positions)
 	var behind []int
 	for n := range shards {
-		if i := (at.first + n) % len(shards); failures[i] == nil && (moves || heads[i].Position != at.positions[i]) {
+		if i := (at.first + n) % len(shards); all.failures[i] == nil && all.heads[i].Position != at.positions[i] {
 			behind = append(behind, i)
 		}
 	}
-	for size, until := 0, clock.Now().Add(shardTimeout); len(behind) > 0; {
-		room := limit - len(page.Changes)
-		if room <= 0 || size >= pageBytes || clock.Now().After(until) {
-			at.first, page.More = behind[0], true
-			break
-		}
-		count := shardsToRead(behind, at.positions, heads, room)
-		found := make([]shardFeed, count)
-		var reads sync.WaitGroup
-		for n, i := range behind[:count] {
-			q := feedQuery{View: v, After: at.positions[i], Through: heads[i].Position, Limit: room / count, Bytes: (pageBytes - size) / count, Moves: moves}
-			reads.Go(func() { found[n], failures[i] = s.feed(ctx, shards[i], q) })
-		}
-		reads.Wait()
-		for n, i := range behind[:count] {
-			if err := failures[i]; err == nil {
-				page.Changes, size, page.More = append(page.Changes, found[n].Changes...), size+found[n].Size, page.More || found[n].More
-				at.positions[i] = found[n].Position
-			} else if !wire.RefusalFor(err).Retryable() {
-				return page, err
-			}
-		}
-		behind = behind[count:]
+	page, unread, err := s.readShards(ctx, all, behind, feedQuery{View: v, Limit: limit})
+	if err != nil {
+		return page, err
 	}
-	for i := range page.Changes { // a node of release 0.1.0 leaves these out
-		c := &page.Changes[i]
-		c.Revision, c.Author = cmp.Or(c.Revision, c.Position), cmp.Or(c.Author, c.Writer)
+	if len(unread) > 0 {
+		at.first, page.More = unread[0], true
 	}
-	stalled := cmp.Or(failures...)
+	stalled := cmp.Or(all.failures...)
 	if len(page.Changes) == 0 && !page.More {
 		return page, stalled
 	}
 	page.More = page.More || stalled != nil
 	return page, nil
+}
+
+// readDepartures is readPage for those who prefer moves. A shard that has not moved on may have a move under way, so each must be read.
+// That may take many pages, and would never end if each began afresh. So they are read in order, and a page skips those that earlier ones have finished.
+func (s *Server) readDepartures(ctx context.Context, shards []replica.ShardID, at *cursor, v tableScope, limit, skip int) (Feed, error) {
+	skip = min(skip, len(shards))
+	rest := s.statesOf(ctx, shards[skip:], at.positions[skip:])
+	var written []int
+	for i := range rest.ids {
+		if rest.failures[i] == nil && max(rest.heads[i].Position, rest.positions[i]) > 0 {
+			written = append(written, i)
+		}
+	}
+	page, unread, err := s.readShards(ctx, rest, written, feedQuery{View: v, Limit: limit, Moves: true})
+	if err != nil {
+		return page, err
+	}
+	for i := range rest.ids {
+		if rest.failures[i] != nil || rest.cut[i] || len(unread) > 0 && i == unread[0] {
+			page.More, page.ShardsRead = true, skip+i
+			return page, rest.failures[0] // the client's patience counts from its last progress
+		}
+	}
+	return page, nil
+}
+
+// shardStates is what the reading of one page knows of each shard.
+type shardStates struct {
+	ids       []replica.ShardID
+	positions []record.Position // the cursor's own
+	heads     []store.Counters
+	failures  []error // that may pass
+	cut       []bool  // it has more than the page took
+}
+
+func (s *Server) statesOf(ctx context.Context, shards []replica.ShardID, positions []record.Position) shardStates {
+	heads, failures := s.heads(ctx, shards)
+	return shardStates{shards, positions, heads, failures, make([]bool, len(shards))}
+}
+
+// readShards reads the wanted shards a few at a time, each for its share of the room that is left, so that nothing is decoded in vain.
+// It also returns those for which it had no room or no time.
+func (s *Server) readShards(ctx context.Context, shards shardStates, wanted []int, whole feedQuery) (page Feed, unread []int, _ error) {
+	page.Changes = []FeedChange{}
+	for size, until := 0, clock.Now().Add(shardTimeout); len(wanted) > 0; {
+		room := whole.Limit - len(page.Changes)
+		if room <= 0 || size >= pageBytes || clock.Now().After(until) {
+			break
+		}
+		count := shardsToRead(wanted, shards.positions, shards.heads, room)
+		found := make([]shardFeed, count)
+		var reads sync.WaitGroup
+		for n, i := range wanted[:count] {
+			q := whole
+			q.After, q.Through, q.Limit, q.Bytes = shards.positions[i], shards.heads[i].Position, room/count, (pageBytes-size)/count
+			reads.Go(func() { found[n], shards.failures[i] = s.feed(ctx, shards.ids[i], q) })
+		}
+		reads.Wait()
+		for n, i := range wanted[:count] {
+			if err := shards.failures[i]; err == nil {
+				page.Changes, size, page.More = append(page.Changes, found[n].Changes...), size+found[n].Size, page.More || found[n].More
+				shards.positions[i], shards.cut[i] = found[n].Position, found[n].More
+			} else if !wire.RefusalFor(err).Retryable() {
+				return page, nil, err
+			}
+		}
+		wanted = wanted[count:]
+	}
+	for i := range page.Changes { // a node of release 0.1.0 leaves these out
+		c := &page.Changes[i]
+		c.Revision, c.Author = cmp.Or(c.Revision, c.Position), cmp.Or(c.Author, c.Writer)
+	}
+	return page, wanted, nil
 }
 
 // shardsToRead says how many of the first shards to read together. One with a long backlog may hold uploads of many megabytes,

@@ -20,7 +20,10 @@ const maxTrail = 256
 var errStillMoving = wire.Refuse(wire.CodeUnavailable, "a record keeps moving between regions")
 
 func (s *Server) settleFinds(ctx context.Context, v tableScope, all []shardFind) (Finds, error) {
-	all, err := s.followTrails(ctx, v, all)
+	all, err := followTrails(all, func(region string, ids []string) ([]shardFind, error) {
+		q := searchQuery{Type: v.Type, Region: region, Anywhere: []byte(strings.Join(ids, "\x00")), Token: v.Token, Trails: true}
+		return s.search(ctx, s.router.ShardOf(region), q)
+	})
 	if err == nil {
 		err = s.markMoving(ctx, v, all)
 	}
@@ -32,11 +35,12 @@ func (s *Server) settleFinds(ctx context.Context, v tableScope, all []shardFind)
 }
 
 // followTrails replaces the redirects among the finds by the records that they lead to, for ids that have no other.
-func (s *Server) followTrails(ctx context.Context, v tableScope, last []shardFind) (all []shardFind, _ error) {
-	present := map[string]bool{}
+// A node of release 0.3.0 searches its whole shard, whichever region is named, so several trails may give the same find.
+func followTrails(last []shardFind, search func(region string, ids []string) ([]shardFind, error)) (all []shardFind, _ error) {
+	present, listed := map[string]bool{}, map[[2]string]bool{}
 	for range maxTrail {
 		for _, f := range last {
-			present[f.ID] = present[f.ID] || f.Since != 0
+			present[f.ID] = present[f.ID] || f.State == "present"
 		}
 		next := map[string][]string{} // by region
 		for _, f := range last {
@@ -52,12 +56,18 @@ func (s *Server) followTrails(ctx context.Context, v tableScope, last []shardFin
 		last = nil
 		for region, ids := range next {
 			slices.Sort(ids)
-			q := searchQuery{Type: v.Type, Region: region, Anywhere: []byte(strings.Join(slices.Compact(ids), "\x00")), Token: v.Token, Trails: true}
-			found, err := s.search(ctx, s.router.ShardOf(region), q)
+			found, err := search(region, slices.Compact(ids))
 			if err != nil {
 				return nil, err
 			}
-			last = append(last, slices.DeleteFunc(found, func(f shardFind) bool { return f.State == "deleted" })...) // the search has had those
+			for _, f := range found {
+				name := [2]string{f.Region, f.ID}
+				if f.Redirect {
+					last = append(last, f)
+				} else if f.State == "present" && !listed[name] { // the search has had the deletes
+					last, listed[name] = append(last, f), true
+				}
+			}
 		}
 	}
 	return nil, errStillMoving
@@ -67,7 +77,7 @@ func (s *Server) followTrails(ctx context.Context, v tableScope, last []shardFin
 func (s *Server) markMoving(ctx context.Context, v tableScope, all []shardFind) error {
 	records, since := map[string]int{}, map[replica.ShardID]record.Position{}
 	for _, f := range all {
-		if f.Since != 0 {
+		if f.State == "present" {
 			records[f.ID]++
 		}
 	}

@@ -2,10 +2,12 @@ package office
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -18,9 +20,20 @@ import (
 const (
 	preferMoves    = "moves"    // the feed may leave out all but the departures of moves, and includes those of the moves that have begun
 	preferSpelling = "spelling" // see Record.Spelled
+	preferSkip     = "skip="    // and the last page's Feed.ShardsRead
 )
 
 func (r *request) prefers(what string) bool { return slices.Contains(r.Header.Values("Prefer"), what) }
+
+func (r *request) shardsSkipped() int {
+	for _, preference := range r.Header.Values("Prefer") {
+		if text, found := strings.CutPrefix(preference, preferSkip); found {
+			skip, _ := strconv.Atoi(text) // a preference that is not understood is ignored
+			return max(skip, 0)
+		}
+	}
+	return 0
+}
 
 func spelledOf(body record.Body) map[string][]byte {
 	spelled := map[string][]byte{}
@@ -35,10 +48,10 @@ func spelledOf(body record.Body) map[string][]byte {
 // Departures visits each move out of the filter's tables that had not ended at the cursor, and has begun before the call.
 // It returns the next cursor.
 func (c *Client) Departures(ctx context.Context, f Filter, cursor string, visit func(from record.Table, id, to string)) (string, error) {
-	for query := f.Query(); ; {
+	for query, skip := f.Query(), 0; ; {
 		var page Feed
 		query["cursor"] = cursor
-		if err := c.Do(ctx, Call{Path: []string{"feed"}, Query: query, prefer: preferMoves}, &page); err != nil {
+		if err := c.Do(ctx, Call{Path: []string{"feed"}, Query: query, prefer: []string{preferMoves, preferSkip + strconv.Itoa(skip)}}, &page); err != nil {
 			return "", err
 		}
 		for _, change := range page.Changes {
@@ -46,12 +59,15 @@ func (c *Client) Departures(ctx context.Context, f Filter, cursor string, visit 
 				visit(record.Table{Region: change.Region, Type: change.Type}, change.ID, change.MovedTo)
 			}
 		}
-		cursor = page.Cursor
+		cursor, skip = page.Cursor, page.ShardsRead
 		if !page.More {
 			return cursor, nil
 		}
 	}
 }
+
+// ErrTrailEnds is from Follow, since a node of release 0.3.0 does not say where a record has gone.
+var ErrTrailEnds = errors.New("the record has moved on, and a node of release 0.3.0 does not say where to")
 
 // Follow reads a record as it is stored, in its table or wherever it has moved from there. There is none if it has been deleted,
 // or has passed through a region that the token may not read.
@@ -62,11 +78,14 @@ func (c *Client) Follow(ctx context.Context, t record.Table, id string) (record.
 			return t, record.Record{}, err
 		}
 		if found[0].State == "moved" {
-			t.Region = cmp.Or(found[0].MovedTo, t.Region) // a node of release 0.3.0 does not say
+			if found[0].MovedTo == "" {
+				return t, record.Record{}, ErrTrailEnds
+			}
+			t.Region = found[0].MovedTo
 			continue
 		}
 		var reply Record
-		err = c.Do(ctx, Call{Path: []string{"tables", t.Region, t.Type, "records", id}, prefer: preferSpelling}, &reply)
+		err = c.Do(ctx, Call{Path: []string{"tables", t.Region, t.Type, "records", id}, prefer: []string{preferSpelling}}, &reply)
 		if err == nil {
 			r, err := reply.stored()
 			return t, r, err

@@ -195,7 +195,7 @@ paths:
         - $ref: "#/components/parameters/regionFilter"
         - $ref: "#/components/parameters/typeFilter"
         - $ref: "#/components/parameters/limit"
-        - {name: Prefer, in: header, description: 'With `moves`, a page may leave out all but the deletes that end moves, and waits for the moves that have begun.', schema: {type: string}}
+        - {name: Prefer, in: header, description: 'With `moves`, a page may leave out all but the deletes that end moves, and waits for the moves that have begun. A second header, `skip=N`, gives the last page''s `shards_read`.', schema: {type: string}}
         - {name: wait, in: query, description: Seconds to wait for a change., schema: {type: integer, minimum: 0, maximum: 60}}
       responses:
         "200":
@@ -569,6 +569,7 @@ components:
         changes: {type: array, items: {$ref: "#/components/schemas/FeedChange"}}
         cursor: {type: string}
         more: {type: boolean, description: If false every change acknowledged before the request has been given.}
+        shards_read: {type: integer, description: 'With `Prefer: moves`: the shards that need not be read again before `more` is false.'}
     ConsumerSetup:
       type: object
       additionalProperties: false
