@@ -27,9 +27,11 @@ func startGeoJSON(out *bufio.Writer, walk Walk, options Options, summary *Summar
 	_, err = out.WriteString(`{"type":"FeatureCollection","features":[`)
 	return func(t record.Table, r record.Record) error {
 		geometry, asStored := geometryOf(r.Body.Get(flat.Geometry))
+		mark := geometry
 		if names, found := fields[t]; geometry == nil && found {
 			var unreadable error
 			geometry, unreadable = names.point(r.Body)
+			mark = names.mark(geometry)
 			if unreadable != nil && summary.Shortfall == nil {
 				summary.Shortfall = fmt.Errorf("some records got no point; the first is %q in %s: %w", r.Key.ID(), t, unreadable)
 			}
@@ -41,7 +43,7 @@ func startGeoJSON(out *bufio.Writer, walk Walk, options Options, summary *Summar
 		if summary.Records > 1 {
 			line = append(line, ',')
 		}
-		_, err := out.Write(appendFeature(append(line, '\n'), t, r, geometry, asStored))
+		_, err := out.Write(appendFeature(append(line, '\n'), t, r, geometry, mark, asStored))
 		return err
 	}, err
 }
@@ -101,6 +103,15 @@ func (c coordinates) point(body record.Body) ([]byte, error) {
 	return fmt.Appendf(nil, `{"type":"Point","coordinates":[%v,%v]}`, longitude, latitude), nil
 }
 
+// mark returns a point with the names of its fields, as flat.Derived holds it.
+func (c coordinates) mark(point []byte) []byte {
+	if point == nil {
+		return nil
+	}
+	mark := append(slices.Clone(point[:len(point)-1]), `,"fields":[`...)
+	return append(appendString(append(appendString(mark, c[1]), ','), c[0]), "]}"...)
+}
+
 // geometryOf returns a field's GeoJSON geometry, if it is one, and whether that has the field's very bytes.
 func geometryOf(f record.Field) (geometry []byte, asStored bool) {
 	text := jsontext.Value(f.Value)
@@ -115,7 +126,7 @@ func geometryOf(f record.Field) (geometry []byte, asStored bool) {
 	return geometry, false
 }
 
-func appendFeature(dst []byte, t record.Table, r record.Record, geometry []byte, asStored bool) []byte {
+func appendFeature(dst []byte, t record.Table, r record.Record, geometry, mark []byte, asStored bool) []byte {
 	dst = append(appendString(append(dst, `{"type":"Feature","id":`...), r.Key.ID()), `,"geometry":`...)
 	dst = append(dst, geometry...)
 	if geometry == nil {
@@ -123,7 +134,7 @@ func appendFeature(dst []byte, t record.Table, r record.Record, geometry []byte,
 	}
 	dst = appendMembers(append(dst, `,"properties":`...), t, r, asStored)
 	if geometry != nil && !asStored {
-		dst = appendString(append(dst, `,"`+flat.Derived+`":`...), string(geometry))
+		dst = appendString(append(dst, `,"`+flat.Derived+`":`...), string(mark))
 	}
 	return append(dst, "}}"...)
 }

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // Each table is copied at its own moment, so a record that moves meanwhile may be in several of the copies, or in none.
@@ -88,7 +88,7 @@ func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) (e
 	for range readings {
 		c.outdated, c.moved = map[name]bool{}, map[record.Table][]record.Record{}
 		err = c.readMoved(ctx, cluster, began)
-		if !errors.Is(err, office.ErrTrailEnds) {
+		if !errors.Is(err, wire.ErrTrailEnds) {
 			break
 		}
 	}
@@ -101,7 +101,7 @@ func follow(ctx context.Context, cluster Cluster, names []name) (name, record.Re
 	left := 0
 	for _, n := range names {
 		table, r, err := cluster.Follow(ctx, n.Table, n.id)
-		if errors.Is(err, office.ErrTrailEnds) {
+		if errors.Is(err, wire.ErrTrailEnds) {
 			left++
 			if left < len(names) {
 				continue

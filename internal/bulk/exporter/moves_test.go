@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // skewedFeed has one record that goes from region 0 to 1, 2 and on, by three moves during each call. A cursor lists how far each
@@ -37,5 +38,34 @@ func TestARecordHasOneTrailThoughShardsAreReadAtDifferentMoments(t *testing.T) {
 		if all, err := began.trails(t.Context(), feed); err != nil || len(all) != 1 {
 			t.Errorf("%v: %v", err, all)
 		}
+	}
+}
+
+// olderNodes has one record that went from region 0 to 1 and, once the first trail has been read, to 2. It does not say where records go.
+type olderNodes struct {
+	Cluster
+	readings int
+}
+
+func (c *olderNodes) Departures(_ context.Context, _ string, visit func(record.Table, string, string)) (string, error) {
+	for from := range min(1+c.readings/2, 2) {
+		visit(record.Table{Region: strconv.Itoa(from)}, "truck", strconv.Itoa(from+1))
+	}
+	c.readings++
+	return "", nil
+}
+
+func (c *olderNodes) Follow(_ context.Context, t record.Table, id string) (record.Table, record.Record, error) {
+	if t.Region != "2" {
+		return t, record.Record{}, wire.ErrTrailEnds
+	}
+	return t, record.Record{Key: record.MakeKey("", id)}, nil
+}
+
+func TestAMovedRecordIsFoundThoughNodesDoNotSayWhereItWent(t *testing.T) {
+	var c Copy
+	err := c.settleMoves(t.Context(), new(olderNodes), start{})
+	if err != nil || len(c.moved) != 1 || len(c.moved[record.Table{Region: "2"}]) != 1 || len(c.outdated) != 3 {
+		t.Errorf("%v: %+v", err, c)
 	}
 }

@@ -23,10 +23,18 @@ type csvSource struct {
 	stored    []int    // the columns to store, by name, which saves sorting each row
 	needed    int      // cells that a row must have
 
-	lastID string // in the last row of data
-	later  laterHeaders
-	order  []int  // as laterHeaders.order gave for the last header
-	under  []byte // that header, if it has another order than the first
+	oneHeader bool     // Mapping.OneHeader
+	last      []string // the cells of the last whole row of data
+	ahead     *scanned // the next row, if it has been looked at
+
+	later laterHeaders
+	order []int  // as laterHeaders.order gave for the last header
+	under []byte // that header, if it has another order than the first
+}
+
+type scanned struct {
+	row
+	failure error // of the file
 }
 
 func openCSV(r io.Reader, h header, m *Mapping) (source, error) {
@@ -36,7 +44,7 @@ func openCSV(r io.Reader, h header, m *Mapping) (source, error) {
 	if _, err := io.CopyN(io.Discard, r, int64(h.offset)); err != nil {
 		return nil, err
 	}
-	s := &csvSource{header: h, export: isExport(h.cells), baselines: slices.Contains(h.cells, flat.Exported), rows: newRowScanner(r, h.dialect)}
+	s := &csvSource{header: h, export: isExport(h.cells), baselines: slices.Contains(h.cells, flat.Exported), rows: newRowScanner(r, h.dialect), oneHeader: m.OneHeader}
 	s.rows.line = h.number
 	whole, err := s.rows.next()
 	if err != nil {
@@ -85,15 +93,25 @@ func (s *csvSource) nameColumns() error {
 	return nil
 }
 
+// scan returns the next row that is not blank.
+func (s *csvSource) scan() (row, error) {
+	if ahead := s.ahead; ahead != nil {
+		s.ahead = nil
+		return ahead.row, ahead.failure
+	}
+	for {
+		if r, err := s.rows.next(); err != nil || r.err != nil || !blank(r.cells) {
+			return r, err
+		}
+	}
+}
+
 func (s *csvSource) next() (row, error) {
 	for {
-		r, err := s.rows.next()
+		r, err := s.scan()
 		if err != nil || r.err != nil {
 			r.under = s.under
 			return r, err
-		}
-		if blank(r.cells) {
-			continue
 		}
 		cells := r.cells
 		if rest, marked := bytes.CutPrefix(r.raw, []byte(byteOrderMark)); marked {
@@ -101,11 +119,11 @@ func (s *csvSource) next() (row, error) {
 			cells = unmarked.cells
 		}
 		// A record of an export may have any id, even "_id".
-		if s.export && !isExport(cells) || !s.later.matches(cells) {
+		if s.oneHeader || s.export && !isExport(cells) || !s.later.matches(cells) {
 			return s.dataRow(r), nil
 		}
 		order, err := s.later.order(cells)
-		if err != nil && !s.export && s.later.isData(cells, s.order, s.lastID) {
+		if err != nil && !s.export && s.isData(cells) {
 			return s.dataRow(r), nil
 		}
 		if err != nil {
@@ -120,10 +138,20 @@ func (s *csvSource) next() (row, error) {
 
 func (s *csvSource) dataRow(r row) row {
 	r = s.reorder(r)
-	if r.err == nil && s.later.id < len(r.cells) {
-		s.lastID = r.cells[s.later.id]
+	if len(r.cells) == len(s.names) && r.err == nil {
+		s.last = r.cells
 	}
 	return r
+}
+
+// isData judges a row that looks like a header by the last row, or by the next if it is the first.
+func (s *csvSource) isData(cells []string) bool {
+	neighbour := s.last
+	if neighbour == nil {
+		next, err := s.scan()
+		s.ahead, neighbour = &scanned{next, err}, s.reorder(next).cells
+	}
+	return len(cells) == len(s.names) && len(neighbour) == len(s.names) && s.later.isData(s.reorder(row{cells: cells}).cells, neighbour)
 }
 
 // reorder puts a row's cells in the order of the first header.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/grouplog/grouplog/internal/format/flat"
@@ -25,15 +26,21 @@ func (v *values) dropDerivedGeometry() error {
 	if text, err := jsontext.AppendUnquote(nil, exported); err == nil {
 		exported = text
 	}
-	if len(at) > 0 && v.hasPositions(at) || string(exported) != "true" && slices.EqualFunc(at, positionsOf(exported), sameDegrees) {
+	if len(at) > 0 && v.hasPositions(at, exported) || string(exported) != "true" && slices.EqualFunc(at, positionsOf(exported), sameDegrees) {
 		return nil
 	}
 	return errDerivedMoved
 }
 
 // hasPositions reports whether the fields have these positions, as a geometry or as the two numbers of a point.
-func (v *values) hasPositions(at []float64) bool {
-	var numbers []float64
+func (v *values) hasPositions(at []float64, mark []byte) bool {
+	var source struct {
+		Fields []string `json:"fields"`
+	}
+	// A mark of release 0.3.0 does not say which fields the point was made from.
+	anyField := string(mark) == "true"
+	named := json.Unmarshal(mark, &source) == nil && len(source.Fields) == 2
+	var has [2]bool
 	for _, f := range v.fields {
 		stored := &pb.Field{Name: f.Name, Value: f.Value}
 		if flat.Restore(stored) != nil || len(stored.Value) == 0 {
@@ -42,15 +49,14 @@ func (v *values) hasPositions(at []float64) bool {
 		if stored.Name == flat.Geometry && slices.EqualFunc(at, positionsOf(stored.Value), sameDegrees) {
 			return true
 		}
-		text, _ := scalar(stored.Name, stored.Value) // a list has no text
-		if degrees, ok := flat.Degrees(text); ok {
-			numbers = append(numbers, degrees)
+		degrees, ok := flat.DegreesIn(stored.Value)
+		for axis := range has {
+			if ok && len(at) == 2 && sameDegrees(degrees, at[axis]) && (anyField || named && stored.Name == source.Fields[axis]) {
+				has[axis] = true
+			}
 		}
 	}
-	has := func(degrees float64) bool {
-		return slices.ContainsFunc(numbers, func(n float64) bool { return sameDegrees(n, degrees) })
-	}
-	return len(at) == 2 && has(at[0]) && has(at[1])
+	return has[0] && has[1]
 }
 
 // positionsOf returns a geometry's longitudes and latitudes by turns, or none if it is not one.

@@ -30,6 +30,7 @@ func TestAPointThatIsMovedInAnExportIsNotIgnored(t *testing.T) {
 		"untouched":                {file.String(), nil, "42.12345678"},
 		"saved with six decimals":  {file.String(), []string{point, `,42.123457]},"properties"`}, "42.12345678"},
 		"moved":                    {file.String(), []string{point, movedPoint}, ""},
+		"swapped":                  {file.String(), []string{"[-71.1" + point, `[42.12345678,-71.1]},"properties"`}, ""},
 		"its field edited":         {file.String(), []string{latitude, movedLatitude}, "41.5"},
 		"both":                     {file.String(), []string{point, movedPoint, latitude, movedLatitude}, "41.5"},
 		"of 0.3.0, untouched":      {earlier, nil, "42.12345678"},

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 
+	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -73,8 +74,8 @@ func TestJoinedFilesAreReadByTheirOwnHeaders(t *testing.T) {
 		{"case", first + "ID, A\r\n2,y\r\n", Mapping{}, both, ""},
 		{"order", first + "a,id\ny,2\n", Mapping{}, both, ""},
 		{"order and back", "id,a\na,id\nx,1\nid,a\n2,y\n", Mapping{}, both, ""},
-		{"other column", first + "id,b\n2,y\n", Mapping{}, `r/t//1 a="x" id="1"`, "line 3: it is the header of another file"},
-		{"other column first", first + "b,id\ny,2\n", Mapping{}, `r/t//1 a="x" id="1"`, "line 3: it is the header of another file"},
+		{"other column", first + "id,b\n2,y\n", Mapping{}, `r/t//1 a="x" id="1"`, "line 3: it looks like the header of another file"},
+		{"other column first", first + "b,id\ny,2\n", Mapping{}, `r/t//1 a="x" id="1"`, "line 3: it looks like the header of another file"},
 		{"a name as a value", "id,a\n1,id\nx,a\n", Mapping{}, "r/t//1 a=\"id\" id=\"1\"\nr/t//x a=\"a\" id=\"x\"", ""},
 		{"lines", "\ufeff{\"id\":\"1\",\"a\":\"x\"}\n\ufeff{\"id\":\"2\",\"a\":\"y\"}", Mapping{}, both, ""},
 		{"features twice", `{"type":"FeatureCollection","features":[],"features":[{}]}`, Mapping{}, "", "a second list"},
@@ -224,7 +225,7 @@ func TestAFeatureKeepsItsOtherMembers(t *testing.T) {
 }
 
 func TestEveryGeometryIsPlacedWhereItLies(t *testing.T) {
-	for geometry, want := range map[string]point{
+	for geometry, want := range map[string][2]float64{
 		`{"geometries":[{"coordinates":[10,50]},{"geometries":[{"coordinates":[[10,50],[12,52]]}]}],"type":"GeometryCollection"}`: {51, 11},
 		`{"coordinates":[1,2,300],"survey":{"coordinates":[50,60]},"bbox":[7,7,8,8]}`:                                             {2, 1},
 		`{"coordinates":[[[[178,-17],[180,-17],[180,-16]]],[[[-180,-17],[-179,-16]]],[]]}`:                                        {-16.5, 179.5},
@@ -232,8 +233,8 @@ func TestEveryGeometryIsPlacedWhereItLies(t *testing.T) {
 		`{"coordinates":[[[-180,-90],[180,-90],[180,90],[-180,90]]]}`: {0, 0},
 		`{"coordinates":[[-120,40],[10,50],[140,35]]}`:                {50, 10},
 	} {
-		at, known, err := middleOf([]byte(geometry))
-		if err != nil || !known || math.Hypot(at.latitude-want.latitude, at.longitude-want.longitude) > 1e-9 {
+		at, known, err := flat.MiddleOf([]byte(geometry))
+		if err != nil || !known || math.Hypot(at.Latitude-want[0], at.Longitude-want[1]) > 1e-9 {
 			t.Errorf("%s: %v %v", geometry, at, err)
 		}
 	}
@@ -241,7 +242,7 @@ func TestEveryGeometryIsPlacedWhereItLies(t *testing.T) {
 		`{"geometries":[]}`: "<nil>", `{"coordinates":[]}`: "<nil>", `{"coordinates":[1]}`: "no latitude", `{"coordinates":[1,null]}`: "not a number",
 		`"POINT (1 2)"`: "not a GeoJSON object", `{"coordinates":[[-500,1],[500,1]]}`: "not WGS 84",
 	} {
-		if _, known, err := middleOf([]byte(geometry)); known || !strings.Contains(fmt.Sprint(err), want) {
+		if _, known, err := flat.MiddleOf([]byte(geometry)); known || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: %v", geometry, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -77,7 +78,7 @@ func (h header) checkTitles(above []byte) error {
 			continue
 		}
 		full++
-		if full > 1 || slices.ContainsFunc(cells, func(cell string) bool { return cell[0] >= '0' && cell[0] <= '9' }) {
+		if full > 1 || slices.ContainsFunc(cells, startsWithDigit) {
 			return fmt.Errorf("line %d names the columns, and %.80q above it looks like data: remove what stands there, or give it the same header", h.number, r.raw)
 		}
 	}
@@ -116,7 +117,7 @@ func (h laterHeaders) matches(cells []string) bool {
 		case name == "":
 		case h.names[name]:
 			known, namesID = known+1, namesID || name == idName
-		case name[0] >= '0' && name[0] <= '9' || other > len(h.first):
+		case startsWithDigit(name) || other > len(h.first):
 			return false
 		default:
 			other++
@@ -126,32 +127,44 @@ func (h laterHeaders) matches(cells []string) bool {
 }
 
 // isData reports whether a row that matches, and has other columns than the header above it, is one of that header's rows after all.
-// So it is if its id looks like the last row's. Otherwise it must have each name in that name's column, as ticked boxes are saved,
-// and either a digit in its id or a box left empty. order is that of the header above, and lastID is empty before the first row.
-func (h laterHeaders) isData(cells []string, order []int, lastID string) bool {
-	if len(cells) != len(h.first) {
-		return false
-	}
-	under := func(column int) string {
-		if order != nil {
-			column = order[column]
-		}
-		return cells[column]
-	}
-	id := under(h.id)
-	if lastID != "" && shapeOf(id) == shapeOf(lastID) {
-		return true
-	}
-	unticked := false
-	for i, name := range h.first {
-		cell := flat.Fold(under(i))
-		if cell != "" && h.names[cell] && (cell != flat.Fold(name) || i == h.id) {
+// Taking a header for data would put all the rows below it in the wrong fields, so that takes evidence from a neighbouring row.
+// Both rows are in the order of the first header.
+func (h laterHeaders) isData(cells, neighbour []string) bool {
+	id, otherID := cells[h.id], neighbour[h.id]
+	var names, ticks, unticked, repeats, numbers int
+	for i, column := range h.first {
+		cell, other, name := flat.Fold(cells[i]), flat.Fold(neighbour[i]), flat.Fold(column)
+		switch {
+		case i == h.id && cell == name:
+		case cell == "":
+			unticked += min(len(name), 1)
+		case cell == name:
+			names++
+			if other == "" || other == name {
+				ticks++
+			}
+		case h.names[cell]:
 			return false
+		case i == h.id:
+		case cell == other:
+			repeats++
+		case startsWithDigit(cell) && startsWithDigit(other):
+			numbers++
 		}
-		unticked = unticked || cell == "" && flat.Fold(name) != ""
 	}
-	return unticked || strings.ContainsFunc(id, unicode.IsDigit)
+	sameShape := shapeOf(id) == shapeOf(otherID)
+	if flat.Fold(id) == flat.Fold(h.first[h.id]) { // such as the state ID, below the header id and the state IA
+		return id != h.first[h.id] && sameShape && names == 0 && repeats+numbers > 0
+	}
+	// Forms save a ticked box as its column's name.
+	numbered := strings.ContainsFunc(id, unicode.IsDigit)
+	return numbered && digits.ReplaceAllString(id, "0") == digits.ReplaceAllString(otherID, "0") ||
+		ticks == names && (unticked+repeats > 0 || numbered && sameShape)
 }
+
+var digits = regexp.MustCompile(`\d+`)
+
+func startsWithDigit(text string) bool { return text != "" && text[0] >= '0' && text[0] <= '9' }
 
 // shapeOf keeps only the case of a text's letters, and where it has digits and signs.
 func shapeOf(text string) string {
@@ -168,7 +181,7 @@ func shapeOf(text string) string {
 	}, text)
 }
 
-var errOtherHeader = errors.New("it is the header of another file, with other columns: import each file by itself")
+var errOtherHeader = errors.New("it looks like the header of another file, with other columns: import each file by itself, or give --one-header if this row is data")
 
 // order returns, for each column of the first header, its place in this one. It returns nil if they are the same.
 func (h laterHeaders) order(cells []string) ([]int, error) {

@@ -43,8 +43,11 @@ func TestARowOfColumnNamesIsNotAlwaysAHeader(t *testing.T) {
 		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,\nP-3,east,,,\n":         2,
 		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,rotten\nP-3,east,,,\n":   2,
 		"id,area,leaning,cracked,rotten\nelm,east,leaning,cracked,\nP-3,east,,,\n":         2,
-		"id,leaning,cracked\nash,,\nleaning,cracked,id\nleaning,cracked,elm\n,,oak\n":      3,
-		"id,name\nIA,Iowa\nID,Idaho\nIL,Illinois\n":                                        3,
+		"id,leaning,cracked\nP-1,,\nleaning,cracked,id\nleaning,cracked,P-2\n,,oak\n":      3,
+		"id,area,leaning,cracked,rotten\nP-1,east,,,\nELM,east,leaning,cracked,rotten\n":   2,
+		"id,area,leaning,cracked\nP-9,east,upright,sound\nP-10,west,leaning,cracked\n":     2,
+		"id,area,leaning,cracked\nAB12,east,,\nCD34,west,leaning,cracked\n":                2,
+		"id,name,counties\nIA,Iowa,99\nID,Idaho,44\nIL,Illinois,102\n":                     3,
 		"id,area,height\nP-1,east,9\nkey,area,height\nP-2,east,9\n":                        0,
 		"id,area,height\nP-1,east,9\nID,name,colour\nP-2,elm,red\n":                        0,
 		"id,area,height,note\nP-1,east,9,\nid,area,colour,\nP-2,east,red,\n":               0,
@@ -54,6 +57,27 @@ func TestARowOfColumnNamesIsNotAlwaysAHeader(t *testing.T) {
 		o := m.load(file, Mapping{Type: "t", Region: "r"})
 		if stopped := records == 0; (o.err != nil) != stopped || len(m.records) != max(records, 1) {
 			t.Errorf("%q gave %v and\n%s", file, o.err, m)
+		}
+	}
+}
+
+func TestARowThatMayBeAHeaderStopsTheImportUnlessThereIsOnlyOne(t *testing.T) {
+	for _, file := range []string{
+		"id,email,phone\njo,j@x,556\nid,salary,email\nmary,9000,m@x\n",
+		"id,email,phone\njo,j@x,556\nid,salary,grade\nmary,9000,b\n",
+		"id,name,area\nOH,Ohio,east\nID,area,colour\nIL,west,red\n",
+		"id,name\nIA,Iowa\nID,Idaho\nIL,Illinois\n",
+		"id,district,height,note\nP-1,east,9,\npole_id2,district,width,note\nP-2,east,3,\n",
+		"id,area,size,height,note\nP-1,east,s,9,\nkey,area,colour,height,\nP-2,east,red,9,\n",
+		"id,area,leaning,cracked\nash,east,,\nelm,west,leaning,cracked\noak,east,,\n",
+	} {
+		m := newMemory()
+		if o := m.load(file, Mapping{Type: "t", Region: "r"}); o.err == nil || len(m.records) != 1 ||
+			!strings.Contains(o.err.Error(), "line 3") || !strings.Contains(o.err.Error(), "--one-header") {
+			t.Errorf("%q gave %v and\n%s", file, o.err, m)
+		}
+		if o := m.load(file, Mapping{Type: "t", Region: "r", OneHeader: true}); o.err != nil || len(m.records) != 3 {
+			t.Errorf("with one header, %q gave %v and\n%s", file, o.err, m)
 		}
 	}
 }

@@ -30,6 +30,7 @@ type Mapping struct {
 	Decimal      string   // their decimal mark; without one, a number that depends on it is rejected
 	Verbatim     bool     // keep empty cells, spaces around a cell, its line breaks, and the spelling of ids, regions and places
 	Encoding     string   // of a file without a byte order mark; default UTF-8
+	OneHeader    bool     // every row below a CSV file's header is data, however much it looks like another
 	Overwrite    bool     // replace records, even where another writer has changed them
 	IDs          string   // IDsUnique or IDsPerRegion; without either, a row whose id is in another region is rejected
 
@@ -147,7 +148,14 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 			return to, err
 		}
 	}
-	to = target{region: cmp.Or(m.Region, identity[0]), exported: true, baseline: flat.ParseBaseline(cell, e.Type, e.Id)}
+	baseline, sources := flat.ParseBaseline(cell, e.Type, e.Id).CutSources()
+	to = target{region: cmp.Or(m.Region, identity[0]), exported: true, baseline: baseline}
+	if len(sources) > 0 && *e.Place != "" && baseline.Index().Had(flat.PlaceField(*e.Place)) {
+		*e.Place, err = flat.PlaceAfter(*e.Place, sources, record.MakeBody(v.fields))
+		if err != nil {
+			return to, err
+		}
+	}
 	if v.columns != nil {
 		to.baseline = to.baseline.Within(v.columns)
 	}

@@ -33,7 +33,8 @@ var Identity = []string{Region, Type, ID, Place}
 const Geometry = "geometry"
 
 // Derived marks an exported feature whose geometry was made from other fields, and is not itself stored.
-// It holds that geometry as text, which shows whether the feature has been moved since. Releases up to 0.3.0 wrote true.
+// It holds that geometry as text, which shows whether the feature has been moved since.
+// In a point, the member "fields" names those of its longitude and latitude. Releases up to 0.3.0 wrote true.
 const Derived = "_derived_geometry"
 
 // The forms of a value.

@@ -88,7 +88,7 @@ func checkEdit(e *pb.Edit) error {
 	}
 	names := make([]string, 0, 32)
 	for _, f := range e.Fields {
-		if err := checkField(e.Op, f); err != nil {
+		if err := checkField(e.Op, f, maxDepthOf(e)); err != nil {
 			return err
 		}
 		names = append(names, f.Name)
@@ -102,7 +102,18 @@ func checkEdit(e *pb.Edit) error {
 	return nil
 }
 
-func checkField(op pb.Edit_Op, f *pb.Field) error {
+// maxDepthOf allows for the list around an appended item. Releases up to 0.3.0 did not, and exports give back what they have stored.
+func maxDepthOf(e *pb.Edit) int {
+	switch {
+	case e.Op == pb.Edit_APPEND:
+		return MaxDepth - 1
+	case e.Import.GetExported():
+		return MaxDepth + 1
+	}
+	return MaxDepth
+}
+
+func checkField(op pb.Edit_Op, f *pb.Field, maxDepth int) error {
 	if err := checkText("field name", f.Name); err != nil {
 		return err
 	}
@@ -112,8 +123,8 @@ func checkField(op pb.Edit_Op, f *pb.Field) error {
 		if !json.Valid(f.Value) || !utf8.Valid(f.Value) {
 			return fmt.Errorf("field %q is not JSON text in UTF-8", f.Name)
 		}
-		if len(f.Value) > 2*MaxDepth && depth(f.Value) > MaxDepth {
-			return fmt.Errorf("field %q nests more than %d deep", f.Name, MaxDepth)
+		if len(f.Value) > 2*maxDepth && depth(f.Value) > maxDepth {
+			return fmt.Errorf("field %q nests more than %d deep", f.Name, maxDepth)
 		}
 	case f.Kind == pb.Field_BYTES && (op == pb.Edit_PUT || op == pb.Edit_PATCH):
 	case f.Kind == pb.Field_ABSENT && op == pb.Edit_PATCH:

@@ -3,7 +3,6 @@ package office
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -66,9 +65,6 @@ func (c *Client) Departures(ctx context.Context, f Filter, cursor string, visit 
 	}
 }
 
-// ErrTrailEnds is from Follow, since a node of release 0.3.0 does not say where a record has gone.
-var ErrTrailEnds = errors.New("the record has moved on, and a node of release 0.3.0 does not say where to")
-
 // Follow reads a record as it is stored, in its table or wherever it has moved from there. There is none if it has been deleted,
 // or has passed through a region that the token may not read.
 func (c *Client) Follow(ctx context.Context, t record.Table, id string) (record.Table, record.Record, error) {
@@ -79,7 +75,7 @@ func (c *Client) Follow(ctx context.Context, t record.Table, id string) (record.
 		}
 		if found[0].State == "moved" {
 			if found[0].MovedTo == "" {
-				return t, record.Record{}, ErrTrailEnds
+				return t, record.Record{}, wire.ErrTrailEnds
 			}
 			t.Region = found[0].MovedTo
 			continue
