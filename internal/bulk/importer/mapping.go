@@ -84,6 +84,9 @@ func (m *Mapping) missingFrom(header []string) string {
 		}
 	}
 	if len(m.ID) == 0 && !has("id") {
+		if !slices.ContainsFunc(flat.Identity, func(name string) bool { return !has(name) }) {
+			return "it is an export whose columns' names have been changed: put them back, with their letter case and without spaces"
+		}
 		return "name the id's column with --id"
 	}
 	return ""
@@ -149,6 +152,11 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 		}
 	}
 	baseline, sources := flat.ParseBaseline(cell, e.Type, e.Id).CutSources()
+	if baseline == nil && cell != "" {
+		if err := checkLeadingZeros(cell, identity[1], e.Id); err != nil {
+			return to, err
+		}
+	}
 	to = target{region: cmp.Or(m.Region, identity[0]), exported: true, baseline: baseline}
 	if len(sources) > 0 && *e.Place != "" && baseline.Index().Had(flat.PlaceField(*e.Place)) {
 		*e.Place, err = flat.PlaceAfter(*e.Place, sources, record.MakeBody(v.fields))
@@ -164,6 +172,17 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 		e.Import.Baseline = to.baseline
 	}
 	return to, nil
+}
+
+// checkLeadingZeros rejects an exported row whose id a spreadsheet has taken for a number. It would create a second record.
+func checkLeadingZeros(cell, typ, id string) error {
+	const longestNumber = 20
+	for padded := "0" + id; len(padded) <= longestNumber && strings.Trim(id, "0123456789") == ""; padded = "0" + padded {
+		if flat.ParseBaseline(cell, typ, padded) != nil {
+			return fmt.Errorf("its id %q was exported as %q, and a spreadsheet seems to have dropped the zeros: open that column as text", id, padded)
+		}
+	}
+	return nil
 }
 
 func (m *Mapping) fillFromColumns(e *pb.Edit, v *values) (to target, err error) {

@@ -7,6 +7,7 @@ package flat
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -125,6 +126,9 @@ func Restore(f *pb.Field) error {
 		}
 		if err != nil {
 			return fmt.Errorf("%q does not hold what its name says: %w", f.Name, err)
+		}
+		if form == formJSON && !json.Valid(text) {
+			return fmt.Errorf("%q holds %.40q, which is not JSON: write a number like 1200.5, and text in quotes", f.Name, text)
 		}
 		f.Value = text
 		if form == formBytes {
