@@ -8,6 +8,6 @@
 
 **Fix.** A row of the header's width is data if its id has the shape of the last row's, as `ID` after `IA`. It is data too if each name stands in its own column, and its id has a digit or a box is empty.
 
-**Cost.** It is still a guess. A row with every box ticked, whose id has no digit and is unlike the last one, stops the import: it cannot be told from a header with another name for the id, whose rows must not be misread. That is `fully-ticked-row-taken-for-header`, which has a script in `internal/lab/openbugs`.
+**Cost.** That guess took some headers for data. `joined-header-taken-for-data` has the rule that replaced it.
 
 **Test.** `TestARowOfColumnNamesIsNotAlwaysAHeader`.

@@ -1,17 +1,14 @@
-# `export` never ends on a healthy, idle cluster with many distant shards
+# An export never ended with many distant shards
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes.
 
-**Kind.** Hang, with no message. New in ab0a322: the command of 0.3.0 takes 1 s on the same cluster.
+**How it showed.** With 1,024 shards and 50 ms between nodes, the export of one record had not ended after 90 s.
 
-**Promise.** I11, M2.
+**Cause.** A reading of departures must ask every shard. A page ends after 3 s, and the next began afresh, so `more` stayed true.
 
-**Trigger.** Three nodes, 50 ms round trip, 1,024 shards, one record, no writes. `grouplog export all.jsonl`. CONTROL=1 has 64 shards, and takes 2 s.
+**Fix.** Shards are read in order. A page says how many are finished, and the next request skips those, so a reading ends however slow or busy the shards are. One that has never been written is not asked. A shard that fails holds the count, and is an error once it is first, so the client's patience applies.
+The count is not in the cursor's first shard, since a node of 0.3.0 may answer the next page and gives that another meaning. Asking only shards that have moved on or have a move under way would not end under load.
 
-**Cause.** `internal/server/office/feed.go:148`: with `Prefer: moves` every shard counts as behind on every page. They are read 16 at a time (an empty shard, `Through == 0`, or one that the node does not hold costs a round trip), and a page stops after `shardTimeout`, 3 s, with `More`. The next page starts over with all shards. So if one pass takes over 3 s, `More` is never false, and `Client.Departures` (`follow.go`) loops for good; no patience applies, since each request succeeds.
+**Cost.** One member in the reply, for those who prefer moves. The export above takes 1 s.
 
-**Repeats.** 2 of 2, stopped after 90 s. At 24 ms round trip it ends, in 12 s against under 1 s.
-
-**Fix.** Keep in the cursor, or in the client, which shards have been read in this pass; or let `heads` say which shards have unfinished moves, and read only those and the ones behind.
-
-**Elsewhere.** Anything else that makes a pass take 3 s should do the same (not run): a relay or a node with few of the shards, slow moves in `awaitMoves`.
+**Test.** `TestAReadingOfDeparturesEndsOverManyDistantShards`. It fails if no shard is skipped.

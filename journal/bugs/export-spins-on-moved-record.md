@@ -1,17 +1,13 @@
-# `export` loops and takes all memory if a record with half a surrogate pair moves meanwhile
+# An export took all memory if a record with half a surrogate pair moved meanwhile
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes.
 
-**Kind.** Hang and memory exhaustion: about 200 MB a second. One forgotten run reached 50 GB in four minutes. **Do not run it by hand without a limit**; the check kills it at 600 MiB. New in ab0a322.
+**How it showed.** A record with `"cut \ud83d"` changed region during an export, which then grew by 200 MB a second.
 
-**Promise.** I11, M2.
+**Cause.** `Content.fields` was written for requests that have been checked. It refused such text and ignored the error, so it added a field for ever.
 
-**Trigger.** A tablet saves `"cut \ud83d"` (an emoji cut in half; `grouplog device` and the server accept it, and `office get` and a quiet export give it back). The record changes region during an export. CONTROL=1 has the whole pair.
+**Fix.** It decodes as stored values are decoded elsewhere, and returns its errors. Requests are still checked before it.
 
-**Cause.** `Record.stored` (`internal/server/office/follow.go:82`) calls `Content.fields` (`content.go:93-102`), which was written for requests that have been checked. Its decoder lacks `AllowInvalidUTF8`, and it ignores errors. `ReadValue` fails without advancing, `PeekKind` stays `"`, and the loop appends a field for ever.
+**Cost.** None.
 
-**Repeats.** 2 of 2 runs of the check, at the first export, and twice in a random run. 23 other odd values and names were exported exactly while moving.
-
-**Fix.** Decode with `asStored` there, and return the errors of `ReadToken` and `ReadValue`.
-
-**Elsewhere.** The server's three callers of `fields` get only requests that `checkShape` has passed.
+**Test.** `TestARecordWithHalfASurrogatePairIsFollowed`. It fails with the stricter decoder.

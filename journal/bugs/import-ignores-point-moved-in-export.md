@@ -8,6 +8,6 @@
 
 **Fix.** The mark holds the geometry as it was exported. A feature is rejected if its geometry is neither that nor what its fields say, to six decimals. An export of 0.3.0 has only `true` there, so its geometry must be what its fields say.
 
-**Cost.** About 60 bytes for each such feature. Still to do: editing an export's coordinates or its own geometry does not change `_place`, which is a cell like any other.
+**Cost.** About 60 bytes for each such feature. See also `swapped-point-ignored` and `edited-export-leaves-place-stale`.
 
 **Test.** `TestAPointThatIsMovedInAnExportIsNotIgnored`.

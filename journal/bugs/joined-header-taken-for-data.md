@@ -1,18 +1,19 @@
-# A joined file's header is taken for data, and its rows go into the wrong fields
+# A joined file's header was taken for data, and its rows went into the wrong fields
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes.
 
-**Kind.** Wrong data, status 0. New in 332904f: 0.3.0 stops at the header.
+**How it showed.** After `user,email,phone` and `john,…`, the line `user,salary,email` became a record, and salaries were stored as addresses, with status 0. So with `pole_id2,district,width,note`.
 
-**Promise.** I5, and docs/import.md: "With other columns, the import stops there". The page now excepts "a row whose id looks like the last one's", so this is a bad trade rather than an undocumented one: a loud stop on a rare valid file became silent misreading of a bad one.
+**Cause.** The fix for `data-row-taken-for-header` let one weak sign decide: the id's shape, a digit in it, or an empty cell.
 
-**Trigger.** `user,email,phone` / `john,…` / `user,salary,email` / `mary,9000,m@x`. The last id is as long as the id column's name, in the same case. Also `ID` after `OH`. CONTROL=1 has `johnny`.
-A second way, not in the page: `pole,district,height,note` followed by `pole_id2,district,width,note` (a digit in the other name for the id) stores widths as heights.
+**Fix.** A row that looks like a header is compared with the last row of data, or with the next if it is the first. A name outside its own column always makes a header. Otherwise it is data only if:
 
-**Got.** mary has `email` 9000 and `phone` m@x, and there is a record `user`.
+- its id is its neighbour's with other digits;
+- or it has names only in columns where its neighbour is empty or ticked too, and also an empty cell, a value of its neighbour's, or a numbered id of the same shape;
+- or only its id is a name, in another case than the header's and of its neighbour's shape, and it shares a value or a numeric column with that row.
 
-**Cause.** `internal/bulk/importer/header.go:142`: `isData` returns true on the id's shape alone, before the loop that looks for names in other columns.
+Any other stops the import. The message names `--one-header`, without which some well-formed files could not be loaded at all.
 
-**Repeats.** Always.
+**Cost.** `ID,Idaho` after `IA,Iowa` stops the import again, since nothing tells it from `ID,Colour`. A header that shares under half of its names with the first, and not the id's, is not recognised, as before.
 
-**Fix.** Let the shape excuse only the id's cell: a row with any other column's name outside that name's own column is a header.
+**Test.** `TestARowThatMayBeAHeaderStopsTheImportUnlessThereIsOnlyOne`. It fails without the fix.

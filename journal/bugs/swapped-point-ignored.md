@@ -1,15 +1,13 @@
-# A point that is moved to its swapped coordinates is still ignored
+# A point that was moved to its swapped coordinates was ignored
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes.
 
-**Kind.** An edit is dropped with status 0. Minor: what is left of `import-ignores-point-moved-in-export`.
+**How it showed.** A clerk swapped a point's coordinates in an exported map, and the import said `1 unchanged`.
 
-**Promise.** docs/import.md: "Importing rejects a feature whose point was made so and has been moved, unless those two fields have been changed likewise."
+**Cause.** The point counted as agreeing with the record if any two fields had its numbers.
 
-**Trigger.** A record has lat and lon the wrong way round. The clerk swaps the point's coordinates in the exported GeoJSON. **Got** `1 unchanged`. **Expected** a rejected row, as for any other move (CONTROL=1).
+**Fix.** The mark names the fields of the longitude and the latitude, and only those count.
 
-**Cause.** `hasPositions` (`internal/bulk/importer/derived.go:54`) accepts the two numbers in any fields, in any order.
+**Cost.** About 25 bytes for each such feature. An export of 0.3.0 has neither the names nor the exported point, so a swap in one cannot be told.
 
-**Repeats.** Always.
-
-**Fix.** Put the two fields' names in the mark. Or, if the geometry differs from the mark, require that the mark's own numbers are no longer both among the fields.
+**Test.** `TestAPointThatIsMovedInAnExportIsNotIgnored`. It fails without the fix.
