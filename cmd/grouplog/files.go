@@ -57,6 +57,7 @@ A bucket's keys are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Files
 	flags.StringVar(&bucket.Name, "bucket", "", "keep files in the S3 bucket of this `name`")
 	flags.StringVar(&bucket.Endpoint, "endpoint", "", "the bucket's server, as a `URL`")
 	flags.StringVar(&bucket.Region, "region", "", "the bucket's region (default us-east-1)")
+	flags.StringVar(&change.Abandon, "abandon-bucket", "", "give up a former bucket, named as `ENDPOINT/NAME`, and the files that only it has")
 	cmd.MarkFlagsRequiredTogether("bucket", "endpoint")
 	cmd.AddCommand(&cobra.Command{
 		Use:   "restore BACKUP",

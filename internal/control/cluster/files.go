@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // FileHealth is how attachments stand in the shards that one node leads.
@@ -14,6 +16,16 @@ type FileHealth struct {
 	FewestCopies int `json:"fewest_copies,omitempty"`
 	// Stranded counts the Lost files that each node, by name, may still have: it is away, or has not said otherwise.
 	Stranded map[string]int `json:"stranded,omitempty"`
+	// Unmoved counts the files that only a former bucket has, by its address, while it cannot be read.
+	Unmoved map[string]int `json:"unmoved,omitempty"`
+}
+
+// Await adds to a bucket's count in Unmoved.
+func (h *FileHealth) Await(bucket string, files int) {
+	if h.Unmoved == nil {
+		h.Unmoved = map[string]int{}
+	}
+	h.Unmoved[bucket] += files
 }
 
 // Strand adds to a node's count in Stranded.
@@ -30,6 +42,14 @@ func (h FileHealth) warnings() (warnings []string) {
 	}
 	if h.Lost > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d attachments have no copy within reach: start the nodes that are down, or run `grouplog files restore BACKUP`", h.Lost))
+	}
+	return append(warnings, h.unmoved()...)
+}
+
+func (h FileHealth) unmoved() (warnings []string) {
+	for _, bucket := range slices.Sorted(maps.Keys(h.Unmoved)) {
+		warnings = append(warnings, fmt.Sprintf("%d attachments are only in the former bucket %s, which cannot be read: mend it, run `grouplog files restore BACKUP`, "+
+			"or give them up with `grouplog files --abandon-bucket %[2]s`", h.Unmoved[bucket], bucket))
 	}
 	return warnings
 }
@@ -61,7 +81,7 @@ func (s *Status) filesStranded(name string) string {
 func (s *Status) filesPending() string {
 	reason := s.filesMoving()
 	for _, n := range s.Nodes {
-		reason = cmp.Or(reason, s.filesStranded(n.Name))
+		reason = cmp.Or(reason, s.filesStranded(n.Name), cmp.Or(n.Files.unmoved()...))
 	}
 	return reason
 }

@@ -11,6 +11,8 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -27,6 +29,8 @@ type Bucket struct {
 	SecretKey string `json:"secret_key,omitempty"`
 }
 
+func (b Bucket) address() string { return strings.TrimRight(b.Endpoint, "/") + "/" + b.Name }
+
 // bucket is a cluster's objects in a Bucket. Each is named PREFIX/HASH.RANDOM, so that storing a file again never meets the
 // deletion of its last object. The prefix holds the epoch: a restored cluster must not sweep the objects of the original.
 type bucket struct {
@@ -34,6 +38,7 @@ type bucket struct {
 	prefix string
 	number uint32 // how many buckets the cluster had before it
 	client *minio.Client
+	heard  atomic.Pointer[time.Time] // when it last answered, as a former bucket
 }
 
 // buckets keeps a client for each of the cluster's buckets, by its number.
@@ -45,14 +50,16 @@ type buckets struct {
 // bucket returns the present one, or nil if files are kept on the nodes.
 func (s *Service) bucket() (*bucket, error) { return s.bucketNumbered(math.MaxUint32) }
 
-// bucketNumbered returns a former bucket, or else the present one.
+// bucketNumbered returns a former bucket that has not been given up, or else the present one.
 func (s *Service) bucketNumbered(number uint32) (*bucket, error) {
 	settings, err := s.settings()
 	if err != nil || settings.Bucket == nil {
 		return nil, err
 	}
 	all := append(settings.Former, *settings.Bucket)
-	number = min(number, uint32(len(settings.Former)))
+	if number >= uint32(len(all)) || all[number].abandoned() {
+		number = uint32(len(settings.Former))
+	}
 	s.buckets.mu.Lock()
 	defer s.buckets.mu.Unlock()
 	if b := s.buckets.opened[number]; b != nil && b.Bucket == all[number] {

@@ -3,11 +3,14 @@ package files
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
-// chores runs work on files that outlives the requests which ask for it, a few at a time and once at a time for each file.
+// chores runs work on files, or on buckets, that outlives the requests which ask for it, a few at a time and once at a time for each.
 type chores struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -19,8 +22,9 @@ type chores struct {
 }
 
 type chore struct {
-	done chan struct{}
-	err  error // set before done is closed
+	began time.Time
+	done  chan struct{}
+	err   error // set before done is closed
 }
 
 func newChores(atOnce int64) *chores {
@@ -36,7 +40,7 @@ func (c *chores) start(hash string, do func(context.Context) error) *chore {
 	if started := c.byHash[hash]; started != nil {
 		return started
 	}
-	job := &chore{done: make(chan struct{}), err: c.ctx.Err()}
+	job := &chore{began: clock.Now(), done: make(chan struct{}), err: c.ctx.Err()}
 	if job.err != nil {
 		close(job.done)
 		return job

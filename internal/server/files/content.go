@@ -26,7 +26,12 @@ func (s *Service) sources(ctx context.Context, hash string, file *pb.StoredFile)
 	if file.Object != "" {
 		own, present, err := s.bucketsOf(ctx, file)
 		for _, b := range slices.Compact([]*bucket{present, own}) {
-			sources = append(sources, func(offset int64) (io.ReadCloser, error) { return b.get(ctx, file.Object, offset) })
+			sources = append(sources, func(offset int64) (io.ReadCloser, error) {
+				if b != present && !s.answers(ctx, b) {
+					return nil, errSilent
+				}
+				return b.get(ctx, file.Object, offset)
+			})
 		}
 		return sources, err
 	}
@@ -49,7 +54,7 @@ func (s *Service) sources(ctx context.Context, hash string, file *pb.StoredFile)
 }
 
 // content reads a stored file from whichever copy works, and goes on from another if that one fails.
-// No byte leaves it before its block has been checked.
+// No byte leaves it before its block has been checked, if it has checksums.
 type content struct {
 	ctx     context.Context
 	size    int64
@@ -71,6 +76,10 @@ func (s *Service) content(ctx context.Context, hash string, file *pb.StoredFile)
 	if err != nil {
 		return nil, err
 	}
+	return s.contentWith(ctx, hash, file, sums)
+}
+
+func (s *Service) contentWith(ctx context.Context, hash string, file *pb.StoredFile, sums []uint32) (*content, error) {
 	sources, err := s.sources(ctx, hash, file)
 	if err != nil {
 		return nil, err
@@ -103,6 +112,14 @@ func (c *content) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// try reads the blocks that hold so many of the first bytes.
+func (c *content) try(size int64) (err error) {
+	for at := int64(0); at < min(size, c.size) && err == nil; at += blockBytes {
+		err = c.load(at / blockBytes)
+	}
+	return err
+}
+
 // load reads a block from the first source that has it right, and gives up those before it.
 func (c *content) load(index int64) error {
 	start := index * blockBytes
@@ -124,7 +141,7 @@ func (c *content) load(index int64) error {
 		if err == nil {
 			n, err = fill(c.open, block)
 		}
-		if n == len(block) && crc32.Checksum(block, blockTable) == c.sums[index] {
+		if n == len(block) && (len(c.sums) == 0 || crc32.Checksum(block, blockTable) == c.sums[index]) {
 			c.block, c.end = block, start+int64(n)
 			return nil
 		}

@@ -59,26 +59,48 @@ func (s *Service) serveDownload(w http.ResponseWriter, r *http.Request, grant *a
 	case !found.Counts || found.File == nil: // the same words for both, or they would tell whether somebody else has the file
 		return wire.Refuse(wire.CodeNotUploaded, "whoever attached this file has not uploaded it yet")
 	}
-	return s.serveFile(w, r, use.Hash, found.File)
+	return s.serveFile(w, r, use.Hash, found.File, r.URL.Query().Has("unchecked"))
 }
 
 // serveFile answers a request for a file or a range of it. A client that has had wrong bytes adds ?recheck, and the copies are then checked first.
-func (s *Service) serveFile(w http.ResponseWriter, r *http.Request, hash string, file *pb.StoredFile) error {
+// One that checks the hash itself need not wait until a file of an earlier release has been read through for its checksums.
+func (s *Service) serveFile(w http.ResponseWriter, r *http.Request, hash string, file *pb.StoredFile, clientChecks bool) (err error) {
+	defer func() { err = s.explainFailure(r.Context(), hash, file, err) }()
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Time{}) // which would end a long download
-	if r.URL.Query().Has("recheck") {
-		_ = s.secureSound(r.Context(), hash, file) // a copy that could not be replaced may still be read
+	recheck := r.URL.Query().Has("recheck")
+	if recheck {
+		// A copy that could not be replaced may still be read.
+		if s.secureSound(r.Context(), hash, file) != nil && r.Context().Err() != nil {
+			s.mendSoon(hash) // which goes on for longer than the client has waited
+		}
 		found, err := s.find(r.Context(), hash, new(pb.FileQuery))
 		if err != nil {
 			return err
 		}
 		file = cmp.Or(found.File, file)
 	}
-	content, err := s.content(r.Context(), hash, file)
+	sums := file.Sums
+	if !clientChecks || recheck || file.Lost {
+		sums, err = s.sumsOf(r.Context(), hash, file)
+		if err != nil {
+			return err
+		}
+	}
+	content, err := s.contentWith(r.Context(), hash, file, sums)
 	if err != nil {
 		return err
 	}
 	defer content.close()
+	if r.Method == http.MethodHead { // for which ServeContent reads nothing
+		size := int64(1)
+		if file.Lost {
+			size = file.Size
+		}
+		if err := content.try(size); err != nil {
+			return err
+		}
+	}
 	content.read = func() { _ = control.SetWriteDeadline(clock.Now().Add(stallLimit)) } // fails only once the write would
 	defer context.AfterFunc(r.Context(), func() { _ = control.SetWriteDeadline(clock.Now()) })()
 	reply := &heldReply{to: w, header: http.Header{}}

@@ -8,6 +8,7 @@ package files
 import (
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"sync"
 	"syscall"
@@ -50,6 +51,7 @@ type Service struct {
 	repairs   repairs
 	summing   *chores
 	mending   *chores
+	hailing   *chores
 	deciding  hashLocks
 	readers   readers
 	pulls     sync.Map // a semaphore for each source
@@ -77,7 +79,7 @@ func New(router *route.Router, c *cluster.Cluster, host *replica.Host, transport
 	transfers := min(uint64(memory)/transferBytes, openFiles.Cur/openFilesPerTransfer)
 	s := &Service{router: router, cluster: c, host: host, transport: transport, disk: d, maxTransfers: int(transfers), bySubject: map[string]int{}}
 	s.buckets.opened = map[uint32]*bucket{}
-	s.summing, s.mending = newChores(summingAtOnce), newChores(repairsAtOnce)
+	s.summing, s.mending, s.hailing = newChores(summingAtOnce), newChores(repairsAtOnce), newChores(math.MaxInt64)
 	transferred := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "grouplog_file_bytes_total", Help: "Bytes of attachments: received from clients, served to them, or copied from other nodes.",
 	}, []string{"way"})
@@ -180,4 +182,5 @@ func (s *Service) Run(ctx context.Context) {
 	loops.Wait()
 	s.mending.stop()
 	s.summing.stop()
+	s.hailing.stop()
 }

@@ -3,15 +3,11 @@ package files
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/proto/pb"
 )
-
-// errFormerAway goes with errLost while a file's former bucket does not answer. Repairs go on trying, and the file may be sent again.
-var errFormerAway = errors.New("its former bucket does not answer")
 
 // bucketsOf returns the bucket that the catalog has a file's object in, and the present one. They are mostly the same.
 func (s *Service) bucketsOf(ctx context.Context, file *pb.StoredFile) (own, present *bucket, err error) {
@@ -34,6 +30,7 @@ func (s *Service) bucketsOf(ctx context.Context, file *pb.StoredFile) (own, pres
 
 // secureObject returns nil once the present bucket has a file that is in any. It believes the catalog and the object's size,
 // unless it is told to verify, or the object is one that has failed before or that the operator may have copied.
+// Whoever has it verified is waiting, mostly with the bytes at hand, and leaves a slow move to the repairs.
 func (s *Service) secureObject(ctx context.Context, hash string, file *pb.StoredFile, verify bool) error {
 	own, present, err := s.bucketsOf(ctx, file)
 	if err != nil {
@@ -46,11 +43,15 @@ func (s *Service) secureObject(ctx context.Context, hash string, file *pb.Stored
 	}
 	now := &pb.StoredFile{Size: file.Size, Object: file.Object, Bucket: present.number}
 	if errors.Is(err, errLost) && own.number != present.number {
-		err = own.verify(ctx, hash, file.Object)
-		if err == nil {
-			now.Object, err = s.moveToBucket(ctx, present, hash, file)
-		} else if !errors.Is(err, errLost) {
-			return fmt.Errorf("%w: %w: %w", errLost, errFormerAway, err)
+		moving := ctx
+		if verify {
+			brief, cancel := context.WithTimeout(ctx, formerPatience)
+			defer cancel()
+			moving = brief
+		}
+		now.Object, err = s.bringOver(moving, own, present, hash, file)
+		if _, away := errors.AsType[formerAway](err); away {
+			return err
 		}
 	}
 	switch {

@@ -19,10 +19,14 @@ import (
 
 // get makes one plain request for the photo of the record that its hash names.
 func (s site) get(node int, p photo, query, ranges string) (status int, content []byte, _ error) {
+	return s.request(http.MethodGet, node, p, query, ranges)
+}
+
+func (s site) request(method string, node int, p photo, query, ranges string) (status int, content []byte, _ error) {
 	transport := &http.Transport{TLSClientConfig: s.TLS()}
 	defer transport.CloseIdleConnections()
 	url := fmt.Sprintf("https://%s/v1/tables/north/orders/records/%s/files/%[2]s%s", s.Member(node).Address, p.Hash, query)
-	request, err := http.NewRequestWithContext(s.Ctx, http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(s.Ctx, method, url, nil)
 	must(s.t, err)
 	request.Header.Set("Authorization", "Bearer "+s.Token("ana"))
 	request.Header.Set("Range", ranges)
@@ -88,7 +92,7 @@ func TestDamagedBytesAreNeverServed(t *testing.T) {
 	if _, got, err := s.get(0, hopeless, "", ""); err == nil || !bytes.HasPrefix(hopeless.content, got) {
 		t.Errorf("a file without a sound copy gave %d bytes, and %v", len(got), err)
 	}
-	if status, _, _ := s.get(0, hopeless, "", "bytes=149000-150999"); status != http.StatusServiceUnavailable {
+	if status, _, _ := s.get(0, hopeless, "", "bytes=149000-150999"); status != http.StatusConflict {
 		t.Errorf("a range without a sound copy got %d", status)
 	}
 	if t.Failed() {
@@ -122,7 +126,7 @@ func TestDamagedObjectIsReplaced(t *testing.T) {
 	s.reads(0, again)
 	s.user("ben").upload(other)
 	s.reads(0, other)
-	if status, _, _ := s.get(0, restored, "?recheck", ""); status != http.StatusServiceUnavailable {
+	if status, _, _ := s.get(0, restored, "?recheck", ""); status != http.StatusConflict {
 		t.Fatalf("a damaged object got %d", status)
 	}
 	s.awaitFiles(1)

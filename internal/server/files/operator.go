@@ -38,6 +38,8 @@ const (
 type Settings struct {
 	Grace  time.Duration `json:"grace,omitempty"`
 	Bucket *Bucket       `json:"bucket,omitempty"` // nil: on the nodes' disks
+	// Abandon, in a change, gives up a former bucket and the files that only it has. It is the endpoint, a slash and the name.
+	Abandon string `json:"abandon,omitempty"`
 }
 
 // period is the time between collections.
@@ -126,6 +128,9 @@ func (s *Service) changeSettings(ctx context.Context, change Settings) error {
 			settings.Former = append(settings.Former, *was)
 		}
 		settings.Grace, settings.Bucket = cmp.Or(change.Grace, settings.Grace), cmp.Or(change.Bucket, settings.Bucket)
+		if change.Abandon != "" {
+			return settings.abandon(change.Abandon)
+		}
 		return nil
 	})
 }
@@ -167,5 +172,5 @@ func (s *Service) serveContent(w http.ResponseWriter, r *http.Request) error {
 	if found.File == nil {
 		return wire.Refuse(wire.CodeNotFound, "there is no such file")
 	}
-	return s.serveFile(w, r, hash, found.File)
+	return s.serveFile(w, r, hash, found.File, true) // a backup checks each hash
 }

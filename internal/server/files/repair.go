@@ -134,6 +134,7 @@ type pass struct {
 	placed    int                 // the shard's count when the pass began
 	astray    int                 // likewise
 	stranded  map[peer.NodeID]int // the lost files that each node may yet have
+	unmoved   map[string]int      // the files that wait for each former bucket which cannot be read
 	hasFiles  bool
 }
 
@@ -213,7 +214,7 @@ func (s *Service) situation() (counted []peer.NodeID, text string) {
 			counted = append(counted, n.ID)
 		}
 	}
-	return counted, fmt.Sprint(counted, quorum(view), r.returns, settings.Bucket != nil, len(settings.Former))
+	return counted, fmt.Sprint(counted, quorum(view), r.returns, settings.Bucket != nil, len(settings.Former), placement.Count(settings.Former, Bucket.abandoned))
 }
 
 // led returns the shards that this node leads and that have files.
@@ -268,6 +269,9 @@ func (s *Service) Health(replicas replica.Status) (h cluster.FileHealth) {
 		h.Lost += last.lost
 		_, astray := s.repairs.counts(shard.Shard)
 		h.Checking = h.Checking || last.situation != now || last.astray != astray
+		for bucket, files := range last.unmoved {
+			h.Await(bucket, files)
+		}
 		for node, files := range last.stranded {
 			if n, member := s.cluster.View().Node(node); member {
 				h.Strand(n.Name, files)
@@ -288,7 +292,7 @@ func (s *Service) repairLoop(ctx context.Context) {
 			counted, now := s.situation()
 			last, every := s.lastPass(local), recheckEvery
 			placed, astray := s.repairs.counts(replica.ShardID(local.ID()))
-			if last.due.files > 0 || last.lost > 0 && placed != last.placed || slices.ContainsFunc(slices.Collect(maps.Keys(last.stranded)), s.alive) {
+			if last.due.files > 0 || len(last.unmoved) > 0 || last.lost > 0 && placed != last.placed || slices.ContainsFunc(slices.Collect(maps.Keys(last.stranded)), s.alive) {
 				every = retryEvery
 			}
 			if last.situation == now && last.astray == astray && clock.Since(last.ended) < every || !s.current() {
@@ -329,7 +333,7 @@ func (s *Service) eachPage(ctx context.Context, id replica.ShardID, visit func([
 func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted []peer.NodeID) (done pass, err error) {
 	var mu sync.Mutex
 	var first error
-	done.stranded = map[peer.NodeID]int{}
+	done.stranded, done.unmoved = map[peer.NodeID]int{}, map[string]int{}
 	err = s.eachPage(ctx, id, func(page []*pb.FileAnswer) error {
 		done.hasFiles = true
 		short, err := s.shortOfCopies(ctx, page, counted)
@@ -354,7 +358,9 @@ func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted [
 				for _, node := range hopes {
 					done.stranded[node]++
 				}
-				if errors.Is(err, errLost) && !errors.Is(err, errFormerAway) {
+				if away, waits := errors.AsType[formerAway](err); waits && !f.File.Lost {
+					done.unmoved[away.bucket]++
+				} else if errors.Is(err, errLost) {
 					done.lost++
 				} else if err != nil {
 					done.due.add(shortage{1, f.copies})

@@ -45,6 +45,9 @@ func (s *Service) sumsOf(ctx context.Context, hash string, file *pb.StoredFile) 
 	if hasSums(file) {
 		return file.Sums, nil
 	}
+	if file.Lost && file.Object != "" { // it has been read through in vain, and the repairs do that again
+		return nil, errOutOfReach
+	}
 	summing := s.summing.start(hash, func(ctx context.Context) error { return s.addSums(ctx, hash) })
 	if err := summing.wait(ctx); err != nil {
 		return nil, asRetryable(err)

@@ -90,12 +90,8 @@ func (s *Service) acknowledged(ctx context.Context, p *pb.FilePart) (bool, error
 // surelyLost reports whether every holder that has not been removed has answered that it lacks a sound copy. Silence is no such answer,
 // however long: the node may return. Only the operator, who is restoring the file, does not wait for those that count as dead.
 func (s *Service) surelyLost(ctx context.Context, p *pb.FilePart, file *pb.StoredFile) bool {
-	view := s.cluster.View()
 	counted, _ := s.situation()
-	holders := slices.DeleteFunc(convert[peer.NodeID](file.Holders), func(id peer.NodeID) bool {
-		_, member := view.Node(id) // a restored catalog names the nodes of the cluster that was backed up
-		return !member || slices.Contains(view.Removed, id) || p.Uploader == operator && !slices.Contains(counted, id)
-	})
+	holders := slices.DeleteFunc(s.memberHolders(file), func(id peer.NodeID) bool { return p.Uploader == operator && !slices.Contains(counted, id) })
 	return len(s.mayHold(ctx, p.Hash, holders, false)) == 0
 }
 

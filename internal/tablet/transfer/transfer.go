@@ -243,6 +243,8 @@ type Source struct {
 	Hash  string
 	// Recheck has the cluster check its copies first, after a download that did not match the hash.
 	Recheck bool
+	// Unchecked lets the cluster send at once a file that it has no checksums for. It suits a caller that can download it again.
+	Unchecked bool
 }
 
 func (s Source) path() string {
@@ -277,6 +279,8 @@ func (c *Client) Download(ctx context.Context, source Source, offset int64, to i
 		if source.Recheck {
 			request.Path += "?recheck"
 			request.Heartbeat = time.Minute
+		} else if source.Unchecked {
+			request.Path += "?unchecked"
 		}
 		body, err := c.nodes.Do(ctx, request)
 		if err != nil {

@@ -103,9 +103,10 @@ func (s *Session) fetch(ctx context.Context, source transfer.Source, admit func(
 		return nil, err
 	}
 	defer func() { end(err) }()
+	source.Unchecked = true
 	content, err = s.download(ctx, source, admit, progress)
 	if errors.Is(err, errWrongHash) {
-		source.Recheck = true
+		source.Recheck, source.Unchecked = true, false
 		content, err = s.download(ctx, source, admit, progress)
 	}
 	return content, err
