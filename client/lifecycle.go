@@ -38,21 +38,13 @@ func (o *opening) close(cause error) error {
 	return errors.Join(o.files.Close(), o.store.Close())
 }
 
-func (c *Client) openStore() error { return c.openStoreWith(nil) }
-
-// openStoreWith first tells a new store how to reach the cluster, unless learned is nil.
-func (c *Client) openStoreWith(learned *device.Cluster) error {
+func (c *Client) openStore() error {
 	store, err := sqlstore.Options{Changed: c.watchers.changed, Key: c.config.Key}.Open(c.path)
 	if err != nil {
 		return err
 	}
 	o := &opening{store: store}
-	if learned != nil {
-		err = store.SaveCluster(*learned)
-	}
-	if err == nil {
-		o.device, err = device.New(signingIn{store, o}, c.config.forEngine())
-	}
+	o.device, err = device.New(signingIn{store, o}, c.config.forEngine())
 	if err == nil {
 		o.files, err = c.openFiles(o)
 	}
@@ -255,11 +247,6 @@ func (c *Client) eraseIfHandedIn(o *opening) (bool, error) {
 	if erased, err := o.files.EraseIfSent(); !erased {
 		return false, err
 	}
-	// The app's own CA and addresses may be long out of date. These are no user's data, so they stay.
-	learned, err := o.store.Cluster()
-	if err != nil {
-		return false, err
-	}
 	if stopped, err := o.store.StopIfHandedIn(); !stopped {
 		return false, err
 	}
@@ -267,7 +254,7 @@ func (c *Client) eraseIfHandedIn(o *opening) (bool, error) {
 	if err := errors.Join(o.files.Close(), o.store.Erase()); err != nil {
 		return false, err
 	}
-	return true, c.openStoreWith(&device.Cluster{Addresses: learned.Addresses, Authorities: learned.Authorities})
+	return true, c.openStore()
 }
 
 // until returns a context that also ends with another, and the function that releases it.

@@ -52,6 +52,8 @@ type Cluster struct {
 	Files func(replica.Status) FileHealth
 	// Scrubbed, likewise, says whether the stored data has been read through since the start.
 	Scrubbed func() bool
+	// Trial, likewise, says how long a trial write to the disk has been waiting. With start, it begins one if none is under way.
+	Trial func(start bool) time.Duration
 
 	config     Config
 	self       peer.NodeID

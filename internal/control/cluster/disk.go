@@ -112,7 +112,16 @@ func (c *Cluster) stepAsideIfFull(disk Disk) {
 	}
 }
 
-func (c *Cluster) diskHealth(h *Health) {
+// DiskHungAfter is how long a write has waited when its disk counts as hung.
+const DiskHungAfter = 10 * time.Second
+
+func (c *Cluster) diskHealth(h *Health, writing time.Duration) {
+	if c.Trial != nil {
+		writing = max(writing, c.Trial(false))
+	}
+	if writing >= DiskHungAfter {
+		h.Faults = append(h.Faults, fmt.Sprint("its disk has not answered for ", writing.Round(time.Second)))
+	}
 	disk := c.Disk()
 	free, reserve := humanize.IBytes(disk.Free), humanize.IBytes(disk.Reserve)
 	switch {

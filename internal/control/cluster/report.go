@@ -52,8 +52,13 @@ type Health struct {
 	Notices []string `json:"notices,omitempty"`
 }
 
-// Health checks this node, without calling any other.
-func (c *Cluster) Health() Health { return c.health(c.host.Status()) }
+// Health checks this node, without calling any other. It has the disk tried for the next check, since an idle node may write nothing.
+func (c *Cluster) Health() Health {
+	if c.Trial != nil {
+		c.Trial(true)
+	}
+	return c.health(c.host.Status())
+}
 
 func (c *Cluster) health(status replica.Status) (h Health) {
 	view := c.View()
@@ -67,7 +72,7 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	if c.config.PublicExpires != nil {
 		checkExpiry(&h, "public certificate", c.config.PublicExpires(), 14*24*time.Hour)
 	}
-	c.diskHealth(&h)
+	c.diskHealth(&h, status.Writing)
 	c.trustHealth(&h)
 	c.clockHealth(&h)
 	if err := c.verifier.ProviderFailure(); err != nil {

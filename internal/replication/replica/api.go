@@ -141,6 +141,8 @@ type Status struct {
 	Copies []NodeID
 	// Slow says why this node leads no shard that another could, or is empty.
 	Slow string
+	// Writing is how long the log's write that is under way has taken.
+	Writing time.Duration `json:"-"`
 	// LogBytes is the size of the Raft log on disk.
 	LogBytes int64
 	// Elections counts the terms that this node has won since it started, in shards that had lost their leader.

@@ -9,12 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
-// An upload that has stood still for suspectAfter has the disk tried, and is sent elsewhere once that has taken hungAfter.
+// An upload that has stood still for suspectAfter has the disk tried, and is sent elsewhere if that hangs.
 // Its heartbeats would otherwise keep the client with this node for good.
-const suspectAfter, hungAfter = 3 * time.Second, 10 * time.Second
+const suspectAfter = 3 * time.Second
 
 var errHung = wire.Refuse(wire.CodeUnavailable, "this node's disk does not answer")
 
@@ -25,13 +26,17 @@ type probe struct {
 	began   time.Time
 }
 
-// hung reports whether a trial write has been waiting for hungAfter, and starts one if none is.
-func (d *disk) hung() bool {
+// Trial returns how long a trial write has been waiting. With start, it begins one if none is under way or has just been made.
+func (s *Service) Trial(start bool) time.Duration {
+	d := s.disk
 	d.probe.mu.Lock()
 	defer d.probe.mu.Unlock()
 	waited := clock.Since(d.probe.began)
-	if d.probe.running || waited < suspectAfter {
-		return d.probe.running && waited >= hungAfter
+	if d.probe.running {
+		return waited
+	}
+	if !start || waited < suspectAfter {
+		return 0
 	}
 	d.probe.running, d.probe.began = true, clock.Now()
 	go func() {
@@ -40,7 +45,7 @@ func (d *disk) hung() bool {
 		defer d.probe.mu.Unlock()
 		d.probe.running = false
 	}()
-	return false
+	return 0
 }
 
 func (d *disk) tryWrite() error {
@@ -59,6 +64,6 @@ func (s *Service) watchUpload() func(offset int64) bool {
 		if offset != last {
 			last, since = offset, clock.Now()
 		}
-		return clock.Since(since) >= suspectAfter && len(s.liveNodes()) > 1 && s.disk.hung()
+		return clock.Since(since) >= suspectAfter && len(s.liveNodes()) > 1 && s.Trial(true) >= cluster.DiskHungAfter
 	}
 }

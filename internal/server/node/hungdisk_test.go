@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,6 +60,39 @@ func TestAnUploadLeavesANodeWhoseDiskHangs(t *testing.T) {
 	files.Patience = time.Second
 	if err := files.Upload(within(t), file, bytes.NewReader(content), nil); wire.RefusalFor(err).Code != wire.CodeUnavailable || !strings.Contains(err.Error(), "disk") {
 		t.Errorf("with heartbeats: %v", err)
+	}
+}
+
+func TestANodeWhoseDiskHangsIsNotReady(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"files", "raft"} {
+		t.Run(folder, func(t *testing.T) {
+			t.Parallel()
+			var disk sync.RWMutex
+			s := startShared(t, 3, func(_ *pki.Member, config *node.Config) {
+				if hanging := filepath.Join(config.Dir, folder); strings.HasSuffix(config.Dir, "0") {
+					config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+						if strings.HasPrefix(op.Path, hanging) {
+							disk.RLock()
+							defer disk.RUnlock()
+						}
+						return nil
+					}))
+				}
+			})
+			p := s.device("ana")
+			ready := "https://" + p.Addresses[0] + "/readyz"
+			disk.Lock()
+			recovers := sync.OnceFunc(disk.Unlock)
+			defer recovers()
+			if folder == "raft" {
+				s.device("ben")
+				must(t, s.admin.At(p.Addresses[1]).Call(within(t), http.MethodPost, "/admin/v1/devices/revoke", []string{"ben"}, nil))
+			}
+			s.awaitAnswer(http.MethodGet, ready, p, http.StatusServiceUnavailable, "its disk has not answered")
+			recovers()
+			s.awaitAnswer(http.MethodGet, ready, p, http.StatusOK, "")
+		})
 	}
 }
 

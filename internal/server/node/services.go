@@ -85,7 +85,7 @@ func (s *services) start(n *Node) error {
 	attachments.Mount(n.Public)
 	attachments.MountOperator(n.Operator)
 	router.Refer, router.Staged, n.Cluster.Files = attachments.Refer, attachments.Staged, attachments.Health
-	router.Reading = attachments.Reading
+	router.Reading, n.Cluster.Trial = attachments.Reading, attachments.Trial
 	attachments.Retention = func() time.Duration {
 		policy, _ := trimmer.Policy() // it is the default if the setting cannot be read
 		return policy.MaxAge

@@ -108,14 +108,20 @@ func (s *Store) StopIfHandedIn() (bool, error) {
 	stopped := false
 	err := s.read(func(t *tx) {
 		unsent := t.number("SELECT 1 FROM edits INDEXED BY edits_unanswered WHERE position IS NULL") == 1
+		t.setting("cluster", &s.learned)
 		stopped = !unsent && !slices.ContainsFunc(t.problems(), Problem.unknownToOffice) && t.err == nil
 		s.erasing = stopped
 	})
 	return stopped, err
 }
 
-// Erase closes the store and deletes its files.
+// Erase closes a store that has stopped, and deletes its files. The next at its path starts with the CAs and addresses that it had learned.
 func (s *Store) Erase() error {
 	_ = s.closeFile() // whatever could not be written is to go anyway
-	return errors.Join(s.file.Remove(checkedSuffix, spareSuffix), s.lock.Close())
+	unsaved := s.saveReach()
+	err := s.file.Remove(checkedSuffix, spareSuffix)
+	if unsaved != nil { // a full disk has room now
+		unsaved = s.saveReach()
+	}
+	return errors.Join(err, unsaved, s.lock.Close())
 }

@@ -89,12 +89,6 @@ func (t *tx) saveSetting(name string, value any) {
 	t.exec("REPLACE INTO settings VALUES (?, ?)", name, asJSON{value})
 }
 
-// Cluster returns what SaveCluster has saved.
-func (s *Store) Cluster() (cluster device.Cluster, err error) {
-	err = s.read(func(t *tx) { t.setting("cluster", &cluster) })
-	return cluster, err
-}
-
 // SaveCluster implements device.Store.
 func (s *Store) SaveCluster(cluster device.Cluster) error {
 	return s.write(lazy, func(t *tx) { t.saveSetting("cluster", cluster) })

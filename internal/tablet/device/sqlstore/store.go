@@ -73,9 +73,10 @@ type Store struct {
 	mu         sync.Mutex
 	inherited  int64 // the last edit that another copy of the store may have
 	user       string
-	awaited    int64 // the first edit whose author the app has been asked for; 0 if no answer is due
-	erasing    bool  // it is about to be erased
-	adopted    bool  // edits have got their author since the engine last asked
+	awaited    int64          // the first edit whose author the app has been asked for; 0 if no answer is due
+	erasing    bool           // it is about to be erased
+	learned    device.Cluster // as it was by then
+	adopted    bool           // edits have got their author since the engine last asked
 	conn       *sqlite3.Conn
 	statements map[string]*sqlite3.Stmt
 	syncing    bool
@@ -114,6 +115,9 @@ func (o Options) open(path string) (*Store, error) {
 	err := s.takeLock(path)
 	if err == nil {
 		err = s.openFile()
+	}
+	if err == nil {
+		err = s.takeReach()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), s.Close())
