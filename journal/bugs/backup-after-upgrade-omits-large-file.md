@@ -1,19 +1,16 @@
-# The first backup after the upgrade leaves out a sound large file
+# The first backup after the upgrade left out a sound large file
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes. The checking of served bytes brought it in.
 
-**Kind.** An incomplete backup, which exits 1 with a wrong reason. A regression of b4c1229: 0.3.0 passes the check.
+**How it showed.** 0.3.0 had stored 160 MB in a bucket that gives 1 MB/s. After 126 s the backup exited 1, saying that no copy could be reached.
 
-**Promise.** docs/attachments.md: "Backups hold every file."
+**Cause.** A file without checksums was read through before its reply began, and the backup gave up after four silences. A tablet's first `Fetch` waited in the same way.
 
-**Trigger.** 0.3.0 stored a file that takes over 126 s to read: here 160 MB from a bucket that gives 1 MB/s (a file of 1 GiB needs 8.5 MB/s, and a backup reads eight at once). Nobody has downloaded it since the upgrade, and no earlier backup lies beside this one.
+**Fix.** A backup and the tablet library check the hash themselves, and try again with `?recheck`. So they get such a file at once, as from 0.3.0: the backup by its route, the library by `?unchecked`. Any other client, and any file that has checksums, is checked as before.
+A recheck that outlasts its client is finished in the background, and an object that it has found lost is not read through for each request.
 
-**Got.** After 126 s: "the backup can be restored, but lacks 1 attachments of which no copy could be reached". **Expected** the file, as in the control (162 s), where this release stored it.
+**Not chosen.** Waiting by the file's size, which only moves the limit to a slower bucket.
 
-**Cause.** A file without checksums is read through before its reply begins (files/content.go:70, sums.go `sumsOf`). The backup gives up after four silences of 30 s (backup/files.go, `persist` and `copyFile`). The reading goes on, so a later backup should have it.
+**Cost.** None: the first backup reads each older file once, not twice. A 0.3.0 tablet still waits for the checksums, which are taken whether or not it gives up.
 
-**Repeats** 2 of 2. The check takes over two minutes, and needs `$GROUPLOG_030`.
-
-**Fix.** The backup checks the hash itself, so send it the bytes while they are summed. Or let it wait by size, as `isStored` does.
-
-**Elsewhere** (not run). A tablet's first `Fetch` of such a file, with a `Patience` of 30 s.
+**Test.** `TestABackupAndATabletDoNotWaitUntilAnOlderFileHasBeenReadThrough`, which fails without the fix.

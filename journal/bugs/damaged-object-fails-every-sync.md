@@ -1,21 +1,16 @@
-# One damaged object makes every sync of a prefetching tablet fail
+# One damaged object made every sync of a prefetching tablet fail
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes. The checking of served bytes brought it in.
 
-**Kind.** A hang or failure, and sound files held up. A regression of b4c1229: on 0.3.0 the sync passed over the file and ended.
+**How it showed.** One bit flipped in one of four objects. Each `device sync` gave up after 30 s, and a 0.3.0 tablet never got the sound photos behind it. `HEAD` on such a file answered 200.
 
-**Promise.** T3 and A6. docs/attachments.md: an `unavailable` file "takes turns with the others".
+**Cause.** The node answered `unavailable`, which tells a client to wait, even where it knew that no copy was left. `HEAD` read nothing.
 
-**Trigger.** One bit flips in one of four objects in the bucket. A tablet prefetches the table.
+**Fix.** A download that no copy can serve gets `not_uploaded` if the catalog has its object as lost, or every holder has answered that it lacks a sound copy, or the file came with a restored catalog and has not been sent yet. Tablets of every release take that code as being about the one file, and the remedy is the same: upload it. A holder that is away or cannot read its disk, and a bucket that fails, still give `unavailable`.
+Each download still tries the copies, so an object that comes back is served at once. `HEAD` reads the first block, or all of a file that was found lost.
 
-**Got.** Each `device sync` exits 1 after 30 s: "gave up ... unavailable: no copy of the file is within reach". By the code, an app without `Patience` waits until its context ends.
-A 0.3.0 tablet (`TABLET=$GROUPLOG_030`) also never gets the sound photos behind it: it has one of three. So does this release's, if enough lost files come first: with 39, their turns use up its patience, and two syncs did not bring the 40th.
-**Expected** that the sync ends, with the other photos, and with the failure in that file's status.
+**Not chosen.** A new code, which would end a 0.3.0 tablet's prefetch. Passing over any file that stays `unavailable`, since a sync would then succeed without files that an election had only delayed.
 
-**Cause.** The node now answers `unavailable` (files/content.go, `errOutOfReach`), even when its catalog says `Lost`. Before, the tablet got wrong bytes, and `wrong_hash` was `aboutTheFile`. attach/fetch.go:88 queues an unavailable file again without end, and the last in line never gives way.
+**Cost.** A download that fails asks the holders and the catalog once more. A `Fetch` during a restore no longer waits for its file.
 
-**Repeats** 2 of 2, and once each with a 0.3.0 tablet and with 39 files. The control passes, and so does 0.3.0 throughout.
-
-**Fix.** Refuse a file that the catalog knows to be lost with a code that tablets of both releases take as being about the file. Or count a prefetch as missed after a few turns, as `Live` does.
-
-**Elsewhere** (not run). A missing object, or a file that a restored backup lacked.
+**Tests.** `TestALostObjectIsRefusedForGood` and `TestAFileIsLostOnlyOnceEveryHolderHasSaidSo`, which fail without the fix. `TestDamagedBytesAreNeverServed` and `TestDamagedObjectIsReplaced` now expect 409 for a file without a sound copy.

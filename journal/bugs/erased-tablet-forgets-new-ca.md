@@ -6,7 +6,7 @@
 
 **Cause.** The learned CAs and addresses are a setting of the store, which an erasure deletes.
 
-**Fix.** They are written into the new store before it is used. They are no user's data. An app that is killed between the deletion and that write still loses them.
+**Fix.** They are written into the new store before it is used. They are no user's data. [A later fix](killed-erasure-forgets-new-ca.md) covers a kill between the deletion and that write.
 
 **Cost.** None.
 

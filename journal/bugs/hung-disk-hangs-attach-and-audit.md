@@ -9,6 +9,6 @@
 **Fix.** An upload that stands still for 3 s has the node try a synced write. Once that has waited 10 s, the upload is refused with `unavailable`, and the client goes to another node. A slow link or bucket does not delay the trial, so it refuses nothing, and neither does a node that is alone. Staged content takes the same route.
 The audit route gives up after 10 s, and `audit` names that node and shows the others' entries.
 
-**Cost.** One small synced write every 3 s on a node while an upload there stands still. `/readyz` does not know of the trial.
+**Cost.** One small synced write every 3 s on a node while an upload there stands still. [`/readyz` goes by the same trial](readyz-passes-hung-disk.md).
 
 **Tests.** `TestAnUploadLeavesANodeWhoseDiskHangs`, which fails without the fix, and `TestAReaderIsToldThatTheAuditFileHangs`.

@@ -1,20 +1,14 @@
-# After a change of bucket, one lost file keeps `status --wait` and `node drain` from ending
+# After a change of bucket, one lost file kept `status --wait` and `node drain` from ending
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing this release's fixes. The bringing over of objects brought it in.
 
-**Kind.** An operator's hang, and a wrong status. New in b4c1229.
+**How it showed.** One object was missing for good. Once the old bucket's keys were revoked it went from lost to "short of copies", and neither command ended. A bucket that died outright did the same with every file that no backup had.
 
-**Promise.** N2 and A8: the commands wait for repairs that can be made. A missing object "counts as lost in `status`".
+**Cause.** Any failure of a former bucket counted as a repair that was due, and nothing could end that.
 
-**Trigger.** One object is missing. The operator changes the bucket, and `status --wait` ends and reports it as lost. No backup has it, so the operator revokes the old bucket's keys. A node restarts.
+**Fix.** A file that the catalog has as lost stays lost. The others that only a failing former bucket has are counted apart, and `status` names that bucket. They concern no node, so `node add` and `node drain` do not wait for them. `status --wait` does, since its end tells the operator that the old bucket may go.
+`grouplog files --abandon-bucket ENDPOINT/NAME` ends that wait: it drops the bucket's keys from the settings, and its files count as lost. Naming the bucket again undoes it.
 
-**Got.** The file goes from lost to "1 attachments are short of copies". `status --wait` and `node drain n4` have not ended after 60 s each, and nothing in the code ends that while a record names the file. **Expected** that it stays lost, and that both end, as in the control.
-The manual says to keep the old bucket until no attachment is lost, but with a file that is lost for good that moment never comes.
+**Cost.** One more option.
 
-**Cause.** A lost row keeps its former bucket's number, so each pass reads that bucket again (files/objects.go:49). Any error but 404 is `errFormerAway` (line 53), which repair.go:357 counts as due, even if the row already says `Lost`. No command forgets a former bucket.
-
-**Repeats** 2 of 2. The control passes.
-
-**Fix.** Count a row that is `Lost` as lost. Let the operator give up a former bucket, and have `status` name the one that does not answer.
-
-**Elsewhere** (not run). `node add`. A bucket that dies outright: files newer than the last backup stay "short of copies", and are never reported as lost.
+**Tests.** `TestALostFileStaysLostWhenItsFormerBucketIsClosed` and `TestAFormerBucketIsAwaitedUntilItIsGivenUp`, which fail without the fix.
