@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -39,7 +38,7 @@ func (o *officeTool) attachCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return o.write(office.Call{Method: http.MethodPatch, Path: recordPath(args), Key: rand.Text(), Body: office.Change{Content: office.Content{Fields: fields}}})
+		return o.write(office.Call{Method: http.MethodPatch, Path: recordPath(args), Body: office.Change{Content: office.Content{Fields: fields}}})
 	})
 }
 

@@ -63,7 +63,7 @@ func (o *officeTool) editCommand(op, short string) *cobra.Command {
 		if o.cmd.Flags().Changed("place") {
 			change.Place = &place
 		}
-		return o.write(office.Call{Method: strings.ToUpper(op), Path: recordPath(args), Key: cmp.Or(key, rand.Text()), Body: change})
+		return o.write(office.Call{Method: strings.ToUpper(op), Path: recordPath(args), Key: key, Body: change})
 	})
 	flags := cmd.Flags()
 	ifHashFlag(cmd, &change.RequireHash)
@@ -89,7 +89,7 @@ func (o *officeTool) moveCommand() *cobra.Command {
 		if o.cmd.Flags().Changed("place") {
 			move.Place = &place
 		}
-		return o.write(office.Call{Method: http.MethodPost, Path: append(recordPath(args), "move"), Key: cmp.Or(key, rand.Text()), Body: move})
+		return o.write(office.Call{Method: http.MethodPost, Path: append(recordPath(args), "move"), Key: key, Body: move})
 	})
 	cmd.Flags().StringVar(&place, "place", "", "its `place` there (default: the one that it has)")
 	ifHashFlag(cmd, &move.RequireHash)
@@ -136,6 +136,7 @@ func (o *officeTool) fieldsArgument(text string) (fields []byte, err error) {
 
 func (o *officeTool) write(call office.Call) error {
 	var receipt office.Receipt
+	call.Key = cmp.Or(call.Key, rand.Text()) // it is sent again if its reply is lost
 	if err := o.do(call, &receipt); err != nil {
 		return err
 	}

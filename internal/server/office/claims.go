@@ -35,6 +35,7 @@ type distantEdit struct {
 	Record     *pb.LocateCall
 	Shown      *Hash
 	Attempt    uint64
+	Verdict    string
 }
 
 var errClaimed = wire.Refuse(wire.CodeUnavailable, "another resolution of this conflict has not ended yet")
@@ -69,7 +70,7 @@ func (s *Server) decideResolution(ctx context.Context, local *route.Local, w wri
 	if err != nil {
 		return nil, err
 	}
-	w.Distant.Attempt = claim.Attempt
+	w.Distant.Attempt, w.Distant.Verdict = claim.Attempt, w.Verdict
 	receipt, failure := s.editDistant(ctx, s.router.ShardOf(claim.Region), *w.Distant)
 	if err := s.endClaim(ctx, local, name, claim); err != nil {
 		return nil, err
@@ -134,6 +135,7 @@ func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 	receipt, err := b.Upload(u)
 	if err == nil && receipt.Error == nil && len(receipt.Outcomes) == 0 {
 		b.Entry.SetRow(attemptRow(e.Attempt), wrapperspb.Bool(true))
+		err = noteVerdict(b, e.Verdict, receipt)
 	}
 	return receipt, err
 }

@@ -2,6 +2,7 @@ package office
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
@@ -37,6 +38,7 @@ type operations struct {
 	conflicts    operation[conflictQuery, shardConflicts]
 	refused      operation[refusedQuery, shardRefused]
 	refusedItem  operation[refusedName, *pb.Refused]
+	verdict      operation[string, *pb.Receipt]
 	redirect     operation[recordQuery, string]
 	editDistant  operation[distantEdit, *pb.Receipt]
 	closeAttempt operation[*pb.Claim, bool]
@@ -62,6 +64,7 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		conflicts:       onReplica(router, "conflicts", s.conflictsOn),
 		refused:         onReplica(router, "refused", s.refusedOn),
 		refusedItem:     onReplica(router, "refused-item", refusedItemOn),
+		verdict:         onReplica(router, "verdict", verdictOn),
 		redirect:        onReplica(router, "redirect", redirectOn),
 		editDistant:     onceOnLeader(router, "edit-distant", s.decideDistantEdit),
 		closeAttempt:    callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"close-attempt", handlerOf(decideClose))),
@@ -149,7 +152,7 @@ func (s *Server) commitHere(ctx context.Context, local *route.Local, submission 
 
 func (w write) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
 	if w.Reviews != 0 {
-		return decideReview(b, u, w.Reviews)
+		return decideReview(b, u, w.Reviews, w.Verdict)
 	}
 	writer := store.Writer{Region: u.Upload.Region, Device: u.Device, Number: u.Upload.Writer}
 	if w.Resolves != nil {
@@ -164,7 +167,7 @@ func (w write) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
 		return receipt, err
 	}
 	if w.Resolves != nil && len(receipt.Outcomes) == 0 {
-		if err := b.DropConflict(writer.Region, *w.Resolves); err != nil {
+		if err := errors.Join(b.DropConflict(writer.Region, *w.Resolves), noteVerdict(b, w.Verdict, receipt)); err != nil {
 			return nil, err
 		}
 	}

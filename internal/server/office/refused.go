@@ -218,7 +218,7 @@ func callFailure(r *Receipt) error {
 }
 
 // decideReview applies a refused call and takes it off the list in one commit. Of two reviews, only the first does either.
-func decideReview(b *decide.Batch, u *decide.Upload, number uint64) (*pb.Receipt, error) {
+func decideReview(b *decide.Batch, u *decide.Upload, number uint64, verdict string) (*pb.Receipt, error) {
 	item, err := refusedItemOn(b.Shard, refusedName{u.Upload.Region, number})
 	if err != nil {
 		return nil, err
@@ -230,7 +230,7 @@ func decideReview(b *decide.Batch, u *decide.Upload, number uint64) (*pb.Receipt
 	}
 	failed := slices.ContainsFunc(receipt.Outcomes, func(o *pb.Outcome) bool { return o.Rejection != nil || record.Aborts(o.Conflict.GetCode()) })
 	if receipt.Error == nil && !failed { // a move has no receipt yet, and its end drops the call
-		err = b.DropRefused(number, item)
+		err = cmp.Or(b.DropRefused(number, item), noteVerdict(b, verdict, receipt))
 	}
 	return receipt, err
 }

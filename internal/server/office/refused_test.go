@@ -37,7 +37,9 @@ func refusedEdits(u user) {
 		u.ok("DELETE"+at+"3", "")
 	}
 	for _, r := range get[RefusedList](u, "GET /v1/refused?type=permit", "").Refused {
-		u.ok("DELETE /v1/refused/"+r.Region+"/"+r.ID, "")
+		for range 2 { // as after a lost reply
+			u.ok("DELETE /v1/refused/"+r.Region+"/"+r.ID, "", "Idempotency-Key", r.ID)
+		}
 	}
 
 	if reply := crew.refused("409 rule", "PATCH"+at+"1", `{"fields":{"price":1}}`); !strings.Contains(reply, "Too cheap.") {

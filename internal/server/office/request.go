@@ -24,6 +24,7 @@ type request struct {
 	receipt  *admission.Reservation
 	body     [][]byte // in the pieces in which it arrived
 	writing  bool     // a write has been handed on, and may apply whatever becomes of the token
+	verdict  string   // the hash of a resolution or review that has an idempotency key
 	decoding budget
 	release  func() // gives back its share of Server.busy, which may be done early
 	decoded  func() // likewise, of decoding

@@ -130,6 +130,7 @@ type write struct {
 	Shown       *Hash             // the hash that its record must have
 	NeedsRecord bool              // and whether that must exist
 	Distant     *distantEdit      `json:",omitzero"` // the resolution's edit, if the record has moved
+	Verdict     string            `json:",omitzero"` // the hash under which a resolution or review is noted
 
 	receipt *admission.Reservation // on the node that took the request; nil for a review or a resolution
 }
@@ -184,7 +185,7 @@ func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, err
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
-	r.writing = true
+	r.writing, w.Verdict = true, r.verdict
 	region := w.Submission.Upload.Region
 	run := s.writeOnce
 	if w.Submission.Upload.Sequence != 0 {
@@ -207,6 +208,10 @@ func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, err
 		}
 		stored = receipts[0]
 	}
+	return receiptOf(region, stored), nil
+}
+
+func receiptOf(region string, stored *pb.Receipt) *Receipt {
 	receipt := &Receipt{Position: record.Position(stored.Position), TargetPosition: record.Position(stored.TargetPosition), Changed: stored.Changed, Outcomes: []Outcome{}}
 	for o := range wire.EachOutcome(stored.Outcomes) {
 		outcome := Outcome{Edit: o.Edit}
@@ -217,5 +222,5 @@ func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, err
 		}
 		receipt.Outcomes = append(receipt.Outcomes, outcome)
 	}
-	return receipt, nil
+	return receipt
 }

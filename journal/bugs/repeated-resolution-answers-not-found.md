@@ -1,0 +1,15 @@
+# A resolution whose reply was lost was told that there is no such conflict
+
+**Found by** a model that ran `TestDeletedDataLeavesEveryFile` on overloaded cores while it paused nodes, after that test had failed once under load.
+
+**How it showed.** The test resolves a conflict with an idempotency key. A node stalled, the client sent the request again, and got `not_found`. `grouplog office resolve` would so exit 1 for a resolution that had applied, and its user could not tell that from a rival's.
+
+**Cause.** Resolutions and reviews of refused calls ignored the key, and the command line sent none. Their edits are made from the conflict or call, which the first attempt had dropped.
+
+**Fix.** The commit that carries one out notes its position under a hash of the subject, key, path and body. A keyed request that would get `not_found` first asks every shard for that note, since a resolution commits wherever its record has moved. Each new note clears away up to eight that are over 7 days old. The command line always sends a key.
+
+**Cost.** Two small rows for each keyed resolution or review, and a read of each shard for a keyed `not_found`. It works once every node has been upgraded.
+
+**Left.** A refused call that is a move ends in a later commit, and its repeat still gets `not_found`.
+
+**Tests.** `TestARepeatedResolutionGetsItsFirstReceipt`, which fails without the fix, and the repeated dismissal in `refused_test.go`.
