@@ -21,15 +21,15 @@ func trimCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.RunE = connectionFlags(cmd).asOperator(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		path := retention.TrimPath
+		query := url.Values{retention.PurgeParameter: {"true"}}
 		before, err := time.Parse(time.RFC3339, args[0])
 		if age, notAge := time.ParseDuration(args[0]); notAge == nil && age >= 0 {
 			before = time.Now().Add(-age)
-			path += "?" + url.Values{retention.AgeParameter: {age.String()}}.Encode()
+			query.Set(retention.AgeParameter, age.String())
 		} else if err != nil {
 			return fmt.Errorf("%q is neither an age, such as 48h, nor a time, such as 2027-01-05T06:00:00Z", args[0])
 		}
-		if err := client.Call(cmd.Context(), http.MethodPost, path, retention.TrimRequest{Before: before}, nil); err != nil {
+		if err := client.Call(cmd.Context(), http.MethodPost, retention.TrimPath+"?"+query.Encode(), retention.TrimRequest{Before: before}, nil); err != nil {
 			return err
 		}
 		say(cmd, "Trimmed the log up to %s, except what feed consumers hold back.", before.Format(time.RFC3339))

@@ -15,7 +15,7 @@ const purgeRows = "trimmed/purge/"
 
 // Purge orders every replica to drop its replaced snapshots, and the log that they keep, once it has trimmed up to the entry's horizon.
 // They are there for downloads that resume, but a replica cannot tell those from a new reader's claim to one.
-// Those that hold no removed value stay.
+// Those stay whose values are all in the group as it was at the horizon, or later.
 func (e *Entry) Purge() { e.set(e.shard.rowKey(purgeRows).number(uint64(e.Horizon))) }
 
 // purgeOrders lists the horizons of the purges that this replica has yet to carry out.
@@ -63,14 +63,17 @@ const mostCompared = 4 << 20
 
 var errRemoves = errors.New("an update may remove a value")
 
-// onlyAdded reports whether a group is known to have every value that its oldest snapshot and the log after it hold.
+// onlyAdded reports whether a group is known to have had, where its log is trimmed, every value of its oldest snapshot and the log between.
 func (s *Shard) onlyAdded(ctx context.Context, at GroupKey) bool {
 	t, g, err := s.group(ctx, at)
 	if err != nil || g.Closed() || len(g.snapshots) < 2 {
 		return false
 	}
 	oldest := g.snapshots[0]
-	log, err := s.Log(t, g, oldest.Version, g.Version, mostCompared)
+	if oldest.Version >= g.trimmed {
+		return true
+	}
+	log, err := s.Log(t, g, oldest.Version, g.trimmed, mostCompared)
 	if err != nil {
 		return false
 	}

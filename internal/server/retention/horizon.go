@@ -17,7 +17,7 @@ import (
 
 var errNoMajority = wire.Refuse(wire.CodeUnavailable, "a shard's leader cannot reach a majority")
 
-func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
+func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.TrimCall, purge bool) (*pb.TrimReply, error) {
 	// The policy always has a size limit, and comes round again. The operator is told that the trim is done, which a leader that
 	// has been deposed or cut off cannot know from its own log.
 	if call.KeepBytes == 0 {
@@ -49,7 +49,7 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 		// A stamp in the future says nothing of an entry's age. It is at least as old as any later one, and goes with that.
 		return nil
 	})
-	if err != nil || horizon == counters.Horizon && (!call.All || horizon == 0) {
+	if err != nil || horizon == counters.Horizon && (!purge || horizon == 0) {
 		return &pb.TrimReply{Horizon: uint64(horizon)}, err
 	}
 	passed := store.Trimmed{}
@@ -58,7 +58,7 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 		return nil
 	})
 	if err == nil {
-		err = commitHorizon(ctx, local, horizon, passed, call.All)
+		err = commitHorizon(ctx, local, horizon, passed, purge)
 	}
 	return &pb.TrimReply{Horizon: uint64(horizon)}, err
 }

@@ -8,9 +8,11 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/server/retention"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -84,6 +86,33 @@ func TestLogThatIsKeptForDownloadsReachesNoNewReader(t *testing.T) {
 	must(t, site.Start(2))
 	must(t, site.WaitSettled(site.Ctx))
 	site.Eventually("the node that was away has dropped it", func() bool { return !bytes.Contains(syncOrders(t, site, 2, 1), secret) })
+}
+
+func TestATrimByAgeOrMomentKeepsNoRemovedValueForDownloads(t *testing.T) {
+	t.Parallel()
+	for _, query := range []string{"age=1ms", "purge=true"} {
+		t.Run(query, func(t *testing.T) {
+			t.Parallel()
+			site := devicetest.NewSite(t, 1)
+			trim := func() {
+				time.Sleep(50 * time.Millisecond)
+				must(t, site.Admin().Call(site.Ctx, http.MethodPost, retention.TrimPath+"?"+query, retention.TrimRequest{Before: time.Now()}, nil))
+			}
+			writeNoise(site, "large", 100_000)
+			trim()
+			syncOrders(t, site, 0, 0)
+			secret := writeNoise(site, "door", 42)
+			trim()
+			if !bytes.Contains(syncOrders(t, site, 0, 1), secret) || len(syncOrders(t, site, 0, 1)) > 50_000 {
+				t.Fatal("the trim has ended a download, although nothing was removed")
+			}
+			writeNoise(site, "door", 42)
+			trim()
+			if bytes.Contains(syncOrders(t, site, 0, 1), secret) {
+				t.Error("the node sends the removed value to a reader that claims a download")
+			}
+		})
+	}
 }
 
 func TestARelayForgetsWhatIsTrimmed(t *testing.T) {

@@ -59,13 +59,19 @@ type Service struct {
 	host     *replica.Host
 	store    *store.Store
 	trim     *route.Op[*pb.TrimCall, *pb.TrimReply]
+	purge    *route.Op[*pb.TrimCall, *pb.TrimReply] // a trim that also ends the downloads which would outlast it
 	maintain func(context.Context, struct{}) (map[string]struct{}, map[string]error)
 }
 
 // New returns a node's service. Call it before the transport starts.
 func New(router *route.Router, c *cluster.Cluster, host *replica.Host, st *store.Store) *Service {
 	s := &Service{router: router, cluster: c, host: host, store: st}
-	s.trim = route.OnLeader(router, "trim", s.moveHorizon)
+	s.trim = route.OnLeader(router, "trim", func(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
+		return s.moveHorizon(ctx, local, call, call.All)
+	})
+	s.purge = route.OnLeader(router, "purge", func(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
+		return s.moveHorizon(ctx, local, call, true)
+	})
 	s.maintain = cluster.Broadcast(c, maintainMethod, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) { return none, s.maintainHere(ctx) })
 	return s
 }
@@ -147,24 +153,29 @@ func (s *Service) eachLed(visit func(replica.ShardID, *route.Local) error) (fail
 func (s *Service) TrimOlder(ctx context.Context, age time.Duration) error {
 	earliest, latest := s.cluster.Time()
 	if age == 0 {
-		return s.trimEverywhere(ctx, &pb.TrimCall{BeforeMs: latest.UnixMilli(), All: true})
+		return s.trimEverywhere(ctx, s.trim, &pb.TrimCall{BeforeMs: latest.UnixMilli(), All: true})
 	}
 	if earliest.IsZero() {
 		return wire.Refuse(wire.CodeUnavailable, "this node has not yet compared its clock with a majority's")
 	}
-	return s.Trim(ctx, earliest.Add(-age))
+	return s.Trim(ctx, earliest.Add(-age), true)
 }
 
 // Trim drops the log written up to a moment, and returns once every node within reach has done so.
-func (s *Service) Trim(ctx context.Context, before time.Time) error {
-	return s.trimEverywhere(ctx, &pb.TrimCall{BeforeMs: before.UnixMilli()})
+// With purge, no removed value in that log is kept for a download that may resume.
+func (s *Service) Trim(ctx context.Context, before time.Time, purge bool) error {
+	op := s.trim
+	if purge && s.cluster.Latest() {
+		op = s.purge
+	}
+	return s.trimEverywhere(ctx, op, &pb.TrimCall{BeforeMs: before.UnixMilli()})
 }
 
-func (s *Service) trimEverywhere(ctx context.Context, call *pb.TrimCall) error {
+func (s *Service) trimEverywhere(ctx context.Context, op *route.Op[*pb.TrimCall, *pb.TrimReply], call *pb.TrimCall) error {
 	var shards errgroup.Group
 	for _, id := range s.router.Shards() {
 		shards.Go(func() error {
-			_, err := s.trim.Call(ctx, id, call)
+			_, err := op.Call(ctx, id, call)
 			return err
 		})
 	}

@@ -20,6 +20,10 @@ const (
 // query because a node of an older release refuses a body with a field that it does not know.
 const AgeParameter = "age"
 
+// PurgeParameter of TrimPath has a trim up to a moment keep no removed value for downloads, as a trim by age does.
+// Without it the trim is like the policy's.
+const PurgeParameter = "purge"
+
 // leastEraseWithin leaves time for the background loops, which look every two seconds.
 const leastEraseWithin = 20 * time.Second
 
@@ -33,7 +37,7 @@ func (s *Service) Mount(operator *http.ServeMux) {
 	operator.HandleFunc("POST "+TrimPath, func(w http.ResponseWriter, r *http.Request) {
 		admin.Action(func(ctx context.Context, in TrimRequest) error {
 			if !r.URL.Query().Has(AgeParameter) {
-				return s.Trim(ctx, in.Before)
+				return s.Trim(ctx, in.Before, r.URL.Query().Has(PurgeParameter))
 			}
 			age, err := time.ParseDuration(r.URL.Query().Get(AgeParameter))
 			if err != nil || age < 0 {
