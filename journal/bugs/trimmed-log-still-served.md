@@ -6,7 +6,7 @@
 
 **Cause.** A replaced snapshot keeps the log after it, for downloads that resume. The office's read did not look at what was trimmed, and a node cannot tell a download that resumes from a claim to one.
 
-**Fix.** The office's read treats trimmed log as gone. `trim 0s` also commits an order to purge (`store/purge.go`): each replica drops its replaced snapshots and their log once it has trimmed. The order is a row, so a node that was away carries it out when it returns. Other trims leave downloads alone.
+**Fix.** The office's read treats trimmed log as gone. `trim 0s` also commits an order to purge (`store/purge.go`): each replica drops its replaced snapshots and their log once it has trimmed. The order is a row, so a node that was away carries it out when it returns. [Other trims by hand](staged-claim-outlasts-trim-by-age.md) do so too.
 
 **Cost.** `trim 0s` starts a group's download again if its snapshot has been replaced, and a value has been removed since. Each pass of maintenance looks for orders in each idle shard.
 
