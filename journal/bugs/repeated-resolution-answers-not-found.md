@@ -13,3 +13,5 @@
 **Left.** A refused call that is a move ends in a later commit, and its repeat still gets `not_found`.
 
 **Tests.** `TestARepeatedResolutionGetsItsFirstReceipt`, which fails without the fix, and the repeated dismissal in `refused_test.go`.
+
+**That test's own fault.** Such runs showed one other failure. The test searches one node for its planted values before it deletes them, and that node could be behind when it was stopped. The test now reads through it first. What it asserts is unchanged.

@@ -79,6 +79,13 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 	site.Write(orders.Region, edit(pb.Edit_PATCH, "b", &pb.Field{Name: "secret", Value: []byte("2")}))
 	site.Split(orders, "5")
 
+	// Node 0 is searched first, and may be the one that the commits did not wait for. A read brings it up to date.
+	must(t, site.WaitSettled(site.Ctx))
+	first := office.NewClient(exchange.Options{Addresses: site.Addrs()[:1], OnlyAddresses: true, TLS: site.TLS(), Token: exchange.FixedToken(site.Token("clerk"))})
+	defer first.Close()
+	_, err := first.Tables(site.Ctx, office.Filter{})
+	must(t, err)
+
 	stopped := func(look func()) {
 		for i := range site.Size() {
 			must(t, site.Stop(i))
@@ -124,7 +131,7 @@ func TestDeletedDataLeavesEveryFile(t *testing.T) {
 	}
 	delete(planted, "an imported id") // which has just been sent again
 	taken := t.TempDir()
-	_, err := backup.Take(site.Ctx, site.Admin(), taken, backup.Options{})
+	_, err = backup.Take(site.Ctx, site.Admin(), taken, backup.Options{})
 	must(t, err)
 	for i := range site.Size() {
 		must(t, site.Stop(i))
