@@ -198,7 +198,8 @@ type FileUses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uses          []*FileUse             `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
 	Writer        string                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
-	Reads         []string               `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"` // the writer's scopes
+	Reads         []string               `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`    // the writer's scopes
+	Search        bool                   `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"` // for a hashed id, look through its table for a record that has it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,13 @@ func (x *FileUses) GetReads() []string {
 		return x.Reads
 	}
 	return nil
+}
+
+func (x *FileUses) GetSearch() bool {
+	if x != nil {
+		return x.Search
+	}
+	return false
 }
 
 // FileTime is the row of a reference, with when it was first found gone, that of an uploader, and that of a shard's last collection.
@@ -984,6 +992,7 @@ type FileFlags struct {
 	Flags         []bool                 `protobuf:"varint,1,rep,packed,name=flags,proto3" json:"flags,omitempty"`
 	DroppedMs     []int64                `protobuf:"varint,2,rep,packed,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"` // for uses: when a record that does not name its file last did, or 0
 	Unreadable    []bool                 `protobuf:"varint,3,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`                // for a FileCheck: the node has a copy that failed its last reading
+	Absent        []bool                 `protobuf:"varint,4,rep,packed,name=absent,proto3" json:"absent,omitempty"`                        // for uses: there is no such record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1048,13 @@ func (x *FileFlags) GetUnreadable() []bool {
 	return nil
 }
 
+func (x *FileFlags) GetAbsent() []bool {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 var File_files_proto protoreflect.FileDescriptor
 
 const file_files_proto_rawDesc = "" +
@@ -1060,11 +1076,12 @@ const file_files_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"b\n" +
+	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"z\n" +
 	"\bFileUses\x12(\n" +
 	"\x04uses\x18\x01 \x03(\v2\x14.grouplog.v1.FileUseR\x04uses\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x14\n" +
-	"\x05reads\x18\x03 \x03(\tR\x05reads\"\xba\x01\n" +
+	"\x05reads\x18\x03 \x03(\tR\x05reads\x12\x16\n" +
+	"\x06search\x18\x04 \x01(\bR\x06search\"\xba\x01\n" +
 	"\bFileTime\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bsponsors\x18\x02 \x03(\tR\bsponsors\x12(\n" +
@@ -1124,14 +1141,15 @@ const file_files_proto_rawDesc = "" +
 	"\tFileCheck\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\tR\x06hashes\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\bR\x03pin\x12\x16\n" +
-	"\x06verify\x18\x03 \x01(\bR\x06verify\"`\n" +
+	"\x06verify\x18\x03 \x01(\bR\x06verify\"x\n" +
 	"\tFileFlags\x12\x14\n" +
 	"\x05flags\x18\x01 \x03(\bR\x05flags\x12\x1d\n" +
 	"\n" +
 	"dropped_ms\x18\x02 \x03(\x03R\tdroppedMs\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x03 \x03(\bR\n" +
-	"unreadableB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"unreadable\x12\x16\n" +
+	"\x06absent\x18\x04 \x03(\bR\x06absentB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_files_proto_rawDescOnce sync.Once

@@ -1,10 +1,13 @@
 package decide
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"iter"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -55,6 +58,26 @@ func droppedRowsOf(t record.Table, id string) string {
 	return DroppedRows + t.Region + "\x00" + t.Type + "\x00" + id + "\x00"
 }
 
+// HashedID stands for an id in the rows about files that outlive its record. It starts with a byte that no id has.
+func HashedID(id string) string {
+	if IsHashedID(id) {
+		return id
+	}
+	sum := sha256.Sum256([]byte(id))
+	return "\x00" + hex.EncodeToString(sum[:16])
+}
+
+// IsHashedID reports whether HashedID has made this.
+func IsHashedID(id string) bool { return strings.HasPrefix(id, "\x00") }
+
+// HashedDroppedRow takes the rest of a name under DroppedRows, and returns it with its id hashed.
+func HashedDroppedRow(name string) string {
+	region, rest, _ := strings.Cut(name, "\x00")
+	typ, rest, _ := strings.Cut(rest, "\x00")
+	end := strings.LastIndexByte(rest, 0)
+	return droppedRowsOf(record.Table{Region: region, Type: typ}, HashedID(rest[:end]))[len(DroppedRows):] + rest[end+1:]
+}
+
 // shortHash keeps the row of a record that held nothing but references much smaller than the record.
 func shortHash(hash string) uint64 {
 	n, _ := strconv.ParseUint(hash[:16], 16, 64) // a reference's hash has been checked
@@ -88,6 +111,9 @@ func (b *Batch) setDropped(t record.Table, id string, before, after iter.Seq[str
 		}
 	}
 	if len(row.Hashes) > 0 && b.Entry.Upgraded {
+		if b.leader.Latest() {
+			id = HashedID(id)
+		}
 		// One commit may drop a file from a record and from its conflict, so the name covers every hash.
 		b.Entry.SetRow(fmt.Sprintf("%s%016x%016x", droppedRowsOf(t, id), row.TimeMs, xxhash.Sum64(fmt.Append(nil, row.Hashes))), row)
 	}
@@ -102,14 +128,19 @@ func (b *Batch) DropConflict(region string, id store.ConflictID) error {
 }
 
 // LastDropped returns when a record last stopped naming a file, or 0.
-func LastDropped(shard *store.Shard, use *pb.FileUse) (ms int64, err error) {
-	err = shard.Rows(droppedRowsOf(record.Table{Region: use.Region, Type: use.Type}, use.Id), "", func(_ string, value []byte) error {
-		var row pb.DroppedFiles
-		err := proto.Unmarshal(value, &row)
-		if slices.Contains(row.Hashes, shortHash(use.Hash)) {
-			ms = row.TimeMs
+func LastDropped(shard *store.Shard, use *pb.FileUse) (ms int64, _ error) {
+	for _, id := range slices.Compact([]string{use.Id, HashedID(use.Id)}) {
+		err := shard.Rows(droppedRowsOf(record.Table{Region: use.Region, Type: use.Type}, id), "", func(_ string, value []byte) error {
+			var row pb.DroppedFiles
+			err := proto.Unmarshal(value, &row)
+			if slices.Contains(row.Hashes, shortHash(use.Hash)) {
+				ms = max(ms, row.TimeMs)
+			}
+			return err
+		})
+		if err != nil {
+			return 0, err
 		}
-		return err
-	})
-	return ms, err
+	}
+	return ms, nil
 }

@@ -54,7 +54,7 @@ func includes(keys, others []string) bool {
 // entitlementOf returns that of a record's reference, and its row. A node of 0.2.0 asks without the record, and wrote no sponsors.
 func entitlementOf(rows *store.Shard, hash, table, id string) (s entitlement, row *pb.FileTime, err error) {
 	row = new(pb.FileTime)
-	if found, err := rows.Row(referenceRows+hash+table+id, row); err != nil || !found && id != "" {
+	if found, err := referenceRow(rows, hash, table, id, row); err != nil || !found && id != "" {
 		return s, nil, err
 	}
 	s.sponsors, s.claims = row.Sponsors, row.Claims
@@ -137,7 +137,9 @@ func (c *accessCheck) decide(b *decide.Batch, uses []*pb.FileUse) error {
 		return nil
 	}
 	for i, use := range uses {
-		setReference(b, use, rows[i])
+		if err := setReference(b, use, rows[i]); err != nil {
+			return err
+		}
 	}
 	if slices.ContainsFunc(rows, func(row *pb.FileTime) bool { return slices.Contains(row.Claims, c.claim) }) {
 		b.Entry.SetRow(claimRows+c.claim, &pb.FileClaim{Writer: c.Writer, Reads: c.Reads, TimeMs: b.Now.UnixMilli()})
@@ -145,7 +147,14 @@ func (c *accessCheck) decide(b *decide.Batch, uses []*pb.FileUse) error {
 	return nil
 }
 
-func setReference(b *decide.Batch, use *pb.FileUse, row *pb.FileTime) {
+func setReference(b *decide.Batch, use *pb.FileUse, row *pb.FileTime) error {
+	hashed, err := hasRow(b.Shard, hashedName(use))
+	if err != nil {
+		return err
+	}
+	if hashed && !decide.IsHashedID(use.Id) {
+		b.Entry.DeleteRow(hashedName(use))
+	}
 	table := tableKey(use.Region, use.Type)
 	b.Entry.SetRow(referenceRows+use.Hash+table+use.Id, row)
 	if len(row.Sponsors) == 0 {
@@ -154,6 +163,7 @@ func setReference(b *decide.Batch, use *pb.FileUse, row *pb.FileTime) {
 	for _, sponsor := range row.Sponsors {
 		b.Entry.SetRow(promiseRows+use.Hash+sponsor+table, new(emptypb.Empty))
 	}
+	return nil
 }
 
 // entitlementFor returns what a use brings. A record that moves brings what it had, whoever moves it.

@@ -31,7 +31,7 @@ const (
 	uploaderRows  = "files/u/" // writer: FileTime; it has shown the bytes, most lately then
 	tableRows     = "files/t/" // table: a reference there counts, or did within the grace
 	promiseRows   = "files/p/" // writer, table: one will, once that writer has shown the bytes
-	referenceRows = "files/r/" // table, record id: FileTime; a record that names the file, or did within the grace
+	referenceRows = "files/r/" // table, record id or its hash: FileTime; a record that names the file, or did within the grace
 )
 
 // claimRows go on with a claimKey, and hold a FileClaim. References share them, since a token's scopes can be long.

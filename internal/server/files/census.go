@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -88,7 +89,7 @@ func (c *Census) InUse() []string {
 func (c *Census) Torn() (mendable, others []Reference) {
 	for _, r := range c.named {
 		switch _, referenced := c.referenced[r.Hash]; {
-		case c.noted[r.table()+r.ID]:
+		case c.noted[r.table()+r.ID], c.noted[r.table()+decide.HashedID(r.ID)]:
 		case c.counting[r.table()] || !referenced:
 			mendable = append(mendable, r)
 		default:

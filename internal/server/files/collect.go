@@ -21,10 +21,10 @@ const collectedRow = "files/collected"
 // collectLoop tells of each sweep, if that is awaited.
 func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 	defer close(sweeps)
-	var swept time.Time
+	var swept, looked time.Time
 	for pause(ctx, time.Second) {
 		settings, err := s.settings()
-		if err != nil || !s.current() || clock.Since(swept) < min(settings.period(), time.Hour) {
+		if err != nil || !s.current() || clock.Since(looked) < min(s.collectPeriod(settings.Settings), time.Hour) {
 			continue
 		}
 		for _, id := range s.router.Shards() {
@@ -32,16 +32,29 @@ func (s *Service) collectLoop(ctx context.Context, sweeps chan<- Settings) {
 				err = errors.Join(err, s.collectIfDue(ctx, id, settings.Settings))
 			}
 		}
-		err = errors.Join(err, s.sweep(ctx))
+		sweeping := clock.Since(swept) >= min(settings.period(), time.Hour)
+		if sweeping {
+			err = errors.Join(err, s.sweep(ctx))
+		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("could not collect unused attachments, and will try again", "cause", err)
 		}
-		swept = clock.Now()
+		looked = clock.Now()
+		if !sweeping {
+			continue
+		}
+		swept = looked
 		select {
 		case sweeps <- settings.Settings:
 		default:
 		}
 	}
+}
+
+// collectPeriod is shorter than the settings' own if the log is kept so briefly that deleted records' ids could not leave with it.
+func (s *Service) collectPeriod(settings Settings) time.Duration {
+	const shortest = 3 * time.Second
+	return min(settings.period(), max(s.Retention()/4, shortest))
 }
 
 func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings Settings) error {
@@ -54,7 +67,7 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 		return nil
 	}
 	var last pb.FileTime
-	if _, err := local.Row(collectedRow, &last); err != nil || now.Sub(time.UnixMilli(last.TimeMs)).Abs() < settings.period() {
+	if _, err := local.Row(collectedRow, &last); err != nil || now.Sub(time.UnixMilli(last.TimeMs)).Abs() < s.collectPeriod(settings) {
 		return err
 	}
 	if used, err := rowsUnder(local.Shard, "files/", "collected", 1); len(used) == 0 {
@@ -87,6 +100,9 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 			return found && now.Sub(time.UnixMilli(dropped.TimeMs)) > settings.Grace+3*settings.period(), err // its references are gone by then
 		}, nil),
 	)
+	if err == nil && s.cluster.Latest() {
+		err = hashDroppedRows(ctx, local)
+	}
 	if err != nil {
 		return err
 	}
@@ -156,10 +172,18 @@ func prune(ctx context.Context, local *route.Local, prefix string, unused func(n
 // reference is a row under referenceRows, as a collection found it.
 type reference struct {
 	name    string
+	use     *pb.FileUse
 	goneMS  int64
 	pending bool // its row does not say that it counts
 	untold  bool // nor what its writers could read
 	isNamed bool
+	expired bool
+	hashID  bool // it has been found gone before, and so is its record now
+}
+
+// due reports whether the row has to change.
+func (r reference) due() bool {
+	return r.isNamed == (r.goneMS != 0) || !r.isNamed && (r.expired || r.hashID)
 }
 
 // pending is what a collection has found of the references that do not count yet.
@@ -172,7 +196,7 @@ type pending struct {
 func (s *Service) settleNamed(ctx context.Context, local *route.Local, references []reference, waiting pending) error {
 	references, uses := slices.DeleteFunc(slices.Clone(references), func(r reference) bool { return !r.isNamed || !r.pending }), new(pb.FileUses)
 	for _, r := range references {
-		uses.Uses = append(uses.Uses, parseReference(r.name[len(referenceRows):]))
+		uses.Uses = append(uses.Uses, r.use)
 	}
 	settled, err := s.settle(ctx, local, uses)
 	for i, counts := range settled.GetFlags() {
@@ -185,56 +209,89 @@ func (s *Service) settleNamed(ctx context.Context, local *route.Local, reference
 
 // collectReferences notes when a record is first found to name its file no longer, and deletes the row if that is still so after the grace.
 func (s *Service) collectReferences(ctx context.Context, local *route.Local, expired func(ms int64) bool, waiting pending) error {
-	return eachRows(local.Shard, referenceRows, func(names []string) error {
-		references, err := s.readReferences(ctx, local.Shard, names, waiting)
-		if err == nil {
-			err = s.settleNamed(ctx, local, references, waiting)
-		}
-		changed := slices.DeleteFunc(references, func(r reference) bool { return r.isNamed != (r.goneMS != 0) && (r.isNamed || !expired(r.goneMS)) })
-		if err != nil || len(changed) == 0 {
+	// An edit that was long under way may have brought a record back after its id was hashed, so no such row is given up without a search.
+	// That reads whole tables, so these rows are gathered first.
+	var sought []reference
+	err := eachRows(local.Shard, referenceRows, func(names []string) error {
+		references, err := readReferences(local.Shard, names, expired, waiting)
+		if err != nil {
 			return err
 		}
-		return local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error {
-			for _, r := range changed {
-				var row pb.FileTime
-				switch found, err := b.Shard.Row(r.name, &row); {
-				case err != nil:
-					return err
-				case !found || row.TimeMs != r.goneMS: // it has been written again meanwhile
-				case r.isNamed:
-					row.TimeMs = 0
-					b.Entry.SetRow(r.name, &row)
-				case r.goneMS == 0:
-					row.TimeMs = b.Now.UnixMilli()
-					b.Entry.SetRow(r.name, &row)
-				default:
-					b.Entry.DeleteRow(r.name)
-				}
+		var others []reference
+		for _, r := range references {
+			if decide.IsHashedID(r.use.Id) && (r.expired || r.goneMS == 0) {
+				sought = append(sought, r)
+			} else {
+				others = append(others, r)
 			}
-			return nil
-		}})
+		}
+		return s.review(ctx, local, others, false, waiting)
 	})
+	for page := range slices.Chunk(sought, pageRows) {
+		if err == nil {
+			err = s.review(ctx, local, page, true, waiting)
+		}
+	}
+	return err
 }
 
-func (s *Service) readReferences(ctx context.Context, rows *store.Shard, names []string, waiting pending) ([]reference, error) {
-	references, uses := make([]reference, len(names)), make([]*pb.FileUse, len(names))
+// review asks the records' shards about references, and brings their rows up to date.
+func (s *Service) review(ctx context.Context, local *route.Local, references []reference, search bool, waiting pending) error {
+	uses := make([]*pb.FileUse, len(references))
+	for i, r := range references {
+		uses[i] = r.use
+	}
+	found, err := s.histories(ctx, uses, search)
+	if err != nil {
+		return err
+	}
+	for i, r := range references {
+		references[i].isNamed = found[i].named
+		references[i].hashID = found[i].absent && r.goneMS != 0 && !decide.IsHashedID(r.use.Id) && s.cluster.Latest()
+	}
+	err = s.settleNamed(ctx, local, references, waiting)
+	changed := slices.DeleteFunc(references, func(r reference) bool { return !r.due() })
+	if err != nil || len(changed) == 0 {
+		return err
+	}
+	return local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error {
+		for _, r := range changed {
+			var row pb.FileTime
+			switch found, err := b.Shard.Row(r.name, &row); {
+			case err != nil:
+				return err
+			case !found || row.TimeMs != r.goneMS: // it has been written again meanwhile
+			case r.isNamed:
+				row.TimeMs = 0
+				b.Entry.SetRow(r.name, &row)
+			case r.goneMS == 0:
+				row.TimeMs = b.Now.UnixMilli()
+				b.Entry.SetRow(r.name, &row)
+			case r.expired:
+				b.Entry.DeleteRow(r.name)
+			default:
+				b.Entry.DeleteRow(r.name)
+				b.Entry.SetRow(hashedName(r.use), &row)
+			}
+		}
+		return nil
+	}})
+}
+
+func readReferences(rows *store.Shard, names []string, expired func(ms int64) bool, waiting pending) ([]reference, error) {
+	references := make([]reference, len(names))
 	for i, name := range names {
 		var row pb.FileTime
 		if _, err := rows.Row(referenceRows+name, &row); err != nil {
 			return nil, err
 		}
-		references[i] = reference{name: referenceRows + name, goneMS: row.TimeMs, pending: len(row.Sponsors) > 0, untold: len(row.Claims) == 0}
-		uses[i] = parseReference(name)
+		references[i] = reference{
+			name: referenceRows + name, use: parseReference(name), goneMS: row.TimeMs, expired: row.TimeMs != 0 && expired(row.TimeMs),
+			pending: len(row.Sponsors) > 0, untold: len(row.Claims) == 0,
+		}
 		for _, key := range row.Claims {
 			waiting.claims[key] = true
 		}
-	}
-	found, err := s.histories(ctx, uses)
-	if err != nil {
-		return nil, err
-	}
-	for i := range references {
-		references[i].isNamed = found[i].named
 	}
 	return references, nil
 }

@@ -70,7 +70,7 @@ func (s *Service) answerOpen(ctx context.Context, q *inquiry) (err error) {
 	for i, name := range names {
 		uses[i] = parseReference(name)
 	}
-	found, err := s.histories(ctx, uses)
+	found, err := s.histories(ctx, uses, false)
 	for i, name := range names {
 		q.histories[name] = found[i]
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
@@ -51,17 +52,18 @@ func hashesOf(uses *pb.FileUses) (hashes []string) {
 type history struct {
 	named     bool
 	droppedMS int64 // or else when it last was, if that is known
+	absent    bool  // there is no such record
 }
 
-// histories asks the records' shards about each use.
-func (s *Service) histories(ctx context.Context, uses []*pb.FileUse) ([]history, error) {
+// histories asks the records' shards about each use. Unless they are to search, they take a hashed id for that of no record.
+func (s *Service) histories(ctx context.Context, uses []*pb.FileUse, search bool) ([]history, error) {
 	found, indexes := make([]history, len(uses)), make([]int, len(uses))
 	for i := range indexes {
 		indexes[i] = i
 	}
 	shardOf := func(i int) replica.ShardID { return s.router.ShardOf(uses[i].Region) }
 	return found, byShard(ctx, indexes, shardOf, func(ctx context.Context, id replica.ShardID, page []int) error {
-		question := new(pb.FileUses)
+		question := &pb.FileUses{Search: search}
 		for _, i := range page {
 			question.Uses = append(question.Uses, uses[i])
 		}
@@ -72,26 +74,35 @@ func (s *Service) histories(ctx context.Context, uses []*pb.FileUse) ([]history,
 		for at, ms := range reply.GetDroppedMs() {
 			found[page[at]].droppedMS = ms
 		}
+		for at, absent := range reply.GetAbsent() {
+			found[page[at]].absent = absent
+		}
 		return err
 	})
 }
 
 // answerNamed tells for each use whether its record names the file, or a conflict or a refused edit of that record does.
-func answerNamed(_ context.Context, local *route.Local, uses *pb.FileUses) (*pb.FileFlags, error) {
-	reply := &pb.FileFlags{Flags: make([]bool, len(uses.Uses)), DroppedMs: make([]int64, len(uses.Uses))}
+func answerNamed(ctx context.Context, local *route.Local, uses *pb.FileUses) (*pb.FileFlags, error) {
+	if uses.Search {
+		uses = proto.CloneOf(uses) // they may be the caller's own
+		if err := searchIDs(ctx, local.Shard, uses.Uses); err != nil {
+			return nil, err
+		}
+	}
+	reply := &pb.FileFlags{Flags: make([]bool, len(uses.Uses)), DroppedMs: make([]int64, len(uses.Uses)), Absent: make([]bool, len(uses.Uses))}
 	unnamed, regions := map[keptUse][]int{}, map[string]bool{}
 	for i, use := range uses.Uses {
 		found, _, err := local.Get(record.Table{Region: use.Region, Type: use.Type}, use.Id)
 		if err != nil {
 			return nil, err
 		}
-		reply.Flags[i] = slices.Contains(slices.Collect(found.Body.Files()), use.Hash)
+		reply.Flags[i], reply.Absent[i] = slices.Contains(slices.Collect(found.Body.Files()), use.Hash), !found.Exists()
 		if !reply.Flags[i] {
 			reply.DroppedMs[i], err = decide.LastDropped(local.Shard, use)
 			if err != nil {
 				return nil, err
 			}
-			key := keptUse{use.Region, use.Type, use.Id, use.Hash}
+			key := keptUse{use.Region, use.Type, decide.HashedID(use.Id), use.Hash}
 			unnamed[key], regions[use.Region] = append(unnamed[key], i), true
 		}
 	}
@@ -101,7 +112,7 @@ func answerNamed(_ context.Context, local *route.Local, uses *pb.FileUses) (*pb.
 	note := func(region, typ, id string, fields []*pb.Field) {
 		for _, f := range fields {
 			for hash := range record.FilesIn(f.Kind, f.Value) {
-				for _, i := range unnamed[keptUse{region, typ, id, hash}] {
+				for _, i := range unnamed[keptUse{region, typ, decide.HashedID(id), hash}] {
 					reply.Flags[i] = true
 				}
 			}

@@ -39,7 +39,7 @@ func (s *Service) settle(ctx context.Context, local *route.Local, uses *pb.FileU
 		var settled []*pb.FileUse
 		for i, use := range uses.Uses {
 			row := new(pb.FileTime)
-			found, err := b.Shard.Row(referenceRows+use.Hash+tableKey(use.Region, use.Type)+use.Id, row)
+			found, err := referenceRow(b.Shard, use.Hash, tableKey(use.Region, use.Type), use.Id, row)
 			if err != nil {
 				return err
 			}
@@ -48,7 +48,9 @@ func (s *Service) settle(ctx context.Context, local *route.Local, uses *pb.FileU
 			}
 		}
 		for _, use := range settled {
-			setReference(b, use, new(pb.FileTime))
+			if err := setReference(b, use, new(pb.FileTime)); err != nil {
+				return err
+			}
 		}
 		return nil
 	}})
