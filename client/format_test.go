@@ -85,6 +85,14 @@ func TestHalfDoneMovesOfFormat1AreFinished(t *testing.T) {
 	}
 }
 
+// The fixture was made by release 1, which downloaded order 17, deleted it, and froze that upload while it was offline.
+func TestAFrozenDeleteOfFormat1DestroysNothingUnseen(t *testing.T) {
+	t.Parallel()
+	site, path := restoredFor(t, "testdata/format-1-delete.db.gz")
+	site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "note", `"by the office"`))
+	reopen(t, path, only(site, "ana")).sync().wantProblems(`conflict overwrote null {"note":"by the office"}`)
+}
+
 func unpack(t *testing.T, fixture string) string {
 	file, err := os.Open(fixture)
 	must(t, err)

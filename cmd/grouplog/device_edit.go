@@ -205,6 +205,9 @@ func lostEdit(p client.Problem) client.Edit {
 		return p.Edit
 	}
 	patch := client.Patch(p.Edit.Ref, p.Lost)
+	if p.Edit.Op == client.OpDelete { // what lost is the whole record
+		patch = client.Put(p.Edit.Ref, p.Lost)
+	}
 	patch.Region, patch.Place = cmp.Or(p.Edit.To, p.Edit.Region), p.LostPlace // a move has applied
 	return patch
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/server/office"
 )
 
@@ -36,7 +37,7 @@ func (o *officeTool) conflictsCommand() *cobra.Command {
 
 func lostText(c office.Conflict) string {
 	text := office.Update{Place: c.LostPlace, Content: c.Lost}.Summary()
-	if c.Op == "delete" || c.Op == "add" || c.Op == "append" || c.Op == "move" {
+	if c.Op == "delete" && c.Code != record.ConflictOverwrote || c.Op == "add" || c.Op == "append" || c.Op == "move" {
 		text = c.Op + " " + text
 	}
 	return text

@@ -692,6 +692,7 @@ type Submission struct {
 	WriteScopes   []string               `protobuf:"bytes,7,rep,name=write_scopes,json=writeScopes,proto3" json:"write_scopes,omitempty"`        // for the target of a move
 	Claims        []byte                 `protobuf:"bytes,8,opt,name=claims,proto3" json:"claims,omitempty"`                                     // the token's body as JSON, for rules
 	SecondVersion bool                   `protobuf:"varint,9,opt,name=second_version,json=secondVersion,proto3" json:"second_version,omitempty"` // it came by version 2 of the sync protocol. Release 0.3.0 does not say
+	Holdings      *Holdings              `protobuf:"bytes,10,opt,name=holdings,proto3" json:"holdings,omitempty"`                                // set if it was made for version 1, whose puts and deletes do not say what their writer saw
 	ReadScopes    []string               `protobuf:"bytes,15,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`          // for references to attachments
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -790,9 +791,69 @@ func (x *Submission) GetSecondVersion() bool {
 	return false
 }
 
+func (x *Submission) GetHoldings() *Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
 func (x *Submission) GetReadScopes() []string {
 	if x != nil {
 		return x.ReadScopes
+	}
+	return nil
+}
+
+// Holdings is what a request says that its device holds of an upload's tables.
+type Holdings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []*TableRequest        `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`   // with only their types, needs and cursors
+	Regions       []string               `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"` // all in which it holds a table, of whichever type
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Holdings) GetTables() []*TableRequest {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Holdings) GetRegions() []string {
+	if x != nil {
+		return x.Regions
 	}
 	return nil
 }
@@ -806,7 +867,7 @@ type UploadCall struct {
 
 func (x *UploadCall) Reset() {
 	*x = UploadCall{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +879,7 @@ func (x *UploadCall) String() string {
 func (*UploadCall) ProtoMessage() {}
 
 func (x *UploadCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +892,7 @@ func (x *UploadCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCall.ProtoReflect.Descriptor instead.
 func (*UploadCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadCall) GetSubmissions() []*Submission {
@@ -851,7 +912,7 @@ type UploadReply struct {
 
 func (x *UploadReply) Reset() {
 	*x = UploadReply{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +924,7 @@ func (x *UploadReply) String() string {
 func (*UploadReply) ProtoMessage() {}
 
 func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +937,7 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
 func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadReply) GetReceipts() []*Receipt {
@@ -904,7 +965,7 @@ type RegroupTotals struct {
 
 func (x *RegroupTotals) Reset() {
 	*x = RegroupTotals{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +977,7 @@ func (x *RegroupTotals) String() string {
 func (*RegroupTotals) ProtoMessage() {}
 
 func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +990,7 @@ func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegroupTotals.ProtoReflect.Descriptor instead.
 func (*RegroupTotals) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegroupTotals) GetSplits() uint64 {
@@ -957,7 +1018,7 @@ type TrimCall struct {
 
 func (x *TrimCall) Reset() {
 	*x = TrimCall{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1030,7 @@ func (x *TrimCall) String() string {
 func (*TrimCall) ProtoMessage() {}
 
 func (x *TrimCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1043,7 @@ func (x *TrimCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimCall.ProtoReflect.Descriptor instead.
 func (*TrimCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrimCall) GetBeforeMs() int64 {
@@ -1015,7 +1076,7 @@ type TrimReply struct {
 
 func (x *TrimReply) Reset() {
 	*x = TrimReply{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1088,7 @@ func (x *TrimReply) String() string {
 func (*TrimReply) ProtoMessage() {}
 
 func (x *TrimReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1101,7 @@ func (x *TrimReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimReply.ProtoReflect.Descriptor instead.
 func (*TrimReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TrimReply) GetHorizon() uint64 {
@@ -1070,7 +1131,7 @@ type TablesCall struct {
 
 func (x *TablesCall) Reset() {
 	*x = TablesCall{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1143,7 @@ func (x *TablesCall) String() string {
 func (*TablesCall) ProtoMessage() {}
 
 func (x *TablesCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1156,7 @@ func (x *TablesCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesCall.ProtoReflect.Descriptor instead.
 func (*TablesCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TablesCall) GetShard() uint32 {
@@ -1189,7 +1250,7 @@ type TablesHeader struct {
 
 func (x *TablesHeader) Reset() {
 	*x = TablesHeader{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1262,7 @@ func (x *TablesHeader) String() string {
 func (*TablesHeader) ProtoMessage() {}
 
 func (x *TablesHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1275,7 @@ func (x *TablesHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesHeader.ProtoReflect.Descriptor instead.
 func (*TablesHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TablesHeader) GetSnapshotBytes() uint64 {
@@ -1270,7 +1331,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1343,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1356,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Erased) GetPosition() uint64 {
@@ -1325,7 +1386,7 @@ type TableETags struct {
 
 func (x *TableETags) Reset() {
 	*x = TableETags{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1398,7 @@ func (x *TableETags) String() string {
 func (*TableETags) ProtoMessage() {}
 
 func (x *TableETags) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1411,7 @@ func (x *TableETags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableETags.ProtoReflect.Descriptor instead.
 func (*TableETags) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TableETags) GetEtags() []uint64 {
@@ -1393,7 +1454,7 @@ type CallReply struct {
 
 func (x *CallReply) Reset() {
 	*x = CallReply{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1466,7 @@ func (x *CallReply) String() string {
 func (*CallReply) ProtoMessage() {}
 
 func (x *CallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1479,7 @@ func (x *CallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReply.ProtoReflect.Descriptor instead.
 func (*CallReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CallReply) GetReply() []byte {
@@ -1463,7 +1524,7 @@ type LocalState_Snapshot struct {
 
 func (x *LocalState_Snapshot) Reset() {
 	*x = LocalState_Snapshot{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1536,7 @@ func (x *LocalState_Snapshot) String() string {
 func (*LocalState_Snapshot) ProtoMessage() {}
 
 func (x *LocalState_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1655,7 @@ type History_Table struct {
 
 func (x *History_Table) Reset() {
 	*x = History_Table{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1667,7 @@ func (x *History_Table) String() string {
 func (*History_Table) ProtoMessage() {}
 
 func (x *History_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1731,7 @@ type History_Record struct {
 
 func (x *History_Record) Reset() {
 	*x = History_Record{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1743,7 @@ func (x *History_Record) String() string {
 func (*History_Record) ProtoMessage() {}
 
 func (x *History_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1845,7 @@ type History_Change struct {
 
 func (x *History_Change) Reset() {
 	*x = History_Change{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1857,7 @@ func (x *History_Change) String() string {
 func (*History_Change) ProtoMessage() {}
 
 func (x *History_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2034,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12.\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.grouplog.v1.ReceiptR\areceipt\x122\n" +
 	"\x06others\x18\x03 \x03(\v2\x1a.grouplog.v1.StoredReceiptR\x06others\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xc2\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xf5\x02\n" +
 	"\n" +
 	"Submission\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12+\n" +
@@ -1988,9 +2049,14 @@ const file_store_proto_rawDesc = "" +
 	"\x04user\x18\x06 \x01(\tR\x04user\x12!\n" +
 	"\fwrite_scopes\x18\a \x03(\tR\vwriteScopes\x12\x16\n" +
 	"\x06claims\x18\b \x01(\fR\x06claims\x12%\n" +
-	"\x0esecond_version\x18\t \x01(\bR\rsecondVersion\x12\x1f\n" +
+	"\x0esecond_version\x18\t \x01(\bR\rsecondVersion\x121\n" +
+	"\bholdings\x18\n" +
+	" \x01(\v2\x15.grouplog.v1.HoldingsR\bholdings\x12\x1f\n" +
 	"\vread_scopes\x18\x0f \x03(\tR\n" +
-	"readScopes\"G\n" +
+	"readScopes\"W\n" +
+	"\bHoldings\x121\n" +
+	"\x06tables\x18\x01 \x03(\v2\x19.grouplog.v1.TableRequestR\x06tables\x12\x18\n" +
+	"\aregions\x18\x02 \x03(\tR\aregions\"G\n" +
 	"\n" +
 	"UploadCall\x129\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x17.grouplog.v1.SubmissionR\vsubmissions\"Y\n" +
@@ -2056,7 +2122,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_store_proto_goTypes = []any{
 	(*TableInfo)(nil),           // 0: grouplog.v1.TableInfo
 	(*ModelReview)(nil),         // 1: grouplog.v1.ModelReview
@@ -2068,55 +2134,58 @@ var file_store_proto_goTypes = []any{
 	(*Progress)(nil),            // 7: grouplog.v1.Progress
 	(*StoredReceipt)(nil),       // 8: grouplog.v1.StoredReceipt
 	(*Submission)(nil),          // 9: grouplog.v1.Submission
-	(*UploadCall)(nil),          // 10: grouplog.v1.UploadCall
-	(*UploadReply)(nil),         // 11: grouplog.v1.UploadReply
-	(*RegroupTotals)(nil),       // 12: grouplog.v1.RegroupTotals
-	(*TrimCall)(nil),            // 13: grouplog.v1.TrimCall
-	(*TrimReply)(nil),           // 14: grouplog.v1.TrimReply
-	(*TablesCall)(nil),          // 15: grouplog.v1.TablesCall
-	(*TablesHeader)(nil),        // 16: grouplog.v1.TablesHeader
-	(*Erased)(nil),              // 17: grouplog.v1.Erased
-	(*TableETags)(nil),          // 18: grouplog.v1.TableETags
-	(*CallReply)(nil),           // 19: grouplog.v1.CallReply
-	(*LocalState_Snapshot)(nil), // 20: grouplog.v1.LocalState.Snapshot
-	(*History_Table)(nil),       // 21: grouplog.v1.History.Table
-	(*History_Record)(nil),      // 22: grouplog.v1.History.Record
-	(*History_Change)(nil),      // 23: grouplog.v1.History.Change
-	nil,                         // 24: grouplog.v1.History.Record.AppendedAtEntry
-	(*Range)(nil),               // 25: grouplog.v1.Range
-	(*Receipt)(nil),             // 26: grouplog.v1.Receipt
-	(*Upload)(nil),              // 27: grouplog.v1.Upload
-	(*TableRequest)(nil),        // 28: grouplog.v1.TableRequest
-	(*TableEnd)(nil),            // 29: grouplog.v1.TableEnd
-	(*Error)(nil),               // 30: grouplog.v1.Error
+	(*Holdings)(nil),            // 10: grouplog.v1.Holdings
+	(*UploadCall)(nil),          // 11: grouplog.v1.UploadCall
+	(*UploadReply)(nil),         // 12: grouplog.v1.UploadReply
+	(*RegroupTotals)(nil),       // 13: grouplog.v1.RegroupTotals
+	(*TrimCall)(nil),            // 14: grouplog.v1.TrimCall
+	(*TrimReply)(nil),           // 15: grouplog.v1.TrimReply
+	(*TablesCall)(nil),          // 16: grouplog.v1.TablesCall
+	(*TablesHeader)(nil),        // 17: grouplog.v1.TablesHeader
+	(*Erased)(nil),              // 18: grouplog.v1.Erased
+	(*TableETags)(nil),          // 19: grouplog.v1.TableETags
+	(*CallReply)(nil),           // 20: grouplog.v1.CallReply
+	(*LocalState_Snapshot)(nil), // 21: grouplog.v1.LocalState.Snapshot
+	(*History_Table)(nil),       // 22: grouplog.v1.History.Table
+	(*History_Record)(nil),      // 23: grouplog.v1.History.Record
+	(*History_Change)(nil),      // 24: grouplog.v1.History.Change
+	nil,                         // 25: grouplog.v1.History.Record.AppendedAtEntry
+	(*Range)(nil),               // 26: grouplog.v1.Range
+	(*Receipt)(nil),             // 27: grouplog.v1.Receipt
+	(*Upload)(nil),              // 28: grouplog.v1.Upload
+	(*TableRequest)(nil),        // 29: grouplog.v1.TableRequest
+	(*TableEnd)(nil),            // 30: grouplog.v1.TableEnd
+	(*Error)(nil),               // 31: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
-	25, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
-	20, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
-	23, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	26, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
+	26, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
+	21, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
+	24, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
+	27, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
 	7,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
-	26, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
-	26, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	27, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
+	27, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
 	8,  // 7: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	27, // 8: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
-	9,  // 9: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	26, // 10: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	28, // 11: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
-	2,  // 12: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	28, // 13: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	29, // 14: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	17, // 15: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
-	17, // 16: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
-	30, // 17: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	24, // 18: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
-	21, // 19: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	22, // 20: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 8: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	10, // 9: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
+	29, // 10: grouplog.v1.Holdings.tables:type_name -> grouplog.v1.TableRequest
+	9,  // 11: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
+	27, // 12: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	29, // 13: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	2,  // 14: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
+	29, // 15: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	30, // 16: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	18, // 17: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
+	18, // 18: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
+	31, // 19: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	25, // 20: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	22, // 21: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	23, // 22: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2125,15 +2194,15 @@ func file_store_proto_init() {
 		return
 	}
 	file_sync_proto_init()
-	file_store_proto_msgTypes[20].OneofWrappers = []any{}
-	file_store_proto_msgTypes[22].OneofWrappers = []any{}
+	file_store_proto_msgTypes[21].OneofWrappers = []any{}
+	file_store_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -739,8 +739,9 @@ type Upload struct {
 	Compressed    bool                   `protobuf:"varint,8,opt,name=compressed,proto3" json:"compressed,omitempty"`                            // content is one zstd frame
 	// Set if the writer has taken edits out of an upload that it sent before. It is that upload's sum, and stands for this one's.
 	OriginalSum   uint64         `protobuf:"fixed64,9,opt,name=original_sum,json=originalSum,proto3" json:"original_sum,omitempty"`
-	Surrender     bool           `protobuf:"varint,10,opt,name=surrender,proto3" json:"surrender,omitempty"` // the device is about to erase these edits: keep them for the office to review, and apply none
-	Staged        *StagedContent `protobuf:"bytes,11,opt,name=staged,proto3" json:"staged,omitempty"`        // in place of content
+	Surrender     bool           `protobuf:"varint,10,opt,name=surrender,proto3" json:"surrender,omitempty"`                           // the device is about to erase these edits: keep them for the office to review, and apply none
+	Staged        *StagedContent `protobuf:"bytes,11,opt,name=staged,proto3" json:"staged,omitempty"`                                  // in place of content
+	FirstVersion  bool           `protobuf:"varint,12,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"` // it was sealed for version 1, so its puts and deletes do not overwrite on purpose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +851,13 @@ func (x *Upload) GetStaged() *StagedContent {
 		return x.Staged
 	}
 	return nil
+}
+
+func (x *Upload) GetFirstVersion() bool {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return false
 }
 
 // StagedContent names an upload's content that its writer has sent ahead, as it would a file.
@@ -2373,7 +2381,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bEditList\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
 	"\x05edits\x18\x02 \x03(\v2\x11.grouplog.v1.EditR\x05edits\x12'\n" +
-	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xb4\x03\n" +
+	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xd9\x03\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05types\x18\x02 \x03(\tR\x05types\x12\x16\n" +
@@ -2388,7 +2396,8 @@ const file_sync_proto_rawDesc = "" +
 	"\foriginal_sum\x18\t \x01(\x06R\voriginalSum\x12\x1c\n" +
 	"\tsurrender\x18\n" +
 	" \x01(\bR\tsurrender\x122\n" +
-	"\x06staged\x18\v \x01(\v2\x1a.grouplog.v1.StagedContentR\x06staged\x1a;\n" +
+	"\x06staged\x18\v \x01(\v2\x1a.grouplog.v1.StagedContentR\x06staged\x12#\n" +
+	"\rfirst_version\x18\f \x01(\bR\ffirstVersion\x1a;\n" +
 	"\vPredecessor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\";\n" +

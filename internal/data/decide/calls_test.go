@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -179,8 +180,18 @@ func TestAPutDoesNotDuplicateAMovedRecord(t *testing.T) {
 	}
 	back := create("a", "3")
 	back.RequireHash, back.Place = new(uint64(0)), new("")
-	if got := s.Edit(table.Region, back); value(s, "a") != "3" {
-		t.Errorf("a released tablet cannot move the record back: %v", got)
+	if got := outcomes(s.Edit(table.Region, back)); got != "0 moved south" {
+		t.Errorf("a put that has not been compared with the original got %q", got)
+	}
+	sealed, _ := s.Seal(table.Region, back)
+	upload := decide.Decode(&pb.Submission{Device: "test", Upload: sealed})
+	upload.BringBack(upload.Copies()[0])
+	s.Check(s.Do(t.Context(), decide.Job{Decide: func(b *decide.Batch) error {
+		_, err := b.Upload(upload)
+		return err
+	}}))
+	if value(s, "a") != "3" {
+		t.Error("a released tablet cannot move the record back")
 	}
 }
 

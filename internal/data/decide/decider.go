@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/cache"
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -50,7 +51,8 @@ type Leader struct {
 	// Time returns bounds on the present. Entries are stamped with the later.
 	Time func() (earliest, latest time.Time)
 
-	pools pools
+	pools      pools
+	ownResults cache.Cache[uint64, struct{}] // see unseen.go
 }
 
 // NewLeader returns a Leader for a cluster that has no settings and no older nodes.
@@ -60,7 +62,10 @@ func NewLeader() *Leader {
 		now := clock.Now()
 		return now, now
 	}
-	return &Leader{Time: ownClock, Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32)}
+	return &Leader{
+		Time: ownClock, Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32),
+		ownResults: cache.New[uint64](ownResultsBytes, func(struct{}) int { return 0 }),
+	}
 }
 
 func (l *Leader) keepServer(name record.Table) record.KeepServer {

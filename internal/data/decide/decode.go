@@ -48,6 +48,8 @@ type Upload struct {
 	step         *moveStep       // set if the upload is the server's own, and carries out part of a move
 	arrivals     map[int]arrival // by edit, where its departures' records are
 
+	held map[string]holding // by type; see unseen.go
+
 	failedPatches map[recordName]*record.FailedPatches // while its calls are being decided; see corrections.go
 }
 
@@ -58,6 +60,8 @@ type preparedEdit struct {
 	lastImport  *imprint // of an imported row's record, if there is one
 	tombstone   []byte   // likewise
 	livesOn     bool     // a delete only ends a move, so no rule against deletes applies
+	sawRecord   bool     // its writer has given a seen place
+	bringsBack  bool     // a put may replace a redirect
 }
 
 // An arena frees nothing before its upload ends, and what it holds beyond the records is not counted. So only a small upload has one.
@@ -73,6 +77,7 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
+	u.held = holdingsByType(s.Holdings)
 	if len(s.Unreadable) > 0 {
 		u.margin = blindMargin()
 	}
@@ -88,6 +93,7 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 		if place := placeHint(e); place != nil {
 			u.prepared[i].hint = record.MakeKey(*place, e.Id)
 		}
+		u.prepared[i].sawRecord = e.SeenPlace != nil
 		if len(u.calls) == 0 {
 			e.SeenPlace = nil // outside a call it is only a hint
 		}

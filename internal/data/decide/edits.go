@@ -106,7 +106,7 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	if err != nil {
 		return failure, err
 	}
-	if current.movedTo != "" && !r.ignoresMove(e) && e.Import == nil {
+	if current.movedTo != "" && !r.ignoresMove(i) && e.Import == nil {
 		return r.movedAway(r.u.whole(i), current.movedTo, r.u.prepared[i].body), nil
 	}
 	r.readBytes += len(current.Body)
@@ -130,6 +130,10 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 		if failure.Rejection != nil {
 			return failure, nil
 		}
+	}
+	result, err = r.guardUnseen(t, draft, i, current, result, after)
+	if result.Failed() || err != nil {
+		return result, err
 	}
 	r.meet(i, result.Conflicts)
 
@@ -171,9 +175,10 @@ func presumesRecord(e *pb.Edit) bool {
 
 // ignoresMove reports whether an edit applies to an id that has moved away as if it had been deleted. Only the steps of moves do.
 // A departure then fails by its precondition, which is what its client expects.
-func (r *run) ignoresMove(e *pb.Edit) bool {
+func (r *run) ignoresMove(i int) bool {
+	e := r.u.edits[i]
 	departs := isDeparture(e) && e.GetRequireHash() != 0 && len(r.u.calls) == 0
-	return r.u.step != nil || departs || r.u.mayCopy(e) && !r.u.SecondVersion
+	return r.u.step != nil || departs || r.u.prepared[i].bringsBack
 }
 
 // movedAway is the failure of an edit whose record has moved. body is a put's, if that was prepared. A call's writer has its edits,

@@ -18,6 +18,26 @@ func (u *Upload) mayCopy(e *pb.Edit) bool {
 	return !u.Office && len(u.calls) == 0 && e.Op == pb.Edit_PUT && e.RequireHash != nil && *e.RequireHash == 0 && e.Place != nil
 }
 
+// Copy is a put that may be the first step of a version 1 client's move.
+type Copy struct {
+	Edit     int
+	Type, ID string
+	BodyHash uint64
+}
+
+// Copies lists the upload's copies.
+func (u *Upload) Copies() (list []Copy) {
+	for i, e := range u.edits {
+		if !u.SecondVersion && u.mayCopy(e) && u.rejections[i] == nil {
+			list = append(list, Copy{i, e.Type, e.Id, xxhash.Sum64(u.prepared[i].body)})
+		}
+	}
+	return list
+}
+
+// BringBack lets a copy replace the redirect under its id.
+func (u *Upload) BringBack(c Copy) { u.prepared[c.Edit].bringsBack = true }
+
 func (r *run) noteCopy(t *touch) {
 	r.Entry.SetCopy(t.table.Name, t.now.ID, &pb.Copy{
 		Maker: xxhash.Sum64String(r.u.machine()), BodyHash: xxhash.Sum64(t.now.Body), Position: uint64(r.Entry.Position), Displaced: t.before.movedTo,

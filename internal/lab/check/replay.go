@@ -208,6 +208,9 @@ func (d *draft) evaluate(edit *pb.Edit, inCall bool) verdict {
 	if strings.HasSuffix(edit.Type, permitSuffix) && d.of.brokeRule(edit) { // the inspector judges whether it should have
 		return verdict{outcome: "rule", failed: true}
 	}
+	if d.of.path == syncV1 && !inCall {
+		v = unseenByFirstVersion(d.effects[i].after, edit, v, d.of.outcome(slices.Index(d.of.edits, edit)))
+	}
 	d.effects[i].after = v.after
 	return v
 }

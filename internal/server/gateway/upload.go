@@ -34,6 +34,7 @@ func (s *session) large() bool { return s.uploadsSize > largeUploads }
 
 // receiveUploads queues the request's uploads in their lanes. Those that have more behind them start to commit meanwhile.
 func (s *session) receiveUploads(ctx context.Context) error {
+	holdings := holdingsOf(s.request)
 	for n := uint32(0); ; n++ {
 		upload, size, err := s.readUpload()
 		switch {
@@ -51,6 +52,9 @@ func (s *session) receiveUploads(ctx context.Context) error {
 		l := s.lane(s.router.ShardOf(upload.Region))
 		submission := route.Submit(s.grant, upload)
 		submission.SecondVersion = s.http.URL.Path == wire.SyncPath
+		if !submission.SecondVersion || upload.FirstVersion {
+			submission.Holdings = holdings(upload)
+		}
 		l.add(submission, queued{n, size})
 		s.unanswered.Add(int64(size))
 		if s.body.Buffered() > 0 || s.attempt.BytesIn < s.http.ContentLength {

@@ -204,7 +204,7 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 		if resolution.Keep == KeepLost {
 			edit = lostEdit(c)
 		}
-		edit.RequireHash = (*uint64)(resolution.RequireHash)
+		edit.RequireHash = cmp.Or((*uint64)(resolution.RequireHash), edit.RequireHash)
 		if err := u.Edits.add(edit); err != nil {
 			return nil, err
 		}
@@ -212,6 +212,9 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 	w, err := s.prepareResolution(ctx, r, name, c, u, resolution.RequireHash)
 	if err != nil {
 		return nil, err
+	}
+	if resolution.Keep == KeepLost && keepsDeleted(c) {
+		w.NeedsRecord = false
 	}
 	receipt, err := s.commit(ctx, r, w)
 	if err != nil {
@@ -256,10 +259,18 @@ func lostEdit(c *pb.Conflict) *pb.Edit {
 	if merges || c.Code == record.ConflictOverwrote || c.Code == record.ConflictKeptServer && !adds || c.Op == pb.Edit_MOVE {
 		e.Op = pb.Edit_PATCH
 	}
+	if keepsDeleted(c) {
+		e.Op, e.RequireHash = pb.Edit_PUT, new(uint64(0)) // a record that has the id now is another
+	}
 	for _, f := range c.Lost {
 		e.Fields = append(e.Fields, &pb.Field{Name: f.Name, Value: f.Value, Kind: f.Kind})
 	}
 	return e
+}
+
+// keepsDeleted reports whether what lost is a whole record, which a version 1 client has deleted unseen.
+func keepsDeleted(c *pb.Conflict) bool {
+	return c.Op == pb.Edit_DELETE && c.Code == record.ConflictOverwrote
 }
 
 var (

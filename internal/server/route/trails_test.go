@@ -135,12 +135,12 @@ func TestARedirectLeadsToItsOwnRecord(t *testing.T) {
 		s.isAt("c=2")
 	})
 	tell(t, site, "nor in two steps", func(s story) {
-		s.set("a", "2")
+		s.set("a", "1") // a copy that differs from it would be refused at once
 		s.set("d", "1")
 		s.travel("a", "b")
 		s.gets("id_taken", s.twoSteps("d", "a"))
 		s.gets("moved b", s.set("a", "3"))
-		s.isAt("b=2 d=1")
+		s.isAt("b=1 d=1")
 	})
 	tell(t, site, "a record comes back from a long tour", func(s story) {
 		tour := []string{"a"}
@@ -300,12 +300,12 @@ func TestTwoStepMovesThatWereMadeOffline(t *testing.T) {
 		s.isAt("d=1")
 	})
 	tell(t, site, "a stale one onto the redirect of another record", func(s story) {
-		s.set("b", "2")
+		s.set("b", "1")
 		s.travel("b", "d")
 		s.set("a", "1")
 		s.travel("a", "c")
 		s.twoSteps("a", "b")
-		s.isAt("c=1 d=2")
+		s.isAt("c=1 d=1")
 		s.gets("moved d", s.set("b", "3"))
 	})
 	tell(t, site, "of a record that the tablet has created", func(s story) {

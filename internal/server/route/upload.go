@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -50,6 +52,7 @@ func (r *Router) Upload(ctx context.Context, id replica.ShardID, submissions []*
 	n, size := 0, 0
 	for ; n < min(len(submissions), callUploads) && size < callBytes; n++ {
 		size += len(submissions[n].Upload.Content) + len(submissions[n].Claims) + 32*(len(submissions[n].WriteScopes)+len(submissions[n].ReadScopes))
+		size += proto.Size(submissions[n].Holdings)
 	}
 	return r.upload.Call(ctx, id, &pb.UploadCall{Submissions: submissions[:n]})
 }
@@ -93,6 +96,9 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 		if err := r.moves.pass(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if err := r.admitMovesBack(ctx, local, uploads); err != nil {
+		return nil, err
 	}
 	uploads, departures := untilSecondDeparture(uploads)
 	if len(departures) == 0 {

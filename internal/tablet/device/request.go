@@ -196,6 +196,7 @@ func (p *plan) encode() (request exchange.Request, err error) {
 	for i, u := range p.uploads {
 		frame := p.frames[i]
 		frame.Writer, frame.Sequence, frame.After = u.Writer, uint64(u.Link.Sequence), nil
+		frame.FirstVersion = u.Separate
 		if u.After != nil {
 			frame.After = &pb.Upload_Predecessor{Sequence: uint64(u.After.Sequence), Sum: u.After.Sum}
 		}

@@ -80,9 +80,11 @@ export function conflictCard(conflict) {
       const sides = await get(path);
       body.replaceChildren(...comparison(sides));
       const choice = (keep, label) => button(keep, label, () => resolve(keep, label, sides.current?.hash ?? "0"));
+      const deletedUnseen = sides.op === "delete" && sides.code === "overwrote"; // what lost is the record, and not the delete
+      const applies = deletedUnseen ? !sides.current : sides.current && sides.op !== "move";
       actions.replaceChildren(
         choice("current", sides.current ? "Keep current" : "Dismiss"),
-        sides.current && sides.op !== "move" ? choice("lost", sides.op === "delete" ? "Delete the record" : "Apply lost") : "");
+        applies ? choice("lost", sides.op === "delete" && !deletedUnseen ? "Delete the record" : "Apply lost") : "");
     } catch (error) {
       body.replaceChildren();
       actions.replaceChildren(button("again", "Try again", () => (outcome.replaceChildren(), load())));
