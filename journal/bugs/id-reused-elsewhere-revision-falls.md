@@ -2,17 +2,23 @@
 
 **Found by** a model testing the office.
 
-**How it showed.** Order 17 was made in the wrong region, deleted, and made again on a quieter shard. The new record's revision was below the delete's, so a mirror with one row for each id ignored it.
+**How it showed.** Order 17 was made in the wrong region, deleted, and made again on a quieter shard. The new record's revision was below the delete's, so a mirror with one row for each id, as 0.3.0's manual has it, ignored it.
 
-**Cause.** The manual's recipe. A record is named by its region, type and id, and the recipe left out the region. Revisions rise for each record, but the two orders are two records.
+**Cause.** A revision is a position, and each shard counts its own. Only a move carried one shard's count to another.
 
-**Fix.** The manual's mirror keeps rows by region, type and id, and applies each change as it comes. That needs no revision. Revisions only choose between the two rows of a record that is moving. The server is unchanged, so a reader that follows the old recipe must be changed.
+**Fix.** The meta shard holds a *floor*. An upload with a delete is acknowledged once the floor has reached its position. One with a put that may create reads the floor after a barrier, and commits above it. After an upgrade, each shard raises the floor once for its earlier deletes, within seconds.
+Positions so have many gaps, and the search for a value's writer now counts calls and not positions.
 
-**Why the old recipe was not made right.** No numbering serves it where an id is in two regions at once: put in east, put in west, patch and delete in east leaves west's record, whose only change is the oldest but one.
-For ids that never are, a create would have to outrank every earlier delete of its id in any shard.
-- Asking all shards, or one that is chosen by the id or holds a floor for all, makes each create, and in the last two cases each delete, depend on a shard other than its region's.
-- Positions from clocks, or from the replicas that happen to be on the same node, are right only most of the time.
+**Rejected.**
+- Changing only the manual's recipe, which was the first answer. It left the readers that exist wrong.
+- Positions from clocks, or a floor that nodes tell each other in memory. A skewed clock, a pause or a restart breaks them.
+- A setting for the floor. Each change of one wakes its watchers, and has every node rewrite its access file.
+- Revisions that the feed works out as it is read. A reader with a backlog gets both changes at once, and nothing says which came first.
 
-Neither was built.
+**Cost.** An upload with a delete takes a second commit, in the meta shard, and one with a create takes a barrier there. A node's concurrent uploads share both. Both wait while the meta shard elects a leader, where they used to have five seconds' grace. Patches pay nothing. Not timed.
+A position now tells something of how busy other shards are.
 
-**Test.** `TestAMirrorEqualsTheServerThoughIDsAreUsedAgain`, of the new recipe. It passes without any change to the server.
+**Not covered.** A create that begins before the delete has been acknowledged. The id may then be in two regions at once, and no numbering serves one row for two records: put in east, put in west, patch and delete in east leaves west's record, whose only change is the oldest but one. The manual's recipe by region, type and id serves that too.
+Revisions that 0.3.0 has given stay as they are.
+
+**Tests.** `TestARecordOutranksTheDeleteOfItsIDInAnyRegion`, `TestDeletesCountAfterTwoUpgrades`, `TestWritersAreFoundAcrossManyGaps`, and `TestAMirrorEqualsTheServerThoughIDsAreUsedAgain` for the recipe.

@@ -8,6 +8,6 @@
 
 **Fix.** The shard where a trail ends gives its position, and the one that drops the redirect goes past it, for a create, an arrival and the sweep alike.
 
-**Not covered.** A record that is created in a region which the id's last record never passed through is unrelated to it, and their revisions are not ordered.
+**Not covered.** A record that is created in a region which the id's last record never passed through needs [another fix](id-reused-elsewhere-revision-falls.md).
 
 **Test.** `TestARedirectLeadsToItsOwnRecord`.

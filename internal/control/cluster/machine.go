@@ -57,7 +57,9 @@ func (m *machine) Apply(index uint64, data []byte) (bool, error) {
 	if err := decode(data, &c); err != nil {
 		return false, err
 	}
-	defer m.applied()
+	if c.Floor == 0 { // whoever needs the floor asks for it
+		defer m.applied()
+	}
 	return m.table.apply(index, c), nil
 }
 

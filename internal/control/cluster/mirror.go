@@ -177,7 +177,7 @@ func (c *Cluster) absorb(ctx context.Context, u update) error {
 	for _, change := range u.Changes {
 		m.table.write(change)
 	}
-	m.table.Index = u.Index
+	m.table.Index, m.table.Floor = u.Index, u.Floor
 	m.mu.Unlock()
 	if u.Whole == nil && len(u.Changes) == 0 {
 		return nil

@@ -24,8 +24,9 @@ const (
 type table struct {
 	Index      uint64         `json:"index"` // of the last entry applied
 	Rows       map[string]row `json:"rows"`
-	LastDelete uint64         `json:"last_delete"` // stands in for the version of every absent key
-	IDs        []uint64       `json:"ids"`         // of the latest accepted changes
+	LastDelete uint64         `json:"last_delete"`     // stands in for the version of every absent key
+	IDs        []uint64       `json:"ids"`             // of the latest accepted changes
+	Floor      uint64         `json:"floor,omitempty"` // see floor.go
 
 	// recent holds every accepted change with an index above recentFrom.
 	recent     []change
@@ -44,10 +45,15 @@ type change struct {
 	Base   uint64            `json:"base"`
 	Writes map[string][]byte `json:"writes"`          // nil deletes
 	Index  uint64            `json:"index,omitempty"` // set once accepted
+	Floor  uint64            `json:"floor,omitempty"` // if set, the change only raises the floor to this
 }
 
 func (t *table) apply(index uint64, c change) (accepted bool) {
 	t.Index = index
+	if c.Floor > 0 {
+		t.Floor = max(t.Floor, c.Floor)
+		return true
+	}
 	if slices.Contains(t.IDs, c.ID) {
 		return true
 	}
@@ -81,19 +87,20 @@ func (t *table) write(c change) {
 }
 
 func (t *table) clone() *table {
-	return &table{Index: t.Index, Rows: maps.Clone(t.Rows), LastDelete: t.LastDelete, IDs: slices.Clone(t.IDs), recentFrom: t.Index}
+	return &table{Index: t.Index, Rows: maps.Clone(t.Rows), LastDelete: t.LastDelete, IDs: slices.Clone(t.IDs), Floor: t.Floor, recentFrom: t.Index}
 }
 
 // update brings a copy of the table up to Index: by Changes, or if those are gone, Whole.
 type update struct {
 	Index   uint64   `json:"index"`
 	Founded bool     `json:"founded"` // false until the first change
+	Floor   uint64   `json:"floor,omitempty"`
 	Changes []change `json:"changes,omitempty"`
 	Whole   *table   `json:"whole,omitempty"`
 }
 
 func (t *table) since(index uint64) update {
-	u := update{Index: t.Index, Founded: len(t.Rows) > 0}
+	u := update{Index: t.Index, Founded: len(t.Rows) > 0, Floor: t.Floor}
 	if index < t.recentFrom || index == 0 {
 		u.Whole = t.clone()
 	} else if at := slices.IndexFunc(t.recent, func(c change) bool { return c.Index > index }); at >= 0 {

@@ -67,7 +67,7 @@ func (c *Cluster) completeUpgrade(ctx context.Context) {
 		}
 		err := c.updateView(ctx, func(v *placement.View) error {
 			if len(c.ask(ctx, v).notUpgraded(v)) == 0 {
-				v.OldDeletes, v.Format = v.OldDeletes || v.Format < 3, max(v.Format, Format)
+				v.OldDeletes, v.Format = true, max(v.Format, Format)
 			}
 			return nil
 		})

@@ -97,6 +97,8 @@ type Job struct {
 	// Alone keeps other jobs out of the batch. A job needs it unless all it does is Batch.Upload, which sees the batch's earlier changes,
 	// or write rows that no other job in the batch reads.
 	Alone bool
+	// After is a position that the job's own must be above.
+	After record.Position
 	// Decide writes its outcome to the batch. It may be called again with a new batch, and then starts afresh.
 	// It may refuse with a *wire.Refusal, before it has written anything. Other errors fail the whole batch.
 	Decide func(*Batch) error
@@ -194,6 +196,9 @@ func (d *Decider) othersWait(region string, jobs []*job) bool {
 func (d *Decider) decide(b *Batch, jobs []*job) (taken, left []*job, err error) {
 	if !d.leader.SettingsCurrent() {
 		return jobs, nil, errStaleSettings
+	}
+	for _, j := range jobs { // before any has taken a position
+		b.Entry.Position = max(b.Entry.Position, j.After)
 	}
 	shares, full := map[string]share{}, false
 	for i, j := range jobs {

@@ -22,8 +22,9 @@ type Upload struct {
 	Office bool
 	// Retracts says that the upload is the server's own, for Batch.Retract.
 	Retracts bool
-	// Alone is Job.Alone for Decider.Commit.
+	// Alone and After are the Job's, for Decider.Commit.
 	Alone bool
+	After record.Position
 	// Awaits is set by Batch.Upload if the upload has no receipt until this move ends: its own, or one that holds up its edits.
 	Awaits *pb.Move
 

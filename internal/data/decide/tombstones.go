@@ -54,6 +54,21 @@ func (u *Upload) Imports() bool {
 	return slices.ContainsFunc(u.edits, func(e *pb.Edit) bool { return e.Import != nil })
 }
 
+// Deletes reports whether the upload has a delete.
+func (u *Upload) Deletes() bool {
+	return slices.ContainsFunc(u.edits, func(e *pb.Edit) bool { return e.Op == pb.Edit_DELETE })
+}
+
+// MayCreate reports whether the upload has a put whose record has not been found by Prefetch.
+func (u *Upload) MayCreate() bool {
+	for i, e := range u.edits {
+		if e.Op == pb.Edit_PUT && u.rejections[i] == nil && u.prepared[i].speculation == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // Remnant is an id whose record has been deleted, here or in the region that it went on to from MovedTo.
 type Remnant struct {
 	ID, MovedTo string

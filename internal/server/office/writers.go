@@ -101,8 +101,8 @@ func (s writerSearch) eachChange(position record.Position, visit func(record.Upd
 	}
 	// An entry is listed under its last position, which may be above the one wanted.
 	through := min(position+wire.MaxUploadEdits, counters.Position)
-	// A move in from a busier shard leaves a gap in the positions, which costs nothing of the search.
-	for searched := record.Position(0); searched < searchedCommits+wire.MaxUploadEdits && read < searchedBytes; searched += searchWindow {
+	// Moves and creates leave gaps in the positions, which cost nothing of the search.
+	for searched := 0; searched < searchedCommits+wire.MaxUploadEdits && read < searchedBytes; {
 		through, err = s.shard.LastEntry(through)
 		if err != nil {
 			return false, err
@@ -111,10 +111,11 @@ func (s writerSearch) eachChange(position record.Position, visit func(record.Upd
 			break
 		}
 		after := max(through-min(through, searchWindow), counters.Horizon)
-		calls, err := s.callsBetween(after, through)
+		calls, all, err := s.callsBetween(after, through)
 		if err != nil {
 			return false, err
 		}
+		searched += max(all, 1)
 		for _, call := range slices.Backward(calls) {
 			if call.position > position || !slices.ContainsFunc(call.listed.Groups, func(id uint64) bool { return mayHold(record.GroupID(id)) }) {
 				continue
@@ -151,8 +152,12 @@ type tableCall struct {
 	note     *pb.History_Record // of the record that is searched for
 }
 
-func (s writerSearch) callsBetween(after, through record.Position) (calls []tableCall, err error) {
+// callsBetween also counts the calls of all tables.
+func (s writerSearch) callsBetween(after, through record.Position) (calls []tableCall, all int, err error) {
 	err = s.shard.History(after, through, func(_ record.Position, h *pb.History) error {
+		for _, c := range h.Changes {
+			all += max(len(c.MadeMs), 1)
+		}
 		h.Changes = slices.DeleteFunc(h.Changes, func(c *pb.History_Change) bool { return c.Region != s.table.Region })
 		for call := range store.Calls(h) {
 			var note *pb.History_Record
@@ -169,5 +174,5 @@ func (s writerSearch) callsBetween(after, through record.Position) (calls []tabl
 		}
 		return nil
 	})
-	return calls, err
+	return calls, all, err
 }

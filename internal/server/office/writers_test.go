@@ -1,6 +1,7 @@
 package office
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
@@ -21,6 +22,24 @@ func TestWritersAreFoundAcrossAGapInThePositions(t *testing.T) {
 	}}))
 	sides, err := currentSideOn(shard.Replicas[0].Shard, sideQuery{table, "1", []string{"status"}})
 	if writer := sides.CurrentWriters["status"]; err != nil || writer.Device == "" || writer.Device == "mover" {
+		t.Errorf("got %+v, %v", sides.CurrentWriters, err)
+	}
+}
+
+// In a quiet shard, each create may start far above the last entry.
+func TestWritersAreFoundAcrossManyGaps(t *testing.T) {
+	shard := decidetest.New(t, 1, 32<<20)
+	table := record.Table{Region: "north", Type: "order"}
+	shard.Edit(table.Region, &pb.Edit{Type: table.Type, Id: "first", Fields: []*pb.Field{{Name: "status", Value: []byte("1")}}})
+	for i := range 2 * searchedCommits / searchWindow {
+		shard.Check(shard.Do(t.Context(), decide.Job{After: record.Position(i * 2 * searchWindow), Decide: func(b *decide.Batch) error {
+			upload, _ := shard.Seal(table.Region, &pb.Edit{Type: table.Type, Id: strconv.Itoa(i)})
+			_, err := b.Upload(decide.Decode(&pb.Submission{Device: "creator", Upload: upload}))
+			return err
+		}}))
+	}
+	sides, err := currentSideOn(shard.Replicas[0].Shard, sideQuery{table, "first", []string{"status"}})
+	if writer := sides.CurrentWriters["status"]; err != nil || writer.Device != "test" {
 		t.Errorf("got %+v, %v", sides.CurrentWriters, err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
-// Before release 0.3.0 a delete left no tombstone. After an upgrade from then, each shard makes them once from its logs, and imports wait for that.
+// Before release 0.3.0 a delete left no tombstone. After an upgrade, each shard makes them once from its logs, and imports wait for that.
 
 // deletesNotedRow marks a shard that has done so.
 const deletesNotedRow = "deletes-noted"
@@ -37,7 +37,7 @@ func (r *Router) holdImports(local *Local, uploads []*decide.Upload) error {
 	return r.RequireTombstones(local.Shard)
 }
 
-// NoteOldDeletes makes the tombstones that RequireTombstones waits for, in a shard that this node leads.
+// NoteOldDeletes makes the tombstones that RequireTombstones waits for, in a shard that this node leads, and raises the floor past all its deletes.
 func (r *Router) NoteOldDeletes(ctx context.Context, local *Local) error {
 	if err := r.RequireTombstones(local.Shard); err != errDeletesUnnoted {
 		return err
@@ -62,6 +62,9 @@ func (r *Router) NoteOldDeletes(ctx context.Context, local *Local) error {
 	}
 	// Only a job's position is sure to be past all that earlier leaders have committed.
 	if err := commit(false); err != nil {
+		return err
+	}
+	if err := r.floor.Raise(ctx, uint64(through)); err != nil { // see revisions.go
 		return err
 	}
 	err := local.LoggedDeletes(ctx, through, func(table record.Table, id string) error {

@@ -58,6 +58,7 @@ type Router struct {
 	builds  *semaphore.Weighted
 	staged  *semaphore.Weighted
 	moves   mover
+	floor   *cluster.Floor // see revisions.go
 	replies *replycache.Cache
 	upload  *Op[*pb.UploadCall, *pb.UploadReply]
 
@@ -80,6 +81,7 @@ func New(config Config) *Router {
 	r.upload.Repeatable = sequenced
 	r.Reading = func(*auth.Grant) {}
 	r.staged = semaphore.NewWeighted(MaxStaged)
+	r.floor = cluster.NewFloor(r.cluster)
 	r.registerMoves()
 	r.replies = r.newReplyCache(config.Memory, config.Metrics)
 	r.transport.HandleStream(tablesMethod, r.serveTablesToPeer)

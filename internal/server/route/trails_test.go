@@ -69,7 +69,7 @@ func (s story) twoSteps(from, to string) *pb.Receipt {
 
 // hurry puts a region's shard ahead of the others.
 func (s story) hurry(region string) {
-	s.send(s.seal(region, true, slices.Repeat([]*pb.Edit{order(pb.Edit_DELETE, "none")}, 1000)...))
+	s.send(s.seal(region, true, slices.Repeat([]*pb.Edit{{Op: pb.Edit_SKIP}}, 1000)...))
 }
 
 func (s story) ask(method, path, body string) string {

@@ -119,7 +119,12 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }
 
 func (r *Router) commitPastMoves(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
-	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error { return r.freeIDs(ctx, local, uploads) })
+	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error {
+		if err := r.freeIDs(ctx, local, uploads); err != nil {
+			return err
+		}
+		return r.placeAboveDeletes(ctx, uploads)
+	})
 	for err == nil && len(receipts) < len(uploads) && uploads[len(receipts)].Awaits != nil {
 		waiting := uploads[len(receipts)]
 		moved, failure := r.carry(ctx, local, waiting.Awaits)
@@ -127,12 +132,16 @@ func (r *Router) commitPastMoves(ctx context.Context, local *Local, uploads []*d
 			return nil, interrupted(failure)
 		}
 		if waiting.OwnsMove() {
-			return append(receipts, moved), nil
+			receipts = append(receipts, moved)
+			break
 		}
 		more, failure := local.Commit(ctx, uploads[len(receipts):], decide)
 		receipts, err = append(receipts, more...), interrupted(failure)
 	}
-	return receipts, err
+	if err != nil {
+		return receipts, err
+	}
+	return receipts, r.noteDeletes(ctx, local, uploads[:len(receipts)])
 }
 
 // interrupted turns a failure that came after a commit into one that leaves the outcome open, so that no one takes it to mean

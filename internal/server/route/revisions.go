@@ -1,0 +1,40 @@
+package route
+
+import (
+	"context"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+)
+
+// A revision is a position, and each shard counts its own. A reader of the feed that keeps one row for each id needs a record's
+// revisions to be above the delete of the id's last record, in whichever region that was. So a delete is acknowledged only once
+// the cluster's floor has reached its position, and a create gets a position above the floor.
+
+// placeAboveDeletes has the uploads decided above every acknowledged delete, if they may create a record.
+func (r *Router) placeAboveDeletes(ctx context.Context, uploads []*decide.Upload) error {
+	if !r.cluster.Latest() || !slices.ContainsFunc(uploads, (*decide.Upload).MayCreate) {
+		return nil
+	}
+	floor, err := r.floor.Get(ctx)
+	if err != nil {
+		return wire.Refuse(wire.CodeUnavailable, "a new record's revision cannot be settled: %v", err)
+	}
+	for _, u := range uploads {
+		u.After = record.Position(floor)
+	}
+	return nil
+}
+
+// noteDeletes raises the floor past these uploads' deletes. One that has changed nothing counts too, since it may be a retry.
+func (r *Router) noteDeletes(ctx context.Context, local *Local, answered []*decide.Upload) error {
+	if !r.cluster.Latest() || !slices.ContainsFunc(answered, (*decide.Upload).Deletes) {
+		return nil
+	}
+	if err := r.floor.Raise(ctx, uint64(local.Counters().Position)); err != nil {
+		return wire.Refuse(wire.CodeUnavailable, "a delete has not been made known to the other shards yet: %v", err)
+	}
+	return nil
+}
