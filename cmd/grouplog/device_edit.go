@@ -182,11 +182,11 @@ func (t *commandTablet) resolveCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return c.ResolveAll(ids, edits...)
+				return explainMissing(c.ResolveAll(ids, edits...))
 			case restore && p.Code != record.ConflictOverwrote && p.Code != record.ConflictKeptServer:
 				return errors.New("--restore is for conflicts over a field's value or a place")
 			case restore:
-				return c.Resolve(p.ID, lostEdit(p))
+				return explainMissing(c.Resolve(p.ID, lostEdit(p)))
 			default:
 				return c.Resolve(p.ID)
 			}
@@ -196,6 +196,14 @@ func (t *commandTablet) resolveCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&restore, "restore", false, "queue a patch that puts back the values that lost")
 	cmd.MarkFlagsMutuallyExclusive("retry", "restore")
 	return cmd
+}
+
+// explainMissing adds the likely cause. A problem outlasts the needs, but an edit must say what it has seen of its record.
+func explainMissing(err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("%w on this tablet: unless it has been deleted or moved, add its place to the needs, sync, and try again", err)
+	}
+	return err
 }
 
 // lostEdit returns the edit that gives a record the values which lost in a conflict.

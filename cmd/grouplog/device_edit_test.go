@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/lab/doctest"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
 )
 
 func TestARetryRepeatsNothingThatHasApplied(t *testing.T) {
@@ -25,4 +27,17 @@ func TestARetryRepeatsNothingThatHasApplied(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", name, edits, err)
 		}
 	}
+}
+
+func TestARetryOutsideTheNeedsSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(`$ grouplog token issue ana --read '*/*' --write '*/*' --out ana.json > /dev/null 2>&1
+$ ana() { grouplog device --profile ana.json --store ana.db "$@"; }
+$ set_to() { grouplog office put north order 1 '{"status":"'$1'"}'; }
+$ { set_to open; ana sync north/order; ana patch north order 1 status=done --if status=open; set_to held; ana sync; ana sync south/order; } > /dev/null
+$ ana resolve 1 --retry 2>&1 | cat
+grouplog: north/order/1: not found on this tablet: unless it has been deleted or moved, add its place to the needs, sync, and try again
+$ { set_to open; ana sync north/order; ana resolve 1 --retry; ana sync; } > /dev/null; grouplog office get north order 1 | grep -o done
+done
+`)
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It lets through only the tablets' and the office's prefixes, tested on the path as sent.
 
-**Not covered.** nginx itself answers 400 to an id with enough `../` to climb above the root.
+**Not covered.** nginx itself answers 400 to an id with enough `../` to climb above the root: six for a record, so `../..` works. It does so while it parses the request line, before any setting applies. `POST /v1/uploads` and lists reach such a record.
 
 **Test.** `TestPromisesHoldBehindLoadBalancers`.

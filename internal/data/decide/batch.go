@@ -166,6 +166,9 @@ func (b *Batch) finish() ([]byte, error) {
 			b.Entry.SetHead(g.table.Name, g.stored.ID, g.head, g.crossed)
 		}
 	}
+	if err := b.forgetArrivals(); err != nil {
+		return nil, err
+	}
 	if err := b.finishUploads(); err != nil {
 		return nil, err
 	}

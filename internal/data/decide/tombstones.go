@@ -49,6 +49,29 @@ func (b *Batch) NoteDeleted(table record.Table, ids []string) error {
 	return err
 }
 
+// forgetArrivals does at once what Forget would do later, for the batch's deleted records that had been moved in.
+// The id's next record would otherwise pass for one that has been moved in too.
+func (b *Batch) forgetArrivals() error {
+	if !b.leader.Latest() {
+		return nil
+	}
+	for table, ids := range b.tombstones {
+		stored, err := b.Shard.Imprints(table, ids)
+		if err != nil {
+			return err
+		}
+		for id, row := range stored {
+			_, replaced := b.imprints[imprintName{table, id}]
+			last, _ := parseImprint(row, table.Region) // an import of the record reports any damage
+			if !replaced && last != nil && last.movedInto(table.Region) {
+				b.Entry.DeleteImprint(table, id)
+				b.Entry.SetTombstone(table, id, last.rowSum())
+			}
+		}
+	}
+	return nil
+}
+
 // Imports reports whether the upload has a row of a file.
 func (u *Upload) Imports() bool {
 	return slices.ContainsFunc(u.edits, func(e *pb.Edit) bool { return e.Import != nil })

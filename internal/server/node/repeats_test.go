@@ -66,6 +66,7 @@ func TestNginxSendsAWriteOnlyOnce(t *testing.T) {
 	for _, write := range [][3]string{
 		{http.MethodPut, order, `{"fields":{}}`}, {http.MethodPatch, order, `{"fields":{"a":1}}`}, {http.MethodDelete, order},
 		{http.MethodPut, "/v1/consumers/billing", `{}`}, {http.MethodDelete, "/v1/consumers/billing"},
+		{http.MethodPut, "/v1/tables/north/order/records/..%2F..%2F..%2F..%2Ffiles%2Fx", `{"fields":{}}`},
 	} {
 		writes.Store(0)
 		dying.Store(true)
