@@ -32,7 +32,7 @@ func TestARecordOutranksTheDeleteOfItsIDInAnyRegion(t *testing.T) {
 		}
 		must(s.t, s.WaitReady(s.Ctx))
 		s.client.CloseIdleConnections()
-		s.set("b", "2")
-		s.mirrors("put b")
+		s.set("d", "2")
+		s.mirrors("put d")
 	})
 }
