@@ -82,14 +82,9 @@ func (u *Upload) Deletes() bool {
 	return slices.ContainsFunc(u.edits, func(e *pb.Edit) bool { return e.Op == pb.Edit_DELETE })
 }
 
-// MayCreate reports whether the upload has a put whose record has not been found by Prefetch.
+// MayCreate reports whether the upload has a put that needs no record.
 func (u *Upload) MayCreate() bool {
-	for i, e := range u.edits {
-		if e.Op == pb.Edit_PUT && u.rejections[i] == nil && u.prepared[i].speculation == nil {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(u.edits, func(e *pb.Edit) bool { return e.Op == pb.Edit_PUT && e.GetSeenHash() == 0 })
 }
 
 // Remnant is an id whose record has been deleted, here or in the region that it went on to from MovedTo.

@@ -119,12 +119,11 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }
 
 func (r *Router) commitPastMoves(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
-	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error {
-		if err := r.freeIDs(ctx, local, uploads); err != nil {
-			return err
-		}
-		return r.placeAboveDeletes(ctx, uploads)
-	})
+	// Before any records are read ahead, whose memory would be held for as long as the meta shard has no leader.
+	if err := r.placeAboveDeletes(ctx, uploads); err != nil {
+		return nil, err
+	}
+	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error { return r.freeIDs(ctx, local, uploads) })
 	for err == nil && len(receipts) < len(uploads) && uploads[len(receipts)].Awaits != nil {
 		waiting := uploads[len(receipts)]
 		moved, failure := r.carry(ctx, local, waiting.Awaits)
