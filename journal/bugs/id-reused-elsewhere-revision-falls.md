@@ -15,7 +15,7 @@ Positions so have many gaps, and the search for a value's writer now counts call
 - A setting for the floor. Each change of one wakes its watchers, and has every node rewrite its access file.
 - Revisions that the feed works out as it is read. A reader with a backlog gets both changes at once, and nothing says which came first.
 
-**Cost.** An upload with a delete takes a second commit, in the meta shard, and one with a create takes a barrier there. A node's concurrent uploads share both. Both wait while the meta shard elects a leader, where they used to have five seconds' grace. Patches pay nothing. Not timed.
+**Cost.** An upload with a delete takes a second commit, in the meta shard, and one with a put that may create takes a barrier there. A node's concurrent uploads share both. Both wait while the meta shard elects a leader, where they used to have five seconds' grace. Patches pay nothing. Not timed on a quiet machine.
 A position now tells something of how busy other shards are.
 
 **Not covered.** A create that begins before the delete has been acknowledged. The id may then be in two regions at once, and no numbering serves one row for two records: put in east, put in west, patch and delete in east leaves west's record, whose only change is the oldest but one. The manual's recipe by region, type and id serves that too.
