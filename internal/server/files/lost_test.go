@@ -73,7 +73,7 @@ func TestAFileIsLostOnlyOnceEveryHolderHasSaidSo(t *testing.T) {
 	must(t, s.Start(holders[0]))
 	ana.isRefused(wire.CodeNotUploaded, p, 20*time.Second)
 	ana.upload(p)
-	s.reads(0, p)
+	ana.wants("", "north", p.Hash, p)
 }
 
 // refusing is a bucket whose keys have been revoked.
