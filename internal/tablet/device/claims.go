@@ -28,7 +28,8 @@ func (u *unsure) claimedBy(e *pb.Edit) bool {
 }
 
 func (u *unsure) note(e *pb.Edit) {
-	u.replaced = u.replaced || e.Op == pb.Edit_PUT
+	// Without a put whose writer saw no record, that writer has seen nothing, and there is no claim to restate.
+	u.replaced = u.replaced || e.Op == pb.Edit_PUT && e.SeenPlace != nil
 	if e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND {
 		for _, f := range e.Fields {
 			u.computed[f.Name] = true

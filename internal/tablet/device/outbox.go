@@ -171,10 +171,12 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 	if !s.open {
 		return
 	}
-	s.cutter = cutter{device: r.device, budget: 2 * uploadBytes, waiting: map[RecordName]bool{}, sealed: map[RecordName]bool{}}
+	s.cutter = newCutter(r.device)
 	chain := r.device.queue.chain(s.id)
 	for _, call := range ready {
 		switch {
+		case call.Sealed:
+			s.cutter.noteSealed(call)
 		case chain.shares(call):
 			o.parked = append(o.parked, call)
 		case !call.large():

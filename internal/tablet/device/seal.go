@@ -1,6 +1,7 @@
 package device
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ const (
 	mostRaw     = 1 << 20 // of calls that share an upload, before compression
 )
 
-// readyCalls returns, by chain, the calls that may be sent, are not sealed and wait for no other chain.
+// readyCalls returns, by chain, the calls that may be sent and wait for no other chain, whether they are sealed or not.
 // A call waits for the answer to every earlier one that touches one of its records, unless the two share an upload; a cutter checks that.
 // The order of a chain is not enough: a record may be away when one upload arrives, and back for the next.
 // A put depends on the outcome of every earlier call, and may share an upload only with those whose fields it can carry.
@@ -23,12 +24,9 @@ func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName)
 		chain  ChainID
 		blocks bool
 		binds  bool // it blocks a put
-		// brief says that it blocks only until its chain's uploads are answered, which later ones would have to follow anyway.
-		brief bool
 	}
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
 	freed, others := freedIDs{}, newNamesakes(standing)
-	paused := map[ChainID]bool{}
 	for _, c := range calls {
 		waits := !maySend(c) || freed.awaitedBy(c.Records) || !c.Sealed && others.awaitedBy(c)
 		freed.note(c.Records)
@@ -37,17 +35,13 @@ func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName)
 			earlier, found := used[t.RecordName]
 			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies) {
 				waits = true
-				paused[c.ChainID] = paused[c.ChainID] || earlier.brief && earlier.chain == c.ChainID && !c.Sealed && !c.large()
 			}
 		}
-		waits = waits || paused[c.ChainID] && !c.Sealed
-		if !waits && !c.Sealed {
+		if !waits {
 			ready[c.ChainID] = append(ready[c.ChainID], c)
 		}
 		for _, t := range c.Records {
-			blocks := waits || c.Moves || c.Sealed || c.large()
-			earlier := used[t.RecordName]
-			used[t.RecordName] = use{c.ChainID, blocks || earlier.blocks, t.Opaque || earlier.binds, c.Sealed && !c.Moves && !c.large() && !t.Decides}
+			used[t.RecordName] = use{c.ChainID, waits || c.Moves || c.large(), t.Opaque || used[t.RecordName].binds}
 		}
 	}
 	return ready
@@ -72,19 +66,36 @@ func (f freedIDs) awaitedBy(records []Touch) bool {
 }
 
 // cutter makes uploads of one chain's ready calls.
+//
+// A call that waits only because an upload ended before it stops the chain, so that the size of uploads never changes the order of
+// calls. That costs at most a round trip for each upload. Any other call that waits is overtaken: there may be one for each record,
+// and a queue that stopped at each would take as many round trips.
 type cutter struct {
 	device  *Device
-	calls   []Call              // none of them large
+	calls   []Call              // none of them sealed or large
 	budget  int                 // raw bytes for the next upload, guessed from how well the last one compressed
-	waiting map[RecordName]bool // their later calls wait for a receipt, and others overtake them
-	sealed  map[RecordName]bool // their later calls do too, but only for a round trip, so the rest of the chain stays behind them
+	sealed  map[RecordName]bool // in an upload that has no answer
+	waiting map[RecordName]bool // their later calls are overtaken
+}
+
+func newCutter(d *Device) cutter {
+	return cutter{device: d, budget: 2 * uploadBytes, sealed: map[RecordName]bool{}, waiting: map[RecordName]bool{}}
+}
+
+func (c *cutter) noteSealed(call Call) {
+	for _, t := range call.Records {
+		c.sealed[t.RecordName] = true
+		if t.Decides {
+			c.waiting[t.RecordName] = true
+		}
+	}
 }
 
 // next returns the next upload, without its numbers, or nil.
 func (c *cutter) next() (*Upload, error) {
 	early := map[int64]bool{}
 	for {
-		calls, raw, end := c.take(early)
+		calls, passed, raw, end := c.take(early)
 		if len(calls) == 0 {
 			c.calls = nil
 			return nil, nil
@@ -104,28 +115,31 @@ func (c *cutter) next() (*Upload, error) {
 		}
 		c.budget = min(int(int64(raw)*uploadBytes/int64(u.Size))*15/16, mostRaw)
 		if u.Size <= uploadBytes || len(calls) == 1 {
-			c.advance(calls, end)
+			for _, call := range calls {
+				c.noteSealed(call)
+			}
+			maps.Copy(c.waiting, passed)
+			c.calls = c.calls[end:]
 			return u, nil
 		}
 	}
 }
 
-// take returns the first calls that fit the budget, or the first alone, and how many it has looked at.
-// It passes over those that wait, and stops at one that has an early edit or follows a sealed one. Inherited calls never share an upload with newer ones.
-func (c *cutter) take(early map[int64]bool) (taken []Call, raw, end int) {
+// take returns the first calls that fit the budget, or the first alone, and how many it has looked at. It passes over those that wait
+// or have an early edit, and returns their records. Inherited calls never share an upload with newer ones.
+func (c *cutter) take(early map[int64]bool) (taken []Call, passed map[RecordName]bool, raw, end int) {
 	edits, types, passed := 0, map[string]bool{}, map[RecordName]bool{}
 	carried, sizes := 0, map[RecordName]int{} // a put may grow by all that comes before it for its record
 	waits := func(t Touch) bool { return c.waiting[t.RecordName] || passed[t.RecordName] }
 	for ; end < len(c.calls); end++ {
 		call := c.calls[end]
-		if slices.ContainsFunc(call.Records, waits) {
+		if slices.ContainsFunc(call.Records, waits) || slices.ContainsFunc(call.Edits, func(number int64) bool { return early[number] }) {
 			for _, t := range call.Records {
 				passed[t.RecordName] = true
 			}
 			continue
 		}
-		isEarly := slices.ContainsFunc(call.Edits, func(number int64) bool { return early[number] })
-		if isEarly || slices.ContainsFunc(call.Records, func(t Touch) bool { return c.sealed[t.RecordName] }) {
+		if slices.ContainsFunc(call.Records, func(t Touch) bool { return c.sealed[t.RecordName] }) {
 			break
 		}
 		for _, t := range call.Records {
@@ -142,24 +156,7 @@ func (c *cutter) take(early map[int64]bool) (taken []Call, raw, end int) {
 		}
 		taken, raw = append(taken, call), raw+call.Size
 	}
-	return taken, raw, end
-}
-
-// advance drops the first calls, of which some have been taken and the others passed over.
-func (c *cutter) advance(taken []Call, end int) {
-	for _, call := range c.calls[:end] {
-		passed := len(taken) == 0 || taken[0].Edits[0] != call.Edits[0]
-		if !passed {
-			taken = taken[1:]
-		}
-		for _, t := range call.Records {
-			c.sealed[t.RecordName] = true
-			if passed || t.Decides {
-				c.waiting[t.RecordName] = true
-			}
-		}
-	}
-	c.calls = c.calls[end:]
+	return taken, passed, raw, end
 }
 
 // seal returns the upload of these calls, without its numbers.
