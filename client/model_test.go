@@ -86,15 +86,20 @@ func (a *app) randomEdit(random *rand.Rand, regions [2]string, moved map[int]boo
 	return client.Move(ref, regions[1-at])
 }
 
+// siteWithRule returns once its rule for orders binds, which refuses this field's value.
+func siteWithRule(t *testing.T, check, field, value string) *devicetest.Site {
+	site := devicetest.NewSite(t, 1)
+	must(t, site.Admin().Call(site.Ctx, http.MethodPost, rulebook.Path, rules.Rule{Type: "order", Name: "sane", Check: check, Message: "refused"}, nil))
+	site.Eventually("the rule binds", func() bool {
+		return len(site.Write("other", devicetest.Edit(pb.Edit_PUT, "order", fmt.Sprint(rand.Int()), "", field, value)).Outcomes) > 0
+	})
+	return site
+}
+
 // Two users share a tablet, and nobody else writes. Whichever calls are refused or withdrawn, the records must end as the others make them.
 func TestRecordsEndAsTheSavedCallsMakeThem(t *testing.T) {
 	t.Parallel()
-	site := devicetest.NewSite(t, 1)
-	rule := rules.Rule{Type: "order", Name: "no-nines", Check: "new == null || !has(new.a) || new.a < 8", Message: "refused"}
-	must(t, site.Admin().Call(site.Ctx, http.MethodPost, rulebook.Path, rule, nil))
-	site.Eventually("the rule binds", func() bool {
-		return len(site.Write("other", devicetest.Edit(pb.Edit_PUT, "order", fmt.Sprint(rand.Int()), "", "a", "9")).Outcomes) > 0
-	})
+	site := siteWithRule(t, "new == null || !has(new.a) || new.a < 8", "a", "9")
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -157,14 +162,7 @@ func playCalls(t *testing.T, site *devicetest.Site, seed uint64) {
 	must(t, err)
 	for _, p := range problems {
 		fmt.Fprintln(story, "problem", p.Call, p.Code, jsonOf(t, p.Lost))
-		switch e := calls[p.Call]; p.Code {
-		case "overwrote":
-		case "removed":
-			e.Fields = nil
-			calls[p.Call] = e
-		default:
-			delete(calls, p.Call)
-		}
+		delete(calls, p.Call)
 	}
 	want, got := plainRecords{}, plainRecords{}
 	for _, id := range made {

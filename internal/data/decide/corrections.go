@@ -7,7 +7,7 @@ import (
 )
 
 // A tablet makes each edit on top of its earlier ones. It restates those that it has not sent when one fails, but the rest of
-// the same upload is out of its hands. So the patches of failed calls are kept in mind until the upload ends.
+// the same upload is out of its hands. So the patches and places of failed calls are kept in mind until the upload ends.
 
 // noteCall keeps u.failedPatches up to date with the outcome of a call.
 func (r *run) noteCall(first, end int, failed bool) {
@@ -18,7 +18,7 @@ func (r *run) noteCall(first, end int, failed bool) {
 		name := nameOf(r.u.edits[i])
 		switch patches := r.u.failedPatches[name]; {
 		case r.u.rejections[i] != nil:
-		case failed && r.u.edits[i].Op == pb.Edit_PATCH:
+		case failed && (r.u.edits[i].Op == pb.Edit_PATCH || r.u.edits[i].Place != nil):
 			if patches == nil {
 				patches = new(record.FailedPatches)
 				put(&r.u.failedPatches, name, patches)

@@ -63,6 +63,14 @@ func IsPremise(e *pb.Edit) bool {
 	return HasPrecondition(e) || e.Op == pb.Edit_MOVE || e.Op == pb.Edit_PUT && e.SeenHash != nil && *e.SeenHash == 0
 }
 
+// SawNoField reports whether the writer of a patch, an add or an append says that the record lacked one of the edit's fields.
+func SawNoField(e *pb.Edit, f *pb.Field) bool {
+	if e.Op == pb.Edit_PATCH {
+		return f.GetSeen() == NoField.Fingerprint()
+	}
+	return !f.Existed
+}
+
 // Evaluate applies a valid edit to the current record. The leader decides with it, and a device lays pending edits over its copy.
 func Evaluate(current Record, e *pb.Edit, keep KeepServer) Result {
 	return Policy{Keep: keep}.Evaluate(current, e)
@@ -203,7 +211,7 @@ func (p Policy) patch(get func(string) Field, e *pb.Edit) merger {
 			seen = *f.Seen
 		}
 		held := get(f.Name)
-		unseen := !held.hasFingerprint(seen) && !SameValue(held, fieldOf(f)) && !p.Failed.coversValue(f.Name, seen, held)
+		unseen := !held.hasFingerprint(seen) && !SameValue(held, fieldOf(f)) && !p.Failed.sawValue(f.Name, held)
 		if (unseen || p.Blind) && p.Keep != nil && p.Keep(f.Name) {
 			c := conflict(&m.kept, ConflictKeptServer)
 			c.Lost = append(c.Lost, fieldOf(f).Proto())
@@ -244,7 +252,7 @@ func (m *merger) place(p Policy, key Key, e *pb.Edit) Key {
 		return key
 	}
 	held, guarded := key.Place(), e.SeenPlace != nil || e.Op == pb.Edit_PUT
-	unseen := guarded && held != *e.Place && held != e.GetSeenPlace() && !p.Failed.coversPlace(e.GetSeenPlace(), held)
+	unseen := guarded && held != *e.Place && held != e.GetSeenPlace() && !p.Failed.sawPlace(held)
 	if (unseen || guarded && p.Blind) && p.Keep != nil && p.Keep("") {
 		conflict(&m.kept, ConflictKeptServer).LostPlace = e.Place
 		return key

@@ -2,29 +2,31 @@ package record
 
 import "github.com/grouplog/grouplog/proto/pb"
 
-// FailedPatches is what a writer's failed patches were to give a record. The writer's next patch claims to have seen that,
-// and so has seen what the failed ones had. A nil one holds nothing.
+// FailedPatches is what a writer had seen of a record when it made patches, or changes of place, that have failed. Its next edit claims to have seen what
+// those were to give the record, and so has seen what they had. A nil one holds nothing.
+//
+// It does not say which value lay on which: a put repeats the fields of earlier patches, and may fail though they have applied.
 type FailedPatches struct {
-	fields map[string]map[uint64]uint64 // by name and by the fingerprint of a failed value, that of the value beneath it
-	places map[string]string            // likewise
+	fields map[string]map[uint64]bool // fingerprints by name
+	places map[string]bool
 }
 
-// Add notes a valid patch that has failed.
+// Add notes a valid edit that has failed.
 func (p *FailedPatches) Add(e *pb.Edit) {
 	if p.fields == nil {
-		p.fields, p.places = map[string]map[uint64]uint64{}, map[string]string{}
+		p.fields, p.places = map[string]map[uint64]bool{}, map[string]bool{}
 	}
 	for _, f := range e.Fields {
-		if f.Seen == nil {
+		if f.Seen == nil || e.Op != pb.Edit_PATCH {
 			continue
 		}
 		if p.fields[f.Name] == nil {
-			p.fields[f.Name] = map[uint64]uint64{}
+			p.fields[f.Name] = map[uint64]bool{}
 		}
-		p.fields[f.Name][fieldOf(f).Fingerprint()] = beneath(p.fields[f.Name], *f.Seen)
+		p.fields[f.Name][*f.Seen] = true
 	}
 	if e.Place != nil && e.SeenPlace != nil {
-		p.places[*e.Place] = beneath(p.places, *e.SeenPlace)
+		p.places[*e.SeenPlace] = true
 	}
 }
 
@@ -41,22 +43,8 @@ func (p *FailedPatches) Supersede(e *pb.Edit) {
 	}
 }
 
-func beneath[T comparable](failed map[T]T, seen T) T {
-	if under, found := failed[seen]; found {
-		return under
-	}
-	return seen
+func (p *FailedPatches) sawValue(name string, held Field) bool {
+	return p != nil && len(p.fields[name]) > 0 && (p.fields[name][held.RawFingerprint()] || p.fields[name][held.Fingerprint()])
 }
 
-// coversValue reports whether a writer who saw this fingerprint saw a failed value that lay on the held one.
-func (p *FailedPatches) coversValue(name string, seen uint64, held Field) bool {
-	if p == nil {
-		return false
-	}
-	under, found := p.fields[name][seen]
-	return found && held.hasFingerprint(under)
-}
-
-func (p *FailedPatches) coversPlace(seen, held string) bool {
-	return p != nil && beneath(p.places, seen) == held
-}
+func (p *FailedPatches) sawPlace(held string) bool { return p != nil && p.places[held] }

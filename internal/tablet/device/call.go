@@ -76,6 +76,8 @@ type Queued struct {
 	Nonce uint64
 	Time  time.Time
 	Edit  *pb.Edit
+	// Overwrites says that it is an overwriting put, and that the store knows what its writer saw beneath it.
+	Overwrites bool
 }
 
 // Failed reports whether none of an edit applied.

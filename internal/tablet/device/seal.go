@@ -36,6 +36,10 @@ func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName)
 			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies) {
 				waits = true
 			}
+			if found && t.Opaque { // it stands between the earlier calls and a put of its own call
+				earlier.binds = true
+				used[t.RecordName] = earlier
+			}
 		}
 		if !waits {
 			ready[c.ChainID] = append(ready[c.ChainID], c)

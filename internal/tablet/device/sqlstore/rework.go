@@ -132,11 +132,12 @@ func (r *replay) drop(e removal) {
 			r.with.set(record.Record{Key: e.key})
 		}
 		for _, f := range e.Fields {
+			if e.asked != nil && r.with.fingerprint(f.Name) == (record.Field{Kind: f.Kind, Value: f.Value}).Fingerprint() {
+				continue // the put has only carried it, with the claim of the edit that set it
+			}
 			c, changed := r.changed[f.Name]
-			if !changed && e.Op == pb.Edit_PATCH {
-				c.made = f.GetSeen() == record.NoField.Fingerprint()
-			} else if !changed {
-				c.made = !f.Existed
+			if !changed {
+				c.made = record.SawNoField(e.Edit.Edit, f)
 			}
 			if !c.unproven {
 				c.unproven, c.seen = e.Op == pb.Edit_PATCH && f.GetSeen() != r.with.fingerprint(f.Name), f.Seen
@@ -158,7 +159,7 @@ func (r *replay) drop(e removal) {
 		r.deleted, r.unproven = true, !r.proves(e.SeenHash)
 	default:
 	}
-	if e.Place != nil && !r.placed {
+	if (e.Place != nil || r.deleted) && !r.placed {
 		r.placed, r.placeBefore = true, e.SeenPlace
 	}
 	r.with.lay(e.Edit.Edit)
@@ -187,6 +188,7 @@ func (r *replay) keep(e *editRow) {
 	} else {
 		r.reportLeftOut(e)
 	}
+	creates := e.Op == pb.Edit_PUT && !r.without.exists()
 	r.with.lay(r.outstanding(e, made, &r.with))
 	r.without.lay(r.outstanding(e, e.Edit.Edit, &r.without))
 	for _, f := range e.Fields {
@@ -203,7 +205,7 @@ func (r *replay) keep(e *editRow) {
 		}
 	default:
 	}
-	r.placed = r.placed && e.Place == nil
+	r.placed = r.placed && e.Place == nil && e.Op != pb.Edit_DELETE && !creates
 	if e.moving != nil && !e.saved && e.Op != pb.Edit_DELETE && r.without.exists() {
 		r.exec("UPDATE edit_values SET moving = ? WHERE number = ?", blob(r.without.record().Body), e.number)
 		r.exec("UPDATE edits SET key = ? WHERE number = ?", r.without.key(), e.number)
@@ -244,7 +246,7 @@ func (r *replay) restate(e *editRow) {
 			}
 		}
 	}
-	if r.placed && e.Place != nil && r.placeBefore != nil && !r.inDoubt {
+	if r.placed && (e.Place != nil || e.SeenPlace != nil) && r.placeBefore != nil && !r.inDoubt {
 		e.SeenPlace = r.placeBefore
 	}
 }
