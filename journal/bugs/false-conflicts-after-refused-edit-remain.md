@@ -1,23 +1,19 @@
-# Edits still conflict with the tablet's own refused edit
+# Edits still conflicted with the tablet's own refused edit
 
-**Open.** Found by a model testing this release's fixes. No fix has been tried; this is its report.
+**Found by** a model testing the fix of [false-conflict-after-refused-edit](false-conflict-after-refused-edit.md). 0.3.0 has it too.
 
-**Kind.** False conflict; the later edit does not apply, and stays as a problem. The fix of `false-conflict-after-refused-edit` (134bfdc) is incomplete. Not a regression: 0.3.0 fails too.
+**How it showed.** One tablet, and no other writer. After an edit that a rule refused, an add met `removed`, a delete `changed`, or a put `kept_server`.
 
-**Promise.** docs/client.md: "no edit conflicts with such an edit" (one that fails or is withdrawn). E3, E4.
+**Cause and fix.** The first fix was tested with examples. A seeded test that allows a lone writer no conflict at all found these:
 
-**Trigger.** One tablet, offline, no other writer. A rule refuses one edit.
-- `append`, `add`, `patchadd`: a put drops a field; a refused append, add or patch brings it back; a valid append or add follows. That gets `removed`.
-- `delete`: a put drops a field; a second put is refused; the delete gets `changed`, and the record stays.
+| The claim that stayed false | Now |
+|---|---|
+| An add said that its field existed, which only a failed edit of the same upload had made | It waits for that receipt (`device/claims.go`) |
+| A failed put had carried the fields of an earlier patch that applied. The store and the server took that patch's claim for the put's | The store passes over carried fields. The server accepts any value that a failed patch had seen (`record.FailedPatches`) |
+| A place came from a failed add or append | The server remembers the place of any failed edit |
+| A patch or a put followed an add of its own call, whose sum started from a failed edit's value | The call waits |
+| The place that a record had before a delete, where either that or an earlier change of place failed | `sqlstore/rework.go` follows the place through deletes and creates |
 
-**Cause.** For the first three: ca1a370 restates `Existed` only in unsent edits (`sqlstore/rework.go`, `restate`). `unsure.claimedBy` (`internal/tablet/device/claims.go:20`) holds back no add or append, so it shares the upload, and `record.FailedPatches` does not cover `Existed`.
-For the delete I did not find the cause. It does wait; probably `replay.proves` fails because the refused put carries the earlier edit's removal.
+**Cost.** A round trip for the calls that now wait. A leader of 0.3.0 still gives the false conflicts within one upload.
 
-**Repeats.** Always. CONTROL=1 syncs after each edit.
-
-**Fix.** Hold back an add or append with `Existed` behind an edit of the upload that makes that field.
-
-**Elsewhere.** Random runs with the library also showed these, which the check does not have:
-- A refused add with a place, then a patch with that place: `kept_server` for the place. `noteCall` keeps only patches.
-- Put, two refused puts, put: two `kept_server` problems for one field, which keeps the old value.
-- Patch, a refused call of add and put, put: `overwrote`.
+**Test.** `TestALoneWriterMeetsNoConflict` also compares the record with a model. It fails without the fix, and passed once with 600 seeds.
