@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"net/http"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -58,4 +60,48 @@ func TestAbsentUsersUnsentAddsHideNoChange(t *testing.T) {
 	_ = stop()
 	tablet.as(configFor(site, "ana")).download(north).as(configFor(site, "cy")).sync().wantProblems()
 	wantHours(t, site, "2135")
+}
+
+// loseRequest has one request sealed, and lost on its way.
+func (a *app) loseRequest(site *devicetest.Site, name string) *app {
+	a.t.Helper()
+	ctx, cancel := context.WithCancel(a.t.Context())
+	defer cancel()
+	proxy, config := site.NewProxy(), configFor(site, name)
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	proxy.Handle(func(w http.ResponseWriter, _ func() []byte) {
+		cancel()
+		devicetest.Cut(w, nil)
+	})
+	a = a.as(config)
+	if a.Sync(ctx) == nil {
+		a.t.Fatal("it synced without a reply")
+	}
+	return a
+}
+
+// The add waits for a create's receipt, so the spare seals a newer call under the number that the original gives to the add.
+func TestAbsentUsersAddShowsOnceBehindUploadsWithoutAnAnswer(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{"the original sends it", "the request is lost", "the receipts are lost"} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			site := siteWithHours(t)
+			ana, scan := configFor(site, "ana"), order("north", "scan")
+			original := newApp(t, ana, north).sync().apply(client.Put(scan, client.Fields{"page": noise(40_000)}))
+			spare := original.apply(client.Patch(scan, client.Fields{"read": true}), addHours(5)).clone(ana).notes(1, 2, 1)
+			if story == "the receipts are lost" {
+				spare = spare.loseReceipts(site, "ana")
+			} else {
+				spare = spare.loseRequest(site, "ana")
+			}
+			want := `pending p {"hours":115}`
+			if story == "the original sends it" {
+				reopen(t, original.path, ana).sync()
+				want = `pending p {"hours":15}`
+			}
+			officeAdds(site, "100")
+			spare.as(readerOf(t, site, "ben")).download(north).want(seventeen, want)
+		})
+	}
 }

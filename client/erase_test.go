@@ -88,3 +88,20 @@ func TestReadsGoOnDuringAnErasure(t *testing.T) {
 	stop()
 	readers.Wait()
 }
+
+func TestRowsThatAnErasureCutsShortSaySo(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	a := newApp(t, configFor(site, "ana"), north).notes(1, 3, 1).sync()
+	must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/devices/erase", []string{"ana"}, nil))
+	var ends []error
+	for _, err := range a.List(t.Context(), "north", "order") {
+		if err == nil {
+			err = a.Sync(t.Context())
+		}
+		ends = append(ends, err)
+	}
+	if len(ends) != 2 || !errors.Is(ends[0], client.ErrErased) || !errors.Is(ends[1], client.ErrErased) || errors.Is(ends[1], client.ErrClosed) {
+		t.Errorf("the sync and the rows ended with %v", ends)
+	}
+}

@@ -23,7 +23,7 @@ var (
 	ErrGaveUp    = exchange.ErrGaveUp  // Config.Patience has passed without progress
 	ErrSent      = sqlstore.ErrSent    // it is too late to withdraw the call
 	ErrEditsWait = device.ErrEditsWait // the sync is done, but some of the user's edits wait for another user's token
-	ErrErased    = errors.New("the operator has ordered this device erased: its unsent edits have gone to the office, and its store is empty")
+	ErrErased    = sqlstore.ErrErased  // the sync has obeyed an order to erase, which also ends open rows
 )
 
 // Code returns the stable code of a refused edit or sync, such as "precondition_failed", "too_large",

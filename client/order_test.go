@@ -1,12 +1,18 @@
 package client_test
 
 import (
+	"bufio"
+	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -97,4 +103,42 @@ func TestMoveDoesNotFollowARivalOnFromItsTarget(t *testing.T) {
 		t.Errorf("%+v", lost)
 	}
 	ana.want(inTheSouth, `synced p {"status":"open"}`)
+}
+
+func TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	site, ana, office := pair(t, north, south)
+	office.apply(client.Move(seventeen, "south")).sync()
+	// The link goes for good once the south has arrived.
+	proxy, config := site.NewProxy(), configFor(site, "ana")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	var requests atomic.Int32
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		if requests.Add(1) > 1 {
+			cancel()
+			devicetest.Cut(w, nil)
+		}
+		reply := forward()
+		source := bytes.NewReader(reply)
+		frames := bufio.NewReader(source)
+		for {
+			kind, payload, err := wire.ReadFrame(frames)
+			if err != nil || kind == wire.TableEnd {
+				break
+			}
+			if part := new(pb.Part); kind == wire.Part && proto.Unmarshal(payload, part) == nil {
+				_, _ = frames.Discard(int(part.Snapshot.GetSize() + part.LogSize))
+			}
+		}
+		devicetest.Cut(w, reply[:len(reply)-source.Len()-frames.Buffered()])
+	})
+	ana = ana.as(config)
+	must(t, ana.SetNeeds(south, north))
+	if ana.Sync(ctx) == nil {
+		t.Fatal("the sync was not cut")
+	}
+	ana = ana.as(configFor(site, "ana")).apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
+	ana.sync().want(inTheSouth, `synced p {"status":"open","steps":["first","second"]}`)
 }

@@ -155,14 +155,28 @@ func TestUpgradeMakesNoPutOverwriteARivalsValue(t *testing.T) {
 	}
 }
 
-// The add of its own call keeps the put from carrying the field, as an upload that release 0.3.0 has sealed carries none.
-func TestPutThatWasSentWithoutAFieldIsAProblem(t *testing.T) {
+func TestPutKeepsAFieldThatItsOwnCallAddsTo(t *testing.T) {
 	t.Parallel()
-	site, ana, _ := pair(t, north)
+	site, ana, ben := pair(t, north)
 	other := order("north", "other")
 	ana.apply(client.Put(other, client.Fields{})).sync()
 	site.Write("north", devicetest.Edit(pb.Edit_DELETE, "order", "other", ""))
 	ana.apply(client.Patch(other, client.Fields{"n": 1}), client.Patch(seventeen, client.Fields{"hours": 5}))
 	ana.apply(client.Add(seventeen, client.Fields{"hours": 1}), client.Put(seventeen, client.Fields{"hours": 6})).sync()
-	ana.wantProblems(`conflict deleted {"n":1} {"n":1}`, `rejected aborted {"hours":5} null`, `conflict kept_server {"hours":6} {"hours":6}`)
+	ana.wantProblems(`conflict deleted {"n":1} {"n":1}`, `rejected aborted {"hours":5} null`)
+	ben.sync().want(seventeen, `synced p {"hours":6}`)
+}
+
+// The patch that the put has counted on fails when it is offered again.
+func TestPutThatWasSentWithoutAFieldIsAProblem(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north)
+	other := order("north", "other")
+	ana.apply(client.Put(other, client.Fields{})).sync()
+	restore := site.BackUp()
+	ana.apply(client.Patch(other, client.Fields{"n": 1}), client.Patch(seventeen, client.Fields{"hours": 5})).sync()
+	ana = ana.apply(client.Put(seventeen, client.Fields{"hours": 5})).loseReceipts(site, "ana")
+	site = restore()
+	site.Write("north", devicetest.Edit(pb.Edit_DELETE, "order", "other", ""))
+	ana.as(only(site, "ana")).sync().wantProblems(`conflict deleted {"n":1} {"n":1}`, `rejected aborted {"hours":5} null`, `conflict kept_server {"hours":5} {"hours":5}`)
 }

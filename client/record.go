@@ -6,6 +6,7 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -157,6 +158,9 @@ func (c *Client) Select(ctx context.Context, where string, args ...any) iter.Seq
 				return err
 			}
 			more = rows.Next()
+			if errors.Is(rows.Err(), ErrErased) {
+				return ErrClosed
+			}
 			return rows.Err()
 		})
 		if err != nil {

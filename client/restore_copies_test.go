@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -116,4 +119,53 @@ func TestOriginalParksANewCallThatItsOpenCopyHasSeenFail(t *testing.T) {
 	}
 	wantHours(t, site, "110")
 	original.wantProblems(`parked below_mark {"hours":1} null`, `parked sequence_reused {"hours":5} null`)
+}
+
+// The link breaks between the answer that parks Ana's call and that to the store's claim. The app dismisses the problem, and Ben syncs first.
+func TestACallThatDependsOnAParkedOneWaitsForTheClaim(t *testing.T) {
+	t.Parallel()
+	for _, open := range []bool{true, false} {
+		site := siteWithHours(t)
+		ana, user := configFor(site, "ana"), "ben"
+		proxy, shared := site.NewProxy(), ana
+		shared.Dial, shared.TLS = proxy.Dial, proxy.TLS()
+		shared.Token = func(context.Context, bool) (string, error) { return site.Token(user), nil }
+		original := newApp(t, ana, north).sync().apply(addHours(1).If(client.Fields{"hours": 10}))
+		copied := original.clone(ana)
+		original = reopen(t, original.path, shared).apply(addHours(5))
+		if open {
+			copied = original.cloneOpen(ana)
+		}
+		officeAdds(site, "100")
+		copied.sync().notes(1, 2, 1).sync()
+
+		ctx, cancel := context.WithCancel(t.Context())
+		var requests atomic.Int32
+		proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+			if requests.Add(1) > 1 {
+				cancel()
+				devicetest.Cut(w, nil)
+			}
+			_, _ = w.Write(forward())
+		})
+		user = "ana"
+		if original.Sync(ctx) == nil {
+			t.Fatal("the claim was answered")
+		}
+		must(t, original.Resolve(original.wantProblems(`parked below_mark {"hours":1} null`)[0].ID))
+		cancel()
+		proxy.Pass()
+		for _, user = range []string{"ben", "ana", "ben"} {
+			if err := original.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
+				must(t, err)
+			}
+		}
+		if open {
+			wantHours(t, site, "110")
+			original.wantProblems(`parked sequence_reused {"hours":5} null`)
+		} else {
+			wantHours(t, site, "115")
+			original.wantProblems()
+		}
+	}
 }

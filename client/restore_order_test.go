@@ -205,3 +205,31 @@ func TestALargeCallThatHasLeftARegionAndComeBackIsOfferedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestARetriedAddIsNotDoubledIfTheNextRestoreHoldsTheFirst(t *testing.T) {
+	t.Parallel()
+	for _, saved := range []bool{true, false} {
+		site, ana, _ := pair(t, north)
+		monday := site.BackUp()
+		ana.apply(client.Add(seventeen, client.Fields{"hours": 8}).If(client.Fields{"status": "open"})).sync()
+		tuesday, restored := site.BackUp(), monday()
+		restored.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "status", `"closed"`))
+		ana = ana.as(only(restored, "ana")).sync()
+		failed := ana.wantProblems(`rejected precondition_failed {"hours":8} null`)[0]
+		must(t, ana.Resolve(failed.ID, client.Add(seventeen, failed.Edit.Fields)))
+		if saved {
+			ana.sync()
+		}
+		wednesday := restored.BackUp()
+		for i, restore := range []func() *devicetest.Site{tuesday, wednesday, monday, tuesday} {
+			site := restore()
+			ana = ana.as(only(site, "ana")).sync()
+			ana.wantProblems()
+			for _, a := range []*app{ana, newApp(t, configFor(site, "cy"), north).sync()} {
+				if hours := a.count("SELECT field(fields, 'hours') FROM records"); hours != 8 {
+					t.Fatalf("saved %v: %d hours after restore %d", saved, hours, i)
+				}
+			}
+		}
+	}
+}

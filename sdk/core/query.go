@@ -209,7 +209,7 @@ func (t *tablet) watchQuery(_ context.Context, q queryRequest) Reply {
 				reply, err = c.page(math.MaxInt), c.Err()
 			}
 			switch {
-			case errors.Is(err, client.ErrSuspended), errors.Is(err, client.ErrClosed):
+			case errors.Is(err, client.ErrSuspended), errors.Is(err, client.ErrClosed), errors.Is(err, client.ErrErased):
 				continue // opening the store again counts as a change
 			case reply.Status == Failed && s.life.Err() != nil:
 				return t.ended()

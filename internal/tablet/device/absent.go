@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -13,6 +14,9 @@ import (
 // changes its record may hold it, and only its author can get the receipt that tells. Instead, whoever is signed in sends an inquiry:
 // an empty upload of that author's writer, whose predecessor is the number after the chain's last. It is always refused. If that is
 // because the predecessor has not arrived, no copy has gone further than this store, and all that was downloaded before lacks the add.
+//
+// The chain's last upload, for this, is the last that the cluster has from this store: a copy may have used the numbers of those
+// that never arrived. So the ones without a receipt are probed first.
 
 // AbsentDoubt is a record that lags behind the copy only for adds of other users, which this store has not sent.
 type AbsentDoubt struct {
@@ -46,15 +50,41 @@ func (r *run) inquire(o *outbox, sources map[ChainID]*source) error {
 			if sources[call.ChainID] != nil {
 				continue
 			}
-			chain := r.device.queue.chain(call.ChainID)
-			u, err := chain.inquiry(chain.Last.Sequence + 1)
+			inquiries, err := r.inquiries(r.device.queue.chain(call.ChainID))
 			if err != nil {
 				return err
 			}
-			sources[u.ChainID] = &source{id: u.ChainID, pending: []*Upload{u}}
+			sources[call.ChainID] = &source{id: call.ChainID, pending: inquiries}
 		}
 	}
 	return nil
+}
+
+// inquiries returns the probes that a chain still needs, or else its inquiry.
+func (r *run) inquiries(chain Chain) (probes []*Upload, err error) {
+	last, first := chain.Last.Sequence, true
+	for _, u := range r.device.queue.pending[chain.ChainID] {
+		if u.Writer != chain.Writer {
+			continue
+		}
+		if first {
+			last, first = cmp.Or(u.After, new(Link)).Sequence, false
+		}
+		if held, probed := r.held[u]; held {
+			last = u.Link.Sequence
+		} else if !probed {
+			probe, err := u.probe()
+			if err != nil {
+				return nil, err
+			}
+			probe.inquiry, probes = true, append(probes, probe)
+		}
+	}
+	if len(probes) > 0 {
+		return probes, nil
+	}
+	u, err := chain.inquiry(last + 1)
+	return []*Upload{u}, err
 }
 
 // inquiry returns an upload that is always refused, and with predecessor_missing only if the cluster has not got as far as this number.
@@ -67,14 +97,16 @@ func (c Chain) inquiry(after record.Sequence) (*Upload, error) {
 // answerInquiry ends the doubts whose chains have all been vouched for in this reply, which has their region's receipts before its tables.
 func (x *reading) answerInquiry(u *Upload, receipt *pb.Receipt) error {
 	switch refusal := wire.ErrorOf(receipt.Error); {
-	case receipt.Error.GetCode() == wire.CodeOutOfOrder:
-		x.vouched = append(x.vouched, u.ChainID)
 	case refusal != nil && wire.RefusalFor(refusal).Retryable():
 		x.run.faults[u.ChainID]++
 		x.fault(wire.RefusalFor(refusal))
 		return nil
 	case refusal != nil && endsRequest(wire.RefusalFor(refusal)):
 		return refusal
+	case u.probes != nil:
+		x.run.held[u.probes] = refusal == nil
+	case receipt.Error.GetCode() == wire.CodeOutOfOrder:
+		x.vouched = append(x.vouched, u.ChainID)
 	default:
 		x.run.overtaken[x.run.device.queue.chain(u.ChainID)] = true
 	}

@@ -99,6 +99,16 @@ func (d *Device) changeWriter(chain Chain, a *Answer) error {
 	return err
 }
 
+// suspects returns the calls that must not go before it is known whether the store was copied while it was open.
+func (d *Device) suspects() ([]int64, error) {
+	for id, pending := range d.queue.pending {
+		if d.queue.chain(id).Forked || slices.ContainsFunc(pending, func(u *Upload) bool { return u.Claim }) {
+			return d.store.Suspects()
+		}
+	}
+	return nil, nil
+}
+
 // disown parks what a guard covers, after it was refused.
 func (d *Device) disown(guard *Upload, refusal *pb.Error) {
 	q, id := &d.queue, guard.ChainID

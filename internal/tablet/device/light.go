@@ -233,6 +233,9 @@ func (l *Light) OwnValues(record.Table) ([]uint64, error) { return nil, nil }
 // Standing implements Store. No call follows its record here, so none has to wait for one that might.
 func (*Light) Standing(RecordName) (Standing, error) { return Stays, nil }
 
+// Suspects implements Store. It has no copies.
+func (*Light) Suspects() ([]int64, error) { return nil, nil }
+
 // HandingIn implements Store. It keeps no failed calls.
 func (*Light) HandingIn() (bool, error) { return false, nil }
 

@@ -32,20 +32,28 @@ func (r *run) probe(o *outbox, sources map[ChainID]*source) error {
 			if !u.unprobed() || r.surrender {
 				continue
 			}
-			frame, _, err := wire.SealUpload(u.Region, u.Nonce, nil)
+			probe, err := u.probe()
 			if err != nil {
 				return err
 			}
-			frame.Types, frame.OriginalSum = u.Types, u.Link.Sum
-			// No upload has this predecessor, so a server that lacks the upload refuses the probe, and does not take it in its place.
-			never := &Link{u.Link.Sequence - 1, ^u.Link.Sum}
 			s := cmp.Or(sources[id], &source{id: id})
-			s.pending = append(s.pending, &Upload{ChainID: id, ID: u.ID, Edits: u.Edits, Writer: u.Writer, Link: u.Link, After: never, frame: frame, probes: u})
+			s.pending = append(s.pending, probe)
 			sources[id] = s
 			o.noteReoffering(u)
 		}
 	}
 	return nil
+}
+
+func (u *Upload) probe() (*Upload, error) {
+	frame, _, err := wire.SealUpload(u.Region, u.Nonce, nil)
+	if err != nil {
+		return nil, err
+	}
+	frame.Types, frame.OriginalSum = u.Types, u.Link.Sum
+	// No upload has this predecessor, so a server that lacks the upload refuses the probe, and does not take it in its place.
+	never := &Link{u.Link.Sequence - 1, ^u.Link.Sum}
+	return &Upload{ChainID: u.ChainID, ID: u.ID, Edits: u.Edits, Writer: u.Writer, Link: u.Link, After: never, frame: frame, probes: u}, nil
 }
 
 // provesLost reports whether the answer to a probe says that the cluster lacks the upload, or the end of it.

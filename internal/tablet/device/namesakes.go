@@ -7,7 +7,7 @@ import (
 
 // A call names its record by the region in which the app saw it, and learns of a move only from its own receipt. So a later call
 // to the same type and id in another region may be to the same record. It waits, unless the earlier call's record is known to be
-// where it was, or one user has made both calls and the store has them as two records.
+// where it was. A row in each region proves nothing: they are downloaded at different times, and may show one record twice.
 
 // Standing is what is known of where a record with unanswered edits is.
 type Standing int
@@ -24,30 +24,25 @@ type namesakes struct {
 	standing func(RecordName) Standing
 	latest   map[RecordName]namesake
 	unasked  map[[2]string][]namesake // by type and id
-	doubted  map[[2]string][]namesake // likewise, those that may be elsewhere
-}
-
-type namesake struct {
-	region, author string
-	origin         RecordName // the record before the calls so far have moved it
-	standing       Standing
+	doubted  map[[2]string][]string   // likewise, the regions of those that may be elsewhere
 }
 
 func newNamesakes(standing func(RecordName) Standing) namesakes {
-	return namesakes{standing, map[RecordName]namesake{}, map[[2]string][]namesake{}, map[[2]string][]namesake{}}
+	return namesakes{standing, map[RecordName]namesake{}, map[[2]string][]namesake{}, map[[2]string][]string{}}
 }
 
-func (n namesakes) of(c Call, t Touch) namesake {
-	source := t.RecordName
-	source.Region = c.Region
-	return namesake{region: t.Region, author: c.Author, origin: cmp.Or(n.latest[t.RecordName].origin, n.latest[source].origin, source)}
+type namesake struct {
+	region string
+	origin RecordName // the record before the calls so far have moved it
 }
 
 func (n namesakes) note(c Call) {
 	for _, t := range c.Records {
-		id, s := [2]string{t.Type, t.ID}, n.of(c, t)
+		source := t.RecordName
+		source.Region = c.Region
+		id, s := [2]string{t.Type, t.ID}, namesake{t.Region, cmp.Or(n.latest[t.RecordName].origin, n.latest[source].origin, source)}
 		if c.Requeued { // its record has moved, and may do so again before it arrives
-			n.doubt(id, s)
+			n.doubt(id, t.Region)
 		} else if n.latest[t.RecordName] != s {
 			n.unasked[id] = append(n.unasked[id], s)
 		}
@@ -55,36 +50,23 @@ func (n namesakes) note(c Call) {
 	}
 }
 
-// doubt keeps two regions of a kind at most, since one of those is sure to differ from a later call's.
-func (n namesakes) doubt(id [2]string, s namesake) {
-	alike := 0
-	for _, other := range n.doubted[id] {
-		if other.author == s.author && other.standing == s.standing {
-			alike++
-			if alike == 2 || other.region == s.region {
-				return
-			}
-		}
+// doubt keeps two regions at most, since one of those is sure to differ from a later call's.
+func (n namesakes) doubt(id [2]string, region string) {
+	if len(n.doubted[id]) < 2 && !slices.Contains(n.doubted[id], region) {
+		n.doubted[id] = append(n.doubted[id], region)
 	}
-	n.doubted[id] = append(n.doubted[id], s)
 }
 
 func (n namesakes) awaitedBy(c Call) bool {
 	return slices.ContainsFunc(c.Records, func(t Touch) bool {
 		id := [2]string{t.Type, t.ID}
 		n.unasked[id] = slices.DeleteFunc(n.unasked[id], func(s namesake) bool {
-			if s.region == t.Region {
-				return false
+			if s.region != t.Region && n.standing(s.origin) != Stays {
+				n.doubt(id, s.region)
 			}
-			s.standing = n.standing(s.origin)
-			if s.standing != Stays {
-				n.doubt(id, s)
-			}
-			return true
+			return s.region != t.Region
 		})
-		return slices.ContainsFunc(n.doubted[id], func(s namesake) bool {
-			return s.region != t.Region && (s.standing == Missing || s.author != c.Author || n.standing(n.of(c, t).origin) == Missing)
-		})
+		return slices.ContainsFunc(n.doubted[id], func(region string) bool { return region != t.Region })
 	})
 }
 

@@ -84,9 +84,14 @@ func (r *run) outbox() (*outbox, error) {
 	if err := r.inquire(o, sources); err != nil {
 		return nil, err
 	}
+	suspects, err := r.device.suspects()
+	if err != nil {
+		return nil, err
+	}
 	reoffering := func(region string) bool { return o.reoffering[region] }
 	maySend := func(c Call) bool {
-		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
+		_, suspect := slices.BinarySearch(suspects, c.Edits[0])
+		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !suspect && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
 	}
 	standing := func(name RecordName) Standing {
 		s, failure := r.standing(name)

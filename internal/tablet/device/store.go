@@ -56,6 +56,8 @@ type Store interface {
 	EndDoubts([]RecordName) error
 	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.
 	Restoring(outlived bool) (Restoring, error)
+	// Suspects returns the unsent calls that depend on a parked one, and are parked too if a claim is refused; see copies.go.
+	Suspects() ([]int64, error)
 	// HandingIn reports whether failed calls have been queued again for an order to erase.
 	HandingIn() (bool, error)
 	// Reinstate makes problems of those again.

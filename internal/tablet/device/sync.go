@@ -121,6 +121,7 @@ type run struct {
 	proxyLimit   int              // the most bytes of uploads in a request, once a proxy has found one too large
 	faults       map[ChainID]int  // transient faults in a row
 	overtaken    map[Chain]bool   // an inquiry has found that another copy of the store went on from there
+	held         map[*Upload]bool // whether the cluster has an absent user's pending upload, once a probe has told
 	stalled      exchange.Backoff // paces a live sync's backlog
 	stalledUntil time.Time
 	transfers    transfers
@@ -159,7 +160,7 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	r.device, r.backoff = d, exchange.Backoff{First: 100 * time.Millisecond, Longest: 30 * time.Second, Patience: d.config.Patience, Roaming: true}
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
 	r.wholeValues, r.outages, r.overtaken = map[record.Table]bool{}, map[record.Table]outage{}, map[Chain]bool{}
-	r.doubted = map[ChainID]bool{}
+	r.doubted, r.held = map[ChainID]bool{}, map[*Upload]bool{}
 	err := r.loop(ctx)
 	d.report(func(s *Status) {
 		s.Phase, s.Until = Idle, time.Time{}

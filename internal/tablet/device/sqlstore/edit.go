@@ -63,6 +63,7 @@ func (s *Store) enqueue(region string, edits []*pb.Edit, perCall int) (first int
 func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 	edits = byRegion(edits)
 	return s.write(durable|grows, func(t *tx) {
+		retriable := t.retriable(dismiss)
 		for _, number := range dismiss {
 			t.dismiss(number)
 		}
@@ -73,7 +74,12 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 			if end < 0 {
 				end = len(edits)
 			}
+			retried := retriedCall(edits[:end], retriable)
 			w.applyCall(edits[:end])
+			if retried != 0 {
+				w.noteRetry(retried)
+				retriable = slices.DeleteFunc(retriable, func(p Problem) bool { return p.Call == retried })
+			}
 			edits = edits[end:]
 		}
 		w.flush()

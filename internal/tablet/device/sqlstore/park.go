@@ -3,13 +3,13 @@ package sqlstore
 import (
 	"slices"
 
-	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // park makes problems of edits that another copy of the store may have saved.
-// That copy may also have seen them fail, so the calls that it knew to depend on them go too. Newer ones are left to the server.
+// That copy may also have seen them fail, so the calls that it knew to depend on them go too. Newer ones are suspects:
+// a copy that was made while the store was open has those too, and only the answer to the store's claim tells whether there is one.
 func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 	var dependents []int64
 	for {
@@ -17,7 +17,9 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 			v.remove(e, true)
 			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
 			if e.decides && why.GetCode() != CodeDamaged {
-				dependents = append(dependents, v.unsentCalls(e.name(), e.number, v.lastShared(e))...)
+				shared := v.lastShared(e)
+				dependents = append(dependents, v.unsentCalls(e.name(), e.number, shared)...)
+				v.suspect(v.unsentCalls(e.name(), max(e.number, shared), v.lastEdit()))
 			}
 		}
 		if len(dependents) == 0 || v.err != nil {
@@ -34,16 +36,36 @@ func (t *tx) lastShared(e *editRow) int64 {
 	if e.number > t.inherited { // the copy was made while the store was open
 		return t.lastEdit()
 	}
-	return t.inherited
+	var copied int64
+	t.setting("copied", &copied)
+	return max(t.inherited, copied)
+}
+
+// Suspects implements device.Store.
+func (s *Store) Suspects() (calls []int64, err error) {
+	err = s.read(func(t *tx) { calls = t.suspects() })
+	return calls, err
+}
+
+func (t *tx) suspects() (calls []int64) {
+	t.setting("suspects", &calls)
+	return slices.DeleteFunc(calls, func(call int64) bool {
+		return t.number("SELECT 1 FROM edits WHERE number = ? AND upload IS NULL AND position IS NULL", call) == 0
+	})
+}
+
+func (t *tx) suspect(calls []int64) {
+	if len(calls) > 0 {
+		t.saveSetting("suspects", slices.Compact(slices.Sorted(slices.Values(append(t.suspects(), calls...)))))
+	}
 }
 
 // parkFreshDependents is for a refused claim, which shows that the other copy has edits of this opening too, whoever made them.
 func (v *verdicts) parkFreshDependents(last int64, why *pb.Error) {
-	for _, p := range v.problems() {
-		if p.Parked && record.IsPremise(p.Edit.Edit) {
-			for _, call := range v.unsentCalls(p.Edit.name(), p.Call, last) {
-				v.park(v.callRows(call), why)
-			}
+	v.saveSetting("copied", last)
+	for _, call := range v.suspects() {
+		if call <= last {
+			v.park(v.callRows(call), why)
 		}
 	}
 }

@@ -214,7 +214,22 @@ func (r *rows) bind(args []driver.NamedValue) (err error) {
 
 func (r *rows) Columns() []string { return r.columns }
 
+// ErrErased ends the rows of a store that has been erased.
+var ErrErased = errors.New("the operator has ordered this device erased: its unsent edits have gone to the office, and its store is empty")
+
 func (r *rows) Next(into []driver.Value) error {
+	err := r.step(into)
+	if errors.Is(err, ErrClosed) {
+		r.store.mu.Lock()
+		defer r.store.mu.Unlock()
+		if r.store.erasing {
+			return ErrErased
+		}
+	}
+	return err
+}
+
+func (r *rows) step(into []driver.Value) error {
 	return r.call(r.ctx, func() error {
 		if !r.stmt.Step() {
 			if err := r.stmt.Err(); err != nil {

@@ -127,6 +127,9 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 	}
 	for number, call := range calls {
 		v.exec("UPDATE vacated SET applied = ? WHERE number = ? AND upload = ?", applied[call], number, u.ID)
+		if !slices.Contains(u.Edits, number) { // it is of a retry, whose first edit names its call
+			applied[number] = applied[call]
+		}
 	}
 	for call, did := range applied {
 		switch rows := v.callRows(call); {

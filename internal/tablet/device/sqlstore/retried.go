@@ -1,0 +1,56 @@
+package sqlstore
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A call may fail after one restore, and be in the backup that is restored next. If the app has made it again meanwhile, the new
+// call stands for the old one: its rows in "vacated" name the old call, and it is skipped wherever that one has applied.
+// Only adds and appends need this. Any other edit can apply twice, and has to, since it comes after the edits in between.
+
+// retriable returns those of these problems that a later restore may show to have applied.
+func (t *tx) retriable(numbers []int64) []Problem {
+	if len(numbers) == 0 || t.number("SELECT 1 FROM vacated") == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(t.problems(), func(p Problem) bool {
+		return !slices.Contains(numbers, p.Number) || t.number("SELECT 1 FROM vacated WHERE "+vacatedBy, p.Call) == 0
+	})
+}
+
+const vacatedBy = "(vacated.call = ?1 OR vacated.number = ?1) AND NOT applied"
+
+// retriedCall returns the failed call that these edits repeat, or 0.
+func retriedCall(edits []Edit, problems []Problem) int64 {
+	if !slices.ContainsFunc(edits, func(e Edit) bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }) {
+		return 0
+	}
+	for _, call := range failedCalls(problems) {
+		left := slices.Clone(edits)
+		for _, p := range call {
+			if at := slices.IndexFunc(left, p.Edit.sameEffect); at >= 0 {
+				left = slices.Delete(left, at, at+1)
+			}
+		}
+		if len(left) == 0 {
+			return call[0].Call
+		}
+	}
+	return 0
+}
+
+func (e Edit) sameEffect(o Edit) bool {
+	sameField := func(a, b *pb.Field) bool {
+		return a.Name == b.Name && a.Kind == b.Kind && bytes.Equal(a.Value, b.Value)
+	}
+	return e.Op == o.Op && e.Type == o.Type && e.Id == o.Id && e.GetPlace() == o.GetPlace() && slices.EqualFunc(e.Fields, o.Fields, sameField)
+}
+
+// noteRetry links the call that has just been queued to the uploads that a failed one has left.
+func (w *writer) noteRetry(failed int64) {
+	w.exec(`INSERT OR IGNORE INTO vacated (number, upload, call) SELECT edits.number, vacated.upload, vacated.call FROM vacated, edits
+		WHERE edits.number >= ?2 AND `+vacatedBy, failed, w.call)
+}
