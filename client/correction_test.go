@@ -82,12 +82,16 @@ func (a *app) anyEdit(random *rand.Rand, ref client.Ref) client.Edit {
 	e := client.Put(ref, form)
 	switch {
 	case err != nil || kind < 4:
+	case kind < 5:
+		e = e.Overwriting()
 	case kind < 7:
 		e = client.Patch(ref, client.Fields{field: value})
 	case kind < 8:
 		e = client.Patch(ref, client.Fields{field: client.Absent})
 	case kind < 11:
 		e = client.Add(ref, client.Fields{field: value})
+	case value == 0:
+		return client.Delete(ref).Overwriting()
 	default:
 		return client.Delete(ref)
 	}

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/server/office"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
@@ -232,4 +234,30 @@ func TestARetriedAddIsNotDoubledIfTheNextRestoreHoldsTheFirst(t *testing.T) {
 			}
 		}
 	}
+}
+
+// asFormat2 makes of a closed store what release 0.3.0 would have left.
+func asFormat2(t *testing.T, path string) {
+	t.Helper()
+	conn, err := sqlite3.Open(path)
+	must(t, err)
+	must(t, errors.Join(conn.Exec(`DROP TABLE departed; DROP TABLE bases; DROP TABLE vacated; DROP TABLE handing_in; DROP TABLE late;
+		ALTER TABLE edit_values DROP tail; ALTER TABLE edit_values DROP overwritten; ALTER TABLE problems DROP tail; PRAGMA user_version = 2`), conn.Close()))
+}
+
+func TestAnEditThatFollowedItsRecordBeforeTheUpgradeIsNotDoubledByTheNextRestore(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	monday := site.BackUp()
+	ana.apply(client.Add(seventeen, client.Fields{"hours": 8})).sync()
+	tuesday := officeMoves(site, "north", "south").BackUp()
+	ana = ana.as(only(officeMoves(monday(), "north", "south"), "ana")).sync()
+	must(t, ana.Close())
+	asFormat2(t, ana.path)
+
+	ana = reopen(t, ana.path, only(officeMoves(monday(), "north", "south"), "ana")).sync()
+	ana.want(inTheSouth, `synced p {"hours":8,"status":"open"}`)
+	ana = ana.as(only(tuesday(), "ana")).sync()
+	ana.want(inTheSouth, `problem p {"hours":8,"status":"open"}`)
+	ana.wantProblems(`parked sequence_reused {"hours":8} null`)
 }

@@ -194,6 +194,9 @@ func (w *writer) apply(e Edit) error {
 	if e.Op == pb.Edit_MOVE {
 		return w.move(e, r)
 	}
+	if (e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE) && e.SeenHash == nil && r.exists() {
+		defer w.noteOverwritten(w.next, r.record().Hash())
+	}
 	return wire.ErrorOf(w.queue(e, asked))
 }
 

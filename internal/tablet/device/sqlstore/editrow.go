@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,7 @@ type editRow struct {
 	position           record.Position
 	asked              *pb.Edit
 	moving             record.Body
+	overwritten        *uint64
 }
 
 func (t *tx) insertEdit(e *editRow) {
@@ -45,7 +47,7 @@ func nullUnless(set bool, value any) any {
 	return nil
 }
 
-const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides, tail, settled
+const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides, tail, settled, overwritten
 	FROM edits CROSS JOIN edit_values USING (number) WHERE `
 
 func (r row) edit() *editRow {
@@ -60,6 +62,9 @@ func (r row) edit() *editRow {
 	if !r.null(14) {
 		e.asked = new(pb.Edit)
 		r.message(14, e.asked)
+	}
+	if !r.null(19) {
+		e.overwritten = new(r.unsigned(19))
 	}
 	return e
 }
@@ -81,6 +86,14 @@ func (t *tx) rewrite(e *editRow) {
 	t.exec("UPDATE edit_values SET edit = ? WHERE number = ?", e.Edit.Edit, e.number)
 	t.exec("UPDATE edits SET size = ? WHERE number = ?", proto.Size(e.Edit.Edit), e.number)
 }
+
+// noteOverwritten keeps what the writer of an overwriting edit saw. The edit claims nothing, but later ones need to if it fails.
+func (t *tx) noteOverwritten(number int64, hash uint64) {
+	t.exec("UPDATE edit_values SET overwritten = ? WHERE number = ?", hash, number)
+}
+
+// seenHash returns the hash of the record that the writer of a put or a delete saw, or nil.
+func (e *editRow) seenHash() *uint64 { return cmp.Or(e.SeenHash, e.overwritten) }
 
 // shownEdit is the edit as the app made it.
 func (e *editRow) shownEdit() Edit {

@@ -27,10 +27,12 @@ func migrations() []migration {
 		{queueSchema: `CREATE TABLE vacated (
   number INTEGER, upload INTEGER, call INTEGER NOT NULL,
   applied INTEGER NOT NULL DEFAULT 0,
+  inherited INTEGER NOT NULL DEFAULT 0,
   PRIMARY KEY (number, upload)
 ) WITHOUT ROWID;
-CREATE INDEX vacated_by_upload ON vacated (upload)`},
+CREATE INDEX vacated_by_upload ON vacated (upload)`, mend: (*tx).mendVacated},
 		{queueSchema: `CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL)`},
+		{queueSchema: `ALTER TABLE edit_values ADD overwritten INTEGER`},
 		{queueSchema: `ALTER TABLE edit_values ADD tail INTEGER NOT NULL DEFAULT 255;
 ALTER TABLE problems ADD tail INTEGER NOT NULL DEFAULT 255`, mend: (*tx).writeTails},
 		{queueSchema: `CREATE TABLE late (

@@ -27,6 +27,7 @@ CREATE TABLE edit_values (
   edit BLOB NOT NULL,
   asked BLOB, -- the put that the app made, if it is sent as a patch
   moving BLOB, -- the record's body, if the edit takes it to another place or region
+  overwritten INTEGER, -- of an overwriting put or delete: the hash of the record that the app saw
   tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );
 CREATE TRIGGER edit_values_follow AFTER DELETE ON edits BEGIN DELETE FROM edit_values WHERE number = old.number; END;
@@ -55,6 +56,7 @@ CREATE INDEX uploads_by_time ON uploads (retained, server_ms);
 CREATE TABLE vacated (
   number INTEGER, upload INTEGER, call INTEGER NOT NULL,
   applied INTEGER NOT NULL DEFAULT 0, -- there, by the upload's latest answer
+  inherited INTEGER NOT NULL DEFAULT 0, -- the edit left under format 2, so the upload's receipt may not tell
   PRIMARY KEY (number, upload)
 ) WITHOUT ROWID;
 CREATE INDEX vacated_by_upload ON vacated (upload);

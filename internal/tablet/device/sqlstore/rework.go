@@ -149,14 +149,21 @@ func (r *replay) drop(e removal) {
 		if e.SeenHash == nil { // it overwrites
 			fields = append(fieldsOf(r.with.record().Body), fields...)
 		}
+		proven := r.proves(e.overwritten)
 		for _, f := range fields {
-			r.changed[f.Name] = cover{unproven: true}
+			c, changed := r.changed[f.Name]
+			if !proven {
+				c = cover{unproven: true}
+			} else if !changed {
+				c.made = r.with.fields().Get(f.Name).Kind == pb.Field_ABSENT
+			}
+			r.changed[f.Name] = c
 		}
 	case pb.Edit_DELETE:
 		if e.parked || e.SeenHash != nil && *e.SeenHash == 0 {
 			break
 		}
-		r.deleted, r.unproven = true, !r.proves(e.SeenHash)
+		r.deleted, r.unproven = true, !r.proves(e.seenHash())
 	default:
 	}
 	if (e.Place != nil || r.deleted) && !r.placed {
@@ -230,6 +237,8 @@ func (r *replay) restate(e *editRow) {
 	switch {
 	case r.recreates(e):
 		r.putInPlace(e)
+	case e.overwritten != nil && !r.inDoubt && r.without.exists() && r.proves(e.overwritten):
+		r.noteOverwritten(e.number, r.without.record().Hash())
 	case e.Op == pb.Edit_DELETE && !r.inDoubt && r.without.exists() && r.proves(e.SeenHash):
 		e.SeenHash = new(r.without.record().Hash())
 	case e.Op == pb.Edit_PATCH:

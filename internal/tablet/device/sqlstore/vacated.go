@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -62,6 +63,14 @@ func (t *tx) noteVacated(e *editRow) {
 	}
 }
 
+// mendVacated links the calls that followed their records under format 2 to the uploads, offered to a restored cluster, that still name them.
+// That format released the receipts of such uploads, and sent them without a Void. So only a failure in a receipt is proof.
+func (t *tx) mendVacated() {
+	t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, inherited) SELECT e.number, u.number, e.call, 1
+		FROM uploads u CROSS JOIN json_each(u.description, '$.Edits') named CROSS JOIN edits e ON e.number = named.value
+		WHERE u.description ->> '$.Reoffered' AND e.origin IS NOT NULL AND e.upload IS NOT u.number`)
+}
+
 // vacate takes a call out of its upload, and queues it again.
 func (v *verdicts) vacate(call int64) {
 	rows := v.callRows(call)
@@ -109,9 +118,9 @@ func (t *tx) tellSeenTotals(e *editRow, u *device.Upload) {
 
 // settleVacated learns from an upload's answer whether the calls that have vacated it have applied there.
 func (v *verdicts) settleVacated(a *device.Answer) {
-	u, calls := a.Upload, map[int64]int64{}
-	for r := range v.rows("SELECT number, call FROM vacated WHERE upload = ?", u.ID) {
-		calls[r.ColumnInt64(0)] = r.ColumnInt64(1)
+	u, calls, inherited := a.Upload, map[int64]int64{}, map[int64]bool{}
+	for r := range v.rows("SELECT number, call, inherited FROM vacated WHERE upload = ?", u.ID) {
+		calls[r.ColumnInt64(0)], inherited[r.ColumnInt64(1)] = r.ColumnInt64(1), r.ColumnBool(2)
 	}
 	if len(calls) == 0 {
 		return
@@ -123,6 +132,13 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 	for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
 		if int(o.Edit) < len(u.Edits) && device.Failed(o) {
 			applied[calls[u.Edits[o.Edit]]] = false
+		}
+	}
+	for _, call := range slices.Sorted(maps.Keys(inherited)) {
+		if inherited[call] && applied[call] {
+			v.exec("DELETE FROM vacated WHERE call = ? AND upload = ?", call, u.ID)
+			v.park(v.callRows(call), &pb.Error{Code: wire.CodeSequenceReused, Message: "the restored backup may hold the edit from before its record moved"})
+			applied[call] = false
 		}
 	}
 	for number, call := range calls {
