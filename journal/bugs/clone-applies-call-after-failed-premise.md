@@ -10,6 +10,6 @@
 
 **Cost.** Those calls are parked also where the premise had applied, and the app has to look at them.
 
-**Left.** Such a newer call still goes if the link breaks before the claim's answer and its author syncs first, or if the app has dismissed the parked problem by then.
+**Later.** This left [newer calls that still went](dependent-call-follows-parked-one.md).
 
 **Test.** `TestCloneParksACallThatDependsOnAParkedOne` and `TestOriginalParksANewCallThatItsOpenCopyHasSeenFail`. Each fails without the fix.

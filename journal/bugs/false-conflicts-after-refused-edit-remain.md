@@ -13,7 +13,8 @@
 | A place came from a failed add or append | The server remembers the place of any failed edit |
 | A patch or a put followed an add of its own call, whose sum started from a failed edit's value | The call waits |
 | The place that a record had before a delete, where either that or an earlier change of place failed | `sqlstore/rework.go` follows the place through deletes and creates |
+| An overwriting put or delete claims nothing, so nothing said what lay beneath it | The store keeps the hash of what the app saw, in `edit_values.overwritten` (store format 3) |
 
-**Cost.** A round trip for the calls that now wait. A leader of 0.3.0 still gives the false conflicts within one upload.
+**Cost.** A round trip for the calls that now wait. After a failed overwrite the old claims stay if a download has changed the record meanwhile, or 0.3.0 queued it. A leader of 0.3.0 still gives the false conflicts within one upload.
 
-**Test.** `TestALoneWriterMeetsNoConflict` also compares the record with a model. It fails without the fix, and passed once with 600 seeds.
+**Test.** `TestALoneWriterMeetsNoConflict` also compares the record with a model. It fails without the fix, and passed once with 400 seeds.

@@ -10,6 +10,6 @@
 
 **Cost.** Every request's plan reads the table `bases`, which is nearly always empty. A download that changes such a record costs one more request. If a copy has used the writer, the record stays as it was until the author syncs on this tablet, as with a lost receipt.
 
-**Left.** The inquiry compares with the last number that this store has sealed. It misses a copy that stopped at a lower one, if the author has also synced here since the copying and got no answer.
+**Later.** The inquiry [missed some copies](absent-users-add-shows-twice.md).
 
 **Test.** `TestAbsentUsersAddThatACopyHasSentShowsOnce` fails without the fix. `TestAbsentUsersUnsentAddsHideNoChange` guards the ordinary shared tablet, with two absent users, a reader who may write nothing, and `Live`.

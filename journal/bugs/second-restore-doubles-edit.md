@@ -10,7 +10,7 @@
 The call waits for that receipt, and is skipped if it did. The tablet does not release these receipts, since `below_mark` would not tell the histories apart.
 An upload whose receipt was lost before the restore counts too. A call that failed after one restore, and that the next backup holds, turns from rejected to parked. An upload that one restore lost is probed again after the next.
 
-**Left.** A call that left its upload under 0.3.0 has no link, and nothing in the store tells which upload that was. A failed call that the app made again before the second restore counts twice.
+**Later.** This left [calls that the app retried, or that 0.3.0 had followed](second-restore-doubles-retried-or-old-call.md).
 
 **Cost.** The server keeps such a tablet's receipts until the vacated upload expires, 14 days by default.
 

@@ -12,6 +12,6 @@
 
 **Cost.** Two users' calls to different records with one id wait a round trip for each other. If the earlier call is another user's, and its record is deleted or outside the needs, the later one waits until that user syncs. Ben still does not see Ana's edit on the moved record until then.
 
-**Left.** While a tablet's regions are out of step, it may show a moved record in both. If one user edits both rows before the next sync, the calls count as being to two records.
+**Later.** One user's calls [had to wait too](calls-on-both-rows-reverse.md).
 
 **Tests.** `TestSecondUserWaitsOnARecordThatHasMoved`; `TestSecondUserDoesNotWaitForAnotherRecordWithTheSameID` rules out always waiting.
