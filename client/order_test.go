@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -107,20 +108,42 @@ func TestMoveDoesNotFollowARivalOnFromItsTarget(t *testing.T) {
 
 func TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder(t *testing.T) {
 	t.Parallel()
-	site, ana, office := pair(t, north, south)
-	office.apply(client.Move(seventeen, "south")).sync()
-	// The link goes for good once the south has arrived.
+	for _, resumed := range []bool{false, true} {
+		t.Run(fmt.Sprint("resumed ", resumed), func(t *testing.T) {
+			t.Parallel()
+			ana := showingBothRows(t, resumed).apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
+			ana.sync().want(inTheSouth, `synced p {"status":"open","steps":["first","second"]}`)
+		})
+	}
+}
+
+// showingBothRows has the link drop after a reply's first table: for good after the south, or after the north while the record moves.
+func showingBothRows(t *testing.T, resumed bool) *app {
+	site, ana, _ := pair(t, north, south)
+	if resumed {
+		site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "18", "p")) // so that the reply has the table
+	} else {
+		must(t, ana.SetNeeds(south, north))
+		officeMoves(site, "north", "south")
+	}
 	proxy, config := site.NewProxy(), configFor(site, "ana")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
 	var requests atomic.Int32
 	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
-		if requests.Add(1) > 1 {
+		n := requests.Add(1)
+		if n > 1 && resumed {
+			_, _ = w.Write(forward())
+			return
+		} else if n > 1 {
 			cancel()
 			devicetest.Cut(w, nil)
 		}
 		reply := forward()
+		if resumed {
+			officeMoves(site, "north", "south")
+		}
 		source := bytes.NewReader(reply)
 		frames := bufio.NewReader(source)
 		for {
@@ -135,10 +158,8 @@ func TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder(t *testing.T) {
 		devicetest.Cut(w, reply[:len(reply)-source.Len()-frames.Buffered()])
 	})
 	ana = ana.as(config)
-	must(t, ana.SetNeeds(south, north))
-	if ana.Sync(ctx) == nil {
-		t.Fatal("the sync was not cut")
+	if err := ana.Sync(ctx); (err == nil) != resumed {
+		t.Fatalf("the sync ended with %v", err)
 	}
-	ana = ana.as(configFor(site, "ana")).apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
-	ana.sync().want(inTheSouth, `synced p {"status":"open","steps":["first","second"]}`)
+	return ana.as(configFor(site, "ana"))
 }

@@ -88,6 +88,11 @@ func (c *Commit) After() Groups {
 }
 
 func (d *Device) commit(change *Commit) error {
+	if len(change.Apply) > 0 {
+		if err := d.running.noteDownload(); err != nil {
+			return err
+		}
+	}
 	if err := d.store.Commit(change); err != nil {
 		return err
 	}

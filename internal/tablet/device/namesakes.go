@@ -7,7 +7,10 @@ import (
 
 // A call names its record by the region in which the app saw it, and learns of a move only from its own receipt. So a later call
 // to the same type and id in another region may be to the same record. It waits, unless the earlier call's record is known to be
-// where it was. A row in each region proves nothing: they are downloaded at different times, and may show one record twice.
+// where it was, or one user has made both calls and the store has them as two records.
+//
+// Two rows count as two records only while the tables are in step: one reply has brought them all, and its sync has finished.
+// Otherwise a record may have moved between one table's download and the other's.
 
 // Standing is what is known of where a record with unanswered edits is.
 type Standing int
@@ -15,6 +18,7 @@ type Standing int
 // The standings of a record.
 const (
 	Missing Standing = iota // the copy lacks it, or does not reach its place
+	Behind                  // it was there at its table's last download, but others may be more recent
 	InCopy                  // it was there at the last download
 	Stays                   // it is there now, or its first edit is an unsent put by an app that saw no such record
 )
@@ -24,25 +28,30 @@ type namesakes struct {
 	standing func(RecordName) Standing
 	latest   map[RecordName]namesake
 	unasked  map[[2]string][]namesake // by type and id
-	doubted  map[[2]string][]string   // likewise, the regions of those that may be elsewhere
-}
-
-func newNamesakes(standing func(RecordName) Standing) namesakes {
-	return namesakes{standing, map[RecordName]namesake{}, map[[2]string][]namesake{}, map[[2]string][]string{}}
+	doubted  map[[2]string][]namesake // likewise, those that may be elsewhere
 }
 
 type namesake struct {
-	region string
-	origin RecordName // the record before the calls so far have moved it
+	region, author string
+	origin         RecordName // the record before the calls so far have moved it
+	standing       Standing
+}
+
+func newNamesakes(standing func(RecordName) Standing) namesakes {
+	return namesakes{standing, map[RecordName]namesake{}, map[[2]string][]namesake{}, map[[2]string][]namesake{}}
+}
+
+func (n namesakes) of(c Call, t Touch) namesake {
+	source := t.RecordName
+	source.Region = c.Region
+	return namesake{region: t.Region, author: c.Author, origin: cmp.Or(n.latest[t.RecordName].origin, n.latest[source].origin, source)}
 }
 
 func (n namesakes) note(c Call) {
 	for _, t := range c.Records {
-		source := t.RecordName
-		source.Region = c.Region
-		id, s := [2]string{t.Type, t.ID}, namesake{t.Region, cmp.Or(n.latest[t.RecordName].origin, n.latest[source].origin, source)}
+		id, s := [2]string{t.Type, t.ID}, n.of(c, t)
 		if c.Requeued { // its record has moved, and may do so again before it arrives
-			n.doubt(id, t.Region)
+			n.doubt(id, s)
 		} else if n.latest[t.RecordName] != s {
 			n.unasked[id] = append(n.unasked[id], s)
 		}
@@ -50,23 +59,36 @@ func (n namesakes) note(c Call) {
 	}
 }
 
-// doubt keeps two regions at most, since one of those is sure to differ from a later call's.
-func (n namesakes) doubt(id [2]string, region string) {
-	if len(n.doubted[id]) < 2 && !slices.Contains(n.doubted[id], region) {
-		n.doubted[id] = append(n.doubted[id], region)
+// doubt keeps two regions of a kind at most, since one of those is sure to differ from a later call's.
+func (n namesakes) doubt(id [2]string, s namesake) {
+	alike := 0
+	for _, other := range n.doubted[id] {
+		if other.author == s.author && other.standing == s.standing {
+			alike++
+			if alike == 2 || other.region == s.region {
+				return
+			}
+		}
 	}
+	n.doubted[id] = append(n.doubted[id], s)
 }
 
 func (n namesakes) awaitedBy(c Call) bool {
 	return slices.ContainsFunc(c.Records, func(t Touch) bool {
 		id := [2]string{t.Type, t.ID}
 		n.unasked[id] = slices.DeleteFunc(n.unasked[id], func(s namesake) bool {
-			if s.region != t.Region && n.standing(s.origin) != Stays {
-				n.doubt(id, s.region)
+			if s.region == t.Region {
+				return false
 			}
-			return s.region != t.Region
+			s.standing = n.standing(s.origin)
+			if s.standing != Stays {
+				n.doubt(id, s)
+			}
+			return true
 		})
-		return slices.ContainsFunc(n.doubted[id], func(region string) bool { return region != t.Region })
+		return slices.ContainsFunc(n.doubted[id], func(s namesake) bool {
+			return s.region != t.Region && (s.standing < InCopy || s.author != c.Author || n.standing(n.of(c, t).origin) == Missing)
+		})
 	})
 }
 
@@ -77,5 +99,27 @@ func (r *run) standing(name RecordName) (Standing, error) {
 	if standing == InCopy && r.settled(name.Table) && r.refused[name.Table] == nil {
 		return Stays, err
 	}
+	if standing == InCopy && !r.device.cluster.InStep {
+		return Behind, err
+	}
 	return standing, err
+}
+
+// noteDownload is for when records are about to change in the copy.
+func (r *run) noteDownload() error {
+	r.staggered = r.staggered || r.followsUp
+	return r.device.setInStep(false)
+}
+
+func (d *Device) setInStep(inStep bool) error {
+	if d.cluster.InStep == inStep {
+		return nil
+	}
+	cluster := d.cluster
+	cluster.InStep = inStep
+	if err := d.store.SaveCluster(cluster); err != nil {
+		return err
+	}
+	d.cluster = cluster
+	return nil
 }

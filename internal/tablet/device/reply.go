@@ -96,6 +96,7 @@ func (x *reading) prepare() (exchange.Request, error) {
 	if err != nil {
 		return exchange.Request{}, err
 	}
+	x.run.followsUp = len(x.run.targets) > 0
 	x.plan, x.answered, x.owed = p, make([]bool, len(p.uploads)), 0
 	for _, frame := range p.frames {
 		x.owed += len(frame.Content)
@@ -256,7 +257,7 @@ func (x *reading) watch(ctx context.Context, cancel context.CancelCauseFunc) err
 		}
 	}
 	if !x.watching {
-		x.watching, x.run.progressed = true, true
+		x.watching, x.run.progressed, x.run.followsUp = true, true, true
 		x.reply.Body.Expect(x.run.liveHeartbeat())
 	}
 	phase := UpToDate

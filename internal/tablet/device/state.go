@@ -31,6 +31,8 @@ type Cluster struct {
 	Forks uint64          `json:",omitempty"` // how many the device has met; see forks.go
 	Began record.Sequence `json:",omitempty"` // the last number given to an upload before this epoch
 
+	InStep bool `json:",omitempty"` // of the copy's tables; see namesakes.go
+
 	Authorities profile.Authorities `json:",omitempty"`
 }
 

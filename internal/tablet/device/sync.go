@@ -139,6 +139,9 @@ type run struct {
 	wholeValues map[record.Table]bool // requests name none of the device's own values in them
 	outages     map[record.Table]outage
 
+	followsUp bool // the reply or round that is being read comes after one that had tables
+	staggered bool // such a one has changed records
+
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
 }
@@ -199,7 +202,7 @@ func (r *run) begin() (err error) {
 }
 
 func (r *run) forgetPositions() {
-	r.levelling = map[record.Table]levelling{}
+	r.levelling, r.staggered = map[record.Table]levelling{}, false
 	r.targets, r.receipts, r.done = map[record.Table]record.Position{}, map[string]record.Position{}, map[record.Table]record.Position{}
 }
 
@@ -355,6 +358,9 @@ func (r *run) finish() error {
 				return err
 			}
 		}
+	}
+	if err := r.device.setInStep(!r.staggered && len(r.refused) == 0); err != nil {
+		return err
 	}
 	r.device.cutModels, r.forked = 0, false
 	clear(r.wholeValues)
