@@ -163,3 +163,15 @@ func showingBothRows(t *testing.T, resumed bool) *app {
 	}
 	return ana.as(configFor(site, "ana"))
 }
+
+func TestOneIDInTwoRegionsCostsARequestOnlyAfterALongReply(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	for size, want := range map[int]int{10: 1, 50_000: 2} {
+		site.Write("south", devicetest.Noise("order", "17", "p", size))
+		ana.sync().apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
+		if got := ana.sync().status().Requests; int(got) != want {
+			t.Errorf("after %d bytes the calls took %d requests", size, got)
+		}
+	}
+}

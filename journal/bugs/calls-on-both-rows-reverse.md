@@ -6,10 +6,12 @@
 
 **Cause.** A row in each region was taken for proof of two records. Regions are downloaded at different times, also within a sync that completes.
 
-**Fix.** A call waits for an earlier one to its type and id in another region, whoever made it, until that one is answered or its table is up to date and still has the record (`device/namesakes.go`).
+**Fix.** Two rows count as two records only while the tables are *in step*: the last sync finished, and all that it changed came in its first reply, of at most 16 KiB. Otherwise a call waits for an earlier one to its type and id in another region, until that one is answered or its table is up to date and still has the record (`device/namesakes.go`). A store of 0.3.0 starts out of step.
 
-**Rejected.** Waiting only after a sync that was cut: a record can move between two tables of a whole one.
+**Failed attempts.** Always waiting is complete and simpler. But copies of a store then number their uploads differently whenever ids repeat in two regions, and park edits: `TestKilledAtEveryStorageWrite` failed. Counting any single reply as in step left the bug for a record that moved during 24 MB of other tables.
 
-**Cost.** A sync takes a second request if its queue edits one id in two regions, and the later call waits while the earlier one's region is unavailable. Not timed.
+**Left.** The record can move while a node prepares one short reply, which takes milliseconds unless a shard is slow. No script shows that. A node could close it by saying, at the end of a reply, that no record has left its tables meanwhile.
 
-**Test.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`.
+**Cost.** Out of step, a queue that edits one id in two regions takes a second request, and the later call waits while the earlier one's region is unavailable. A sync that changes records writes the flag twice, without waiting for the disk. Not timed.
+
+**Tests.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`, `TestOneIDInTwoRegionsCostsARequestOnlyAfterALongReply`.

@@ -9,7 +9,7 @@ import (
 // to the same type and id in another region may be to the same record. It waits, unless the earlier call's record is known to be
 // where it was, or one user has made both calls and the store has them as two records.
 //
-// Two rows count as two records only while the tables are in step: one reply has brought them all, and its sync has finished.
+// Two rows count as two records only while the tables are in step: one short reply has brought them all, and its sync has finished.
 // Otherwise a record may have moved between one table's download and the other's.
 
 // Standing is what is known of where a record with unanswered edits is.
@@ -105,9 +105,12 @@ func (r *run) standing(name RecordName) (Standing, error) {
 	return standing, err
 }
 
+// shortReply is about what a node can write at once. It reads the tables of a longer reply at the pace of the link.
+const shortReply = 16 << 10
+
 // noteDownload is for when records are about to change in the copy.
 func (r *run) noteDownload() error {
-	r.staggered = r.staggered || r.followsUp
+	r.staggered = r.staggered || r.followsUp || r.device.status.PartBytes > shortReply
 	return r.device.setInStep(false)
 }
 

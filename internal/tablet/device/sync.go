@@ -140,7 +140,7 @@ type run struct {
 	outages     map[record.Table]outage
 
 	followsUp bool // the reply or round that is being read comes after one that had tables
-	staggered bool // such a one has changed records
+	staggered bool // such a one, or a long one, has changed records
 
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
