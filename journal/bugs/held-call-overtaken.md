@@ -13,4 +13,6 @@
 
 **Cost.** A long queue takes a round trip for each upload, about 16 kB, whose end falls between two calls of one record. Not timed.
 
+**The simulator's model was incomplete.** With the new cuts, two runs in five had a full copy meet one conflict fewer than the model. Its patch had found no record, another tablet had brought the record back with the very version that the patch had seen, and the store had restated the next patch, as promised. The model now does that too (`audit/restated.go`), and still demands the exact count.
+
 **Tests.** `TestTheEndOfAnUploadChangesNoOrder` fails without the fix. `TestCallsThatWaitForTheirOwnRecordsShareOneRoundTrip` fails with the first attempt, and before it.

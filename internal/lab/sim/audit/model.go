@@ -39,6 +39,7 @@ type model struct {
 	w        *workload.Workload
 	tables   map[int]*table
 	written  map[workload.Key]state // of the records that are no longer as they were loaded
+	failed   map[ownRecord]failedPatches
 	value    []byte
 	versions int
 }
@@ -166,8 +167,11 @@ func (m *model) applyUpload(u *upload) (conflicts int) {
 	if u.tablet == nobody {
 		return m.apply(u.writes)
 	}
-	for i := range u.writes {
-		conflicts += m.apply(u.writes[i : i+1])
+	for _, write := range u.writes {
+		if u.restates {
+			write = m.restated(u, write)
+		}
+		conflicts += m.apply([]workload.Write{write})
 	}
 	return conflicts
 }

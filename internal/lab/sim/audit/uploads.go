@@ -16,6 +16,7 @@ type upload struct {
 	Receipt
 	writes   []workload.Write
 	tablet   int
+	restates bool          // its tablet has a full copy; see restated.go
 	earliest time.Duration // the first acknowledgement of this and all later uploads
 }
 
@@ -26,7 +27,7 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 	deal := func(tablet int, writes []workload.Write, receipts []Receipt) bool {
 		positions := map[int]uint64{}
 		for _, r := range receipts {
-			u := upload{Receipt: r, tablet: tablet}
+			u := upload{Receipt: r, tablet: tablet, restates: e.Tablets[tablet] != nil && e.Tablets[tablet].TablesRead > 0}
 			for _, edit := range r.Edits {
 				if _, twice := positions[edit]; twice || edit < 0 || edit >= len(writes) {
 					return false
