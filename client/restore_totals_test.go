@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -39,4 +40,42 @@ func TestAFileThatHasTakenInAnAddDoesNotDoubleItAfterARestore(t *testing.T) {
 	restored.Write("north", devicetest.Edit(pb.Edit_ADD, "order", "18", "", "stock", "-10"))
 	ana.apply(client.Add(stocked, client.Fields{"stock": -1})).sync().wantProblems(lost...)
 	ana.want(stocked, `synced p {"stock":82}`)
+}
+
+func TestNoWayOfSettingATotalDoublesAnAddAfterARestore(t *testing.T) {
+	t.Parallel()
+	sets := func(op pb.Edit_Op, row *pb.Import, hours string) *pb.Edit {
+		e := devicetest.Edit(op, "order", "17", "p", "hours", hours)
+		e.Import = row
+		return e
+	}
+	for name, c := range map[string]struct {
+		add      int
+		total    *pb.Edit
+		restores int
+	}{
+		"an export's row":        {8, sets(pb.Edit_PUT, &pb.Import{Exported: true, Overwrite: true}, "13"), 1},
+		"a total of zero":        {-5, sets(pb.Edit_PUT, &pb.Import{}, "0"), 1},
+		"a program's put":        {8, sets(pb.Edit_PUT, nil, "13"), 1},
+		"a program's patch":      {8, sets(pb.Edit_PATCH, nil, "13"), 1},
+		"a backup that holds it": {8, sets(pb.Edit_PUT, &pb.Import{}, "13"), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site := devicetest.NewSite(t, 1)
+			site.Write("north", sets(pb.Edit_PUT, &pb.Import{}, "5"))
+			restore := site.BackUp()
+			ana := newApp(t, configFor(site, "ana"), north).sync()
+			ana.apply(client.Add(seventeen, client.Fields{"hours": c.add})).sync()
+
+			site = restore()
+			site.Write("north", c.total)
+			if c.restores == 2 {
+				site = site.BackUp()()
+			}
+			ana = ana.as(only(site, "ana")).sync()
+			ana.want(seventeen, fmt.Sprintf(`problem p {"hours":%d}`, 5+c.add))
+			ana.wantProblems(fmt.Sprintf(`conflict kept_server {"hours":%d} {"hours":%[1]d}`, c.add))
+		})
+	}
 }

@@ -191,6 +191,7 @@ func (r *run) rollback(to savepoint) {
 func (r *run) commit(since savepoint, call int) {
 	r.receipt.Position = uint64(r.Entry.Position)
 	r.rememberImports()
+	r.noteTotals()
 	for _, o := range r.receipt.Outcomes[since.outcomes:] {
 		if c := o.Conflict; c != nil && r.keeps(c) {
 			id := store.ConflictID{Position: r.Entry.Position, Number: conflictNumber(int(o.Edit), c)}

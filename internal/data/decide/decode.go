@@ -37,6 +37,7 @@ type Upload struct {
 	contentSum uint64
 	refusal    error
 	totals     map[recordName]record.Totals // see totals.go
+	noting     map[recordName][]byte        // likewise: the records whose totals it may set, with their stored imprints
 	margin     int                          // see blindMargin
 	arena      *record.Arena                // of a small upload
 

@@ -108,7 +108,6 @@ func (r *run) importRow(i int, current recordState) (result record.Result) {
 		creates: !current.Exists() && current.movedTo == "" && prepared.lastImport == nil && prepared.tombstone == nil,
 		blind:   r.u.blind(e.Type), short: !r.leader.Latest() && (prepared.lastImport == nil || len(last.entries) > 0),
 	}
-	row.epoch = r.leader.restoredEpoch()
 	row.replaces = row.creates || e.Import.Overwrite && current.movedTo == ""
 	var next []byte
 	var repeats bool
@@ -148,7 +147,6 @@ type rowImport struct {
 	region  string
 	current record.Record
 	cells   []cell
-	epoch   uint64 // if the cluster has been restored
 
 	creates  bool // the region has never had the id
 	replaces bool // the row becomes the record
@@ -159,7 +157,7 @@ type rowImport struct {
 // mergeFiled merges a row that is not an export's. It returns the next imprint, or nil if the stored one stands,
 // and whether the row is the record's last one again.
 func (row *rowImport) mergeFiled(last *imprint, tombstone []byte) (_ []byte, repeats bool) {
-	m := rowMerge{last: last, replaces: row.replaces, blind: row.blind, epoch: row.epoch}
+	m := rowMerge{last: last, replaces: row.replaces, blind: row.blind}
 	if !row.replaces && !row.current.Exists() {
 		m.blind = true // a record that is gone agrees with nothing
 	}

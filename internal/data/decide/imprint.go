@@ -23,6 +23,8 @@ type imprint struct {
 	origin      uint64  // the hash of the exported row that created the record, if one did
 	corrections hashSet // the edited cells of exports that have been applied
 
+	totals []total // in order of name; see totals.go
+
 	inheritance
 }
 
@@ -32,10 +34,9 @@ type column struct {
 	written     bool    // an import made the record so, and no import has found it otherwise since
 	inherited   bool    // written is release 0.3.0's word
 	past        hashSet // the values before the last
-	totalIn     uint64  // the epoch, after a restore, in which an import wrote what may be a total; see totals.go
 }
 
-// Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, and the columns.
+// Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, any totals with their count, and the columns.
 const (
 	imprintFormat = 2
 
@@ -69,17 +70,19 @@ func parseImprint(stored []byte, region string) (*imprint, error) {
 	case shortFormat:
 		p.readShort(&s, region)
 	case imprintFormat:
-		readFlags(&s, &p.known, &p.forgot, &p.placed)
+		var hasTotals bool
+		readFlags(&s, &p.known, &p.forgot, &p.placed, &hasTotals)
 		p.region, p.origin = s.Uint64(), s.Uint64()
 		p.corrections, p.entries, p.earlier = s.Bytes(), s.Bytes(), s.Bytes()
+		if hasTotals {
+			for n := s.Uvarint(); n > 0 && s.Err() == nil; n-- {
+				p.totals = append(p.totals, total{s.Uint64(), s.Uint64()})
+			}
+		}
 		for s.More() {
 			c := column{name: s.Uint64(), value: s.Uint64()}
-			var total bool
-			readFlags(&s, &c.written, &c.inherited, &total)
+			readFlags(&s, &c.written, &c.inherited)
 			c.past = s.Bytes()
-			if total {
-				c.totalIn = s.Uvarint()
-			}
 			p.columns = append(p.columns, c)
 		}
 	default:
@@ -92,15 +95,18 @@ func parseImprint(stored []byte, region string) (*imprint, error) {
 }
 
 func (p *imprint) encode() []byte {
-	stored := append(make([]byte, 0, 32+20*len(p.columns)), imprintFormat, flagsOf(p.known, p.forgot, p.placed))
+	stored := append(make([]byte, 0, 32+20*len(p.columns)), imprintFormat, flagsOf(p.known, p.forgot, p.placed, len(p.totals) > 0))
 	stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, p.region), p.origin)
 	stored = record.AppendBytes(record.AppendBytes(record.AppendBytes(stored, p.corrections), p.entries), p.earlier)
+	if len(p.totals) > 0 {
+		stored = binary.AppendUvarint(stored, uint64(len(p.totals)))
+	}
+	for _, t := range p.totals {
+		stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, t.name), t.value)
+	}
 	for _, c := range p.columns {
 		stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, c.name), c.value)
-		stored = record.AppendBytes(append(stored, flagsOf(c.written, c.inherited, c.totalIn != 0)), c.past)
-		if c.totalIn != 0 {
-			stored = binary.AppendUvarint(stored, c.totalIn)
-		}
+		stored = record.AppendBytes(append(stored, flagsOf(c.written, c.inherited)), c.past)
 	}
 	return stored
 }

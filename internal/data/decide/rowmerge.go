@@ -82,11 +82,10 @@ func applyCells(current record.Record, cells []cell, place *string) record.Resul
 // It replaces another writer's only if the last row agreed with that, and no earlier row had the new value: an old file has never seen the edit.
 type rowMerge struct {
 	last     *imprint
-	replaces bool   // the row becomes the record, whatever that holds
-	blind    bool   // nothing may depend on whether the row guesses a value of the record
-	old      bool   // the row may be one that release 0.3.0 imported
-	inherits bool   // it is the first since
-	epoch    uint64 // if the cluster has been restored
+	replaces bool // the row becomes the record, whatever that holds
+	blind    bool // nothing may depend on whether the row guesses a value of the record
+	old      bool // the row may be one that release 0.3.0 imported
+	inherits bool // it is the first since
 
 	next    imprint
 	repeats bool // the row is the last one again
@@ -143,12 +142,6 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 		c.verdict = cellApplies
 	case changed && !m.replaces && (m.blind || given != held):
 		c.verdict = cellLoses
-	}
-	if c.verdict == cellApplies && given != held {
-		next.totalIn = 0
-		if m.epoch != 0 && !c.isPlace() && mayBeTotal(c.given) {
-			next.totalIn = m.epoch
-		}
 	}
 	next.written = own || c.verdict == cellApplies && given != held
 	if changed {

@@ -2,9 +2,9 @@ package decide
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,18 +12,16 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// After a restore, a file may bring back a total that includes adds and appends which their tablets have yet to offer again.
-// So an imprint notes the epoch in which an import wrote a number or a list, and an add that is offered again says what its writer saw.
+// After a restore, a file or an office program may bring back a total that includes adds and appends which their tablets have yet to
+// offer again. So a record's imprint notes each number or list that they have set, and an add that is offered again says what its writer saw.
+// A note outlasts its epoch: the backup that holds it may be restored before the tablet has returned.
 
-// restoredEpoch returns the epoch of a cluster that has been restored, or 0.
-func (l *Leader) restoredEpoch() uint64 {
-	if l.Epoch == nil || l.Epoch() <= 1 {
-		return 0
-	}
-	return l.Epoch()
-}
+// total is a field and the value that it was set to, as fingerprints.
+type total struct{ name, value uint64 }
 
-// mayBeTotal reports whether adds or appends could have made a value.
+func (l *Leader) restored() bool { return l.Epoch != nil && l.Epoch() > 1 }
+
+// mayBeTotal reports whether adds or appends could have made a value. Adds can be negative, so that includes 0.
 func mayBeTotal(f record.Field) bool {
 	value := bytes.TrimSpace(f.Value)
 	if f.Kind != pb.Field_JSON || len(value) == 0 {
@@ -32,8 +30,7 @@ func mayBeTotal(f record.Field) bool {
 	if value[0] == '[' {
 		return len(bytes.TrimSpace(value[1:])) > 1
 	}
-	number, _ := strconv.ParseFloat(string(value), 64) // anything else gives 0
-	return number != 0
+	return value[0] == '-' || '0' <= value[0] && value[0] <= '9'
 }
 
 func offeredAgain(u *Upload, i int) bool {
@@ -42,19 +39,29 @@ func offeredAgain(u *Upload, i int) bool {
 		slices.ContainsFunc(u.whole(i).Fields, func(f *pb.Field) bool { return f.Seen != nil })
 }
 
-// readTotals finds what imports have written since the restore to the records of the adds that are offered again.
+// setsTotals reports whether an edit may set a total unnoticed. A tablet's call says what it replaces, and meets a conflict otherwise.
+func setsTotals(u *Upload, i int) bool {
+	op := u.edits[i].Op
+	return (op == pb.Edit_PUT || op == pb.Edit_PATCH) && u.rejections[i] == nil && u.step == nil && (u.Office || len(u.calls) == 0)
+}
+
+// readTotals finds the imprints of the records whose adds are offered again, or whose totals may be set.
 func (b *Batch) readTotals(u *Upload) error {
-	u.totals = nil
-	epoch := b.leader.restoredEpoch()
-	if epoch == 0 {
+	u.totals, u.noting = nil, nil
+	if !b.leader.restored() || !b.leader.Latest() {
 		return nil
 	}
 	var ids map[string][]string // by type
 	for i, e := range u.edits {
-		if offeredAgain(u, i) {
-			put(&ids, e.Type, append(ids[e.Type], e.Id))
+		switch {
+		case offeredAgain(u, i):
 			u.prepared[i].speculation = nil
+		case setsTotals(u, i):
+			put(&u.noting, nameOf(e), nil)
+		default:
+			continue
 		}
+		put(&ids, e.Type, append(ids[e.Type], e.Id))
 	}
 	for typ, ids := range ids {
 		table := record.Table{Region: u.Upload.Region, Type: typ}
@@ -65,24 +72,62 @@ func (b *Batch) readTotals(u *Upload) error {
 			return err
 		}
 		for _, id := range ids {
-			p, err := parseImprint(b.newestImprint(imprintName{table, id}, stored), table.Region)
+			name, newest := recordName{typ, id}, b.newestImprint(imprintName{table, id}, stored)
+			p, err := parseImprint(newest, table.Region)
 			if err != nil {
 				return fmt.Errorf("the last import of %s/%s: %w", table, id, err)
 			}
 			if p != nil {
-				put(&u.totals, recordName{typ, id}, p.totalsOf(epoch))
+				put(&u.totals, name, p.totalOf)
+			}
+			if _, noted := u.noting[name]; noted {
+				u.noting[name] = newest
 			}
 		}
 	}
 	return nil
 }
 
-func (p *imprint) totalsOf(epoch uint64) record.Totals {
-	return func(field string) (uint64, bool) {
-		at, found := slices.BinarySearchFunc(p.columns, column{name: xxhash.Sum64String(field)}, byName)
-		if !found {
-			return 0, false
+// noteTotals notes what the call under way has set. It follows rememberImports, whose imprints it adds to.
+func (r *run) noteTotals() {
+	for _, t := range r.touched {
+		stored, noted := r.u.noting[recordName{t.table.Name.Type, t.now.ID}]
+		if !noted {
+			continue
 		}
-		return p.columns[at].value, p.columns[at].totalIn == epoch
+		name := imprintName{t.table.Name, t.now.ID}
+		last, _ := parseImprint(r.newestImprint(name, map[string][]byte{name.id: stored}), name.table.Region) // readTotals has read it
+		p := cmp.Or(last, new(imprint))
+		if totals := p.totalsAfter(cellsOf(t.before.Record, t.now.Body, nil)); !slices.Equal(totals, p.totals) {
+			p.totals = totals
+			r.setImprint(name, p.encode())
+		}
 	}
+}
+
+// totalsAfter returns the notes of a record whose fields have changed from held to given.
+func (p *imprint) totalsAfter(cells []cell) (totals []total) {
+	for _, c := range cells {
+		if !mayBeTotal(c.given) {
+			continue
+		}
+		value, noted := p.totalOf(string(c.given.Name))
+		if !c.identical() && !record.SameValue(c.given, c.held) {
+			value, noted = c.given.Fingerprint(), true
+		}
+		if noted {
+			totals = append(totals, total{xxhash.Sum64(c.given.Name), value})
+		}
+	}
+	slices.SortFunc(totals, func(a, b total) int { return cmp.Compare(a.name, b.name) })
+	return totals
+}
+
+// totalOf is a record.Totals.
+func (p *imprint) totalOf(field string) (uint64, bool) {
+	at, found := slices.BinarySearchFunc(p.totals, xxhash.Sum64String(field), func(t total, name uint64) int { return cmp.Compare(t.name, name) })
+	if !found {
+		return 0, false
+	}
+	return p.totals[at].value, true
 }
