@@ -14,6 +14,6 @@ Otherwise that field meets a `kept_server` conflict, which the office can apply 
 
 **Cost.** An add that the file does not hold is a conflict too, if it was made on top of another tablet's that has not returned, or if it was saved by 0.3.0. A restored cluster reads an imprint for each add that is offered again. Not timed.
 
-**Left.** [A total that a program writes with a put or a patch](resent-total-doubles-add.md) leaves no imprint.
+**Since.** The note now covers [every total that the office sets](resent-total-doubles-add.md).
 
 **Tests.** `TestAFileThatHasTakenInAnAddDoesNotDoubleItAfterARestore`, `TestAnAddThatLostToATotalIsAppliedAsAnAdd`.

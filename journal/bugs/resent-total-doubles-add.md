@@ -1,12 +1,17 @@
-# A total that a program sends again after a restore counts a tablet's add twice
+# A total that a program sends again after a restore counted a tablet's add twice
 
-**Open.** Found by the model that fixed [import-after-restore-doubles-adds](import-after-restore-doubles-adds.md), as what that fix left.
+**Found by** the model that fixed [import-after-restore-doubles-adds](import-after-restore-doubles-adds.md), as what that fix left.
 
-**How it shows.** A tablet adds 8 hours, and an office program writes the record back with that total. After a restore the program sends its put again before the tablet returns: 16 hours, with no conflict. The manual has such a program wait.
+**How it showed.** A tablet added 8 hours, and an office program wrote the record back with that total. After a restore the program sent its put again before the tablet returned: 16 hours, with no conflict. The manual had such a program wait.
 
-**Cause.** Only an import notes that it has written what may be a total.
+**Cause.** Only a file's row noted that it had written what may be a total.
 
-**Considered, and not built.** The same note for every put and patch. A restored cluster would read and write an imprint for each of them, for good. And tablets' own puts come back too, so their colleagues' adds would meet conflicts where nothing can double.
-Without any note, the server could only refuse each add whose field has changed, which includes every add by two tablets. The likeliest fix is the note for the office's writes alone, kept apart from the value that imports merge against.
+**Fix.** On a restored cluster, each number or list that an import or an office program changes is noted in the record's imprint, apart from the values that imports merge against (`decide/totals.go`). An add that is offered again applies only on top of that value or the present one, and is a conflict otherwise.
+A tablet's own puts and patches are not noted. They say what they replace, so one that rests on a lost add meets a conflict itself.
 
-**Script.** `internal/lab/openbugs/testdata/resent-total-doubles-add`.
+**Rejected.** No note at all: the server could then only refuse each add whose field has changed, which includes every add by two tablets. An epoch in the note: the server cannot tell in which epoch an add was first saved.
+
+**Cost.** A restored cluster reads an imprint for each put and patch of the office, for good, and writes one if a number or a list changes. Not timed. A cluster that has never been restored does neither.
+After a second restore old notes count too, so of two tablets that added to such a field side by side, the later to return meets a conflict, which the office can apply.
+
+**Test.** `TestNoWayOfSettingATotalDoublesAnAddAfterARestore`, which fails without the fix.
