@@ -15,3 +15,5 @@
 **Tests.** `TestARepeatedResolutionGetsItsFirstReceipt`, which fails without the fix, and the repeated dismissal in `refused_test.go`.
 
 **That test's own fault.** Such runs showed one other failure. The test searches one node for its planted values before it deletes them, and that node could be behind when it was stopped. The test now reads through it first. What it asserts is unchanged.
+
+The simulator's office met the same answer once, in `TestAgingPlaysHotWeeksAndLateTablets` at a load average of 300. It sent no key, and now does.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"sync/atomic"
 
@@ -30,7 +31,7 @@ func (p *part) resolveConflicts(ctx context.Context) (int, error) {
 			}
 			err := forEach(ctx, preparationRequests, page.Conflicts, func(ctx context.Context, c office.Conflict) error {
 				path := []string{"conflicts", region, c.ID, "resolve"}
-				return client.Do(ctx, office.Call{Method: http.MethodPost, Path: path, Body: office.Resolution{Keep: office.KeepCurrent}}, new(struct{}))
+				return client.Do(ctx, office.Call{Method: http.MethodPost, Path: path, Key: rand.Text(), Body: office.Resolution{Keep: office.KeepCurrent}}, new(struct{}))
 			})
 			if err != nil {
 				return err
