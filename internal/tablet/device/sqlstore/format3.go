@@ -40,7 +40,8 @@ ALTER TABLE problems ADD tail INTEGER NOT NULL DEFAULT 255`, mend: (*tx).writeTa
   region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
   complete INTEGER NOT NULL DEFAULT 0, ended INTEGER NOT NULL DEFAULT 0, doomed INTEGER NOT NULL DEFAULT 0, queued INTEGER NOT NULL DEFAULT 0,
   edit BLOB NOT NULL, tail INTEGER NOT NULL DEFAULT 255
-)`},
+);
+CREATE INDEX late_by_id ON late (type, id)`},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},

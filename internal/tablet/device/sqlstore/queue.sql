@@ -71,6 +71,7 @@ CREATE TABLE late (
   complete INTEGER NOT NULL DEFAULT 0, ended INTEGER NOT NULL DEFAULT 0, doomed INTEGER NOT NULL DEFAULT 0, queued INTEGER NOT NULL DEFAULT 0,
   edit BLOB NOT NULL, tail INTEGER NOT NULL DEFAULT 255
 );
+CREATE INDEX late_by_id ON late (type, id); -- also tells a repair whether a damaged page held any row
 
 CREATE TABLE problems (
   number INTEGER PRIMARY KEY AUTOINCREMENT, region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
