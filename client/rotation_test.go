@@ -13,6 +13,7 @@ import (
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
@@ -69,4 +70,30 @@ func TestALiveTabletLearnsANewCAAndKeepsItThroughAnErasure(t *testing.T) {
 	}
 	must(t, operator().Call(site.Ctx, http.MethodPost, "/admin/v1/devices/reinstate", []string{"depot"}, nil))
 	depot.as(config).sync()
+}
+
+func TestLearnedCAsAndAddressesAreNotUsedWithAnotherClustersProfile(t *testing.T) {
+	t.Parallel()
+	site, other := devicetest.NewSite(t, 1), devicetest.NewSite(t, 1)
+	rotate := func() {
+		operate(t, site, "certs", "rotate-ca", "--dir", site.Dir())
+		operate(t, site, "certs", "wait", "--dir", site.Dir())
+	}
+	config := configFor(site, "depot")
+	rotate()
+	depot := newApp(t, config, north).sync()
+	rotate()
+	depot = depot.as(configFor(other, "ben"))
+	if err := depot.Sync(site.Ctx); client.Code(err) != wire.CodeOtherCluster {
+		t.Errorf("with another cluster's profile, the sync ended with %v", err)
+	}
+	depot = depot.as(config).sync() // which takes the CA that it has learned
+
+	operate(t, site, "device", "erase", "depot")
+	if err := depot.Sync(site.Ctx); !errors.Is(err, client.ErrErased) {
+		t.Fatalf("the sync ended with %v", err)
+	}
+	depot = depot.as(configFor(other, "ben"))
+	must(t, depot.SetNeeds(north))
+	depot.sync()
 }

@@ -115,6 +115,10 @@ func New(store Store, config Config) (*Device, error) {
 	for _, t := range state.Tables {
 		d.tables[t.Name] = t
 	}
+	// The store keeps these until it hears from the app's cluster, so a wrong profile does no harm.
+	if d.cluster.Authorities.OfOtherCluster(config.TLS) {
+		d.cluster.Authorities, d.cluster.Addresses, d.cluster.Home, d.cluster.Roster = nil, nil, 0, 0
+	}
 	d.trust.Store(d.cluster.Authorities.TLS(config.TLS))
 	options := d.options()
 	options.Token = func(ctx context.Context, expired bool) (string, error) { return d.running.presentToken(ctx, expired) }

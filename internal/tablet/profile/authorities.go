@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"fmt"
 	"slices"
 )
@@ -24,8 +26,13 @@ type authority struct {
 
 func asAuthority(c *x509.Certificate) (a authority, ok bool) {
 	a.Certificate = c
-	_, err := fmt.Sscanf(c.Subject.CommonName, authorityName, &a.cluster, &a.generation)
-	return a, err == nil && c.IsCA
+	a.cluster, a.generation, ok = parseAuthorityName(c.Subject)
+	return a, ok && c.IsCA
+}
+
+func parseAuthorityName(subject pkix.Name) (cluster string, generation int, ok bool) {
+	_, err := fmt.Sscanf(subject.CommonName, authorityName, &cluster, &generation)
+	return cluster, generation, err == nil
 }
 
 // Authorities are the cluster's CAs as a tablet has learned them in rotations, in DER, oldest first. They add to the roots that
@@ -41,6 +48,25 @@ func (known Authorities) parse() (list []authority) {
 		}
 	}
 	return list
+}
+
+// OfOtherCluster reports whether the app's roots hold clusters' CAs, and none of the cluster that the known ones are of.
+func (known Authorities) OfOtherCluster(configured *tls.Config) bool {
+	list := known.parse()
+	if len(list) == 0 || configured == nil || configured.RootCAs == nil {
+		return false
+	}
+	var clusters []string
+	for _, der := range configured.RootCAs.Subjects() { //nolint:staticcheck // it leaves out only the system's roots, which are no cluster's
+		var sequence pkix.RDNSequence
+		var subject pkix.Name
+		_, _ = asn1.Unmarshal(der, &sequence) // one that does not parse names no cluster
+		subject.FillFromRDNSequence(&sequence)
+		if cluster, _, ok := parseAuthorityName(subject); ok {
+			clusters = append(clusters, cluster)
+		}
+	}
+	return len(clusters) > 0 && !slices.Contains(clusters, list[0].cluster)
 }
 
 // TLS returns the app's configuration as changed by the known CAs. One that trusts the system's roots needs no change.
