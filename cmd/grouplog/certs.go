@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/server/backup"
 )
@@ -96,6 +99,12 @@ func (m *membership) rotate(advance func() (int, error), outcomes ...string) err
 func (m *membership) changeKeys(edit func() (outcome string, err error)) error {
 	var outcome string
 	err := m.update(func() (err error) {
+		// Some changes need no running cluster, but their identities must not be taken to another one's nodes.
+		ctx, cancel := context.WithTimeout(m.cmd.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := cluster.ReadStatus(ctx, m.client); admin.OtherCluster(err) {
+			return err
+		}
 		outcome, err = edit()
 		return err
 	})

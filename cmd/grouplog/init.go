@@ -45,6 +45,9 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 			if authority.Formed {
 				return fmt.Errorf("%s: %w", dir, cluster.ErrFormed)
 			}
+			if err := cluster.ResolveFounding(cmd.Context(), authority, sayWaiting(cmd)); err != nil {
+				return err
+			}
 			if changed := cmd.Flags().Changed; changed("shards") && shards != authority.Cluster.Shards ||
 				changed("epoch") && epoch != authority.Cluster.Epoch || changed("tls-name") && !slices.Equal(names, authority.Names) {
 				return otherKeys(dir)
@@ -52,10 +55,17 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 			if err := enrolFounders(authority, args, relays, dir); err != nil {
 				return err
 			}
-			authority.Copies, authority.DeadAfter = cmp.Or(copies, authority.Copies), cmp.Or(deadAfter, authority.DeadAfter)
+			copies, deadAfter = cmp.Or(copies, authority.Copies), cmp.Or(deadAfter, authority.DeadAfter)
+			if authority.Formed && (copies != authority.Copies || deadAfter != authority.DeadAfter) {
+				return otherKeys(dir)
+			}
+			authority.Copies, authority.DeadAfter = copies, deadAfter
 			genesis, err := cluster.NewGenesis(authority)
 			if err != nil {
 				return err
+			}
+			if authority.Formed {
+				return awaitFormed(cmd, authority, genesis)
 			}
 			if err := authority.Save(); err != nil {
 				return err
@@ -139,7 +149,11 @@ func form(cmd *cobra.Command, authority *pki.Authority, genesis *cluster.Genesis
 	if err := cluster.Found(cmd.Context(), authority, genesis, sayWaiting(cmd)); err != nil {
 		return err
 	}
-	client, err := admin.NewClient(authority.Profile())
+	return awaitFormed(cmd, authority, genesis)
+}
+
+func awaitFormed(cmd *cobra.Command, authority *pki.Authority, genesis *cluster.Genesis) error {
+	client, err := cluster.ClientOf(authority)
 	if err != nil {
 		return err
 	}

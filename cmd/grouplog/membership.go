@@ -46,6 +46,9 @@ func (m *membership) connect() (err error) {
 		p.Addresses = append(slices.Delete(p.Addresses, at, at+1), m.askLast)
 	}
 	m.client, err = newOperator(p)
+	if err == nil {
+		m.client.Cluster = m.authority.Cluster.Name()
+	}
 	return err
 }
 
@@ -87,7 +90,7 @@ func (m *membership) await(done string, conditions ...func(*cluster.Status) stri
 		restart()
 		if err == nil {
 			conditions = conditions[1:]
-		} else if m.cmd.Context().Err() != nil {
+		} else if m.cmd.Context().Err() != nil || admin.OtherCluster(err) {
 			return err
 		}
 	}

@@ -34,3 +34,20 @@ The last change of keys had not written all its files...
 2
 `)
 }
+
+func TestTheFolderOfAnEarlierEpochChangesNoNodesOrKeys(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	shell.Run("$ grouplog backup monday > /dev/null\n")
+	restoreOnto(t, shell, "monday", "...status 0")
+	// The old folder has the new node's address, as it does if the restore has kept that.
+	shell.Run(`$ cp -r restored old && sed -i.bak 's/"epoch": *[0-9]*/"epoch":1/' old/authority.json && cp old/authority.json before
+`)
+	free := newNode(t)
+	for _, command := range []string{"node add --no-wait " + free, "node drain n1", "node trust-disk n1", "node readdress n1=" + free, "certs rotate-ca", "certs renew", "certs wait"} {
+		shell.Run("$ grouplog " + command + " --dir old; cmp before old/authority.json\ngrouplog: the folder holds the keys of cluster ... in epoch 1, and the nodes are ...\n")
+		if t.Failed() {
+			return
+		}
+	}
+}

@@ -52,6 +52,9 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 				return err
 			}
 			authority, err := pki.LoadAuthority(dir)
+			if err == nil && authority.Backup == b.ID {
+				err = cluster.ResolveFounding(cmd.Context(), authority, sayWaiting(cmd))
+			}
 			if err == nil && authority.Formed {
 				if authority.Backup != b.ID || earlier.Finished {
 					return fmt.Errorf("%s holds the keys of a cluster that has been formed: name a new folder with --dir", dir)
@@ -357,7 +360,7 @@ func (s *restoreOptions) oldFolders(b *backup.Backup) (folders []string, _ error
 
 // finish does what is left once the cluster has been formed. It may be repeated.
 func (s *restoreOptions) finish(cmd *cobra.Command, b *backup.Backup, authority *pki.Authority) error {
-	client, err := admin.NewClient(authority.Profile())
+	client, err := cluster.ClientOf(authority)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type Client struct {
 	Slow func(address string, waited time.Duration)
 	// Folder, if set, names the operator's folder to the cluster, in at most MaxFolderBytes.
 	Folder string
+	// Cluster, if set, is the only one whose nodes may serve the calls. See OnlyFor.
+	Cluster string
 
 	profile *profile.Profile
 	http    *http.Client
@@ -63,7 +65,7 @@ func NewClient(p *profile.Profile) (*Client, error) {
 func (c *Client) At(address string) *Client {
 	p := *c.profile
 	p.Addresses = []string{address}
-	return &Client{Slow: c.Slow, profile: &p, http: c.http}
+	return &Client{Slow: c.Slow, Cluster: c.Cluster, profile: &p, http: c.http}
 }
 
 // ForwardPath is followed by a node's name, and a path on that node.
@@ -71,7 +73,7 @@ const ForwardPath = "/admin/v1/forward/"
 
 // Through returns a client whose calls any node passes on to the named one.
 func (c *Client) Through(name string) *Client {
-	return &Client{Slow: c.Slow, profile: c.profile, http: c.http, through: ForwardPath + name}
+	return &Client{Slow: c.Slow, Cluster: c.Cluster, profile: c.profile, http: c.http, through: ForwardPath + name}
 }
 
 // Reach returns a client for one node: a direct one if the node answers at its address, or else one through the others.
@@ -181,6 +183,9 @@ func (c *Client) send(ctx context.Context, method, url string, body io.Reader) (
 	request.Header.Set("Content-Type", "application/json")
 	if c.Folder != "" {
 		request.Header.Set(FolderHeader, neturl.PathEscape(c.Folder))
+	}
+	if c.Cluster != "" {
+		request.Header.Set(clusterHeader, c.Cluster)
 	}
 	answered := c.reportWait(request.URL.Host)
 	response, err := c.http.Do(request)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/base/loops"
@@ -19,7 +20,7 @@ import (
 )
 
 // The operator routes of a node that is not yet part of a cluster. Founding takes two steps, so that
-// no node starts before all have the same Genesis.
+// no node starts before all have the same Genesis. By GET, PreparePath says whether the node has one.
 const (
 	PreparePath = "/admin/v1/init/prepare"
 	CommitPath  = "/admin/v1/init/commit"
@@ -102,16 +103,66 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 		}
 		genesis.View.Format = format
 	}
+	if err := noteFounding(authority, false); err != nil {
+		return err
+	}
 	// One node is enough: the others commit when it dials them.
 	err = RetryUntilAnswered(ctx, authority.Members[0], waiting, func() error { return client.Call(ctx, "POST", CommitPath, nil, nil) })
 	// A refusal means that an earlier try got through, and its answer was lost.
 	if err != nil && admin.Code(err) != wire.CodeImpossible {
 		return err
 	}
+	return noteFounding(authority, true)
+}
+
+func noteFounding(authority *pki.Authority, formed bool) error {
 	return authority.Update(func() error {
-		authority.Formed = true
+		authority.Formed = authority.Formed || formed
+		authority.Committing = !authority.Formed
 		return nil
 	})
+}
+
+// ResolveFounding finds out whether a Found that was interrupted at its commit has formed the cluster, and if so saves that.
+// It waits for the nodes as that does. Call it before changing an authority that has been loaded.
+func ResolveFounding(ctx context.Context, authority *pki.Authority, waiting func(pki.Member, error) error) error {
+	if !authority.Committing {
+		return nil
+	}
+	client, err := ClientOf(authority)
+	if err != nil {
+		return err
+	}
+	ask := func(m pki.Member) (prepared bool, err error) {
+		err = client.At(m.AdminAddress()).Call(ctx, "GET", PreparePath, nil, &prepared)
+		return prepared, err
+	}
+	formed := func(m pki.Member) bool {
+		_, err := ask(m)
+		return admin.Code(err) == wire.CodeImpossible
+	}
+	var emptied error
+	for _, m := range authority.Members {
+		var prepared bool
+		err := RetryUntilAnswered(ctx, m, waiting, func() (err error) {
+			prepared, err = ask(m)
+			// Any node's yes will do, so a cluster that serves is not kept waiting for one that is down.
+			if err != nil && slices.ContainsFunc(authority.Members, formed) {
+				return wire.Refuse(wire.CodeImpossible, "formed")
+			}
+			return err
+		})
+		switch {
+		case admin.Code(err) == wire.CodeImpossible:
+			return noteFounding(authority, true)
+		case err != nil:
+			return err
+		case !prepared:
+			// Forming it again could start another history under the same epoch.
+			emptied = fmt.Errorf("the data folder of %s has been emptied, and this cluster may have been formed before that: start again with a new folder", m.Name)
+		}
+	}
+	return emptied
 }
 
 // RetryUntilAnswered repeats a call to a founding node until the node accepts or refuses it, and tells waiting of each other failure.

@@ -11,8 +11,18 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 )
+
+// ClientOf returns a client that only the authority's own cluster serves, and no restore of it.
+func ClientOf(authority *pki.Authority) (*admin.Client, error) {
+	client, err := admin.NewClient(authority.Profile())
+	if err == nil {
+		client.Cluster = authority.Cluster.Name()
+	}
+	return client, err
+}
 
 // ReadStatus asks a node that is in touch with a majority for the cluster's status, or else any node.
 func ReadStatus(ctx context.Context, client *admin.Client) (*Status, error) {
@@ -29,7 +39,9 @@ func Await(ctx context.Context, client *admin.Client, pending func(*Status) stri
 	for wait := retryEvery; ; wait = min(wait+retryEvery/2, time.Second) {
 		status, err := ReadStatus(ctx, client)
 		var reason string
-		if err != nil {
+		if admin.OtherCluster(err) {
+			return err
+		} else if err != nil {
 			reason = err.Error()
 		} else {
 			reason = pending(status)

@@ -74,7 +74,9 @@ func (c *Cluster) trustHealth(h *Health) {
 var withoutQuorum = []string{"/admin/v1/status", "/admin/v1/traffic", "/admin/v1/trust-disk", "/admin/v1/declare-absent", "/admin/v1/init/", "/console/"}
 
 // GuardOperator serves the other routes only once this node has heard, since it started, which credentials the cluster accepts.
+// It refuses the calls that are meant for another cluster.
 func (c *Cluster) GuardOperator(routes http.Handler) http.Handler {
+	routes = admin.OnlyFor(c.Charter().Name(), routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		exempt := slices.ContainsFunc(withoutQuorum, func(prefix string) bool { return strings.HasPrefix(r.URL.Path, prefix) })
 		if !exempt && c.accessChanges.Load() == 0 {

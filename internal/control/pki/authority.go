@@ -32,6 +32,9 @@ type Charter struct {
 	Shards int    `json:"shards"` // those that hold regions by hash: not meta, nor the fleet's
 }
 
+// Name tells the cluster from all others, and from its own restores.
+func (c Charter) Name() string { return fmt.Sprintf("cluster %s in epoch %d", c.ID, c.Epoch) }
+
 // Authority holds a cluster's keys. Changes take effect with Save, or are made in Update.
 type Authority struct {
 	// Dial, if set, is that of its profiles. It is not saved.
@@ -40,6 +43,8 @@ type Authority struct {
 	Cluster Charter `json:"cluster"`
 	// Formed stops a second init from starting another history under the same epoch.
 	Formed bool `json:"formed"`
+	// Committing is set from just before the nodes are told to form the cluster until Formed is. Only they know whether they have.
+	Committing bool `json:"committing,omitempty"`
 	// Backup is the id of the backup that the cluster starts from, if any.
 	Backup string `json:"backup,omitempty"`
 	// Copies and DeadAfter are kept until init forms the cluster. Zero means the default.

@@ -125,8 +125,11 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 	}
 	restoring := !c.authority.Formed && c.options.Backup != nil
+	waiting := func(pki.Member, error) error { return c.crashed() }
+	if err := cluster.ResolveFounding(ctx, c.authority, waiting); err != nil {
+		return err
+	}
 	if !c.authority.Formed {
-		waiting := func(pki.Member, error) error { return c.crashed() }
 		if from := c.options.Backup; from != nil {
 			if err := from.Load(ctx, c.authority, genesis, waiting); err != nil {
 				return err

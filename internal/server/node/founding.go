@@ -38,7 +38,10 @@ func (n *Node) saveFounding(f founding) error {
 	return jsonfile.Write(n.foundingPath(), foundingFormat, f)
 }
 
-var errFormed = wire.Refuse(wire.CodeImpossible, "it is already part of a formed cluster")
+var (
+	errFormed       = wire.Refuse(wire.CodeImpossible, "it is already part of a formed cluster")
+	errInTransition = errors.New("this node is starting or stopping")
+)
 
 // awaitCluster returns at once if the node has a Raft log. One with an empty disk cannot know by itself
 // whether its cluster is new or has a history, so it waits: `grouplog init` hands it a genesis, or a
@@ -107,6 +110,14 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 		}
 		return cluster.Prepared{Format: cluster.Format}, update(founding{Genesis: offered})
 	}))
+	routes.Handle("GET "+cluster.PreparePath, admin.JSON(func(context.Context, struct{}) (prepared bool, _ error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if waiting.Err() != nil {
+			return false, errInTransition
+		}
+		return state.Genesis != nil, nil
+	}))
 	routes.Handle("POST "+cluster.CommitPath, admin.Action(func(context.Context, struct{}) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -114,7 +125,7 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 			return errors.New("this node's data folder has been emptied since it was prepared")
 		}
 		if waiting.Err() != nil {
-			return errors.New("this node is starting or stopping")
+			return errInTransition
 		}
 		if err := update(founding{state.Genesis, true}); err != nil {
 			return err
@@ -124,7 +135,7 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 	}))
 	const reason = "the data folder is empty: waiting for `grouplog init` or `restore`, or for a member of the cluster to call"
 	routes.Handle("/", admin.Action(func(context.Context, any) error { return errors.New(reason) }))
-	front.route(nil, routes, func() cluster.Health { return cluster.Health{Faults: []string{reason}} })
+	front.route(nil, admin.OnlyFor(n.keyring.Identity().Cluster.Name(), routes), func() cluster.Health { return cluster.Health{Faults: []string{reason}} })
 	n.Logger.Info(reason)
 
 	err = n.awaitPeer(waiting, begin, peers.(interruptible))
