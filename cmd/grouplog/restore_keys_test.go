@@ -28,15 +28,19 @@ grouplog: chosen already holds other keys than those of trial...
 `)
 }
 
-func TestARestoreTakesTheKeysOfAnEarlierOneUnlessTheClusterWentOnBesideIt(t *testing.T) {
+func TestARestoreAsksBeforeItTakesKeysThatAnotherEpochChanged(t *testing.T) {
 	t.Parallel()
 	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
 	shell.Run("$ grouplog backup monday > /dev/null\n")
 	restoreOnto(t, shell, "monday", "...status 0")
-	shell.Run(`$ grouplog certs rotate-ca --dir restored > /dev/null 2>&1
-$ grouplog restore monday a.example --keys-only --old-dir restored --dir second && cmp second/ca.pem restored/ca.pem
+	shell.Run(`$ grouplog backup tuesday --profile restored/operator.json > /dev/null
+$ cp -r restored unchanged && grouplog certs rotate-ca --dir restored > /dev/null 2>&1
+$ grouplog restore monday a.example --keys-only --old-dir restored --dir second
+grouplog: the new cluster could accept ...may have gone on beside it...--keys-from...
+$ grouplog restore monday a.example --keys-only --keys-from restored --dir second && cmp second/ca.pem restored/ca.pem
 The CA and operator credential are those of epoch ...
-$ grouplog device revoke stolen && grouplog restore monday a.example --keys-only --old-dir restored --dir third
-grouplog: the new cluster could accept ...went on beside it...--keys-from...
+$ rm -r restored && mv unchanged restored && grouplog certs rotate-operator > /dev/null 2>&1
+$ grouplog restore tuesday a.example --keys-only --dir third
+grouplog: the new cluster could accept ...changed in epoch 1, and the backup's cluster may have gone on beside it...--keys-from...
 `)
 }

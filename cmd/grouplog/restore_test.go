@@ -76,11 +76,11 @@ $ sed -i.bak 's/"time":"[0-9]*/"time":"2001/' grouplog-cluster/access.log
 lost
 stolen
 $ grouplog backup tuesday --profile restored/operator.json > /dev/null
-$ grouplog restore tuesday a.example --dir again --keys-only
+$ grouplog restore tuesday a.example --dir again --keys-only --old-dir night
 Token keys and revocations are the backup's, with the later changes in ...restored/access.log...
 $ grouplog restore monday a.example --dir earlier --keys-only
 grouplog: the new cluster could accept ...has since been restored into restored...
-$ grouplog restore monday a.example --dir earlier --keys-only --old-dir restored
+$ grouplog restore monday a.example --dir earlier --keys-only --old-dir restored --old-dir night
 ...Restoring backup ...
 `)
 }

@@ -17,6 +17,6 @@ Refusing a revocation from a second folder would leave a stolen tablet in. Writi
 The argument does not cover a folder that was in use before. The commands that issue tokens or change access now name their folder (host and path) to the cluster, which notes it, and write that name in `access.log`, so the folder may move. Without enough nodes' files, a restore refuses until it has each folder that the backup lists.
 That leaves a folder which was first used after the backup, or only by 0.3.0, and calls to the routes that no command makes.
 
-**Cost.** One write to the meta shard for each new folder. A folder that is gone, or read-only, stays listed until the next restore, which then needs the nodes' files or `--accept-outdated-access`.
+**Cost.** One write to the meta shard for each new folder. A folder that is gone, or read-only, [stays listed](restore-forgets-operators-folders.md), so a restore then needs the nodes' files or `--accept-outdated-access`.
 
 **Tests.** `TestARestoreTakesAnOldNodesFilesAndTheOperatorsLogTogether` shows the second folder being given. `TestARestoreAsksForEachFolderThatHasManagedAccess` fails without the list.

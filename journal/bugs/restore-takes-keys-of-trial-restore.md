@@ -8,8 +8,8 @@
 
 **Fix.** An authority notes a mark (epoch, generation, and a hash of the accepted keys) at each step of a rotation and at each restore, and a node's `access.json` has its own. A restore takes the keys that descend from all the others, so renewals in a trial count for nothing. It refuses if none do, or if only an earlier restore changed them and the backup's cluster is seen to have run after that began. `--keys-from` then names the folder that counts.
 
-**What remains.** If only a trial changed its keys, and nothing shows that the real cluster went on, the trial looks like a real restore. Its keys are taken, which retires more and not less, and the command says whose they are.
+**What remained.** If only a trial changed its keys, and nothing showed that the real cluster went on, the trial's keys were taken. [A later fix](restore-takes-ca-of-trial.md) asks then too.
 
 **Cost.** New members in `authority.json` and `access.json`, which earlier releases ignore. Keys that 0.3.0 rotated after a restore have no marks, so restoring a backup from before that restore needs `--keys-from`.
 
-**Tests.** `TestARestoreTakesNoKeysOfATrialInPlaceOfTheClusters` and `TestARestoreTakesTheKeysOfAnEarlierOneUnlessTheClusterWentOnBesideIt`, which fail without the fix.
+**Tests.** `TestARestoreTakesNoKeysOfATrialInPlaceOfTheClusters`, which fails without the fix.

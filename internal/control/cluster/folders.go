@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"maps"
 	"net/http"
 	"net/url"
+	"strings"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 )
 
-// folderPrefix is followed by the name of an operator's folder from which access has been given or changed in this epoch.
+// folderPrefix is followed by the name of an operator's folder from which access has been given or changed, in this epoch or an earlier one.
 // A backup so tells a restore whose logs it needs.
 const folderPrefix = OwnPrefix + "folder/"
 
@@ -16,6 +19,14 @@ const mostFolders = 100
 
 // OperatorFolders lists the operators' folders that a cluster's settings know of.
 func OperatorFolders(settings map[string][]byte) []string { return namesUnder(settings, folderPrefix) }
+
+// SetOperatorFolders replaces the folders that the cluster knows of from its first moment.
+func (g *Genesis) SetOperatorFolders(names []string, at time.Time) {
+	maps.DeleteFunc(g.Settings, func(key string, _ []byte) bool { return strings.HasPrefix(key, folderPrefix) })
+	for _, name := range names {
+		g.Settings[folderPrefix+name] = revocationValue(at)
+	}
+}
 
 // notingFolder notes the caller's folder, if it names one, before it serves a route.
 func (c *Cluster) notingFolder(route http.Handler) http.Handler {

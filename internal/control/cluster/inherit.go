@@ -27,7 +27,6 @@ func InheritedGenesis(authority *pki.Authority, settings map[string][]byte) (*Ge
 	maps.Copy(genesis.Settings, settings)
 	delete(genesis.Settings, viewKey)
 	delete(genesis.Settings, holdKey)
-	maps.DeleteFunc(genesis.Settings, func(key string, _ []byte) bool { return strings.HasPrefix(key, folderPrefix) })
 	genesis.View.Published = old.Published
 	return genesis, nil
 }
@@ -46,9 +45,10 @@ func (g *Genesis) ReplaceAccess(state *AccessState) {
 	maps.Copy(g.Settings, state.Settings)
 }
 
-// ForgetAccess drops the earlier cluster's keys, provider, revocations and published addresses, for a cluster that is unrelated to it.
+// ForgetAccess drops the earlier cluster's keys, provider, revocations, operators' folders and published addresses, for a cluster that is unrelated to it.
 func (g *Genesis) ForgetAccess() {
 	g.ReplaceAccess(&AccessState{})
+	g.SetOperatorFolders(nil, time.Time{})
 	g.View.Published = nil
 }
 
@@ -61,6 +61,15 @@ func (g *Genesis) OrderErase(device string, at time.Time) { g.setRevocation(eras
 func (g *Genesis) setRevocation(key string, at time.Time) {
 	if g.Settings[key] == nil {
 		g.Settings[key] = revocationValue(at)
+	}
+}
+
+// KeepTimesOfRevocations gives the revocations and erase orders that earlier settings had too the times that they had there.
+func (g *Genesis) KeepTimesOfRevocations(earlier map[string][]byte) {
+	for key, value := range earlier {
+		if key != accessKey && governsAccess(key) && g.Settings[key] != nil {
+			g.Settings[key] = value
+		}
 	}
 }
 

@@ -106,7 +106,10 @@ func (l AccessLog) NoteInherited(genesis *cluster.Genesis, carried Carried) erro
 	if err != nil {
 		return err
 	}
-	request, err := json.Marshal(standing{AccessSummary: summary, Merged: carried.merged, DroppedProvider: carried.droppedProvider, Replayed: carried.replayed})
+	request, err := json.Marshal(standing{
+		AccessSummary: summary, Merged: carried.merged, DroppedProvider: carried.droppedProvider, Replayed: carried.replayed,
+		Folders: cluster.OperatorFolders(genesis.Settings),
+	})
 	return errors.Join(err, l.add(accessInherited, string(request), http.StatusOK, admin.Position{Epoch: genesis.Cluster.Epoch}))
 }
 

@@ -15,10 +15,11 @@ func TestAReinstatementUndoesOnlyItsOwnEpochsRevocation(t *testing.T) {
 		return &action{AuditEntry: entry, route: "devices/" + route}
 	}
 	for epoch, wantRevoked := range map[uint64]int{1: 0, 2: 1} {
-		var carried Carried
-		carried.replayDevices(&cluster.Genesis{Settings: map[string][]byte{}}, []*action{logged("revoke", 1, 5), logged("reinstate", epoch, 9)})
-		if carried.Devices != wantRevoked {
-			t.Errorf("after a reinstatement in epoch %d, %d devices are revoked", epoch, carried.Devices)
+		genesis := &cluster.Genesis{Settings: map[string][]byte{}}
+		new(Carried).replayDevices(genesis, []*action{logged("revoke", 1, 5), logged("reinstate", epoch, 9)})
+		revoked := len(cluster.Barred(genesis.Settings))
+		if revoked != wantRevoked {
+			t.Errorf("after a reinstatement in epoch %d, %d devices are revoked", epoch, revoked)
 		}
 	}
 }

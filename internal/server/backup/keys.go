@@ -3,10 +3,8 @@ package backup
 import (
 	"cmp"
 	"fmt"
-	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/grouplog/grouplog/internal/control/pki"
 )
@@ -101,26 +99,11 @@ func (r *Remains) gapInKeys(b *Backup, authority *pki.Authority) string {
 	if apart := b.unmatched(authority, known); len(apart) > 0 {
 		return fmt.Sprintf("the CA or the operator credential was changed in epoch %d, and these keys, of epoch %d, do not follow from that%s", apart[0].Epoch, source.Epoch, choose)
 	}
-	unchanged := slices.ContainsFunc(known, func(m pki.Mark) bool { return m.Epoch == b.Cluster.Epoch && m.Sum == source.Sum })
-	if source.Epoch > b.Cluster.Epoch && !unchanged && r.lastSeen(b).After(time.UnixMilli(int64(source.Epoch))) {
-		return fmt.Sprintf("the CA or the operator credential was changed in the restore of epoch %d, while the backup's cluster went on beside it%s", source.Epoch, choose)
+	// Another epoch may have been a trial, or an old cluster that no tablet reached any more. No file tells whether it was.
+	own := slices.DeleteFunc(slices.Concat(known, authority.Former), func(m pki.Mark) bool { return m.Epoch != b.Cluster.Epoch || m.Sum == "" })
+	unchanged := slices.ContainsFunc(own, func(m pki.Mark) bool { return m.Sum == source.Sum })
+	if !unchanged && (source.Epoch > b.Cluster.Epoch || source.Epoch < b.Cluster.Epoch && len(own) > 0) {
+		return fmt.Sprintf("the CA or the operator credential was changed in epoch %d, and the backup's cluster may have gone on beside it%s", source.Epoch, choose)
 	}
 	return ""
-}
-
-// lastSeen returns the last time at which the backup's own cluster is known to have run. Being by clocks, it can only add a doubt.
-func (r *Remains) lastSeen(b *Backup) time.Time {
-	times := []time.Time{b.Time}
-	for _, w := range slices.Concat(r.nodes, r.folders) {
-		ofNode := w.state != nil && w.state.Cluster == b.Cluster
-		if ofNode {
-			times = append(times, w.state.Time)
-		}
-		for _, e := range w.log {
-			if ofNode || w.keys != nil && w.keys.Cluster == b.Cluster && e.Action != clusterRestored && e.Status == http.StatusOK {
-				times = append(times, e.Time)
-			}
-		}
-	}
-	return slices.MaxFunc(times, time.Time.Compare)
 }

@@ -119,8 +119,8 @@ func (w *witness) around(b *Backup) (begun, ended int, found bool) {
 }
 
 // doubts gives the reasons why the remains may lack a withdrawal of access. saved are the backup's settings, latest is the latest state,
-// and reached is how far the standings tell of each epoch.
-func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, latest *cluster.AccessState, reached []admin.Position) (doubts []string) {
+// reached is how far the standings tell of each epoch, and absent are the operators' folders that were not given.
+func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, latest *cluster.AccessState, reached []admin.Position, absent []string) (doubts []string) {
 	epochs := []uint64{latest.Cluster.Epoch, authority.Cluster.Epoch}
 	for _, w := range r.folders {
 		if w.keys != nil && w.keys.Cluster != authority.Cluster {
@@ -149,7 +149,7 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 	if gap := r.gapInKeys(b, authority); gap != "" {
 		doubts = append(doubts, gap)
 	}
-	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, saved, latest)
+	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, latest, absent)
 	switch {
 	case ofNodes == "" || ofFolders == "":
 		return slices.Compact(doubts)
@@ -160,7 +160,7 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 }
 
 // gapInFolders is gapInNodes for the operators' logs.
-func (r *Remains) gapInFolders(b *Backup, saved settings, latest *cluster.AccessState) string {
+func (r *Remains) gapInFolders(b *Backup, latest *cluster.AccessState, absent []string) string {
 	kept := slices.IndexFunc(r.folders, func(w *witness) bool { return w.find(backupTaken, b.ID) >= 0 })
 	if kept < 0 {
 		return "nothing tells which devices were revoked, or keys retired, after the backup: " +
@@ -184,13 +184,27 @@ func (r *Remains) gapInFolders(b *Backup, saved settings, latest *cluster.Access
 			return fmt.Sprintf("%s lacks the revocation of %q, so it may lack later ones too: name the other operators' folders with --old-dir", r.folders[kept].path, name)
 		}
 	}
-	absent := slices.DeleteFunc(cluster.OperatorFolders(saved.Values), func(name string) bool {
-		return slices.ContainsFunc(r.folders, func(w *witness) bool { return w.find(folderNamed, name) >= 0 })
-	})
-	if len(absent) > 0 {
-		return fmt.Sprintf("access was also managed from %s, and may have been withdrawn there since the backup: name those folders with --old-dir, or the old nodes' with --audit", strings.Join(absent, ", "))
+	return lackOfFolders(absent)
+}
+
+func lackOfFolders(absent []string) string {
+	if len(absent) == 0 {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf("access was also managed from %s, and may have been withdrawn there since the backup: name those folders with --old-dir, or the old nodes' with --audit", strings.Join(absent, ", "))
+}
+
+// sortFolders returns the names under which the given folders have managed access, and the listed names that are not among them.
+func (r *Remains) sortFolders(listed []string) (given, absent []string) {
+	for _, w := range r.folders {
+		for _, e := range w.log {
+			if e.Action == folderNamed {
+				given = append(given, e.Request)
+			}
+		}
+	}
+	absent = slices.DeleteFunc(slices.Sorted(slices.Values(listed)), func(name string) bool { return slices.Contains(given, name) })
+	return given, slices.Compact(absent)
 }
 
 func (b *Backup) position(saved settings) admin.Position {

@@ -76,10 +76,26 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 		}
 	}
 	carried.merged = standings.positions()
-	carried.Doubts = remains.doubts(b, authority, saved, latest, carried.merged)
+	given, absent := remains.sortFolders(slices.Concat(cluster.OperatorFolders(saved.Values), standings.folders()))
+	carried.Doubts = remains.doubts(b, authority, saved, latest, carried.merged, absent)
+	// The folders' profiles work on the new cluster too. One drops out only if the operator goes on although told that it is missing.
+	if slices.Contains(carried.Doubts, lackOfFolders(absent)) {
+		absent = nil
+	}
+	genesis.SetOperatorFolders(slices.Concat(given, absent), b.Time)
 	actions := remains.actions(b, backedUp.Position(), latest.Position(), standings)
 	carried.replayed = skipReplayed(actions, standings.replayed())
+	before := maps.Clone(genesis.Settings)
+	if standings.succeeded(latest.Position()) {
+		// That restore's standing refuses the same devices, in the epoch that may have reinstated them.
+		for _, name := range cluster.Barred(before) {
+			genesis.Reinstate(name)
+		}
+	}
 	carried.replayDevices(genesis, actions)
+	genesis.KeepTimesOfRevocations(before)
+	carried.Devices = cluster.CountChangedDevices(before, genesis.Settings)
+	carried.Others = unappliedReinstatements(genesis, actions, b.Time)
 	err = carried.replayRest(genesis, actions, b.Time)
 	return carried, err
 }
@@ -96,6 +112,16 @@ type action struct {
 }
 
 func (a *action) done() bool { return a.Status == http.StatusOK }
+
+func (a *action) withdrawsDevices() bool {
+	return a.route == "devices/revoke" || a.route == "devices/erase"
+}
+
+// devices returns the names in a request about devices, unless the log has cut it short.
+func (a *action) devices() (names []string, whole bool) {
+	whole = json.Unmarshal([]byte(a.Request), &names) == nil
+	return names, whole
+}
 
 // wanted reports whether the action may have happened, as one that ended in 503 may.
 func (a *action) wanted() bool {
@@ -169,7 +195,7 @@ func (r *Remains) actions(b *Backup, backedUp, latest admin.Position, standings 
 func skipReplayed(actions []*action, earlier map[string]bool) []string {
 	sums := maps.Clone(earlier)
 	for _, a := range actions {
-		if slices.Contains([]string{"devices/revoke", "devices/erase", "provider"}, a.route) && a.wanted() && !a.implied && !a.reflected {
+		if (a.withdrawsDevices() || a.route == "provider") && a.wanted() && !a.implied && !a.reflected {
 			sum := a.sum()
 			a.reflected, sums[sum] = earlier[sum], true
 		}
@@ -189,10 +215,9 @@ func (a *action) sum() string {
 func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {
 	withdrawals, reinstatements := map[string][]*action{}, map[string][]*action{}
 	for _, a := range actions {
-		var names []string
-		whole := json.Unmarshal([]byte(a.Request), &names) == nil
-		switch withdraws := a.route == "devices/revoke" || a.route == "devices/erase"; {
-		case withdraws && a.wanted() && !a.reflected:
+		names, whole := a.devices()
+		switch {
+		case a.withdrawsDevices() && a.wanted() && !a.reflected:
 			if !whole && !hasTwin(a, actions) {
 				c.Doubts = append(c.Doubts, fmt.Sprintf("the audit log holds only the start of %q at %s: list the devices with --revoked", a.Action, a.Time.Format(time.RFC3339)))
 			}
@@ -205,7 +230,6 @@ func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {
 			}
 		}
 	}
-	before := maps.Clone(genesis.Settings)
 	for name, list := range reinstatements {
 		if slices.ContainsFunc(list, func(a *action) bool { return a.later }) {
 			genesis.Reinstate(name)
@@ -222,7 +246,39 @@ func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {
 			}
 		}
 	}
-	c.Devices = cluster.CountChangedDevices(before, genesis.Settings)
+}
+
+// unappliedReinstatements returns those that seem to be the last word on a device which stays refused. Clocks only choose what is listed.
+func unappliedReinstatements(genesis *cluster.Genesis, actions []*action, backedUp time.Time) (entries []admin.AuditEntry) {
+	withdrawn := map[string]time.Time{}
+	for _, a := range actions {
+		if a.withdrawsDevices() && a.wanted() && !a.implied {
+			names, _ := a.devices()
+			for _, name := range names {
+				if a.Time.After(withdrawn[name]) {
+					withdrawn[name] = a.Time
+				}
+			}
+		}
+	}
+	barred := cluster.Barred(genesis.Settings)
+	for _, a := range actions {
+		if a.route != "devices/reinstate" || !a.done() || !a.Time.After(backedUp) {
+			continue
+		}
+		names, _ := a.devices()
+		names = slices.DeleteFunc(names, func(name string) bool {
+			_, refused := slices.BinarySearch(barred, name)
+			return !refused || !a.Time.After(withdrawn[name])
+		})
+		if len(names) > 0 {
+			entry := a.AuditEntry
+			request, _ := json.Marshal(names) // strings always encode
+			entry.Request = string(request)
+			entries = append(entries, entry)
+		}
+	}
+	return entries
 }
 
 // hasTwin reports whether an operator's log has the whole of a request that a node's has cut short.

@@ -21,6 +21,8 @@ type standing struct {
 	DroppedProvider bool             `json:"dropped_provider,omitempty"`
 	// Replayed are the sums of the logged withdrawals that it, or a restore before it, took in beyond those positions.
 	Replayed []string `json:"replayed,omitempty"`
+	// Folders are the operators' folders that it listed.
+	Folders []string `json:"folders,omitempty"`
 
 	at   admin.Position
 	time time.Time
@@ -87,10 +89,22 @@ func (all standings) replayed() map[string]bool {
 	return sums
 }
 
+func (all standings) folders() (names []string) {
+	for _, s := range all {
+		names = append(names, s.Folders...)
+	}
+	return names
+}
+
 func (all standings) outdated(s standing) bool {
 	return slices.ContainsFunc(all, func(other standing) bool {
 		return other.at.Epoch == s.at.Epoch && other.at.Index > s.at.Index || reaches(other.Merged, s.at)
 	})
+}
+
+// succeeded reports whether a restore's standing takes the place of the state at a position.
+func (all standings) succeeded(at admin.Position) bool {
+	return slices.ContainsFunc(all, func(s standing) bool { return reaches(s.Merged, at) && !all.outdated(s) })
 }
 
 // retired lists the token keys that any standing has retired. Releases up to 0.3.0 only dropped them.
