@@ -39,7 +39,7 @@ func (g *raftGroup) electionTimeout() time.Duration {
 func (g *raftGroup) scheduleCampaign(delay time.Duration) {
 	voters := g.liveVoters()
 	turn := len(voters)
-	if i := slices.Index(voters, g.id); i >= 0 && g.h.eligibility() != ineligible {
+	if i := slices.Index(voters, g.id); i >= 0 && !g.hasBetterVoter() {
 		turn = (i + int(g.shard)) % len(voters)
 	}
 	delay += time.Duration(turn) * campaignStagger
@@ -123,7 +123,7 @@ func (g *raftGroup) receiveVoteRequest(m *pb.Message) {
 	g.step(m)
 	g.h.groupCommit.rush(g.h.now)
 	// A candidate that is behind may need this vote, and cannot have it. Waiting for a turn would only add to the delay.
-	if e := &g.election; m.GetType() == pb.MsgPreVote && candidate.before(g.last()) && g.leader == 0 && e.attempts == 0 && e.backed == 0 && g.h.eligibility() != ineligible {
+	if e := &g.election; m.GetType() == pb.MsgPreVote && candidate.before(g.last()) && g.leader == 0 && e.attempts == 0 && e.backed == 0 && !g.hasBetterVoter() {
 		e.campaignAt = g.h.now
 		g.campaignIfDue()
 	}

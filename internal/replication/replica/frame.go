@@ -86,12 +86,13 @@ type heartbeat struct {
 	commit  entryID
 }
 
-// eligibility is how ready a node is to lead more shards.
+// eligibility ranks the nodes that could lead a shard, the best first.
 type eligibility uint8
 
 const (
 	eligible eligibility = iota
-	catchingUp
+	// unfit can lead, though not serve everyone. Releases up to 0.3.0 say it while they catch up, and take it for eligible.
+	unfit
 	ineligible
 )
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -65,31 +66,44 @@ func (g *raftGroup) tickHandover() {
 }
 
 func (h *Host) eligibility() eligibility {
-	if h.draining || h.health.slow != "" || h.unfit != "" {
+	switch {
+	case h.draining || h.health.slow != "":
 		return ineligible
-	}
-	for _, g := range h.ordered {
-		if !g.caughtUp && g.leader != 0 && g.members.has(g.id) {
-			return catchingUp
-		}
+	case h.unfit != "":
+		return unfit
 	}
 	return eligible
 }
 
-// shedLeaders hands an ineligible node's shards to the peers that lead fewest. Balancing among healthy nodes is the caller's job.
+// yieldsTo reports whether a peer would be a better leader. It never holds both ways, so no shard is passed to and fro.
+func (h *Host) yieldsTo(r *remote) bool {
+	// A node stays ineligible for a while after it was slow, and must not keep a shard on a disk that hangs now.
+	return r.eligibility < h.eligibility() || h.health.slowDisk && h.health.writeTime > peersFactor*r.writeTime
+}
+
+// hasBetterVoter reports whether this node yields to one of the shard's live voters.
+func (g *raftGroup) hasBetterVoter() bool {
+	return slices.ContainsFunc(g.liveVoters(), func(id replicaID) bool { return id != g.id && g.h.yieldsTo(g.h.remote(id.node())) })
+}
+
+// shedLeaders hands this node's shards to the best peers that it yields to, and among those to the ones that lead fewest.
+// Balancing among healthy nodes is the caller's job.
 func (h *Host) shedLeaders() {
-	if h.eligibility() != ineligible {
+	if h.eligibility() == eligible {
 		return
 	}
 	given := map[*remote]int{}
 	load := func(r *remote) int { return len(r.heartbeats) + given[r] }
+	better := func(a, b *remote) bool {
+		return cmp.Or(cmp.Compare(a.eligibility, b.eligibility), cmp.Compare(load(a), load(b))) < 0
+	}
 	for _, g := range slices.Backward(h.ordered) {
 		if g.lead == nil || g.lead.handover.to != 0 || h.now.Before(g.lead.handover.retryAt) {
 			continue
 		}
 		var best *remote
 		for _, r := range h.peers {
-			if r.eligibility != ineligible && (best == nil || load(r) < load(best)) && g.successor(r.node) != 0 {
+			if h.yieldsTo(r) && (best == nil || better(r, best)) && g.successor(r.node) != 0 {
 				best = r
 			}
 		}
@@ -122,9 +136,7 @@ func (g *raftGroup) owesHandover() bool {
 	if g.lead == nil {
 		return g.leader == 0 && g.h.now.Sub(g.election.leaderless) < handoverTimeout
 	}
-	return slices.ContainsFunc(g.liveVoters(), func(id replicaID) bool {
-		return id != g.id && g.h.remote(id.node()).eligibility != ineligible
-	})
+	return g.hasBetterVoter()
 }
 
 // until calls done under the lock, at every change and every tick, until it returns true or an error.
@@ -144,7 +156,8 @@ func (h *Host) until(ctx context.Context, done func() (bool, error)) error {
 	}
 }
 
-// SetUnfit is SetDraining for a fault that the host cannot see, and that Status then names. An empty reason ends it.
+// SetUnfit makes this node give its shards to sound nodes, for a fault that the host cannot see, and that Status then names.
+// It still takes those of a node that is slow or stops. An empty reason ends it.
 func (h *Host) SetUnfit(reason string) {
 	_ = h.locked(func() { // a stopped host leads nothing
 		if reason != h.unfit {

@@ -265,7 +265,7 @@ func (g *raftGroup) transfer(node NodeID) (done bool, err error) {
 	if node == g.h.self {
 		return true, nil
 	}
-	fit := g.h.now.Sub(g.h.cfg.Transport.SlowAt(node)) > slowMemory && g.h.remote(node).eligibility != ineligible
+	fit := g.h.now.Sub(g.h.cfg.Transport.SlowAt(node)) > slowMemory && g.h.remote(node).eligibility == eligible
 	if !fit || !slices.ContainsFunc(g.liveVoters(), func(id replicaID) bool { return id.node() == node }) {
 		return false, ErrNotHeld
 	}
