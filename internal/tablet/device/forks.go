@@ -15,6 +15,7 @@ import (
 //
 //   - the cluster has never had a version that the device holds;
 //   - groups that are at the cluster's versions have other digests;
+//   - the snapshot that is to repair a group does not fit it: both histories have given its number to a group, with different ranges;
 //   - the cluster lacks an upload that it has acknowledged in this epoch. The next upload of the chain shows that. So does an
 //     inquiry, which is sent when a snapshot replaces a group, since that hides what the group held.
 
@@ -50,6 +51,20 @@ func (a *arrival) diverges(epoch uint64) bool {
 		}
 	}
 	return uint32(sum) != *a.digest
+}
+
+// replaceOrFork is replace, which takes a failed repair of a group of this epoch for a fork. The new epoch then has the ranges sent again.
+func (x *reading) replaceOrFork(apply []*Stage, keep []record.GroupID, cleared []*pb.Range) error {
+	repairing := slices.ContainsFunc(apply, func(s *Stage) bool {
+		held, isHeld := x.table.Groups.find(s.Goal.ID, s.Goal.Epoch)
+		return isHeld && held.Repair
+	})
+	err := x.replace(apply, keep, cleared)
+	if repairing && errors.Is(err, ErrMismatch) && !x.run.forked {
+		delete(x.run.repaired, x.table.Name)
+		return errForked
+	}
+	return err
 }
 
 // doubtChains notes that a snapshot has replaced a group of this epoch, and so which chains are to be inquired after.

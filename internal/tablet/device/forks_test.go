@@ -109,3 +109,42 @@ func TestATabletFollowsARestoreAfterAFork(t *testing.T) {
 	tab.sameAsFresh(restored, orders)
 	tab.wantTally(orders, 1)
 }
+
+// Both histories give the halves the same numbers.
+func TestATabletFollowsAForkInWhichItsTableWasSplitElsewhere(t *testing.T) {
+	t.Parallel()
+	site := siteWithTally(t, 1)
+	fill := func(place string, n int) {
+		var edits []*pb.Edit
+		for i := range n {
+			edits = append(edits, devicetest.Noise(orders.Type, fmt.Sprint(place, i), fmt.Sprintf("%s%02d", place, i), 300))
+		}
+		site.Write(orders.Region, edits...)
+	}
+	split := func() {
+		if !site.Split(orders, "m") {
+			t.Fatal("nothing was split")
+		}
+	}
+	fill("m", 20)
+	tab := newTablet(t, retaining(site), orders)
+	tab.sync(site.Ctx)
+	putBack := imageOf(t, site)
+	site = devicetest.SiteOf(t, site.Cluster)
+	fill("c", 10)
+	split()
+	tab.add(orders, 1)
+	tab.sync(site.Ctx)
+
+	putBack()
+	site = devicetest.SiteOf(t, site.Cluster)
+	fill("x", 20)
+	split()
+	for _, place := range []string{"a", "b", "y", "z"} { // both halves pass the tablet's versions
+		fill(place, 1)
+	}
+	_, err := tab.Sync(site.Ctx)
+	must(t, err)
+	tab.sameAsFresh(site, orders)
+	tab.wantTally(orders, 1)
+}

@@ -123,7 +123,7 @@ func (x *reading) part(part *pb.Part) error {
 	if part.Waits {
 		return nil
 	}
-	return x.replace([]*Stage{stage}, []record.GroupID{record.GroupID(part.Group)}, nil)
+	return x.replaceOrFork([]*Stage{stage}, []record.GroupID{record.GroupID(part.Group)}, nil)
 }
 
 // stageFor describes what will be staged for a part before its first byte, and checks that the part continues what the device has.
@@ -227,7 +227,7 @@ func (x *reading) commitParts(commit *pb.Commit) error {
 			return x.repair(apply[:i], fmt.Errorf("group %d is to be committed but has no part: %w", group, ErrMismatch))
 		}
 	}
-	return x.replace(apply, record.Numbers[record.GroupID](commit.Keep), commit.Clear)
+	return x.replaceOrFork(apply, record.Numbers[record.GroupID](commit.Keep), commit.Clear)
 }
 
 func (x *reading) tableEnd(end *pb.TableEnd) error {
