@@ -97,7 +97,7 @@ type Grant struct {
 
 	read, write []scope
 	signer      signer
-	now         func() time.Time // its verifier's
+	time        Bounds // its verifier's
 }
 
 // signer is the key that verified a token: the cluster's own, or one of a provider's.
@@ -107,17 +107,13 @@ type signer struct {
 	published *publishedKey
 }
 
-// CheckExpiry returns ErrExpired once the token has expired. A client chooses how long its request lasts, so each read and each commit
-// of a request that has waited for its client asks again.
+// CheckExpiry returns ErrExpired once the token has expired, and ErrUnavailable if it may have. A client chooses how long its request
+// lasts, so each read and each commit of a request that has waited for its client asks again.
 func (g *Grant) CheckExpiry() error {
-	now := g.now
-	if now == nil {
-		now = clock.Now
+	if g.time == nil {
+		return Bounds(ownClock).checkExpiry(g.Expires)
 	}
-	if !now().Before(g.Expires) {
-		return ErrExpired
-	}
-	return nil
+	return g.time.checkExpiry(g.Expires)
 }
 
 // CanRead reports whether the device may receive records of this region and type.

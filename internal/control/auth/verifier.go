@@ -77,8 +77,8 @@ func (p *Policy) trusts(s signer) error {
 
 // Verifier checks tokens against the latest Policy.
 type Verifier struct {
-	// Now is the time by which tokens expire. It may be replaced before the first use.
-	Now func() time.Time
+	// Time bounds the present, by which tokens expire. It may be replaced before the first use.
+	Time Bounds
 
 	policy    atomic.Pointer[Policy]
 	until     atomic.Pointer[time.Time] // nil: the policy never goes stale
@@ -92,8 +92,11 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier that accepts the tokens signed by keys.
 func NewVerifier(keys ...Key) *Verifier {
-	v := &Verifier{Now: clock.Now, watches: map[*Grant]context.CancelCauseFunc{}, refresh: func(context.Context) error { return nil }}
-	v.validator = jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(time.Minute), jwt.WithTimeFunc(func() time.Time { return v.Now() }))
+	v := &Verifier{Time: ownClock, watches: map[*Grant]context.CancelCauseFunc{}, refresh: func(context.Context) error { return nil }}
+	v.validator = jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithLeeway(time.Minute), jwt.WithTimeFunc(func() time.Time {
+		_, latest := v.Time()
+		return latest
+	}))
 	v.SetPolicy(&Policy{Keys: keys})
 	return v
 }
@@ -203,8 +206,8 @@ func (v *Verifier) VerifyOrSurrender(token string) (*Grant, error) {
 	}
 	grant, err := v.read(token)
 	switch {
-	case errors.Is(err, ErrExpired):
-		return nil, ErrExpired
+	case errors.Is(err, ErrExpired) || errors.Is(err, errTimeUnknown):
+		return nil, err
 	case errors.Is(err, ErrUnavailable):
 		return nil, fmt.Errorf("%w: the token's key could not be looked up", ErrUnavailable)
 	case err != nil:
@@ -230,8 +233,10 @@ func (v *Verifier) read(token string) (*Grant, error) {
 	}
 	// Expiry comes first: after weeks offline a token's key may be retired too, and either way the device needs a new token.
 	expires, _ := body.GetExpirationTime() // the validator reports a bad one
-	if expires != nil && !v.Now().Before(expires.Time) {
-		return nil, ErrExpired
+	if expires != nil {
+		if err := v.Time.checkExpiry(expires.Time); err != nil {
+			return nil, err
+		}
 	}
 	by, err := v.checkSignature(parsed, body)
 	if err != nil {
@@ -248,7 +253,7 @@ func (v *Verifier) read(token string) (*Grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	grant.Expires, grant.signer, grant.now = expires.Time, by, v.Now
+	grant.Expires, grant.signer, grant.time = expires.Time, by, v.Time
 	return grant, nil
 }
 

@@ -124,7 +124,12 @@ func (c *Cluster) IssueToken(ctx context.Context, claims auth.Claims) (string, e
 	if err != nil {
 		return "", err
 	}
-	token, err := key.IssueAt(c.Now(), claims)
+	// Dated by the earlier bound, a token never outlives its lifetime. But it must not lose much of it either.
+	earliest, latest := c.AwaitTime()
+	if latest.Sub(earliest) > max(ClockTolerance, cmp.Or(claims.Lifetime, auth.DefaultLifetime)/10) {
+		return "", wire.Refuse(wire.CodeUnavailable, "the nodes' clocks disagree too much to date the token: `grouplog status` tells of them")
+	}
+	token, err := key.IssueAt(earliest, claims)
 	if err != nil {
 		return "", wire.Refuse(wire.CodeMalformed, "%v", err)
 	}

@@ -54,6 +54,17 @@ func (c *Cluster) Now() time.Time {
 	return latest
 }
 
+// AwaitTime is Time, after a short wait if too few clocks are known. So it is for a moment after a start or an upgrade.
+func (c *Cluster) AwaitTime() (earliest, latest time.Time) {
+	for waited := time.Duration(0); ; waited += firstClockPeriod {
+		earliest, latest = c.Time()
+		if !earliest.IsZero() || waited >= clockTimeout {
+			return earliest, latest
+		}
+		time.Sleep(firstClockPeriod)
+	}
+}
+
 func (v *clockVotes) enough() bool { return v != nil && len(v.peers)+1 >= v.least }
 
 // bounds returns the latest time that a majority of clocks have reached, and the earliest that a majority have not passed.

@@ -98,7 +98,7 @@ func Open(config Config) (*Cluster, error) {
 	c.disk.Store(new(Disk))
 	c.clocks.readings = map[peer.NodeID]time.Time{}
 	c.verifier = auth.NewFollower(c.Refresh)
-	c.verifier.Now = c.Now
+	c.verifier.Time = c.AwaitTime
 	c.machine = &machine{path: filepath.Join(config.Dir, "meta"), applied: c.pullSoon}
 	c.mirror.changed = make(chan struct{})
 	var err error

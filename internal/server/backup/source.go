@@ -203,10 +203,14 @@ type clusterState struct {
 func (s *Source) settings(ctx context.Context, _ struct{}) (clusterState, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestHold)
 	defer cancel()
-	c, now := s.cluster, s.cluster.Now().UTC()
+	c := s.cluster
+	now, _ := c.AwaitTime() // the earlier bound: a restore replays what was done after it, and refuses a clock that is before it
+	if now.IsZero() {
+		return clusterState{}, wire.Refuse(wire.CodeUnavailable, "this node has not read enough of the others' clocks to date a backup")
+	}
 	err := c.Refresh(ctx)
 	settings, index := c.AllSettings()
-	return clusterState{c.Charter(), now, settings, index}, err
+	return clusterState{c.Charter(), now.UTC(), settings, index}, err
 }
 
 // serveShard sends a pinned snapshot, once.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -33,7 +32,7 @@ func (r *roster) stillHolds(c *cluster.Cluster) bool {
 // If the operator has published addresses, it lists those alone.
 func (s *session) hello() *pb.Hello {
 	view := s.cluster.View()
-	hello := &pb.Hello{Epoch: s.cluster.Charter().Epoch, Cluster: clusterSum(s.cluster), TimeS: clock.Now().Unix()}
+	hello := &pb.Hello{Epoch: s.cluster.Charter().Epoch, Cluster: clusterSum(s.cluster), TimeS: s.cluster.Now().Unix()}
 	if region := s.request.Home; len(view.Published) == 0 && (region != "" || len(s.request.Tables) > 0) {
 		if region == "" {
 			region = s.request.Tables[0].Region

@@ -187,3 +187,51 @@ func TestOneWrongClockMisdatesNoTokenAndNoBackup(t *testing.T) {
 	must(t, err)
 	must(t, taken.CheckClock(time.Now()))
 }
+
+// A node that restarts has only two clocks to go by, and cannot tell which is right.
+func TestClocksInDisputeExpireNoTokenAndMisdateNothing(t *testing.T) {
+	t.Parallel()
+	site := jumpingSite(t, 3)
+	must(t, site.WaitSettled(site.Ctx))
+	must(t, hooks.Conditions{Skew: wrongBy}.Impose(site.DataDir(1)))
+	must(t, site.Stop(2))
+	must(t, site.Stop(0))
+	must(t, site.Start(0))
+	config := site.Config("office")
+	ask := func(lifetime time.Duration) error {
+		token, err := site.IssueToken(auth.Claims{Device: "office", Read: []string{auth.Everything}, Lifetime: lifetime})
+		must(t, err)
+		node := exchange.New(exchange.Options{Addresses: site.Addrs()[:1], TLS: config.TLS, Token: exchange.FixedToken(token)})
+		defer node.Close()
+		body, err := node.Do(site.Ctx, exchange.Request{Method: http.MethodGet, Path: "/v1/tables"})
+		if err == nil {
+			body.Close()
+		}
+		return err
+	}
+	site.Eventually("a token that outlasts both clocks is accepted", func() bool { return ask(2*wrongBy) == nil })
+	restarted := site.Admin().At(site.Addrs()[0])
+	site.Eventually("the node has read the fast clock", func() bool { return ask(time.Hour) != nil })
+	for lifetime, code := range map[time.Duration]string{time.Hour: wire.CodeUnavailable, -time.Hour: wire.CodeTokenExpired} {
+		if err := ask(lifetime); err == nil || wire.RefusalFor(err).Code != code {
+			t.Errorf("a token with %v left gets %v, not %s", lifetime, err, code)
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(site.Ctx, 3*time.Second)
+	defer cancel()
+	if _, err := restarted.IssueToken(ctx, auth.Claims{Device: "d", Lifetime: time.Hour}); err == nil {
+		t.Error("a token for an hour was issued by clocks that are three apart")
+	}
+	token, err := restarted.IssueToken(site.Ctx, auth.Claims{Device: "d"})
+	must(t, err)
+	var claims jwt.RegisteredClaims
+	_, _, err = jwt.NewParser().ParseUnverified(token, &claims)
+	must(t, err)
+	if left := time.Until(claims.ExpiresAt.Time); left > auth.DefaultLifetime {
+		t.Errorf("a token outlives its lifetime by %v", left-auth.DefaultLifetime)
+	}
+	taken, err := backup.Take(site.Ctx, restarted, t.TempDir(), backup.Options{})
+	must(t, err)
+	must(t, taken.CheckClock(time.Now()))
+}
