@@ -15,7 +15,7 @@ func ownClock() (earliest, latest time.Time) {
 	return now, now
 }
 
-var errTimeUnknown = fmt.Errorf("%w: the nodes' clocks do not tell whether this one has expired", ErrUnavailable)
+var errTimeUnknown = fmt.Errorf("%w: the nodes' clocks disagree, or are not known yet", ErrUnavailable)
 
 // checkExpiry gives a verdict only if it holds at both bounds.
 func (b Bounds) checkExpiry(expires time.Time) error {
