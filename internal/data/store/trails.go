@@ -26,7 +26,8 @@ func (e *Entry) SetEnd(t record.Table, id string) {
 	e.setMessage(e.shard.trailKey(endRows, t, id), wrapperspb.UInt64(uint64(e.Position)))
 }
 
-func (s *Shard) end(t record.Table, id string) (uint64, error) {
+// End returns what SetEnd has last recorded, or zero.
+func (s *Shard) End(t record.Table, id string) (uint64, error) {
 	var position wrapperspb.UInt64Value
 	_, err := s.getMessage(s.trailKey(endRows, t, id), &position)
 	return position.Value, err
@@ -40,17 +41,22 @@ func (s *Shard) EndedSinceArrival(t record.Table, id, from string) (bool, error)
 // MayHaveEnded is EndedSinceArrival for the record that had last come from a region as of a position of that region's shard.
 // Only the latest move is known, so after another one, which may be arriving now, any end of the id here counts.
 func (s *Shard) MayHaveEnded(t record.Table, id, from string, asOf record.Position, arriving bool) (bool, error) {
-	end, err := s.end(t, id)
+	end, err := s.End(t, id)
 	if end == 0 || err != nil {
 		return false, err
 	}
+	departure, arrival, err := s.LastMove(t, id, from)
+	return arriving || departure > uint64(asOf) || arrival != 0 && end > arrival, err
+}
+
+// LastMove returns the positions of the id's latest move from a region, there and here. arrival is zero if none is known to have succeeded.
+func (s *Shard) LastMove(t record.Table, id, from string) (departure, arrival uint64, _ error) {
 	verdict, err := s.Verdict(&pb.Move{Type: t.Type, Id: id, Submission: &pb.Submission{Upload: &pb.Upload{Region: from}}})
 	if err != nil {
-		return false, err
+		return 0, 0, err
 	}
 	handover, err := s.Handover(t, id, from)
-	departure, arrival := max(verdict.Move, handover.Move), max(verdict.Position, handover.Position)
-	return arriving || departure > uint64(asOf) || arrival != 0 && end > arrival, err
+	return max(verdict.Move, handover.Move), max(verdict.Position, handover.Position), err
 }
 
 // Handover is Verdict for a move in two steps.
@@ -71,7 +77,7 @@ func (s *Shard) Copy(t record.Table, id string) (*pb.Copy, error) {
 	if found, err := s.getMessage(s.trailKey(copyRows, t, id), c); !found || err != nil {
 		return nil, err
 	}
-	if end, err := s.end(t, id); end >= c.Position || err != nil {
+	if end, err := s.End(t, id); end >= c.Position || err != nil {
 		return nil, err
 	}
 	return c, nil

@@ -61,7 +61,10 @@ func (s *Server) decideResolution(ctx context.Context, local *route.Local, w wri
 
 	claim := &pb.Claim{Region: w.Distant.Record.Region, Attempt: rand.Uint64()}
 	err = local.Do(ctx, decide.Job{Region: name.Region, Alone: true, Decide: func(b *decide.Batch) error {
-		_, err := unclaimedConflict(b.Shard, name)
+		c, err := unclaimedConflict(b.Shard, name)
+		if err == nil {
+			err = checkNoStranger(b.Shard, name, c)
+		}
 		if err == nil {
 			b.Entry.SetRow(claimRow(name), claim)
 		}

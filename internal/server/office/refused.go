@@ -199,7 +199,7 @@ func (s *Server) review(ctx context.Context, r *request, apply bool) (*Receipt, 
 	if err != nil {
 		return nil, err
 	}
-	return receipt, callFailure(receipt)
+	return receipt, s.reviewFailure(ctx, item, receipt)
 }
 
 // callFailure says why an upload's only call did not apply.

@@ -137,6 +137,13 @@ func sidesOn(shard *store.Shard, name conflictName) (Sides, error) {
 	if err != nil {
 		return Sides{}, err
 	}
+	stranger, err := metByStranger(shard, name, c)
+	if err != nil {
+		return Sides{}, err
+	}
+	if stranger {
+		sides = Sides{CurrentWriters: map[string]Writer{}}
+	}
 	sides.Conflict, sides.LostWriters = conflictOf(name.Region, c), map[string]Writer{}
 	if c.Code != record.ConflictOverwrote {
 		for _, field := range append(q.Names, "") {
@@ -280,15 +287,24 @@ var (
 
 // checkResolution runs on the leader, in an entry of its own.
 func (w write) checkResolution(shard *store.Shard) error {
-	region := w.Submission.Upload.Region
-	c, err := unclaimedConflict(shard, conflictName{region, *w.Resolves})
+	name := conflictName{w.Submission.Upload.Region, *w.Resolves}
+	c, err := unclaimedConflict(shard, name)
 	if err != nil {
 		return err
 	}
-	current, movedTo, err := shard.Get(record.Table{Region: region, Type: c.Type}, c.Record)
+	stranger, err := metByStranger(shard, name, c)
+	if err != nil {
+		return err
+	}
+	current, movedTo, err := shard.Get(record.Table{Region: name.Region, Type: c.Type}, c.Record)
+	if stranger {
+		current = record.Record{} // as it is shown
+	}
 	switch {
 	case err != nil:
 		return err
+	case w.NeedsRecord && stranger:
+		return errStranger
 	case w.NeedsRecord && movedTo != "":
 		return wire.Refuse(wire.CodeImpossible, "%s: try again, or edit it there and keep %q", missing(c.Record, movedTo), KeepCurrent)
 	case w.Shown != nil && uint64(*w.Shown) != current.Hash():

@@ -3,6 +3,7 @@ package office
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -170,5 +171,68 @@ func TestALostPutReplacesItsRecordOnlyIfItWasMeantTo(t *testing.T) {
 		if got := lostEdit(c.conflict).Op; got != c.want {
 			t.Errorf("%v is applied as %v", c.conflict, got)
 		}
+	}
+}
+
+func TestAResolutionReachesNoRecordThatHasPassedThroughItsRegion(t *testing.T) {
+	t.Parallel()
+	u := newBed(t, localcluster.Options{Nodes: 1}).user(t, "desk", everything, everything)
+	conflictOf := func(id, edit string) (resolve string) {
+		met := get[Receipt](u, "POST /v1/uploads", fmt.Sprintf(`{"region":"a","edits":[{"type":"order","id":%q,%s}]}`, id, edit))
+		return "POST /v1/conflicts/a/" + met.Outcomes[0].Conflict.ID + "/resolve"
+	}
+	for kind, orphan := range map[string]func(id string) (resolve string){
+		"moved": func(id string) string {
+			defer u.ok("DELETE"+recordAt("b", id), "")
+			return u.strandedAdd(id, "a", "b")
+		},
+		"field": func(id string) string {
+			u.ok("PUT"+recordAt("a", id), `{"fields":{"n":0}}`)
+			defer u.ok("DELETE"+recordAt("a", id), "")
+			return conflictOf(id, `"op":"patch","fields":{"n":1},"seen":{"fields":{"n":5}}`)
+		},
+		"deleted": func(id string) string {
+			u.ok("PUT"+recordAt("a", id), `{"fields":{"n":0}}`)
+			u.ok("DELETE"+recordAt("a", id), "")
+			return conflictOf(id, `"op":"patch","fields":{"n":1}`)
+		},
+	} {
+		for _, holder := range []string{"a", "b"} {
+			id := kind + "-" + holder
+			resolve := orphan(id)
+			u.ok("PUT"+recordAt("c", id), `{"fields":{"n":7}}`)
+			u.ok("POST"+recordAt("c", id)+"/move", `{"to":"a"}`)
+			if holder != "a" {
+				u.ok("POST"+recordAt("a", id)+"/move", `{"to":"b"}`)
+			}
+			if shown := get[Sides](u, "GET"+strings.TrimSuffix(strings.TrimPrefix(resolve, "POST"), "/resolve"), ""); shown.Current != nil || shown.CurrentRegion != "" {
+				t.Errorf("%s: the conflict shows %+v in %q", id, shown.Current, shown.CurrentRegion)
+			}
+			u.refused("409 impossible", resolve, keepLost)
+			u.shows(`{"n":7}`, "GET"+recordAt(holder, id), "")
+			u.ok(resolve, `{"keep":"current","require_hash":"0"}`)
+		}
+	}
+}
+
+func TestARefusedCallWhoseFollowedRecordIsDeletedSaysSo(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, localcluster.Options{Nodes: 1})
+	u, local := b.user(t, "desk", everything, everything), b.user(t, "local", everything, []string{"a/*"})
+	tablet := sender.New(t.Context(), sender.Options{Options: local.access()})
+	defer func() { _ = tablet.Close() }() // it repeats the refusal
+	u.ok("PUT"+recordAt("a", "1"), `{"fields":{"n":0}}`)
+	u.ok("POST"+recordAt("a", "1")+"/move", `{"to":"b"}`)
+	followed := &pb.Followed{Origin: "a", From: "a", Position: 1 << 40}
+	_, _ = tablet.Do("b", []*pb.Edit{{Op: pb.Edit_DELETE, Type: "order", Id: "1", Followed: followed}}) // the list shows its refusal
+	apply := "POST /v1/refused/b/" + get[RefusedList](u, "GET /v1/refused", "").Refused[0].ID + "/apply"
+	u.ok("POST"+recordAt("b", "1")+"/move", `{"to":"a"}`)
+	if status, reply := u.call(apply, ""); status != http.StatusConflict || !strings.Contains(string(reply), "has moved") {
+		t.Errorf("after a move back: %d %s", status, reply)
+	}
+	u.ok("POST"+recordAt("a", "1")+"/move", `{"to":"b"}`)
+	u.ok("DELETE"+recordAt("b", "1"), "")
+	if status, reply := u.call(apply, ""); status != http.StatusConflict || !strings.Contains(string(reply), "has been deleted") {
+		t.Errorf("after a delete: %d %s", status, reply)
 	}
 }

@@ -1,0 +1,58 @@
+package office
+
+import (
+	"context"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Conflicts and refused calls wait for the office for any time, in which their records may be deleted and the ids used again.
+
+var errStranger = wire.Refuse(wire.CodeImpossible, "the conflict's record has been deleted, and one that has moved has its id now: keep %q", KeepCurrent)
+
+// metByStranger reports whether a conflict's record has been deleted, and its id has passed to one that has moved in or on.
+// A record that has been put in the region since stands in for the deleted one: that is how the office brings it back.
+func metByStranger(shard *store.Shard, name conflictName, c *pb.Conflict) (bool, error) {
+	table := record.Table{Region: name.Region, Type: c.Type}
+	end, err := shard.End(table, c.Record)
+	if err != nil || end == 0 || end < uint64(name.ID.Position) && c.Code != record.ConflictDeleted {
+		return false, err
+	}
+	where, err := shard.Locate(table, c.Record)
+	if err != nil || !where.Exists {
+		return where.MovedTo != "", err
+	}
+	imprints, err := shard.Imprints(table, []string{c.Record})
+	return decide.WhereImported(imprints[c.Record], name.Region) == "elsewhere", err
+}
+
+// checkNoStranger is for a resolution that edits the record in another region.
+func checkNoStranger(shard *store.Shard, name conflictName, c *pb.Conflict) error {
+	stranger, err := metByStranger(shard, name, c)
+	if stranger && err == nil {
+		return errStranger
+	}
+	return err
+}
+
+// reviewFailure is callFailure for a refused call. If that had followed a record that is gone, it meets "moved" to its origin, where the record is not.
+func (s *Server) reviewFailure(ctx context.Context, item *pb.Refused, receipt *Receipt) error {
+	for _, o := range receipt.Outcomes {
+		e := item.Edits[o.Edit]
+		if o.Conflict == nil || e.Followed == nil || o.Conflict.MovedTo != e.Followed.Origin || !s.cluster.Latest() {
+			continue
+		}
+		redirect, err := s.redirect(ctx, s.router.ShardOf(item.Region), recordQuery{Table: record.Table{Region: item.Region, Type: e.Type}, ID: e.Id})
+		if err != nil {
+			return err
+		}
+		if redirect != e.Followed.Origin {
+			return wire.Refuse(wire.CodeImpossible, "a record that the call has followed from the region %q has been deleted", e.Followed.Origin)
+		}
+	}
+	return callFailure(receipt)
+}
