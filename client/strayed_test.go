@@ -90,3 +90,47 @@ func TestACallThatFollowsItsRecordReachesNoOther(t *testing.T) {
 		ben.sync().want(inTheSouth, `synced p {"n":1,"status":"open"}`)
 	})
 }
+
+// The backup has the record where the call was made, and its redirects are gone.
+func TestACallThatHadFollowedItsRecordFindsItAfterARestore(t *testing.T) {
+	t.Parallel()
+	stranger := client.Fields{"kind": "steel"}
+	inTheEast := order("east", 17)
+	for name, c := range map[string]struct {
+		before, after []client.Edit
+		there         string
+	}{
+		"nothing has its id there": {nil, []client.Edit{client.Move(seventeen, "south")}, "none"},
+		"another record has": {
+			[]client.Edit{client.Put(inTheSouth, stranger)}, []client.Edit{client.Delete(inTheSouth), client.Move(seventeen, "south")},
+			`synced  {"kind":"steel"}`,
+		},
+		"another has taken the last step": {
+			[]client.Edit{client.Put(inTheEast, stranger), client.Move(inTheEast, "south")},
+			[]client.Edit{client.Delete(inTheSouth), client.Move(seventeen, "east"), client.Move(inTheEast, "south")},
+			`synced  {"kind":"steel"}`,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, ana, ben := pair(t, north, south, east)
+			for _, e := range c.before {
+				ben.apply(e).sync()
+			}
+			restore := site.BackUp()
+			ana.apply(client.Add(seventeen, client.Fields{"n": 1}))
+			for _, e := range c.after {
+				ben.apply(e).sync()
+			}
+			ana.sync().want(inTheSouth, `synced p {"n":1,"status":"open"}`)
+
+			restored := restore()
+			config := configFor(restored, "ana")
+			config.Dial = restored.Dial
+			ana = ana.as(config).sync()
+			ana.wantProblems()
+			ana.want(seventeen, `synced p {"n":1,"status":"open"}`)
+			ana.want(inTheSouth, c.there)
+		})
+	}
+}

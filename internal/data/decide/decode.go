@@ -52,6 +52,8 @@ type Upload struct {
 
 	held map[string]holding // by type; see unseen.go
 
+	astray map[follower]bool // see SendBack
+
 	failedPatches map[recordName]*record.FailedPatches // while its calls are being decided; see corrections.go
 }
 

@@ -1,8 +1,10 @@
 package decide
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -21,10 +23,52 @@ func (u *Upload) Unfound() (ids map[record.Table][]string) {
 	return ids
 }
 
+// follower names the edits that were made for one record, and have followed it.
+type follower struct {
+	origin record.Table
+	id     string
+}
+
+func followerOf(e *pb.Edit) follower {
+	return follower{record.Table{Region: e.Followed.Origin, Type: e.Type}, e.Id}
+}
+
+// Unvouched returns, by the table that they were made for, the ids of the followed edits whose trails have to be checked.
+// The shard vouches for a record that has come straight from there. And an edit that meets a redirect is checked where that leads.
+func (u *Upload) Unvouched(shard *store.Shard) (ids map[record.Table][]string, _ error) {
+	var seen map[follower]bool
+	for i, e := range u.edits {
+		if e.Followed == nil || u.rejections[i] != nil || len(u.calls) == 0 || seen[followerOf(e)] {
+			continue
+		}
+		f, table := followerOf(e), record.Table{Region: u.Upload.Region, Type: e.Type}
+		put(&seen, f, true)
+		where, locateErr := shard.Locate(table, e.Id)
+		_, arrival, err := shard.LastMove(table, e.Id, f.origin.Region)
+		if err := cmp.Or(locateErr, err); err != nil {
+			return nil, err
+		}
+		if where.MovedTo == "" && (arrival == 0 || e.Followed.From != f.origin.Region) {
+			put(&ids, f.origin, append(ids[f.origin], e.Id))
+		}
+	}
+	return ids, nil
+}
+
+// SendBack has the edits that have followed these ids from a table meet "moved" to there, unless the upload has been applied before.
+func (u *Upload) SendBack(origin record.Table, ids []string) {
+	for _, id := range ids {
+		put(&u.astray, follower{origin, id}, true)
+	}
+}
+
 // strayed reports whether an edit has followed a redirect that may no longer lead to its record.
 func (r *run) strayed(table record.Table, e *pb.Edit) (bool, error) {
 	if e.Followed == nil || len(r.u.calls) == 0 || !r.leader.Latest() {
 		return false, nil
+	}
+	if r.u.astray[followerOf(e)] {
+		return true, nil
 	}
 	// The shard does not show this batch's deletes and arrivals yet.
 	if slices.Contains(r.tombstones[table], e.Id) {

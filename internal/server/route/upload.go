@@ -123,7 +123,12 @@ func (r *Router) commitPastMoves(ctx context.Context, local *Local, uploads []*d
 	if err := r.placeAboveDeletes(ctx, uploads); err != nil {
 		return nil, err
 	}
-	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error { return r.freeIDs(ctx, local, uploads) })
+	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error {
+		if err := r.freeIDs(ctx, local, uploads); err != nil {
+			return err
+		}
+		return r.checkFollowed(ctx, local, uploads)
+	})
 	for err == nil && len(receipts) < len(uploads) && uploads[len(receipts)].Awaits != nil {
 		waiting := uploads[len(receipts)]
 		moved, failure := r.carry(ctx, local, waiting.Awaits)
