@@ -8,6 +8,6 @@
 
 **Fix.** Only storage nodes that have joined vote. A bound needs one clock more than may be wrong, which for four nodes is two. `status` has a notice for a clock that is outvoted or in dispute.
 
-**Cost.** None. With a node unheard since this one's start and a wrong clock among the rest, three nodes still date by the later one: that is two faults.
+**Cost.** None. With a node unheard since this one's start and a wrong clock among the rest, three nodes still went by the later one: see [restarted-node-refuses-valid-tokens](restarted-node-refuses-valid-tokens.md).
 
 **Test.** `TestAMinorityOfClocksMovesNeitherBoundTheUnsafeWay`, whose row for four nodes fails without the fix, and `TestOnlyStorageNodesThatHaveJoinedVoteOnTheTime`.

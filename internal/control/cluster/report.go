@@ -95,7 +95,7 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 			"to go on without those writes, move its data folder aside and start it again", forked))
 	}
 	if status.Slow != "" {
-		h.Warnings = append(h.Warnings, "leads no shard for now: "+status.Slow)
+		h.Warnings = append(h.Warnings, "leads a shard only if no better node can: "+status.Slow)
 	}
 	detours := c.transport.Detours()
 	for _, id := range slices.Sorted(maps.Keys(detours)) {
