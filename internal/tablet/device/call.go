@@ -78,6 +78,8 @@ type Queued struct {
 	Edit  *pb.Edit
 	// Overwrites says that it is an overwriting put, and that the store knows what its writer saw beneath it.
 	Overwrites bool
+	// Decides says that later calls to its record depend on it. A create or a move that has become a patch still does.
+	Decides bool
 }
 
 // Failed reports whether none of an edit applied.

@@ -10,9 +10,11 @@ import (
 // An edit claims to have seen what the earlier edits of its record leave. If one of those fails, the claim is false, and would meet
 // a conflict with nobody. The server sees through a failed patch of the same upload. Behind any other edit, for a delete, whose
 // claim is on the whole record, and for the claim that a field exists, the call waits for the receipt, so that the store can restate it.
+// It also waits behind a premise that is sent as a plain patch, since the server would not fail it along with that.
 
 // unsure is what the calls so far in an upload have done to a record, and may fail to do.
 type unsure struct {
+	premise  bool // one that only the store knows of
 	replaced bool
 	computed map[string]bool // the fields that they add or append to
 	made     map[string]bool // those that they set where their writer saw none
@@ -30,7 +32,7 @@ func (u *unsure) claimedBy(e *pb.Edit) bool {
 }
 
 func (u *unsure) note(q Queued) {
-	u.replaced = u.replaced || q.Overwrites
+	u.premise, u.replaced = u.premise || q.Decides, u.replaced || q.Overwrites
 	u.noteComputed(q.Edit)
 	for _, f := range q.Edit.Fields {
 		if q.Edit.Op != pb.Edit_PUT && record.SawNoField(q.Edit, f) {
@@ -62,7 +64,7 @@ func premature(upload []Queued) (numbers []int64) {
 			}
 		}
 		if u := records[[2]string{q.Edit.Type, q.Edit.Id}]; u != nil {
-			if u.claimedBy(q.Edit) {
+			if u.premise || u.claimedBy(q.Edit) {
 				numbers = append(numbers, q.ID)
 			}
 			u.noteComputed(q.Edit) // the rest of its call may claim a sum that starts from an earlier call's value

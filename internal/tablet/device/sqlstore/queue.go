@@ -60,7 +60,10 @@ func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 		}
 		for _, e := range rows {
 			t.tellSeenTotals(e, u)
-			queued = append(queued, device.Queued{ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit, Overwrites: e.Op == pb.Edit_PUT && e.overwritten != nil})
+			queued = append(queued, device.Queued{
+				ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit,
+				Overwrites: e.Op == pb.Edit_PUT && e.overwritten != nil, Decides: e.decides,
+			})
 		}
 	})
 	return queued, err

@@ -291,6 +291,7 @@ func (r *replay) recreates(e *editRow) bool {
 }
 
 // putInPlace turns such a create, which would merge, into a patch that leaves exactly its fields.
+// It stays a premise: the later calls were made for the new record, and must not land on the old one.
 func (r *replay) putInPlace(e *editRow) {
 	e.asked = proto.CloneOf(e.Edit.Edit)
 	e.Op, e.SeenHash, e.Fields = pb.Edit_PATCH, nil, fieldsOf(r.without.record().Body.Diff(record.MakeBody(e.Fields)))
@@ -298,7 +299,7 @@ func (r *replay) putInPlace(e *editRow) {
 	if r.unproven {
 		claimNothing(e.Edit.Edit)
 	}
-	r.exec("UPDATE edits SET op = ?, decides = 0 WHERE number = ?", int(e.Op), e.number)
+	r.exec("UPDATE edits SET op = ? WHERE number = ?", int(e.Op), e.number)
 	r.exec("UPDATE edit_values SET asked = ? WHERE number = ?", e.asked, e.number)
 }
 

@@ -105,6 +105,7 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 		t.exec("DELETE FROM stages")
 		t.exec("DELETE FROM staged")
 		again = t.uploads("retained")
+		t.vacateFailed(again)
 		for _, u := range again {
 			u.Reoffer()
 			t.saveUpload(u)

@@ -11,7 +11,7 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// The table "vacated" remembers the edits that have left an upload which some backup may hold them in. See device/turns.go.
+// The table "vacated" remembers the edits that have left an upload which some backup, or another copy of the store, may hold them in. See device/turns.go.
 
 const (
 	vacatedUploads = "SELECT v.upload FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = edits.number"
@@ -60,6 +60,28 @@ func (t *tx) noteVacated(e *editRow) {
 	if e.upload != 0 && e.Op != opArrival {
 		t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call) SELECT ?, number, ? FROM uploads
 			WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')`, e.number, e.call, e.upload)
+	}
+}
+
+// vacateFailed is for the retained uploads when an epoch ends. A call that failed in an upload's first receipt, or followed its record
+// from there, has applied there in no backup. But another copy of the store may send it to the restored cluster in that upload, and succeed.
+func (t *tx) vacateFailed(uploads []*device.Upload) {
+	failed := map[int64]bool{}
+	for _, p := range t.problems() {
+		failed[p.Call] = failed[p.Call] || device.Failed(p.Outcome)
+	}
+	const left = `SELECT named.value, coalesce(e.call, named.value), e.number IS NOT NULL
+		FROM json_each(?2) named LEFT JOIN edits e ON e.number = named.value WHERE e.upload IS NOT ?1`
+	for _, u := range uploads {
+		if u.Outlived() || len(u.Edits) == 0 {
+			continue
+		}
+		for r := range t.rows(left, u.ID, asJSON{u.Edits}) {
+			if call, followed := r.ColumnInt64(1), r.ColumnBool(2); followed || failed[call] {
+				t.exec("INSERT OR IGNORE INTO vacated (number, upload, call) VALUES (?, ?, ?)", r.ColumnInt64(0), u.ID, call)
+				u.FailedFirst = append(u.FailedFirst, call)
+			}
+		}
 	}
 }
 
@@ -118,16 +140,19 @@ func (t *tx) tellSeenTotals(e *editRow, u *device.Upload) {
 
 // settleVacated learns from an upload's answer whether the calls that have vacated it have applied there.
 func (v *verdicts) settleVacated(a *device.Answer) {
-	u, calls, inherited := a.Upload, map[int64]int64{}, map[int64]bool{}
-	for r := range v.rows("SELECT number, call, inherited FROM vacated WHERE upload = ?", u.ID) {
-		calls[r.ColumnInt64(0)], inherited[r.ColumnInt64(1)] = r.ColumnInt64(1), r.ColumnBool(2)
+	u, calls, inherited, applied := a.Upload, map[int64]int64{}, map[int64]bool{}, map[int64]bool{}
+	released := a.Receipt.GetError() != nil
+	for r := range v.rows("SELECT number, call, inherited, applied FROM vacated WHERE upload = ?", u.ID) {
+		call := r.ColumnInt64(1)
+		calls[r.ColumnInt64(0)], inherited[call] = call, r.ColumnBool(2)
+		// A receipt that has been released is one that the store has had.
+		applied[call] = a.Refusal == nil && !a.Surrendered && (!released || r.ColumnBool(3) || !slices.Contains(u.FailedFirst, call))
 	}
 	if len(calls) == 0 {
 		return
 	}
-	applied := map[int64]bool{}
-	for _, call := range calls {
-		applied[call] = a.Refusal == nil && !a.Surrendered
+	if a.Parked {
+		v.parkVacated(calls, a.Refusal)
 	}
 	for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
 		if int(o.Edit) < len(u.Edits) && device.Failed(o) {
@@ -159,6 +184,18 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 	v.correctProblems(applied)
 }
 
+// parkVacated is for the calls, by edit, that have left an upload whose number another copy of the store has taken. Its upload may have them.
+func (v *verdicts) parkVacated(calls map[int64]int64, why *pb.Error) {
+	doubted := map[int64]bool{}
+	for number, call := range calls {
+		doubted[number], doubted[call] = true, true // a retry's first edit names its call
+	}
+	v.correctProblems(doubted)
+	for _, call := range slices.Sorted(maps.Keys(doubted)) {
+		v.park(v.callRows(call), why)
+	}
+}
+
 // settleElsewhere takes a call out of the overlay and the queue, and keeps it for the next restore.
 func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 	for _, e := range rows {
@@ -168,9 +205,9 @@ func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 	}
 }
 
-// correctProblems parks the problems of calls that failed after one restore, and that the next has brought back.
+// correctProblems parks the problems of calls that failed, and that a restore has brought back or let another copy of the store save.
 func (v *verdicts) correctProblems(applied map[int64]bool) {
-	why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed after a restore, but the backup that was restored next holds it"}}
+	why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed, but a restored backup or another copy of this store may have saved it"}}
 	for _, p := range v.problems() {
 		if applied[p.Call] && device.Failed(p.Outcome) {
 			v.exec("UPDATE problems SET parked = 1, outcome = ? WHERE number = ?", why, p.Number)

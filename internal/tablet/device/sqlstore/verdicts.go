@@ -33,9 +33,10 @@ type verdicts struct {
 // blocked is a record whose edits after a number depend on a call that has failed.
 type blocked struct {
 	device.RecordName
-	after int64
-	sent  bool // also those in uploads, which have waited for this outcome since a restore
-	only  bool // only those that would take the record away from another region
+	origin string // the region that the call was made for, if it has followed its record since
+	after  int64
+	sent   bool // also those in uploads, which have waited for this outcome since a restore
+	only   bool // only those that would take the record away from another region
 }
 
 func (t *tx) newVerdicts() *verdicts {
@@ -122,6 +123,13 @@ func (f failedCall) outcome(e *editRow) *pb.Outcome {
 	return cmp.Or(f.outcomes[e.number], &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted}})
 }
 
+// vacatedByCopy tells the edits whose outcome is that of a Void, which another copy of the store has sent to a restored cluster in their place.
+func (v *verdicts) vacatedByCopy(f failedCall) func(*editRow) bool {
+	return func(e *editRow) bool {
+		return v.answered.Epoch > 1 && f.outcome(e).Rejection.GetCode() == record.CodeInvalid && record.Validate(e.Edit.Edit) == nil
+	}
+}
+
 func (v *verdicts) takeBack(f failedCall) {
 	if len(f.outcomes) == 0 {
 		return
@@ -130,6 +138,11 @@ func (v *verdicts) takeBack(f failedCall) {
 	target := destination(rows, f.outcome)
 	// The server lets nothing depend on a call whose record has moved, since only the store knows whether that call follows it.
 	switch at := slices.IndexFunc(rows, func(e *editRow) bool { return v.failed[e.name()] }); {
+	case slices.ContainsFunc(rows, v.vacatedByCopy(f)):
+		for _, e := range rows {
+			v.noteVacated(e)
+		}
+		v.park(rows, &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store has taken the edit out of its upload, and may have saved it since"})
 	case target == "":
 		v.reject(rows, f.outcome)
 	case at >= 0:
@@ -252,7 +265,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		return
 	}
 	again := e.origin != "" || v.answered.Upload != nil && v.answered.Upload.Reoffered
-	b := blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
+	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.Op == pb.Edit_MOVE {
@@ -266,7 +279,9 @@ func (v *verdicts) rejectDependents() {
 	const waiting = `type = ?2 AND id = ?3 AND number > ?4
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND ` + waiting + ` ORDER BY call`
+		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND ` + waiting +
+		// Before a restore, they may have followed the record elsewhere.
+		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
 	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
 	var calls []int64 // in order, so that the problems are too
 	for v.err == nil {
@@ -277,7 +292,7 @@ func (v *verdicts) rejectDependents() {
 				continue
 			}
 			searched[kind] = b.after
-			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only) {
+			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin) {
 				call := r.ColumnInt64(0)
 				if at, found := slices.BinarySearch(calls, call); !found {
 					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName

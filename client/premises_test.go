@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+func TestEditOfAFailedCreateSparesTheOldRecordThatHasMoved(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	ana := newApp(t, configFor(site, "ana"), north, south).sync()
+	ana.apply(client.Delete(seventeen)).apply(client.Put(seventeen, client.Fields{"job": "new"}).At("p")).apply(addHours(5))
+	officeMoves(site, "north", "south").Write("south", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "crew", "4"))
+	ana.sync().want(inTheSouth, `problem p {"crew":4,"hours":10}`)
+}
+
+// Each of the two calls fails through another record.
+func TestEditOfAFailedCreateSparesTheOldRecordThatHasStayed(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	a, b := order("north", "a"), order("north", "b")
+	ana := newApp(t, configFor(site, "ana"), north).apply(client.Put(a, client.Fields{}), client.Put(b, client.Fields{})).sync()
+	ana.apply(client.Delete(seventeen), client.Patch(a, client.Fields{"n": 1}))
+	ana.apply(client.Put(seventeen, client.Fields{"job": "new"}).At("p"), client.Patch(b, client.Fields{"n": 1})).apply(addHours(5))
+	newApp(t, configFor(site, "ben"), north).sync().apply(client.Delete(a), client.Delete(b)).sync()
+	ana.sync()
+	wantHours(t, site, "10")
+}
+
+func TestFollowedCallFailsWithItsMoveAfterARestore(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south, east)
+	restore := site.BackUp()
+	ana.apply(client.Move(seventeen, "south")).sync().apply(client.Patch(inTheSouth, client.Fields{"status": "done"}))
+	officeMoves(site, "south", "east")
+	ana.sync().wantProblems()
+
+	ana = ana.as(only(officeMoves(restore(), "north", "east"), "ana")).sync()
+	ana.wantProblems(`conflict moved null null`, `rejected aborted {"status":"done"} null`)
+	ana.want(order("east", 17), `problem p {"status":"open"}`)
+}
+
+func TestFollowedCallFailsWithItsConditionAfterARestore(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south, east)
+	restore := site.BackUp()
+	ana.apply(addHours(1).If(client.Fields{"status": "open"})).sync().apply(addHours(5))
+	officeMoves(site, "north", "south")
+	ana.sync().wantProblems()
+
+	site = restore()
+	site.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "status", `"closed"`))
+	ana = ana.as(only(site, "ana")).sync()
+	ana.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`)
+}
