@@ -56,3 +56,20 @@ func TestFollowedCallFailsWithItsConditionAfterARestore(t *testing.T) {
 	ana = ana.as(only(site, "ana")).sync()
 	ana.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`)
 }
+
+// The original has seen the move fail, and the patch with it. By the time that the clone syncs, the record is in the move's target.
+func TestCloneParksAnEditInTheTargetOfAParkedMove(t *testing.T) {
+	t.Parallel()
+	site, original, _ := pair(t, north, south, east)
+	config := configFor(site, "ana")
+	original.apply(client.Move(seventeen, "south")).apply(client.Patch(inTheSouth, client.Fields{"status": "done"}))
+	clone := original.clone(config)
+	officeMoves(site, "north", "east")
+	original = reopen(t, original.path, config).sync()
+	original.wantProblems(`conflict moved null null`, `rejected aborted {"status":"done"} null`)
+	officeMoves(site, "east", "south")
+
+	clone.apply(client.Put(order("north", 18), client.Fields{})).sync()
+	clone.wantProblems(`parked sequence_reused null null`, `parked sequence_reused {"status":"done"} null`)
+	original.sync().want(inTheSouth, `problem p {"status":"open"}`)
+}

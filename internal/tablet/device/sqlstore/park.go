@@ -18,8 +18,10 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
 			if e.decides && why.GetCode() != CodeDamaged {
 				shared := v.lastShared(e)
-				dependents = append(dependents, v.unsentCalls(e.name(), e.number, shared)...)
-				v.suspect(v.unsentCalls(e.name(), max(e.number, shared), v.lastEdit()))
+				for _, name := range e.names() {
+					dependents = append(dependents, v.unsentCalls(name, e.number, shared)...)
+					v.suspect(v.unsentCalls(name, max(e.number, shared), v.lastEdit()))
+				}
 			}
 		}
 		if len(dependents) == 0 || v.err != nil {
@@ -29,6 +31,16 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 		dependents = slices.Compact(dependents)
 		rows, dependents = v.callRows(dependents[0]), dependents[1:]
 	}
+}
+
+// names returns an edit's record, and for a move also that record in its target.
+func (e *editRow) names() []device.RecordName {
+	if e.Op != pb.Edit_MOVE {
+		return []device.RecordName{e.name()}
+	}
+	target := e.name()
+	target.Region = e.MovedTo
+	return []device.RecordName{e.name(), target}
 }
 
 // lastShared returns the last edit that another copy of the store is known to share, if it has this one.
@@ -72,7 +84,7 @@ func (v *verdicts) parkFreshDependents(last int64, why *pb.Error) {
 
 // unsentCalls returns those that edit a record after one number, and up to another.
 func (t *tx) unsentCalls(name device.RecordName, after, last int64) (calls []int64) {
-	const query = "SELECT call FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND number > ? AND number <= ? AND upload IS NULL AND position IS NULL ORDER BY number"
+	const query = "SELECT call FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND number > ? AND number <= ? AND op >= 0 AND upload IS NULL AND position IS NULL ORDER BY number"
 	for r := range t.rows(query, name, after, last) {
 		calls = append(calls, r.ColumnInt64(0))
 	}
