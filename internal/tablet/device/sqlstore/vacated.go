@@ -207,9 +207,12 @@ func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 
 // correctProblems parks the problems of calls that failed, and that a restore has brought back or let another copy of the store save.
 func (v *verdicts) correctProblems(applied map[int64]bool) {
-	why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed, but a restored backup or another copy of this store may have saved it"}}
 	for _, p := range v.problems() {
 		if applied[p.Call] && device.Failed(p.Outcome) {
+			why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed after a restore, but the backup that was restored next holds it"}}
+			if v.answered.Parked || slices.Contains(v.answered.Upload.FailedFirst, p.Call) {
+				why.Rejection.Message = "the edit failed, but another copy of this store may have saved it since a restore"
+			}
 			v.exec("UPDATE problems SET parked = 1, outcome = ? WHERE number = ?", why, p.Number)
 			v.touch(record.Table{Region: p.Edit.Region, Type: p.Edit.Type})
 		}
