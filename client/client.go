@@ -28,6 +28,9 @@ type Config struct {
 	Servers []string    // host:port of one or more nodes; the others are learned
 	TLS     *tls.Config // default: the system's certificate authorities
 
+	// PreferServers tries Servers, in order, before the nodes that have been learned. By default the holders of the home region come first.
+	PreferServers bool
+
 	// Token returns the signed-in user's token. Unless expired is set, it should return the one that the app has, at once:
 	// it is called at the start of each sync, every few seconds by Live, and from any goroutine. With expired set, it should get a new one.
 	Token func(ctx context.Context, expired bool) (string, error)
@@ -71,7 +74,7 @@ func LoadProfile(path string) (Config, error) {
 
 func (c Config) forEngine() device.Config {
 	settings := device.Config{
-		Addresses: c.Servers, TLS: c.TLS, Token: c.Token, Dial: c.Dial,
+		Addresses: c.Servers, PreferAddresses: c.PreferServers, TLS: c.TLS, Token: c.Token, Dial: c.Dial,
 		Patience: c.Patience, LiveSilence: c.LiveSilence, Retain: max(cmp.Or(c.Retain, DefaultRetain), 0),
 	}
 	if c.Progress != nil {

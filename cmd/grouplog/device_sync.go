@@ -57,7 +57,7 @@ func (t *commandTablet) online(cmd *cobra.Command) (client.Config, error) {
 		return client.Config{}, errors.New("a tablet needs a device token: give --token, or a --profile from `grouplog token issue DEVICE --out FILE`")
 	}
 	return client.Config{
-		Servers: p.Addresses, TLS: p.TLS(), Token: client.FixedToken(p.Token), Patience: t.patience,
+		Servers: p.Addresses, PreferServers: len(t.conn.addresses) > 0, TLS: p.TLS(), Token: client.FixedToken(p.Token), Patience: t.patience,
 		Progress: reportWaits(cmd), Files: client.FileConfig{Progress: reportTransfers(cmd)},
 	}, nil
 }

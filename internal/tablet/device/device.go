@@ -39,7 +39,9 @@ type Config struct {
 	Addresses []string // host:port of some nodes; replies name the others
 	// OnlyAddresses ignores the nodes that replies name, and tries Addresses in the order given.
 	OnlyAddresses bool
-	TLS           *tls.Config
+	// PreferAddresses tries those nodes only after Addresses.
+	PreferAddresses bool
+	TLS             *tls.Config
 	// Token returns the token to present. It is called once per sync, often by a live one, and with expired set if the server says so.
 	Token func(ctx context.Context, expired bool) (string, error)
 	// Dial opens a TCP connection. It must return when ctx ends, and the connection must support read deadlines.
@@ -131,7 +133,7 @@ func New(store Store, config Config) (*Device, error) {
 
 func (d *Device) options() exchange.Options {
 	config := d.config
-	options := exchange.Options{Addresses: config.Addresses, OnlyAddresses: config.OnlyAddresses, CurrentTLS: d.trust.Load, Token: config.Token, Stall: stall}
+	options := exchange.Options{Addresses: config.Addresses, OnlyAddresses: config.OnlyAddresses, PreferAddresses: config.PreferAddresses, CurrentTLS: d.trust.Load, Token: config.Token, Stall: stall}
 	if config.Dial != nil {
 		options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) }
 	}

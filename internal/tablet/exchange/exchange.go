@@ -31,9 +31,11 @@ const DefaultStall = 5 * time.Second
 type Options struct {
 	Addresses     []string // host:port of nodes, in order of preference
 	OnlyAddresses bool     // ignore the nodes that replies name
-	TLS           *tls.Config
-	CurrentTLS    func() *tls.Config                                                   // in place of TLS, for trust that changes
-	Dial          func(ctx context.Context, network, address string) (net.Conn, error) // default: TCP, through HTTPS_PROXY if that is set
+	// PreferAddresses tries those nodes only after Addresses.
+	PreferAddresses bool
+	TLS             *tls.Config
+	CurrentTLS      func() *tls.Config                                                   // in place of TLS, for trust that changes
+	Dial            func(ctx context.Context, network, address string) (net.Conn, error) // default: TCP, through HTTPS_PROXY if that is set
 	// Token returns the token to present. It is called again, once, with expired set if the server says so.
 	Token  func(ctx context.Context, expired bool) (string, error)
 	Stall  time.Duration   // how long a node may stay silent, beyond two round trips; default DefaultStall

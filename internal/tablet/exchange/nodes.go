@@ -18,6 +18,9 @@ func (c *Client) Learn(addresses []string, home int) {
 	home = min(home, len(addresses))
 	leader := min(home, 1)
 	var order []string
+	if c.options.PreferAddresses {
+		order = slices.Clone(c.options.Addresses)
+	}
 	for _, class := range [][]string{addresses[:leader], addresses[leader:home], addresses[home:], c.options.Addresses} {
 		for _, i := range rand.Perm(len(class)) {
 			if !slices.Contains(order, class[i]) {
