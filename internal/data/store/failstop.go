@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"syscall"
 
@@ -83,11 +82,9 @@ func (f failStopFile) Write(p []byte) (int, error) {
 	return n, f.check(err)
 }
 
+// ReadAt takes the end of the file for damage, since Pebble reads only what a table is known to hold.
 func (f failStopFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	if err == io.EOF {
-		return n, err
-	}
 	return n, f.check(err)
 }
 

@@ -25,7 +25,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		Logger:                      pebbleLogger{s.options.Fatal},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.options.Fatal,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.options.Fatal(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.options.Fatal(fmt.Errorf("read %s: %w", info.Path, info.Details))
+			},
 		},
 	}
 	// A flush has places from all over the key space, so each compaction out of level 0 rewrites all of the level below.

@@ -64,13 +64,19 @@ func segmentIn(dir string, number int) string {
 	return filepath.Join(dir, fmt.Sprintf("%06d.seg", number))
 }
 
+// flipBit writes in place. A file that is written anew is empty for a moment, which is other damage.
 func flipBit(path string, share float64) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	content[int(float64(len(content)-1)*share)] ^= 1
-	return os.WriteFile(path, content, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	at := int64(float64(len(content)-1) * share)
+	_, err = file.WriteAt([]byte{content[at] ^ 1}, at)
+	return errors.Join(err, file.Close())
 }
 
 func TestAStoreThatHasLostStoredBytesDoesNotOpen(t *testing.T) {
@@ -181,5 +187,27 @@ func TestAnUnreadableTableStopsTheNode(t *testing.T) {
 	_, err := s.get(pageKey(0), func([]byte) error { return nil })
 	if len(stopped) == 0 || !errors.Is(<-stopped, syscall.EIO) {
 		t.Errorf("a read gave %v, and the node goes on", err)
+	}
+}
+
+func TestATableThatIsDamagedUnderAReaderStopsTheNodeByName(t *testing.T) {
+	for name, damage := range map[string]func(string) error{
+		"cut short": func(path string) error { return os.Truncate(path, 0) },
+		"changed":   func(path string) error { return flipBit(path, 0.5) },
+	} {
+		dir := t.TempDir()
+		s, stopped := openWatched(t, nil, dir)
+		storePages(t, s, 0, scrubExtents)
+		must(t, s.flush())
+		_, err := s.get(pageKey(0), func([]byte) error { return nil }) // which opens the table
+		must(t, err)
+		tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
+		must(t, errors.Join(err, damage(tables[len(tables)-1])))
+		err = scan(s.db, pageKey(0), pageKey(scrubExtents), func(_, _ []byte) error { return nil })
+		if len(stopped) == 0 {
+			t.Errorf("a read of a table that is %s gave %v, and the node goes on", name, err)
+		} else if cause := <-stopped; !strings.Contains(cause.Error(), tables[len(tables)-1]) {
+			t.Errorf("a table that is %s stops the node with %v", name, cause)
+		}
 	}
 }
