@@ -243,7 +243,11 @@ func (c *call) note(body []byte) error {
 				return err
 			}
 			id := uploadID{stream{c.who.device, m.Writer, m.Region}, m.Sequence, xxhash.Sum64(encoded.rest)}
-			c.uploads = append(c.uploads, c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user, path: c.who.path}))
+			u := c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user, path: c.who.path})
+			c.uploads = append(c.uploads, u)
+			if c.who.path == syncV1 && !u.acked {
+				c.history.locked(func() { u.requests = append(u.requests, c.request) })
+			}
 		}
 	}
 }

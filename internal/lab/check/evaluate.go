@@ -35,7 +35,7 @@ func describeFields(fields []*pb.Field) (text string) {
 
 // evaluate judges an edit other than a move. It covers the edits that the workload makes: numbers are whole, a value has one
 // spelling, the later writer wins, and a put that merges has seen no record.
-func evaluate(old row, movedTo string, edit *pb.Edit, inCall bool) verdict {
+func evaluate(old row, movedTo string, edit *pb.Edit, inCall bool, earlier failedClaims) verdict {
 	if outcome := obstacle(old, movedTo, edit, inCall); outcome != "" {
 		return verdict{old, outcome, true}
 	}
@@ -62,7 +62,7 @@ func evaluate(old row, movedTo string, edit *pb.Edit, inCall bool) verdict {
 			now.text = strconv.Itoa(a + b)
 		case edit.Op == pb.Edit_APPEND:
 			now.text = joinLists(cmp.Or(was.text, "[]"), "["+now.text+"]")
-		case now != was && (merges && held || f.Seen != nil && *f.Seen != was.fingerprint()):
+		case now != was && (merges && held || f.Seen != nil && *f.Seen != was.fingerprint()) && !earlier.sawValue(edit, f.Name, was):
 			overwritten = append(overwritten, jsonField(f.Name, was.text))
 		}
 		changes[f.Name] = now
@@ -71,7 +71,7 @@ func evaluate(old row, movedTo string, edit *pb.Edit, inCall bool) verdict {
 	place, lostPlace := placeOf(old.key), ""
 	if edit.Place != nil {
 		unseen := merges || edit.SeenPlace != nil && *edit.SeenPlace != place
-		if inCall && old.key != "" && unseen && *edit.Place != place {
+		if inCall && old.key != "" && unseen && *edit.Place != place && !earlier.sawPlace(edit, place) {
 			lostPlace = " at " + place
 		}
 		place = *edit.Place

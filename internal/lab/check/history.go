@@ -88,6 +88,8 @@ type upload struct {
 	// predecessors are those that it named before it was acknowledged, with nil for none. Two copies of a store can give the same
 	// edits the same number after different uploads. The server applies one, and takes the other for a retry.
 	predecessors []*pb.Upload_Predecessor
+	// requests are those by version 1 that it left in before it was acknowledged. Any of them may have been the one that counted.
+	requests []*pb.SyncRequest
 
 	frame    *pb.Upload  // as last sent
 	receipt  *pb.Receipt // nil until it is acknowledged
@@ -302,6 +304,9 @@ func (h *history) acknowledgedLocked(u attempt, receipt *pb.Receipt) {
 	}
 	u.receipt, u.answered = receipt, time.Now()
 	h.report.Counts[Acknowledged]++
+	if u.hasDependentCall() {
+		h.report.Counts[DependentCalls]++
+	}
 	h.acked[u.region] = max(h.acked[u.region], receipt.Position)
 	if u.isMove() {
 		target := u.edits[0].MovedTo

@@ -55,12 +55,13 @@ type replayer struct {
 	model
 	queues    map[string][]step // by region, what is left to replay
 	revisions map[recordName]uint64
+	known     *knowledge
 }
 
 // replay plays each region in order of position. Regions have no order between them, but for an arrival, which waits until
 // its source has got as far as the record that was moved.
 func (h *history) replay(acked []*upload) model {
-	r := replayer{h, model{}, map[string][]step{}, map[recordName]uint64{}}
+	r := replayer{h, model{}, map[string][]step{}, map[recordName]uint64{}, h.newKnowledge()}
 	for _, u := range acked {
 		r.queues[u.region] = append(r.queues[u.region], step{upload: u})
 		if u.isMove() && u.receipt.TargetPosition > 0 {
@@ -160,6 +161,7 @@ func (r *replayer) play(region string) {
 		want = r.applyCalls(s.upload)
 	}
 	r.verifyOutcomes(s.upload, want)
+	r.known.played(s.upload)
 }
 
 func (r *replayer) verifyOutcomes(u *upload, want []string) {
@@ -194,7 +196,9 @@ func describeEdits(u *upload) string {
 type draft struct {
 	model
 	commit
-	of *upload
+	of     *upload
+	known  *knowledge
+	failed failedClaims
 }
 
 // evaluate judges an edit on top of the draft's earlier ones.
@@ -204,12 +208,19 @@ func (d *draft) evaluate(edit *pb.Edit, inCall bool) verdict {
 	if i < 0 {
 		i, d.effects = len(d.effects), append(d.effects, effect{recordName: nameOf(edit), before: t.rows[edit.Id], after: t.rows[edit.Id]})
 	}
-	v := evaluate(d.effects[i].after, t.movedTo[edit.Id], edit, inCall)
+	v := evaluate(d.effects[i].after, t.movedTo[edit.Id], edit, inCall, nil)
+	// An earlier release forgets failed calls, so the receipt says which rule held.
+	if told := d.of.outcome(slices.Index(d.of.edits, edit)); len(d.failed) > 0 && (!d.of.early || told == nil || describeOutcome(told) != v.outcome) {
+		v = evaluate(d.effects[i].after, t.movedTo[edit.Id], edit, inCall, d.failed)
+	}
 	if strings.HasSuffix(edit.Type, permitSuffix) && d.of.brokeRule(edit) { // the inspector judges whether it should have
 		return verdict{outcome: "rule", failed: true}
 	}
 	if d.of.path == syncV1 && !inCall {
-		v = unseenByFirstVersion(d.effects[i].after, edit, v, d.of.outcome(slices.Index(d.of.edits, edit)))
+		v = d.unseenByFirstVersion(d.effects[i].after, edit, v)
+		if !v.failed {
+			d.known.own[ownResult{d.of.device, table{d.region, edit.Type}, v.after.hash}] = true
+		}
 	}
 	d.effects[i].after = v.after
 	return v
@@ -228,7 +239,7 @@ func (r *replayer) commit(u *upload, c commit) {
 
 // applyEach applies an upload without calls: its edits fail one by one, and the rest commit together.
 func (r *replayer) applyEach(u *upload) (outcomes []string) {
-	d := draft{r.model, commit{region: u.region, position: u.receipt.Position}, u}
+	d := draft{r.model, commit{region: u.region, position: u.receipt.Position}, u, r.known, nil}
 	for _, edit := range u.edits {
 		outcome := d.evaluate(edit, false).outcome
 		if u.mixed {
@@ -244,12 +255,12 @@ const aborted = "aborted"
 
 // applyCalls applies each call whole or not at all. A failed call also fails the later ones that depend on it.
 func (r *replayer) applyCalls(u *upload) (outcomes []string) {
-	blocked := map[recordName]bool{}
+	blocked, claims := map[recordName]bool{}, failedClaims{}
 	edits, madeMS := u.edits, int64(0)
 	for i, call := range u.calls {
 		own := edits[:call.Edits]
 		edits, madeMS = edits[call.Edits:], madeMS+call.TimeMs
-		d := draft{r.model, commit{region: u.region, position: u.firstPosition() + uint64(i), madeMS: madeMS}, u}
+		d := draft{r.model, commit{region: u.region, position: u.firstPosition() + uint64(i), madeMS: madeMS}, u, r.known, claims}
 		said, failed := slices.Repeat([]string{aborted}, len(own)), true
 		if slices.ContainsFunc(own, func(edit *pb.Edit) bool { return blocked[nameOf(edit)] }) {
 			r.count("dependent calls aborted", 1)
@@ -257,10 +268,15 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 			said, failed = d.evaluateCall(own)
 		}
 		outcomes = append(outcomes, said...)
+		note := claims.supersede
 		if failed {
+			note = claims.add
 			block(blocked, own, said)
 		} else {
 			r.commit(u, d.commit)
+		}
+		for _, edit := range own {
+			note(edit)
 		}
 	}
 	return outcomes

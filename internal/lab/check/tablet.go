@@ -222,7 +222,7 @@ func (t *tablet) noteLocalCopy(read *appAnswer, next tapped) {
 				view.until = max(view.until, part.position)
 			}
 		}
-		if !t.old {
+		if !t.old || !t.FromEarlierRelease {
 			view.earlier, t.read[held.Type] = t.read[held.Type], &view
 		}
 		t.history.locked(func() { t.history.localCopies = append(t.history.localCopies, view) })

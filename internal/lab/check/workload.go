@@ -36,6 +36,8 @@ type Options struct {
 	App     []string // the command that calls RunApp
 	// OldApp, if set, is App of an earlier release. Half of the tablets begin with it, and half of those change at UpgradeApps.
 	OldApp []string
+	// FromEarlierRelease says that OldApp, and the nodes until they are upgraded, are held only to what 0.3.0 kept.
+	FromEarlierRelease bool
 	// FromFirstRelease says that nodes of 0.1.0 are being upgraded. They know no calls, moves, users, files or rules.
 	FromFirstRelease bool
 	Dir              string // for the tablets' stores
@@ -91,7 +93,7 @@ type Workload struct {
 // Start creates the records, which needs a working cluster, and starts the load. The caller must call Finish.
 func Start(ctx context.Context, options Options) (*Workload, error) {
 	w := &Workload{Options: options, history: newHistory(), devices: map[string]identity{}, prefix: fmt.Sprintf("check-%x-", options.Seed)}
-	w.history.oldNodes, w.history.firstNodes = w.OldApp != nil, w.FromFirstRelease
+	w.history.oldNodes, w.history.firstNodes = w.FromEarlierRelease, w.FromFirstRelease
 	w.Regions, w.Probes = cmp.Or(w.Regions, 4), cmp.Or(w.Probes, 12)
 	w.Pause, w.Deadline = cmp.Or(w.Pause, 40*time.Millisecond), cmp.Or(w.Deadline, time.Minute)
 	w.transport = &http.Transport{

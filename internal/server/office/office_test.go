@@ -261,6 +261,8 @@ func conflicts(u user) {
 	u.ok(resolve(1), `{"keep":"lost"}`)
 	u.refused("404 not_found", resolve(0), `{"keep":"lost"}`)
 	u.shows(`"changed":1`, resolve(2), `{"keep":"lost"}`)
+	u.shows(`"fields":{"n":1}`, "GET /v1/tables/south/job/records/2", "")
+	u.refused("404 not_found", "GET /v1/tables/clash/job/records/2", "")
 	u.shows(`{"crew":7,"note":"both","status":"done"}`, "GET"+at, "")
 	u.shows(`"conflicts":[]`, "GET /v1/conflicts?region=clash", "")
 

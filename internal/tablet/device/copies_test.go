@@ -157,8 +157,15 @@ func TestEditBehindAGuardNeverShowsTwice(t *testing.T) {
 }
 
 // The second call waits for the first one's outcome, so it is in no upload when that is parked.
+// If the first has a condition, the second is parked with it. Otherwise it stays in the queue.
 func TestParkingAnEditShowsNoLaterOneTwice(t *testing.T) {
 	t.Parallel()
+	for name, require := range map[string][]*pb.Field{"with a condition": {{Name: "n", Value: []byte("0")}}, "without": nil} {
+		t.Run(name, func(t *testing.T) { parkFirstOfTwo(t, require) })
+	}
+}
+
+func parkFirstOfTwo(t *testing.T, require []*pb.Field) {
 	site := siteWithTally(t, 1)
 	ctx, drop := context.WithCancel(site.Ctx)
 	defer drop()
@@ -177,7 +184,7 @@ func TestParkingAnEditShowsNoLaterOneTwice(t *testing.T) {
 	original := newTablet(t, config, orders)
 	original.sync(site.Ctx)
 	first := edit(pb.Edit_ADD, orders.Type, tally, "", "n", "1")
-	first.Require = []*pb.Field{{Name: "n", Value: []byte("0")}}
+	first.Require = require
 	_, err := original.store.Enqueue(orders.Region, first)
 	must(t, err)
 	if _, err := original.Sync(ctx); err == nil {

@@ -181,6 +181,57 @@ func TestLostAcknowledgementsAndEditsMidUpload(t *testing.T) {
 	}
 }
 
+// Edits of different records do not wait for each other, so each request repeats one more upload that has applied.
+func TestUploadsWhoseAcknowledgementsWereLostShareOneRequest(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	ids := []string{"a", "b", "c", "d"}
+	for _, id := range ids {
+		site.Write(orders.Region, edit(pb.Edit_PUT, orders.Type, id, "p", "n", "0"))
+	}
+	proxy, config, stop := site.NewProxy(), site.Config("ana"), new(stopper)
+	config.Dial, config.TLS, config.Observer.Failure = proxy.Dial, proxy.TLS(), stop.failure
+	tab := newTablet(t, config, orders)
+	tab.sync(site.Ctx)
+	before := tab.Groups(orders)[0].Version
+
+	var made atomic.Int32
+	addToNext := func() {
+		if _, err := tab.store.Enqueue(orders.Region, edit(pb.Edit_ADD, orders.Type, ids[made.Add(1)-1], "", "n", "1")); err != nil {
+			t.Error(err)
+		}
+	}
+	wantOnce := func() {
+		for _, id := range ids[:made.Load()] {
+			if n := tab.field(orders, id, "n"); n != "1" {
+				t.Errorf("%s shows %s", id, n)
+			}
+		}
+	}
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		forward()
+		addToNext()
+		devicetest.Cut(w, nil)
+	})
+	addToNext()
+	for range 3 {
+		if stop.attempt(site.Ctx, tab) {
+			t.Fatal("a sync without a reply completed")
+		}
+		wantOnce()
+	}
+	site.Write(orders.Region, edit(pb.Edit_PUT, orders.Type, "other", "q"))
+	site.Trim()
+	proxy.Pass()
+	if result := tab.sync(site.Ctx); result.Requests != 1 || result.Uploads != 4 {
+		t.Errorf("%+v", result)
+	}
+	wantOnce()
+	if versions := tab.Groups(orders)[0].Version - before; versions != 5 {
+		t.Errorf("five uploads made %d versions", versions)
+	}
+}
+
 func TestOwnEditSurvivesAPullFromALaggingNode(t *testing.T) {
 	t.Parallel()
 	site := siteWithTally(t, 3)

@@ -22,12 +22,20 @@ func TestCheckerCatchesPlantedFaults(t *testing.T) {
 				rounds = 6
 			}
 			options := Options{Seed: 1, Rounds: rounds, Faults: []string{planted.fault}, Deadline: 30 * time.Second, Lookouts: planted.want == check.Fresh}
+			if planted.want == check.Atomic { // a slow machine may get through the rounds before any call has depended on a failed one
+				options.Least = map[string]int{check.DependentCalls: 1}
+			}
 			report := play(t, options, planted.patch)
 			if report.Broken[planted.want] == 0 {
 				t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)
 			}
 		})
 	}
+}
+
+// Without this, the test above could pass by a false alarm.
+func TestLookoutsFindNothingOnASoundServer(t *testing.T) {
+	keepsPromises(t, Options{Seed: 1, Rounds: 1, Faults: []string{"partition"}, Lookouts: true})
 }
 
 func TestWideCheckerCatchesPlantedFaults(t *testing.T) {
@@ -47,7 +55,7 @@ func TestStrainedCheckerCatchesPlantedFaults(t *testing.T) {
 	for name, planted := range strainedPlantedFaults {
 		t.Run(name, func(t *testing.T) {
 			// A slow machine may get through the rounds before any node has used its cache.
-			options := Options{Seed: strainedSeed, Strained: true, Rounds: 4, LeastCachedReplies: 20, Faults: []string{planted.fault}, Deadline: 30 * time.Second}
+			options := Options{Seed: strainedSeed, Strained: true, Rounds: 4, Least: map[string]int{CachedSent: 20}, Faults: []string{planted.fault}, Deadline: 30 * time.Second}
 			if report := play(t, options, planted.patch); report.Broken[planted.want] == 0 {
 				t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)
 			}

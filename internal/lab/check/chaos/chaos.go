@@ -31,8 +31,10 @@ type Options struct {
 	Machines Machines
 	// OldServer, if set, is the test build of an earlier release. The cluster and some tablets start on it, and are upgraded between rounds.
 	OldServer string
-	Dir       string // an empty folder for the nodes, the tablets and their logs
-	Seed      uint64
+	// SameRelease says that OldServer is built from this release, so that nothing is excused for it.
+	SameRelease bool
+	Dir         string // an empty folder for the nodes, the tablets and their logs
+	Seed        uint64
 	// Servers is the number of storage nodes. The default is 3 for odd seeds and 5 for even ones.
 	Servers int
 	Rounds  int      // of up to three overlapping faults each; default 6
@@ -45,9 +47,9 @@ type Options struct {
 	Wide bool
 	// Strained has each node say for seconds at a time that its CPU is saturated. It adds a relay and the clients of check.Options.Crowd, and reports the nodes' counters.
 	Strained bool
-	// LeastCachedReplies has a strained run play its rounds again, up to mostRepeats times, until the nodes have sent so many replies from memory.
-	LeastCachedReplies int
-	Lookouts           bool // as in check.Options
+	// Least has a run play its rounds again, up to mostRepeats times, until these counts of its report are so high.
+	Least    map[string]int
+	Lookouts bool // as in check.Options
 	// Cramped leaves each node room for some thirty requests.
 	Cramped bool
 	// Restores takes a backup amid faults, and later replaces the cluster by one restored from it. See check.Options.Restores.
@@ -106,7 +108,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 		if err != nil {
 			return report, err
 		}
-		load.FromFirstRelease = old.Main.Path == firstModule
+		load.FromEarlierRelease, load.FromFirstRelease = !r.SameRelease, old.Main.Path == firstModule
 	}
 	r.work, err = check.Start(ctx, load)
 	if err != nil {
@@ -117,7 +119,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 		stopCounting = r.followCounters(ctx)
 	}
 	err = r.play(ctx, r.loaded)
-	for repeats := 0; err == nil && repeats < mostRepeats && r.work.Counted(CachedSent) < r.LeastCachedReplies; repeats++ {
+	for repeats := 0; err == nil && repeats < mostRepeats && r.fallsShort(); repeats++ {
 		err = r.play(ctx, r.loaded)
 	}
 	stopCounting()
@@ -131,6 +133,15 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 	report, failure := r.work.Finish(ctx, r.addresses())
 	fmt.Fprint(journal, report)
 	return report, errors.Join(err, failure)
+}
+
+func (r *run) fallsShort() bool {
+	for what, least := range r.Least {
+		if r.work.Counted(what) < least {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *run) retention() *check.Retention {

@@ -1,0 +1,21 @@
+# Changed tests, and a second reading of each
+
+A model that wrote none of these changes read each one, and asked whether the test is as strict as before.
+
+| Change | Verdict |
+|---|---|
+| dca1301, the simulator's conflict model | As strict. It follows the manual's rule that no edit conflicts with its tablet's failed one, takes nothing from the receipt, and still demands the exact count. |
+| f55c7d4, `TestDeletedDataLeavesEveryFile` | As strict. Only the set-up waits, before the search that proves that the values were there. |
+| 599b9f8, the skipped barrier | The same bug and assertion, and the usual clients must still catch it in virtual time. No sound run had the new reader, so a false alarm could have passed it: `TestLookoutsFindNothingOnASoundServer` now rules that out. |
+| c5ab0dc, the checker's local copies | Stricter, but for `TestRollingUpgradeKeepsEveryPromise`, whose "old" release is this tree and got 0.3.0's excuses for calls, moves and records that go back. `SameRelease` takes them away again. |
+| 6ca73fb, the checker's version 1 conflicts | Looser: any `overwrote` with the right values passed, and so did none. The model now works out from the requests' cursors whether there must be one, and takes the receipt's word only where a trim, a second request or the leader's memory decides (`TestAVersion1DeleteMeetsAConflictExactlyIfItsDeviceLackedTheRecord`). |
+| 6ca73fb, `TestAPutDoesNotDuplicateAMovedRecord` | As strict. The move back is still required, and a put that nobody has compared must now be refused. |
+| 6ca73fb, the stories "nor in two steps" and "a stale one onto the redirect of another record" | Looser: both records were given one value, so one could take the other's place unseen. `TestATwoStepMoveReplacesNoOtherRecordOfItsID` plays both with different values. |
+| a545a14, `doctest` | As strict. It drops only whole lines of an import's progress, which no transcript has. |
+| `TestLostAcknowledgementsAndEditsMidUpload` | As exact, but it no longer repeats several applied uploads in one request. `TestUploadsWhoseAcknowledgementsWereLostShareOneRequest` does, with the former counts. |
+| `TestRestoredTabletNeitherDoublesNorLoses` | As exact, with the same tallies. One case now expects a parked edit where it got a receipt, which P7 allows and [the fix](bugs/calls-reverse-when-record-moves-back.md) records as its cost; the former expectation holds with another record. |
+| `TestParkingAnEditShowsNoLaterOneTwice` | The new cut is sound: with it the test still fails on the code that had the bug. But its second call is now parked with the first, so it also runs without the condition. |
+| `TestInterface/conflicts` | Looser: it did not look at what the resolution wrote, and now does. The refusal and `keep: current` are in `TestLostValuesReachARecordThatHasMoved`. |
+| `TestPutThatWasSentWithoutAFieldIsAProblem` | As strict. It expects the same three problems by another route, and its former input must now save the value (`TestPutKeepsAFieldThatItsOwnCallAddsTo`). |
+| `TestARowOfColumnNamesIsNotAlwaysAHeader` | Two files that had to load now stop the import, which is [that fix's cost](bugs/joined-header-taken-for-data.md). One had moved to a test of the refusal, and the other was dropped: it is back in `TestADoubtfulRowAfterAJoinedHeaderGoesIntoNoWrongField`. |
+| `TestDamagedBytesAreNeverServed` | As strict. It demands exactly the status that the manual now gives for a lost file, and the checks of the bytes are the same. |
