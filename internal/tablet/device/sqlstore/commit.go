@@ -98,6 +98,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		} else {
 			t.refresh(table, a.dirty)
 		}
+		t.fillArrivals()
 		t.finishMoves(table)
 		s.committed = func() {
 			s.groups[table] = after

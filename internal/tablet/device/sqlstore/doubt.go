@@ -18,8 +18,10 @@ type base struct {
 	doubted  int64 // the last edit when the copy last changed
 	includes int64 // the edits up to this one are part of the base
 	leftOut  int64 // adds in doubt up to this one are not shown, since the record came only after them
-	// frozen says that an add in doubt is shown. Otherwise there is nothing to keep, and the copy serves.
+	// frozen says that an add in doubt is shown, or that the copy is outdated. Otherwise there is nothing to keep, and the copy serves.
 	frozen bool
+	// outdated says that the copy is still that of before a restore, and may hold any of the included edits.
+	outdated bool
 	// absent has other users' unsent calls that are in doubt, unless an edit that awaits a receipt keeps the base frozen anyway.
 	absent     []device.Call
 	lastAbsent int64 // the last edit in doubt of such calls
@@ -45,13 +47,14 @@ func (t *tx) baseOf(name device.RecordName, copies []copied) (b *base) {
 		return nil
 	}
 	last, absent := t.inDoubt(name, copies, b)
-	if last == 0 && len(absent) == 0 {
+	b.outdated = t.awaitsRestoredCopy(name, copies, b)
+	if last == 0 && len(absent) == 0 && !b.outdated {
 		return nil
 	}
 	if last <= b.leftOut {
 		b.absent = absent
 	}
-	b.frozen = max(last, b.lastAbsent) > b.leftOut
+	b.frozen = b.outdated || max(last, b.lastAbsent) > b.leftOut
 	return b
 }
 
@@ -123,14 +126,17 @@ func (t *tx) keepBase(name device.RecordName, copies []copied) {
 }
 
 // pin makes a base of what a record's edits up to a number show, for when the copy may hold any of them.
-func (t *tx) pin(name device.RecordName, through int64) {
+// The copy holds the settled ones too, so the base includes those, whatever their numbers.
+func (t *tx) pin(name device.RecordName, through int64) *base {
 	copies := t.copies(name)
 	b := t.baseOver(name, copies)
+	through = max(through, t.number("SELECT max(number) FROM edits INDEXED BY edits_by_id WHERE "+ofRecord+" AND settled = 1", name))
 	if through > b.includes {
 		b.Record, _, _ = t.overlay(name, copies, through+1)
 		b.includes, b.doubted = through, max(b.doubted, through)
 		t.saveBase(name, b)
 	}
+	return b
 }
 
 // reviewBase deletes a record's base if it has no more use, and leaves out the adds that have nothing to be shown on.
@@ -140,10 +146,15 @@ func (t *tx) reviewBase(name device.RecordName, copies []copied) {
 	if len(copies) > 0 {
 		latest = copies[0].Record
 	}
+	// Without a record, nothing in the base can show twice, and its edits may make one.
+	if b != nil && b.includes > 0 && !b.outdated && !(b.frozen && b.Exists()) {
+		b.includes = 0
+		t.saveBase(name, b)
+	}
 	switch {
 	case b == nil, b.includes+b.leftOut == 0 && sameRecord(b.Record, latest):
 		t.exec("DELETE FROM bases WHERE "+ofRecord, name)
-	case b.frozen && !b.Exists() && latest.Exists():
+	case b.frozen && !b.outdated && !b.Exists() && latest.Exists():
 		if shown, _, _ := t.overlay(name, copies, math.MaxInt64); !shown.Exists() {
 			// The user's own edit that has never left this store is shown, rather than left out for fear of a copy of the store.
 			b.leftOut = max(t.lastSent(name, b.doubted), b.lastAbsent)

@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// view lists all that the app sees, whatever its state.
+func (a *app) view() (records []string) {
+	for r, err := range a.Select(a.t.Context(), "1") {
+		must(a.t, err)
+		records = append(records, fmt.Sprint(r.Ref, " ", r.Place, " ", jsonOf(a.t, r.Fields)))
+	}
+	slices.Sort(records)
+	return records
+}
+
+// syncsUnchanged syncs as a user, and wants the same view at each step of the sync as before it.
+func (a *app) syncsUnchanged(site *devicetest.Site, user string, story []string) *app {
+	a.t.Helper()
+	want, config := a.view(), only(site, user)
+	var wrong []string
+	look := func() {
+		if got := a.view(); wrong == nil && !slices.Equal(got, want) {
+			wrong = append(got, "")
+		}
+	}
+	config.Progress = func(client.Progress) { look() }
+	a = a.as(config)
+	if err := a.Sync(a.t.Context()); err != nil && !errors.Is(err, client.ErrEditsWait) {
+		a.t.Fatal(err)
+	}
+	if look(); wrong != nil {
+		a.t.Fatalf("%s's sync shows\n%q, not\n%q, after\n%q", user, wrong, want, story)
+	}
+	return a
+}
+
+// Nobody else writes, so whatever a restore loses, no sync may change what the two users of a tablet see.
+func TestALoneTabletsViewOutlastsEveryRestore(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, regions, users := rand.New(rand.NewPCG(seed, 30)), []string{"north", "south", "east"}, []string{"ana", "ben"}
+			site := devicetest.NewSite(t, 1)
+			tablet := newApp(t, only(site, "ana"), north, south, client.Need{Region: "east", Type: "order"})
+			var refs []client.Ref
+			create := func(id int) client.Edit {
+				refs = append(refs, order(regions[random.IntN(3)], id))
+				return client.Put(refs[len(refs)-1], client.Fields{"log": []int{0}, "hours": 0})
+			}
+			tablet.apply(create(-1), create(-2), create(-3)).sync()
+			restores := []func() *devicetest.Site{site.BackUp()}
+			var story []string
+			for step := 1; step <= 75; step++ {
+				var edit client.Edit
+				at, choice := random.IntN(len(refs)), random.IntN(40)
+				switch ref, to := refs[at], regions[random.IntN(3)]; {
+				case step%25 == 0:
+					from := random.IntN(len(restores))
+					site, story = restores[from](), append(story, fmt.Sprint("restore ", from))
+					continue
+				case choice < 1:
+					restores, story = append(restores, site.BackUp()), append(story, "backup")
+					continue
+				case choice < 14:
+					user := users[random.IntN(2)]
+					tablet, story = tablet.syncsUnchanged(site, user, story), append(story, "sync "+user)
+					continue
+				case choice < 16:
+					edit = create(step)
+				case choice < 18 && len(refs) > 1:
+					edit, refs = client.Delete(ref), slices.Delete(refs, at, at+1)
+				case choice < 26 && to != ref.Region:
+					edit, refs[at].Region = client.Move(ref, to), to
+				case choice < 28:
+					edit = client.Patch(ref, client.Fields{"hours": step}).At(fmt.Sprint("p", step))
+				case choice < 32:
+					edit = client.Patch(ref, client.Fields{"status": step})
+				case choice < 36:
+					edit = client.Add(ref, client.Fields{"hours": step})
+				default:
+					edit = logs(ref, step)
+				}
+				tablet.apply(edit)
+				story = append(story, fmt.Sprint(edit.Op, " ", edit.Ref, " ", edit.To, edit.Fields))
+			}
+			for turn := 0; turn < 2 || tablet.status().Unsaved > 0 && turn < 150; turn++ {
+				tablet, story = tablet.syncsUnchanged(site, users[turn%2], story), append(story, "sync "+users[turn%2])
+			}
+			tablet.sync().wantProblems()
+			if n := tablet.count("SELECT count(*) FROM records WHERE state = 'synced'"); n != len(refs) {
+				t.Errorf("%d of %d records are synced", n, len(refs))
+			}
+		})
+	}
+}
+
+func TestALostMoveShowsItsRecordThoughTheTabletNoLongerHadIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		needs []client.Need
+		since func(*devicetest.Site, *app)
+		want  string
+	}{
+		"the target is not needed": {[]client.Need{north}, func(*devicetest.Site, *app) {}, `{"status":"open"}`},
+		"the office moved it on":   {[]client.Need{north, south}, func(site *devicetest.Site, _ *app) { officeMoves(site, "south", "east") }, `{"status":"open"}`},
+		"the office moved it back": {[]client.Need{north, south}, func(site *devicetest.Site, _ *app) { officeMoves(site, "south", "north") }, `{"status":"open"}`},
+		"the office deleted it after an add": {[]client.Need{north, south}, func(site *devicetest.Site, tablet *app) {
+			tablet.apply(client.Add(inTheSouth, client.Fields{"hours": 8})).sync()
+			site.Write("south", devicetest.Edit(pb.Edit_DELETE, "order", "17", ""))
+		}, `{"hours":8,"status":"open"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, tablet, _ := pair(t, c.needs...)
+			restore := site.BackUp()
+			c.since(site, tablet.apply(client.Move(seventeen, "south").At("q")).sync())
+			tablet.sync().want(inTheSouth, "none")
+			site = restore()
+			tablet = tablet.returnsTo(site, "ben")
+			tablet.want(seventeen, "none")
+			tablet.want(inTheSouth, "pending q "+c.want)
+			tablet.returnsTo(site, "ana").sync().wantProblems()
+			newApp(t, only(site, "cy"), south).sync().want(inTheSouth, "synced q "+c.want)
+		})
+	}
+}
