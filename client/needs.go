@@ -88,7 +88,7 @@ func (o *opening) ready(need Need) bool {
 		return false
 	}
 	// Held groups may reach past the needs, but reads do not.
-	return o.wants(asked) && o.device.Groups(asked.Table).Ready(asked)
+	return o.wants(asked) && o.device.Ready(asked)
 }
 
 // wants reports whether the device's needs include all of this one.

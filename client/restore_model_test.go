@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -55,14 +57,32 @@ func TestEachAppendComesBackOnceAndInOrderWhateverIsRestored(t *testing.T) {
 						}
 					}
 				}
+				tablet.wantEachOnceInOrder(len(where))
 			}
 			for turn := 0; turn < 2 || tablet.status().Unsaved > 0 && turn < 60; turn++ {
 				tablet = tablet.returnsTo(site, users[turn%2])
+				tablet.wantEachOnceInOrder(len(where))
 			}
 			tablet.sync().wantProblems()
 			for id, log := range made {
 				tablet.want(order(regions[where[id]], id), "synced  "+jsonOf(t, client.Fields{"log": log}))
 			}
 		})
+	}
+}
+
+// wantEachOnceInOrder wants so many records in view, and no item of their logs twice or out of order.
+func (a *app) wantEachOnceInOrder(records int) {
+	a.t.Helper()
+	for r, err := range a.Select(a.t.Context(), "1") {
+		must(a.t, err)
+		var log []int
+		must(a.t, json.Unmarshal([]byte(jsonOf(a.t, r.Fields["log"])), &log))
+		if !slices.Equal(log, slices.Compact(slices.Sorted(slices.Values(log)))) {
+			a.t.Fatalf("%s shows %v", r.Ref, log)
+		}
+	}
+	if a.count("SELECT count(DISTINCT id) FROM records") != records {
+		a.t.Fatalf("the tablet shows %q", a.view())
 	}
 }

@@ -44,7 +44,7 @@ func (c *Client) Status() (status Status, err error) {
 		refused := refusals(status.Err)
 		for _, need := range c.Needs() {
 			encoded, _ := need.encode() // it was accepted
-			status.Needs = append(status.Needs, NeedStatus{need, o.device.Groups(encoded.Table).Ready(encoded), refused[Table(encoded.Table)]})
+			status.Needs = append(status.Needs, NeedStatus{need, o.device.Ready(encoded), refused[Table(encoded.Table)]})
 		}
 		unsent, filesErr := o.files.Unsent()
 		status.UnsentFiles = len(unsent)

@@ -87,20 +87,43 @@ func (c *Commit) After() Groups {
 	return after
 }
 
+// afterFailure returns the table's groups if the commit fails. One that only drops records may have deleted some of them.
+func (c *Commit) afterFailure() Groups {
+	groups := slices.Clone(c.Table.Groups)
+	for i, g := range groups {
+		groups[i].Repair = g.Repair || len(c.Apply) == 0 && slices.ContainsFunc(c.Drop, g.Range.Overlaps)
+	}
+	return groups
+}
+
+// Ready reports whether the store has every record of a need, as of some sync.
+func (d *Device) Ready(n Need) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	t := d.tables[n.Table]
+	return t != nil && t.Groups.Ready(n) && !slices.ContainsFunc(t.dropping, n.Overlaps)
+}
+
 func (d *Device) commit(change *Commit) error {
 	if len(change.Apply) > 0 {
 		if err := d.running.noteDownload(); err != nil {
 			return err
 		}
 	}
+	t := change.Table
+	d.mu.Lock()
+	t.dropping = change.Drop
+	d.mu.Unlock()
 	if err := d.store.Commit(change); err != nil {
+		d.mu.Lock()
+		t.Groups, t.dropping = change.afterFailure(), nil
+		d.mu.Unlock()
 		return err
 	}
-	t := change.Table
 	t.Stages = slices.DeleteFunc(t.Stages, func(s *Stage) bool { return slices.Contains(change.Unstage, s.Goal.ID) })
 	after := change.After()
 	d.mu.Lock()
-	t.Groups = after
+	t.Groups, t.dropping = after, nil
 	if change.Purge {
 		delete(d.tables, t.Name)
 	}

@@ -66,6 +66,8 @@ type Table struct {
 	Groups Groups      // replaced, never changed in place
 	Models []*pb.Model // the light store keeps only their ids
 	Stages []*Stage
+
+	dropping []record.Range // while a commit deletes their records, which readers may see before Groups changes
 }
 
 // Group is a range of records at one version.
