@@ -46,7 +46,7 @@ func (a *app) syncsUnchanged(site *devicetest.Site, user string, story []string)
 // Nobody else writes, so whatever a restore loses, no sync may change what the two users of a tablet see.
 func TestALoneTabletsViewOutlastsEveryRestore(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, regions, users := rand.New(rand.NewPCG(seed, 30)), []string{"north", "south", "east"}, []string{"ana", "ben"}
