@@ -104,6 +104,9 @@ func (s *Shard) commitLocked(rows writes) error {
 		if kind == kindOther && string(key[prefixSize:]) == movesRow {
 			s.noMoves.Store(false)
 		}
+		if kind == kindOther && string(key[prefixSize:]) == reportedTrimRow {
+			s.noTrimOverdue.Store(false)
+		}
 		if kind != kindBlock && kind != kindHead && kind != kindCatalog && kind != kindHeads {
 			return nil
 		}

@@ -43,22 +43,23 @@ type Shard struct {
 	durable atomic.Uint64 // an index that a crash would not lose
 
 	// mu makes the stored rows, the resident tables and the fields below change together.
-	mu           sync.RWMutex
-	applied      uint64
-	format       uint64 // of the newest entry
-	counters     Counters
-	incarnation  uint64 // counts restores, which outdate the resident tables
-	saved        saved
-	unsaved      map[record.Table]*residentTable // changed since the checkpoint, and so kept whatever the cache does
-	unsavedBytes int64
-	hasPending   bool
-	absent       absentKeys
-	redirects    [1024]uint32 // how many have been written, by the hashes of their keys
-	noMoves      atomic.Bool  // their row is known to be empty. A reader of it may set this
-	overgrown    map[GroupKey]lastGrowth
-	unswept      map[record.Table]struct{} // may have pages, models or groups to let go of
-	written      map[record.Table]uint64
-	watchers     map[record.Table]map[chan<- struct{}]struct{}
+	mu            sync.RWMutex
+	applied       uint64
+	format        uint64 // of the newest entry
+	counters      Counters
+	incarnation   uint64 // counts restores, which outdate the resident tables
+	saved         saved
+	unsaved       map[record.Table]*residentTable // changed since the checkpoint, and so kept whatever the cache does
+	unsavedBytes  int64
+	hasPending    bool
+	absent        absentKeys
+	redirects     [1024]uint32 // how many have been written, by the hashes of their keys
+	noMoves       atomic.Bool  // their row is known to be empty. A reader of it may set this
+	noTrimOverdue atomic.Bool  // likewise, that CheckTrims passes
+	overgrown     map[GroupKey]lastGrowth
+	unswept       map[record.Table]struct{} // may have pages, models or groups to let go of
+	written       map[record.Table]uint64
+	watchers      map[record.Table]map[chan<- struct{}]struct{}
 }
 
 type tableKey struct {

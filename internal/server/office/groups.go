@@ -135,6 +135,9 @@ func (s *Server) epochChanged() error {
 }
 
 func (s *Server) groupOn(shard *store.Shard, q groupQuery) (Catchup, error) {
+	if err := shard.CheckTrims(); err != nil {
+		return Catchup{}, err
+	}
 	t, position, err := shard.Table(q.Table)
 	if err != nil {
 		return Catchup{}, err

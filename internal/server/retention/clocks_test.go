@@ -157,7 +157,7 @@ func TestATrimLeavesANodeThatIsCutOff(t *testing.T) {
 	ctx, cancel := context.WithTimeout(site.Ctx, 2*time.Minute)
 	defer cancel()
 	must(t, trimOlder(ctx, site, "0s"))
-	must(t, site.Kill(0)) // it was out of reach, and trims in its own time
+	site.Heal()
 	for i := range 24 {
 		if logIsWhole(site, fmt.Sprint("r", i)) {
 			t.Fatalf("the log of r%d is still there", i)

@@ -58,23 +58,29 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 		return nil
 	})
 	if err == nil {
-		err = commitHorizon(ctx, local, horizon, passed, purge)
-	}
-	return &pb.TrimReply{Horizon: uint64(horizon)}, err
-}
-
-// commitHorizon gives up waiting in the end, since a leader that is cut off never learns what became of its entry.
-func commitHorizon(ctx context.Context, local *route.Local, horizon record.Position, passed store.Trimmed, purge bool) error {
-	done := make(chan error, 1)
-	go func() {
-		done <- local.Do(ctx, decide.Job{Alone: true, Decide: func(b *decide.Batch) error {
+		err = commit(ctx, local, func(b *decide.Batch) error {
 			err := b.Entry.Trim(horizon, passed)
 			if purge {
 				b.Entry.Purge()
 			}
 			return err
-		}})
-	}()
+		})
+	}
+	return &pb.TrimReply{Horizon: uint64(horizon)}, err
+}
+
+// reportTrim has the replicas that have missed a trim hand out no log until they have carried it out.
+func reportTrim(ctx context.Context, local *route.Local, trim *pb.TrimReply) (*pb.TrimReply, error) {
+	if trim.Horizon == 0 {
+		return trim, nil
+	}
+	return trim, commit(ctx, local, func(b *decide.Batch) error { return b.Entry.ReportTrim(record.Position(trim.Horizon)) })
+}
+
+// commit gives up waiting in the end, since a leader that is cut off never learns what became of its entry.
+func commit(ctx context.Context, local *route.Local, write func(*decide.Batch) error) error {
+	done := make(chan error, 1)
+	go func() { done <- local.Do(ctx, decide.Job{Alone: true, Decide: write}) }()
 	select {
 	case err := <-done:
 		return err

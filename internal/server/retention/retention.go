@@ -60,6 +60,7 @@ type Service struct {
 	store    *store.Store
 	trim     *route.Op[*pb.TrimCall, *pb.TrimReply]
 	purge    *route.Op[*pb.TrimCall, *pb.TrimReply] // a trim that also ends the downloads which would outlast it
+	report   *route.Op[*pb.TrimReply, *pb.TrimReply]
 	maintain func(context.Context, struct{}) (map[string]struct{}, map[string]error)
 }
 
@@ -72,6 +73,7 @@ func New(router *route.Router, c *cluster.Cluster, host *replica.Host, st *store
 	s.purge = route.OnLeader(router, "purge", func(ctx context.Context, local *route.Local, call *pb.TrimCall) (*pb.TrimReply, error) {
 		return s.moveHorizon(ctx, local, call, true)
 	})
+	s.report = route.OnLeader(router, "report-trim", reportTrim)
 	s.maintain = cluster.Broadcast(c, maintainMethod, rpc.Empty, func(ctx context.Context, none struct{}) (struct{}, error) { return none, s.maintainHere(ctx) })
 	return s
 }
@@ -173,9 +175,11 @@ func (s *Service) Trim(ctx context.Context, before time.Time, purge bool) error 
 
 func (s *Service) trimEverywhere(ctx context.Context, op *route.Op[*pb.TrimCall, *pb.TrimReply], call *pb.TrimCall) error {
 	var shards errgroup.Group
-	for _, id := range s.router.Shards() {
-		shards.Go(func() error {
-			_, err := op.Call(ctx, id, call)
+	ids := s.router.Shards()
+	horizons := make([]*pb.TrimReply, len(ids))
+	for i, id := range ids {
+		shards.Go(func() (err error) {
+			horizons[i], err = op.Call(ctx, id, call)
 			return err
 		})
 	}
@@ -186,7 +190,17 @@ func (s *Service) trimEverywhere(ctx context.Context, op *route.Op[*pb.TrimCall,
 	if err := s.maintainAllNodes(ctx); err != nil {
 		return err
 	}
-	return s.maintainAllNodes(ctx)
+	if err := s.maintainAllNodes(ctx); err != nil || op != s.purge && !call.All || !s.cluster.Latest() {
+		return err
+	}
+	// Only now, so that it holds up no reader of the nodes that were within reach.
+	for i, id := range ids {
+		shards.Go(func() error {
+			_, err := s.report.Call(ctx, id, horizons[i])
+			return err
+		})
+	}
+	return shards.Wait()
 }
 
 func (s *Service) maintainAllNodes(ctx context.Context) error {

@@ -57,6 +57,9 @@ func etagOf(shard *store.Shard, request *pb.TableRequest) (etag uint64, position
 }
 
 func readETags(_ context.Context, local *Local, call *pb.TablesCall) (*pb.TableETags, error) {
+	if err := local.CheckTrims(); err != nil {
+		return nil, err
+	}
 	reply := &pb.TableETags{}
 	for _, request := range call.Tables {
 		etag, position, err := etagOf(local.Shard, request)

@@ -106,6 +106,9 @@ func (r *Router) plan(ctx context.Context, call *pb.TablesCall) (*localAnswer, e
 	if err != nil {
 		return nil, err
 	}
+	if local.CheckTrims() != nil {
+		return nil, errElsewhere
+	}
 	a := &localAnswer{router: r, call: call, plans: make([]*planner.Plan, len(call.Tables)), refusals: make([]error, len(call.Tables))}
 	memory := reservationOf(ctx)
 	options := planner.Options{HeadsOnly: call.HeadsOnly, Build: r.build, Encoding: call.Encoding}
