@@ -19,3 +19,4 @@ A model that wrote none of these changes read each one, and asked whether the te
 | `TestPutThatWasSentWithoutAFieldIsAProblem` | As strict. It expects the same three problems by another route, and its former input must now save the value (`TestPutKeepsAFieldThatItsOwnCallAddsTo`). |
 | `TestARowOfColumnNamesIsNotAlwaysAHeader` | Two files that had to load now stop the import, which is [that fix's cost](bugs/joined-header-taken-for-data.md). One had moved to a test of the refusal, and the other was dropped: it is back in `TestADoubtfulRowAfterAJoinedHeaderGoesIntoNoWrongField`. |
 | `TestDamagedBytesAreNeverServed` | As strict. It demands exactly the status that the manual now gives for a lost file, and the checks of the bytes are the same. |
+| `TestATrimLeavesANodeThatIsCutOff` | Looser: it killed the node that had missed the trim. It heals again, and now asks each node by itself, waiting only while one says `unavailable`. That showed [a bug](bugs/late-node-serves-trimmed-log.md), which is fixed. |

@@ -158,9 +158,24 @@ func TestATrimLeavesANodeThatIsCutOff(t *testing.T) {
 	defer cancel()
 	must(t, trimOlder(ctx, site, "0s"))
 	site.Heal()
-	for i := range 24 {
-		if logIsWhole(site, fmt.Sprint("r", i)) {
-			t.Fatalf("the log of r%d is still there", i)
+	config := site.Config("office")
+	for node := range site.Size() {
+		only := exchange.New(exchange.Options{Addresses: site.Addrs()[node:][:1], OnlyAddresses: true, TLS: config.TLS, Token: config.Token})
+		defer only.Close()
+		for i := range 24 {
+			// A node that has just come back may be unavailable. Its first answer counts.
+			var body *exchange.Body
+			var err error
+			site.Eventually("the node answers", func() bool {
+				body, err = only.Do(site.Ctx, exchange.Request{Method: http.MethodGet, Path: fmt.Sprintf("/v1/tables/r%d/order/groups/1?from=0", i)})
+				return err == nil || wire.RefusalFor(err).Code != wire.CodeUnavailable
+			})
+			must(t, err)
+			reply, err := io.ReadAll(body)
+			body.Close()
+			if err != nil || !bytes.Contains(reply, []byte(`"snapshot"`)) {
+				t.Fatalf("the log of r%d is still on node %d: %v", i, node, err)
+			}
 		}
 	}
 }
