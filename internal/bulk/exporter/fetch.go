@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
@@ -46,41 +47,71 @@ type Copy struct {
 	moved    map[record.Table][]record.Record // what stands for those, in order of key
 }
 
+// attempts bounds how often a copy is brought up to date because the log of its moves has been trimmed.
+const attempts = 8
+
+var errTrimmed = fmt.Errorf("the log was trimmed %d times before the export could read which records had moved: export again, while it is trimmed less often", attempts)
+
 // Fetch copies a cluster's tables. The caller must Close the copy.
 func Fetch(ctx context.Context, options exchange.Options, cluster Cluster) (*Copy, error) {
-	began, err := startNow(ctx, cluster)
-	if err != nil {
-		return nil, err
-	}
-	tables, err := cluster.Tables(ctx)
-	if len(tables) == 0 || err != nil {
-		return nil, cmp.Or(err, errNoTables)
-	}
 	dir, err := os.MkdirTemp("", "grouplog-export-")
 	if err != nil {
 		return nil, err
 	}
-	c := &Copy{dir: dir, shares: slices.Collect(slices.Chunk(tables, min(len(tables)/tablets+1, tablesPerTablet)))}
-	c.stores = make([]*sqlstore.Store, len(c.shares))
+	c := &Copy{dir: dir}
+	for range attempts {
+		err = c.update(ctx, options, cluster)
+		if err == nil {
+			return c, nil
+		}
+		if wire.RefusalFor(err).Code != wire.CodeCursorExpired {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
+	return nil, errors.Join(errTrimmed, c.Close())
+}
+
+// update makes the copy one that was begun now. It downloads only what the stores lack.
+func (c *Copy) update(ctx context.Context, options exchange.Options, cluster Cluster) error {
+	began, err := startNow(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	tables, err := cluster.Tables(ctx)
+	if len(tables) == 0 || err != nil {
+		return cmp.Or(err, errNoTables)
+	}
+	stores := c.storesByTable()
+	tables = slices.DeleteFunc(tables, func(t record.Table) bool { return stores[t] != nil })
+	c.shares = slices.AppendSeq(c.shares, slices.Chunk(tables, min(len(tables)/tablets+1, tablesPerTablet)))
+	c.stores = append(c.stores, make([]*sqlstore.Store, len(c.shares)-len(c.stores))...)
 	group, syncing := errgroup.WithContext(ctx)
 	group.SetLimit(tablets)
 	for i, share := range c.shares {
 		group.Go(func() (err error) {
-			c.stores[i], err = sqlstore.Open(filepath.Join(dir, fmt.Sprint(i)))
+			if c.stores[i] == nil {
+				c.stores[i], err = sqlstore.Open(filepath.Join(c.dir, fmt.Sprint(i)))
+			}
 			if err != nil {
 				return err
 			}
 			return syncTables(syncing, c.stores[i], options, share)
 		})
 	}
-	err = group.Wait()
-	if err == nil {
-		err = c.settleMoves(ctx, cluster, began)
+	if err := group.Wait(); err != nil {
+		return err
 	}
-	if err != nil {
-		return nil, errors.Join(err, c.Close())
+	return c.settleMoves(ctx, cluster, began)
+}
+
+func (c *Copy) storesByTable() map[record.Table]*sqlstore.Store {
+	stores := map[record.Table]*sqlstore.Store{}
+	for i, share := range c.shares {
+		for _, table := range share {
+			stores[table] = c.stores[i]
+		}
 	}
-	return c, nil
+	return stores
 }
 
 func syncTables(ctx context.Context, store device.Store, options exchange.Options, tables []record.Table) error {
@@ -110,12 +141,7 @@ func (c *Copy) Tables() []record.Table {
 
 // Walk returns a walk of the records table by table, in order of place and id, that stops when ctx ends.
 func (c *Copy) Walk(ctx context.Context) Walk {
-	stores := map[record.Table]*sqlstore.Store{}
-	for i, share := range c.shares {
-		for _, table := range share {
-			stores[table] = c.stores[i]
-		}
-	}
+	stores := c.storesByTable()
 	return func(visit func(record.Table, record.Record) error) error {
 		for _, table := range c.Tables() {
 			err := c.walkTable(table, stores[table], func(r record.Record) error { return cmp.Or(ctx.Err(), visit(table, r)) })

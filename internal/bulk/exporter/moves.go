@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -81,18 +82,40 @@ func (s start) trails(ctx context.Context, cluster Cluster) (map[name][]name, er
 }
 
 // readings bounds how often the trails are read again for a record that has moved past the end of its own.
-const readings = 8
+const readings = 16
 
 // settleMoves sets c.outdated and c.moved.
-func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) (err error) {
-	for range readings {
-		c.outdated, c.moved = map[name]bool{}, map[record.Table][]record.Record{}
-		err = c.readMoved(ctx, cluster, began)
-		if !errors.Is(err, wire.ErrTrailEnds) {
-			break
+func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) error {
+	c.outdated, c.moved = map[name]bool{}, map[record.Table][]record.Record{}
+	found := map[name]record.Record{}
+	var lost map[name]error // a name of each record that has yet to be found; nil at first
+	for reading := 1; lost == nil || len(lost) > 0; reading++ {
+		all, err := began.trails(ctx, cluster)
+		if err != nil {
+			return fmt.Errorf("look for records that have moved during the export: %w", err)
+		}
+		if lost != nil { // the others have been read, or had not moved when the copy was whole
+			maps.DeleteFunc(all, func(_ name, names []name) bool {
+				return !slices.ContainsFunc(names, func(n name) bool { return lost[n] != nil })
+			})
+		}
+		lost, err = c.readMoved(ctx, cluster, all, found)
+		if err != nil {
+			return err
+		}
+		for _, err := range lost {
+			if reading == readings {
+				return err
+			}
 		}
 	}
-	return err
+	for n, r := range found {
+		c.outdated[n], c.moved[n.Table] = true, append(c.moved[n.Table], r)
+	}
+	for _, records := range c.moved {
+		slices.SortFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Key, b.Key) })
+	}
+	return nil
 }
 
 // follow reads the record that has had these names. A trail breaks off at a region that the token may not read,
@@ -117,13 +140,10 @@ func follow(ctx context.Context, cluster Cluster, names []name) (name, record.Re
 	return name{}, record.Record{}, nil
 }
 
-func (c *Copy) readMoved(ctx context.Context, cluster Cluster, began start) error {
-	all, err := began.trails(ctx, cluster)
-	if err != nil {
-		return fmt.Errorf("look for records that have moved during the export: %w", err)
-	}
+// readMoved adds the records of these trails to found. It returns a name of each that has moved past the end of its own.
+func (c *Copy) readMoved(ctx context.Context, cluster Cluster, all map[name][]name, found map[name]record.Record) (map[name]error, error) {
 	var mu sync.Mutex
-	found := map[name]record.Record{}
+	lost := map[name]error{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(followedAtOnce)
 	for _, names := range all {
@@ -132,20 +152,18 @@ func (c *Copy) readMoved(ctx context.Context, cluster Cluster, began start) erro
 		}
 		group.Go(func() error {
 			n, r, err := follow(ctx, cluster, names)
+			mu.Lock()
+			defer mu.Unlock()
+			if errors.Is(err, wire.ErrTrailEnds) {
+				lost[n] = err
+				return nil
+			}
 			if r.Exists() {
-				mu.Lock()
-				defer mu.Unlock()
 				found[n] = r
 			}
 			return err
 		})
 	}
-	err = group.Wait()
-	for n, r := range found {
-		c.outdated[n], c.moved[n.Table] = true, append(c.moved[n.Table], r)
-	}
-	for _, records := range c.moved {
-		slices.SortFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Key, b.Key) })
-	}
-	return err
+	err := group.Wait()
+	return lost, err
 }

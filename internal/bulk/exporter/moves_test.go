@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"testing"
 
@@ -67,5 +68,40 @@ func TestAMovedRecordIsFoundThoughNodesDoNotSayWhereItWent(t *testing.T) {
 	err := c.settleMoves(t.Context(), new(olderNodes), start{})
 	if err != nil || len(c.moved) != 1 || len(c.moved[record.Table{Region: "2"}]) != 1 || len(c.outdated) != 3 {
 		t.Errorf("%v: %+v", err, c)
+	}
+}
+
+// restlessRecords has records that went from region 0 to 1. Record n can be read only after the trails have been read n+1 times.
+type restlessRecords struct {
+	Cluster
+	calls int
+}
+
+const restless = 3
+
+func (c *restlessRecords) Departures(_ context.Context, _ string, visit func(record.Table, string, string)) (string, error) {
+	for n := range restless {
+		visit(record.Table{Region: "0"}, strconv.Itoa(n), "1")
+	}
+	c.calls++
+	return "", nil
+}
+
+func (c *restlessRecords) Follow(_ context.Context, t record.Table, id string) (record.Table, record.Record, error) {
+	if t.Region != "1" || id != strconv.Itoa(c.calls/2-1) {
+		return t, record.Record{}, wire.ErrTrailEnds
+	}
+	return t, record.Record{Key: record.MakeKey("", id)}, nil
+}
+
+func TestMovingRecordsNeedNotAllBeFoundInOneReading(t *testing.T) {
+	var c Copy
+	err := c.settleMoves(t.Context(), new(restlessRecords), start{})
+	if err != nil || len(c.moved[record.Table{Region: "1"}]) != restless || len(c.outdated) != 2*restless {
+		t.Errorf("%v: %+v", err, c)
+	}
+	err = c.settleMoves(t.Context(), &restlessRecords{calls: 2}, start{})
+	if !errors.Is(err, wire.ErrTrailEnds) {
+		t.Errorf("with a record that is never found: %v", err)
 	}
 }
