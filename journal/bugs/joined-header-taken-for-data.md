@@ -14,6 +14,6 @@
 
 Any other stops the import. The message names `--one-header`, without which some well-formed files could not be loaded at all.
 
-**Cost.** `ID,Idaho` after `IA,Iowa` stops the import again, since nothing tells it from `ID,Colour`. A header that shares under half of its names with the first, and not the id's, is not recognised, as before.
+**Cost.** `ID,Idaho` after `IA,Iowa` stops the import again, since nothing tells it from `ID,Colour`. A header that shares under half of its names with the first, and not the id's, is not recognised, as before. `joined-header-with-moved-id-taken-for-data` has the rule that replaced this one.
 
 **Test.** `TestARowThatMayBeAHeaderStopsTheImportUnlessThereIsOnlyOne`. It fails without the fix.

@@ -23,9 +23,9 @@ type csvSource struct {
 	stored    []int    // the columns to store, by name, which saves sorting each row
 	needed    int      // cells that a row must have
 
-	oneHeader bool     // Mapping.OneHeader
-	last      []string // the cells of the last whole row of data
-	ahead     *scanned // the next row, if it has been looked at
+	oneHeader bool      // Mapping.OneHeader
+	last      []string  // the cells of the last whole row of data
+	ahead     []scanned // the next rows, if they have been looked at
 
 	later laterHeaders
 	order []int  // as laterHeaders.order gave for the last header
@@ -93,41 +93,38 @@ func (s *csvSource) nameColumns() error {
 	return nil
 }
 
-// scan returns the next row that is not blank.
-func (s *csvSource) scan() (row, error) {
-	if ahead := s.ahead; ahead != nil {
-		s.ahead = nil
-		return ahead.row, ahead.failure
-	}
-	for {
+// peek returns one of the next rows that are not blank, or the failure before it.
+func (s *csvSource) peek(n int) scanned {
+	for len(s.ahead) <= n {
+		if end := len(s.ahead) - 1; end >= 0 && s.ahead[end].failure != nil {
+			return s.ahead[end]
+		}
 		if r, err := s.rows.next(); err != nil || r.err != nil || !blank(r.cells) {
-			return r, err
+			s.ahead = append(s.ahead, scanned{r, err})
 		}
 	}
+	return s.ahead[n]
 }
 
 func (s *csvSource) next() (row, error) {
 	for {
-		r, err := s.scan()
-		if err != nil || r.err != nil {
+		r := s.peek(0)
+		s.ahead = slices.Delete(s.ahead, 0, 1)
+		if r.failure != nil || r.err != nil {
 			r.under = s.under
-			return r, err
+			return r.row, r.failure
 		}
-		cells := r.cells
-		if rest, marked := bytes.CutPrefix(r.raw, []byte(byteOrderMark)); marked {
-			unmarked, _ := newRowScanner(bytes.NewReader(rest), s.dialect).next()
-			cells = unmarked.cells
-		}
-		// A record of an export may have any id, even "_id".
-		if s.oneHeader || s.export && !isExport(cells) || !s.later.matches(cells) {
-			return s.dataRow(r), nil
+		cells := s.unmarked(r.row)
+		if !s.isHeader(cells) {
+			if s.isTitle(cells) {
+				r.err, r.under = errTitle, s.under
+				return r.row, nil
+			}
+			return s.dataRow(r.row), nil
 		}
 		order, err := s.later.order(cells)
-		if err != nil && !s.export && s.isData(cells) {
-			return s.dataRow(r), nil
-		}
 		if err != nil {
-			return r, lineError{r.number, err}
+			return r.row, lineError{r.number, err}
 		}
 		s.order, s.under = order, nil
 		if s.order != nil {
@@ -136,22 +133,20 @@ func (s *csvSource) next() (row, error) {
 	}
 }
 
+// unmarked returns a row's cells without the byte order mark that a joined file may start with.
+func (s *csvSource) unmarked(r row) []string {
+	if rest, marked := bytes.CutPrefix(r.raw, []byte(byteOrderMark)); marked {
+		r, _ = newRowScanner(bytes.NewReader(rest), s.dialect).next()
+	}
+	return r.cells
+}
+
 func (s *csvSource) dataRow(r row) row {
 	r = s.reorder(r)
 	if len(r.cells) == len(s.names) && r.err == nil {
 		s.last = r.cells
 	}
 	return r
-}
-
-// isData judges a row that looks like a header by the last row, or by the next if it is the first.
-func (s *csvSource) isData(cells []string) bool {
-	neighbour := s.last
-	if neighbour == nil {
-		next, err := s.scan()
-		s.ahead, neighbour = &scanned{next, err}, s.reorder(next).cells
-	}
-	return len(cells) == len(s.names) && len(neighbour) == len(s.names) && s.later.isData(s.reorder(row{cells: cells}).cells, neighbour)
 }
 
 // reorder puts a row's cells in the order of the first header.

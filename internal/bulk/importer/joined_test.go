@@ -40,18 +40,23 @@ func TestALeadingApostropheIsText(t *testing.T) {
 
 func TestARowOfColumnNamesIsNotAlwaysAHeader(t *testing.T) {
 	for file, records := range map[string]int{
-		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,\nP-3,east,,,\n":         2,
-		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,rotten\nP-3,east,,,\n":   2,
-		"id,area,leaning,cracked,rotten\nelm,east,leaning,cracked,\nP-3,east,,,\n":         2,
-		"id,leaning,cracked\nP-1,,\nleaning,cracked,id\nleaning,cracked,P-2\n,,oak\n":      3,
-		"id,area,leaning,cracked,rotten\nP-1,east,,,\nELM,east,leaning,cracked,rotten\n":   2,
-		"id,area,leaning,cracked\nP-9,east,upright,sound\nP-10,west,leaning,cracked\n":     2,
-		"id,area,leaning,cracked\nAB12,east,,\nCD34,west,leaning,cracked\n":                2,
-		"id,name,counties\nIA,Iowa,99\nID,Idaho,44\nIL,Illinois,102\n":                     3,
-		"id,area,height\nP-1,east,9\nkey,area,height\nP-2,east,9\n":                        0,
-		"id,area,height\nP-1,east,9\nID,name,colour\nP-2,elm,red\n":                        0,
-		"id,area,height,note\nP-1,east,9,\nid,area,colour,\nP-2,east,red,\n":               0,
-		"id,area,height,note\nP-1,east,9,\ncolumn1,height,area,note\nP-2,9,east,leaning\n": 0,
+		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,\nP-3,east,,,\n":                      2,
+		"id,area,leaning,cracked,rotten\nP-2,east,leaning,cracked,rotten\nP-3,east,,,\n":                2,
+		"id,area,leaning,cracked,rotten\nelm,east,leaning,cracked,\nP-3,east,,,\n":                      2,
+		"id,leaning,cracked\nP-1,,\nleaning,cracked,id\nleaning,cracked,P-2\n,,oak\n":                   3,
+		"id,area,leaning,cracked,rotten\nP-1,east,,,\nELM,east,leaning,cracked,rotten\n":                2,
+		"id,area,leaning,cracked\nP-9,east,upright,sound\nP-10,west,leaning,cracked\n":                  2,
+		"id,area,leaning,cracked\nAB12,east,,\nCD34,west,leaning,cracked\n":                             2,
+		"id,name,counties\nIA,Iowa,99\nID,Idaho,44\nIL,Illinois,102\n":                                  3,
+		"id,kind,height\nelm,tree,9\npost,id,12\n":                                                      2,
+		"id,role,mail\nann,admin,a@x\nbob,id,b@y\n":                                                     2,
+		"id,role\nann,id\nbob,id\n":                                                                     2,
+		"id,kind\n2018,tree\n2019,id\n":                                                                 2,
+		"id,kind\n0b1e6c52-face-4f0e-9d3a-52c1d7e80a11,tree\nf47ac10b-58cc-4372-a567-0e02b2c3d479,id\n": 2,
+		"id,area,height\nP-1,east,9\nkey,area,height\nP-2,east,9\n":                                     0,
+		"id,area,height\nP-1,east,9\nID,name,colour\nP-2,elm,red\n":                                     0,
+		"id,area,height,note\nP-1,east,9,\nid,area,colour,\nP-2,east,red,\n":                            0,
+		"id,area,height,note\nP-1,east,9,\ncolumn1,height,area,note\nP-2,9,east,leaning\n":              0,
 	} {
 		m := newMemory()
 		o := m.load(file, Mapping{Type: "t", Region: "r"})
@@ -66,6 +71,13 @@ func TestARowThatMayBeAHeaderStopsTheImportUnlessThereIsOnlyOne(t *testing.T) {
 		"id,email,phone\njo,j@x,556\nid,salary,email\nmary,9000,m@x\n",
 		"id,email,phone\njo,j@x,556\nid,salary,grade\nmary,9000,b\n",
 		"id,name,area\nOH,Ohio,east\nID,area,colour\nIL,west,red\n",
+		"id,area,height,2026\nP-1,east,9,ok\narea,id,height,2027\nwest,P-2,8,bad\n",
+		"id,area,built\nP-1,east,1998\nkey,area,2027\nP-2,west,8\n",
+		"id,area,1,2\nP-1,east,9,8\nkey,area,3,4\nP-2,west,8,7\n",
+		"id,area,height\n17,east,9\n2027,id,colour\nok,18,red\n",
+		"id,area,height\nP-1,east,9\nname,id,colour\nelm,P-2,red\n",
+		"id,area,height,note\nP-1,east,9,\nkey,zone,width,note\nP-2,west,3,\n",
+		"id,note,remark,height\nP-1,,,9\nkey,note,remark,\nP-2,a,b,c\n",
 		"id,name\nIA,Iowa\nID,Idaho\nIL,Illinois\n",
 		"id,district,height,note\nP-1,east,9,\npole_id2,district,width,note\nP-2,east,3,\n",
 		"id,area,size,height,note\nP-1,east,s,9,\nkey,area,colour,height,\nP-2,east,red,9,\n",
@@ -78,6 +90,23 @@ func TestARowThatMayBeAHeaderStopsTheImportUnlessThereIsOnlyOne(t *testing.T) {
 		}
 		if o := m.load(file, Mapping{Type: "t", Region: "r", OneHeader: true}); o.err != nil || len(m.records) != 3 {
 			t.Errorf("with one header, %q gave %v and\n%s", file, o.err, m)
+		}
+	}
+}
+
+func TestAJoinedFilesTitleIsNoRecord(t *testing.T) {
+	const north, south = "id,area,height\nP-1,east,9\n", "id,area,height\nP-2,west,8\n"
+	for file, want := range map[string]struct{ records, rejected int }{
+		"Poles north,,\n" + north + "Poles south,,\n" + south:                                      {2, 1},
+		north + "Poles south,,\n,,\n" + south:                                                      {2, 1},
+		"North,,\nPrinted,Monday,\n" + north + "\ufeffSouth,,\nPrinted,Tuesday,\n" + south:         {2, 2},
+		"Poles north,,\n" + north + "P-3,,\n" + south:                                              {3, 0},
+		"Poles north,,\n" + north + "elm,,\noak,west,7\nash,,\n":                                   {4, 0},
+		"Poles north,,\n" + north + "elm,,\nP-3,west,7\nPoles south,,\narea,id,height\nwest,P-2,8": {4, 1},
+	} {
+		m := newMemory()
+		if o := m.load(file, Mapping{Type: "t", Region: "r"}); o.err != nil || len(m.records) != want.records || len(o.reasons) != want.rejected {
+			t.Errorf("%q gave %v %q and\n%s", file, o.err, o.reasons, m)
 		}
 	}
 }
