@@ -94,7 +94,7 @@ func Write(w io.Writer, walk Walk, options Options) (summary Summary, err error)
 var leadingColumns = slices.Concat(flat.Identity, []string{flat.Exported})
 
 func leadingCells(t record.Table, r record.Record) [5]string {
-	return [5]string{t.Region, t.Type, r.Key.ID(), r.Key.Place(), flat.BaselineOf(t.Region, r).WithSources(r).Cell(t.Type, r.Key.ID())}
+	return [5]string{t.Region, t.Type, r.Key.ID(), r.Key.Place(), flat.StampCell(t, r)}
 }
 
 func startCSV(out *bufio.Writer, walk Walk) (func(record.Table, record.Record) error, error) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -107,7 +106,7 @@ type target struct {
 
 // fill makes e the put of a row.
 func (m *Mapping) fill(e *pb.Edit, v *values) (to target, err error) {
-	e.Import.Baseline, e.Import.RegionField = nil, ""
+	e.Import.Baseline, e.Import.RegionField, e.Import.PlaceFields = nil, "", nil
 	if v.export {
 		to, err = m.fillFromExport(e, v)
 	} else {
@@ -151,15 +150,13 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 			return to, err
 		}
 	}
-	baseline, sources := flat.ParseBaseline(cell, e.Type, e.Id).CutSources()
-	if baseline == nil && cell != "" {
-		if err := checkLeadingZeros(cell, identity[1], e.Id); err != nil {
-			return to, err
-		}
+	stamp := flat.ParseStamp(cell)
+	if err := m.checkResaved(identity, stamp, v); err != nil {
+		return to, err
 	}
-	to = target{region: cmp.Or(m.Region, identity[0]), exported: true, baseline: baseline}
-	if len(sources) > 0 && *e.Place != "" && baseline.Index().Had(flat.PlaceField(*e.Place)) {
-		*e.Place, err = flat.PlaceAfter(*e.Place, sources, record.MakeBody(v.fields))
+	to = target{region: cmp.Or(m.Region, identity[0]), exported: true, baseline: stamp.BaselineFor(e.Type, e.Id)}
+	if sources := stamp.SourcesOf(*e.Place); len(sources) > 0 {
+		*e.Place, e.Import.PlaceFields, err = flat.PlaceAfter(*e.Place, sources, record.MakeBody(v.fields))
 		if err != nil {
 			return to, err
 		}
@@ -172,17 +169,6 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 		e.Import.Baseline = to.baseline
 	}
 	return to, nil
-}
-
-// checkLeadingZeros rejects an exported row whose id a spreadsheet has taken for a number. It would create a second record.
-func checkLeadingZeros(cell, typ, id string) error {
-	const longestNumber = 20
-	for padded := "0" + id; len(padded) <= longestNumber && strings.Trim(id, "0123456789") == ""; padded = "0" + padded {
-		if flat.ParseBaseline(cell, typ, padded) != nil {
-			return fmt.Errorf("its id %q was exported as %q, and a spreadsheet seems to have dropped the zeros: open that column as text", id, padded)
-		}
-	}
-	return nil
 }
 
 func (m *Mapping) fillFromColumns(e *pb.Edit, v *values) (to target, err error) {
@@ -219,7 +205,7 @@ func (m *Mapping) fillFromColumns(e *pb.Edit, v *values) (to target, err error) 
 	if v.featureID != nil && !m.byFeatureID {
 		v.addFeatureMember("id", v.featureID)
 	}
-	e.Place, err = m.place(v)
+	e.Place, e.Import.PlaceFields, err = m.place(v)
 	if err != nil {
 		return to, err
 	}
@@ -268,9 +254,6 @@ func (v *values) label(column string) (string, error) {
 	return "", nil
 }
 
-// formatted matches a long number as a spreadsheet shows it: 1.01E+11, or 101,001,240,735.
-var formatted = regexp.MustCompile(`^-?(\d([.,]\d+)?[eE]\+\d+|\d{1,3}([,\x{a0}\x{202f}]\d{3}){2,}([.,]0+)?)$`)
-
 // labelOf undoes what tools do to a column of whole numbers: 11.0 is 11.
 func (v *values) labelOf(column string, value []byte) (string, error) {
 	text, err := scalar(column, value)
@@ -278,8 +261,8 @@ func (v *values) labelOf(column string, value []byte) (string, error) {
 		return text, err
 	}
 	text = strings.TrimSpace(text)
-	if strings.ContainsAny(text, "+,\u00a0\u202f") && formatted.MatchString(text) {
-		return "", fmt.Errorf("%q holds %s, which a spreadsheet seems to have reformatted: save that column as text, or use --verbatim", column, text)
+	if err := checkFormatted(column, text); err != nil {
+		return "", err
 	}
 	if at := strings.IndexAny(text, ".,"); at > 0 {
 		digits, zeros := strings.TrimPrefix(text[:at], "-"), text[at+1:]

@@ -11,25 +11,26 @@ import (
 // DefaultGeohash gives cells of about 20 by 40 metres.
 const DefaultGeohash = 8
 
-// place returns the row's place, or nil to leave an existing record where it is.
-func (m *Mapping) place(v *values) (*string, error) {
+// place returns the row's place, or nil to leave an existing record where it is, and the fields that it is the geohash of.
+func (m *Mapping) place(v *values) (_ *string, fields []string, err error) {
 	if m.PlaceColumn != "" {
 		place, err := v.label(m.PlaceColumn)
-		return &place, err
+		return &place, nil, err
 	}
 	var at flat.Point
 	var known bool
-	var err error
 	if m.Latitude != "" {
 		at, known, err = m.coordinates(v)
+		fields = []string{m.Latitude, m.Longitude}
 	} else if v.geometry != nil {
 		at, known, err = flat.MiddleOf(v.geometry)
+		fields = []string{flat.Geometry}
 	}
 	err = cmp.Or(err, at.Check())
 	if !known || err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return new(at.Geohash(cmp.Or(m.Geohash, DefaultGeohash))), nil
+	return new(at.Geohash(cmp.Or(m.Geohash, DefaultGeohash))), fields, nil
 }
 
 func (m *Mapping) coordinates(v *values) (at flat.Point, known bool, err error) {

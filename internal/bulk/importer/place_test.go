@@ -44,3 +44,19 @@ func TestThePlaceOfAnExportedRowFollowsItsCoordinates(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfAnExportedRowIsPlacedByItsOwnCoordinates(t *testing.T) {
+	m, at := newMemory(), address{record.Table{Region: "r", Type: "t"}, "P-1"}
+	m.load("id,lat,lon\nP-1,42.3474,-71.0944\n", Mapping{Type: "t", Region: "r", Latitude: "lat", Longitude: "lon"})
+	var file strings.Builder
+	_, err := exporter.Write(&file, func(visit func(record.Table, record.Record) error) error { return visit(at.table, m.records[at]) }, exporter.Options{Format: exporter.CSV})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, copied := range []address{{at.table, "P-2"}, {record.Table{Region: "r", Type: "other"}, "P-1"}} {
+		m.load(strings.NewReplacer("P-1", copied.id, "42.3474", "41.5").Replace(file.String()), Mapping{Type: copied.table.Type})
+		if r, loaded := m.records[copied]; !loaded || r.Key.Place() != geohash.EncodeWithPrecision(41.5, -71.0944, DefaultGeohash) {
+			t.Errorf("%v:\n%s", copied, m)
+		}
+	}
+}

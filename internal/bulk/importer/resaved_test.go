@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"encoding/csv"
 	"fmt"
 	"strings"
 	"testing"
@@ -28,5 +29,51 @@ func TestAnExportThatASpreadsheetHasChangedNamesTheCause(t *testing.T) {
 		if o := m.load(strings.Replace(file.String(), edit[0], edit[1], 1), Mapping{}); len(m.records) > 0 || !strings.Contains(fmt.Sprint(o.err, o.reasons), cause) {
 			t.Errorf("%q gave %v %q and\n%s", edit, o.err, o.reasons, m)
 		}
+	}
+}
+
+func TestAnExportedNameThatASpreadsheetHasReformattedRejectsItsRow(t *testing.T) {
+	for edit, rejected := range map[[2]string]bool{
+		{"123456789012", "1.23457E+11"}: true, {"1234567890123456", "1234567890123450"}: true, {"4.10", "4.1"}: true, {"4.10", "4,1"}: true,
+		{"02134", "2134"}: true, {"1234567890123456", "1,234,567,890,123,450"}: true, {"11", "11.0"}: true, {"1200", "1,200"}: true, {"12E3", "12000"}: true, {"+4912", "4912"}: true,
+		{"3-12", "12-Mar"}: true, {"3-12", "12. Mär"}: true, {"3-12", "2027-03-12"}: true, {"1-2-3", "2003-01-02"}: true,
+		{"MAR1", "1-Mar"}: true, {"11:7", "11:07"}: true, {"11:7", "11:07:00 AM"}: true, {"4.123456789012", "4.123456789"}: true,
+
+		{"007", "008"}: false, {"99", "100"}: false, {"12", "12.1"}: false, {"12", "12-2"}: false, {"4.10", "4.11"}: false, {"4.10", "4.2"}: false, {"3-12", "3-100"}: false, {"1-2-3", "1-3-2"}: false,
+		{"1234567890123456", "1234567890123457"}: false, {"123456789019", "123456789020"}: false, {"01", "north"}: false, {"7", "P-7"}: false, {"P-7", "7"}: false,
+	} {
+		for _, column := range []int{0, 2, 3} {
+			names := [4]string{"r", "t", "i", "p"}
+			names[column] = edit[0]
+			var file strings.Builder
+			_, err := exporter.Write(&file, func(visit func(record.Table, record.Record) error) error {
+				return visit(record.Table{Region: names[0], Type: "t"}, record.Record{Key: record.MakeKey(names[3], names[2])})
+			}, exporter.Options{Format: exporter.CSV})
+			rows, readErr := csv.NewReader(strings.NewReader(file.String())).ReadAll()
+			if err != nil || readErr != nil {
+				t.Fatal(err, readErr)
+			}
+			load := func(mapping Mapping) int {
+				var saved strings.Builder
+				m := newMemory()
+				if err := csv.NewWriter(&saved).WriteAll(rows); err != nil {
+					t.Fatal(err)
+				}
+				m.load(saved.String(), mapping)
+				return len(m.records)
+			}
+			untouched := load(Mapping{})
+			rows[1][column] = edit[1]
+			if edited, meant := load(Mapping{}), load(Mapping{Verbatim: true}); untouched != 1 || (edited == 0) != rejected || meant != 1 {
+				t.Errorf("%q in %s: %d records untouched, %d edited, %d verbatim", edit, rows[0][column], untouched, edited, meant)
+			}
+		}
+	}
+}
+
+func TestAnExportWithoutStampsIsCheckedForLongNumbers(t *testing.T) {
+	m := newMemory()
+	if o := m.load("_region,_type,_id,_place\nr,t,1.23457E+11,\n", Mapping{}); len(m.records) > 0 || !strings.Contains(fmt.Sprint(o.reasons), "spreadsheet") {
+		t.Errorf("%v %q\n%s", o.err, o.reasons, m)
 	}
 }

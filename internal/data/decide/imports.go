@@ -34,6 +34,9 @@ func (u *Upload) checkImport(e *pb.Edit) *pb.Error {
 	if !flat.Baseline(e.Import.Baseline).Valid() {
 		return &pb.Error{Code: record.CodeInvalid, Message: "the row's baseline is cut short"}
 	}
+	if len(e.Import.PlaceFields) > 2 {
+		return &pb.Error{Code: record.CodeInvalid, Message: "a place is the geohash of one field or two"}
+	}
 	return nil
 }
 
@@ -122,7 +125,7 @@ func (r *run) importRow(i int, current recordState) (result record.Result) {
 	case current.Exists() && !e.Import.Exported && last.movedInto(row.region) && row.mayBeAnother():
 		result = record.Result{Record: current.Record, Rejection: errMovedIn}
 	case current.Exists():
-		result = applyCells(current.Record, row.cells, e.Place)
+		result = applyCells(current.Record, row.cells, row.placing())
 	case repeats && !e.Import.Overwrite:
 	case current.movedTo != "" && e.Import.Overwrite:
 		result = r.movedAway(e, current.movedTo, row.body)

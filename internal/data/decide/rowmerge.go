@@ -56,17 +56,15 @@ func (c *cell) identical() bool {
 	return c.given.Kind == c.held.Kind && bytes.Equal(c.given.Value, c.held.Value)
 }
 
-// applyCells returns what the cells' verdicts make of a record.
-func applyCells(current record.Record, cells []cell, place *string) record.Result {
-	patch, lost := &pb.Edit{Op: pb.Edit_PATCH, Id: current.Key.ID()}, &pb.Conflict{Code: record.ConflictKeptServer}
+// applyCells returns what the verdicts of a row's fields, and its placing, make of a record.
+func applyCells(current record.Record, cells []cell, place placing) record.Result {
+	patch := &pb.Edit{Op: pb.Edit_PATCH, Id: current.Key.ID(), Place: place.applied}
+	lost := &pb.Conflict{Code: record.ConflictKeptServer, LostPlace: place.lost}
 	for _, c := range cells {
 		switch {
-		case c.verdict == cellApplies && c.isPlace():
-			patch.Place = place
+		case c.isPlace():
 		case c.verdict == cellApplies:
 			patch.Fields = append(patch.Fields, c.given.Proto())
-		case c.verdict == cellLoses && c.isPlace():
-			lost.LostPlace = place
 		case c.verdict == cellLoses:
 			lost.Lost = append(lost.Lost, c.given.Proto())
 		}

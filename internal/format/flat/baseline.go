@@ -1,7 +1,6 @@
 package flat
 
 import (
-	"encoding/base64"
 	"encoding/binary"
 	"slices"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// Exported is the column that holds a row's Baseline.
+// Exported is the column that holds a row's Stamp.
 const Exported = "_exported"
 
 // Baseline is fingerprints of a record as it was exported. It tells the cells that have been edited in the file
@@ -21,11 +20,7 @@ const Exported = "_exported"
 // The region, the place and each field have 30 bits of the name's hash, two for the form of its CSV column, and eight bytes of the hash of name and value.
 type Baseline []byte
 
-const (
-	nameSize, markSize = 4, 12
-	// A cell starts with a letter, so that no spreadsheet takes it for a number or a formula.
-	baselineFormat = 'a'
-)
+const nameSize, markSize = 4, 12
 
 // PlaceField stands for a place among a record's fields, none of which has a zero byte in its name.
 // Release 0.1.0 composed a place's accents, so they make no difference.
@@ -79,29 +74,6 @@ func (b Baseline) with(f record.Field) Baseline {
 		return b
 	}
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b, fieldMark(f)), Mark(f))
-}
-
-func (b Baseline) checksum(typ, id string) uint64 {
-	return xxhash.Sum64(slices.Concat([]byte(typ), []byte{0}, []byte(id), []byte{0}, b))
-}
-
-// Cell returns the baseline as text, which holds for one type and id only.
-func (b Baseline) Cell(typ, id string) string {
-	sealed := binary.LittleEndian.AppendUint64(slices.Clip(b), b.checksum(typ, id))
-	return string(base64.RawStdEncoding.AppendEncode([]byte{baselineFormat}, sealed))
-}
-
-// ParseBaseline undoes Cell. It returns nil for a cell that is damaged, or is another record's.
-func ParseBaseline(cell, typ, id string) Baseline {
-	if cell == "" || cell[0] != baselineFormat {
-		return nil
-	}
-	sealed, err := base64.RawStdEncoding.DecodeString(cell[1:])
-	end := len(sealed) - 8
-	if err != nil || end < 0 || Baseline(sealed[:end]).checksum(typ, id) != binary.LittleEndian.Uint64(sealed[end:]) || !Baseline(sealed[:end]).Valid() {
-		return nil
-	}
-	return sealed[:end]
 }
 
 // Valid reports whether the baseline has whole fingerprints. The other methods need that.

@@ -17,7 +17,9 @@ func FuzzCells(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string, value []byte, isBytes bool) {
 		_ = Positions(value, func(_, _ float64) {})
 		Degrees(string(value))
-		ParseBaseline(string(value), "t", name).Index()
+		ParseStamp(string(value)).BaselineFor("t", name).Index()
+		ParseStamp(string(value)).SourcesOf(name)
+		Reformatted(name, string(value))
 
 		field := &pb.Field{Name: name, Value: value}
 		if isBytes {

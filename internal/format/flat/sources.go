@@ -41,8 +41,8 @@ func DegreesIn(value []byte) (float64, bool) {
 	return Degrees(string(value))
 }
 
-// WithSources adds the record's geometry, and its only pair of coordinates, if its place is their geohash.
-func (b Baseline) WithSources(r record.Record) Baseline {
+// withSources adds the record's geometry, and its only pair of coordinates, if its place is their geohash.
+func (b Baseline) withSources(r record.Record) Baseline {
 	place := r.Key.Place()
 	if len(place) < shortestGeohash || len(place) > longestGeohash || geohash.Validate(place) != nil {
 		return b
@@ -69,7 +69,7 @@ func (b Baseline) WithSources(r record.Record) Baseline {
 		sources = append(sources, Source{latitudes[0], longitudes[0]})
 	}
 	for _, s := range sources {
-		if made, _ := s.place(r.Body, len(place)); made == place {
+		if made, _ := Geohash(s.in(r.Body), len(place)); made == place {
 			for _, word := range [...]uint32{sourceMark, s[0], s[1]} {
 				b = binary.LittleEndian.AppendUint32(b, word)
 			}
@@ -78,8 +78,8 @@ func (b Baseline) WithSources(r record.Record) Baseline {
 	return b
 }
 
-// CutSources undoes WithSources.
-func (b Baseline) CutSources() (_ Baseline, sources []Source) {
+// cutSources undoes withSources.
+func (b Baseline) cutSources() (_ Baseline, sources []Source) {
 	for len(b) > 0 && binary.LittleEndian.Uint32(b[len(b)-markSize:]) == sourceMark {
 		sources = append(sources, Source{binary.LittleEndian.Uint32(b[len(b)-8:]), binary.LittleEndian.Uint32(b[len(b)-4:])})
 		b = b[:len(b)-markSize]
@@ -88,38 +88,65 @@ func (b Baseline) CutSources() (_ Baseline, sources []Source) {
 	return b, sources
 }
 
-// PlaceAfter returns the place of an exported row with these fields, which is another if one of its sources has left the exported one.
-func PlaceAfter(exported string, sources []Source, body record.Body) (string, error) {
+// PlaceAfter returns the place of an exported row with these fields, which is another if one of its sources has left the exported one,
+// and the names of the fields that it is the geohash of, if any.
+func PlaceAfter(exported string, sources []Source, body record.Body) (place string, names []string, err error) {
 	for _, s := range sources {
-		if place, err := s.place(body, min(len(exported), longestGeohash)); err != nil || place != "" && place != exported {
-			return place, err
+		fields := s.in(body)
+		place, err = Geohash(fields, len(exported))
+		if err != nil {
+			return "", nil, err
 		}
-	}
-	return exported, nil
-}
-
-// place returns "" if the source's fields are missing or empty.
-func (s Source) place(body record.Body, characters int) (string, error) {
-	var degrees [2]float64
-	var known [2]bool
-	for f := range body.Fields() {
-		axis := slices.Index(s[:], nameMark(f.Name))
-		if text := string(f.Value); axis < 0 || f.Kind != pb.Field_JSON || text == "null" || text == `""` {
+		if place == "" || place == exported && names != nil {
 			continue
 		}
-		if s == geometrySource {
+		names = nil
+		for _, f := range fields {
+			names = append(names, string(f.Name))
+		}
+		if place != exported {
+			return place, names, nil
+		}
+	}
+	return exported, names, nil
+}
+
+// in returns the source's fields.
+func (s Source) in(body record.Body) []record.Field {
+	fields := []record.Field{{Kind: pb.Field_ABSENT}, {Kind: pb.Field_ABSENT}}
+	for f := range body.Fields() {
+		if axis := slices.Index(s[:], nameMark(f.Name)); axis >= 0 {
+			fields[axis] = f
+		}
+	}
+	if s == geometrySource {
+		return fields[:1]
+	}
+	return fields
+}
+
+// Geohash returns the place of a geometry, or of a latitude and a longitude. It returns "" if one is missing or empty.
+func Geohash(fields []record.Field, characters int) (string, error) {
+	characters = min(characters, longestGeohash)
+	var degrees []float64
+	for _, f := range fields {
+		if text := string(f.Value); f.Kind != pb.Field_JSON || text == "null" || text == `""` {
+			continue
+		}
+		if len(fields) == 1 {
 			at, known, err := MiddleOf(f.Value)
 			if !known || err != nil {
 				return "", err
 			}
 			return at.Geohash(characters), nil
 		}
-		degrees[axis], known[axis] = DegreesIn(f.Value)
-		if !known[axis] {
+		value, ok := DegreesIn(f.Value)
+		if !ok {
 			return "", fmt.Errorf("%q holds %.40s, which is not degrees written like -71.0587", f.Name, f.Value)
 		}
+		degrees = append(degrees, value)
 	}
-	if !known[0] || !known[1] {
+	if len(degrees) != 2 {
 		return "", nil
 	}
 	at := Point{degrees[0], degrees[1]}

@@ -1,0 +1,67 @@
+package flat
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// numeral matches what a spreadsheet may read as a number, a date or a time, and what it then writes.
+var numeral = regexp.MustCompile(`(?i)^[ '(+$€£-]*(` +
+	`[.,]?\d[\d.,:/ \x{a0}\x{202f}-]*(e[+-]?\d+|[ap]m|[%)$€£])?` + // 007, 1.2E+11, 3-12, 10:30 AM
+	`|\d{1,2}[./ -]+\pL{3,9}\.?([./ -]+\d+)?` + // 12-Mar
+	`|(jan|feb|m[aä]r|apr|ma[iy]|jun|jul|aug|sep|o[ck]t|nov|de[cz])\pL{0,6}[./ -]*\d[\d,/ -]*) *$`) // Dec-03
+
+var digitRuns = regexp.MustCompile(`\d+`)
+
+func isNumeral(text string) bool {
+	return strings.ContainsAny(text, "0123456789") && numeral.MatchString(text)
+}
+
+// Reformatted reports whether a numeral looks as a spreadsheet would save the exported one. A person who copies or moves a row
+// changes its numbers and keeps their notation. A spreadsheet changes the notation, or pads, trims or rounds the same numbers.
+func Reformatted(exported, now string) bool {
+	if exported == now || exported == "" || !isNumeral(now) {
+		return false
+	}
+	notation := digitRuns.ReplaceAllString(exported, "0")
+	if notation != digitRuns.ReplaceAllString(now, "0") {
+		// A whole number only gains an exponent, separators or zeros, so 12.1 after 12 is a person's.
+		return notation != "0" || strings.ContainsAny(now, "eE") || isRounded(bareDigits(exported), bareDigits(now)) ||
+			strings.Trim(exported, "0") == strings.Trim(bareDigits(now), "0")
+	}
+	return isRounded(exported, now) || len(exported) != len(now) && slices.Equal(numbersIn(exported), numbersIn(now))
+}
+
+func bareDigits(text string) string { return strings.Join(digitRuns.FindAllString(text, -1), "") }
+
+// isRounded allows for the 15 digits that a spreadsheet keeps, and the ten of a fraction that it shows.
+func isRounded(exported, now string) bool {
+	a, errA := strconv.ParseFloat(strings.Replace(exported, ",", ".", 1), 64)
+	b, errB := strconv.ParseFloat(strings.Replace(now, ",", ".", 1), 64)
+	if errA != nil || errB != nil {
+		return false
+	}
+	if len(now) < len(exported) {
+		return math.Abs(a-b) <= 1e-9*max(math.Abs(a), 1)
+	}
+	return len(strings.TrimRight(now, "0")) < len(strings.TrimRight(exported, "0")) && math.Abs(a-b) <= 1e-14*math.Abs(a)
+}
+
+// numbersIn returns a numeral's numbers without padding. A date's are in order, and without the century.
+func numbersIn(text string) []string {
+	numbers := digitRuns.FindAllString(text, -1)
+	isDate := len(numbers) == 3
+	for i, n := range numbers {
+		if isDate && len(n) == 4 && (n[:2] == "19" || n[:2] == "20") {
+			n = n[2:]
+		}
+		numbers[i] = strings.TrimLeft(n, "0")
+	}
+	if isDate {
+		slices.Sort(numbers)
+	}
+	return numbers
+}
