@@ -134,3 +134,32 @@ func TestALostMoveShowsItsRecordThoughTheTabletNoLongerHadIt(t *testing.T) {
 		})
 	}
 }
+
+// Ana's calls leave their uploads to wait for Ben's after the first restore. The second holds them there, and the third does not.
+func TestCallsThatHaveVacatedAnUploadStayInViewWhicheverBackupIsRestored(t *testing.T) {
+	t.Parallel()
+	for _, edit := range []client.Edit{client.Patch(seventeen, client.Fields{"status": "done"}), logs(seventeen, 2), client.Move(seventeen, "south")} {
+		t.Run(fmt.Sprint(edit.Op), func(t *testing.T) {
+			t.Parallel()
+			site, tablet, _ := pair(t, north, south)
+			early := site.BackUp()
+			tablet = tablet.returnsTo(site, "ben").apply(logs(seventeen, 1)).sync()
+			tablet = tablet.returnsTo(site, "ana").apply(edit).sync()
+			late := site.BackUp()
+			var story []string
+			for _, round := range []struct {
+				restore func() *devicetest.Site
+				users   []string
+			}{{early, []string{"ana", "ben"}}, {late, []string{"cy", "ben"}}, {early, []string{"cy", "ben", "ana", "ben", "ana"}}} {
+				site, story = round.restore(), append(story, "restore")
+				for _, user := range round.users {
+					tablet, story = tablet.syncsUnchanged(site, user, story), append(story, user)
+				}
+			}
+			tablet.sync().wantProblems()
+			if got, want := newApp(t, only(site, "di"), north, south).sync().view(), tablet.view(); !slices.Equal(got, want) {
+				t.Errorf("the cluster has %q, not %q", got, want)
+			}
+		})
+	}
+}

@@ -83,7 +83,7 @@ func (t *tx) inDoubt(name device.RecordName, copies []copied, b *base) (last int
 			}
 		case len(copies) == 0:
 		case copies[0].group.Epoch < r.unsigned(5): // it was saved again after a restore, and the copy may hold its first saving
-			if accumulates && number <= b.includes {
+			if accumulates {
 				last = number
 			}
 		case r.ColumnInt(4) == 0 && !copies[0].group.Holds(r.unsigned(5), record.Position(r.unsigned(6))):

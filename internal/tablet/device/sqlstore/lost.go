@@ -12,10 +12,17 @@ import (
 // None of this may change what the app sees. So the first loss pins a record with all that the copy holds of it (see doubt.go),
 // and its edits are laid over the copy again only once that is the restored one.
 
+// lostWith returns the saved edits that a cluster lacks if it lacks an upload: its own, and those that had applied in it and are in no other.
+func (t *tx) lostWith(upload record.Sequence) []*editRow {
+	const edits = `number IN (SELECT number FROM edits WHERE upload = ?1
+		UNION ALL SELECT number FROM vacated v CROSS JOIN edits e USING (number) WHERE v.upload = ?1 AND applied AND e.upload IS NULL)`
+	return t.edits(edits+" AND position IS NOT NULL AND NOT "+appliedElsewhere, upload)
+}
+
 // unsave makes the edits of calls that a restore has lost unanswered again, so that they stay on top of the restored copy.
 // It returns their rows, with those of their moves' arrivals.
 func (v *verdicts) unsave(rows []*editRow) []*editRow {
-	var arrivals []*editRow
+	rows = slices.DeleteFunc(rows, func(e *editRow) bool { return e.Op == opArrival }) // each stands or falls with its move
 	last := map[device.RecordName]int64{}
 	for _, e := range rows {
 		last[e.name()] = max(last[e.name()], e.number)
@@ -24,11 +31,10 @@ func (v *verdicts) unsave(rows []*editRow) []*editRow {
 		v.pin(name, number)
 	}
 	for _, e := range rows {
-		if e.Op == pb.Edit_MOVE && e.span == 2 && v.number("SELECT 1 FROM edits WHERE number = ?", e.number+1) == 0 {
-			arrivals = append(arrivals, v.restoreArrival(e))
+		if e.Op == pb.Edit_MOVE && e.span == 2 {
+			rows = append(rows, v.restoreArrival(e))
 		}
 	}
-	rows = append(rows, arrivals...)
 	for _, e := range rows {
 		v.exec("UPDATE edits SET epoch = NULL, position = NULL, settled = 0 WHERE number = ?", e.number)
 		v.dirty[e.name()] = true
@@ -36,13 +42,16 @@ func (v *verdicts) unsave(rows []*editRow) []*editRow {
 	return rows
 }
 
-// restoreArrival stores the row that showed a move's record in its target again. If the store does not hold the record there,
-// the row has an empty key, and shows nothing until fillArrivals finds it.
+// restoreArrival returns the row that showed a move's record in its target, and stores it again if it is gone.
+// If the store does not hold the record there, the row has an empty key, and shows nothing until fillArrivals finds it.
 func (t *tx) restoreArrival(move *editRow) *editRow {
 	arrival := *move
 	arrival.Edit = Edit{move.MovedTo, &pb.Edit{Op: opArrival, Type: move.Type, Id: move.Id}}
 	arrival.number, arrival.saved, arrival.decides = move.number+1, false, false
 	b := t.pin(arrival.name(), arrival.number)
+	if kept := t.edits("number = ?", arrival.number); len(kept) > 0 {
+		return kept[0]
+	}
 	arrived := b.Record
 	// The later edits will be laid over it. Only adds and appends would show twice.
 	const later = ofRecord + " AND number > ? AND number <= ? AND op IN (?, ?)"

@@ -85,7 +85,7 @@ func (t *tx) recompute(name device.RecordName) {
 
 // settle takes a saved edit out of the overlay. While its upload is retained, only what would be sent again is kept.
 func (t *tx) settle(number int64) {
-	t.exec("DELETE FROM edits WHERE number = ? AND (upload IS NULL OR op = ?)", number, int(opArrival))
+	t.exec("DELETE FROM edits WHERE number = ? AND (op = ? OR upload IS NULL AND NOT EXISTS ("+vacatedUploads+" AND applied))", number, int(opArrival))
 	t.exec("UPDATE edits SET settled = 1 WHERE number = ?", number)
 	t.exec("UPDATE edit_values SET asked = NULL, moving = NULL WHERE number = ? AND (asked IS NOT NULL OR moving IS NOT NULL)", number)
 }

@@ -124,7 +124,7 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 	}
 	v := t.newVerdicts()
 	for _, u := range change.Lost {
-		v.unsave(v.edits(inUpload+" AND position IS NOT NULL", u.ID))
+		v.unsave(t.lostWith(u.ID))
 	}
 	for _, call := range change.Vacated {
 		v.vacate(call)

@@ -196,12 +196,17 @@ func (v *verdicts) parkVacated(calls map[int64]int64, why *pb.Error) {
 	}
 }
 
-// settleElsewhere takes a call out of the overlay and the queue, and keeps it for the next restore.
+// settleElsewhere marks a call as saved. It stays in view until the copy holds it, and is kept for the next restore.
 func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 	for _, e := range rows {
+		var position uint64 // the receipt says nothing of a region that the call has since followed its record to
+		if e.Op == opArrival {
+			position = a.Receipt.TargetPosition
+		} else if e.Region == a.Upload.Region {
+			position = a.Receipt.Position
+		}
 		v.dirty[e.name()] = true
-		v.exec("DELETE FROM edits WHERE number = ? AND op = ?", e.number, int(opArrival))
-		v.exec("UPDATE edits SET epoch = ?, position = ?, settled = 1 WHERE number = ?", a.Epoch, a.Receipt.Position, e.number)
+		v.exec("UPDATE edits SET epoch = ?, position = ? WHERE number = ?", a.Epoch, position, e.number)
 	}
 }
 
