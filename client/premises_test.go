@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"context"
+	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -72,4 +75,33 @@ func TestCloneParksAnEditInTheTargetOfAParkedMove(t *testing.T) {
 	clone.apply(client.Put(order("north", 18), client.Fields{})).sync()
 	clone.wantProblems(`parked sequence_reused null null`, `parked sequence_reused {"status":"done"} null`)
 	original.sync().want(inTheSouth, `problem p {"status":"open"}`)
+}
+
+// Ben's first call keeps the record in view in the north, after Ana's has followed it.
+func TestCallMadeAfterItsPremiseHasFollowedTheRecordFailsWithIt(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	proxy, config := site.NewProxy(), configFor(site, "ana")
+	tablet := newApp(t, config, north, south).sync().apply(addHours(1).If(client.Fields{"hours": 10})).as(configFor(site, "ben"))
+	tablet.apply(addHours(5))
+	officeAdds(site, "100")
+	officeMoves(site, "north", "south")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var requests atomic.Int32
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		if requests.Add(1) > 1 {
+			cancel()
+			devicetest.Cut(w, nil)
+		}
+		_, _ = w.Write(forward())
+	})
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	tablet = tablet.as(config)
+	if tablet.Sync(ctx) == nil {
+		t.Fatal("the call that followed was answered")
+	}
+	tablet = tablet.as(configFor(site, "ben")).apply(addHours(7)).returnsTo(site, "ana").returnsTo(site, "ben")
+	tablet.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`, `rejected aborted {"hours":7} null`)
 }

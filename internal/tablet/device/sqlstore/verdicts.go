@@ -310,6 +310,12 @@ func (v *verdicts) rejectDependents() {
 
 func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName) {
 	why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted, Message: fmt.Sprintf("it depends on an edit of %s/%s that did not apply", cause.Table, cause.ID)}}
+	for _, e := range rows {
+		// It was still in a region that the record has left, and the later edits there were made on top of it.
+		if e.Op != opArrival && e.Type == cause.Type && e.Id == cause.ID && e.Region != cause.Region && e.origin == "" {
+			v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call + e.span - 1})
+		}
+	}
 	v.reject(rows, func(*editRow) *pb.Outcome { return why })
 }
 
