@@ -84,3 +84,60 @@ func TestCopyParksACallThatTheOtherHasVacated(t *testing.T) {
 	clone.wantProblems(`parked sequence_reused {"hours":5} null`, `parked sequence_reused {"n":1} null`)
 	wantHours(t, site, "16")
 }
+
+// uploadTwice sends two uploads, so that the second releases the receipt of the first.
+func (a *app) uploadTwice() *app {
+	a.t.Helper()
+	return a.apply(client.Put(order("north", 18), client.Fields{})).sync().apply(client.Put(order("north", 19), client.Fields{})).sync()
+}
+
+func TestCloneParksASavedEditWhoseNumberTheOtherCopyHasReleased(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(site *devicetest.Site, clone *app) *app{
+		"offered": func(site *devicetest.Site, clone *app) *app { return clone.returnsTo(site, "ana") },
+		"probed":  func(site *devicetest.Site, clone *app) *app { return clone.returnsTo(site, "ben").returnsTo(site, "ana") },
+		"after one more restore": func(site *devicetest.Site, clone *app) *app {
+			return clone.returnsTo(site.BackUp()(), "ana")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site := siteWithHours(t)
+			config := configFor(site, "ana")
+			// The backup holds these two, and neither may be parked.
+			original := newApp(t, config, north).sync().apply(addHours(1)).sync().apply(addHours(2)).sync()
+			clone, restore := original.clone(config), site.BackUp()
+			clone.apply(addHours(5)).sync()
+
+			site = restore()
+			reopen(t, original.path, only(site, "ana")).uploadTwice()
+			play(site, clone).wantProblems(`parked below_mark {"hours":5} null`)
+		})
+	}
+}
+
+func TestOldStoreParksASavedEditWhoseNumberAnotherHistoryHasReleased(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	config := configFor(site, "ana")
+	tablet := newApp(t, config, north).sync().apply(addHours(1)).sync()
+	old, monday := tablet.clone(config), site.BackUp()
+	reopen(t, tablet.path, config).uploadTwice()
+	tuesday := site.BackUp()
+
+	old = old.returnsTo(monday(), "ana").apply(addHours(5)).sync()
+	old.returnsTo(tuesday(), "ana").wantProblems(`parked below_mark {"hours":5} null`)
+}
+
+// The upload applies in the first epoch, but the tablet first has its receipt in the second.
+func TestReleasedUploadIsHeldThoughItsFirstReceiptWasLost(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	ana := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).loseReceipts(site, "ana")
+	for range 2 {
+		site = site.BackUp()()
+		ana = ana.returnsTo(site, "ana").uploadTwice()
+		ana.wantProblems()
+	}
+	wantHours(t, site, "15")
+}

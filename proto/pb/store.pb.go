@@ -441,9 +441,10 @@ type Watermark struct {
 	LastReceipt *Receipt               `protobuf:"bytes,4,opt,name=last_receipt,json=lastReceipt,proto3" json:"last_receipt,omitempty"` // kept here, since for most writers it is the only one not released
 	HighestRow  uint64                 `protobuf:"varint,5,opt,name=highest_row,json=highestRow,proto3" json:"highest_row,omitempty"`   // of the receipts that have had a row of their own
 	// A bit for each number from unused_from on, lowest bit first, which is set if no upload has had that number. A clear bit says nothing.
-	UnusedFrom    uint64      `protobuf:"varint,6,opt,name=unused_from,json=unusedFrom,proto3" json:"unused_from,omitempty"`
-	Unused        []byte      `protobuf:"bytes,7,opt,name=unused,proto3" json:"unused,omitempty"`
-	Unfinished    []*Progress `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	UnusedFrom    uint64        `protobuf:"varint,6,opt,name=unused_from,json=unusedFrom,proto3" json:"unused_from,omitempty"`
+	Unused        []byte        `protobuf:"bytes,7,opt,name=unused,proto3" json:"unused,omitempty"`
+	Unfinished    []*Progress   `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Epochs        []*EpochStart `protobuf:"bytes,9,rep,name=epochs,proto3" json:"epochs,omitempty"` // those in which the writer has sent uploads, oldest first. Earlier formats noted none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +535,66 @@ func (x *Watermark) GetUnfinished() []*Progress {
 	return nil
 }
 
+func (x *Watermark) GetEpochs() []*EpochStart {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+// EpochStart is how far a writer had got when it first sent an upload in an epoch.
+type EpochStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochStart) Reset() {
+	*x = EpochStart{}
+	mi := &file_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochStart) ProtoMessage() {}
+
+func (x *EpochStart) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
+func (*EpochStart) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EpochStart) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochStart) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Progress is how far an upload has got that takes several entries.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +609,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +621,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +634,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetSequence() uint64 {
@@ -624,7 +685,7 @@ type StoredReceipt struct {
 
 func (x *StoredReceipt) Reset() {
 	*x = StoredReceipt{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +697,7 @@ func (x *StoredReceipt) String() string {
 func (*StoredReceipt) ProtoMessage() {}
 
 func (x *StoredReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +710,7 @@ func (x *StoredReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReceipt.ProtoReflect.Descriptor instead.
 func (*StoredReceipt) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredReceipt) GetSum() uint64 {
@@ -700,7 +761,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +773,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +786,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Submission) GetDevice() string {
@@ -816,7 +877,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +889,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +902,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holdings) GetTables() []*TableRequest {
@@ -867,7 +928,7 @@ type UploadCall struct {
 
 func (x *UploadCall) Reset() {
 	*x = UploadCall{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +940,7 @@ func (x *UploadCall) String() string {
 func (*UploadCall) ProtoMessage() {}
 
 func (x *UploadCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +953,7 @@ func (x *UploadCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCall.ProtoReflect.Descriptor instead.
 func (*UploadCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadCall) GetSubmissions() []*Submission {
@@ -912,7 +973,7 @@ type UploadReply struct {
 
 func (x *UploadReply) Reset() {
 	*x = UploadReply{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +985,7 @@ func (x *UploadReply) String() string {
 func (*UploadReply) ProtoMessage() {}
 
 func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +998,7 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
 func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UploadReply) GetReceipts() []*Receipt {
@@ -965,7 +1026,7 @@ type RegroupTotals struct {
 
 func (x *RegroupTotals) Reset() {
 	*x = RegroupTotals{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1038,7 @@ func (x *RegroupTotals) String() string {
 func (*RegroupTotals) ProtoMessage() {}
 
 func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1051,7 @@ func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegroupTotals.ProtoReflect.Descriptor instead.
 func (*RegroupTotals) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegroupTotals) GetSplits() uint64 {
@@ -1018,7 +1079,7 @@ type TrimCall struct {
 
 func (x *TrimCall) Reset() {
 	*x = TrimCall{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1091,7 @@ func (x *TrimCall) String() string {
 func (*TrimCall) ProtoMessage() {}
 
 func (x *TrimCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1104,7 @@ func (x *TrimCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimCall.ProtoReflect.Descriptor instead.
 func (*TrimCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TrimCall) GetBeforeMs() int64 {
@@ -1076,7 +1137,7 @@ type TrimReply struct {
 
 func (x *TrimReply) Reset() {
 	*x = TrimReply{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1149,7 @@ func (x *TrimReply) String() string {
 func (*TrimReply) ProtoMessage() {}
 
 func (x *TrimReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1162,7 @@ func (x *TrimReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimReply.ProtoReflect.Descriptor instead.
 func (*TrimReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TrimReply) GetHorizon() uint64 {
@@ -1131,7 +1192,7 @@ type TablesCall struct {
 
 func (x *TablesCall) Reset() {
 	*x = TablesCall{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1204,7 @@ func (x *TablesCall) String() string {
 func (*TablesCall) ProtoMessage() {}
 
 func (x *TablesCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1217,7 @@ func (x *TablesCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesCall.ProtoReflect.Descriptor instead.
 func (*TablesCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TablesCall) GetShard() uint32 {
@@ -1250,7 +1311,7 @@ type TablesHeader struct {
 
 func (x *TablesHeader) Reset() {
 	*x = TablesHeader{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1323,7 @@ func (x *TablesHeader) String() string {
 func (*TablesHeader) ProtoMessage() {}
 
 func (x *TablesHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1336,7 @@ func (x *TablesHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesHeader.ProtoReflect.Descriptor instead.
 func (*TablesHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TablesHeader) GetSnapshotBytes() uint64 {
@@ -1331,7 +1392,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1404,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1417,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Erased) GetPosition() uint64 {
@@ -1386,7 +1447,7 @@ type TableETags struct {
 
 func (x *TableETags) Reset() {
 	*x = TableETags{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1459,7 @@ func (x *TableETags) String() string {
 func (*TableETags) ProtoMessage() {}
 
 func (x *TableETags) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1472,7 @@ func (x *TableETags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableETags.ProtoReflect.Descriptor instead.
 func (*TableETags) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableETags) GetEtags() []uint64 {
@@ -1454,7 +1515,7 @@ type CallReply struct {
 
 func (x *CallReply) Reset() {
 	*x = CallReply{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1527,7 @@ func (x *CallReply) String() string {
 func (*CallReply) ProtoMessage() {}
 
 func (x *CallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1540,7 @@ func (x *CallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReply.ProtoReflect.Descriptor instead.
 func (*CallReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CallReply) GetReply() []byte {
@@ -1524,7 +1585,7 @@ type LocalState_Snapshot struct {
 
 func (x *LocalState_Snapshot) Reset() {
 	*x = LocalState_Snapshot{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1597,7 @@ func (x *LocalState_Snapshot) String() string {
 func (*LocalState_Snapshot) ProtoMessage() {}
 
 func (x *LocalState_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1716,7 @@ type History_Table struct {
 
 func (x *History_Table) Reset() {
 	*x = History_Table{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1728,7 @@ func (x *History_Table) String() string {
 func (*History_Table) ProtoMessage() {}
 
 func (x *History_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1792,7 @@ type History_Record struct {
 
 func (x *History_Record) Reset() {
 	*x = History_Record{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1804,7 @@ func (x *History_Record) String() string {
 func (*History_Record) ProtoMessage() {}
 
 func (x *History_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1906,7 @@ type History_Change struct {
 
 func (x *History_Change) Reset() {
 	*x = History_Change{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1918,7 @@ func (x *History_Change) String() string {
 func (*History_Change) ProtoMessage() {}
 
 func (x *History_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2070,7 @@ const file_store_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x03(\v2\x1a.grouplog.v1.History.TableR\x06tables\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x17\n" +
 	"\amade_ms\x18\x06 \x03(\x12R\x06madeMs\x125\n" +
-	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\"\xa0\x02\n" +
+	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\"\xd1\x02\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x19\n" +
 	"\blast_sum\x18\x02 \x01(\x06R\alastSum\x12\x1a\n" +
@@ -2022,7 +2083,12 @@ const file_store_proto_rawDesc = "" +
 	"\x06unused\x18\a \x01(\fR\x06unused\x125\n" +
 	"\n" +
 	"unfinished\x18\b \x03(\v2\x15.grouplog.v1.ProgressR\n" +
-	"unfinished\"\xac\x01\n" +
+	"unfinished\x12/\n" +
+	"\x06epochs\x18\t \x03(\v2\x17.grouplog.v1.EpochStartR\x06epochs\"6\n" +
+	"\n" +
+	"EpochStart\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xac\x01\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vcontent_sum\x18\x02 \x01(\x06R\n" +
@@ -2122,7 +2188,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_store_proto_goTypes = []any{
 	(*TableInfo)(nil),           // 0: grouplog.v1.TableInfo
 	(*ModelReview)(nil),         // 1: grouplog.v1.ModelReview
@@ -2131,61 +2197,63 @@ var file_store_proto_goTypes = []any{
 	(*LocalState)(nil),          // 4: grouplog.v1.LocalState
 	(*History)(nil),             // 5: grouplog.v1.History
 	(*Watermark)(nil),           // 6: grouplog.v1.Watermark
-	(*Progress)(nil),            // 7: grouplog.v1.Progress
-	(*StoredReceipt)(nil),       // 8: grouplog.v1.StoredReceipt
-	(*Submission)(nil),          // 9: grouplog.v1.Submission
-	(*Holdings)(nil),            // 10: grouplog.v1.Holdings
-	(*UploadCall)(nil),          // 11: grouplog.v1.UploadCall
-	(*UploadReply)(nil),         // 12: grouplog.v1.UploadReply
-	(*RegroupTotals)(nil),       // 13: grouplog.v1.RegroupTotals
-	(*TrimCall)(nil),            // 14: grouplog.v1.TrimCall
-	(*TrimReply)(nil),           // 15: grouplog.v1.TrimReply
-	(*TablesCall)(nil),          // 16: grouplog.v1.TablesCall
-	(*TablesHeader)(nil),        // 17: grouplog.v1.TablesHeader
-	(*Erased)(nil),              // 18: grouplog.v1.Erased
-	(*TableETags)(nil),          // 19: grouplog.v1.TableETags
-	(*CallReply)(nil),           // 20: grouplog.v1.CallReply
-	(*LocalState_Snapshot)(nil), // 21: grouplog.v1.LocalState.Snapshot
-	(*History_Table)(nil),       // 22: grouplog.v1.History.Table
-	(*History_Record)(nil),      // 23: grouplog.v1.History.Record
-	(*History_Change)(nil),      // 24: grouplog.v1.History.Change
-	nil,                         // 25: grouplog.v1.History.Record.AppendedAtEntry
-	(*Range)(nil),               // 26: grouplog.v1.Range
-	(*Receipt)(nil),             // 27: grouplog.v1.Receipt
-	(*Upload)(nil),              // 28: grouplog.v1.Upload
-	(*TableRequest)(nil),        // 29: grouplog.v1.TableRequest
-	(*TableEnd)(nil),            // 30: grouplog.v1.TableEnd
-	(*Error)(nil),               // 31: grouplog.v1.Error
+	(*EpochStart)(nil),          // 7: grouplog.v1.EpochStart
+	(*Progress)(nil),            // 8: grouplog.v1.Progress
+	(*StoredReceipt)(nil),       // 9: grouplog.v1.StoredReceipt
+	(*Submission)(nil),          // 10: grouplog.v1.Submission
+	(*Holdings)(nil),            // 11: grouplog.v1.Holdings
+	(*UploadCall)(nil),          // 12: grouplog.v1.UploadCall
+	(*UploadReply)(nil),         // 13: grouplog.v1.UploadReply
+	(*RegroupTotals)(nil),       // 14: grouplog.v1.RegroupTotals
+	(*TrimCall)(nil),            // 15: grouplog.v1.TrimCall
+	(*TrimReply)(nil),           // 16: grouplog.v1.TrimReply
+	(*TablesCall)(nil),          // 17: grouplog.v1.TablesCall
+	(*TablesHeader)(nil),        // 18: grouplog.v1.TablesHeader
+	(*Erased)(nil),              // 19: grouplog.v1.Erased
+	(*TableETags)(nil),          // 20: grouplog.v1.TableETags
+	(*CallReply)(nil),           // 21: grouplog.v1.CallReply
+	(*LocalState_Snapshot)(nil), // 22: grouplog.v1.LocalState.Snapshot
+	(*History_Table)(nil),       // 23: grouplog.v1.History.Table
+	(*History_Record)(nil),      // 24: grouplog.v1.History.Record
+	(*History_Change)(nil),      // 25: grouplog.v1.History.Change
+	nil,                         // 26: grouplog.v1.History.Record.AppendedAtEntry
+	(*Range)(nil),               // 27: grouplog.v1.Range
+	(*Receipt)(nil),             // 28: grouplog.v1.Receipt
+	(*Upload)(nil),              // 29: grouplog.v1.Upload
+	(*TableRequest)(nil),        // 30: grouplog.v1.TableRequest
+	(*TableEnd)(nil),            // 31: grouplog.v1.TableEnd
+	(*Error)(nil),               // 32: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
-	26, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
-	21, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
-	24, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	27, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
-	7,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
-	27, // 5: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
-	27, // 6: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
-	8,  // 7: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	28, // 8: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
-	10, // 9: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
-	29, // 10: grouplog.v1.Holdings.tables:type_name -> grouplog.v1.TableRequest
-	9,  // 11: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	27, // 12: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	29, // 13: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
-	2,  // 14: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	29, // 15: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	30, // 16: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	18, // 17: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
-	18, // 18: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
-	31, // 19: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	25, // 20: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
-	22, // 21: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	23, // 22: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	27, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
+	22, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
+	25, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
+	28, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
+	8,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
+	7,  // 5: grouplog.v1.Watermark.epochs:type_name -> grouplog.v1.EpochStart
+	28, // 6: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
+	28, // 7: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	9,  // 8: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
+	29, // 9: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	11, // 10: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
+	30, // 11: grouplog.v1.Holdings.tables:type_name -> grouplog.v1.TableRequest
+	10, // 12: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
+	28, // 13: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	30, // 14: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	2,  // 15: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
+	30, // 16: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	31, // 17: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	19, // 18: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
+	19, // 19: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
+	32, // 20: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	26, // 21: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	23, // 22: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	24, // 23: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2194,15 +2262,15 @@ func file_store_proto_init() {
 		return
 	}
 	file_sync_proto_init()
-	file_store_proto_msgTypes[21].OneofWrappers = []any{}
-	file_store_proto_msgTypes[23].OneofWrappers = []any{}
+	file_store_proto_msgTypes[22].OneofWrappers = []any{}
+	file_store_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

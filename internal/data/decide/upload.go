@@ -50,6 +50,7 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		}
 	}
 	if w != nil {
+		b.noteEpoch(w)
 		w.release(u.Upload)
 	}
 
@@ -77,7 +78,9 @@ func refused(err error) *pb.Receipt { return &pb.Receipt{Error: wire.RefusalFor(
 func (b *Batch) answerRepeat(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	sequence, after := record.Sequence(u.Upload.Sequence), u.Upload.After
 	if sequence <= record.Sequence(w.watermark.Released) {
-		return refused(wire.Refuse(wire.CodeBelowWatermark, "upload %d is among those whose receipts this writer has released", sequence)), nil
+		refusal := refused(wire.Refuse(wire.CodeBelowWatermark, "upload %d is among those whose receipts this writer has released", sequence))
+		refusal.Error.PassedIn = w.passedIn(sequence)
+		return refusal, nil
 	}
 	stored, err := b.storedReceipt(w, sequence)
 	begun := w.progress(sequence)

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -51,7 +52,25 @@ func (q Queue) Guard(session uint64, chain Chain, types []string, covers Cover) 
 func (u *Upload) isGuard() bool { return len(u.Edits) == 0 }
 
 // Reoffer marks a retained upload that is pending again after a restore. A guard is simply sent as it was the first time.
-func (u *Upload) Reoffer() { u.Reoffered = !u.isGuard() }
+func (u *Upload) Reoffer(ended uint64) {
+	if u.isGuard() {
+		return
+	}
+	if !u.Reoffered || len(u.SavedIn) > 0 { // half a list would disown the rest
+		u.SavedIn = append(u.SavedIn, ended)
+	}
+	u.Reoffered = true
+}
+
+// heldDespite reports whether a refusal says only that the cluster has released the receipt of an upload that is offered again.
+// If the number was taken in no epoch in which this store had the receipt, another copy of it has used the number since a restore.
+func (u *Upload) heldDespite(refusal *pb.Error) bool {
+	if refusal.GetCode() != wire.CodeBelowWatermark || !u.Reoffered {
+		return false
+	}
+	saved := func(epoch uint64) bool { return slices.Contains(u.SavedIn, epoch) }
+	return len(refusal.PassedIn) == 0 || len(u.SavedIn) == 0 || slices.ContainsFunc(refusal.PassedIn, saved)
+}
 
 // fresh reports whether no backup of the store can have sent these edits.
 func (d *Device) fresh(edits []int64, requeued bool) bool { return edits[0] > d.inherited && !requeued }

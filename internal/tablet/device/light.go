@@ -97,10 +97,10 @@ func (l *Light) SaveCluster(Cluster) error { return nil }
 func (l *Light) SaveNeeds([]Need) error { return nil }
 
 // ChangeEpoch implements Store.
-func (l *Light) ChangeEpoch(Cluster) ([]*Upload, error) {
+func (l *Light) ChangeEpoch(cluster Cluster) ([]*Upload, error) {
 	var again []*Upload
 	for _, r := range l.retained {
-		r.upload.Reoffer()
+		r.upload.Reoffer(cluster.Ended)
 		again = append(again, r.upload)
 	}
 	l.retained, l.snapshots = nil, nil

@@ -56,9 +56,9 @@ func (u *Upload) probe() (*Upload, error) {
 	return &Upload{ChainID: u.ChainID, ID: u.ID, Edits: u.Edits, Writer: u.Writer, Link: u.Link, After: never, frame: frame, probes: u}, nil
 }
 
-// provesLost reports whether the answer to a probe says that the cluster lacks the upload, or the end of it.
-func provesLost(receipt *pb.Receipt) bool {
-	if receipt.Error == nil || receipt.Error.Code == wire.CodeBelowWatermark {
+// lostBy reports whether the answer to its probe says that the cluster lacks the upload, or the end of it.
+func (u *Upload) lostBy(receipt *pb.Receipt) bool {
+	if receipt.Error == nil || u.heldDespite(receipt.Error) {
 		return false
 	}
 	refusal := wire.RefusalFor(wire.ErrorOf(receipt.Error))

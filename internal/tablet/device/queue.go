@@ -65,6 +65,7 @@ type Upload struct {
 	Claim       bool     `json:",omitempty"` // of a guard; see copies.go
 	Covers      Cover    `json:",omitzero"`  // of a guard
 	Reoffered   bool     `json:",omitempty"` // it was acknowledged in an earlier epoch
+	SavedIn     []uint64 `json:",omitempty"` // with Reoffered: the cluster's epochs in which it was. Earlier formats noted none
 	Lost        bool     `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
 	Unanswered  bool     `json:",omitempty"` // it was pending when an epoch ended, and may have applied in that
 	FailedFirst []int64  `json:",omitempty"` // with Reoffered: the calls that failed in its first receipt, or followed their records from it

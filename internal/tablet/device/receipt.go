@@ -36,7 +36,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		return x.answerInquiry(u, receipt)
 	}
 	q := &x.run.device.queue
-	lost := u.probes != nil && provesLost(receipt)
+	lost := u.probes != nil && u.probes.lostBy(receipt)
 	u = cmp.Or(u.probes, u)
 	at := slices.Index(q.pending[u.ChainID], u)
 	if at < 0 {
@@ -53,8 +53,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	case lost:
 		q.renumber(u.ChainID, at, func(u *Upload) { u.Lost = true })
 		q.change.Lost = append(q.change.Lost, u)
-	case refusal == nil || code == wire.CodeBelowWatermark && u.Reoffered:
-		// The upload was acknowledged before a restore. The restored watermark is above it, so the backup holds it.
+	case refusal == nil || u.heldDespite(receipt.Error):
 		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0
 		if x.run.surrender {
 			answer.surrender()

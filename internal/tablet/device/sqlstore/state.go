@@ -107,7 +107,7 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 		again = t.uploads("retained")
 		t.vacateFailed(again)
 		for _, u := range again {
-			u.Reoffer()
+			u.Reoffer(cluster.Ended)
 			t.saveUpload(u)
 		}
 		t.exec("UPDATE uploads SET retained = 0, device_ms = NULL, server_ms = NULL WHERE retained")
