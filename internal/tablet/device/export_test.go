@@ -1,10 +1,7 @@
 package device
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // NewLightHolding returns the light store of a new tablet that holds these groups, as Device.Tables gave them.
@@ -18,6 +15,3 @@ func NewLightHolding(tables map[record.Table]Groups) *Light {
 	}
 	return l
 }
-
-// Frame returns an upload as it is being sent.
-func (u *Upload) Frame() *pb.Upload { return proto.CloneOf(u.frame) }

@@ -3,17 +3,14 @@ package device_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
-	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -119,50 +116,53 @@ func TestClonesBothCarryOn(t *testing.T) {
 	}
 }
 
-// The restored cluster starts from an empty backup, and is then given the first few of the tablet's uploads.
+// The backup holds the first few of the tablet's uploads.
 func TestRestoredClusterGetsEachRetainedUploadOnce(t *testing.T) {
 	t.Parallel()
-	before := devicetest.NewSite(t, 1)
-	after := before.BackUp()()
 	for _, c := range []struct{ backedUp, forgotten, tally int }{
 		{0, 0, 11111}, {1, 0, 11111}, {3, 0, 11111}, {4, 0, 11111}, {2, 2, 11111}, {1, 2, 11101}, {1, 4, 10001},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			before := devicetest.NewSite(t, 1)
 			table := record.Table{Region: t.Name(), Type: "order"}
 			same, lost := record.Table{Region: table.Region, Type: "same"}, record.Table{Region: table.Region, Type: "lost"}
-			for _, site := range []*devicetest.Site{before, after} {
-				site.Write(table.Region, edit(pb.Edit_PUT, table.Type, tally, "p", "n", "0"), edit(pb.Edit_PUT, same.Type, "a", "p", "n", "1"))
+			before.Write(table.Region, edit(pb.Edit_PUT, table.Type, tally, "p", "n", "0"), edit(pb.Edit_PUT, same.Type, "a", "p", "n", "1"))
+			var restore func() *devicetest.Site
+			backUpAfter := func(uploads int) {
+				if uploads == c.backedUp {
+					restore = before.BackUp()
+					before.Write(lost.Region, edit(pb.Edit_PUT, lost.Type, "written after the backup", "p"))
+				}
 			}
-			before.Write(lost.Region, edit(pb.Edit_PUT, lost.Type, "written after the backup", "p"))
 			site, config := before, device.Config{Addresses: []string{"127.0.0.1:1"}, Retain: time.Hour, TLS: before.TLS()}
 			config.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
 				return new(devicetest.Link).Dial(ctx, site.Addrs()[0])
 			}
 			config.Token = func(context.Context, bool) (string, error) { return site.Token("ana"), nil }
 			var tab *tablet
-			var sent []*pb.Upload
 			var snapshots []record.Table
-			config.Observer.Request = func(_ string, _ *pb.SyncRequest, uploads []*device.Upload) {
-				for _, u := range uploads {
-					sent = append(sent, u.Frame())
-				}
-			}
 			config.Observer.Part = func(table record.Table, part *pb.Part) {
 				if part.Snapshot != nil || part.LogSize > 0 {
 					snapshots = append(snapshots, table)
 				}
 			}
 			tab = newTablet(t, config, table, same, lost)
+			backUpAfter(0)
 			for i, n := range []int{1, 10, 100, 1000} {
 				tab.add(table, n)
 				tab.sync(site.Ctx)
 				if i+1 == c.forgotten {
 					must(t, tab.store.Expire(0, time.Now().Add(time.Minute), time.Now().Add(time.Minute)))
 				}
+				backUpAfter(i + 1)
 			}
-			replay(t, after, sent[:c.backedUp])
+			tab.sync(site.Ctx)
+			if len(tab.shown(lost)) != 1 {
+				t.Fatal("the tablet lacks the record that the restore is to lose")
+			}
 
-			site, snapshots = after, nil
+			site, snapshots = restore(), nil
 			must(t, tab.store.Close())
 			tab = open(t, tab.path, config)
 			tab.add(table, 10000)
@@ -182,20 +182,4 @@ func TestRestoredClusterGetsEachRetainedUploadOnce(t *testing.T) {
 			}
 		})
 	}
-}
-
-func replay(t *testing.T, site *devicetest.Site, uploads []*pb.Upload) {
-	frames, err := wire.AppendFrame(nil, wire.SyncRequest, &pb.SyncRequest{})
-	for _, upload := range uploads {
-		must(t, err)
-		frames, err = wire.AppendFrame(frames, wire.Upload, upload)
-	}
-	must(t, err)
-	client := exchange.New(exchange.Options{Addresses: site.Addrs(), TLS: site.TLS(), Token: exchange.FixedToken(site.Token("ana"))})
-	defer client.Close()
-	reply, err := client.Sync(site.Ctx, frames)
-	must(t, err)
-	defer reply.Close()
-	_, err = io.Copy(io.Discard, reply)
-	must(t, err)
 }
