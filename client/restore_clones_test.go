@@ -95,7 +95,9 @@ func TestCloneParksASavedEditWhoseNumberTheOtherCopyHasReleased(t *testing.T) {
 	t.Parallel()
 	for name, play := range map[string]func(site *devicetest.Site, clone *app) *app{
 		"offered": func(site *devicetest.Site, clone *app) *app { return clone.returnsTo(site, "ana") },
-		"probed":  func(site *devicetest.Site, clone *app) *app { return clone.returnsTo(site, "ben").returnsTo(site, "ana") },
+		"probed": func(site *devicetest.Site, clone *app) *app {
+			return clone.returnsTo(site, "ben").returnsTo(site, "ana")
+		},
 		"after one more restore": func(site *devicetest.Site, clone *app) *app {
 			return clone.returnsTo(site.BackUp()(), "ana")
 		},
