@@ -11,6 +11,8 @@ A tablet's own puts and patches are not noted. They say what they replace, so on
 
 **Rejected.** No note at all: the server could then only refuse each add whose field has changed, which includes every add by two tablets. An epoch in the note: the server cannot tell in which epoch an add was first saved.
 
+**A first version** also noted the puts of 0.1.0 tablets, which have no calls either. A tablet's add then lost to its own put, and `TestStoresOfEarlierReleases` failed.
+
 **Cost.** A restored cluster reads an imprint for each put and patch of the office, for good, and writes one if a number or a list changes. Not timed. A cluster that has never been restored does neither.
 After a second restore old notes count too, so of two tablets that added to such a field side by side, the later to return meets a conflict, which the office can apply.
 

@@ -39,10 +39,10 @@ func offeredAgain(u *Upload, i int) bool {
 		slices.ContainsFunc(u.whole(i).Fields, func(f *pb.Field) bool { return f.Seen != nil })
 }
 
-// setsTotals reports whether an edit may set a total unnoticed. A tablet's call says what it replaces, and meets a conflict otherwise.
+// setsTotals reports whether an edit is the office's put or patch. A tablet's is held against what it saw, and meets a conflict otherwise.
 func setsTotals(u *Upload, i int) bool {
-	op := u.edits[i].Op
-	return (op == pb.Edit_PUT || op == pb.Edit_PATCH) && u.rejections[i] == nil && u.step == nil && (u.Office || len(u.calls) == 0)
+	e, byProgram := u.edits[i], len(u.calls) == 0 && u.SecondVersion && !u.Upload.FirstVersion
+	return (e.Op == pb.Edit_PUT || e.Op == pb.Edit_PATCH) && u.rejections[i] == nil && u.step == nil && (u.Office || e.Import != nil || byProgram)
 }
 
 // readTotals finds the imprints of the records whose adds are offered again, or whose totals may be set.
