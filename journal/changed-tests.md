@@ -8,7 +8,7 @@ A model that wrote none of these changes read each one, and asked whether the te
 | f55c7d4, `TestDeletedDataLeavesEveryFile` | As strict. Only the set-up waits, before the search that proves that the values were there. |
 | 599b9f8, the skipped barrier | The same bug and assertion, and the usual clients must still catch it in virtual time. No sound run had the new reader, so a false alarm could have passed it: `TestLookoutsFindNothingOnASoundServer` now rules that out. |
 | c5ab0dc, the checker's local copies | Stricter, but for `TestRollingUpgradeKeepsEveryPromise`, whose "old" release is this tree and got 0.3.0's excuses for calls, moves and records that go back. `SameRelease` takes them away again. |
-| 6ca73fb, the checker's version 1 conflicts | Looser: any `overwrote` with the right values passed, and so did none. The model now works out from the requests' cursors whether there must be one, and takes the receipt's word only where a trim, a second request or the leader's memory decides (`TestAVersion1DeleteMeetsAConflictExactlyIfItsDeviceLackedTheRecord`). |
+| 6ca73fb, the checker's version 1 conflicts | Looser: any `overwrote` with the right values passed, and so did none. The model now works out from the requests' cursors whether there must be one, and takes the receipt's word only where a trim, a second request or the leader's memory decides (`TestAVersion1DeleteMeetsAConflictExactlyIfItsDeviceLackedTheRecord`). It also failed sound upgrades from 0.1.0, whose nodes pass on no lost place; it asks for none there now. |
 | 6ca73fb, `TestAPutDoesNotDuplicateAMovedRecord` | As strict. The move back is still required, and a put that nobody has compared must now be refused. |
 | 6ca73fb, the stories "nor in two steps" and "a stale one onto the redirect of another record" | Looser: both records were given one value, so one could take the other's place unseen. `TestATwoStepMoveReplacesNoOtherRecordOfItsID` plays both with different values. |
 | a545a14, `doctest` | As strict. It drops only whole lines of an import's progress, which no transcript has. |

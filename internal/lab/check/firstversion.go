@@ -128,7 +128,7 @@ func (d *draft) unseenByFirstVersion(old row, edit *pb.Edit, plain verdict) verd
 		}
 	}
 	plain.outcome = "overwrote" + describeFields(lost)
-	if old.key != plain.after.key {
+	if old.key != plain.after.key && !d.of.mixed {
 		plain.outcome += " at " + placeOf(old.key)
 	}
 	return plain
