@@ -1,0 +1,18 @@
+# An aged cluster takes more disk than its limit allows
+
+**Open.** **Found by** the project's own `sim age`.
+
+**How it shows.** `grouplog sim age scenarios/storm-region.toml --scale 0.01 --records FOLDER` exits 1: disk for each record ends at 1.23 times the first week's, against a limit of 1.2.
+
+**Cause.** [The earlier study](../aging.md#does-it-level-off) put it down to a baseline that is taken before the log is full, and to dead space in segments.
+
+**Failed attempt.** Collecting sooner: at a tenth dead and not a quarter, and after a twentieth has been freed and not a tenth or 32 MiB. One run of each, on a loaded machine:
+
+| Bytes a record | Days 5 to 7 | Mean of days 15 to 35 | Days 33 to 35 | Growth |
+|---|---|--:|---|--:|
+| As it is | 114, 131, 144 | 175 | 168, 156, 162 | 1.23 |
+| Collecting sooner | 120, 122, 123 | 172 | 172, 171, 163 | 1.40 |
+
+The later days are alike, so the thresholds are not what holds the space, and the change was dropped. In both runs days 16, 24 and 32 stand out, at over 200. That was not traced.
+
+**Test.** The command above. It takes a quarter of an hour, and passes at the scales that CI could afford, so CI does not play it.
