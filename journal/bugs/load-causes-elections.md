@@ -1,0 +1,10 @@
+# Load alone can cause an election
+
+**Open.** **Found by** the project's runs [on separate machines](../scale.md#for-030) and [under a long overload](../overload.md#a-long-overload).
+
+**Cause, as far as it is known.** A peer that sends nothing for 0.7 s counts as gone. Each past case was beside heavy steal, a compiler on the same core, or a large trim. A process that gets no CPU cannot be told from a paused one, and a longer limit would delay every real failover.
+
+**Attempt.** It did not repeat on a quiet machine. 6,000 tablets with edits arrived in 4 s at five servers that shared one core, a backlog of 32 s (`sim run scenarios/shift-change.toml --scale 0.05 --window 4s --server-cpus 1 --no-faults`). In three runs no node logged a silent peer.
+The count of elections was not read, and no large trim was tried. Nothing was changed.
+
+**Test.** None shows it.
