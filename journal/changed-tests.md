@@ -20,3 +20,12 @@ A model that wrote none of these changes read each one, and asked whether the te
 | `TestARowOfColumnNamesIsNotAlwaysAHeader` | Two files that had to load now stop the import, which is [that fix's cost](bugs/joined-header-taken-for-data.md). One had moved to a test of the refusal, and the other was dropped: it is back in `TestADoubtfulRowAfterAJoinedHeaderGoesIntoNoWrongField`. |
 | `TestDamagedBytesAreNeverServed` | As strict. It demands exactly the status that the manual now gives for a lost file, and the checks of the bytes are the same. |
 | `TestATrimLeavesANodeThatIsCutOff` | Looser: it killed the node that had missed the trim. It heals again, and now asks each node by itself, waiting only while one says `unavailable`. That showed [a bug](bugs/late-node-serves-trimmed-log.md), which is fixed. |
+
+Another model read these, of which the one above wrote the first three.
+
+| Change | Verdict |
+|---|---|
+| 30c7ea2, `flipBit` | As strict. It flips the same bit, and the emptied file has a test of its own. |
+| 992d5bc, "a dependent call applied" | As strict. The assertion is the same, and the rounds go on only while the planted bug has had no chance. |
+| 0762989, `TestATrimLeavesANodeThatIsCutOff` | Stricter: each node's first answer counts. |
+| 4e63f70, `TestRestoredClusterGetsEachRetainedUploadOnce` | As strict. It has the same cases and tallies, with real backups in place of replayed uploads. |
