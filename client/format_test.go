@@ -93,6 +93,21 @@ func TestAFrozenDeleteOfFormat1DestroysNothingUnseen(t *testing.T) {
 	reopen(t, path, only(site, "ana")).sync().wantProblems(`conflict overwrote null {"note":"by the office"}`)
 }
 
+// The fixture was made by release 1, which downloaded orders 1 to 3, put 1, deleted 2, put 3, and tried no further sync.
+func TestQueuedEditsOfFormat1DestroyNothingUnseen(t *testing.T) {
+	t.Parallel()
+	site, path := restoredFor(t, "testdata/format-1-queued.db.gz")
+	for _, id := range []string{"1", "2"} {
+		site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", id, "p", "note", `"by the office"`, "status", `"new"`))
+	}
+	a := reopen(t, path, only(site, "ana"))
+	a.want(order("north", "1"), `pending p {"status":"done"}`)
+	a.want(order("north", "2"), "none")
+	a.sync().want(order("north", "1"), `synced p {"note":"by the office","status":"done"}`)
+	a.want(order("north", "2"), `problem p {"note":"by the office","status":"new"}`)
+	a.want(order("north", "3"), "none")
+}
+
 func unpack(t *testing.T, fixture string) string {
 	file, err := os.Open(fixture)
 	must(t, err)

@@ -52,7 +52,8 @@ type Leader struct {
 	Time func() (earliest, latest time.Time)
 
 	pools      pools
-	ownResults cache.Cache[uint64, struct{}] // see unseen.go
+	ownResults cache.Cache[uint64, cursor]                // see unseen.go
+	departed   cache.Cache[chainRequest, record.Sequence] // see heldback.go
 }
 
 // NewLeader returns a Leader for a cluster that has no settings and no older nodes.
@@ -64,7 +65,8 @@ func NewLeader() *Leader {
 	}
 	return &Leader{
 		Time: ownClock, Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32),
-		ownResults: cache.New[uint64](ownResultsBytes, func(struct{}) int { return 0 }),
+		ownResults: cache.New[uint64](ownResultsBytes, func(cursor) int { return 0 }),
+		departed:   cache.New[chainRequest](departedBytes, func(record.Sequence) int { return 0 }),
 	}
 }
 

@@ -65,6 +65,7 @@ type preparedEdit struct {
 	tombstone   []byte   // likewise
 	livesOn     bool     // a delete only ends a move, so no rule against deletes applies
 	sawRecord   bool     // its writer has given a seen place
+	heldBack    bool     // it follows a departure in its request
 	bringsBack  bool     // a put may replace a redirect
 }
 

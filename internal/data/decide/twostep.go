@@ -23,13 +23,14 @@ type Copy struct {
 	Edit     int
 	Type, ID string
 	BodyHash uint64
+	HeldBack bool // its request need not list all that the device holds
 }
 
 // Copies lists the upload's copies.
 func (u *Upload) Copies() (list []Copy) {
 	for i, e := range u.edits {
 		if !u.SecondVersion && u.mayCopy(e) && u.rejections[i] == nil {
-			list = append(list, Copy{i, e.Type, e.Id, xxhash.Sum64(u.prepared[i].body)})
+			list = append(list, Copy{i, e.Type, e.Id, xxhash.Sum64(u.prepared[i].body), u.prepared[i].heldBack})
 		}
 	}
 	return list

@@ -93,9 +93,11 @@ func (r *run) guardUnseen(t *tableDraft, draft *recordDraft, i int, current reco
 			return record.Result{Conflicts: []*pb.Conflict{c}}, err
 		}
 	}
-	_, had := r.leader.ownResults.GetIfPresent(r.u.resultKey(t.Name, current.Hash))
-	had = had || !current.Exists()
-	if !had && draft == nil && r.u.prepared[i].sawRecord {
+	h, made := r.u.held[t.Name.Type], &r.u.prepared[i]
+	then, own := r.leader.ownResults.GetIfPresent(r.u.resultKey(t.Name, current.Hash))
+	// A download since the device's own edit may have shown another state, from which a rival has brought the record back.
+	had := !current.Exists() || own && (!made.sawRecord || !h.hasPassed(then, t.Table, current.Key))
+	if !had && draft == nil && made.sawRecord && (own || !made.heldBack) {
 		var err error
 		had, err = r.heldAsItIs(t, current.Key)
 		if err != nil {
@@ -103,7 +105,8 @@ func (r *run) guardUnseen(t *tableDraft, draft *recordDraft, i int, current reco
 		}
 	}
 	if after.Exists() && (had || e.Op == pb.Edit_PUT) {
-		r.leader.ownResults.Set(r.u.resultKey(t.Name, after.Hash), struct{}{})
+		_, now := h.line(t.Table, after.Key)
+		r.leader.ownResults.Set(r.u.resultKey(t.Name, after.Hash), now)
 	}
 	if overwrites && !had {
 		result.Conflicts = append(result.Conflicts, overwritten(current.Record, after.Record))
@@ -123,35 +126,47 @@ func (u *Upload) resultKey(table record.Table, hash uint64) uint64 {
 // heldAsItIs reports whether the upload's cursors prove that its device shows the stored record at this key.
 func (r *run) heldAsItIs(t *tableDraft, key record.Key) (bool, error) {
 	h := r.u.held[t.Name.Type]
-	if !h.shows(key) {
-		return false, nil
-	}
-	held := h.cursors
-	var line []*store.Group // that have held the key, back to the device's
-	for g := t.GroupAt(key); ; g = parentAt(t.Table, g, key) {
-		if g == nil {
-			return false, nil
-		}
-		line = append(line, g)
-		if _, holds := held[g.ID]; holds {
-			break
-		}
-	}
-	oldest := line[len(line)-1]
+	line, held := h.line(t.Table, key)
 	for _, g := range line {
 		since := g.Start
-		if g == oldest {
-			since = held[g.ID]
+		if g.ID == held.group {
+			since = held.version
 		}
 		unchanged, err := r.Shard.Unchanged(t.Table, g, since, key.ID(), searchedLogBytes)
 		if err != nil {
-			delete(held, oldest.ID) // so that later edits do not search in vain
+			delete(h.cursors, held.group) // so that later edits do not search in vain
 		}
 		if !unchanged {
 			return false, unlessUntold(err)
 		}
 	}
-	return true, nil
+	return line != nil, nil
+}
+
+// cursor is a version of a group that a device holds.
+type cursor struct {
+	group   record.GroupID
+	version record.Version
+}
+
+// line returns the groups that have held a key, back to the device's, and its cursor there. It returns none unless the app can read the key.
+func (h holding) line(t *store.Table, key record.Key) (line []*store.Group, _ cursor) {
+	if !h.shows(key) {
+		return nil, cursor{}
+	}
+	for g := t.GroupAt(key); g != nil; g = parentAt(t, g, key) {
+		line = append(line, g)
+		if version, holds := h.cursors[g.ID]; holds {
+			return line, cursor{g.ID, version}
+		}
+	}
+	return nil, cursor{}
+}
+
+// hasPassed reports whether the device may have downloaded a key's group since it had this cursor for it.
+func (h holding) hasPassed(then cursor, t *store.Table, key record.Key) bool {
+	_, now := h.line(t, key)
+	return h.shows(key) && now != then
 }
 
 // parentAt returns the group that held a key before g, or nil if there was none or it has been forgotten.

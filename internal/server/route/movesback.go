@@ -18,6 +18,7 @@ import (
 
 // admitMovesBack marks the copies that may replace redirects.
 func (r *Router) admitMovesBack(ctx context.Context, local *Local, uploads []*decide.Upload) error {
+	r.leader.NoteHeldBack(uploads)
 	var checks errgroup.Group
 	checks.SetLimit(departuresAtOnce)
 	left := map[recordName]bool{} // by these uploads themselves, so that there is no redirect to follow yet
@@ -51,7 +52,7 @@ func (r *Router) admitMoveBack(ctx context.Context, local *Local, u *decide.Uplo
 	case !auth.ScopesCover(u.ReadScopes, holder, c.Type): // the outcome must not confirm a guess at the record
 	case original.BodyHash == c.BodyHash:
 		admitted = true
-	case slices.Contains(u.Holdings.GetRegions(), holder):
+	case c.HeldBack || slices.Contains(u.Holdings.GetRegions(), holder):
 		// A true copy may differ: the client holds its edits of the original back behind an earlier move, and carries a rival's over later.
 		admitted, err = u.KnowsAllOf(local.Shard, c.Type, c.ID)
 	}

@@ -72,6 +72,14 @@ func (o *oldTablet) edit(op pb.Edit_Op, pairs ...string) *pb.Upload {
 	return o.seal("a", false, e)
 }
 
+// chained puts two uploads in one chain.
+func (o *oldTablet) chained(first, second *pb.Upload) []*pb.Upload {
+	list, _, err := wire.DecodeUpload(first)
+	must(o.t, err)
+	second.Writer, second.Sequence, second.After = first.Writer, 2, &pb.Upload_Predecessor{Sequence: 1, Sum: list.Sum}
+	return []*pb.Upload{first, second}
+}
+
 func (o *oldTablet) sends(want string, uploads ...*pb.Upload) {
 	o.t.Helper()
 	if got := o.sync(uploads...); got != want {
@@ -133,6 +141,19 @@ func TestAVersion1PutOrDeleteDestroysNothingUnseen(t *testing.T) {
 		o.Write("a", order(pb.Edit_PUT, "neighbour", "n", "1"))
 		o.sends(",,", o.edit(pb.Edit_PATCH, "n", "2"), o.edit(pb.Edit_PUT, "n", "3"), o.edit(pb.Edit_DELETE))
 	})
+	play("a return to what it once wrote", func(o *oldTablet, rival func(pb.Edit_Op, ...string)) {
+		o.sends("", o.edit(pb.Edit_PATCH, "n", "2"))
+		rival(pb.Edit_PATCH, "n", "7")
+		o.sync()
+		rival(pb.Edit_PATCH, "n", "2")
+		o.sends("overwrote n=2", o.edit(pb.Edit_DELETE))
+	})
+	play("an edit behind a move", func(o *oldTablet, rival func(pb.Edit_Op, ...string)) {
+		o.Write("a", order(pb.Edit_PUT, "leaver", "n", "1"))
+		rival(pb.Edit_PATCH, "n", "7")
+		o.sends("", o.copyTo("leaver", "c")) // and downloads the rival's change
+		o.sends(",overwrote n=7", o.chained(o.depart("leaver", "a", "c"), o.edit(pb.Edit_DELETE))...)
+	})
 	for i, want := range []string{"", "overwrote n=7"} {
 		play(fmt.Sprint("across a split ", i), func(o *oldTablet, rival func(pb.Edit_Op, ...string)) {
 			if want != "" {
@@ -175,6 +196,16 @@ func TestAVersion1CreateDoesNotDoubleAMovedRecord(t *testing.T) {
 			o.sync()
 			o.holdsB = true
 			o.sends("", s.copyTo(s.id, "a"))
+			o.sends(",", s.seal("b", false, order(pb.Edit_PATCH, s.id, "n", "1")), s.depart(s.id, "b", "a"))
+			s.isAt("a=1")
+		})
+		tell(t, site, "a move back behind another move", func(s story) {
+			s.set("a", "2")
+			s.travel("a", "b")
+			s.Write("a", order(pb.Edit_PUT, "leaver", "n", "1"))
+			o := oldTablet{story: s}
+			o.sends("", s.copyTo("leaver", "c"))
+			o.sends(",", o.chained(s.depart("leaver", "a", "c"), s.copyTo(s.id, "a"))...)
 			o.sends(",", s.seal("b", false, order(pb.Edit_PATCH, s.id, "n", "1")), s.depart(s.id, "b", "a"))
 			s.isAt("a=1")
 		})

@@ -45,6 +45,7 @@ CREATE INDEX late_by_id ON late (type, id)`},
 		{mend: (*tx).reindexLongNumbers},
 		{mend: (*tx).mendRebuilt},
 		{mend: (*tx).mendUnsent},
+		{mend: (*tx).mendOverwrites},
 		{mend: (*tx).mendArrivedMoves},
 		{mend: (*tx).mendClaims},
 	}
