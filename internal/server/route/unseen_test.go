@@ -74,9 +74,9 @@ func (o *oldTablet) edit(op pb.Edit_Op, pairs ...string) *pb.Upload {
 
 // chained puts two uploads in one chain.
 func (o *oldTablet) chained(first, second *pb.Upload) []*pb.Upload {
-	list, _, err := wire.DecodeUpload(first)
+	_, sum, err := wire.DecodeUpload(first)
 	must(o.t, err)
-	second.Writer, second.Sequence, second.After = first.Writer, 2, &pb.Upload_Predecessor{Sequence: 1, Sum: list.Sum}
+	second.Writer, second.Sequence, second.After = first.Writer, 2, &pb.Upload_Predecessor{Sequence: 1, Sum: sum}
 	return []*pb.Upload{first, second}
 }
 
