@@ -19,7 +19,7 @@
 
 **Still open.** In both, the request is byte for byte that of a sound edit.
 - The user edits while a sync is bringing the rival's change, and the next sync sends the edit. The tablet stores nothing that tells this from a user who first saw the change. Only a conflict for every put and delete would catch it. That would bury the true ones, and keep every deleted record against the promise of erasure. `internal/lab/openbugs/testdata/old-tablet-overwrites-unseen` shows it.
-- A create still doubles a moved record if it has exactly that record's fields, or the tablet holds the record's new region and its cursors do not show that it has missed the move.
+- A create still doubles a moved record if it has exactly that record's fields, or the tablet holds the record's new region, or has queued the create behind a move, and its cursors do not show that it has missed the move.
 
 **Cost.** Each edit by version 1 searches its group's log since the cursor, up to 4 MiB, and a forwarded upload carries its tables' cursors. A leader keeps up to 4 MiB of hashes. Not timed. Version 2 pays nothing.
 - There is a needless conflict where the server cannot tell: the cursor is trimmed, from before a restore or left out, or the leader has changed since the device's own edit and it has not downloaded since.
