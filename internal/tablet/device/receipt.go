@@ -97,7 +97,10 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 			return err
 		}
 	default:
-		q.unlink(u, at)
+		// An upload of an earlier epoch may have used its number in some backup. If not in this one, its successor finds it missing.
+		if u.Link.Sequence > x.run.device.cluster.Began {
+			q.unlink(u, at)
+		}
 		q.answer(answer)
 	}
 

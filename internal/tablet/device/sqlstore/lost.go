@@ -53,6 +53,11 @@ func (t *tx) restoreArrival(move *editRow) *editRow {
 		return kept[0]
 	}
 	arrived := b.Record
+	// If the store has moved the record on, it has come back since, with whatever was added to it elsewhere.
+	const movedOn = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND number > ? AND number <= ? AND op = ?"
+	if t.number(movedOn, arrival.name(), arrival.number, b.includes, int(pb.Edit_MOVE)) == 1 {
+		arrived = record.Record{}
+	}
 	// The later edits will be laid over it. Only adds and appends would show twice.
 	const later = ofRecord + " AND number > ? AND number <= ? AND op IN (?, ?)"
 	for _, e := range slices.Backward(t.edits(later, arrival.name(), arrival.number, b.includes, int(pb.Edit_ADD), int(pb.Edit_APPEND))) {

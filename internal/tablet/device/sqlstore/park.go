@@ -82,9 +82,11 @@ func (v *verdicts) parkFreshDependents(last int64, why *pb.Error) {
 	}
 }
 
-// unsentCalls returns those that edit a record after one number, and up to another.
+// unsentCalls returns those that edit a record after one number, and up to another, also from a region that it has left.
 func (t *tx) unsentCalls(name device.RecordName, after, last int64) (calls []int64) {
-	const query = "SELECT call FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND number > ? AND number <= ? AND op >= 0 AND upload IS NULL AND position IS NULL ORDER BY number"
+	const unsent = " AND type = ?2 AND id = ?3 AND number > ?4 AND number <= ?5 AND op >= 0 AND upload IS NULL AND position IS NULL"
+	const query = "SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1" + unsent +
+		" UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1" + unsent + " ORDER BY call"
 	for r := range t.rows(query, name, after, last) {
 		calls = append(calls, r.ColumnInt64(0))
 	}

@@ -131,6 +131,9 @@ func (r *replay) drop(e removal) {
 		if !r.with.exists() { // the copy lacks it
 			r.with.set(record.Record{Key: e.key})
 		}
+		if e.parked && e.accumulates() {
+			break // the other copy may yet send it, on top of a put that had carried it
+		}
 		for _, f := range e.Fields {
 			if e.asked != nil && r.with.fingerprint(f.Name) == (record.Field{Kind: f.Kind, Value: f.Value}).Fingerprint() {
 				continue // the put has only carried it, with the claim of the edit that set it

@@ -264,12 +264,17 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	if !e.decides {
 		return
 	}
-	again := e.origin != "" || v.answered.Upload != nil && v.answered.Upload.Reoffered
+	reoffered := v.answered.Upload != nil && v.answered.Upload.Reoffered
+	again := e.origin != "" || reoffered
 	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.Op == pb.Edit_MOVE {
 		b.Region = e.MovedTo
+		v.blocked = append(v.blocked, b)
+	} else if e.hops == hopsOfArrivedMove && !parked {
+		// It still stands for both ends of the move. Only after a restore have the source's uploads waited for it.
+		b.Region, b.sent = e.origin, reoffered
 		v.blocked = append(v.blocked, b)
 	}
 }
