@@ -40,6 +40,8 @@ type Genesis struct {
 	Settings map[string][]byte `json:"settings"`
 	// Indexes, after a restore, say at which Raft entry each shard's data stands.
 	Indexes map[replica.ShardID]uint64 `json:"indexes,omitempty"`
+	// Floor, after a restore, is the highest position in any shard, and so at least that of every delete.
+	Floor uint64 `json:"floor,omitempty"`
 }
 
 // Prepared is a node's answer to a Genesis.
@@ -102,6 +104,9 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 			format = min(format, prepared.Format)
 		}
 		genesis.View.Format = format
+		if !latest(&genesis.View) { // the upgrade will see to both
+			genesis.View.OldDeletes, genesis.Floor = false, 0
+		}
 	}
 	if err := noteFounding(authority, false); err != nil {
 		return err
@@ -199,7 +204,7 @@ func (g *Genesis) Save(dir string) error {
 	if err != nil {
 		return err
 	}
-	var first table
+	first := table{Floor: g.Floor}
 	first.write(change{Writes: g.Settings})
 	first.write(change{Writes: map[string][]byte{viewKey: view}})
 	if err := jsonfile.MakeDir(dir); err != nil {
@@ -214,6 +219,12 @@ func (c *Cluster) proposeFounding(ctx context.Context) error {
 	genesis := c.List("")
 	if genesis[accessKey] == nil {
 		return nil
+	}
+	// The floor goes first, since the cluster serves as soon as it has settings.
+	if floor := c.mirror.table.Floor; floor > 0 {
+		if _, err := c.propose(ctx, change{Floor: floor}); err != nil {
+			return err
+		}
 	}
 	_, err := c.propose(ctx, change{ID: rand.Uint64(), Writes: genesis})
 	return err

@@ -27,7 +27,7 @@ func InheritedGenesis(authority *pki.Authority, settings map[string][]byte) (*Ge
 	maps.Copy(genesis.Settings, settings)
 	delete(genesis.Settings, viewKey)
 	delete(genesis.Settings, holdKey)
-	genesis.View.Published = old.Published
+	genesis.View.Published, genesis.View.OldDeletes = old.Published, old.OldDeletes || !latest(&old)
 	return genesis, nil
 }
 

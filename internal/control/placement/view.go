@@ -91,7 +91,7 @@ type View struct {
 	Published []string `json:"published,omitempty"`
 	// Format is the one that every member is known to read. See cluster.Cluster.Upgraded.
 	Format int `json:"format,omitempty"`
-	// OldDeletes says that the cluster came to this release from an earlier one, whose deletes did not raise the floor of positions.
+	// OldDeletes says that the cluster, or the backup that it was restored from, came to this release from an earlier one, whose deletes did not raise the floor of positions.
 	// Those before 0.3.0 left no tombstones either, and a cluster of 0.3.0 does not say whether it is older.
 	OldDeletes bool `json:"old_deletes,omitempty"`
 }

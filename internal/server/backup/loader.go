@@ -20,6 +20,11 @@ import (
 // LoadPath takes a shard's file by PUT, and by GET says whether the node has it. Its query has the new epoch, and the Shard as JSON.
 const LoadPath = "/admin/v1/init/shard"
 
+// loadedShard is the answer to both. A node of an earlier release gives no position.
+type loadedShard struct {
+	Position record.Position `json:"position"`
+}
+
 // Loader takes a backup's shards into the store of a node that is not yet part of a cluster.
 type Loader struct {
 	ctx   context.Context
@@ -45,15 +50,23 @@ var errFormed = wire.Refuse(wire.CodeImpossible, "it is already part of a formed
 
 // Holds fails unless the store has a shard at this Raft index. At 0 the shard must be empty.
 func (l *Loader) Holds(id replica.ShardID, index uint64) error {
+	_, err := l.held(id, index)
+	return err
+}
+
+func (l *Loader) held(id replica.ShardID, index uint64) (loadedShard, error) {
 	if !l.loading.TryRLock() {
-		return errFormed
+		return loadedShard{}, errFormed
 	}
 	defer l.loading.RUnlock()
 	shard, err := l.store.Shard(uint16(id))
-	if err == nil && shard.Applied() != index {
+	if err != nil {
+		return loadedShard{}, err
+	}
+	if shard.Applied() != index {
 		err = wire.Refuse(record.CodePrecondition, "its shard %d is at entry %d, and the cluster starts at %d", id, shard.Applied(), index)
 	}
-	return err
+	return loadedShard{shard.Counters().Position}, err
 }
 
 func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -67,10 +80,12 @@ func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = wire.Refuse(wire.CodeImpossible, "its identity file is not from this restore: copy the new one, and empty its data folder")
 	case r.Method == http.MethodPut:
 		err = l.load(w, r, shard)
-	default:
-		err = l.Holds(shard.ID, shard.Index)
 	}
-	admin.Reply(w, struct{}{}, err)
+	var loaded loadedShard
+	if err == nil {
+		loaded, err = l.held(shard.ID, shard.Index)
+	}
+	admin.Reply(w, loaded, err)
 }
 
 func (l *Loader) load(w http.ResponseWriter, r *http.Request, shard Shard) error {

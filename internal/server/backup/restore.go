@@ -91,7 +91,7 @@ func (b *Backup) Genesis(authority *pki.Authority) (*cluster.Genesis, error) {
 }
 
 // Load sends each node the shards that it is to hold and lacks, after which cluster.Found can form the cluster.
-// It waits for the nodes as that does.
+// It waits for the nodes as that does, and sets the genesis's floor from their answers.
 func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cluster.Genesis, waiting func(pki.Member, error) error) error {
 	client, err := admin.NewClient(authority.Profile())
 	if err != nil {
@@ -115,9 +115,14 @@ func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cl
 		for range loadsPerNode {
 			group.Go(func() error {
 				for shard := range todo {
-					if err := cluster.RetryUntilAnswered(ctx, m, inTurn, func() error { return b.send(ctx, client.At(m.AdminAddress()), authority.Cluster.Epoch, shard) }); err != nil {
+					var loaded loadedShard
+					send := func() error { return b.send(ctx, client.At(m.AdminAddress()), authority.Cluster.Epoch, shard, &loaded) }
+					if err := cluster.RetryUntilAnswered(ctx, m, inTurn, send); err != nil {
 						return err
 					}
+					mu.Lock()
+					genesis.Floor = max(genesis.Floor, uint64(loaded.Position))
+					mu.Unlock()
 				}
 				return nil
 			})
@@ -126,7 +131,7 @@ func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cl
 	return group.Wait()
 }
 
-func (b *Backup) send(ctx context.Context, node *admin.Client, epoch uint64, shard Shard) error {
+func (b *Backup) send(ctx context.Context, node *admin.Client, epoch uint64, shard Shard, loaded *loadedShard) error {
 	ctx, watched, stop := watch(ctx)
 	defer stop()
 	described, err := json.Marshal(shard)
@@ -134,11 +139,11 @@ func (b *Backup) send(ctx context.Context, node *admin.Client, epoch uint64, sha
 		return err
 	}
 	path := fmt.Sprintf("%s?epoch=%d&shard=%s", LoadPath, epoch, url.QueryEscape(string(described)))
-	err = node.Call(ctx, http.MethodGet, path, nil, nil)
+	err = node.Call(ctx, http.MethodGet, path, nil, loaded)
 	if admin.Code(err) != record.CodePrecondition {
 		return err
 	}
-	err = b.read(shard.name(), func(r io.Reader) error { return node.Put(ctx, path, watched(r), nil) })
+	err = b.read(shard.name(), func(r io.Reader) error { return node.Put(ctx, path, watched(r), loaded) })
 	if _, local := errors.AsType[*os.PathError](err); local {
 		return wire.Refuse(wire.CodeImpossible, "%v", err) // waiting for the node will not mend it
 	}
