@@ -109,13 +109,19 @@ func (c *Client) sync(ctx context.Context, current func(record.Table), withFiles
 
 func (c *Client) syncRecords(ctx context.Context, o *opening, current func(record.Table)) error {
 	defer o.files.Yield()()
-	if _, err := o.device.SyncTelling(ctx, current); err != nil {
-		return err
+	for again := false; ; again = true {
+		answers := c.users.answers.Load()
+		if _, err := o.device.SyncTelling(ctx, current); err != nil {
+			return err
+		}
+		if err := o.store.Verify(ctx); err != nil {
+			return err
+		}
+		// An author may have been named too late for the run to send their edits. Any that is named after that is of newer ones.
+		if late, err := c.checkUserSince(o, answers); !late || again {
+			return err
+		}
 	}
-	if err := o.store.Verify(ctx); err != nil {
-		return err
-	}
-	return c.checkUser(o)
 }
 
 // Live syncs, and then stays connected: others' changes arrive as they are saved, and edits leave as they are made. Files follow.

@@ -24,6 +24,7 @@ const (
 type users struct {
 	named   atomic.Pointer[string] // by the app
 	overdue atomic.Int32           // calls of Config.Token that an edit has stopped waiting for, and that have yet to return
+	answers atomic.Int64           // how many of those have returned, and have been stored
 	joined  atomic.Bool            // a later edit has gone without an author too
 	asking  atomic.Bool            // keepAsking is at work
 	saving  sync.RWMutex           // read-locked by each edit, so that a late answer comes after those that have gone without it
@@ -92,6 +93,7 @@ func (c *Client) attribute(user string) {
 		defer c.keepAsking()
 	}
 	defer c.users.saving.Unlock()
+	defer c.users.answers.Add(1)
 	c.users.overdue.Add(-1)
 	_ = c.use(func(o *opening) error { // after a failure, their author is unknown
 		defer o.device.Edited()
@@ -121,6 +123,16 @@ func (c *Client) keepAsking() {
 			}
 		}
 	}()
+}
+
+// checkUserSince is checkUser, unless a late answer has been stored since there were that many.
+func (c *Client) checkUserSince(o *opening, answers int64) (late bool, err error) {
+	c.users.saving.RLock()
+	defer c.users.saving.RUnlock()
+	if c.users.answers.Load() != answers {
+		return true, nil
+	}
+	return false, c.checkUser(o)
 }
 
 // checkUser fails a sync whose token was not that of the user whom the app has named, if that has kept edits back.
