@@ -1,0 +1,15 @@
+# An edit conflicted with nobody behind a failed delete and a failed overwriting put
+
+**Found by** a model testing recent fixes.
+
+**How it showed.** One tablet queued a delete, an overwriting put and a patch of one record. Rules refused the first two, and the patch met `kept_server`, though there was no other writer.
+
+**Cause.** The store noted what an overwriting put's writer saw only if that was a record. After the delete it was none, so the patch did not wait for the put's receipt, and its claim was never restated.
+
+**Fix.** Such a put is noted as having seen no record, if the record has queued edits.
+
+**Cost.** A patch behind such a put goes in a later upload.
+
+**Not covered.** If an overwriting put was a true create and fails, the finder saw later patches get `deleted` where `aborted` was due. Nothing is lost there.
+
+**Test.** `TestNoConflictBehindAFailedDeleteAndAFailedOverwrite`.
