@@ -29,3 +29,12 @@ Another model read these, of which the one above wrote the first three.
 | 992d5bc, "a dependent call applied" | As strict. The assertion is the same, and the rounds go on only while the planted bug has had no chance. |
 | 0762989, `TestATrimLeavesANodeThatIsCutOff` | Stricter: each node's first answer counts. |
 | 4e63f70, `TestRestoredClusterGetsEachRetainedUploadOnce` | As strict. It has the same cases and tallies, with real backups in place of replayed uploads. |
+
+A third model read the tests that 4498836 changed.
+
+| Change | Verdict |
+|---|---|
+| `TestAReinstatementUndoesOnlyItsOwnEpochsRevocation` | As strict. It has the same cases, and counts whom the genesis bars in place of the reported tally. |
+| `TestARestoreAsksBeforeItTakesKeysThatAnotherEpochChanged` | Stricter. What was taken unasked must now be refused, and `--keys-from` must give the same CA. The former refusal, after a revocation, is no longer played by itself, but the same command is now refused without one. |
+| `restore_folders_test.go`, the moved folder | Stricter. A later restore must still ask for that folder, and the former ending follows once `--accept-outdated-access` has dropped it. |
+| `restore_test.go`, the later restores | As strict, with the same output. Two commands now need `--old-dir night`, which is the fix's cost; the test above requires that refusal. |
