@@ -15,10 +15,15 @@ import (
 // beginAttach returns once the copy is under way. The file's content is its name.
 func (a *app) beginAttach(name string) (finish func() error) {
 	a.t.Helper()
+	return a.beginAttachTo(seventeen, name)
+}
+
+func (a *app) beginAttachTo(ref client.Ref, name string) (finish func() error) {
+	a.t.Helper()
 	content, feed := io.Pipe()
 	ended := make(chan error, 1)
 	go func() {
-		_, err := a.Attach(seventeen, "photo", name, content)
+		_, err := a.Attach(ref, "photo", name, content)
 		content.CloseWithError(err)
 		ended <- err
 	}()
@@ -108,6 +113,10 @@ func TestASlowAttachEndsAsIfItWereAwaited(t *testing.T) {
 		"another's photo": {during: []step{others(set(seventeen, "photo", "ben's")), sync}, photo: "north pole", problems: "patch:overwrote"},
 		"another's delete": {
 			during: []step{others(remove), sync}, problems: "patch:deleted",
+		},
+		"earlier condition fails after a move": {
+			before: []step{urgent, others(move), own(set(seventeen, "status", "done").If(ifOpen))}, during: []step{sync},
+			photo: "south null", problems: "patch:precondition_failed patch:aborted",
 		},
 		"earlier put withdrawn": {before: []step{own(replace)}, during: []step{undo(client.OpPut)}, photo: "north pole"},
 		"earlier condition fails": {
@@ -226,5 +235,83 @@ func TestAFormThatIsSavedDuringARetakeKeepsItWithoutAConflict(t *testing.T) {
 		if got := ben.sync().photo(); got != fmt.Sprint("north ", synced) {
 			t.Errorf("the photo is %q", got)
 		}
+	}
+}
+
+func TestAFormThatCarriesTheOldPhotoKeepsTheRetake(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{"sync begin form", "sync begin form sync", "begin form undo", "sync begin ben sync form", "sync begin ben sync form sync"} {
+		for _, overwrite := range []bool{false, true} {
+			t.Run(fmt.Sprint(story, " ", overwrite), func(t *testing.T) {
+				t.Parallel()
+				_, ana, ben := pair(t, north)
+				must(t, ana.beginAttach("first")())
+				var finish func() error
+				problems := ""
+				for step := range strings.FieldsSeq(story) {
+					switch step {
+					case "sync":
+						ana.sync()
+					case "begin":
+						finish = ana.beginAttach("retake")
+					case "undo":
+						calls, err := ana.Unsaved()
+						must(t, err)
+						must(t, ana.Withdraw(calls[0].ID))
+					case "ben":
+						must(t, ben.sync().beginAttach("ben's")())
+						ben.sync()
+						problems = "patch:overwrote"
+					case "form":
+						form, err := ana.Get(t.Context(), seventeen)
+						must(t, err)
+						form.Fields["status"] = "done"
+						put := client.Put(seventeen, form.Fields)
+						put.Overwrite = overwrite
+						ana.apply(put)
+					}
+				}
+				must(t, finish())
+				if codes, got := ana.sync().problemCodes(), ben.sync().photo(); got != "north retake" || codes != problems {
+					t.Errorf("the photo is %q, with the problems %q", got, codes)
+				}
+			})
+		}
+	}
+}
+
+func TestACopyParksAnAttachWithTheEditThatReplacedIt(t *testing.T) {
+	t.Parallel()
+	for _, ref := range []client.Ref{seventeen, inTheSouth} {
+		site, ana, ben := pair(t, north, south)
+		finish := ana.beginAttach("blurred")
+		if ref != seventeen {
+			ana.apply(client.Move(seventeen, "south"))
+		}
+		ana.apply(client.Patch(ref, client.Fields{"photo": "none"}))
+		must(t, finish())
+		config := configFor(site, "ana")
+		clone := ana.clone(config)
+		ana = reopen(t, ana.path, config).sync()
+		for range 2 { // which releases the receipts
+			ana.apply(client.Put(order("north", 18), client.Fields{}).Overwriting(), client.Put(order("south", 19), client.Fields{}).Overwriting()).sync()
+		}
+		ben.sync().apply(client.Patch(ref, client.Fields{"photo": "ben's"})).sync()
+		codes := clone.sync().problemCodes()
+		if got := ben.sync().photo(); got != ref.Region+" ben's" || strings.Count(codes, "patch:") != 2 {
+			t.Errorf("the photo is %q, with the problems %q", got, codes)
+		}
+	}
+}
+
+func TestSlowAttachesOnEitherSideOfAMoveHaveNoConflict(t *testing.T) {
+	t.Parallel()
+	_, ana, ben := pair(t, north, south)
+	first := ana.beginAttach("first")
+	retake := ana.apply(client.Move(seventeen, "south")).beginAttachTo(inTheSouth, "retake")
+	must(t, errors.Join(first(), retake()))
+	ana.sync().wantProblems()
+	if got := ben.sync().photo(); got != "south retake" {
+		t.Errorf("the photo is %q", got)
 	}
 }

@@ -26,6 +26,9 @@ func (s *Service) explainFailure(ctx context.Context, hash string, file *pb.Stor
 	bucket, err := s.bucket()
 	restored := err == nil && (bucket == nil || !bucket.owns(file.Object)) // the object is that of the cluster which was backed up
 	if file.Object == "" || found.File.Lost || restored {
+		if !found.File.Lost {
+			s.mendSoon(hash) // which has status count it
+		}
 		return errGone
 	}
 	return failure

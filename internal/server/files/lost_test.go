@@ -182,3 +182,16 @@ func TestASlowFormerBucketGivesUpItsFiles(t *testing.T) {
 	store.edit("/old/", deleted)
 	s.reads(0, p)
 }
+
+func TestAFileThatAReaderIsToldIsLostShowsInStatus(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3})
+	ana := s.user("ana")
+	p := ana.attach(1000)
+	s.awaitFiles(0)
+	for _, holder := range s.holders(p) {
+		must(t, os.Remove(s.path(holder, p)))
+	}
+	ana.isRefused(wire.CodeNotUploaded, p, 10*time.Second)
+	s.awaitFiles(1)
+}

@@ -31,19 +31,47 @@ type lateRow struct {
 	author string
 	time   time.Time
 	queued int64 // its number in the queue, or 0
-	doomed bool  // an earlier edit that it depends on has failed
+	doom   doom
 }
+
+// doom is why a late patch becomes a problem and is not sent. The higher one counts.
+type doom int64
+
+const (
+	doomAborted doom = iota + 1 // an earlier edit that it depends on has failed
+	doomParked                  // another copy of the store may have saved the edit that it stood by for
+)
 
 func (l *lateRow) field() *pb.Field { return l.Fields[0] }
 
-// overtakenBy does not count a put without the field: its writer has not seen the value, and so has not removed it.
-func (l *lateRow) overtakenBy(e *editRow) bool {
-	return e.Op == pb.Edit_DELETE || fieldOf(e.shownEdit().Edit, l.field().Name) != nil
+// overtakes does not count a put that lacks the field, or only carries its value over: its writer has not seen the patch.
+func (t *tx) overtakes(e *editRow, l *lateRow) bool {
+	f := fieldOf(e.Edit.Edit, l.field().Name) // most puts are queued as patches of what they change
+	if f == nil || e.shownEdit().Op != pb.Edit_PUT {
+		return f != nil || e.Op == pb.Edit_DELETE
+	}
+	if f.Kind == pb.Field_ABSENT || fingerprintOf(f) == l.field().GetSeen() {
+		return false
+	}
+	hash := cmp.Or(e.overwritten, e.RequireHash)
+	if e.Op != pb.Edit_PUT || hash == nil {
+		return true
+	}
+	// A sync may have brought the value since the patch's call.
+	found, _, _ := t.overlay(e.name(), t.copies(e.name()), e.number)
+	return found.Hash() != *hash || found.Body.Get(f.Name).Fingerprint() != fingerprintOf(f)
 }
 
-// clearedBy reports whether an edit that does not overtake the patch is such a put, and removes what the field held before.
+func (t *tx) anyOvertakes(later []*editRow, l *lateRow) bool {
+	return slices.ContainsFunc(later, func(e *editRow) bool { return t.overtakes(e, l) })
+}
+
+// clearedBy reports whether an edit removes what the field held before.
 func (l *lateRow) clearedBy(e *editRow) bool {
-	return e.Op == pb.Edit_PUT || fieldOf(e.Edit.Edit, l.field().Name) != nil
+	if f := fieldOf(e.Edit.Edit, l.field().Name); f != nil {
+		return f.Kind == pb.Field_ABSENT
+	}
+	return e.Op == pb.Edit_PUT
 }
 
 func fieldOf(e *pb.Edit, name string) *pb.Field {
@@ -57,7 +85,7 @@ func (t *tx) latePatches(where string, args ...any) (patches []*lateRow) {
 	for r := range t.rows("SELECT number, next, author, time_ms, queued, doomed, region, edit, tail FROM late WHERE "+where+" ORDER BY number", args...) {
 		l := &lateRow{
 			number: r.ColumnInt64(0), next: r.ColumnInt64(1), author: r.ColumnText(2), time: time.UnixMilli(r.ColumnInt64(3)),
-			queued: r.ColumnInt64(4), doomed: r.ColumnBool(5), Edit: Edit{r.ColumnText(6), new(pb.Edit)},
+			queued: r.ColumnInt64(4), doom: doom(r.ColumnInt64(5)), Edit: Edit{r.ColumnText(6), new(pb.Edit)},
 		}
 		r.checkTail(8)
 		r.message(7, l.Edit.Edit)
@@ -69,7 +97,7 @@ func (t *tx) latePatches(where string, args ...any) (patches []*lateRow) {
 }
 
 func (t *tx) saveLate(l *lateRow) {
-	t.exec("UPDATE late SET next = ?, queued = ?, doomed = ?, region = ?, edit = ? WHERE number = ?", l.next, l.queued, l.doomed, l.Region, l.Edit.Edit, l.number)
+	t.exec("UPDATE late SET next = ?, queued = ?, doomed = ?, region = ?, edit = ? WHERE number = ?", l.next, l.queued, int64(l.doom), l.Region, l.Edit.Edit, l.number)
 }
 
 // endLate leaves the row of one that has no value yet, so that Complete can tell that it is not wanted.
@@ -165,7 +193,7 @@ func (t *tx) reviewLate(l *lateRow) *pb.Error {
 		return nil
 	}
 	later := t.editsAfter(l)
-	if slices.ContainsFunc(later, l.overtakenBy) {
+	if t.anyOvertakes(later, l) {
 		return nil
 	}
 	e := Edit{l.Region, proto.CloneOf(l.Edit.Edit)}
@@ -177,11 +205,17 @@ func (t *tx) reviewLate(l *lateRow) *pb.Error {
 		}
 	}
 	rejection := t.queueLate(l, e, len(later) > 0)
-	if l.doomed {
+	switch l.doom {
+	case doomAborted:
 		t.newVerdicts().rejectDependent(t.callRows(l.queued), l.name())
-		t.recompute(e.name())
-		t.endLate(l)
+	case doomParked:
+		why := &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store may have saved a later edit that replaces it"}
+		t.newVerdicts().park(t.callRows(l.queued), why)
+	default:
+		return rejection
 	}
+	t.recompute(e.name())
+	t.endLate(l)
 	return rejection
 }
 
@@ -191,7 +225,7 @@ func (t *tx) takeBackLate(l *lateRow) bool {
 		return false
 	}
 	for _, p := range t.problems() {
-		if p.Call == l.queued && p.Outcome.Rejection.GetCode() == record.CodeAborted && !l.doomed {
+		if p.Call == l.queued && p.Outcome.Rejection.GetCode() == record.CodeAborted && l.doom == 0 {
 			t.dismiss(p.Number)
 			l.queued = 0
 			t.saveLate(l)
@@ -220,7 +254,7 @@ func (t *tx) queueLate(l *lateRow, e Edit, behindLater bool) (rejection *pb.Erro
 
 	followers := t.latePatches("type = ? AND id = ? AND number > ? AND NOT ended", l.Type, l.Id, l.number)
 	for _, f := range followers {
-		if f.Region == l.Region && f.field().Name == l.field().Name {
+		if (f.Region == l.Region || f.Region == e.Region) && f.field().Name == l.field().Name {
 			f.field().Seen = new(fingerprintOf(l.field()))
 			t.saveLate(f)
 		}
@@ -250,7 +284,7 @@ func (t *tx) lateAfterSaving(u *device.Upload) {
 				continue
 			}
 			switch {
-			case l.overtakenBy(e):
+			case t.overtakes(e, l):
 				t.endLate(l)
 			case e.Op == pb.Edit_MOVE:
 				l.Region, l.next = e.MovedTo, e.number+1
@@ -265,14 +299,37 @@ func (t *tx) lateAfterSaving(u *device.Upload) {
 	}
 }
 
+// lateBeforeParking is for an edit that is about to be parked. What stands by for it, or for an edit behind it, must not take its place.
+func (t *tx) lateBeforeParking(e *editRow) {
+	for _, l := range t.latePatches("type = ? AND id = ? AND NOT ended", e.Type, e.Id) {
+		later := t.editsAfter(l)
+		at := slices.IndexFunc(later, func(other *editRow) bool { return other.number == e.number })
+		if at >= 0 && l.queued == 0 && t.anyOvertakes(later[at:], l) {
+			l.doom = doomParked
+			t.saveLate(l)
+		}
+	}
+}
+
+// stillCarried reports whether a later put will set the value that the patch's writer saw: it is sent whole, or is yet to be reworked.
+func (t *tx) stillCarried(l *lateRow) bool {
+	return slices.ContainsFunc(t.editsAfter(l), func(e *editRow) bool {
+		put := e.shownEdit()
+		f := fieldOf(put.Edit, l.field().Name)
+		return put.Op == pb.Edit_PUT && (e.asked == nil || e.upload == 0) && f != nil && fingerprintOf(f) == l.field().GetSeen()
+	})
+}
+
 // lateAfterRemoving is for an edit that has left the queue unsaved. It does to late patches what rework does to queued ones.
 func (t *tx) lateAfterRemoving(e *editRow) {
 	for _, l := range t.latePatches("type = ? AND id = ? AND NOT ended", e.Type, e.Id) {
-		if l.Region != e.Region && l.Region != e.MovedTo {
+		if l.Region != e.Region && l.Region != e.MovedTo && l.Region != e.origin {
 			continue
 		}
-		l.doomed = l.doomed || e.decides && e.number < l.next
-		if f := fieldOf(e.Edit.Edit, l.field().Name); e.Op == pb.Edit_PATCH && f != nil && f.Seen != nil && fingerprintOf(f) == l.field().GetSeen() {
+		if e.decides && e.number < l.next {
+			l.doom = max(l.doom, doomAborted)
+		}
+		if f := fieldOf(e.Edit.Edit, l.field().Name); e.Op == pb.Edit_PATCH && f != nil && f.Seen != nil && fingerprintOf(f) == l.field().GetSeen() && !t.stillCarried(l) {
 			l.field().Seen = f.Seen
 		}
 		t.saveLate(l)
