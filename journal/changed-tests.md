@@ -38,3 +38,11 @@ A third model read the tests that 4498836 changed.
 | `TestARestoreAsksBeforeItTakesKeysThatAnotherEpochChanged` | Stricter. What was taken unasked must now be refused, and `--keys-from` must give the same CA. The former refusal, after a revocation, is no longer played by itself, but the same command is now refused without one. |
 | `restore_folders_test.go`, the moved folder | Stricter. A later restore must still ask for that folder, and the former ending follows once `--accept-outdated-access` has dropped it. |
 | `restore_test.go`, the later restores | As strict, with the same output. Two commands now need `--old-dir night`, which is the fix's cost; the test above requires that refusal. |
+
+These have had no second reading.
+
+| Change | Why |
+|---|---|
+| `TestNoBackupLosesAMovingRecord` | Its stand-in for a 0.1.0 tablet deleted records without the hash that release 0.1.0 sends, which is now a conflict. It sends the hash. The load and the assertions are the same. |
+| The checker's feed | An arrival whose revision is below its departure's counts against moves too. "A move that lowers a revision" was once caught only as a breach of the feed, since the floor keeps shards' positions close. The test is unchanged. |
+| 98b2dd2, `mayBeHeldBack` | Looser: the checker takes the receipt's word for a version 1 edit that may follow a move's delete. |

@@ -208,6 +208,10 @@ func (f *follower) verifyCommit(c uploadCommit, changes []feedChange) {
 			f.Violate(Feed, "%v changed %s at position %d, and %s got other changes", c.upload, e.id, c.position, f.who.device)
 		} else if wrong := f.wrongOrigin(c, e, changes[i]); wrong != "" {
 			f.Violate(Feed, "%s got the change of %s by %v at position %d with %s", f.who.device, e.id, c.upload, c.position, wrong)
+			// Only the feed tells a departure's revision, so only here can an arrival be seen to fall below it.
+			if e.movedTo != "" && changes[i].Revision >= c.beforeRevision {
+				f.Violate(Moves, "%v took the revision of %s from %d back to %d", c.upload, e.id, changes[i].Revision, c.beforeRevision)
+			}
 		}
 	}
 }

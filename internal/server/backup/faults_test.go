@@ -79,13 +79,14 @@ func TestNoBackupLosesAMovingRecord(t *testing.T) {
 	for i := range records {
 		id := fmt.Sprint(i)
 		site.Write(region(i), put("order", id, "p"))
+		hash := record.Hash(record.MakeKey("p", id), nil)
 		movers.Go(func() (err error) {
 			for at := i; ctx.Err() == nil && err == nil; at++ {
 				// A move as the first release's tablets make it. Any other put may not bring a record back to a region that it has left.
 				arrival := put("order", id, "p")
 				arrival.RequireHash = new(uint64(0))
 				if err = apply(region(at+1), arrival); err == nil {
-					err = apply(region(at), &pb.Edit{Op: pb.Edit_DELETE, Type: "order", Id: id, MovedTo: region(at + 1)})
+					err = apply(region(at), &pb.Edit{Op: pb.Edit_DELETE, Type: "order", Id: id, SeenPlace: new("p"), RequireHash: &hash, MovedTo: region(at + 1)})
 				}
 				moves.Add(1)
 			}

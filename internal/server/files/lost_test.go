@@ -188,6 +188,7 @@ func TestAFileThatAReaderIsToldIsLostShowsInStatus(t *testing.T) {
 	s := newSite(t, localcluster.Options{Nodes: 3})
 	ana := s.user("ana")
 	p := ana.attach(1000)
+	time.Sleep(8 * time.Second) // the passes that follow a start would find the loss by themselves
 	s.awaitFiles(0)
 	for _, holder := range s.holders(p) {
 		must(t, os.Remove(s.path(holder, p)))
