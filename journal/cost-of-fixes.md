@@ -20,3 +20,8 @@ The fixes were not timed one by one. Likely causes are the reservation of memory
 
 The same comparison, three runs each: 4.70, 4.77 and 4.86 CPU-ms a reconnect, against 4.29, 4.22 and 4.23 for 1c0e844, so 13% more. Bytes were the same, and the wait over the link rose from 0.05 to 0.22 s.
 Each of the three new runs also reported 125 tablets whose edits applied out of order, which is [a bug](bugs/held-call-overtaken.md) whose fix came later and was not timed.
+
+## With the floor of positions
+
+At 9c8f627, three runs each: 4.96, 5.05 and 5.93 CPU-ms a reconnect, against 4.77, 4.53 and 4.91 for 1c0e844, so 6% more at the median and 24% in the worst run. Over the day it is 29.5, 30.3 and 33.1 against 23.4, 24.4 and 24.8, so 24% more.
+The wait on the servers rose from 0.16 to 0.30 s, and that over the link from 0.04 to 0.26 s. Bytes were the same. Single fixes were not timed, so which of them causes the waits is not known.
