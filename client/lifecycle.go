@@ -87,16 +87,23 @@ func (c *Client) opened() (*opening, error) {
 
 // use runs work on the store, and once more if it was damaged or being opened again. work must be atomic.
 func (c *Client) use(work func(*opening) error) error {
-	for attempt := 1; ; attempt++ {
+	for failures := 0; ; {
 		o, err := c.opened()
 		if err != nil {
 			return err
 		}
 		err = work(o)
-		if attempt == 3 || !errors.Is(err, ErrClosed) && !errors.Is(err, ErrDamaged) {
+		if !errors.Is(err, ErrClosed) && !errors.Is(err, ErrDamaged) {
 			return err
 		}
 		c.awaitErasure()
+		// An opening that was replaced under the work says nothing about the next, however often that happens.
+		if errors.Is(err, ErrDamaged) || c.current.Load() == o {
+			failures++
+		}
+		if failures == 3 {
+			return err
+		}
 	}
 }
 

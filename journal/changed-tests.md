@@ -46,3 +46,4 @@ These have had no second reading.
 | `TestNoBackupLosesAMovingRecord` | Its stand-in for a 0.1.0 tablet deleted records without the hash that release 0.1.0 sends, which is now a conflict. It sends the hash. The load and the assertions are the same. |
 | The checker's feed | An arrival whose revision is below its departure's counts against moves too. "A move that lowers a revision" was once caught only as a breach of the feed, since the floor keeps shards' positions close. The test is unchanged. |
 | 98b2dd2, `mayBeHeldBack` | Looser: the checker takes the receipt's word for a version 1 edit that may follow a move's delete. |
+| The office tests' `call` | It sent a resolution again after a 503 without a key, which the manual asks for. `TestLostValuesReachARecordThatHasMoved` once got `not_found`, which that would explain; the cause is not proven. Each resolution now has a key of its own. |

@@ -10,4 +10,4 @@
 
 **Cost.** One check in the background for such a file.
 
-**Test.** `TestAFileThatAReaderIsToldIsLostShowsInStatus`.
+**Test.** `TestAFileThatAReaderIsToldIsLostShowsInStatus` also passes without the fix, for a reason that has not been found, so it does not guard it. The script that first showed the bug passes with the fix.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,6 +77,9 @@ func (u user) access() exchange.Options {
 func (u user) call(request, body string, headers ...string) (status int, reply string) {
 	u.Helper()
 	method, path, _ := strings.Cut(request, " ")
+	if strings.HasSuffix(path, "/resolve") { // it may have applied before a 503, so the manual has it sent again under a key
+		headers = append([]string{"Idempotency-Key", fmt.Sprint(u.Name(), resolutions.Add(1))}, headers...)
+	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		r, err := http.NewRequestWithContext(u.Context(), method, "https://"+u.bed.Addrs()[u.node]+path, strings.NewReader(body))
 		u.check(err)
@@ -225,3 +229,5 @@ func (u user) drain(query, cursor string) (changes []FeedChange, next string) {
 		}
 	}
 }
+
+var resolutions atomic.Int64
