@@ -1,20 +1,13 @@
-# After a restore, the retry of an add that never applied is not counted if the office sets the total
+# After a restore, the retry of an add that never applied was not counted if the office set the total
 
-**Open,** and not yet attempted. **Found by** a model testing the fixes to the tablet library, whose report follows.
+**Found by** a model testing the fixes to the tablet library. It was a regression of 49c6959.
 
-**Kind.** Regression of 49c6959 (passes on its parent and with 0.3.0's library). A false conflict: the add does not apply, but shows as a problem. Rank 2 or 3. One restore, one user, no copy of the store.
+**How it showed.** An add of 5 failed, the cluster was restored, and the user made the add again with `ResolveAll`. The office then set the total to 12. The server kept 12, not 17, and the tablet showed a `kept_server` problem.
 
-**Promise.** client.md: "An add or an append that `Resolve` makes again counts once". `kept_server` is for an add "that an import may have counted"; this one had applied in no history, so no total can have it.
+**Cause.** `vacateFailed` notes every failed call as vacated, and its retry inherits the row. `tellSeenTotals` took any such row to mean that the add was offered again, so the server held it against the office's total.
 
-**Trigger.** After the backup, a call with `add hours=5` fails. The cluster is restored, and the tablet syncs. The user makes the add again with `ResolveAll`. Before the next sync the office patches hours from 10 to 12.
+**Fix.** `tellSeenTotals` ignores the rows of calls in their upload's `FailedFirst`. If another copy of the store has saved such a call, it leaves that list when the epoch ends, since a total may then have it.
 
-**Got.** The server has 12, and the tablet a `kept_server` problem with `hours: 5`.
-**Expected.** 17 and no problem, as without the restore (the control).
+**Cost.** None measured. No format changes.
 
-**Cause.** `vacateFailed` (internal/tablet/device/sqlstore/vacated.go:68) puts every failed call of a retained upload in `vacated`, and `noteRetry` (retried.go) copies the row to the retry. `tellSeenTotals` (vacated.go:127) takes any row there for "offered again" and sends `seen`, so the server (decide, `offeredAgain`) holds the add against the office's total.
-
-**Repeats.** 4 of 4.
-
-**Fix.** In `tellSeenTotals`, ignore a row of `vacated` whose call is in its upload's `FailedFirst`, at least once that upload's receipt has confirmed the failure.
-
-**Elsewhere.** By reading, not run: an add that had followed its record and was still unsent at the restore gets the same row. See also retry-waits-for-absent-user-after-restore.
+**Tests.** `TestRetryOfAnAddThatNeverAppliedCountsOnTopOfANewTotal`, and `TestRetryThatACopyHadSavedIsHeldAgainstANewTotal` for the second half of the fix.

@@ -1,6 +1,6 @@
 # After a restore, one user's retry of another's failed add is not sent until that other user signs in
 
-**Open,** and not yet attempted. **Found by** a model testing the fixes to the tablet library, whose report follows.
+**Open,** after one attempt. **Found by** a model testing the fixes to the tablet library, whose report follows.
 
 **Kind.** Regression of 49c6959 (passes on its parent and with 0.3.0's library). A hang, with nothing lost: rank 2 or 3. One restore, a shared tablet, no copy of the store.
 
@@ -18,3 +18,7 @@
 **Fix.** Do not link a retry to a call in `FailedFirst` unless the store is known to have a copy; or count an upload that a probe has found `Lost` as answered in `mayHaveApplied`.
 
 **Elsewhere.** The same link makes the retry pass for an add that is offered again: retried-add-dropped-after-restore.
+
+**Attempt.** A retry's link to a call in `FailedFirst` was ignored once a probe had found the upload lost. The retry was then sent, and could be withdrawn. But another copy of the store can still send the first add under that upload's number, which only its author can take. 10 + 5 then made 20, which is worse than the wait, so the change was taken out. Not linking the retry at all leaves the same gap. `TestRetryOfAnotherUsersAddIsNotDoubledByACopyThatComesLater` shows it.
+
+**Left to try.** Let `Withdraw` take back such a retry while it still waits.

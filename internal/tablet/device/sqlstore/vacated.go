@@ -14,6 +14,8 @@ import (
 // The table "vacated" remembers the edits that have left an upload which some backup, or another copy of the store, may hold them in. See device/turns.go.
 
 const (
+	// failedFirst is true of a row v whose call only another copy of the store can have saved in its upload u.
+	failedFirst    = "v.call IN (SELECT value FROM json_each(u.description, '$.FailedFirst'))"
 	vacatedUploads = "SELECT v.upload FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = edits.number"
 	// appliedElsewhere is true of an edit that the cluster holds from an upload that it has vacated. A restore ends that.
 	appliedElsewhere = "EXISTS (" + vacatedUploads + " AND applied AND retained)"
@@ -73,6 +75,10 @@ func (t *tx) vacateFailed(uploads []*device.Upload) {
 	const left = `SELECT named.value, coalesce(e.call, named.value), e.number IS NOT NULL
 		FROM json_each(?2) named LEFT JOIN edits e ON e.number = named.value WHERE e.upload IS NOT ?1`
 	for _, u := range uploads {
+		// Once a copy has saved a call, a backup or a total may have it.
+		u.FailedFirst = slices.DeleteFunc(u.FailedFirst, func(call int64) bool {
+			return t.number("SELECT 1 FROM vacated WHERE upload = ? AND call = ? AND applied", u.ID, call) == 1
+		})
 		if u.Outlived() || len(u.Edits) == 0 {
 			continue
 		}
@@ -128,7 +134,7 @@ func (t *tx) tellSeenTotals(e *editRow, u *device.Upload) {
 	if !e.accumulates() {
 		return
 	}
-	again := u.Outlived() || t.number("SELECT 1 FROM vacated WHERE number = ?", e.number) == 1
+	again := u.Outlived() || t.number("SELECT 1 FROM edits WHERE number = ? AND EXISTS ("+vacatedUploads+" AND NOT "+failedFirst+")", e.number) == 1
 	for _, f := range e.Fields {
 		if again {
 			f.Seen = new(f.GetSeen())

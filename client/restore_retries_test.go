@@ -1,0 +1,85 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+const failedAdd = `rejected precondition_failed {"hours":5} null`
+
+func officeSetsHours(site *devicetest.Site, hours string) {
+	site.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "hours", hours))
+}
+
+// failedBeforeRestore returns a restored site with 10 hours, and a tablet on which an add of Ben's has failed since the backup.
+func failedBeforeRestore(t *testing.T) (*devicetest.Site, *app) {
+	site := siteWithHours(t)
+	restore := site.BackUp()
+	tablet := newApp(t, configFor(site, "ben"), north, south).sync().apply(addHours(5).If(client.Fields{"hours": 10}))
+	officeSetsHours(site, "11")
+	tablet.sync()
+	return restore(), tablet
+}
+
+func (a *app) retryAdd() *app {
+	a.t.Helper()
+	must(a.t, a.Resolve(a.wantProblems(failedAdd)[0].ID, addHours(5)))
+	return a
+}
+
+func TestRetryOfAnAddThatNeverAppliedCountsOnTopOfANewTotal(t *testing.T) {
+	t.Parallel()
+	for name, restores := range map[string]int{"one restore": 1, "two": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, tablet := failedBeforeRestore(t)
+			for range restores - 1 {
+				restore := site.BackUp()
+				tablet, site = tablet.returnsTo(site, "ben"), restore()
+			}
+			tablet = tablet.returnsTo(site, "ben").retryAdd()
+			officeSetsHours(site, "12")
+			tablet.sync().wantProblems()
+			wantHours(t, site, "17")
+		})
+	}
+}
+
+func TestRetryThatACopyHadSavedIsHeldAgainstANewTotal(t *testing.T) {
+	t.Parallel()
+	site, original, clone, restore := twins(t, addHours(5).If(client.Fields{"hours": 10}))
+	officeSetsHours(site, "11")
+	clone.sync()
+	site = restore()
+	clone = clone.returnsTo(site, "ben").retryAdd()
+	restore = site.BackUp()
+	original.returnsTo(site, "ana")
+	clone = clone.returnsTo(site, "ana")
+	wantHours(t, site, "15")
+
+	site = restore()
+	officeSetsHours(site, "15")
+	clone.returnsTo(site, "ana").returnsTo(site, "ben")
+	wantHours(t, site, "15")
+}
+
+func TestRetryOfAnotherUsersAddIsNotDoubledByACopyThatComesLater(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	office := newApp(t, configFor(site, "office"), north).sync().apply(client.Patch(seventeen, client.Fields{"job": 1})).sync()
+	config := configFor(site, "ana")
+	original := newApp(t, config, north).sync().apply(addHours(5).If(client.Fields{"job": 1}))
+	clone := original.clone(config)
+	original = reopen(t, original.path, config)
+	restore := site.BackUp()
+	office.apply(client.Patch(seventeen, client.Fields{"job": 2})).sync()
+	clone.sync()
+	site = restore()
+	clone = clone.returnsTo(site, "ben").retryAdd().returnsTo(site, "ben")
+	original.returnsTo(site, "ana")
+	clone.returnsTo(site, "ana").returnsTo(site, "ben")
+	newApp(t, configFor(site, "cy"), north).sync().want(seventeen, `synced p {"hours":15,"job":1}`)
+}
