@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/server/office"
@@ -241,6 +242,15 @@ func asFormat2(t *testing.T, path string) {
 	t.Helper()
 	conn, err := sqlite3.Open(path)
 	must(t, err)
+	must(t, conn.CreateFunction("without_redirect", 1, 0, func(ctx sqlite3.Context, args ...sqlite3.Value) {
+		e := new(pb.Edit)
+		must(t, proto.Unmarshal(args[0].RawBlob(), e))
+		e.Followed = nil
+		encoded, err := proto.Marshal(e)
+		must(t, err)
+		ctx.ResultBlob(encoded)
+	}))
+	must(t, conn.Exec("UPDATE edit_values SET edit = without_redirect(edit) WHERE number IN (SELECT number FROM edits WHERE origin IS NOT NULL)"))
 	must(t, errors.Join(conn.Exec(`DROP TABLE departed; DROP TABLE bases; DROP TABLE vacated; DROP TABLE handing_in; DROP TABLE late;
 		ALTER TABLE edit_values DROP tail; ALTER TABLE edit_values DROP overwritten; ALTER TABLE problems DROP tail; PRAGMA user_version = 2`), conn.Close()))
 }

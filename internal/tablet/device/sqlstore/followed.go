@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -14,4 +15,13 @@ func (v *verdicts) noteRedirect(e *editRow, target string) {
 		e.Followed = &pb.Followed{Origin: origin, From: e.Region, Position: v.answered.Receipt.GetPosition()}
 	}
 	v.rewrite(e)
+}
+
+// mendFollowed does the same for the edits that followed their records under format 2. Without it they could not find their way back
+// after a restore. That format kept only their origin, and let moves follow too, which no longer do.
+func (t *tx) mendFollowed() {
+	for _, e := range t.edits("origin != region AND op >= 0 AND op != ?", int(pb.Edit_MOVE)) {
+		e.Followed = &pb.Followed{Origin: e.origin, From: e.origin, Position: math.MaxUint64}
+		t.rewrite(e)
+	}
 }

@@ -48,6 +48,7 @@ CREATE INDEX late_by_id ON late (type, id)`},
 		{mend: (*tx).mendOverwrites},
 		{mend: (*tx).mendArrivedMoves},
 		{mend: (*tx).mendClaims},
+		{mend: (*tx).mendFollowed},
 	}
 }
 
