@@ -10,7 +10,7 @@
 
 **Cost.** Two small rows for each keyed resolution or review, and a read of each shard for a keyed `not_found`. It works once every node has been upgraded.
 
-**Left.** A refused call that is a move ends in a later commit, and its repeat still gets `not_found`.
+A refused call that is a move has [its own entry](repeated-review-of-move-not-found.md).
 
 **Tests.** `TestARepeatedResolutionGetsItsFirstReceipt`, which fails without the fix, and the repeated dismissal in `refused_test.go`.
 

@@ -38,6 +38,7 @@ type Move struct {
 	Asked         *Edit                  `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`                        // as its writer sent it, for the list of refused calls; release 0.3.0 kept none
 	Reviews       uint64                 `protobuf:"varint,21,opt,name=reviews,proto3" json:"reviews,omitempty"`                   // the number of the refused call that it makes again, which leaves the list if the target takes the record
 	Conflict      *Conflict              `protobuf:"bytes,22,opt,name=conflict,proto3" json:"conflict,omitempty"`                  // with a rival's place, which counts if the target takes the record
+	Request       string                 `protobuf:"bytes,23,opt,name=request,proto3" json:"request,omitempty"`                    // the hash under which the receipt of a review with an idempotency key is kept
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *Move) GetConflict() *Conflict {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *Move) GetRequest() string {
+	if x != nil {
+		return x.Request
+	}
+	return ""
 }
 
 // Moves is a shard's moves that have not ended.
@@ -331,6 +339,59 @@ func (x *Verdict) GetRejection() *Error {
 	return nil
 }
 
+// Ending asks the leader of a move's source to end it.
+type Ending struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
+	Verdict       *Verdict               `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ending) Reset() {
+	*x = Ending{}
+	mi := &file_moves_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ending) ProtoMessage() {}
+
+func (x *Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
+func (*Ending) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Ending) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+func (x *Ending) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 // LocateCall asks a region's leader about a record that is being moved, or that a redirect leads to.
 type LocateCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +406,7 @@ type LocateCall struct {
 
 func (x *LocateCall) Reset() {
 	*x = LocateCall{}
-	mi := &file_moves_proto_msgTypes[4]
+	mi := &file_moves_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +418,7 @@ func (x *LocateCall) String() string {
 func (*LocateCall) ProtoMessage() {}
 
 func (x *LocateCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[4]
+	mi := &file_moves_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +431,7 @@ func (x *LocateCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateCall.ProtoReflect.Descriptor instead.
 func (*LocateCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{4}
+	return file_moves_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateCall) GetRegion() string {
@@ -427,7 +488,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_moves_proto_msgTypes[5]
+	mi := &file_moves_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +500,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[5]
+	mi := &file_moves_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +513,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{5}
+	return file_moves_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Location) GetHere() bool {
@@ -545,7 +606,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_moves_proto_msgTypes[6]
+	mi := &file_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +618,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[6]
+	mi := &file_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +631,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{6}
+	return file_moves_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Copy) GetMaker() uint64 {
@@ -614,7 +675,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_moves_proto_msgTypes[7]
+	mi := &file_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +687,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[7]
+	mi := &file_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +700,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{7}
+	return file_moves_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retraction) GetSubmission() *Submission {
@@ -683,7 +744,7 @@ type RedirectsCall struct {
 
 func (x *RedirectsCall) Reset() {
 	*x = RedirectsCall{}
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +756,7 @@ func (x *RedirectsCall) String() string {
 func (*RedirectsCall) ProtoMessage() {}
 
 func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +769,7 @@ func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedirectsCall.ProtoReflect.Descriptor instead.
 func (*RedirectsCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{8}
+	return file_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RedirectsCall) GetRegion() string {
@@ -749,7 +810,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_moves_proto_msgTypes[9]
+	mi := &file_moves_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +822,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[9]
+	mi := &file_moves_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +835,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{9}
+	return file_moves_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Redirects) GetMovedTo() map[string]string {
@@ -802,7 +863,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +875,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +888,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{10}
+	return file_moves_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Claim) GetRegion() string {
@@ -849,7 +910,7 @@ var File_moves_proto protoreflect.FileDescriptor
 const file_moves_proto_rawDesc = "" +
 	"\n" +
 	"\vmoves.proto\x12\vgrouplog.v1\x1a\vstore.proto\x1a\n" +
-	"sync.proto\"\xeb\x02\n" +
+	"sync.proto\"\x85\x03\n" +
 	"\x04Move\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
 	"\n" +
@@ -864,7 +925,8 @@ const file_moves_proto_rawDesc = "" +
 	"\tby_import\x18\x0f \x01(\bR\bbyImport\x12'\n" +
 	"\x05asked\x18\x14 \x01(\v2\x11.grouplog.v1.EditR\x05asked\x12\x18\n" +
 	"\areviews\x18\x15 \x01(\x04R\areviews\x121\n" +
-	"\bconflict\x18\x16 \x01(\v2\x15.grouplog.v1.ConflictR\bconflict\"0\n" +
+	"\bconflict\x18\x16 \x01(\v2\x15.grouplog.v1.ConflictR\bconflict\x12\x18\n" +
+	"\arequest\x18\x17 \x01(\tR\arequest\"0\n" +
 	"\x05Moves\x12'\n" +
 	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"p\n" +
 	"\aArrival\x12%\n" +
@@ -875,7 +937,10 @@ const file_moves_proto_rawDesc = "" +
 	"\aVerdict\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
-	"\trejection\x18\x03 \x01(\v2\x12.grouplog.v1.ErrorR\trejection\"{\n" +
+	"\trejection\x18\x03 \x01(\v2\x12.grouplog.v1.ErrorR\trejection\"_\n" +
+	"\x06Ending\x12%\n" +
+	"\x04move\x18\x01 \x01(\v2\x11.grouplog.v1.MoveR\x04move\x12.\n" +
+	"\averdict\x18\x02 \x01(\v2\x14.grouplog.v1.VerdictR\averdict\"{\n" +
 	"\n" +
 	"LocateCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
@@ -937,40 +1002,43 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_moves_proto_goTypes = []any{
 	(*Move)(nil),          // 0: grouplog.v1.Move
 	(*Moves)(nil),         // 1: grouplog.v1.Moves
 	(*Arrival)(nil),       // 2: grouplog.v1.Arrival
 	(*Verdict)(nil),       // 3: grouplog.v1.Verdict
-	(*LocateCall)(nil),    // 4: grouplog.v1.LocateCall
-	(*Location)(nil),      // 5: grouplog.v1.Location
-	(*Copy)(nil),          // 6: grouplog.v1.Copy
-	(*Retraction)(nil),    // 7: grouplog.v1.Retraction
-	(*RedirectsCall)(nil), // 8: grouplog.v1.RedirectsCall
-	(*Redirects)(nil),     // 9: grouplog.v1.Redirects
-	(*Claim)(nil),         // 10: grouplog.v1.Claim
-	nil,                   // 11: grouplog.v1.Redirects.MovedToEntry
-	(*Submission)(nil),    // 12: grouplog.v1.Submission
-	(*Edit)(nil),          // 13: grouplog.v1.Edit
-	(*Conflict)(nil),      // 14: grouplog.v1.Conflict
-	(*Error)(nil),         // 15: grouplog.v1.Error
+	(*Ending)(nil),        // 4: grouplog.v1.Ending
+	(*LocateCall)(nil),    // 5: grouplog.v1.LocateCall
+	(*Location)(nil),      // 6: grouplog.v1.Location
+	(*Copy)(nil),          // 7: grouplog.v1.Copy
+	(*Retraction)(nil),    // 8: grouplog.v1.Retraction
+	(*RedirectsCall)(nil), // 9: grouplog.v1.RedirectsCall
+	(*Redirects)(nil),     // 10: grouplog.v1.Redirects
+	(*Claim)(nil),         // 11: grouplog.v1.Claim
+	nil,                   // 12: grouplog.v1.Redirects.MovedToEntry
+	(*Submission)(nil),    // 13: grouplog.v1.Submission
+	(*Edit)(nil),          // 14: grouplog.v1.Edit
+	(*Conflict)(nil),      // 15: grouplog.v1.Conflict
+	(*Error)(nil),         // 16: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
-	12, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	13, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
-	14, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
+	13, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	14, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
+	15, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
 	0,  // 3: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
 	0,  // 4: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	15, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
-	6,  // 6: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
-	12, // 7: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
-	11, // 8: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	0,  // 6: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
+	3,  // 7: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
+	7,  // 8: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
+	13, // 9: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
+	12, // 10: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }
@@ -986,7 +1054,7 @@ func file_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,8 @@ type Upload struct {
 	Reviewed bool
 	// Reviews is the number of the refused call that the upload applies or dismisses.
 	Reviews uint64
+	// Request is the hash for NoteAnswer, if the upload is a move that Reviews one.
+	Request string
 	// Office says that the upload came by the office interface.
 	Office bool
 	// Retracts says that the upload is the server's own, for Batch.Retract.

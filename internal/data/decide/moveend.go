@@ -23,9 +23,12 @@ func (b *Batch) placeConflict(m *pb.Move, ends bool) *pb.Conflict {
 }
 
 // reviewMove lists a move that its target has refused. One that was made from the list stays there as it is, until it succeeds.
-func (b *Batch) reviewMove(m *pb.Move, rejection *pb.Error) error {
+func (b *Batch) reviewMove(m *pb.Move, receipt *pb.Receipt, rejection *pb.Error) error {
 	switch {
 	case m.Reviews != 0 && rejection == nil:
+		if err := b.NoteAnswer(m.Request, receipt); err != nil {
+			return err
+		}
 		item, err := b.Shard.RefusedItem(m.Reviews)
 		if item == nil || err != nil { // it may have made way for others
 			return err

@@ -137,7 +137,7 @@ func (r *run) beginMove(e *pb.Edit, at record.Key, keep record.KeepServer) {
 			Upload: &pb.Upload{Region: up.Region, Writer: up.Writer, Sequence: up.Sequence, After: up.After, Types: []string{e.Type}},
 		},
 	}
-	m.ByImport = e.ByImport
+	m.ByImport, m.Request = e.ByImport, r.u.Request
 	m.Place, m.Conflict = r.u.policy(e, keep).PlaceMove(at, m.Asked)
 	if m.Conflict != nil {
 		r.attribute(m.Conflict, e)
@@ -301,7 +301,7 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 		receipt.Outcomes = append(receipt.Outcomes, &pb.Outcome{Conflict: b.placeConflict(m, at >= 0)})
 	}
 	if at >= 0 {
-		if err := b.reviewMove(m, verdict.Rejection); err != nil {
+		if err := b.reviewMove(m, receipt, verdict.Rejection); err != nil {
 			return nil, err
 		}
 		b.moves.list, b.moves.changed = slices.Delete(b.moves.list, at, at+1), true

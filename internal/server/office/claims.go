@@ -50,7 +50,7 @@ func (s *Server) decideResolution(ctx context.Context, local *route.Local, w wri
 	left := new(pb.Claim)
 	claimed, err := local.Row(claimRow(name), left)
 	if claimed && err == nil {
-		err = s.endClaim(ctx, local, name, left)
+		err = s.endClaim(ctx, name, left)
 	}
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func (s *Server) decideResolution(ctx context.Context, local *route.Local, w wri
 	}
 	w.Distant.Attempt, w.Distant.Verdict = claim.Attempt, w.Verdict
 	receipt, failure := s.editDistant(ctx, s.router.ShardOf(claim.Region), *w.Distant)
-	if err := s.endClaim(ctx, local, name, claim); err != nil {
+	if err := s.endClaim(ctx, name, claim); err != nil {
 		return nil, err
 	}
 	return receipt, failure
@@ -138,7 +138,7 @@ func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 	receipt, err := b.Upload(u)
 	if err == nil && receipt.Error == nil && len(receipt.Outcomes) == 0 {
 		b.Entry.SetRow(attemptRow(e.Attempt), wrapperspb.Bool(true))
-		err = noteVerdict(b, e.Verdict, receipt)
+		err = b.NoteAnswer(e.Verdict, receipt)
 	}
 	return receipt, err
 }
@@ -156,24 +156,38 @@ func decideClose(ctx context.Context, local *route.Local, claim *pb.Claim) (bool
 	return succeeded.Value, err
 }
 
-// endClaim takes steps 3 and 4. The edit may have applied by then, so its error never says that nothing was done.
-func (s *Server) endClaim(ctx context.Context, local *route.Local, name conflictName, claim *pb.Claim) error {
+// endedClaim is a claim whose attempt has been closed.
+type endedClaim struct {
+	Conflict  conflictName
+	Attempt   uint64
+	Succeeded bool
+}
+
+// decideDrop is step 4.
+func (s *Server) decideDrop(ctx context.Context, local *route.Local, e endedClaim) (struct{}, error) {
+	if err := s.router.AwaitCut(ctx); err != nil {
+		return struct{}{}, err
+	}
+	name := e.Conflict
+	return struct{}{}, local.Do(ctx, decide.Job{Region: name.Region, Alone: true, Decide: func(b *decide.Batch) error {
+		now := new(pb.Claim)
+		if claimed, err := b.Shard.Row(claimRow(name), now); !claimed || err != nil || now.Attempt != e.Attempt {
+			return err
+		}
+		b.Entry.DeleteRow(claimRow(name))
+		if !e.Succeeded {
+			return nil
+		}
+		return b.DropConflict(name.Region, name.ID)
+	}})
+}
+
+// endClaim takes steps 3 and 4, each at whichever node leads its shard by then: the resolution as a whole cannot be sent there again.
+// The edit may have applied, so its error never says that nothing was done.
+func (s *Server) endClaim(ctx context.Context, name conflictName, claim *pb.Claim) error {
 	succeeded, err := s.closeAttempt(ctx, s.router.ShardOf(claim.Region), claim)
 	if err == nil {
-		err = s.router.AwaitCut(ctx)
-	}
-	if err == nil {
-		err = local.Do(ctx, decide.Job{Region: name.Region, Alone: true, Decide: func(b *decide.Batch) error {
-			now := new(pb.Claim)
-			if claimed, err := b.Shard.Row(claimRow(name), now); !claimed || err != nil || now.Attempt != claim.Attempt {
-				return err
-			}
-			b.Entry.DeleteRow(claimRow(name))
-			if !succeeded {
-				return nil
-			}
-			return b.DropConflict(name.Region, name.ID)
-		}})
+		_, err = s.dropClaim(ctx, s.router.ShardOf(name.Region), endedClaim{name, claim.Attempt, succeeded})
 	}
 	if err != nil {
 		return wire.Refuse(wire.CodeUnavailable, "a resolution of this conflict has not ended yet: %v", err)

@@ -76,31 +76,38 @@ func (u user) access() exchange.Options {
 // call makes a request such as "GET /v1/tables", with headers as pairs. It waits out transient faults.
 func (u user) call(request, body string, headers ...string) (status int, reply string) {
 	u.Helper()
-	method, path, _ := strings.Cut(request, " ")
-	if strings.HasSuffix(path, "/resolve") { // it may have applied before a 503, so the manual has it sent again under a key
+	if strings.HasSuffix(request, "/resolve") { // it may have applied before a 503, so the manual has it sent again under a key
 		headers = append([]string{"Idempotency-Key", fmt.Sprint(u.Name(), resolutions.Add(1))}, headers...)
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		r, err := http.NewRequestWithContext(u.Context(), method, "https://"+u.bed.Addrs()[u.node]+path, strings.NewReader(body))
-		u.check(err)
-		r.Header.Set("Authorization", "Bearer "+u.token)
-		if body != "" {
-			r.Header.Set("Content-Type", "application/json")
-		}
-		for i := 0; i < len(headers); i += 2 {
-			r.Header.Set(headers[i], headers[i+1])
-		}
-		response, err := u.bed.http.Do(r)
-		u.check(err)
-		text, err := io.ReadAll(response.Body)
-		u.check(errors.Join(err, response.Body.Close()))
-		if err := u.bed.conform(r, body, response, text); err != nil {
-			u.Errorf("%s is not as openapi.yaml says: %.2000v", request, err)
-		}
-		if response.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
-			return response.StatusCode, string(text)
+		status, reply = u.send(request, body, headers...)
+		if status != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			return status, reply
 		}
 	}
+}
+
+// send makes a request once.
+func (u user) send(request, body string, headers ...string) (status int, reply string) {
+	u.Helper()
+	method, path, _ := strings.Cut(request, " ")
+	r, err := http.NewRequestWithContext(u.Context(), method, "https://"+u.bed.Addrs()[u.node]+path, strings.NewReader(body))
+	u.check(err)
+	r.Header.Set("Authorization", "Bearer "+u.token)
+	if body != "" {
+		r.Header.Set("Content-Type", "application/json")
+	}
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := u.bed.http.Do(r)
+	u.check(err)
+	text, err := io.ReadAll(response.Body)
+	u.check(errors.Join(err, response.Body.Close()))
+	if err := u.bed.conform(r, body, response, text); err != nil {
+		u.Errorf("%s is not as openapi.yaml says: %.2000v", request, err)
+	}
+	return response.StatusCode, string(text)
 }
 
 func (b *bed) conform(r *http.Request, body string, response *http.Response, reply []byte) error {

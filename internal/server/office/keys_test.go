@@ -24,17 +24,17 @@ func TestAKeyIsForgottenOnlyAfterItsLifetime(t *testing.T) {
 	}
 	const old, young, tablet = 1, 2, 3
 	first, second, third := submit(old, true, 0), submit(young, true, time.Hour), submit(tablet, false, 0)
-	submit(sweepEvery, true, keyLifetime-time.Minute)
-	if submit(old, true, keyLifetime-time.Minute) != first {
+	submit(sweepEvery, true, decide.KeyLifetime-time.Minute)
+	if submit(old, true, decide.KeyLifetime-time.Minute) != first {
 		t.Fatal("a key was forgotten early")
 	}
-	submit(2*sweepEvery, true, keyLifetime+time.Minute)
+	submit(2*sweepEvery, true, decide.KeyLifetime+time.Minute)
 	watermark, err := s.Replicas[0].Watermark(store.Writer{Region: "r", Device: "d", Number: old})
 	receipt, receiptErr := s.Replicas[0].Receipt(store.Writer{Region: "r", Device: "d", Number: old}, 1)
 	if err != nil || receiptErr != nil || watermark.Last != 0 || receipt != nil {
 		t.Errorf("an old key's rows remain: %v %v %v %v", watermark, receipt, err, receiptErr)
 	}
-	if submit(young, true, keyLifetime+time.Minute) != second || submit(tablet, false, keyLifetime+time.Minute) != third {
+	if submit(young, true, decide.KeyLifetime+time.Minute) != second || submit(tablet, false, decide.KeyLifetime+time.Minute) != third {
 		t.Error("the sweep took a younger key, or a tablet's receipt")
 	}
 }

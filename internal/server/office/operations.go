@@ -3,7 +3,6 @@ package office
 import (
 	"context"
 	"errors"
-	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -42,6 +41,7 @@ type operations struct {
 	redirect     operation[recordQuery, string]
 	editDistant  operation[distantEdit, *pb.Receipt]
 	closeAttempt operation[*pb.Claim, bool]
+	dropClaim    operation[endedClaim, struct{}]
 	// A write without a sequence number must not be sent again when its outcome is unknown.
 	writeOnce, writeRepeatably operation[write, *pb.Receipt]
 }
@@ -64,10 +64,11 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		conflicts:       onReplica(router, "conflicts", s.conflictsOn),
 		refused:         onReplica(router, "refused", s.refusedOn),
 		refusedItem:     onReplica(router, "refused-item", refusedItemOn),
-		verdict:         onReplica(router, "verdict", verdictOn),
+		verdict:         onReplica(router, "verdict", decide.Answer),
 		redirect:        onReplica(router, "redirect", redirectOn),
 		editDistant:     onceOnLeader(router, "edit-distant", s.decideDistantEdit),
 		closeAttempt:    callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"close-attempt", handlerOf(decideClose))),
+		dropClaim:       callOf[endedClaim, struct{}](route.OnLeader(router, methodPrefix+"drop-claim", handlerOf(s.decideDrop))),
 		writeOnce:       onceOnLeader(router, "write-once", s.decideWrite),
 		writeRepeatably: callOf[write, *pb.Receipt](route.OnLeader(router, methodPrefix+"write", handlerOf(s.decideWrite))),
 	}
@@ -123,9 +124,6 @@ func (s *Server) shardsOf(f Filter) []replica.ShardID {
 	return s.router.Shards()
 }
 
-// keyLifetime is the least time for which a repeated idempotency key is recognised.
-const keyLifetime = 7 * 24 * time.Hour
-
 // One key in sweepEvery, picked by its hash, clears up after the old ones.
 const sweepEvery = 32
 
@@ -167,7 +165,7 @@ func (w write) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
 		return receipt, err
 	}
 	if w.Resolves != nil && len(receipt.Outcomes) == 0 {
-		if err := errors.Join(b.DropConflict(writer.Region, *w.Resolves), noteVerdict(b, w.Verdict, receipt)); err != nil {
+		if err := errors.Join(b.DropConflict(writer.Region, *w.Resolves), b.NoteAnswer(w.Verdict, receipt)); err != nil {
 			return nil, err
 		}
 	}
@@ -176,7 +174,7 @@ func (w write) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
 	}
 	b.Entry.NoteKey(writer, b.Now.UnixMilli())
 	if writer.Number%sweepEvery == 0 {
-		err = b.Entry.ForgetKeys(b.Earliest().Add(-keyLifetime).UnixMilli(), 8*sweepEvery)
+		err = b.Entry.ForgetKeys(b.Earliest().Add(-decide.KeyLifetime).UnixMilli(), 8*sweepEvery)
 	}
 	return receipt, err
 }

@@ -223,14 +223,14 @@ func decideReview(b *decide.Batch, u *decide.Upload, number uint64, verdict stri
 	if err != nil {
 		return nil, err
 	}
-	u.Reviewed, u.Reviews = true, number
+	u.Reviewed, u.Reviews, u.Request = true, number, verdict
 	receipt, err := b.Upload(u)
 	if err != nil {
 		return nil, err
 	}
 	failed := slices.ContainsFunc(receipt.Outcomes, func(o *pb.Outcome) bool { return o.Rejection != nil || record.Aborts(o.Conflict.GetCode()) })
-	if receipt.Error == nil && !failed { // a move has no receipt yet, and its end drops the call
-		err = cmp.Or(b.DropRefused(number, item), noteVerdict(b, verdict, receipt))
+	if receipt.Error == nil && !failed { // a move has no receipt yet, and its end does both
+		err = cmp.Or(b.DropRefused(number, item), b.NoteAnswer(verdict, receipt))
 	}
 	return receipt, err
 }

@@ -165,7 +165,11 @@ func refusedMoves(u user) {
 	u.shows(listed, "GET /v1/refused?type=job", "")
 
 	u.ok("PATCH"+here, `{"place":"later","fields":{"status":"done"}}`)
-	u.ok(apply, "")
+	first := u.ok(apply, "", "Idempotency-Key", "review")
+	if again := u.ok(apply, "", "Idempotency-Key", "review"); again != first {
+		u.Errorf("the review got %s, and its repeat %s", first, again)
+	}
+	u.refused("404 not_found", apply, "", "Idempotency-Key", "another")
 	u.shows(`"place":"later"`, "GET"+there, "")
 	u.shows(`"refused":[]`, "GET /v1/refused?type=job", "")
 }

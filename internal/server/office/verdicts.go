@@ -4,27 +4,16 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/grouplog/grouplog/internal/data/decide"
-	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // A verdict resolves a conflict or reviews a refused call, and drops it. Its edits cannot be made up again after that, so a repeat
 // cannot be recognised as other keyed writes are. The commit that carries it out notes its receipt under a hash of the request.
-const (
-	verdictRows     = "verdicts/"      // the hash: a receipt
-	verdictTimeRows = "verdict-times/" // when it was noted, then the hash
-)
-
-// expiredAtOnce is how many old verdicts each new one clears away.
-const expiredAtOnce = 8
 
 // repeatable answers a verdict that is sent again with its idempotency key as it was answered before.
 func (s *Server) repeatable(serve func(context.Context, *request) (any, error)) func(context.Context, *request) (any, error) {
@@ -72,32 +61,4 @@ func (s *Server) findVerdict(ctx context.Context, hash string) (*pb.Receipt, err
 	}
 	err := shards.Wait()
 	return found.Load(), err
-}
-
-func verdictOn(shard *store.Shard, hash string) (*pb.Receipt, error) {
-	receipt := new(pb.Receipt)
-	if found, err := shard.Row(verdictRows+hash, receipt); !found {
-		return nil, err
-	}
-	return receipt, nil
-}
-
-// noteVerdict keeps no outcomes, whose values would outlast their deletion.
-func noteVerdict(b *decide.Batch, hash string, receipt *pb.Receipt) error {
-	if hash == "" {
-		return nil
-	}
-	stamp := func(ms int64) string { return fmt.Sprintf("%016x", max(ms, 0)) }
-	b.Entry.SetRow(verdictRows+hash, &pb.Receipt{Position: receipt.Position, Changed: receipt.Changed})
-	b.Entry.SetRow(verdictTimeRows+stamp(b.Now.UnixMilli())+hash, new(emptypb.Empty))
-	oldest, cleared := stamp(b.Earliest().Add(-keyLifetime).UnixMilli()), 0
-	return b.Shard.Rows(verdictTimeRows, "", func(name string, _ []byte) error {
-		if name >= oldest || cleared == expiredAtOnce {
-			return io.EOF
-		}
-		b.Entry.DeleteRow(verdictTimeRows + name)
-		b.Entry.DeleteRow(verdictRows + name[len(oldest):])
-		cleared++
-		return nil
-	})
 }

@@ -13,6 +13,7 @@ import (
 type mover struct {
 	moveGate
 	arrive    *Op[*pb.Arrival, *pb.Verdict]
+	end       *Op[*pb.Ending, *pb.Receipt]
 	locate    *Op[*pb.LocateCall, *pb.Location]
 	retract   *Op[*pb.Retraction, *pb.Receipt]
 	handOver  handoverOp // to the target of a two-step move
@@ -26,13 +27,14 @@ type mover struct {
 func (r *Router) registerMoves() {
 	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", r.decideLocation)
 	r.moves.retract, r.moves.redirects = OnLeader(r, "move-retract", r.decideRetraction), OnReplica(r, "move-redirects", readRedirects)
+	r.moves.end = OnLeader(r, "move-end", r.decideEnding)
 	r.moves.handOver = r.onHandover("move-hand-over", (*decide.Batch).HandOver)
 	r.moves.handBack = r.onHandover("move-hand-back", (*decide.Batch).HandBack)
 	r.moves.leaving = map[recordName]int{}
 }
 
 // carry takes a move that has begun to its end, and returns its receipt. Any number of callers may do so at once.
-func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (receipt *pb.Receipt, err error) {
+func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Receipt, error) {
 	region := m.Submission.Upload.Region
 	// If the record is no longer as the move locked it, the target has given its verdict already, and ignores what it is sent.
 	table := record.Table{Region: region, Type: m.Type}
@@ -48,11 +50,20 @@ func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (receipt 
 	if err != nil {
 		return nil, err
 	}
+	ending := &pb.Ending{Move: m, Verdict: verdict}
+	// If the shard has been handed over meanwhile, an upload with a sequence number is sent again to its new leader. A review has none.
+	if m.Reviews != 0 && r.cluster.Latest() {
+		return r.moves.end.Call(ctx, r.ShardOf(region), ending)
+	}
+	return r.decideEnding(ctx, source, ending)
+}
+
+func (r *Router) decideEnding(ctx context.Context, source *Local, e *pb.Ending) (receipt *pb.Receipt, err error) {
 	if err := r.moves.pass(ctx); err != nil {
 		return nil, err
 	}
-	err = source.Do(ctx, decide.Job{Region: region, Alone: m.Reviews != 0, Decide: func(b *decide.Batch) (err error) {
-		receipt, err = b.EndMove(m, verdict)
+	err = source.Do(ctx, decide.Job{Region: e.Move.Submission.Upload.Region, Alone: e.Move.Reviews != 0, Decide: func(b *decide.Batch) (err error) {
+		receipt, err = b.EndMove(e.Move, e.Verdict)
 		return err
 	}})
 	return receipt, err
