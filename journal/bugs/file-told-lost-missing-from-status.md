@@ -10,4 +10,4 @@
 
 **Cost.** One check in the background for such a file.
 
-**Test.** `TestAFileThatAReaderIsToldIsLostShowsInStatus` also passes without the fix, for a reason that has not been found, so it does not guard it. The script that first showed the bug passes with the fix.
+**Test.** `TestAFileThatAReaderIsToldIsLostShowsInStatus`. The repair pass that follows a start finds such a loss by itself, so the test first loses another file in the same shard, and waits until status counts that one. An earlier form slept for 8 s instead.

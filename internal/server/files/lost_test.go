@@ -15,6 +15,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/files"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/internal/tablet/transfer"
 )
 
@@ -185,14 +186,18 @@ func TestASlowFormerBucketGivesUpItsFiles(t *testing.T) {
 
 func TestAFileThatAReaderIsToldIsLostShowsInStatus(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, localcluster.Options{Nodes: 3})
-	ana := s.user("ana")
-	p := ana.attach(1000)
-	time.Sleep(8 * time.Second) // the passes that follow a start would find the loss by themselves
-	s.awaitFiles(0)
-	for _, holder := range s.holders(p) {
-		must(t, os.Remove(s.path(holder, p)))
-	}
-	ana.isRefused(wire.CodeNotUploaded, p, 10*time.Second)
+	s := site{devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Nodes: 1, Shards: 1})), t} // so one pass covers all files
+	marker, p := s.user("ana").attach(1000), s.user("ana").attach(1000)
+	// The pass that follows a start would find the loss by itself. Once status counts the marker, that pass is over.
+	must(t, s.Stop(0))
+	must(t, os.Remove(s.path(0, marker)))
+	must(t, s.Start(0))
 	s.awaitFiles(1)
+
+	must(t, os.Remove(s.path(0, p)))
+	s.user("ana").isRefused(wire.CodeNotUploaded, p, 10*time.Second)
+	ctx, cancel := context.WithTimeout(s.Ctx, 30*time.Second)
+	defer cancel()
+	s.Ctx = ctx
+	s.awaitFiles(2)
 }
