@@ -144,24 +144,28 @@ func showingBothRows(t *testing.T, resumed bool) *app {
 		if resumed {
 			officeMoves(site, "north", "south")
 		}
-		source := bytes.NewReader(reply)
-		frames := bufio.NewReader(source)
-		for {
-			kind, payload, err := wire.ReadFrame(frames)
-			if err != nil || kind == wire.TableEnd {
-				break
-			}
-			if part := new(pb.Part); kind == wire.Part && proto.Unmarshal(payload, part) == nil {
-				_, _ = frames.Discard(int(part.Snapshot.GetSize() + part.LogSize))
-			}
-		}
-		devicetest.Cut(w, reply[:len(reply)-source.Len()-frames.Buffered()])
+		devicetest.Cut(w, throughFirstTable(reply))
 	})
 	ana = ana.as(config)
 	if err := ana.Sync(ctx); (err == nil) != resumed {
 		t.Fatalf("the sync ended with %v", err)
 	}
 	return ana.as(configFor(site, "ana"))
+}
+
+func throughFirstTable(reply []byte) []byte {
+	source := bytes.NewReader(reply)
+	frames := bufio.NewReader(source)
+	for {
+		kind, payload, err := wire.ReadFrame(frames)
+		if err != nil || kind == wire.TableEnd {
+			break
+		}
+		if part := new(pb.Part); kind == wire.Part && proto.Unmarshal(payload, part) == nil {
+			_, _ = frames.Discard(int(part.Snapshot.GetSize() + part.LogSize))
+		}
+	}
+	return reply[:len(reply)-source.Len()-frames.Buffered()]
 }
 
 func TestOneIDInTwoRegionsCostsARequestOnlyAfterALongReply(t *testing.T) {

@@ -1657,6 +1657,7 @@ type SyncRequest struct {
 	UploadsTo     []string               `protobuf:"bytes,8,rep,name=uploads_to,json=uploadsTo,proto3" json:"uploads_to,omitempty"`          // the regions that the request's uploads go to, oldest first, or none
 	Surrender     bool                   `protobuf:"varint,10,opt,name=surrender,proto3" json:"surrender,omitempty"`                         // the device has been ordered erased, and the request only hands in its unsent edits
 	Codecs        []Codec                `protobuf:"varint,16,rep,packed,name=codecs,proto3,enum=grouplog.v1.Codec" json:"codecs,omitempty"` // those that the device reads, in protocol 2
+	Locate        []*RecordRef           `protobuf:"bytes,17,rep,name=locate,proto3" json:"locate,omitempty"`                                // the records that the reply's Whereabouts is to tell of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1761,6 +1762,119 @@ func (x *SyncRequest) GetCodecs() []Codec {
 	return nil
 }
 
+func (x *SyncRequest) GetLocate() []*RecordRef {
+	if x != nil {
+		return x.Locate
+	}
+	return nil
+}
+
+// RecordRef names a record.
+type RecordRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRef) Reset() {
+	*x = RecordRef{}
+	mi := &file_sync_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRef) ProtoMessage() {}
+
+func (x *RecordRef) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRef.ProtoReflect.Descriptor instead.
+func (*RecordRef) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RecordRef) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RecordRef) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *RecordRef) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// Whereabouts answers SyncRequest.locate, before any receipt or table. 0.3.0 never sends it.
+type Whereabouts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*Whereabouts_Record  `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"` // in the order asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts) Reset() {
+	*x = Whereabouts{}
+	mi := &file_sync_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts) ProtoMessage() {}
+
+func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
+func (*Whereabouts) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Whereabouts) GetRecords() []*Whereabouts_Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Hello is a reply's first frame.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1777,7 +1891,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1903,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1916,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{18}
+	return file_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -1874,7 +1988,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2000,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2013,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{19}
+	return file_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -1978,7 +2092,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2104,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2117,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{20}
+	return file_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -2054,7 +2168,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2180,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2193,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{21}
+	return file_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -2171,7 +2285,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2297,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2310,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{22}
+	return file_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -2232,7 +2346,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2358,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2371,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{23}
+	return file_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -2284,7 +2398,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2410,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,6 +2438,58 @@ func (x *Upload_Predecessor) GetSum() uint64 {
 		return x.Sum
 	}
 	return 0
+}
+
+type Whereabouts_Record struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`     // that holds it. Empty if it is deleted, on its way, unreadable to the token, or not found in time
+	Followed      *Followed              `protobuf:"bytes,2,opt,name=followed,proto3" json:"followed,omitempty"` // what an edit has to say there, if that is another region
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts_Record) Reset() {
+	*x = Whereabouts_Record{}
+	mi := &file_sync_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts_Record) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts_Record) ProtoMessage() {}
+
+func (x *Whereabouts_Record) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts_Record.ProtoReflect.Descriptor instead.
+func (*Whereabouts_Record) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *Whereabouts_Record) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Whereabouts_Record) GetFollowed() *Followed {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
 }
 
 var File_sync_proto protoreflect.FileDescriptor
@@ -2488,7 +2654,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x06levels\x18\t \x01(\bR\x06levels\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\xb8\x02\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xe8\x02\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x06tables\x18\x02 \x03(\v2\x19.grouplog.v1.TableRequestR\x06tables\x12\x16\n" +
@@ -2502,7 +2668,17 @@ const file_sync_proto_rawDesc = "" +
 	"uploads_to\x18\b \x03(\tR\tuploadsTo\x12\x1c\n" +
 	"\tsurrender\x18\n" +
 	" \x01(\bR\tsurrender\x12*\n" +
-	"\x06codecs\x18\x10 \x03(\x0e2\x12.grouplog.v1.CodecR\x06codecs\"\xba\x01\n" +
+	"\x06codecs\x18\x10 \x03(\x0e2\x12.grouplog.v1.CodecR\x06codecs\x12.\n" +
+	"\x06locate\x18\x11 \x03(\v2\x16.grouplog.v1.RecordRefR\x06locate\"G\n" +
+	"\tRecordRef\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x9d\x01\n" +
+	"\vWhereabouts\x129\n" +
+	"\arecords\x18\x01 \x03(\v2\x1f.grouplog.v1.Whereabouts.RecordR\arecords\x1aS\n" +
+	"\x06Record\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x121\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x15.grouplog.v1.FollowedR\bfollowed\"\xba\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -2565,7 +2741,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                 // 0: grouplog.v1.Codec
 	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
@@ -2588,13 +2764,16 @@ var file_sync_proto_goTypes = []any{
 	(*TableRequest)(nil),       // 18: grouplog.v1.TableRequest
 	(*Model)(nil),              // 19: grouplog.v1.Model
 	(*SyncRequest)(nil),        // 20: grouplog.v1.SyncRequest
-	(*Hello)(nil),              // 21: grouplog.v1.Hello
-	(*TableStart)(nil),         // 22: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),        // 23: grouplog.v1.SnapshotRun
-	(*Part)(nil),               // 24: grouplog.v1.Part
-	(*Commit)(nil),             // 25: grouplog.v1.Commit
-	(*TableEnd)(nil),           // 26: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil), // 27: grouplog.v1.Upload.Predecessor
+	(*RecordRef)(nil),          // 21: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),        // 22: grouplog.v1.Whereabouts
+	(*Hello)(nil),              // 23: grouplog.v1.Hello
+	(*TableStart)(nil),         // 24: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),        // 25: grouplog.v1.SnapshotRun
+	(*Part)(nil),               // 26: grouplog.v1.Part
+	(*Commit)(nil),             // 27: grouplog.v1.Commit
+	(*TableEnd)(nil),           // 28: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil), // 29: grouplog.v1.Upload.Predecessor
+	(*Whereabouts_Record)(nil), // 30: grouplog.v1.Whereabouts.Record
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -2605,7 +2784,7 @@ var file_sync_proto_depIdxs = []int32{
 	6,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
 	5,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	27, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	29, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
 	4,  // 10: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 11: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
@@ -2614,22 +2793,25 @@ var file_sync_proto_depIdxs = []int32{
 	14, // 14: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	12, // 15: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	3,  // 16: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	23, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	25, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	3,  // 18: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	16, // 19: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	17, // 20: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
 	18, // 21: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
 	0,  // 22: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	19, // 23: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	3,  // 24: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	23, // 25: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 26: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 27: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 23: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	30, // 24: grouplog.v1.Whereabouts.records:type_name -> grouplog.v1.Whereabouts.Record
+	19, // 25: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	3,  // 26: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	25, // 27: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 28: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 29: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	6,  // 30: grouplog.v1.Whereabouts.Record.followed:type_name -> grouplog.v1.Followed
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -2640,14 +2822,14 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[1].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[19].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ const (
 	MaxTables      = 4096
 	MaxNeeds       = 16_384 // ranges, in all tables together
 	MaxCursors     = 1 << 18
+	MaxLocated     = 64 // records that a request asks about
 )
 
 // Kind is a frame's first byte.
@@ -51,6 +52,7 @@ const (
 	Error
 	End
 	Heartbeat
+	Whereabouts
 )
 
 // AppendFrame appends a frame. m is nil for an empty one.

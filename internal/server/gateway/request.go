@@ -79,10 +79,14 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 		return nil, err
 	}
 	// Counting comes before decoding, which would turn two bytes into a hundred.
-	var tables, needs, cursors, regions, packed int
+	var tables, needs, cursors, regions, packed, located int
 	wire.EachField(payload, func(number protowire.Number, table []byte) {
 		if number == 16 { // SyncRequest.codecs
 			packed += len(table)
+			return
+		}
+		if number == 17 { // SyncRequest.locate
+			located++
 			return
 		}
 		if number != 2 { // SyncRequest.tables
@@ -104,10 +108,13 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 	if tables > wire.MaxTables || needs > wire.MaxNeeds || cursors > wire.MaxCursors {
 		return nil, wire.Refuse(wire.CodeTooLarge, "a request may name at most %d tables, %d needs and %d cursors", wire.MaxTables, wire.MaxNeeds, wire.MaxCursors)
 	}
+	if located > wire.MaxLocated {
+		return nil, wire.Refuse(wire.CodeTooLarge, "a request may locate at most %d records", wire.MaxLocated)
+	}
 	if regions > wire.MaxUploads+1 { // one is the home region
 		return nil, errTooManyUploads
 	}
-	if err := s.ticket.Add(tables*tableBytes + (needs+cursors)*cursorBytes + regions*nameBytes + packed*packedFactor); err != nil {
+	if err := s.ticket.Add((tables+located)*tableBytes + (needs+cursors)*cursorBytes + regions*nameBytes + packed*packedFactor); err != nil {
 		return nil, err
 	}
 	var request pb.SyncRequest
@@ -120,6 +127,11 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 		}
 		for _, need := range table.Needs {
 			need.Low, need.High = clipBound(need.Low), clipBound(need.High)
+		}
+	}
+	for _, ref := range request.Locate {
+		if err := errors.Join(record.CheckName("region", ref.Region), record.CheckName("type", ref.Type), record.CheckName("id", ref.Id)); err != nil {
+			return nil, wire.Refuse(wire.CodeMalformed, "%v", err)
 		}
 	}
 	return &request, nil

@@ -46,7 +46,10 @@ func (s *session) run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer cancel()
 	s.anticipateBarrier()
-	err := s.receiveUploads(ctx)
+	err := s.tellWhereabouts(ctx)
+	if err == nil {
+		err = s.receiveUploads(ctx)
+	}
 	s.reply.resume()
 	if err != nil {
 		return err

@@ -173,6 +173,8 @@ func (x *reading) round() error {
 		switch inside := x.table != nil; {
 		case kind == wire.Receipt && !inside:
 			err = handle(payload, x.receipt)
+		case kind == wire.Whereabouts && !inside:
+			err = handle(payload, x.whereabouts)
 		case kind == wire.TableStart && !inside:
 			err = handle(payload, x.tableStart)
 		case kind == wire.Part && inside:
@@ -215,6 +217,7 @@ func handle[M any, P interface {
 }
 
 func (x *reading) end() error {
+	x.run.asked = x.unplaced // also if the node does not know the question
 	if !x.message.Live {
 		x.reply.Finish()
 	}

@@ -27,6 +27,7 @@ type plan struct {
 
 	doubts   []AbsentDoubt // that its inquiries may end
 	forGoals bool          // it asks for heads, to level tables
+	unplaced []Unplaced    // that it asks about
 }
 
 // plan decides what the next request carries, and seals the edits that go in it. They are durable before any of them is sent.
@@ -45,6 +46,9 @@ func (r *run) plan() (*plan, error) {
 	}
 	if r.planHeads(p, o) {
 		return p, nil
+	}
+	if err := r.askAboutLate(p); err != nil {
+		return nil, err
 	}
 	left, err := r.chooseUploads(p, o)
 	if err != nil {
