@@ -172,6 +172,7 @@ func (row *rowImport) mergeFiled(last *imprint, tombstone []byte) (_ []byte, rep
 			return nil, true
 		}
 	}
+	row.notePlace(next)
 	next.region = xxhash.Sum64String(row.region)
 	next.placed = last.placed && next.region == last.region || row.replaces && !row.current.Exists()
 	if row.short {

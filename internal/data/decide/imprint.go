@@ -20,6 +20,10 @@ type imprint struct {
 	region uint64 // the hash of the one that the last row named, or an import moved the record to; 0 if none has
 	placed bool   // an import put the record there, and it has not left since
 
+	// A place goes with the coordinates that are kept, so the import's own need not be the last row's.
+	strayed  bool   // it is not, and no import has found the record elsewhere since
+	ownPlace uint64 // its fingerprint, if so
+
 	origin      uint64  // the hash of the exported row that created the record, if one did
 	corrections hashSet // the edited cells of exports that have been applied
 
@@ -36,7 +40,7 @@ type column struct {
 	past        hashSet // the values before the last
 }
 
-// Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, any totals with their count, and the columns.
+// Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, any own place, any totals with their count, and the columns.
 const (
 	imprintFormat = 2
 
@@ -71,9 +75,12 @@ func parseImprint(stored []byte, region string) (*imprint, error) {
 		p.readShort(&s, region)
 	case imprintFormat:
 		var hasTotals bool
-		readFlags(&s, &p.known, &p.forgot, &p.placed, &hasTotals)
+		readFlags(&s, &p.known, &p.forgot, &p.placed, &hasTotals, &p.strayed)
 		p.region, p.origin = s.Uint64(), s.Uint64()
 		p.corrections, p.entries, p.earlier = s.Bytes(), s.Bytes(), s.Bytes()
+		if p.strayed {
+			p.ownPlace = s.Uint64()
+		}
 		if hasTotals {
 			for n := s.Uvarint(); n > 0 && s.Err() == nil; n-- {
 				p.totals = append(p.totals, total{s.Uint64(), s.Uint64()})
@@ -95,9 +102,12 @@ func parseImprint(stored []byte, region string) (*imprint, error) {
 }
 
 func (p *imprint) encode() []byte {
-	stored := append(make([]byte, 0, 32+20*len(p.columns)), imprintFormat, flagsOf(p.known, p.forgot, p.placed, len(p.totals) > 0))
+	stored := append(make([]byte, 0, 32+20*len(p.columns)), imprintFormat, flagsOf(p.known, p.forgot, p.placed, len(p.totals) > 0, p.strayed))
 	stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, p.region), p.origin)
 	stored = record.AppendBytes(record.AppendBytes(record.AppendBytes(stored, p.corrections), p.entries), p.earlier)
+	if p.strayed {
+		stored = binary.LittleEndian.AppendUint64(stored, p.ownPlace)
+	}
 	if len(p.totals) > 0 {
 		stored = binary.AppendUvarint(stored, uint64(len(p.totals)))
 	}

@@ -15,6 +15,7 @@ import (
 type cell struct {
 	given, held record.Field
 	verdict     cellVerdict
+	own         bool // an import wrote what the record holds. It is set only for a file's row
 	written     bool // column.written after the merge
 }
 
@@ -135,6 +136,8 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 	if m.inherits && changed && (given == 0 || !last.written) {
 		own, seen = false, false // the last row may have been an export's, with values that this file has never had
 	}
+	strayed := c.isPlace() && m.last.strayed && held == m.last.ownPlace
+	c.own, own = own || strayed, own || strayed && (changed || given == held)
 	switch {
 	case (own || m.replaces) && !c.identical(), seen:
 		c.verdict = cellApplies

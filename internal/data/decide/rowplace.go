@@ -34,7 +34,7 @@ func (row *rowImport) placing() (p placing) {
 		}
 		return p
 	}
-	merged, follows := geohash(cellApplies), held != "" && held == geohash()
+	merged, follows := geohash(cellApplies), row.cells[0].own || held != "" && held == geohash()
 	mayMove := verdict == cellApplies && (applied || !lost) || follows && applied
 	if mayMove && merged != "" {
 		p.applied, held = &merged, merged
@@ -45,6 +45,29 @@ func (row *rowImport) placing() (p placing) {
 		p.lost = &wanted
 	}
 	return p
+}
+
+// notePlace corrects a merged row's imprint for where its placing leaves the record.
+func (row *rowImport) notePlace(next *imprint) {
+	if row.Place == nil {
+		return
+	}
+	next.strayed, next.ownPlace = false, 0
+	if row.replaces || !row.current.Exists() {
+		return
+	}
+	c := row.cells[0]
+	left := c.held.Fingerprint()
+	if applied := row.placing().applied; applied != nil {
+		left = flat.PlaceField(*applied).Fingerprint()
+	}
+	own, asGiven := c.own || left != c.held.Fingerprint(), left == c.given.Fingerprint()
+	if own && !asGiven {
+		next.strayed, next.ownPlace = true, left
+	}
+	if at, found := slices.BinarySearchFunc(next.columns, column{name: placeName}, byName); found {
+		next.columns[at].written = own && asGiven
+	}
 }
 
 // sources are the cells that a row's place is the geohash of.
