@@ -1,17 +1,13 @@
-# A person's edit of an exported place is rejected as a spreadsheet's
+# A person's edit of an exported place was rejected as a spreadsheet's
 
-**Open,** and not yet attempted. **Found by** a model testing the fixes to imports, whose report follows.
+**Found by** a model testing this release's fixes to imports.
 
-**Kind.** A regression of 9547f58; the earlier build and 0.3.0 pass. Rank 3: loud, and `--verbatim` gets round it, but turns the check off for the whole file.
+**How it showed.** `_place` was edited from `12.5` to `13`, or from `3-12` to `47`. Each row was rejected, with its other edits.
 
-**Promise.** docs/import.md: an edited cell of an export applies. Only a reformatted id, region or place is rejected.
+**Cause.** The fix of `resaved-export-still-doubles-records` took any change of notation for a spreadsheet's, unless the exported text was a whole number.
 
-**Trigger.** `_place` is edited from `12.5` to `13`, or from `3-12` to `47`. Ids and regions go through the same check.
+**Fix.** The new text must also be able to mean the same: it has the same digits or value, or is the date's parts with some added or dropped, a count of days, or a time or fraction in another form. One with a month's name or an exponent is rejected as before.
 
-**Got.** Both rows are rejected, with all their other edits. **Expected.** They apply, as `13.5` and `4-7` do. (A cell formatted to no decimals could show 12.5 as 13, but nothing makes 47 of 3-12.)
+**Cost.** A column that somebody has formatted to fewer decimals, so that `12.5` is saved as `13`, passes for edited.
 
-**Cause.** internal/format/flat/numerals.go, `Reformatted`: `notation != "0" ||` takes any change of notation for a spreadsheet's, unless the exported text was a whole number.
-
-**Repeats.** 3 of 3.
-
-**Fix.** If both are plain decimals, compare their values. Take a whole number after a date-like text for a spreadsheet's only if it could be a serial date.
+**Test.** `TestAnExportedNameThatASpreadsheetHasReformattedRejectsItsRow` has the new pairs, and fails without the fix.

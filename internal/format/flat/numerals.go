@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // numeral matches what a spreadsheet may read as a number, a date or a time, and what it then writes.
@@ -21,18 +22,41 @@ func isNumeral(text string) bool {
 }
 
 // Reformatted reports whether a numeral looks as a spreadsheet would save the exported one. A person who copies or moves a row
-// changes its numbers and keeps their notation. A spreadsheet changes the notation, or pads, trims or rounds the same numbers.
+// changes its numbers. A spreadsheet pads, trims or rounds the same numbers, in any notation.
 func Reformatted(exported, now string) bool {
 	if exported == now || exported == "" || !isNumeral(now) {
 		return false
 	}
 	notation := digitRuns.ReplaceAllString(exported, "0")
-	if notation != digitRuns.ReplaceAllString(now, "0") {
+	switch {
+	case notation == digitRuns.ReplaceAllString(now, "0"):
+		return isRounded(exported, now) || len(exported) != len(now) && slices.Equal(numbersIn(exported), numbersIn(now))
+	case strings.Trim(bareDigits(exported), "0") == strings.Trim(bareDigits(now), "0"):
+		return true
+	case notation == "0":
 		// A whole number only gains an exponent, separators or zeros, so 12.1 after 12 is a person's.
-		return notation != "0" || strings.ContainsAny(now, "eE") || isRounded(bareDigits(exported), bareDigits(now)) ||
-			strings.Trim(exported, "0") == strings.Trim(bareDigits(now), "0")
+		return strings.ContainsAny(now, "eE") || isRounded(bareDigits(exported), bareDigits(now))
 	}
-	return isRounded(exported, now) || len(exported) != len(now) && slices.Equal(numbersIn(exported), numbersIn(now))
+	return strings.ContainsFunc(exported+now, unicode.IsLetter) || isRounded(exported, now) || mayBeSameMoment(exported, now)
+}
+
+var (
+	dateStart  = regexp.MustCompile(`^\W*\d{1,4}[-./ ]\d`)
+	serialDate = regexp.MustCompile(`^\d{5,7}([.,]\d+)?$`) // days since 1900
+	century    = regexp.MustCompile(`\b(?:19|20)(\d\d)\b`)
+)
+
+// mayBeSameMoment reports whether a spreadsheet that took the exported numeral for a date, a time or a fraction could save it so:
+// as a count of days, or with parts added or dropped.
+func mayBeSameMoment(exported, now string) bool {
+	if dateStart.MatchString(exported) && serialDate.MatchString(now) || strings.ContainsAny(exported, ":/") && strings.ContainsAny(now, ":.,") {
+		return true
+	}
+	fewer, more := numbersIn(century.ReplaceAllString(exported, "$1")), numbersIn(century.ReplaceAllString(now, "$1"))
+	if len(fewer) > len(more) {
+		fewer, more = more, fewer
+	}
+	return len(fewer) > 1 && !slices.ContainsFunc(fewer, func(n string) bool { return !slices.Contains(more, n) })
 }
 
 func bareDigits(text string) string { return strings.Join(digitRuns.FindAllString(text, -1), "") }
