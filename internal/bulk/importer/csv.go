@@ -115,7 +115,7 @@ func (s *csvSource) next() (row, error) {
 			return r.row, r.failure
 		}
 		cells := s.unmarked(r.row)
-		if !s.isHeader(cells) {
+		if !s.isHeader(cells, 0) {
 			if s.isTitle(cells) {
 				r.err, r.under = errTitle, s.under
 				return r.row, nil

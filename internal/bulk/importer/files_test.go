@@ -76,7 +76,7 @@ func TestJoinedFilesAreReadByTheirOwnHeaders(t *testing.T) {
 		{"order and back", "id,a\na,id\nx,1\nid,a\n2,y\n", Mapping{}, both, ""},
 		{"other column", first + "id,b\n2,y\n", Mapping{}, `r/t//1 a="x" id="1"`, "line 3: it looks like the header of another file"},
 		{"other column first", first + "b,id\ny,2\n", Mapping{}, `r/t//1 a="x" id="1"`, "line 3: it looks like the header of another file"},
-		{"a name as a value", "id,a\n1,id\n2,a\n", Mapping{}, "r/t//1 a=\"id\" id=\"1\"\nr/t//2 a=\"a\" id=\"2\"", ""},
+		{"a name as a value", "id,a\n1,id\nx,a\n", Mapping{}, "r/t//1 a=\"id\" id=\"1\"\nr/t//x a=\"a\" id=\"x\"", ""},
 		{"other name for the id", first + "key,a\n2,y\n", Mapping{}, `r/t//1 a="x" id="1"`, "line 3: it looks like the header of another file"},
 		{"lines", "\ufeff{\"id\":\"1\",\"a\":\"x\"}\n\ufeff{\"id\":\"2\",\"a\":\"y\"}", Mapping{}, both, ""},
 		{"features twice", `{"type":"FeatureCollection","features":[],"features":[{}]}`, Mapping{}, "", "a second list"},

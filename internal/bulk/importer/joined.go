@@ -11,7 +11,8 @@ import (
 )
 
 // Further files may be joined to a CSV file. Taking a header for data would put all the rows below it in the wrong fields, in silence.
-// So a row that holds the name of any column is a header, unless it has a value like its neighbour's, which no header has.
+// So a row that holds a column's name is a header if it has many, or only words among rows with numbers, unless it has a value
+// like its neighbour's, which no header has.
 
 // laterHeaders recognises the headers of such files.
 type laterHeaders struct {
@@ -33,8 +34,8 @@ func newLaterHeaders(first []string, id int) laterHeaders {
 	return h
 }
 
-// isHeader judges a row by the last row of data, or by the next if there is none.
-func (s *csvSource) isHeader(cells []string) bool {
+// isHeader judges a row by the last row of data and by the row below it, which is peek(next). That stands for both if there is no last.
+func (s *csvSource) isHeader(cells []string, next int) bool {
 	if s.oneHeader || s.export {
 		return !s.oneHeader && isExport(cells) // a record of an export may have any id, even "_id"
 	}
@@ -44,11 +45,12 @@ func (s *csvSource) isHeader(cells []string) bool {
 	if _, err := s.later.order(cells); err == nil {
 		return true
 	}
-	neighbour := s.last
-	if neighbour == nil {
-		neighbour = s.reorder(s.peek(0).row).cells
+	cells, below := s.reorder(row{cells: cells}).cells, s.reorder(s.peek(next).row).cells
+	above := s.last
+	if above == nil {
+		above = below
 	}
-	return !s.later.isData(s.reorder(row{cells: cells}).cells, neighbour)
+	return !s.later.isData(cells, above) && (s.checkWidth(cells, s.needed) != nil || s.later.standsOut(cells, above, below))
 }
 
 var errTitle = errors.New("it looks like a title above the next file's header: remove it, or import each file by itself")
@@ -63,7 +65,7 @@ func (s *csvSource) isTitle(cells []string) bool {
 	}
 	for n := range max(s.titles.rows, usualTitles) {
 		below := s.unmarked(s.peek(n).row)
-		if s.isHeader(below) {
+		if s.isHeader(below, n+1) {
 			return !s.later.isData(s.reorder(row{cells: cells}).cells, s.last)
 		}
 		if !sparse(below) {
@@ -75,8 +77,48 @@ func (s *csvSource) isTitle(cells []string) bool {
 
 func (h laterHeaders) isName(cell string) bool { return h.names[flat.Fold(cell)] }
 
+// standsOut reports whether more than a stray name speaks for a header. All three rows are in the order of the first header.
+func (h laterHeaders) standsOut(cells, above, below []string) bool {
+	if h.id < len(cells) && flat.Fold(cells[h.id]) == h.folded[h.id] {
+		return true
+	}
+	names, others := map[string]bool{}, 0
+	for _, cell := range cells {
+		if name := flat.Fold(cell); h.names[name] {
+			names[name] = true
+		} else if name != "" {
+			others++
+		}
+	}
+	namesID := names[h.folded[h.id]]
+	if len(names) >= others && (len(names) > 1 || namesID) {
+		return true
+	}
+	if below == nil && !namesID { // no row could go into the wrong fields
+		return false
+	}
+	// Among words, an id such as bolt-m8 may come by chance, so it takes one on each side.
+	codeAbove, codeBelow := hasWordFor(code, cells, above), hasWordFor(code, cells, below)
+	return codeAbove && codeBelow || namesID && (codeAbove || codeBelow) || hasWordFor(quantity, cells, above) || hasWordFor(quantity, cells, below)
+}
+
+// hasWordFor reports whether a row has a word in a column where the other has a value of this kind.
+func hasWordFor(kind *regexp.Regexp, cells, other []string) bool {
+	for i := range min(len(cells), len(other)) {
+		cell := flat.Fold(cells[i])
+		if cell != "" && !code.MatchString(cell) && kind.MatchString(flat.Fold(other[i])) {
+			return true
+		}
+	}
+	return false
+}
+
 // isData reports whether a row has a value like its neighbour's in the same column. Both are in the order of the first header.
+// The neighbour may be nil.
 func (h laterHeaders) isData(cells, neighbour []string) bool {
+	if neighbour == nil {
+		neighbour = make([]string, len(h.first))
+	}
 	width := min(len(cells), len(neighbour), len(h.first))
 	if h.id >= width {
 		return false
@@ -88,7 +130,7 @@ func (h laterHeaders) isData(cells, neighbour []string) bool {
 		}
 	}
 	for i := range width {
-		if h.alike(i, cells[i], neighbour[i]) {
+		if h.alike(i, cells[i], neighbour[i]) || len(cells) == len(h.first) && h.isMeasure(i, cells[i], neighbour[i]) {
 			return true
 		}
 	}
@@ -98,7 +140,16 @@ func (h laterHeaders) isData(cells, neighbour []string) bool {
 var (
 	numbers = regexp.MustCompile(`\S+@\S+|([0-9a-f]{8}(-?[0-9a-f]{4})+|\d)+`) // e-mail addresses and UUIDs count as such
 	year    = regexp.MustCompile(`^(19|20)\d\d\b`)
+
+	quantity = regexp.MustCompile(`^[-+]?\d+([.,]\d+)*$`)
+	code     = regexp.MustCompile(`^\S*[\d@]`)
 )
+
+// isMeasure reports whether a cell is a number, and no year, under a name that is a word. Beside a word, only an id counts.
+func (h laterHeaders) isMeasure(column int, cell, other string) bool {
+	a, b := flat.Fold(cell), flat.Fold(other)
+	return quantity.MatchString(a) && !year.MatchString(a) && !startsWithDigit(h.folded[column]) && (column == h.id || b == "" || quantity.MatchString(b))
+}
 
 // alike reports whether two cells of a column are the same but for their numbers. The column's own name shows nothing,
 // with whatever number, and nor does a year, which tables name columns after.
