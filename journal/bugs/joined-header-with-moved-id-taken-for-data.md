@@ -10,6 +10,6 @@
 
 Stopping at every row with the id's name in another column was tried. It refuses `anna,user,555` under `--id user`, which is plain data.
 
-**Cost.** A row of words with a column's name and nothing in common with its neighbour stops the import, as `x,a` under `id,a`; `--one-header` loads it. No rule can tell every header: one with none of the first's names passes, and so does one that renames the id's column and has a name such as `5` over a column of numbers.
+**Cost.** A row of words with a column's name and nothing in common with its neighbour stopped the import, until `plain-row-stops-import-as-header` narrowed the rule. No rule can tell every header: one with none of the first's names passes, and so does one that renames the id's column and has a name such as `5` over a column of numbers.
 
 **Test.** `TestARowThatMayBeAHeaderStopsTheImportUnlessThereIsOnlyOne` and `TestAJoinedFilesTitleIsNoRecord`. They fail without the fix.
