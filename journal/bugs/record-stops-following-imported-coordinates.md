@@ -12,4 +12,4 @@ Storing that place as the column's value was considered. The same row would then
 
 **Cost.** A flag and eight bytes in such imprints. The short imprints of a rolling upgrade have no room for them, so a place that is declined before the last node is upgraded makes conflicts until one is resolved with `--keep lost`.
 
-**Test.** `TestARecordThatOnlyFilesHavePlacedKeepsFollowingTheirCoordinates`. It fails without the fix.
+**Tests.** `TestARecordThatOnlyFilesHavePlacedKeepsFollowingTheirCoordinates`, and the seeded model `TestNoMixOfImportsPartsARecordFromItsCoordinates`. Both fail without the fix. The older model of imports has no places.

@@ -198,11 +198,15 @@ func (m *importModel) importFile(row modelRow, overwrite bool) {
 	}
 }
 
-func (m *importModel) export() {
+func (m *importModel) exported() string {
 	var file strings.Builder
 	_, err := exporter.Write(&file, func(visit func(record.Table, record.Record) error) error { return visit(m.find()) }, exporter.Options{Format: exporter.Lines})
 	m.Check(err)
-	e := &modelExport{text: file.String(), taken: m.state(), edited: m.state()}
+	return file.String()
+}
+
+func (m *importModel) export() {
+	e := &modelExport{text: m.exported(), taken: m.state(), edited: m.state()}
 	if name, value := m.draw(modelNames[1:]); m.random.IntN(2) == 0 {
 		e.edited[name], e.text = value, strings.Replace(e.text, fmt.Sprintf(`,%q:%q`, name, e.taken[name]), "", 1)
 		if value != "" {
