@@ -8,6 +8,6 @@
 
 **Fix.** An upload that was numbered before the epoch began stays in its chain. Where the cluster lacks it, its successor learns so, as for any predecessor that a restore has lost.
 
-**Cost.** One more round trip after such a refusal. The refused edit itself is still listed wrongly: see [refused-edit-held-by-next-backup](refused-edit-held-by-next-backup.md).
+**Cost.** One more round trip after such a refusal. For the refused edit itself, see [refused-edit-held-by-next-backup](refused-edit-held-by-next-backup.md).
 
 **Test.** `TestEditAfterAnUploadThatOneOfTwoRestoresRefusedIsSaved`.

@@ -56,7 +56,7 @@ func (u *Upload) Reoffer(ended uint64) {
 	if u.isGuard() {
 		return
 	}
-	if !u.Reoffered || len(u.SavedIn) > 0 { // half a list would disown the rest
+	if !u.Refused && (!u.Reoffered || len(u.SavedIn) > 0) { // half a list would disown the rest
 		u.SavedIn = append(u.SavedIn, ended)
 	}
 	u.Reoffered = true

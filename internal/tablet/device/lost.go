@@ -12,11 +12,15 @@ import (
 // first sends a probe for every upload: its number and sum without its edits. If the backup holds the upload, the server answers as
 // it would a retry, and the upload is done with. Otherwise the upload is lost, and its edits count as sent and unanswered again:
 // they are shown, counted and listed, and later calls to their records wait for them.
+//
+// An upload of an earlier epoch that is refused whole may still be in the backup that is restored next. So it is retained, without
+// its edits, and probed for. It is never sent again: its chain has gone on without it, and a cluster that has the later uploads
+// would answer as if another copy of the store had taken its number.
 
 // sharesRestore reports whether there are uploads to offer again that the run cannot simply send in their order.
 func (r *run) sharesRestore() bool {
 	for id, pending := range r.device.queue.pending {
-		if slices.ContainsFunc(pending, func(u *Upload) bool { return u.Lost || u.Reoffered && !r.sendsFor(id.Author) }) {
+		if slices.ContainsFunc(pending, func(u *Upload) bool { return u.Lost || u.Refused || u.Reoffered && !r.sendsFor(id.Author) }) {
 			return true
 		}
 	}

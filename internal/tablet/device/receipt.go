@@ -50,6 +50,8 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	outOfTurn := code == wire.CodeOutOfOrder || code == wire.CodeSequenceReused || code == wire.CodeBelowWatermark
 
 	switch refusal := wire.ErrorOf(receipt.Error); {
+	case u.Refused && u.lostBy(receipt):
+		q.answer(answer)
 	case lost:
 		q.renumber(u.ChainID, at, func(u *Upload) { u.Lost = true })
 		q.change.Lost = append(q.change.Lost, u)
@@ -100,6 +102,9 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		// An upload of an earlier epoch may have used its number in some backup. If not in this one, its successor finds it missing.
 		if u.Link.Sequence > x.run.device.cluster.Began {
 			q.unlink(u, at)
+		} else {
+			q.renumber(u.ChainID, at, func(u *Upload) { u.Refused = true })
+			answer.Upload = q.pending[u.ChainID][at]
 		}
 		q.answer(answer)
 	}

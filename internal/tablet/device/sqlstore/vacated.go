@@ -111,6 +111,14 @@ func (v *verdicts) vacate(call int64) {
 	}
 }
 
+// vacateRefused is for an upload that is never to be sent again. The calls that are still in it have applied in another.
+func (t *tx) vacateRefused(upload record.Sequence) {
+	for _, e := range t.edits("upload = ?", upload) {
+		t.noteVacated(e)
+	}
+	t.exec("UPDATE edits SET upload = NULL WHERE upload = ?", upload)
+}
+
 // sealedEdits returns what a sealed upload is to be sent with.
 func (t *tx) sealedEdits(u *device.Upload) (rows []*editRow) {
 	rows = t.edits(inUpload+" AND op >= 0", u.ID)

@@ -68,7 +68,11 @@ func (v *verdicts) answer(a *device.Answer) {
 			}
 		}
 	}
-	if a.Retain {
+	refused := u.Refused && a.Refusal != nil && !a.Parked
+	if refused {
+		v.vacateRefused(u.ID)
+	}
+	if a.Retain || refused {
 		v.exec("UPDATE uploads SET retained = 1 WHERE number = ?", u.ID)
 		if u.Lost { // the next backup may hold it
 			v.exec("UPDATE uploads SET description = json_remove(description, '$.Lost') WHERE number = ?", u.ID)
