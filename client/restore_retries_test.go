@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -64,6 +65,34 @@ func TestRetryThatACopyHadSavedIsHeldAgainstANewTotal(t *testing.T) {
 	officeSetsHours(site, "15")
 	clone.returnsTo(site, "ana").returnsTo(site, "ben")
 	wantHours(t, site, "15")
+}
+
+func TestRetryThatWaitsForAnotherUserCanBeWithdrawn(t *testing.T) {
+	t.Parallel()
+	site, tablet := failedBeforeRestore(t)
+	tablet = tablet.returnsTo(site, "ana").retryAdd().apply(addHours(1)).returnsTo(site, "ana")
+	calls, err := tablet.Unsaved()
+	must(t, err)
+	if len(calls) != 2 || calls[0].Sent {
+		t.Fatalf("the unsaved calls are %+v", calls)
+	}
+	must(t, tablet.Withdraw(calls[0].ID))
+	tablet.sync().want(seventeen, `synced p {"hours":11}`)
+
+	tablet.as(only(site, "ben")).sync().wantProblems()
+	wantHours(t, site, "11")
+}
+
+func TestRetryThatHasBeenSentCannotBeWithdrawnAfterARestore(t *testing.T) {
+	t.Parallel()
+	site, tablet := failedBeforeRestore(t)
+	restore := site.BackUp()
+	tablet = tablet.returnsTo(site, "ben").as(only(site, "ana")).retryAdd().sync().returnsTo(restore(), "cy")
+	calls, err := tablet.Unsaved()
+	must(t, err)
+	if len(calls) != 1 || !errors.Is(tablet.Withdraw(calls[0].ID), client.ErrSent) {
+		t.Fatalf("withdrew one of %+v", calls)
+	}
 }
 
 func TestRetryOfAnotherUsersAddIsNotDoubledByACopyThatComesLater(t *testing.T) {

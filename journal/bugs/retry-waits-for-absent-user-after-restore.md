@@ -1,6 +1,6 @@
 # After a restore, one user's retry of another's failed add is not sent until that other user signs in
 
-**Open,** after one attempt. **Found by** a model testing the fixes to the tablet library, whose report follows.
+**Open in part:** the retry can now be withdrawn, but still waits. **Found by** a model testing the fixes to the tablet library, whose report follows.
 
 **Kind.** Regression of 49c6959 (passes on its parent and with 0.3.0's library). A hang, with nothing lost: rank 2 or 3. One restore, a shared tablet, no copy of the store.
 
@@ -21,4 +21,8 @@
 
 **Attempt.** A retry's link to a call in `FailedFirst` was ignored once a probe had found the upload lost. The retry was then sent, and could be withdrawn. But another copy of the store can still send the first add under that upload's number, which only its author can take. 10 + 5 then made 20, which is worse than the wait, so the change was taken out. Not linking the retry at all leaves the same gap. `TestRetryOfAnotherUsersAddIsNotDoubledByACopyThatComesLater` shows it.
 
-**Left to try.** Let `Withdraw` take back such a retry while it still waits.
+**Fixed: `Withdraw`.** `mayBeHeld` no longer counts the link of a retry to a call in `FailedFirst`. Only another copy of the store can have saved that call, as it can any unsent one. So `Unsaved` shows the retry as unsent, and `Withdraw` takes it back, which frees the later edits of its record. A retry that has been in an upload of its own is still refused. `TestRetryThatWaitsForAnotherUserCanBeWithdrawn` and `TestRetryThatHasBeenSentCannotBeWithdrawnAfterARestore` show both.
+
+**Still open: the wait.** To count once, the retry must wait until the first upload's number is taken. Considered and not built: sending that upload under Ana's token when it has only Voids. That helps only if Ben has saved nothing else in the region since the backup, since his chain goes in order. A full fix needs a way to bar one call on the server without taking its upload's number, which is a change of the protocol.
+
+**Test.** The script `retry-waits-for-absent-user-after-restore`, which is expected to fail.

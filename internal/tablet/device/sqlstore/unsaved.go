@@ -32,9 +32,10 @@ func (s *Store) Unsaved() (calls []Call, err error) {
 	return calls, err
 }
 
-// mayBeHeld reports whether the cluster may have an edit.
+// mayBeHeld reports whether the cluster may have an edit from this store. It cannot have an unsent retry of a call that has only ever failed here.
 func (t *tx) mayBeHeld(e *editRow) bool {
-	return e.upload != 0 || e.saved || t.number("SELECT 1 FROM edits WHERE number = ? AND "+mayHaveApplied, e.number) == 1
+	const sent = "EXISTS (" + vacatedUploads + " AND NOT retained AND NOT (v.call != edits.call AND " + failedFirst + "))"
+	return e.upload != 0 || e.saved || t.number("SELECT 1 FROM edits WHERE number = ? AND "+sent, e.number) == 1
 }
 
 // Withdraw takes back a call that has not been sent. Later calls that depend on it become problems.
