@@ -168,14 +168,74 @@ func throughFirstTable(reply []byte) []byte {
 	return reply[:len(reply)-source.Len()-frames.Buffered()]
 }
 
-func TestOneIDInTwoRegionsCostsARequestOnlyAfterALongReply(t *testing.T) {
+// A node reads a reply's tables one after the other. The proxy stretches that moment, with the start of one reply and the end of a later one.
+func TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply(t *testing.T) {
+	t.Parallel()
+	for _, answered := range []bool{true, false} {
+		site, ana, _ := pair(t, north, south)
+		site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "18", "p")) // so that the reply has the table
+		proxy, config := site.NewProxy(), configFor(site, "ana")
+		config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+		proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+			before := throughFirstTable(forward())
+			officeMoves(site, "north", "south")
+			after := forward()
+			_, _ = w.Write(append(before, after[len(throughFirstTable(after)):]...))
+		})
+		ana = ana.as(config).sync().apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
+		proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+			reply := forward()
+			if !answered { // as by a node of 0.3.0
+				reply = withoutWhereabouts(reply)
+			}
+			_, _ = w.Write(reply)
+		})
+		ana.sync().want(inTheSouth, `synced p {"status":"open","steps":["first","second"]}`)
+	}
+}
+
+func withoutWhereabouts(reply []byte) []byte {
+	source := bytes.NewReader(reply)
+	for frames := bufio.NewReader(source); ; {
+		start := len(reply) - source.Len() - frames.Buffered()
+		switch kind, _, _ := wire.ReadFrame(frames); kind {
+		case wire.Hello, wire.Heartbeat:
+		case wire.Whereabouts:
+			return append(reply[:start], reply[len(reply)-source.Len()-frames.Buffered():]...)
+		default:
+			return reply
+		}
+	}
+}
+
+func TestOneIDInTwoRegionsCostsOneRequest(t *testing.T) {
 	t.Parallel()
 	site, ana, _ := pair(t, north, south)
-	for size, want := range map[int]int{10: 1, 50_000: 2} {
+	for _, size := range []int{10, 50_000} {
 		site.Write("south", devicetest.Noise("order", "17", "p", size))
 		ana.sync().apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
-		if got := ana.sync().status().Requests; int(got) != want {
+		if got := ana.sync().status().Requests; got != 2 {
 			t.Errorf("after %d bytes the calls took %d requests", size, got)
 		}
 	}
+}
+
+func TestALiveSyncSavesOneIDInTwoRegionsWhileTheAppKeepsEditing(t *testing.T) {
+	t.Parallel()
+	site, ana, office := pair(t, north, south)
+	site.Write("south", devicetest.Edit(pb.Edit_PUT, "order", "17", "p"))
+	ana.sync().apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
+	var editor atomic.Pointer[app]
+	proxy, config := site.NewFilter(func(*http.Request) *wire.Refusal {
+		_ = editor.Load().Apply(client.Put(order("north", 18), client.Fields{}).Overwriting()) // it fails once the app is closed
+		return nil
+	}), configFor(site, "ana")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	ana = ana.as(config)
+	editor.Store(ana)
+	defer ana.live()() //nolint:errcheck // it is cancelled
+	site.Eventually("the later call is saved", func() bool {
+		r, err := office.sync().Get(t.Context(), inTheSouth)
+		return err == nil && r.Fields["steps"] != nil
+	})
 }

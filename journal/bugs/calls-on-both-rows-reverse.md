@@ -6,12 +6,12 @@
 
 **Cause.** A row in each region was taken for proof of two records. Regions are downloaded at different times, also within a sync that completes.
 
-**Fix.** Two rows count as two records only while the tables are *in step*: the last sync finished, and all that it changed came in its first reply, of at most 16 KiB. Otherwise a call waits for an earlier one to its type and id in another region, until that one is answered or its table is up to date and still has the record (`device/namesakes.go`). A store of 0.3.0 starts out of step.
+**Fix.** Before a sync relies on two rows being two records, it asks a node where they are, in a request that does nothing else (`SyncRequest.locate`). Unless the node finds the earlier call's record where it was, and not leaving, the later call waits until the earlier one is answered, or its table is up to date and still has the record (`device/namesakes.go`). A 0.3.0 node does not answer, so the call waits.
 
-**Failed attempts.** Always waiting is complete and simpler. But copies of a store then number their uploads differently whenever ids repeat in two regions, and park edits: `TestKilledAtEveryStorageWrite` failed. Counting any single reply as in step left the bug for a record that moved during 24 MB of other tables.
+**Failed attempts.** Always waiting is complete and simpler. But copies of a store then number their uploads differently whenever ids repeat in two regions, and park edits: `TestKilledAtEveryStorageWrite` failed. A question changes no number.
 
-**Left.** The record can move while a node prepares one short reply, which takes milliseconds unless a shard is slow. No script shows that. A node could close it by saying, at the end of a reply, that no record has left its tables meanwhile.
+The first fix trusted two rows if one reply of at most 16 KiB had brought all changes. That left a record which moved while the node prepared such a reply. The question has replaced that flag.
 
-**Cost.** Out of step, a queue that edits one id in two regions takes a second request, and the later call waits while the earlier one's region is unavailable. A sync that changes records writes the flag twice, without waiting for the disk. Not timed.
+**Cost.** A queue that edits one id in two regions takes a second request, and the later call waits while the earlier one's region is unavailable. Not timed.
 
-**Tests.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`, `TestOneIDInTwoRegionsCostsARequestOnlyAfterALongReply`.
+**Tests.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`, `TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply`, `TestOneIDInTwoRegionsCostsOneRequest`, `TestALiveSyncSavesOneIDInTwoRegionsWhileTheAppKeepsEditing`.

@@ -105,11 +105,6 @@ func (d *Device) Ready(n Need) bool {
 }
 
 func (d *Device) commit(change *Commit) error {
-	if len(change.Apply) > 0 {
-		if err := d.running.noteDownload(); err != nil {
-			return err
-		}
-	}
 	t := change.Table
 	d.mu.Lock()
 	t.dropping = change.Drop

@@ -3,14 +3,16 @@ package device
 import (
 	"cmp"
 	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // A call names its record by the region in which the app saw it, and learns of a move only from its own receipt. So a later call
 // to the same type and id in another region may be to the same record. It waits, unless the earlier call's record is known to be
 // where it was, or one user has made both calls and the store has them as two records.
 //
-// Two rows count as two records only while the tables are in step: one short reply has brought them all, and its sync has finished.
-// Otherwise a record may have moved between one table's download and the other's.
+// A record may have moved between one table's download and the other's, even within one reply. So two rows count as two records
+// only once a node has said, after the calls were made, that the earlier call's record is still where it was.
 
 // Standing is what is known of where a record with unanswered edits is.
 type Standing int
@@ -18,7 +20,7 @@ type Standing int
 // The standings of a record.
 const (
 	Missing Standing = iota // the copy lacks it, or does not reach its place
-	Behind                  // it was there at its table's last download, but others may be more recent
+	Behind                  // it was there at its table's last download, but a node has not found it there since
 	InCopy                  // it was there at the last download
 	Stays                   // it is there now, or its first edit is an unsent put by an app that saw no such record
 )
@@ -94,35 +96,43 @@ func (n namesakes) awaitedBy(c Call) bool {
 
 // standing adds to what the store knows. The run began after the calls that it sends were made, so a table that it has brought
 // up to date is more recent than they are.
-func (r *run) standing(name RecordName) (Standing, error) {
+func (r *run) standing(o *outbox, name RecordName) (Standing, error) {
 	standing, err := r.device.store.Standing(name)
 	if standing == InCopy && r.settled(name.Table) && r.refused[name.Table] == nil {
 		return Stays, err
 	}
-	if standing == InCopy && !r.device.cluster.InStep {
+	if standing != InCopy || r.surrender {
+		return standing, err
+	}
+	if r.stays == nil || r.staysAfter != r.lastEdit {
+		if len(o.unlocated) < wire.MaxLocated && !slices.Contains(o.unlocated, name) {
+			o.unlocated = append(o.unlocated, name)
+		}
+	} else if !r.stays[name] {
 		return Behind, err
 	}
-	return standing, err
+	return InCopy, err
 }
 
-// shortReply is about what a node can write at once. It reads the tables of a longer reply at the pace of the link.
-const shortReply = 16 << 10
-
-// noteDownload is for when records are about to change in the copy.
-func (r *run) noteDownload() error {
-	r.staggered = r.staggered || r.followsUp || r.device.status.PartBytes > shortReply
-	return r.device.setInStep(false)
+// planLocating makes p a request that only asks where records are, if the outbox has taken any to be where the copy has them.
+// To hold the later calls back instead would do as well. But then copies of a store would number their uploads differently.
+func (r *run) planLocating(p *plan, o *outbox) bool {
+	if len(o.unlocated) == 0 {
+		return false
+	}
+	p.unlocated = o.unlocated
+	for _, name := range p.unlocated {
+		p.message.Locate = append(p.message.Locate, name.proto())
+	}
+	r.nameHome(p)
+	return true
 }
 
-func (d *Device) setInStep(inStep bool) error {
-	if d.cluster.InStep == inStep {
-		return nil
+// noteLocated ends such a request. A record that the node has not found, or a node of 0.3.0 has not looked for, may be elsewhere.
+func (x *reading) noteLocated() {
+	x.run.stays, x.run.staysAfter = map[RecordName]bool{}, x.run.lastEdit
+	x.run.progressed, x.run.locatedLast = true, true
+	for i, found := range x.located {
+		x.run.stays[x.unlocated[i]] = found.Region == x.unlocated[i].Region
 	}
-	cluster := d.cluster
-	cluster.InStep = inStep
-	if err := d.store.SaveCluster(cluster); err != nil {
-		return err
-	}
-	d.cluster = cluster
-	return nil
 }

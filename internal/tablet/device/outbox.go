@@ -39,6 +39,7 @@ type outbox struct {
 	reoffering map[string]bool // regions that a restored cluster has yet to be brought up to date in
 	kept       record.Sequence // see Restoring
 	doubts     []AbsentDoubt   // that the sources' inquiries are for
+	unlocated  []RecordName    // the sources hold only if these are where the copy has them; see namesakes.go
 	unsaved    bool            // the user has edits without an answer, whether they can be sent or not
 }
 
@@ -94,7 +95,7 @@ func (r *run) outbox() (*outbox, error) {
 		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !suspect && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
 	}
 	standing := func(name RecordName) Standing {
-		s, failure := r.standing(name)
+		s, failure := r.standing(o, name)
 		err = cmp.Or(err, failure)
 		return s
 	}

@@ -33,9 +33,10 @@ type reading struct {
 	reply      *exchange.Reply
 	answered   []bool
 	vouched    []ChainID // no other copy of the store has continued these
-	owed       int       // bytes of the uploads without a receipt
-	table      *arrival  // between TableStart and TableEnd
-	transient  error     // the first transient fault of an upload or table
+	located    []*pb.Whereabouts_Record
+	owed       int      // bytes of the uploads without a receipt
+	table      *arrival // between TableStart and TableEnd
+	transient  error    // the first transient fault of an upload or table
 	heartbeats int
 	askedAt    time.Time // when a live reply last had the app's token looked at
 	watching   bool      // the reply is live, and has been up to date
@@ -96,7 +97,6 @@ func (x *reading) prepare() (exchange.Request, error) {
 	if err != nil {
 		return exchange.Request{}, err
 	}
-	x.run.followsUp = len(x.run.targets) > 0
 	x.plan, x.answered, x.owed = p, make([]bool, len(p.uploads)), 0
 	for _, frame := range p.frames {
 		x.owed += len(frame.Content)
@@ -218,6 +218,9 @@ func handle[M any, P interface {
 
 func (x *reading) end() error {
 	x.run.asked = x.unplaced // also if the node does not know the question
+	if x.unlocated != nil {
+		x.noteLocated()
+	}
 	if !x.message.Live {
 		x.reply.Finish()
 	}
@@ -260,7 +263,7 @@ func (x *reading) watch(ctx context.Context, cancel context.CancelCauseFunc) err
 		}
 	}
 	if !x.watching {
-		x.watching, x.run.progressed, x.run.followsUp = true, true, true
+		x.watching, x.run.progressed = true, true
 		x.reply.Body.Expect(x.run.liveHeartbeat())
 	}
 	phase := UpToDate

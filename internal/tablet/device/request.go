@@ -25,9 +25,10 @@ type plan struct {
 	backlog bool              // it is a request for uploads alone
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
-	doubts   []AbsentDoubt // that its inquiries may end
-	forGoals bool          // it asks for heads, to level tables
-	unplaced []Unplaced    // that it asks about
+	doubts    []AbsentDoubt // that its inquiries may end
+	forGoals  bool          // it asks for heads, to level tables
+	unplaced  []Unplaced    // that it asks about
+	unlocated []RecordName  // it asks about these, and does nothing else
 }
 
 // plan decides what the next request carries, and seals the edits that go in it. They are durable before any of them is sent.
@@ -44,7 +45,7 @@ func (r *run) plan() (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.planHeads(p, o) {
+	if r.planLocating(p, o) || r.planHeads(p, o) {
 		return p, nil
 	}
 	if err := r.askAboutLate(p); err != nil {

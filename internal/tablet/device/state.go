@@ -32,8 +32,6 @@ type Cluster struct {
 	Began record.Sequence `json:",omitempty"` // the last number given to an upload before this epoch
 	Ended uint64          `json:",omitempty"` // the cluster's epoch that the device knew before this one
 
-	InStep bool `json:",omitempty"` // of the copy's tables; see namesakes.go
-
 	Authorities profile.Authorities `json:",omitempty"`
 }
 

@@ -139,8 +139,9 @@ type run struct {
 	wholeValues map[record.Table]bool // requests name none of the device's own values in them
 	outages     map[record.Table]outage
 
-	followsUp bool // the reply or round that is being read comes after one that had tables
-	staggered bool // such a one, or a long one, has changed records
+	stays       map[RecordName]bool // records that a node has found where the copy has them; see namesakes.go
+	staysAfter  int64               // the last edit that had been made by then
+	locatedLast bool                // the latest request did only that. If a live run began again, an app that keeps editing would have it ask for ever
 
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
@@ -204,7 +205,7 @@ func (r *run) begin() (err error) {
 }
 
 func (r *run) forgetPositions() {
-	r.levelling, r.staggered = map[record.Table]levelling{}, false
+	r.levelling = map[record.Table]levelling{}
 	r.targets, r.receipts, r.done = map[record.Table]record.Position{}, map[string]record.Position{}, map[record.Table]record.Position{}
 }
 
@@ -212,13 +213,13 @@ func (r *run) loop(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.transfers.wait()
 	defer cancel()
-	for fresh := true; ; fresh = r.live && (len(r.targets) == 0 || r.sentBacklog && r.allSettled()) {
+	for fresh := true; ; fresh = r.live && !r.locatedLast && (len(r.targets) == 0 || r.sentBacklog && r.allSettled()) {
 		if fresh {
 			if err := r.begin(); err != nil {
 				return err
 			}
 		}
-		r.progressed, r.sentBacklog = false, false
+		r.progressed, r.sentBacklog, r.locatedLast = false, false, false
 		failure := r.request(ctx)
 		if r.progressed {
 			r.backoff.Reset()
@@ -365,9 +366,6 @@ func (r *run) finish() error {
 			}
 		}
 	}
-	if err := r.device.setInStep(!r.staggered && len(r.refused) == 0); err != nil {
-		return err
-	}
 	r.device.cutModels, r.forked = 0, false
 	clear(r.wholeValues)
 	r.finished = time.Now()
@@ -465,5 +463,6 @@ func (r *run) changeEpoch(epoch, forks uint64) error {
 	}
 	r.forgetPositions()
 	clear(r.doubted)
+	r.stays = nil
 	return nil
 }

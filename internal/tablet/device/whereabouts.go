@@ -43,6 +43,7 @@ func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 	if len(answer.Records) != len(x.message.Locate) {
 		return fmt.Errorf("the reply locates %d records, not %d", len(answer.Records), len(x.message.Locate))
 	}
+	x.located = answer.Records
 	for i, u := range x.unplaced {
 		if found := answer.Records[i]; found.Followed != nil {
 			if err := x.run.device.store.Relocate(u.RecordName, found.Region, found.Followed); err != nil {
