@@ -392,3 +392,28 @@ func TestASlowAttachGivesWayToARetakeOnEitherRowOfAMovedRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverwritingFormKeepsTheRetakeThoughItsRecordChangesBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north)
+	proxy, config := site.NewProxy(), configFor(site, "ana")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	ana = ana.as(config)
+	finish := ana.beginAttach("retake")
+	ben.apply(client.Patch(seventeen, client.Fields{"photo": "ben's"})).sync()
+	form, err := ana.sync().Get(t.Context(), seventeen)
+	must(t, err)
+	ben.apply(client.Patch(seventeen, client.Fields{"status": "urgent"})).sync()
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		proxy.Pass()
+		if err := ana.Apply(client.Put(seventeen, form.Fields).Overwriting()); err != nil {
+			t.Error(err)
+		}
+		_, _ = w.Write(forward())
+	})
+	must(t, ana.Sync(t.Context()))
+	must(t, finish())
+	if codes, got := ana.sync().problemCodes(), ben.sync().photo(); got != "north retake" || codes != "patch:overwrote" {
+		t.Errorf("the photo is %q, with the problems %q", got, codes)
+	}
+}

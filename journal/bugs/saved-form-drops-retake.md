@@ -6,11 +6,11 @@
 
 **Cause.** A late patch gave way to any put that named its field. Reads do not show the patch yet, so the put held the old reference.
 
-**Fix.** A put overtakes only if it changes the value (`overtakes` in `sqlstore/late.go`). Most puts are queued as the difference from what they found, which tells. One that is sent whole is compared with what the patch's writer saw, and with the record before it if its hash proves that it saw that.
+**Fix.** A put overtakes only if it changes the value (`overtakenBy` in `sqlstore/late.go`). Most puts are queued as the difference from what they found, which tells. One that is sent whole is compared with what the patch's writer saw, and with the values that such puts have found in the field, which are noted as they are queued.
 If the edit that gave the old value is withdrawn, the put sets that value itself, so the patch keeps its claim and meets no conflict.
 
 **Cost.** None to speak of.
 
-**What is left.** An overwriting put that carries a third value, which the copy has replaced again by the time the patch is judged, counts as setting the field.
+**Failed attempt.** The first fix compared such a put with the copy when the patch was judged. If a download had changed the record by then, the put counted as setting the field, and the retake was dropped.
 
-**Test.** `TestAFormThatCarriesTheOldPhotoKeepsTheRetake`.
+**Tests.** `TestAFormThatCarriesTheOldPhotoKeepsTheRetake`, `TestAnOverwritingFormKeepsTheRetakeThoughItsRecordChangesBeforeItIsSent`.

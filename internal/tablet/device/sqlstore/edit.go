@@ -194,6 +194,9 @@ func (w *writer) apply(e Edit) error {
 	if e.Op == pb.Edit_MOVE {
 		return w.move(e, r)
 	}
+	if e.Op == pb.Edit_PUT && r.exists() {
+		w.noteCarried(e, r)
+	}
 	// A put that sees no record has one beneath it all the same, if the queued delete before it fails.
 	if e.SeenHash == nil && (e.Op == pb.Edit_DELETE && r.exists() || e.Op == pb.Edit_PUT && (r.exists() || w.hasEdits(e.name()))) {
 		defer w.noteOverwritten(w.next, r.record().Hash())

@@ -33,6 +33,8 @@ type lateRow struct {
 	time   time.Time
 	queued int64 // its number in the queue, or 0
 	doom   doom
+	// carried has the fingerprints of values that puts have read in the field and written back. They are stored as the edit's Require.
+	carried []*pb.Field
 }
 
 // doom is why a late patch becomes a problem and is not sent. The higher one counts.
@@ -45,26 +47,25 @@ const (
 
 func (l *lateRow) field() *pb.Field { return l.Fields[0] }
 
-// overtakes does not count a put that lacks the field, or only carries its value over: its writer has not seen the patch.
-func (t *tx) overtakes(e *editRow, l *lateRow) bool {
+// overtakenBy does not count a put that lacks the field, or only carries its value over: its writer has not seen the patch.
+func (l *lateRow) overtakenBy(e *editRow) bool {
 	f := fieldOf(e.Edit.Edit, l.field().Name) // most puts are queued as patches of what they change
 	if f == nil || e.shownEdit().Op != pb.Edit_PUT {
 		return f != nil || e.Op == pb.Edit_DELETE
 	}
-	if f.Kind == pb.Field_ABSENT || fingerprintOf(f) == l.field().GetSeen() {
-		return false
-	}
-	hash := cmp.Or(e.overwritten, e.RequireHash)
-	if e.Op != pb.Edit_PUT || hash == nil {
-		return true
-	}
-	// A sync may have brought the value since the patch's call.
-	found, _, _ := t.overlay(e.name(), t.copies(e.name()), e.number)
-	return found.Hash() != *hash || found.Body.Get(f.Name).Fingerprint() != fingerprintOf(f)
+	carried := e.Op == pb.Edit_PUT && slices.ContainsFunc(l.carried, func(c *pb.Field) bool { return c.GetSeen() == fingerprintOf(f) })
+	return f.Kind != pb.Field_ABSENT && fingerprintOf(f) != l.field().GetSeen() && !carried
 }
 
-func (t *tx) anyOvertakes(later []*editRow, l *lateRow) bool {
-	return slices.ContainsFunc(later, func(e *editRow) bool { return t.overtakes(e, l) })
+// noteCarried is for a put that is about to be queued whole. Later the copy may no longer tell which values it has only carried over.
+func (t *tx) noteCarried(put Edit, shown *editing) {
+	for _, l := range t.latePatches("type = ? AND id = ? AND NOT ended", put.Type, put.Id) {
+		f := fieldOf(put.Edit, l.field().Name)
+		if f != nil && fingerprintOf(f) == shown.fingerprint(f.Name) && !slices.ContainsFunc(t.editsAfter(l), l.overtakenBy) {
+			l.carried = append(l.carried, &pb.Field{Seen: new(fingerprintOf(f))})
+			t.saveLate(l)
+		}
+	}
 }
 
 // clearedBy reports whether an edit removes what the field held before.
@@ -90,6 +91,7 @@ func (t *tx) latePatches(where string, args ...any) (patches []*lateRow) {
 		}
 		r.checkTail(8)
 		r.message(7, l.Edit.Edit)
+		l.carried, l.Require = l.Require, nil
 		if t.err == nil {
 			patches = append(patches, l)
 		}
@@ -98,7 +100,9 @@ func (t *tx) latePatches(where string, args ...any) (patches []*lateRow) {
 }
 
 func (t *tx) saveLate(l *lateRow) {
-	t.exec("UPDATE late SET next = ?, queued = ?, doomed = ?, region = ?, edit = ? WHERE number = ?", l.next, l.queued, int64(l.doom), l.Region, l.Edit.Edit, l.number)
+	stored := proto.CloneOf(l.Edit.Edit)
+	stored.Require = l.carried
+	t.exec("UPDATE late SET next = ?, queued = ?, doomed = ?, region = ?, edit = ? WHERE number = ?", l.next, l.queued, int64(l.doom), l.Region, stored, l.number)
 }
 
 // endLate leaves the row of one that has no value yet, so that Complete can tell that it is not wanted.
@@ -198,7 +202,7 @@ func (t *tx) reviewLate(l *lateRow) *pb.Error {
 		return nil
 	}
 	later := t.editsAfter(l)
-	if t.anyOvertakes(later, l) {
+	if slices.ContainsFunc(later, l.overtakenBy) {
 		return nil
 	}
 	e := Edit{l.Region, proto.CloneOf(l.Edit.Edit)}
@@ -292,7 +296,7 @@ func (t *tx) lateAfterSaving(u *device.Upload) {
 				continue
 			}
 			switch {
-			case t.overtakes(e, l):
+			case l.overtakenBy(e):
 				t.endLate(l)
 			case e.Op == pb.Edit_MOVE:
 				l.Region, l.Followed, l.next = e.MovedTo, nil, e.number+1
@@ -312,7 +316,7 @@ func (t *tx) lateBeforeParking(e *editRow) {
 	for _, l := range t.latePatches("type = ? AND id = ? AND NOT ended", e.Type, e.Id) {
 		later := t.editsAfter(l)
 		at := slices.IndexFunc(later, func(other *editRow) bool { return other.number == e.number })
-		if at >= 0 && l.queued == 0 && t.anyOvertakes(later[at:], l) {
+		if at >= 0 && l.queued == 0 && slices.ContainsFunc(later[at:], l.overtakenBy) {
 			l.doom = doomParked
 			t.saveLate(l)
 		}
