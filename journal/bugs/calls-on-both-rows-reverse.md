@@ -14,4 +14,4 @@ The first fix trusted two rows if one reply of at most 16 KiB had brought all ch
 
 **Cost.** A queue that edits one id in two regions takes a second request, and the later call waits while the earlier one's region is unavailable. Not timed.
 
-**Tests.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`, `TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply`, `TestOneIDInTwoRegionsCostsOneRequest`, `TestALiveSyncSavesOneIDInTwoRegionsWhileTheAppKeepsEditing`.
+**Tests.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`, `TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply`, `TestOneIDInTwoRegionsCostsOneRequest`, `TestALiveSyncSavesOneIDInTwoRegionsWhileTheAppKeepsEditing`. `TestReplyCutAnywhere` edits one id in two regions, so its proxy now lets the question through before it replays and cuts the recorded reply.

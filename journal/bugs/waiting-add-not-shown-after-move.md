@@ -6,6 +6,15 @@
 
 **Cause.** An edit is laid over the record in its own region, and learns of a move only from its receipt, which only its author can get.
 
-**Open.** No fix was tried. The id alone does not say that the new row is the same record, so the store would have to ask for the redirect on the absent user's behalf.
+**Open.**
+
+**Failed attempt.** The signed-in user's sync asked where the record was (`SyncRequest.locate`), and the store queued the absent user's unsent call again for that region, as a `moved` receipt does. The script passed. But the call then skips its own region's chain, which is where a second copy of the store is found out. With two copies, an add of 5 was saved as 10, with no problem on either:
+
+- The other copy had saved it before the move. An inquiry (`device/absent.go`) could rule that out.
+- The other copy sent it after the record had moved back. No inquiry can rule that out.
+
+Both stories end with 5 without the change, so it was dropped.
+
+**Not built.** The call could stay in its region, and only be shown in the new one. Then the overlay, the doubt about an add that a copy has sent, and the reworking of later puts when the call fails would all have to reach across regions. A slip there loses a put's field, where today an edit is only shown late.
 
 **Test.** The script `waiting-add-not-shown-after-move`, which is expected to fail.
