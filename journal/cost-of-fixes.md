@@ -25,3 +25,19 @@ Each of the three new runs also reported 125 tablets whose edits applied out of 
 
 At 9c8f627, three runs each: 4.96, 5.05 and 5.93 CPU-ms a reconnect, against 4.77, 4.53 and 4.91 for 1c0e844, so 6% more at the median and 24% in the worst run. Over the day it is 29.5, 30.3 and 33.1 against 23.4, 24.4 and 24.8, so 24% more.
 The wait on the servers rose from 0.16 to 0.30 s, and that over the link from 0.04 to 0.26 s. Bytes were the same. Single fixes were not timed, so which of them causes the waits is not known.
+
+## Release 0.4.0
+
+`bench/compare --scale 0.03 --systems grouplog,postgres --records FOLDER`, three runs of each commit in turn, on the same kind of machine.
+
+| | 0.3.0 (1c0e844) | 235d589 |
+|---|---|---|
+| CPU-ms a reconnect | 5.20, 4.80, 4.45 | 5.53, 4.98, 5.54 |
+| The same, with deferred work and the day's history | 25.6, 24.8, 23.9 | 32.8, 29.3, 34.3 |
+| The slowest cohort's p99, in seconds | 8.88, 8.88, 8.87 | 8.92, 8.91, 8.90 |
+| Wait on the servers, p99, in seconds | 0.18, 0.17, 0.18 | 0.30, 0.32, 0.30 |
+| Wait over the link, p99, in seconds | 0.06, 0.04, 0.06 | 0.28, 0.28, 0.27 |
+| kB down | 41 | 41 |
+| PostgreSQL's CPU-ms a reconnect, in the same runs | 15.9, 10.8, 10.7 | 10.6, 10.6, 10.9 |
+
+At the median a reconnect costs 15% more, and the day 32% more. The machine's host was busy in the first run of 0.3.0 and in the last two of 235d589.
