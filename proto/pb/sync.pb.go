@@ -537,6 +537,7 @@ type Import struct {
 	IdsMayRepeat  bool                   `protobuf:"varint,5,opt,name=ids_may_repeat,json=idsMayRepeat,proto3" json:"ids_may_repeat,omitempty"` // so a record that another writer has moved to the row's region and id may not be the row's
 	RegionField   string                 `protobuf:"bytes,6,opt,name=region_field,json=regionField,proto3" json:"region_field,omitempty"`       // holds the region. With ids_may_repeat, a row that changes nothing else is taken for that record's
 	PlaceFields   []string               `protobuf:"bytes,7,rep,name=place_fields,json=placeFields,proto3" json:"place_fields,omitempty"`       // the place is their geohash: a latitude and a longitude, or a geometry
+	MayBeResaved  bool                   `protobuf:"varint,8,opt,name=may_be_resaved,json=mayBeResaved,proto3" json:"may_be_resaved,omitempty"` // so the row is rejected if a field is the exported value as a spreadsheet would reformat it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +619,13 @@ func (x *Import) GetPlaceFields() []string {
 		return x.PlaceFields
 	}
 	return nil
+}
+
+func (x *Import) GetMayBeResaved() bool {
+	if x != nil {
+		return x.MayBeResaved
+	}
+	return false
 }
 
 // Call is a run of edits that all apply, or none does.
@@ -2549,7 +2557,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bFollowed\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xeb\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x91\x02\n" +
 	"\x06Import\x12\x1c\n" +
 	"\toverwrite\x18\x01 \x01(\bR\toverwrite\x12\x1f\n" +
 	"\vcomposed_id\x18\x02 \x01(\tR\n" +
@@ -2558,7 +2566,8 @@ const file_sync_proto_rawDesc = "" +
 	"\bbaseline\x18\x04 \x01(\fR\bbaseline\x12$\n" +
 	"\x0eids_may_repeat\x18\x05 \x01(\bR\fidsMayRepeat\x12!\n" +
 	"\fregion_field\x18\x06 \x01(\tR\vregionField\x12!\n" +
-	"\fplace_fields\x18\a \x03(\tR\vplaceFields\"5\n" +
+	"\fplace_fields\x18\a \x03(\tR\vplaceFields\x12$\n" +
+	"\x0emay_be_resaved\x18\b \x01(\bR\fmayBeResaved\"5\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05edits\x18\x01 \x01(\rR\x05edits\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x12R\x06timeMs\"r\n" +

@@ -121,7 +121,7 @@ func (m *Mapping) fill(e *pb.Edit, v *values) (to target, err error) {
 	slices.SortFunc(v.fields, func(a, b *pb.Field) int { return strings.Compare(a.Name, b.Name) })
 	e.Fields = v.fields
 	e.Import.Overwrite, e.Import.Exported, e.Import.ComposedId = m.Overwrite, v.export, ""
-	e.Import.IdsMayRepeat = m.IDs != IDsUnique
+	e.Import.IdsMayRepeat, e.Import.MayBeResaved = m.IDs != IDsUnique, v.export && v.columns != nil && !m.Verbatim
 	if to.respelt && !norm.NFC.IsNormalString(e.Id) {
 		e.Import.ComposedId = norm.NFC.String(e.Id)
 	}

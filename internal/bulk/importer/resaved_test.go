@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/bulk/exporter"
+	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -79,5 +80,44 @@ func TestAnExportWithoutStampsIsCheckedForLongNumbers(t *testing.T) {
 	m := newMemory()
 	if o := m.load("_region,_type,_id,_place\nr,t,1.23457E+11,\n", Mapping{}); len(m.records) > 0 || !strings.Contains(fmt.Sprint(o.reasons), "spreadsheet") {
 		t.Errorf("%v %q\n%s", o.err, o.reasons, m)
+	}
+}
+
+func TestAnExportedFieldThatASpreadsheetHasReformattedRejectsItsRow(t *testing.T) {
+	shard := decidetest.New(t, 1, 32<<20)
+	types := 0
+	for edit, rejected := range map[[2]string]bool{
+		{"02134", "2134"}: true, {"+4912345", "4912345"}: true, {"4.10", "4.1"}: true, {"4.10", "4,1"}: true, {"12E3", "12000"}: true,
+		{"123456789012", "1.23457E+11"}: true, {"123456789012", "1.23E+11"}: true, {"1234567890123456", "1234567890123450"}: true,
+		{"42.347512345678", "42.34751235"}: true, {"2027-03-12", "3/12/2027"}: true, {"2027-03-03", "03.03.27"}: true, {"3-12", "12-Mar"}: true,
+		{"3-12", "2027-03-12"}: true, {"10:30", "10:30:00 AM"}: true, {"2027-03-12 10:30:45", "3/12/2027 10:30"}: true, {"12 March 2027", "12-Mar-27"}: true,
+
+		{"12", "1.2"}: false, {"1.5", "15"}: false, {"5", "0.5"}: false, {"-5", "5"}: false, {"1.05", "1.5"}: false, {"9.5", "14"}: false, {"100", "100%"}: false,
+		{"1234567890123456789", "1234567890123456788"}: false, {"42.34751", "42.3475"}: false, {"1.2", "1.2.1"}: false, {"1.2.3", "1.2"}: false,
+		{"2027-03-12", "2027-12-03"}: false, {"2027-03-12", "4/5/2027"}: false, {"2027-03-12", "2027-03-12 10:30"}: false, {"12-Mar", "12-Apr"}: false,
+		{"10:30 AM", "10:30 PM"}: false, {"10:30", "10:30 PM"}: false, {"12", "12 poles"}: false, {"5 meters", "5 metres"}: false, {"12 Main", "12-May"}: false,
+		{"3-12", "3/12"}: false, {"555 0100 12", "555-0100-12"}: false,
+	} {
+		for _, c := range []struct {
+			format  string
+			mapping Mapping
+			checked bool
+		}{{exporter.CSV, Mapping{}, true}, {exporter.CSV, Mapping{Overwrite: true}, true}, {exporter.CSV, Mapping{Verbatim: true}, false}, {exporter.Lines, Mapping{}, false}} {
+			types++
+			m := &importModel{shardSender: shardSender{shard, t, fmt.Sprint("t", types)}}
+			m.load(fmt.Sprintf("id,a\n1,%s\n", edit[0]), Mapping{Type: m.typ, Region: "east"})
+			var file strings.Builder
+			_, err := exporter.Write(&file, func(visit func(record.Table, record.Record) error) error { return visit(m.find()) }, exporter.Options{Format: c.format})
+			m.Check(err)
+			saved := strings.NewReplacer(","+edit[0]+",", `,"`+edit[1]+`",`, ",'"+edit[0]+",", `,"`+edit[1]+`",`, `"`+edit[0]+`"`, `"`+edit[1]+`"`).Replace(file.String())
+			m.require(saved != file.String(), "%q is not in %s", edit[0], saved)
+			report, want := m.load(saved, c.mapping), edit[1]
+			if rejected && c.checked {
+				want = edit[0]
+			}
+			if got := m.state()["a"]; got != want || (report.Rejected == 1) != (want == edit[0]) {
+				t.Errorf("%q with %+v: the record has %q, and %v", edit, c, got, report.Shortfall())
+			}
+		}
 	}
 }

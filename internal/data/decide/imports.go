@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -119,7 +120,9 @@ func (r *run) importRow(i int, current recordState) (result record.Result) {
 	} else {
 		next, repeats = row.mergeFiled(last, prepared.tombstone)
 	}
-	switch {
+	switch resaved := row.checkResaved(); {
+	case resaved != nil:
+		result = record.Result{Record: current.Record, Rejection: resaved}
 	case row.replaces:
 		result = record.EvaluatePut(current.Record, e, row.body)
 	case current.Exists() && !e.Import.Exported && last.movedInto(row.region) && row.mayBeAnother():
@@ -212,6 +215,22 @@ func (row *rowImport) mayBeAnother() bool {
 	return row.Import.IdsMayRepeat && slices.ContainsFunc(row.cells, func(c cell) bool {
 		return c.verdict != cellStays && (row.Import.RegionField == "" || string(c.given.Name) != row.Import.RegionField)
 	})
+}
+
+// checkResaved rejects an exported row that a spreadsheet has edited. Only here is the exported value known, if the record still has it.
+func (row *rowImport) checkResaved() *pb.Error {
+	if !row.Import.MayBeResaved || row.blind {
+		return nil
+	}
+	exported := sync.OnceValue(flat.Baseline(row.Import.Baseline).Index)
+	for _, c := range row.cells {
+		if !c.identical() && flat.Resaved(c.held, c.given) && !record.SameValue(c.given, c.held) && exported().Had(c.held) {
+			return &pb.Error{Code: record.CodeInvalid, Message: fmt.Sprintf(
+				"%.40q holds %s, and a spreadsheet seems to have reformatted it since the export: open that column as text, or use --verbatim if the change is meant",
+				c.given.Name, c.given.Value)}
+		}
+	}
+	return nil
 }
 
 // mergeExported is mergeFiled for an export's row, which counts as a repeat if it has not been edited.

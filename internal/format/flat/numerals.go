@@ -61,10 +61,14 @@ func mayBeSameMoment(exported, now string) bool {
 
 func bareDigits(text string) string { return strings.Join(digitRuns.FindAllString(text, -1), "") }
 
+func parseNumber(text string) (float64, error) {
+	return strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+}
+
 // isRounded allows for the 15 digits that a spreadsheet keeps, and the ten of a fraction that it shows.
 func isRounded(exported, now string) bool {
-	a, errA := strconv.ParseFloat(strings.Replace(exported, ",", ".", 1), 64)
-	b, errB := strconv.ParseFloat(strings.Replace(now, ",", ".", 1), 64)
+	a, errA := parseNumber(exported)
+	b, errB := parseNumber(now)
 	if errA != nil || errB != nil {
 		return false
 	}
