@@ -8,7 +8,7 @@
 |---|---|
 | A clock jump costs only time; a wrong clock refuses tokens | In the product: see `clock-jump-refuses-token`. TLS still goes by each node's own clock |
 | Uploads resume at the byte; behind nginx they start again | In the product for `curl` and other programs: the shipped file streams their files, up to 1 GiB where it refused over 64 MiB. The library repeats one piece, as the page now says. Its requests cannot be streamed, since nginx stops sending at the node's first heartbeat |
-| Any minority of servers; a minority of each shard's copies | In words. More than five copies of everything would end scaling out, so the README now counts as the promises do |
+| Any minority of servers; a minority of each shard's copies | In words. The two agree up to six servers, and for crashes at any size. More than five copies of everything would end scaling out, so the README says that a larger cluster may lose any two |
 | Any two of five may fail; a rebooted node waits | In words. That wait is what keeps an old disk from voting |
 | When deleted values leave | P9 lists the two delays that it lacked |
 | Receipts are never trimmed; they are dropped | They stay until their writer releases them. An idempotency key's seven days are the office's own bound |

@@ -16,9 +16,10 @@ Positions so have many gaps, and the search for a value's writer now counts call
 - Revisions that the feed works out as it is read. A reader with a backlog gets both changes at once, and nothing says which came first.
 
 **Cost.** An upload with a delete takes a second commit, in the meta shard, and one with a put that may create takes a barrier there. A node's concurrent uploads share both. Both wait while the meta shard elects a leader, where they used to have five seconds' grace. Patches pay nothing. Not timed on a quiet machine.
-A position now tells something of how busy other shards are.
+A position now [tells how busy other shards are](position-counts-other-shards-calls.md).
 
 **Not covered.** A create that begins before the delete has been acknowledged. The id may then be in two regions at once, and no numbering serves one row for two records: put in east, put in west, patch and delete in east leaves west's record, whose only change is the oldest but one. The manual's recipe by region, type and id serves that too.
-Revisions that 0.3.0 has given stay as they are.
+Revisions that 0.3.0 has given stay as they are. So do those of creates during an upgrade, and in the second or two after it, until each shard has raised the floor for its earlier deletes.
+Closing those seconds would make every create wait for every shard's leader, and leave the upgrade's own minutes as they are.
 
 **Tests.** `TestARecordOutranksTheDeleteOfItsIDInAnyRegion`, `TestDeletesCountAfterTwoUpgrades`, `TestWritersAreFoundAcrossManyGaps`, and `TestAMirrorEqualsTheServerThoughIDsAreUsedAgain` for the recipe.
