@@ -33,6 +33,7 @@ const (
 	kindError
 	kindEnd
 	kindHeartbeat
+	kindWhereabouts
 )
 
 // The sync endpoints: the released one, and the one that has calls and moves.
@@ -123,6 +124,8 @@ func messageFor(kind byte) proto.Message {
 		return new(pb.TableEnd)
 	case kindError:
 		return new(pb.Error)
+	case kindWhereabouts:
+		return new(pb.Whereabouts)
 	}
 	return nil
 }
@@ -290,6 +293,10 @@ func (c *call) check(f frame) error {
 			c.history.count("tables forbidden", 1)
 		} else if m.Error != nil {
 			c.refused(t.String(), m.Error)
+		}
+	case *pb.Whereabouts:
+		if len(m.Records) == 0 || len(m.Records) != len(c.request.Locate) {
+			return errEncoding
 		}
 	case *pb.Error:
 		c.refused("the sync", m)
