@@ -192,8 +192,9 @@ func destination(rows []*editRow, outcome func(*editRow) *pb.Outcome) (target st
 }
 
 // followers notes a record's new region in its later edits, also those that are still in a region which it had left before.
+// It replaces what an earlier call has noted, since the record may have moved on after that call ended.
 const followers = `UPDATE edits SET goes_to = nullif(?1, region) WHERE number IN (
-		SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ?2 AND type = ?3 AND id = ?4 AND goes_to IS NULL AND number > ?5
+		SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ?2 AND type = ?3 AND id = ?4 AND op != ?7 AND number > ?5
 		UNION ALL SELECT number FROM edits INDEXED BY edits_going WHERE goes_to = ?2 AND type = ?3 AND id = ?4 AND op != ?7 AND number > ?5)
 	AND upload IS NOT ?6 AND (position IS NULL OR EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
 
@@ -258,6 +259,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 }
 
 func (v *verdicts) remove(e *editRow, parked bool) {
+	target := v.targetOf(e)
 	v.exec("DELETE FROM edits WHERE number = ?", e.number)
 	v.unpin(e)
 	v.lateAfterRemoving(e)
@@ -273,14 +275,27 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
-	if e.Op == pb.Edit_MOVE {
-		b.Region = e.MovedTo
+	if target != "" {
+		b.Region = target
 		v.blocked = append(v.blocked, b)
 	} else if e.hops == hopsOfArrivedMove && !parked {
 		// It still stands for both ends of the move. Only after a restore have the source's uploads waited for it.
 		b.Region, b.sent = e.origin, reoffered
 		v.blocked = append(v.blocked, b)
 	}
+}
+
+// targetOf returns the region that a move takes its record to, also if the move has lost its values. Other edits have none.
+func (t *tx) targetOf(e *editRow) string {
+	if e.Op == opLost {
+		for r := range t.rows("SELECT goes_to FROM edits WHERE number = ? AND op = ?", e.number, int(pb.Edit_MOVE)) {
+			return r.ColumnText(0)
+		}
+	}
+	if e.Op == pb.Edit_MOVE {
+		return e.MovedTo
+	}
+	return ""
 }
 
 // rejectDependents makes problems of the calls that edit a record whose creation, move or precondition has failed, and so on.
