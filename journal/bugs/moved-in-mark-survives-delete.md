@@ -11,5 +11,6 @@
 **Cost.** One look-up for each table in which an entry deletes records. Not timed.
 
 **Not mended.** A mark that has survived already looks like a true one. `--ids unique` gets past it.
+A delete and a put in one call, or in one upload without calls, replace the record and do not end it: the feed has no delete, and redirects still lead to it. So it keeps its mark, as after any put.
 
 **Test.** `TestARecordIsNotTakenForTheMovedOneThatHadItsID`.

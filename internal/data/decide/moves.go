@@ -268,6 +268,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 		return nil, err
 	case len(receipt.Outcomes) == 0:
 		b.carryImprint(m, imprint)
+		b.noteArrival(m)
 		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, nil
 	case receipt.Outcomes[0].Rejection.GetCode() == record.CodePrecondition:
 		return &pb.Verdict{Move: m.Position, Rejection: IDTaken(m.Target)}, nil

@@ -25,6 +25,13 @@ func (b *Batch) endTrails(table record.Table, id string) {
 	}
 }
 
+// noteArrival tells a record that a move has brought from one that has been put here since the id's end. No end is noted before the upgrade.
+func (b *Batch) noteArrival(m *pb.Move) {
+	if b.leader.Latest() {
+		b.Entry.SetArrival(record.Table{Region: m.Target, Type: m.Type}, m.Id)
+	}
+}
+
 // tombstonesOf returns those of these ids that have a tombstone, the batch's own included.
 func (b *Batch) tombstonesOf(table record.Table, ids ...string) (map[string][]byte, error) {
 	found, err := b.Shard.Tombstones(table, store.HashIDs(ids...))

@@ -188,6 +188,7 @@ func (b *Batch) HandOver(a *pb.Arrival) (movedTo string, _ error) {
 		if !here {
 			return nil
 		}
+		b.noteArrival(a.Move)
 		imprint, err := b.arrivingImprint(a)
 		if err == nil {
 			b.carryImprint(a.Move, imprint)

@@ -13,6 +13,7 @@ import (
 // whatever has the id now. Like tombstones they stay for good, so they hold only a hash of the id.
 const (
 	endRows      = "ended/"    // table, id: the position at which the id last became free
+	arrivalRows  = "arrived/"  // table, id: the position at which a move last brought a record with the id
 	copyRows     = "copied/"   // table, id: a Copy
 	handoverRows = "handover/" // table, id, source: a Verdict, for the last two-step move from there
 )
@@ -28,8 +29,22 @@ func (e *Entry) SetEnd(t record.Table, id string) {
 
 // End returns what SetEnd has last recorded, or zero.
 func (s *Shard) End(t record.Table, id string) (uint64, error) {
+	return s.trailPosition(endRows, t, id)
+}
+
+// SetArrival records that a move has brought a record with the id as of the entry's position.
+func (e *Entry) SetArrival(t record.Table, id string) {
+	e.setMessage(e.shard.trailKey(arrivalRows, t, id), wrapperspb.UInt64(uint64(e.Position)))
+}
+
+// Arrival returns what SetArrival has last recorded, or zero.
+func (s *Shard) Arrival(t record.Table, id string) (uint64, error) {
+	return s.trailPosition(arrivalRows, t, id)
+}
+
+func (s *Shard) trailPosition(rows string, t record.Table, id string) (uint64, error) {
 	var position wrapperspb.UInt64Value
-	_, err := s.getMessage(s.trailKey(endRows, t, id), &position)
+	_, err := s.getMessage(s.trailKey(rows, t, id), &position)
 	return position.Value, err
 }
 

@@ -215,6 +215,32 @@ func TestAResolutionReachesNoRecordThatHasPassedThroughItsRegion(t *testing.T) {
 	}
 }
 
+func TestAResolutionReachesNoRecordThatAnImportHasMovedInOrNamed(t *testing.T) {
+	t.Parallel()
+	u := newBed(t, localcluster.Options{Nodes: 1}).user(t, "desk", everything, everything)
+	rows := sender.New(t.Context(), sender.Options{Options: u.access()})
+	defer func() { u.check(rows.Close()) }()
+	for id, byImport := range map[string]bool{"moved-in": true, "named": false} {
+		u.ok("PUT"+recordAt("a", id), `{"fields":{"n":0}}`)
+		met := get[Receipt](u, "PATCH"+recordAt("a", id), `{"fields":{"n":1},"seen":{"fields":{"n":5}}}`)
+		resolve := "POST /v1/conflicts/a/" + met.Outcomes[0].Conflict.ID + "/resolve"
+		u.ok("DELETE"+recordAt("a", id), "")
+
+		u.ok("PUT"+recordAt("c", id), `{"fields":{"n":7}}`)
+		_, err := rows.Do("c", []*pb.Edit{{Op: pb.Edit_MOVE, Type: "order", Id: id, MovedTo: "a", ByImport: byImport}})
+		u.check(err)
+		_, err = rows.Do("a", []*pb.Edit{{Type: "order", Id: id, Fields: []*pb.Field{{Name: "n", Value: []byte("7")}}, Import: &pb.Import{}}})
+		u.check(err)
+		u.refused("409 impossible", resolve, keepLost)
+		u.shows(`{"n":7}`, "GET"+recordAt("a", id), "")
+
+		u.ok("DELETE"+recordAt("a", id), "")
+		u.ok("PUT"+recordAt("a", id), `{"fields":{"n":8}}`)
+		u.ok(resolve, keepLost)
+		u.shows(`{"n":0}`, "GET"+recordAt("a", id), "")
+	}
+}
+
 func TestARefusedCallWhoseFollowedRecordIsDeletedSaysSo(t *testing.T) {
 	t.Parallel()
 	b := newBed(t, localcluster.Options{Nodes: 1})

@@ -3,7 +3,6 @@ package office
 import (
 	"context"
 
-	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -26,8 +25,8 @@ func metByStranger(shard *store.Shard, name conflictName, c *pb.Conflict) (bool,
 	if err != nil || !where.Exists {
 		return where.MovedTo != "", err
 	}
-	imprints, err := shard.Imprints(table, []string{c.Record})
-	return decide.WhereImported(imprints[c.Record], name.Region) == "elsewhere", err
+	arrival, err := shard.Arrival(table, c.Record)
+	return arrival > end, err
 }
 
 // checkNoStranger is for a resolution that edits the record in another region.
