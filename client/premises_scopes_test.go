@@ -39,3 +39,20 @@ func TestEditInItsTargetFailsWithAMoveThatLostItsValues(t *testing.T) {
 	tablet.want(inTheSouth, `problem p {"hours":10}`)
 	tablet.wantProblems(`rejected forbidden null null`, `rejected aborted {"hours":5} null`)
 }
+
+// Ana's call has followed the record south. The restore takes the record back, and she can no longer write there.
+func TestCallInItsOriginFailsWithAPremiseThatIsShutOutAfterARestore(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	restore := site.BackUp()
+	tablet := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(1).If(client.Fields{"hours": 10}))
+	officeMoves(site, "north", "south")
+	tablet.sync().wantProblems()
+
+	site = restore()
+	tablet = tablet.returnsTo(site, "ben").apply(addHours(5)).as(only(site, "ana", "north/*"))
+	must(t, tablet.Sync(t.Context()))
+	tablet = tablet.returnsTo(site, "ben")
+	wantHours(t, site, "10")
+	tablet.wantProblems(`conflict moved {"hours":1} {"hours":1}`, `rejected aborted {"hours":5} null`)
+}

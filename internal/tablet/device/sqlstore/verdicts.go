@@ -248,6 +248,9 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		if shutOut[e.call] {
 			o = &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictMoved, MovedTo: e.Region}}
 			e.Region = e.origin
+			if e.decides { // a restore may have brought the record back there
+				v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: v.answered.Upload.Reoffered})
+			}
 		} else if e.hops == hopsOfArrivedMove && o.Conflict.GetCode() == record.ConflictMoved {
 			e.Op, e.MovedTo, e.Region = pb.Edit_MOVE, e.Region, e.origin
 		}
