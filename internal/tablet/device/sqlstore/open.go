@@ -75,6 +75,7 @@ func (s *Store) openFile() error {
 	}
 	s.keepSchema()
 	s.readers = sql.OpenDB(connector{s})
+	s.readers.SetMaxOpenConns(maxReaders) // a query leaves its place just before it hands its connection back
 	if err := s.beginSession(); err != nil {
 		return err
 	}

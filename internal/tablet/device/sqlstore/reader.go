@@ -32,6 +32,7 @@ const (
 
 // queries tracks the connections that read, so that closing the store can end them.
 type queries struct {
+	admission
 	open context.Context
 	end  context.CancelCauseFunc
 
@@ -41,9 +42,23 @@ type queries struct {
 
 // Query runs read-only SQL over the view "records". It sees one moment, and holds up no edit or sync. Closing the store ends it.
 func (s *Store) Query(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	rows, err := s.readers.QueryContext(ctx, query, args...)
+	rows, err := s.admitQuery(ctx, query, args)
 	if err != nil && s.queries.open.Err() != nil { // database/sql has an error of its own for that
 		return nil, ErrClosed
+	}
+	return rows, err
+}
+
+// admitQuery returns rows that hold a place until they are closed.
+func (s *Store) admitQuery(ctx context.Context, query string, args []any) (*sql.Rows, error) {
+	if err := s.queries.enter(ctx, s.queries.open.Done()); err != nil {
+		return nil, err
+	}
+	s.queries.beginWork() // it may have to open a connection
+	defer s.queries.endWork()
+	rows, err := s.readers.QueryContext(ctx, query, args...)
+	if err != nil {
+		s.queries.leave()
 	}
 	return rows, err
 }
@@ -86,9 +101,6 @@ func (s *Store) newReader() (*reader, error) {
 	defer q.mu.Unlock()
 	if q.open.Err() != nil {
 		return nil, ErrClosed
-	}
-	if len(q.readers) == maxReaders {
-		return nil, fmt.Errorf("%d queries are open, which is the limit: close their rows", maxReaders)
 	}
 	conn, err := s.file.ConnectReader(readerMemory)
 	if err != nil {
@@ -138,6 +150,8 @@ func (s *Store) untilClose(ctx context.Context) (context.Context, func()) {
 
 // call runs work that uses the connection, until ctx ends.
 func (r *reader) call(ctx context.Context, work func() error) error {
+	r.store.queries.beginWork()
+	defer r.store.queries.endWork()
 	err := func() (err error) {
 		defer dbfile.Catch(&err)
 		r.mu.Lock()
@@ -179,7 +193,7 @@ func (r *reader) QueryContext(ctx context.Context, query string, args []driver.N
 		return result.bind(args)
 	})
 	if err != nil {
-		_ = result.Close() // it would only repeat the failure
+		result.finish()
 		return nil, err
 	}
 	return result, nil
@@ -256,9 +270,14 @@ func (r *rows) step(into []driver.Value) error {
 }
 
 func (r *rows) Close() error {
+	r.finish()
+	r.store.queries.leave()
+	return nil
+}
+
+func (r *rows) finish() {
 	r.release()
 	if !r.broken {
-		_ = r.call(context.Background(), r.stmt.Close) // Next has reported any failure
+		_ = r.call(context.Background(), r.stmt.Close) // any failure has been reported
 	}
-	return nil
 }

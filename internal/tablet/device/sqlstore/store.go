@@ -110,6 +110,7 @@ func (o Options) Open(path string) (*Store, error) {
 func (o Options) open(path string) (*Store, error) {
 	s := &Store{options: o, groups: map[record.Table]device.Groups{}}
 	s.health.damaged = make(chan struct{})
+	s.queries.places = make(chan struct{}, maxReaders)
 	s.queries.readers = map[*reader]bool{}
 	s.queries.open, s.queries.end = context.WithCancelCause(context.Background())
 	err := s.takeLock(path)
