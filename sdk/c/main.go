@@ -23,10 +23,14 @@ import (
 func main() {}
 
 //export grouplog_abi_version
-func grouplog_abi_version() C.uint32_t { return C.GROUPLOG_ABI_VERSION }
+func grouplog_abi_version() C.uint32_t {
+	defer leavingGo()
+	return C.GROUPLOG_ABI_VERSION
+}
 
 //export grouplog_call
 func grouplog_call(handle C.grouplog_handle, method, request *C.char, size C.size_t, canceller C.grouplog_handle) C.grouplog_reply {
+	defer leavingGo()
 	return replyToC(core.Call(core.Handle(handle), C.GoString(method), copyFromC(request, size), core.Handle(canceller)))
 }
 
@@ -34,16 +38,25 @@ func grouplog_call(handle C.grouplog_handle, method, request *C.char, size C.siz
 //
 //export grouplog_start
 func grouplog_start(handle C.grouplog_handle, method, request *C.char, size C.size_t, canceller C.grouplog_handle, callback C.grouplog_callback, context C.uintptr_t) {
+	defer leavingGo()
 	core.Start(core.Handle(handle), C.GoString(method), copyFromC(request, size), core.Handle(canceller), func(reply core.Reply) {
-		C.deliver(callback, context, replyToC(reply))
+		copied := replyToC(reply)
+		leavingGo()
+		C.deliver(callback, context, copied)
 	})
 }
 
 //export grouplog_canceller
-func grouplog_canceller() C.grouplog_handle { return C.grouplog_handle(core.Canceller()) }
+func grouplog_canceller() C.grouplog_handle {
+	defer leavingGo()
+	return C.grouplog_handle(core.Canceller())
+}
 
 //export grouplog_release
-func grouplog_release(handle C.grouplog_handle) { core.Release(core.Handle(handle)) }
+func grouplog_release(handle C.grouplog_handle) {
+	defer leavingGo()
+	core.Release(core.Handle(handle))
+}
 
 func copyFromC(data *C.char, size C.size_t) []byte {
 	return bytes.Clone(unsafe.Slice((*byte)(unsafe.Pointer(data)), size))
