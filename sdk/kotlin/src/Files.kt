@@ -1,7 +1,11 @@
 package grouplog
 
 import java.io.InputStream
+import kotlinx.coroutines.CoroutineScope
 import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.async
+import kotlinx.coroutines.currentCoroutineContext
+import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.withContext
 
 private const val PIECE_SIZE = 256 shl 10
@@ -9,12 +13,26 @@ private const val PIECE_SIZE = 256 shl 10
 /** The attachments that the fields refer to, by field name and then in the order of any list. */
 public fun Fields.attachments(): List<Attachment> = eachOf(invokeBlocking(LIBRARY, "filesIn", encodeFields(this)).value, ::attachmentOf)
 
-internal suspend fun writeFile(tablet: Long, request: Fields, content: InputStream): Attachment = withContext(Dispatchers.IO) {
-    invoke(tablet, "addFile", request).using { writer ->
-        val piece = ByteArray(PIECE_SIZE)
-        for (size in generateSequence { content.read(piece).takeIf { it >= 0 } }) invoke(writer, "write", piece.copyOf(size))
-        attachmentOf(invoke(writer, "finish").value)
+/** Takes its turn before it suspends. */
+internal suspend fun writeFile(tablet: Long, request: Fields, content: InputStream): Attachment {
+    currentCoroutineContext().ensureActive()
+    return invokeBlocking(tablet, "addFile", request).using { writer ->
+        withContext(Dispatchers.IO) {
+            val piece = ByteArray(PIECE_SIZE)
+            while (true) {
+                val size = content.readCancellably(piece)
+                if (size < 0) break
+                await(writer, "write", piece.copyOf(size))
+            }
+            attachmentOf(await(writer, "finish").value)
+        }
     }
+}
+
+/** A cancelled caller leaves the read behind. An interrupt would not end that of a pipe or a socket, and would close a channel. */
+private suspend fun InputStream.readCancellably(into: ByteArray): Int {
+    currentCoroutineContext().ensureActive()
+    return CoroutineScope(Dispatchers.IO).async { read(into) }.await()
 }
 
 /** Reads an attachment, which stays on the device until the reader is closed. */

@@ -1,9 +1,12 @@
 package grouplog
 
+import kotlin.coroutines.ContinuationInterceptor
 import kotlin.coroutines.resume
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
 import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.currentCoroutineContext
+import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.suspendCancellableCoroutine
 import kotlinx.coroutines.withContext
 
@@ -83,32 +86,35 @@ private fun encode(request: Any?) = when (request) {
 internal fun invokeBlocking(handle: Long, method: String, request: Any? = null): Reply =
     Invocation().also { Native.run(handle, method, encode(request), 0, it, true) }.reply()
 
-/** For local work, which runs on a thread of Dispatchers.IO. A caller that is on one already pays for no switch. */
+// A method takes its turn in Native.run. So that calls keep their order, nothing may suspend or switch threads before that.
+
+/** For local work. A caller on Dispatchers.IO does it on its own thread, and pays for no switch. */
 internal suspend fun invoke(handle: Long, method: String, request: Any? = null): Reply = with(Invocation()) {
+    if (currentCoroutineContext()[ContinuationInterceptor] !== Dispatchers.IO) return await(handle, method, request)
+    currentCoroutineContext().ensureActive()
     guarded { canceller ->
-        withContext(Dispatchers.IO) {
-            suspendCancellableCoroutine { caller ->
-                caller.invokeOnCancellation { Native.release(canceller) }
-                Native.run(handle, method, encode(request), canceller, this@with, true)
-                caller.resume(Unit)
-            }
-            reply()
+        suspendCancellableCoroutine { caller ->
+            caller.invokeOnCancellation { Native.release(canceller) }
+            Native.run(handle, method, encode(request), canceller, this@with, true)
+            caller.resume(Unit)
         }
+        reply()
     }
 }
 
-/** For what waits, which holds no thread. A cancelled call returns only once the method has ended. */
+/** Holds no thread while the method runs. A cancelled call returns only once the method has ended. */
 internal suspend fun await(handle: Long, method: String, request: Any? = null): Reply = with(Invocation()) {
+    currentCoroutineContext().ensureActive()
     guarded { canceller ->
-        withContext(Dispatchers.IO) {
-            Native.run(handle, method, encode(request), canceller, this@with, false)
-            try {
+        Native.run(handle, method, encode(request), canceller, this@with, false)
+        try {
+            withContext(Dispatchers.IO) {
                 done.join()
-            } finally {
-                Native.release(canceller)
-                withContext(NonCancellable) { done.join() }
+                reply()
             }
-            reply()
+        } finally {
+            Native.release(canceller)
+            withContext(NonCancellable) { done.join() }
         }
     }
 }

@@ -11,6 +11,7 @@ import kotlinx.coroutines.launch
 
 /**
  * One device's store, and its connection to the cluster. Any thread may use it, the main one too.
+ * A call sees every edit that began before it, finished or not.
  * Cancelling a coroutine ends its sync, query or transfer. Flows are cold, and those that watch complete when the tablet is closed.
  */
 public class Tablet private constructor(private val handle: Long) : AutoCloseable {
@@ -152,9 +153,9 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
     /** Copies a stream to the device, durably, and leaves it open. The name's extension gives the media type. */
     public suspend fun addFile(name: String, content: InputStream): Attachment = writeFile(handle, mapOf("name" to name), content)
 
-    /** [addFile], and a patch that sets one field to the file. */
+    /** [addFile], and a patch that sets one field to the file. Later calls wait for it, but not for a stream that is slow to give its bytes. */
     public suspend fun attach(ref: Ref, field: String, name: String, content: InputStream): Attachment =
-        writeFile(handle, mapOf("name" to name, "ref" to ref.encode(), "field" to field), content)
+        writeFile(handle, mapOf("name" to name, "ref" to ref.encode(), "field" to field, "inTurn" to true), content)
 
     /** Opens a file that a record names, and first downloads what the device lacks of it. */
     public suspend fun fetch(ref: Ref, file: Attachment): AttachmentReader = read("fetch", mapOf("ref" to ref.encode(), "file" to file))

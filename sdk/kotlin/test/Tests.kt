@@ -5,6 +5,7 @@ import java.io.InputStream
 import java.io.SequenceInputStream
 import java.math.BigDecimal
 import java.math.BigInteger
+import java.util.concurrent.CountDownLatch
 import kotlin.io.path.createTempDirectory
 import kotlin.test.*
 import kotlinx.coroutines.*
@@ -86,6 +87,65 @@ fun main() {
         assertEquals(listOf(file), tablet.get(order)?.fields?.attachments())
         assertEquals(1, tablet.unsentFiles().size)
         tablet.openFile(file).use { assertContentEquals(content.copyOfRange(5, content.size), it.read(5)) }
+    }
+
+    test("calls that one thread begins take effect in that order, as the user of that moment") { tablet ->
+        tablet.apply(Edit.put(order, mapOf()))
+        repeat(100) { round ->
+            launch { tablet.setUser("ana") }
+            for (typed in listOf("f", "fu", "fus", "fuse")) launch { tablet.apply(Edit.patch(order, mapOf("note" to "$typed $round"))) }
+            val attaching = launch { tablet.attach(order, "photo", "a.jpg", "photo $round".byteInputStream()) }
+            launch { tablet.setUser("ben") }.join()
+            attaching.join()
+            assertEquals(List(5) { "ana" }, tablet.unsaved().takeLast(5).map { it.author })
+            assertEquals("fuse $round", tablet.get(order)?.fields?.get("note"))
+        }
+    }
+
+    test("a call sees an attach that began before it") { tablet ->
+        tablet.apply(Edit.put(order, mapOf()))
+        val file = async { tablet.attach(order, "photo", "a.jpg", "photo".byteInputStream()) }
+        val seen = async { tablet.get(order) }
+        assertEquals(listOf(file.await()), seen.await()?.fields?.attachments())
+    }
+
+    test("a coroutine that is cancelled already begins nothing") { tablet ->
+        for (dispatcher in listOf(Dispatchers.Default, Dispatchers.IO)) {
+            launch(dispatcher) {
+                cancel()
+                tablet.apply(Edit.put(order, mapOf()))
+            }.join()
+        }
+        assertEquals(listOf(), tablet.unsaved())
+    }
+
+    test("cancelling ends an attach whose stream is blocked") { tablet ->
+        tablet.apply(Edit.put(order, mapOf()))
+        val reading = CompletableDeferred<Unit>()
+        val unblock = CountDownLatch(1)
+        val blocked = object : InputStream() {
+            override fun read(): Int {
+                reading.complete(Unit)
+                unblock.await()
+                return -1
+            }
+        }
+        val attaching = launch { tablet.attach(order, "photo", "a.jpg", blocked) }
+        reading.await()
+        try {
+            withTimeout(30_000) { attaching.cancelAndJoin() }
+        } finally {
+            unblock.countDown()
+        }
+        assertEquals(mapOf(), tablet.get(order)?.fields)
+        assertEquals(listOf(), tablet.unsentFiles())
+    }
+
+    test("more gets at once than queries may be open are all answered") { tablet ->
+        val orders = List(2000) { order.copy(id = "$it") }
+        val edited = launch { tablet.apply(orders.map { Edit.put(it, mapOf()) }) } // the gets gather behind it
+        assertEquals(orders.size, orders.map { async { tablet.get(it)?.ref == it } }.awaitAll().count { it })
+        edited.join()
     }
 
     val timesOut = Config(servers = listOf("127.0.0.1:1"), refreshToken = { withTimeout(1) { awaitCancellation() } })

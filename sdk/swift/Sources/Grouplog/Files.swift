@@ -8,9 +8,14 @@ public enum Content: Sendable {
   /// It is read piece by piece, so it need not fit in memory.
   case file(URL)
 
-  func write(to tablet: Handle, _ request: Value) async throws -> Attachment {
+  /// Takes its turn before it leaves the caller's actor. "addFile" replies at once.
+  func write(to tablet: Handle, _ request: Value, _ isolation: isolated (any Actor)?) async throws -> Attachment {
+    try Task.checkCancellation()
     defer { withExtendedLifetime(tablet) {} }
-    let writer = try await tablet.call("addFile", request).handle!
+    return try await copy(to: tablet.callBlocking("addFile", request).handle!)
+  }
+
+  private func copy(to writer: Handle) async throws -> Attachment {
     switch self {
     case .data(let data):
       for start in stride(from: 0, to: data.count, by: pieceSize) {

@@ -45,14 +45,24 @@ final class Handle: Sendable {
   /// Holds no thread. A cancelled call returns once the method has ended, and with its result if that came first.
   func call(_ method: String, bytes: some ContiguousBytes & Sendable) async throws -> Reply {
     try await cancellable { canceller in
-      try await withCheckedContinuation { continuation in
-        let finished: grouplog_callback = { waiter, reply in
-          Unmanaged<Waiter>.fromOpaque(waiter!).takeRetainedValue().continuation.resume(returning: Reply(reply))
-        }
-        let waiter = Unmanaged.passRetained(Waiter(continuation)).toOpaque()
-        bytes.withUnsafeBytes { grouplog_start(number, method, $0.baseAddress, $0.count, canceller, finished, waiter) }
-      }.checked()
+      try await withCheckedContinuation { start(method, bytes, canceller: canceller, then: $0) }.checked()
     }
+  }
+
+  /// Takes its turn before it leaves the caller's actor, so that an actor's writes keep their order. Once begun, it cannot be cancelled.
+  func write(_ method: String, _ request: Value, _ isolation: isolated (any Actor)?) async throws {
+    try Task.checkCancellation()
+    defer { withExtendedLifetime(self) {} }
+    let bytes = try request.encoded()
+    _ = try await withCheckedContinuation(isolation: isolation) { start(method, bytes, canceller: 0, then: $0) }.checked()
+  }
+
+  private func start(_ method: String, _ bytes: some ContiguousBytes, canceller: grouplog_handle, then: CheckedContinuation<Reply, Never>) {
+    let finished: grouplog_callback = { waiter, reply in
+      Unmanaged<Waiter>.fromOpaque(waiter!).takeRetainedValue().continuation.resume(returning: Reply(reply))
+    }
+    let waiter = Unmanaged.passRetained(Waiter(then)).toOpaque()
+    bytes.withUnsafeBytes { grouplog_start(number, method, $0.baseAddress, $0.count, canceller, finished, waiter) }
   }
 
   private func cancellable(_ body: (grouplog_handle) async throws -> Reply) async throws -> Reply {

@@ -1,6 +1,7 @@
 import Foundation
 
 /// One device's store, and its connection to the cluster. Cancelling a task ends its sync, query or transfer.
+/// The writes that one actor begins take effect in that order, which is what their `isolation` parameter is for. Leave it out.
 public final class Tablet: Sendable {
   private let handle: Handle
 
@@ -34,19 +35,27 @@ public final class Tablet: Sendable {
   /// It blocks, so that it is done when the app's handler returns. Until `resume`, syncs and watches pause, and other calls fail.
   public func suspend() throws { try handle.callBlocking("suspend") }
 
-  public func resume() async throws { try await handle.call("resume") }
+  public func resume(isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("resume", .null, isolation)
+  }
 
   /// The user that a token names, which is its subject.
   public static func user(of token: String) throws -> String { try Handle.library.callBlocking("userOf", .string(token)).value().string! }
 
   /// Replaces the token. Later edits belong to its user.
-  public func setToken(_ token: String) async throws { try await handle.call("setToken", .string(token)) }
+  public func setToken(_ token: String, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("setToken", .string(token), isolation)
+  }
 
   /// Says who has signed in, when there is no token for them yet. Later edits are theirs.
-  public func setUser(_ user: String) async throws { try await handle.call("setUser", .string(user)) }
+  public func setUser(_ user: String, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("setUser", .string(user), isolation)
+  }
 
   /// Replaces what the device wants, in the order of download. The store remembers it.
-  public func setNeeds(_ needs: [Need]) async throws { try await handle.call("setNeeds", .list(needs.map(\.wire))) }
+  public func setNeeds(_ needs: [Need], isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("setNeeds", .list(needs.map(\.wire)), isolation)
+  }
 
   public func needs() async throws -> [Need] { try await ask("needs").list!.map(Need.init) }
 
@@ -54,22 +63,29 @@ public final class Tablet: Sendable {
   public func isReady(_ need: Need) async throws -> Bool { try await ask("ready", need.wire).bool! }
 
   /// Queues edits durably, and shows their effect at once. Those to one region all apply on the server, or none does.
-  public func apply(_ edits: [Edit]) async throws { try await handle.callHere("apply", .list(edits.map(\.wire))) }
+  public func apply(_ edits: [Edit], isolation: isolated (any Actor)? = #isolation) async throws {
+    let request = Value.list(edits.map(\.wire))
+    if isolation == nil { try await handle.callHere("apply", request) } else { try await handle.write("apply", request, isolation) }
+  }
 
-  public func apply(_ edits: Edit...) async throws { try await apply(edits) }
+  public func apply(_ edits: Edit..., isolation: isolated (any Actor)? = #isolation) async throws {
+    try await apply(edits, isolation: isolation)
+  }
 
   /// The calls that are not saved yet, oldest first.
   public func unsaved() async throws -> [Call] { try await ask("unsaved").list!.map(Call.init) }
 
   /// Takes back a call that has not been sent.
-  public func withdraw(_ call: Call.ID) async throws { try await handle.call("withdraw", .int(call)) }
+  public func withdraw(_ call: Call.ID, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("withdraw", .int(call), isolation)
+  }
 
   /// The unresolved problems, oldest first.
   public func problems() async throws -> [Problem] { try await ask("problems").list!.map(Problem.init) }
 
   /// Dismisses problems, and in the same transaction applies any edits that put them right.
-  public func resolve(_ ids: [Problem.ID], with edits: [Edit] = []) async throws {
-    try await handle.call("resolve", ["ids": .list(ids.map(Value.int)), "edits": .list(edits.map(\.wire))])
+  public func resolve(_ ids: [Problem.ID], with edits: [Edit] = [], isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("resolve", ["ids": .list(ids.map(Value.int)), "edits": .list(edits.map(\.wire))], isolation)
   }
 
   public func get(_ ref: Ref) async throws -> LocalRecord? {
@@ -113,9 +129,13 @@ public final class Tablet: Sendable {
   public var changes: Results<[Table]> { follow("changes") { try $0.list { Table(wire: try $0.value()) } } }
 
   /// Speeds up queries that compare or sort by `field(fields, 'name')`. The index stays in the store.
-  public func index(_ field: String) async throws { try await handle.call("index", .string(field)) }
+  public func index(_ field: String, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("index", .string(field), isolation)
+  }
 
-  public func dropIndex(_ field: String) async throws { try await handle.call("dropIndex", .string(field)) }
+  public func dropIndex(_ field: String, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("dropIndex", .string(field), isolation)
+  }
 
   /// Uploads the user's edits, brings every need up to date, and then transfers files. It rides out dropped links and failed servers.
   public func sync() async throws { try await handle.call("sync") }
@@ -138,7 +158,9 @@ public final class Tablet: Sendable {
   public func linkUp() async throws { try await handle.call("linkUp") }
 
   /// While the link is metered, large files travel only for `fetch`.
-  public func setMetered(_ metered: Bool) async throws { try await handle.call("setMetered", .bool(metered)) }
+  public func setMetered(_ metered: Bool, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("setMetered", .bool(metered), isolation)
+  }
 
   public func status() async throws -> Status { Status(wire: try await ask("status")) }
 
@@ -146,14 +168,16 @@ public final class Tablet: Sendable {
   public var progress: Results<SyncProgress> { follow("progress") { SyncProgress(wire: try $0.value()) } }
 
   /// Copies a file to the device, durably, and returns the reference to it. The name's extension gives the media type.
-  public func addFile(_ content: Content, name: String) async throws -> Attachment {
-    try await content.write(to: handle, ["name": .string(name)])
+  public func addFile(_ content: Content, name: String, isolation: isolated (any Actor)? = #isolation) async throws -> Attachment {
+    try await content.write(to: handle, ["name": .string(name)], isolation)
   }
 
   /// `addFile`, and a patch that sets one field to the file.
   @discardableResult
-  public func attach(_ content: Content, name: String, to ref: Ref, field: String) async throws -> Attachment {
-    try await content.write(to: handle, ["name": .string(name), "ref": ref.wire, "field": .string(field)])
+  public func attach(
+    _ content: Content, name: String, to ref: Ref, field: String, isolation: isolated (any Actor)? = #isolation
+  ) async throws -> Attachment {
+    try await content.write(to: handle, ["name": .string(name), "ref": ref.wire, "field": .string(field)], isolation)
   }
 
   /// Opens a file that a record names, and first downloads what the device lacks of it.
@@ -167,7 +191,9 @@ public final class Tablet: Sendable {
   }
 
   /// Deletes a file from the device, even if it has not been uploaded.
-  public func removeFile(_ file: Attachment) async throws { try await handle.call("removeFile", Value(file)) }
+  public func removeFile(_ file: Attachment, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("removeFile", Value(file), isolation)
+  }
 
   public func fileStatus(_ file: Attachment) async throws -> FileStatus { FileStatus(wire: try await ask("fileStatus", Value(file))) }
 
@@ -178,7 +204,9 @@ public final class Tablet: Sendable {
   public var fileProgress: Results<FileStatus> { follow("fileProgress") { FileStatus(wire: try $0.value()) } }
 
   /// Replaces the needs whose files each sync downloads, most wanted first.
-  public func setPrefetch(_ policies: [Prefetch]) async throws { try await handle.call("setPrefetch", .list(policies.map(\.wire))) }
+  public func setPrefetch(_ policies: [Prefetch], isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("setPrefetch", .list(policies.map(\.wire)), isolation)
+  }
 
   public func prefetches() async throws -> [Prefetch] { try await ask("prefetches").list!.map(Prefetch.init) }
 

@@ -72,6 +72,27 @@ final class GrouplogTests: XCTestCase {
     }
   }
 
+  func testWritesThatAnActorBeginsKeepTheirOrderAndTheirUser() async throws {
+    try await tablet.apply(.put(order, [:]))
+    for round in 0..<100 {
+      for task in await Self.typeAndSignOut(on: tablet, round) { try await task.value }
+      let fields = try await tablet.get(order)?.fields
+      let authors = try await tablet.unsaved().suffix(5).map(\.author)
+      XCTAssertEqual(fields?["note"], .string("fuse \(round)"))
+      XCTAssertEqual(authors, Array(repeating: "ana", count: 5))
+    }
+  }
+
+  @MainActor private static func typeAndSignOut(on tablet: Tablet, _ round: Int) -> [Task<Void, any Error>] {
+    var tasks = [Task { try await tablet.setUser("ana") }]
+    for typed in ["f", "fu", "fus", "fuse"] {
+      tasks.append(Task { try await tablet.apply(.patch(order, ["note": .string("\(typed) \(round)")])) })
+    }
+    tasks.append(Task { _ = try await tablet.attach(.data(Data("photo \(round)".utf8)), name: "a.jpg", to: order, field: "photo") })
+    tasks.append(Task { try await tablet.setUser("ben") })
+    return tasks
+  }
+
   func testATabletThatIsDroppedLetsGoOfItsStore() async throws {
     try await tablet.close()
     _ = try await Tablet(store, config: Config(refreshToken: { "" }))
