@@ -39,11 +39,19 @@ A third model read the tests that 4498836 changed.
 | `restore_folders_test.go`, the moved folder | Stricter. A later restore must still ask for that folder, and the former ending follows once `--accept-outdated-access` has dropped it. |
 | `restore_test.go`, the later restores | As strict, with the same output. Two commands now need `--old-dir night`, which is the fix's cost; the test above requires that refusal. |
 
-These have had no second reading.
+A fourth model read these.
+
+| Change | Verdict |
+|---|---|
+| 992d5bc, the checker's rule for failed calls | As strict, and the old rule was wrong: the protocol says that what a failed call had seen counts. The model demands the exact outcome either way. In an upgrade it accepts one of two exact outcomes, and only for an upload that left while an earlier release ran. Its test had only places; `TestOnlyTheValueThatAFailedCallHadSeenIsNoConflict` adds values and upgrades. The server also forgets those values after a merging put that does not name them, which costs a needless conflict and which no client of the checker plays. |
+| 98b2dd2, `mayBeHeldBack` | Looser, for nothing: no client of the checker sends a delete with `moved_to`, and the model could not replay one. It is removed. |
+| `TestNoBackupLosesAMovingRecord` | As strict, and the old stand-in was wrong. It now sends the place and the hash that release 0.1.0 sends. Any outcome still fails it, and each backup must still hold all 16 records. |
+| `TestDamagedObjectIsReplaced` | As strict. It demands exactly the status that the manual gives for a lost file, and the count of lost files and the replacement are checked as before. The old status was right by the old manual. |
+| 16da30e, the checker's feed | Stricter: it reports one more promise, only where it reported the feed's already. The planted bug must still be named as a breach of moves. |
+| 76ea54a, `TestJoinedFilesAreReadByTheirOwnHeaders` | Looser, and the old input was right: a plain file that had to load was changed until it did, which hid [a regression](bugs/plain-row-stops-import-as-header.md). `TestADoubtfulRowLoadsAsItIsOrStopsTheImport` has that file again, and allows no wrong or skipped record. It does allow the refusal, so it is still weaker than the old case. |
+
+This has had no second reading.
 
 | Change | Why |
 |---|---|
-| `TestNoBackupLosesAMovingRecord` | Its stand-in for a 0.1.0 tablet deleted records without the hash that release 0.1.0 sends, which is now a conflict. It sends the hash. The load and the assertions are the same. |
-| The checker's feed | An arrival whose revision is below its departure's counts against moves too. "A move that lowers a revision" was once caught only as a breach of the feed, since the floor keeps shards' positions close. The test is unchanged. |
-| 98b2dd2, `mayBeHeldBack` | Looser: the checker takes the receipt's word for a version 1 edit that may follow a move's delete. |
 | The office tests' `call` | It sent a resolution again after a 503 without a key, which the manual asks for. `TestLostValuesReachARecordThatHasMoved` once got `not_found`, which that would explain; the cause is not proven. Each resolution now has a key of its own. |

@@ -94,3 +94,36 @@ func TestWhatAFailedCallHadSeenIsNoConflict(t *testing.T) {
 		}
 	}
 }
+
+// A patch fails with its call, and the next one replaces a value that it had not seen itself.
+func TestOnlyTheValueThatAFailedCallHadSeenIsNoConflict(t *testing.T) {
+	patch := func(status, seen string) *pb.Edit {
+		field := jsonField(statusField, status)
+		field.Seen = new(value{pb.Field_JSON, seen}.fingerprint())
+		return &pb.Edit{Op: pb.Edit_PATCH, Type: jobs.typ, Id: "a", Fields: []*pb.Field{field}}
+	}
+	for name, c := range map[string]struct {
+		seen                 string
+		early, must, mustNot bool
+	}{
+		"it had seen the value":                 {seen: "1", mustNot: true},
+		"it had seen another":                   {seen: "0", must: true},
+		"an earlier release may forget it":      {seen: "1", early: true},
+		"an earlier release must tell of other": {seen: "0", early: true, must: true},
+	} {
+		for _, told := range []bool{false, true} {
+			h := newHistory()
+			h.oldNodes = c.early
+			acknowledge(h, "office", content{edits: []*pb.Edit{putJob("p", "1")}})
+			missing := &pb.Edit{Op: pb.Edit_PATCH, Type: jobs.typ, Id: "missing"}
+			outcomes := []*pb.Outcome{{Conflict: &pb.Conflict{Code: "deleted"}}, {Edit: 1, Rejection: &pb.Error{Code: aborted}}}
+			if told {
+				outcomes = append(outcomes, &pb.Outcome{Edit: 2, Conflict: &pb.Conflict{Code: "overwrote", Lost: []*pb.Field{jsonField(statusField, "1")}}})
+			}
+			acknowledge(h, "tablet", content{edits: []*pb.Edit{missing, patch("2", c.seen), patch("3", "2")}, calls: []*pb.Call{{Edits: 2}, {Edits: 1}}}, outcomes...)
+			if broken := replayed(h) > 0; broken != (told && c.mustNot || !told && c.must) {
+				t.Errorf("%s, and the receipt has a conflict: %v; the checker finds a breach: %v", name, told, broken)
+			}
+		}
+	}
+}

@@ -79,15 +79,6 @@ func (k *knowledge) mayHaveTrimmedAfter(position uint64, u *upload) bool {
 	return false
 }
 
-// mayBeHeldBack reports whether an edit may have followed a departure in a request, whose cursors then show nothing.
-func (k *knowledge) mayBeHeldBack(u *upload, at int) bool {
-	departs := func(e *pb.Edit) bool { return e.Op == pb.Edit_DELETE && e.MovedTo != "" }
-	return slices.ContainsFunc(u.edits[:at], departs) || slices.ContainsFunc(k.applied[u.region], func(earlier *upload) bool {
-		return earlier.device == u.device && slices.ContainsFunc(earlier.edits, departs) &&
-			(earlier.answered.After(u.sent) || slices.ContainsFunc(earlier.requests, func(r *pb.SyncRequest) bool { return slices.Contains(u.requests, r) }))
-	})
-}
-
 // overwritesUnseen reports whether an edit that replaces a record must meet a conflict. It takes the receipt's word only where the
 // answer depends on what no client can know: which request counted, what had been trimmed, or what the leader remembered.
 func (d *draft) overwritesUnseen(old row, edit *pb.Edit, told bool) bool {
@@ -97,9 +88,6 @@ func (d *draft) overwritesUnseen(old row, edit *pb.Edit, told bool) bool {
 	}
 	if edit.SeenPlace == nil {
 		return true
-	}
-	if d.known.mayBeHeldBack(u, at) {
-		return told
 	}
 	line := d.table(t).ids[edit.Id]
 	if len(line) == 0 || slices.ContainsFunc(u.edits[:at], func(e *pb.Edit) bool { return nameOf(e) == nameOf(edit) }) {
