@@ -89,14 +89,18 @@ func (w *Workload) readState(ctx context.Context, address string) (nodeState, er
 	return state, nil
 }
 
-// verifyConflictsAreOpen checks that the office can still see every conflict that a receipt has named. Nobody resolves any.
+// verifyConflictsAreOpen checks that the office can still see every conflict that a receipt has named, unless it has been resolved.
 func (w *Workload) verifyConflictsAreOpen(state nodeState) {
 	h := w.history
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, u := range h.uploads {
 		for _, o := range u.receipt.GetOutcomes() {
-			if id := o.Conflict.GetId(); id != "" && state[conflictName(u.region, id)] == "" {
+			id := o.Conflict.GetId()
+			switch open, resolved := state[conflictName(u.region, id)] != "", h.resolved[conflictName(u.region, id)]; {
+			case open && resolved:
+				h.violateLocked(Resolutions, "%v met the conflict %s, which is still listed after its resolution", u, id)
+			case id != "" && !open && !resolved:
 				h.violateLocked(NothingVanishes, "%v met the conflict %s, which the office cannot see", u, id)
 			}
 		}

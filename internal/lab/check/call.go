@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -205,12 +206,12 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	return nil, w.history.refusal(address, who, response.StatusCode, text, who.revocation.expected())
 }
 
-// refusal records an HTTP error. It must be a transient one, unless the caller can explain a final one with this code.
+// refusal records an HTTP error. It must be a transient one, unless the caller can explain a final one with one of these codes.
 func (h *history) refusal(address string, who identity, status int, body []byte, final string) *refusal {
 	refused := &refusal{status: status, body: body}
 	switch err := json.Unmarshal(body, refused); {
-	case err == nil && final != "" && refused.Code == final:
-		h.count("refused as "+final, 1)
+	case err == nil && slices.Contains(strings.Fields(final), refused.Code):
+		h.count("refused as "+refused.Code, 1)
 	case err == nil && status == http.StatusServiceUnavailable && retryable(refused.Code):
 		h.count("told to retry: "+refused.Code, 1)
 	default:

@@ -26,8 +26,9 @@ type clerk struct {
 type clerkUpload struct {
 	uploadID
 	content
-	key  string
-	body map[string]any
+	key    string
+	body   map[string]any
+	single *singleWrite // if set, it is sent in place of the body
 }
 
 // seal makes the next upload. Odd ones have an idempotency key, and even ones a number.
@@ -77,13 +78,21 @@ func (c *clerk) edit() *clerkUpload {
 
 func (c *clerk) submit(ctx context.Context, address string, u *clerkUpload) error {
 	sent := c.history.sending(u.uploadID, new(pb.Upload), u.content)
-	var receipt jsonReceipt
-	err := c.office(ctx, address, officeCall{who: c.who, method: http.MethodPost, path: "uploads", key: u.key, in: u.body, out: &receipt})
+	send := c.sendUpload
+	if u.single != nil {
+		send = c.sendSingle
+	}
+	receipt, err := send(ctx, address, u)
 	if err == nil {
 		c.history.count("office receipts", 1)
 		c.history.answered(sent, receipt.proto())
 	}
 	return err
+}
+
+func (c *clerk) sendUpload(ctx context.Context, address string, u *clerkUpload) (receipt jsonReceipt, err error) {
+	err = c.office(ctx, address, officeCall{who: c.who, method: http.MethodPost, path: "uploads", key: u.key, in: u.body, out: &receipt})
+	return receipt, err
 }
 
 // reuse sends other content under an acknowledged upload's key or number.

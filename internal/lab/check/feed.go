@@ -44,6 +44,7 @@ type feedChange struct {
 	jsonUpdate
 	Region, Type, Writer, Author string
 	Position, Revision           uint64
+	AppendedAt                   map[string]int `json:"appended_at"`
 	Made                         time.Time
 	MovedTo                      string `json:"moved_to"`
 	MovedFrom                    string `json:"moved_from"`

@@ -25,6 +25,8 @@ const (
 	NothingVanishes Promise = "P7 nothing vanishes"
 	NeedToKnow      Promise = "P8 need to know"
 	Feed            Promise = "the feed has each change once, in order"
+	Mirror          Promise = "a mirror equals the server"
+	Resolutions     Promise = "one resolution counts, on its conflict's record"
 	Moves           Promise = "a record is in one region, whole"
 	Atomic          Promise = "a call applies whole or not at all"
 	Agree           Promise = "replicas agree"
@@ -188,6 +190,7 @@ type history struct {
 	uploads     map[uploadID]*upload
 	acked       map[string]uint64 // by region, the last position acknowledged
 	marks       map[stream]uint64 // the highest stored_through sent
+	resolved    map[string]bool   // by conflictName
 	sightings   []sighting
 	ranges      map[groupID]span // as tablets were told them
 	updates     map[versionID][]byte
@@ -205,7 +208,7 @@ type history struct {
 func newHistory() *history {
 	return &history{
 		uploads: map[uploadID]*upload{}, acked: map[string]uint64{}, marks: map[stream]uint64{}, updates: map[versionID][]byte{},
-		appends: map[versionID]bool{}, ranges: map[groupID]span{},
+		appends: map[versionID]bool{}, ranges: map[groupID]span{}, resolved: map[string]bool{},
 		report: Report{Counts: map[string]int{}, Broken: map[Promise]int{}},
 	}
 }

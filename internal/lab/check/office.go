@@ -19,8 +19,9 @@ type officeCall struct {
 	who          identity
 	method, path string
 	key          string // for idempotency
+	header       http.Header
 	in, out      any
-	final        string // the code of a refusal that the caller can explain
+	final        string // the codes of refusals that the caller can explain, with spaces between
 }
 
 // office makes a call at one node. Any other refusal than a transient one, or the call's final one, is a violation.
@@ -39,6 +40,7 @@ func (w *Workload) office(ctx context.Context, address string, call officeCall) 
 	if err != nil {
 		return err
 	}
+	maps.Copy(request.Header, call.header)
 	request.Header.Set("Authorization", "Bearer "+call.who.token)
 	if call.key != "" {
 		request.Header.Set("Idempotency-Key", call.key)
@@ -134,19 +136,28 @@ func (u jsonUpdate) apply(old row) row {
 }
 
 type jsonEdit struct {
+	jsonChange
+	Op   string `json:"op"`
+	Type string `json:"type"`
+	ID   string `json:"id"`
+}
+
+// jsonChange is an edit without its record's name.
+type jsonChange struct {
 	jsonContent
-	Op      string       `json:"op"`
-	Type    string       `json:"type"`
-	ID      string       `json:"id"`
-	Place   *string      `json:"place,omitempty"`
-	MovedTo string       `json:"moved_to,omitempty"`
-	Seen    *jsonContent `json:"seen,omitempty"`
-	Require *jsonContent `json:"require,omitempty"`
+	Place       *string      `json:"place,omitempty"`
+	MovedTo     string       `json:"moved_to,omitempty"`
+	Seen        *jsonContent `json:"seen,omitempty"`
+	Require     *jsonContent `json:"require,omitempty"`
+	RequireHash string       `json:"require_hash,omitempty"`
 }
 
 // jsonEditOf needs the record that the writer saw, since JSON names values where the protocol has fingerprints.
 func jsonEditOf(edit *pb.Edit, seen row) jsonEdit {
-	e := jsonEdit{jsonContent: contentOf(edit.Fields...), Op: strings.ToLower(edit.Op.String()), Type: edit.Type, ID: edit.Id, Place: edit.Place, MovedTo: edit.MovedTo}
+	e := jsonEdit{jsonChange{jsonContent: contentOf(edit.Fields...), Place: edit.Place, MovedTo: edit.MovedTo}, strings.ToLower(edit.Op.String()), edit.Type, edit.Id}
+	if edit.RequireHash != nil {
+		e.RequireHash = strconv.FormatUint(*edit.RequireHash, 16)
+	}
 	if edit.Require != nil {
 		e.Require = new(contentOf(edit.Require...))
 	}

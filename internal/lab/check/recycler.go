@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -12,26 +14,58 @@ const crateType = "crate"
 // While the record lives, a put in the region that it has just left must be told where it went. Afterwards a put anywhere must apply.
 type recycler struct {
 	*clerk
+	single   bool   // it writes to the record's path
 	at, left string // the record's region, if it lives, and its previous one
+}
+
+func newRecycler(c *clerk, single bool) *recycler {
+	r := &recycler{clerk: c, single: single}
+	r.script = r.next
+	return r
+}
+
+func (r *recycler) write(region string, atomic bool, edit *pb.Edit) *clerkUpload {
+	if r.single {
+		return r.sealSingle(region, edit)
+	}
+	return r.seal(region, atomic, edit)
 }
 
 // next may take each earlier step as done, since the clerk sends one upload at a time, and the model judges their receipts.
 func (r *recycler) next() *clerkUpload {
-	const id = "crate"
+	id := r.who.device[len(r.prefix):]
 	put := &pb.Edit{Type: crateType, Id: id, Place: new(placeName(0)), Fields: []*pb.Field{jsonField(countField, fmt.Sprint(r.sequence))}}
 	switch roll := r.random.IntN(4); {
 	case r.at == "":
 		r.at = r.who.regions[r.random.IntN(len(r.who.regions))]
-		u := r.seal(r.at, r.random.IntN(2) == 0, put)
+		u := r.write(r.at, r.random.IntN(2) == 0, put)
 		u.freesID = true
 		return u
 	case r.left != "" && roll == 0:
-		return r.seal(r.left, false, put)
+		return r.write(r.left, false, put)
 	case r.left != "" && roll == 1:
-		u := r.seal(r.at, false, &pb.Edit{Op: pb.Edit_DELETE, Type: crateType, Id: id})
+		u := r.write(r.at, false, &pb.Edit{Op: pb.Edit_DELETE, Type: crateType, Id: id})
 		r.at, r.left = "", ""
 		return u
 	}
 	r.at, r.left = otherRegion(r.random, r.who.regions, r.at), r.at
-	return r.seal(r.left, false, &pb.Edit{Op: pb.Edit_MOVE, Type: crateType, Id: id, MovedTo: r.at})
+	return r.write(r.left, false, &pb.Edit{Op: pb.Edit_MOVE, Type: crateType, Id: id, MovedTo: r.at})
+}
+
+// verify checks that the id's revision rose with each change, from one record to the next too. The followers check that the feed gives these.
+func (r *recycler) verify(m model, acked []*upload) {
+	r.clerk.verify(m, acked)
+	own := slices.DeleteFunc(slices.Clone(acked), func(u *upload) bool { return u.device != r.who.device })
+	slices.SortFunc(own, func(a, b *upload) int { return cmp.Compare(a.sequence, b.sequence) })
+	var last uint64
+	for _, u := range own {
+		if len(u.receipt.Outcomes) > 0 {
+			continue
+		}
+		revision := cmp.Or(u.receipt.TargetPosition, u.receipt.Position)
+		if revision <= last {
+			r.Violate(Moves, "%v took the revision of %s from %d back to %d", u, u.edits[0].Id, last, revision)
+		}
+		last = revision
+	}
 }

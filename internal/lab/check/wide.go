@@ -20,8 +20,8 @@ type actor interface {
 	verify(model, []*upload)
 }
 
-// widen adds clerks, followers of the feed, an inspector of rules, a courier of files, rival movers, a recycler of ids and devices to revoke.
-// They draw from a source of their own.
+// widen adds clerks, followers of the feed, an inspector of rules, a courier of files, rival movers, recyclers of ids, a resolver of conflicts,
+// a mirror and devices to revoke. They draw from a source of their own.
 func (w *Workload) widen(ctx context.Context) (err error) {
 	if w.Regions < 2 {
 		return errors.New("moves need two regions or more")
@@ -61,11 +61,15 @@ func (w *Workload) widen(ctx context.Context) (err error) {
 		w.actors, w.releases = append(w.actors, moving), append(w.releases, moving.tap.close)
 	}
 	if w.OldApp == nil { // no id is freed during an upgrade
-		recycling := &recycler{clerk: clerkOf(shared...)}
-		recycling.script = recycling.next
-		w.actors = append(w.actors, recycling)
+		w.actors = append(w.actors, newRecycler(clerkOf(shared...), false))
 	}
-	return errors.Join(clerkOf(shared...).createParcels(ctx), w.addConsumer(ctx, consumer.who.device, child(random)))
+	ready := errors.Join(clerkOf(shared...).createParcels(ctx), w.addConsumer(ctx, consumer.who.device, child(random)))
+	if w.OldApp == nil { // and earlier releases keep none of these promises
+		single := clerkOf(shared...)
+		single.script = single.singleEdit
+		w.actors = append(w.actors, single, newRecycler(clerkOf(shared...), true), &resolver{clerk: clerkOf(shared...)}, &mirror{clerk: clerkOf(shared...)})
+	}
+	return errors.Join(ready, err)
 }
 
 // addConsumer gives a device a consumer of its own name, until the workload is released.
