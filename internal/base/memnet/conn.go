@@ -108,7 +108,7 @@ func (c *conn) Write(b []byte) (written int, _ error) {
 		case size == 0:
 			waitUntil(p.changed, p.writeDeadline)
 		default:
-			p.packets = append(p.packets, packet{append([]byte(nil), b[written:written+size]...), time.Now().Add(n.delay())})
+			p.packets = append(p.packets, packet{append([]byte(nil), b[written:written+size]...), time.Now().Add(n.delay(p.link))})
 			p.held, written = p.held+size, written+size
 			p.changed.Broadcast()
 		}

@@ -24,14 +24,17 @@ type Network struct {
 	pipes     map[*pipe]bool
 	cut       map[link]bool
 	rates     map[link]int
+	far       map[string]time.Duration // by host
 }
 
 // New returns a network with every link up. Each write takes from half of the latency to all of it.
 func New(latency time.Duration) *Network {
-	return &Network{latency: latency, listeners: map[address]*listener{}, pipes: map[*pipe]bool{}, cut: map[link]bool{}, rates: map[link]int{}}
+	return &Network{latency: latency, listeners: map[address]*listener{}, pipes: map[*pipe]bool{}, cut: map[link]bool{}, rates: map[link]int{}, far: map[string]time.Duration{}}
 }
 
-func (n *Network) delay() time.Duration { return n.latency - rand.N(n.latency/2+1) }
+func (n *Network) delay(l link) time.Duration {
+	return n.latency - rand.N(n.latency/2+1) + n.far[l.from] + n.far[l.to]
+}
 
 func (n *Network) update(change func()) {
 	n.mu.Lock()
@@ -48,6 +51,11 @@ func (n *Network) Cut(from, to string) { n.update(func() { n.cut[link{from, to}]
 // Slow limits each connection from one host to another to so many bytes a second.
 func (n *Network) Slow(from, to string, rate int) {
 	n.update(func() { n.rates[link{from, to}] = rate })
+}
+
+// Distance adds to the latency of all that a host sends or gets.
+func (n *Network) Distance(host string, oneWay time.Duration) {
+	n.update(func() { n.far[host] = oneWay })
 }
 
 // Heal ends every cut and limit.

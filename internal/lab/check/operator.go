@@ -29,7 +29,8 @@ func (w *Workload) operate(ctx context.Context, random *rand.Rand) {
 		}
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		// Refusals are expected: there may be no quorum, or nothing to merge.
-		if w.Admin.At(w.anyAddress(random)).Call(attempt, http.MethodPost, path, body, nil) == nil {
+		addresses := w.OperatorAddresses()
+		if w.Admin.At(addresses[random.IntN(len(addresses))]).Call(attempt, http.MethodPost, path, body, nil) == nil {
 			w.history.count(what, 1)
 		}
 		cancel()

@@ -14,14 +14,14 @@ import (
 )
 
 // A restore starts another history, in which tablets offer their edits again in any order. So a load with Options.Restores is
-// not replayed. It has only apps, whose edits leave tags, and is judged by where those have ended.
+// not replayed. Only its apps edit records, and leave tags. It is judged by where those have ended.
 
 // The tags of a technician's calls start with one of these.
 const jobTag, claimTag, parcelTag = "job", "claim", "parcel"
 
 const technicians = 6
 
-// prepareRestores creates the records with a device that then leaves for good, and makes the technicians.
+// prepareRestores creates the records with a device that then leaves for good, and makes the technicians, of whom half share their tablet.
 func (w *Workload) prepareRestores(ctx context.Context, random *rand.Rand) error {
 	ctx, cancel := context.WithTimeout(ctx, w.Deadline)
 	defer cancel()
@@ -53,11 +53,19 @@ func (w *Workload) prepareRestores(ctx context.Context, random *rand.Rand) error
 	for i := 0; i < technicians && err == nil; i++ {
 		var t *technician
 		t, err = enrol()
+		if err == nil && i%2 == 1 {
+			err = t.share(ctx)
+		}
 		if err == nil {
 			err = t.finish(ctx)
 		}
 		w.actors = append(w.actors, t)
 	}
+	if err != nil {
+		return err
+	}
+	w.dispatcher = &dispatcher{Workload: w, random: child(random)}
+	w.dispatcher.who, err = w.enrol(ctx, "dispatcher", w.allRegions...)
 	return err
 }
 
@@ -103,6 +111,7 @@ func (w *Workload) finishRestores(ctx context.Context, addresses []string) error
 	times := w.verifyRecords(final)
 	for _, t := range everyone {
 		t.verifyTags(times)
+		t.verifyOrder(final)
 		if err := reader.verifyFiles(ctx, t.attached); err != nil {
 			return failed(reader.who.device, err)
 		}
@@ -149,6 +158,22 @@ func (t *technician) verifyTags(times map[string]int) {
 			t.Violate(NothingVanishes, "%s shows its edit %s as a problem, which had no condition", t.who.device, tag)
 		case !t.refused[tag] && times[tag] == 0:
 			t.Violate(Saved, "the edit %s of %s neither applied nor was among its problems", tag, t.who.device)
+		}
+	}
+}
+
+// verifyOrder checks that each record has a tablet's edits in the order in which its users made them.
+func (t *technician) verifyOrder(final map[client.Ref]contents) {
+	for ref, c := range final {
+		last := ""
+		for _, tag := range c.Trail {
+			if t.made[tag] == 0 {
+				continue
+			}
+			if t.made[tag] < t.made[last] {
+				t.Violate(Order, "%s made the edit %s before %s, and %v has them the other way round", t.who.device, tag, last, ref)
+			}
+			last = tag
 		}
 	}
 }

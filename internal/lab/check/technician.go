@@ -11,6 +11,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,20 +25,46 @@ type technician struct {
 	who    identity
 	random *rand.Rand
 
+	// users take turns on the tablet. Most tablets have one.
+	users    []identity
+	signedIn atomic.Pointer[identity]
+
 	attached []client.Ref    // records that it has given a file, whose bytes are their id
-	made     map[string]bool // the tags that the library accepted
+	made     map[string]int  // the tags that the library accepted, each with its number in their order
 	refused  map[string]bool // those that it has since shown as not applied
 }
 
 func (w *Workload) newTechnician(who identity, random *rand.Rand) *technician {
-	return &technician{Workload: w, who: who, random: random, made: map[string]bool{}, refused: map[string]bool{}}
+	t := &technician{Workload: w, who: who, random: random, users: []identity{who}, made: map[string]int{}, refused: map[string]bool{}}
+	t.signedIn.Store(&who)
+	return t
+}
+
+// share gives the tablet a second user.
+func (t *technician) share(ctx context.Context) error {
+	other := t.who
+	other.user = "second user of " + other.device
+	err := t.issueToken(ctx, &other)
+	t.users = append(t.users, other)
+	return err
+}
+
+// signIn hands a shared tablet to one of its users.
+func (t *technician) signIn(app *client.Client, user int) {
+	if len(t.users) == 1 {
+		return
+	}
+	if t.signedIn.Swap(&t.users[user]).user != t.users[user].user {
+		t.Count("changes of user")
+	}
+	app.SetUser(t.users[user].user)
 }
 
 // session opens the store, which reaches only the given node if there is one.
 func (t *technician) session(only string, use func(*client.Client) error) (err error) {
 	app, err := client.Open(filepath.Join(t.Dir, t.who.device+".db"), client.Config{
 		Servers: t.Addresses(), TLS: t.TLS,
-		Token: func(context.Context, bool) (string, error) { return t.who.token, nil },
+		Token: func(context.Context, bool) (string, error) { return t.signedIn.Load().token, nil },
 		// The addresses that it knows lead to whichever cluster is running, as names would.
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			if now := t.Addresses(); only != "" {
@@ -148,7 +175,7 @@ func (t *technician) verifyFiles(ctx context.Context, attached []client.Ref) err
 }
 
 func (t *technician) apply(app *client.Client, tag string, edits ...client.Edit) error {
-	t.made[tag] = true
+	t.made[tag] = len(t.made) + 1
 	return app.Apply(edits...)
 }
 
@@ -198,6 +225,7 @@ func (t *technician) work(ctx context.Context) {
 	for ctx.Err() == nil {
 		err := t.session("", func(app *client.Client) (err error) {
 			for syncs := 0; syncs < 10 && err == nil && sleep(ctx, between(t.random, 0, 4*t.Pause)); syncs++ {
+				t.signIn(app, t.random.IntN(len(t.users)))
 				for edits := t.random.IntN(4); edits > 0 && err == nil; edits-- {
 					err = t.edit(app)
 				}
@@ -225,13 +253,29 @@ func (t *technician) work(ctx context.Context) {
 // sync completes a sync, and returns what the app then shows.
 func (t *technician) sync(ctx context.Context, only string) (shown map[client.Ref]contents, err error) {
 	err = t.session(only, func(app *client.Client) error {
-		if err := errors.Join(app.Sync(ctx), t.dismissProblems(app)); err != nil {
+		if err := t.syncInTurns(ctx, app); err != nil {
 			return err
 		}
 		shown, err = t.read(app)
 		return err
 	})
 	return shown, failed(t.who.device, err)
+}
+
+// syncInTurns has the users sync until each has done so in a row with no edit left waiting for another.
+func (t *technician) syncInTurns(ctx context.Context, app *client.Client) error {
+	for turn, done := 0, 0; done < len(t.users); turn++ {
+		t.signIn(app, turn%len(t.users))
+		err := app.Sync(ctx)
+		done++
+		if len(t.users) > 1 && errors.Is(err, client.ErrEditsWait) && ctx.Err() == nil {
+			done, err = 0, nil
+		}
+		if err := errors.Join(err, t.dismissProblems(app)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *technician) finish(ctx context.Context) error {

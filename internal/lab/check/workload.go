@@ -25,7 +25,9 @@ type Options struct {
 	Admin     *admin.Client
 	TLS       *tls.Config
 	Addresses func() []string // the nodes that belong to the cluster now, up or not
-	Seed      uint64
+	// OperatorAddresses is Addresses for nodes that have a port for operators. Only a load with Restores may need it.
+	OperatorAddresses func() []string
+	Seed              uint64
 	// Platform, if set, replaces TCP and App.
 	Platform Platform
 
@@ -51,7 +53,7 @@ type Options struct {
 	Crowd bool
 	// Lookouts adds a reader for each node, which never writes.
 	Lookouts bool
-	// Restores has the load last through restores from backup. It replaces all other clients by apps on the library.
+	// Restores has the load last through restores from backup. It replaces all other clients by apps on the library, and an office that moves records.
 	Restores bool
 	// Deadline is how long everyone may take to finish once the faults have stopped. The default is a minute.
 	Deadline time.Duration
@@ -69,14 +71,15 @@ type Workload struct {
 	appEdits     atomic.Int64
 	appsUpgraded atomic.Bool
 
-	devices  map[string]identity
-	auditor  identity // may read and write every region
-	probes   []*probe
-	watchers []*probe
-	tablets  []*tablet // the history's mutex guards it while workers run
-	actors   []actor
-	leaver   *technician // with Restores
-	releases []func()
+	devices    map[string]identity
+	auditor    identity // may read and write every region
+	probes     []*probe
+	watchers   []*probe
+	tablets    []*tablet // the history's mutex guards it while workers run
+	actors     []actor
+	leaver     *technician // with Restores
+	dispatcher *dispatcher // likewise
+	releases   []func()
 
 	workers      errgroup.Group
 	stopWork     context.CancelFunc
@@ -104,6 +107,9 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 			return w.dial(ctx, address)
 		},
 		MaxIdleConnsPerHost: w.Probes, DisableCompression: true,
+	}
+	if w.OperatorAddresses == nil {
+		w.OperatorAddresses = w.Addresses
 	}
 	w.hinting = w.hintingTransport()
 	for i := range w.Regions {
@@ -133,6 +139,9 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	}
 	for _, a := range w.actors {
 		w.workers.Go(func() error { a.work(working); return nil })
+	}
+	if w.Restores {
+		w.workers.Go(func() error { w.dispatcher.work(working); return nil })
 	}
 	if w.Lookouts {
 		for _, address := range w.Addresses() {
@@ -209,21 +218,27 @@ func (w *Workload) enrol(ctx context.Context, kind string, regions ...string) (i
 	if len(w.devices)%4 >= 2 {
 		who.path, who.acceptsZstd = syncV2, len(w.devices)%8 >= 4
 	}
-	claims := auth.Claims{Device: who.device}
 	if len(w.devices)%3 == 1 && !w.FromFirstRelease {
 		who.user = "user of " + who.device
+	}
+	err := w.issueToken(ctx, &who)
+	w.devices[who.device] = who
+	return who, err
+}
+
+func (w *Workload) issueToken(ctx context.Context, who *identity) error {
+	claims := auth.Claims{Device: who.device}
+	if who.user != who.device {
 		claims.User = who.user
 	}
-	for _, region := range regions {
+	for _, region := range who.regions {
 		claims.Read = append(claims.Read, region+"/*")
 	}
 	claims.Write = claims.Read
-	err := retry(ctx, func() (err error) {
+	return retry(ctx, func() (err error) {
 		who.token, err = w.Admin.IssueToken(ctx, claims)
 		return err
 	})
-	w.devices[who.device] = who
-	return who, err
 }
 
 func (w *Workload) release() {

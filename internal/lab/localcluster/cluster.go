@@ -4,6 +4,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -46,6 +47,8 @@ type Options struct {
 	// Partitionable sends the traffic between nodes through proxies in this process, which
 	// Partition, Cut, Slow and Heal need.
 	Partitionable bool
+	// OperatorPorts gives each new node a port for operators. It does not go with BasePort or Relocate.
+	OperatorPorts bool
 	// Machines, if set, replace real processes. Binary, BasePort, Relocate and Partitionable then do not apply.
 	Machines Machines
 	// Node, if set, is asked for node i's settings each time that it starts.
@@ -58,7 +61,9 @@ type NodeOptions struct {
 	Env    []string // added to this process's environment
 	Args   []string // added to the serve command
 	CPUs   []int    // the cores that it may run on (Linux); default: all
-	Zone   string   // read once, when the node is created
+	// Distance delays all that it sends to other nodes or gets from them. It needs Partitionable.
+	Distance time.Duration
+	Zone     string // read once, when the node is created
 }
 
 // Cluster is a running cluster. Its methods may be called concurrently.
@@ -202,8 +207,13 @@ func (c *Cluster) node(i int) *process {
 	return c.nodes[i]
 }
 
-// Addrs lists each node's host:port for tablets and operators. They stay the same across restarts.
-func (c *Cluster) Addrs() []string { return c.Profile().Addresses }
+// Addrs lists each node's host:port for tablets, and for operators unless those have their own. They stay the same across restarts.
+func (c *Cluster) Addrs() (addresses []string) {
+	for i := range c.Size() {
+		addresses = append(addresses, c.node(i).address)
+	}
+	return addresses
+}
 
 // CAPool holds the cluster's certificate authority.
 func (c *Cluster) CAPool() *x509.CertPool { return c.Profile().CAPool() }
@@ -217,7 +227,7 @@ func (c *Cluster) Profile() *profile.Profile {
 	defer c.mu.Unlock()
 	p := c.authority.Profile()
 	for i, node := range c.nodes {
-		p.Addresses[i] = node.address
+		p.Addresses[i] = cmp.Or(node.member.OperatorAddress, node.address)
 	}
 	return p
 }

@@ -66,10 +66,18 @@ func (c *Cluster) genesis() (*cluster.Genesis, error) {
 func (c *Cluster) enrol(i int, relay bool) (m pki.Member, err error) {
 	m = pki.Member{Relay: relay, Zone: c.options.Node(i).Zone}
 	if c.options.Machines != nil {
-		m.Address, m.PeerAddress = c.options.Machines.Addresses(int(c.authority.LastID) + 1)
+		var forOperators string
+		m.Address, m.PeerAddress, forOperators = c.options.Machines.Addresses(int(c.authority.LastID) + 1)
+		if c.options.OperatorPorts {
+			m.OperatorAddress = forOperators
+		}
 		return c.authority.Enrol(m)
 	}
-	for j, address := range []*string{&m.Address, &m.PeerAddress} {
+	addresses := []*string{&m.Address, &m.PeerAddress}
+	if c.options.OperatorPorts {
+		addresses = append(addresses, &m.OperatorAddress)
+	}
+	for j, address := range addresses {
 		if c.options.BasePort != 0 {
 			*address = loopback(c.options.BasePort + 2*int(c.authority.LastID) + j)
 			err = c.ports.reserve(*address)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/control/pki"
 )
@@ -11,8 +12,8 @@ import (
 // Machines run a cluster's nodes in place of this machine's processes, ports and disks. Package memcluster has such.
 type Machines interface {
 	Links
-	// Addresses returns where the node with this id listens, for tablets and for peers.
-	Addresses(id int) (address, peerAddress string)
+	// Addresses returns where the node with this id listens, for tablets and for peers, and where it may for operators.
+	Addresses(id int) (address, peerAddress, operatorAddress string)
 	Launch(Launch) (Process, error)
 	// Dial connects as a tablet or an operator does.
 	Dial(ctx context.Context, address string) (net.Conn, error)
@@ -25,6 +26,8 @@ type Links interface {
 	Cut(from, to int)
 	Slow(from, to int, bytesPerSecond float64)
 	Heal()
+	// Distance delays all of a node's links. Heal does not end it.
+	Distance(id int, oneWay time.Duration)
 }
 
 // Launch describes one start of a node.
@@ -42,9 +45,9 @@ type Process interface {
 	Wait() error
 }
 
-func (c *Cluster) launchOnMachines(i int) (*run, error) {
+func (c *Cluster) launchOnMachines(i int, options NodeOptions) (*run, error) {
 	m := c.node(i).member
-	process, err := c.options.Machines.Launch(Launch{m, c.authority.IdentityPath(m.Name), c.DataDir(i), c.MarkDir(i), c.LogPath(i), c.options.Memory, c.options.Node(i).Env})
+	process, err := c.options.Machines.Launch(Launch{m, c.authority.IdentityPath(m.Name), c.DataDir(i), c.MarkDir(i), c.LogPath(i), c.options.Memory, options.Env})
 	if err != nil {
 		return nil, err
 	}

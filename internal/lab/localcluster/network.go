@@ -27,6 +27,7 @@ type network struct {
 	proxies map[link]string
 	cut     map[link]bool
 	slow    map[link]*throttle
+	far     map[int]time.Duration // by node
 	healed  chan struct{}
 }
 
@@ -37,7 +38,7 @@ type throttle struct {
 }
 
 func newNetwork(address func(id int) (string, error)) *network {
-	n := &network{address: address, proxies: map[link]string{}, cut: map[link]bool{}, slow: map[link]*throttle{}, healed: make(chan struct{})}
+	n := &network{address: address, proxies: map[link]string{}, cut: map[link]bool{}, slow: map[link]*throttle{}, far: map[int]time.Duration{}, healed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n
 }
@@ -107,6 +108,7 @@ func (n *network) pump(ctx context.Context, dst, src net.Conn, l link) {
 	buffer := make([]byte, 64<<10)
 	for {
 		size, readErr := src.Read(buffer)
+		time.Sleep(n.delay(l)) // what comes meanwhile waits its turn, so it takes up to twice as long
 		if !n.await(ctx, l) {
 			return
 		}
@@ -175,6 +177,18 @@ func (n *network) Slow(from, to int, bytesPerSecond float64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.slow[link{from, to}] = &throttle{rate: bytesPerSecond}
+}
+
+func (n *network) Distance(id int, oneWay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.far[id] = oneWay
+}
+
+func (n *network) delay(l link) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.far[l.from] + n.far[l.to]
 }
 
 func (n *network) Heal() {

@@ -80,16 +80,20 @@ func (c *Cluster) Start(i int) (err error) {
 	if p.run != nil {
 		p.spent += p.run.cpu
 	}
+	options := c.options.Node(i)
+	if c.links != nil {
+		c.links.Distance(int(p.member.ID), options.Distance)
+	}
 	if c.options.Machines != nil {
-		p.run, err = c.launchOnMachines(i)
+		p.run, err = c.launchOnMachines(i, options)
 	} else {
-		p.run, err = c.launchProcess(i)
+		p.run, err = c.launchProcess(i, options)
 	}
 	return err
 }
 
-func (c *Cluster) launchProcess(i int) (*run, error) {
-	cmd, cpus, err := c.command(i)
+func (c *Cluster) launchProcess(i int, options NodeOptions) (*run, error) {
+	cmd, err := c.command(i, options)
 	if err != nil {
 		return nil, err
 	}
@@ -99,11 +103,11 @@ func (c *Cluster) launchProcess(i int) (*run, error) {
 	}
 	defer func() { _ = log.Close() }() // only the child writes to it
 	cmd.Stdout, cmd.Stderr = log, log
-	return launch(cmd, cpus)
+	return launch(cmd, options.CPUs)
 }
 
-func (c *Cluster) command(i int) (*exec.Cmd, []int, error) {
-	options, m := c.options.Node(i), c.node(i).member
+func (c *Cluster) command(i int, options NodeOptions) (*exec.Cmd, error) {
+	m := c.node(i).member
 	args := []string{"serve", "--identity", c.authority.IdentityPath(m.Name), "--data", c.DataDir(i), "--mark-dir", c.MarkDir(i), "--exit-with-stdin"}
 	if c.options.Memory != "" {
 		args = append(args, "--memory", c.options.Memory)
@@ -117,7 +121,7 @@ func (c *Cluster) command(i int) (*exec.Cmd, []int, error) {
 	if c.network != nil {
 		via, err := c.network.routes(int(m.ID), int(c.node(c.Size()-1).member.ID))
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		args = append(args, "--via", via)
 	}
@@ -125,7 +129,7 @@ func (c *Cluster) command(i int) (*exec.Cmd, []int, error) {
 	cmd.Env = append(os.Environ(), options.Env...)
 	// Its own process group keeps the terminal's Ctrl-C from reaching it ahead of its parent.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	return cmd, options.CPUs, nil
+	return cmd, nil
 }
 
 // launch starts a child from a thread of its own, whose CPU mask the child inherits and whose end kills it.

@@ -77,8 +77,8 @@ const clientsHost = "clients.invalid"
 func hostOf(id int) string { return fmt.Sprintf("node%d.invalid", id) }
 
 // Addresses is part of localcluster.Machines.
-func (*Machines) Addresses(id int) (address, peerAddress string) {
-	return hostOf(id) + ":7400", hostOf(id) + ":7401"
+func (*Machines) Addresses(id int) (address, peerAddress, operatorAddress string) {
+	return hostOf(id) + ":7400", hostOf(id) + ":7401", hostOf(id) + ":7402"
 }
 
 // Dial connects as a client, whose links never fail.
@@ -98,6 +98,9 @@ func (m *Machines) Cut(from, to int) { m.network.Cut(hostOf(from), hostOf(to)) }
 func (m *Machines) Slow(from, to int, bytesPerSecond float64) {
 	m.network.Slow(hostOf(from), hostOf(to), int(bytesPerSecond))
 }
+
+// Distance is part of localcluster.Links. It holds for the clients' links too.
+func (m *Machines) Distance(id int, oneWay time.Duration) { m.network.Distance(hostOf(id), oneWay) }
 
 // Heal is part of localcluster.Links.
 func (m *Machines) Heal() { m.network.Heal() }

@@ -97,7 +97,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
 	retention := r.retention()
 	load := check.Options{
-		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, Seed: r.Seed, Deadline: r.Deadline,
+		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, OperatorAddresses: r.operatorAddresses, Seed: r.Seed, Deadline: r.Deadline,
 		Wide: r.Wide, Trim: !r.NoTrim && retention == nil, Retention: retention,
 		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir, Crowd: r.Strained,
 		Restores: r.Restores, Lookouts: r.Lookouts, Platform: r.Machines,
@@ -154,9 +154,9 @@ func (r *run) retention() *check.Retention {
 func (r *run) startCluster(ctx context.Context) (err error) {
 	options := localcluster.Options{
 		Binary: r.Server, Dir: r.clusterDir(), Backup: r.backup, Nodes: r.Servers, Relays: len(r.seats) - r.Servers, Shards: 2, Copies: r.copies,
-		Memory: "192MiB", Partitionable: true, Machines: r.Machines,
+		Memory: "192MiB", Partitionable: true, OperatorPorts: r.hasOperatorPorts(), Machines: r.Machines,
 		Node: func(node int) localcluster.NodeOptions {
-			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment(node)}
+			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment(node), Distance: r.distance(node)}
 		},
 	}
 	if r.copies < r.Servers {
@@ -185,14 +185,21 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 }
 
 // addresses lists the nodes that belong to the cluster.
-func (r *run) addresses() (addresses []string) {
+func (r *run) addresses() []string { return r.membersOf((*localcluster.Cluster).Addrs) }
+
+func (r *run) operatorAddresses() []string {
+	return r.membersOf(func(c *localcluster.Cluster) []string { return c.Profile().Addresses })
+}
+
+// membersOf picks theirs from a list with an address for every node that there has been.
+func (r *run) membersOf(list func(*localcluster.Cluster) []string) (addresses []string) {
 	r.mu.Lock()
 	nodes, cluster := slices.Clone(r.joining), r.cluster
 	for _, s := range r.seats {
 		nodes = append(nodes, s.node)
 	}
 	r.mu.Unlock()
-	all := cluster.Addrs()
+	all := list(cluster)
 	for _, node := range nodes {
 		addresses = append(addresses, all[node])
 	}

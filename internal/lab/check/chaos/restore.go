@@ -32,13 +32,17 @@ func takeBackup(ctx context.Context, r *run, _ injection) error {
 			return err
 		}
 		dir := filepath.Join(r.Dir, "backup")
+		operator, err := r.distantAdmin()
+		if err != nil {
+			return err
+		}
 		for {
 			authority, err := pki.LoadAuthority(r.cluster.Dir())
 			if err != nil {
 				return err
 			}
 			authority.Dial = r.cluster.Profile().Dial
-			r.backup, err = backup.Take(ctx, r.cluster.Admin(), dir, backup.Options{Authority: authority})
+			r.backup, err = backup.Take(ctx, operator, dir, backup.Options{Authority: authority})
 			if err == nil || ctx.Err() != nil {
 				return err
 			}

@@ -52,10 +52,16 @@ func runDir(t *testing.T) string {
 
 func requirePass(t *testing.T, report check.Report, happened ...string) {
 	t.Helper()
+	requireKept(t, report, append(happened, check.Acknowledged, "versions compared", "tablet copies compared", "tablet groups compared")...)
+}
+
+// requireKept also requires that these things happened, so that the pass is not an empty one.
+func requireKept(t *testing.T, report check.Report, happened ...string) {
+	t.Helper()
 	if !report.Passed() {
 		t.Errorf("promises were broken: %v", report.Broken)
 	}
-	for _, what := range append(happened, check.Acknowledged, "versions compared", "tablet copies compared", "tablet groups compared") {
+	for _, what := range happened {
 		if report.Counts[what] == 0 {
 			t.Errorf("the run had no %q", what)
 		}
@@ -64,9 +70,7 @@ func requirePass(t *testing.T, report check.Report, happened ...string) {
 
 func requireRestored(t *testing.T, report check.Report) {
 	t.Helper()
-	if !report.Passed() || report.Counts["fault: restore"] == 0 || report.Counts["edits looked for"] == 0 || report.Counts["moves asked for"] == 0 {
-		t.Errorf("promises were broken (%v), or the run was empty", report.Broken)
-	}
+	requireKept(t, report, "fault: restore", "edits looked for", "moves asked for", "office moves", "changes of user")
 }
 
 func TestAClusterInOneProcessKeepsEveryPromise(t *testing.T) {
