@@ -18,6 +18,9 @@ import (
 // ledgerType has one record, whose list is so long that the feed gives only the items that are added to it.
 const ledgerType = "ledger"
 
+// WholeMirrors counts the copies of every type that were complete.
+const WholeMirrors = "mirrors of every type"
+
 var mirroredTypes = slices.Concat(types, []string{parcelType, crateType, disputeType, ledgerType})
 
 // mirror keeps a copy as docs/office.md says: it takes the cursor "now", lists the records in pages, and applies the feed on top.
@@ -152,6 +155,9 @@ func (m *mirror) catchUp(ctx context.Context) (acked map[string]uint64, err erro
 
 // noteCopy is called once the feed has no more. Each region must then be as it was at the latest position that the mirror knows of.
 func (m *mirror) noteCopy(acked map[string]uint64) {
+	if m.only == "" {
+		m.Count(WholeMirrors)
+	}
 	for t, rows := range m.rows {
 		view := tabletView{table: t, hashes: map[string]uint64{}, positions: []uint64{max(m.listedAt[t.region], m.fedTo[t.region], acked[t.region])}}
 		for _, r := range rows {

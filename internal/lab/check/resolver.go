@@ -14,6 +14,9 @@ import (
 
 const disputeType = "dispute"
 
+// DistantResolutions counts those that edited a record outside its conflict's region.
+const DistantResolutions = "resolutions that edited a moved record"
+
 // The status of a disputed record: the value that lost, the one that replaced it, a resolution's own, and that of a new record with its id.
 const lostStatus, wonStatus, ownStatus, strangerStatus = `"lost"`, `"won"`, `"own"`, `"stranger"`
 
@@ -157,6 +160,9 @@ func (r *resolver) judge(ctx context.Context, d dispute, rivals []*resolution) e
 			continue
 		}
 		won++
+		if rival.region != d.origin {
+			r.Count(DistantResolutions)
+		}
 		if got := string(record.Fields[statusField]); !rival.may {
 			r.Violate(Resolutions, "a resolution was accepted for %s, which is another record than its conflict's", d.id)
 		} else if got != rival.status {
@@ -167,9 +173,6 @@ func (r *resolver) judge(ctx context.Context, d dispute, rivals []*resolution) e
 		r.Violate(Resolutions, "%d resolutions of the %s were accepted", won, conflictName(d.origin, r.conflictOf(d)))
 	}
 	r.Count("conflicts resolved")
-	if d.at != d.origin {
-		r.Count("conflicts resolved after a move")
-	}
 	return nil
 }
 

@@ -91,6 +91,15 @@ var widePlantedFaults = map[string]plantedFault{
 	"a change without its author": {
 		Patch{"internal/server/office/feed.go", "cmp.Or(c.Author, c.Writer)", "c.Writer"}, "clock-jump", check.Feed,
 	},
+	"a failed write answered as saved": {
+		Patch{"internal/server/office/upload.go", "return receipt, receipt.failure()", "return receipt, nil"}, "clock-jump", check.NothingVanishes,
+	},
+	"a moved record's conflict resolved twice": {
+		Patch{"internal/server/office/claims.go", "return b.DropConflict(name.Region, name.ID)", "return nil"}, "clock-jump", check.Resolutions,
+	},
+	"added items without their index": {
+		Patch{"internal/server/office/changes.go", " AppendedAt: note.GetAppendedAt(),", ""}, "clock-jump", check.Mirror,
+	},
 	"a revocation ignored": {
 		Patch{"internal/control/auth/verifier.go", "return p.Revoked != nil && ", "return false && "}, "clock-jump", check.Revoked,
 	},
