@@ -48,7 +48,7 @@ A fourth model read these.
 | `TestNoBackupLosesAMovingRecord` | As strict, and the old stand-in was wrong. It now sends the place and the hash that release 0.1.0 sends. Any outcome still fails it, and each backup must still hold all 16 records. |
 | `TestDamagedObjectIsReplaced` | As strict. It demands exactly the status that the manual gives for a lost file, and the count of lost files and the replacement are checked as before. The old status was right by the old manual. |
 | 16da30e, the checker's feed | Stricter: it reports one more promise, only where it reported the feed's already. The planted bug must still be named as a breach of moves. |
-| 76ea54a, `TestJoinedFilesAreReadByTheirOwnHeaders` | Looser, and the old input was right: a plain file that had to load was changed until it did, which hid [a regression](bugs/plain-row-stops-import-as-header.md). `TestADoubtfulRowLoadsAsItIsOrStopsTheImport` has that file again, and allows no wrong or skipped record. It does allow the refusal, so it is still weaker than the old case. |
+| 76ea54a, `TestJoinedFilesAreReadByTheirOwnHeaders` | Looser, and the old input was right: a plain file that had to load was changed until it did, which hid [a regression](bugs/plain-row-stops-import-as-header.md). That is fixed, and the test has its former input and expectation again. |
 
 This has had no second reading.
 
