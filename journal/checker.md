@@ -385,6 +385,23 @@ The servers and faults were those [before 0.2.0](#the-check-before-020), with si
 
 No server logged an error in any of them. The follower reads small pages on purpose and falls behind under this load, so a longer run may miss the deadline for its sake.
 
+## Single-record writes, resolutions, a mirror, and wider restores
+
+A refused write to one record has no position, so the clerk then sends the same edit as an upload under the same key, and gets the first receipt for the model.
+A resolution that is refused is taken out of the history, so any effect of it shows as a change that no call made.
+
+| Added | Planted | Caught |
+|---|---|---|
+| Single-record writes | A failed write answered as saved | Yes, and in CI |
+| Resolutions | A moved record's conflict stays open | Yes, and in CI |
+| The mirror | No `appended_at` | Yes, and in CI |
+| A reused id's revision | Creates ignore the floor | In 1 of 4 virtual runs, since moves keep the shards' positions close |
+| Shared tablets, and the order of a tablet's edits | A call does not wait for an absent user's after a restore | In 2 of 4 virtual runs |
+| A port for operators | A restore sends shards to the tablets' address | Yes, in the run that had such a port. Sending files there was not caught, since they then go to another address |
+| The office's moves, and distances | A backup holds up no move | In none of 8 virtual runs, 6 of them with distances. A move takes about as long as the snapshots lie apart |
+
+With the last two, and the order compared for parcels too, the runs met two real bugs: [calls on both rows](bugs/calls-on-both-rows-reverse.md), in seed 7, and [one that is open](bugs/call-overtakes-as-record-moves-back.md).
+
 ## Fuzzing
 
 At 367f4e6, each of the eight fuzz targets, five in `internal/wire` and three in `internal/replica`, ran for ten minutes with no failure. The format of bundles has changed since.
