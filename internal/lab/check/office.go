@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -64,6 +65,14 @@ func (w *Workload) office(ctx context.Context, address string, call officeCall) 
 		}
 	}
 	return err
+}
+
+// finalCode returns the code of a refusal that no retry would change, or else "".
+func finalCode(err error) string {
+	if refused, ok := errors.AsType[*refusal](err); ok && !retryable(refused.Code) {
+		return refused.Code
+	}
+	return ""
 }
 
 // jsonContent is the JSON interface's form of some fields.

@@ -25,6 +25,8 @@ const lostStatus, wonStatus, ownStatus, strangerStatus = `"lost"`, `"won"`, `"ow
 type resolver struct {
 	*clerk
 	disputes int
+	// breaches wait for the end of the run. A violation ends the faults, and the model may need more of them to name the cause.
+	breaches []string
 	steps    []func(context.Context) error // what is left of the current dispute; each is repeated until it succeeds
 }
 
@@ -37,10 +39,10 @@ type dispute struct {
 // resolution is one request to end a dispute.
 type resolution struct {
 	*clerkUpload
-	status string // of the record once it has counted
-	may    bool   // whether it is allowed to count
-	ended  bool
-	won    bool
+	status  string // of the record once it has counted
+	may     bool   // whether it is allowed to count
+	ended   bool
+	refusal string // its code, unless it has counted
 }
 
 func (d dispute) put(status string) *pb.Edit {
@@ -104,6 +106,9 @@ func (r *resolver) conflictOf(d dispute) (id string) {
 
 // race sends at once the resolutions that have had no final answer, to any nodes, and hangs up on some.
 func (r *resolver) race(ctx context.Context, d dispute, rivals []*resolution) error {
+	if r.conflictOf(d) == "" {
+		return nil
+	}
 	var all errgroup.Group
 	for _, rival := range rivals {
 		address, timeout := r.pagingAddress(r.random), patience(r.random)
@@ -129,16 +134,17 @@ func patience(random *rand.Rand) time.Duration {
 func (r *resolver) resolve(ctx context.Context, address string, d dispute, rival *resolution) error {
 	conflict, sent := r.conflictOf(d), r.history.sending(rival.uploadID, new(pb.Upload), rival.content)
 	var receipt jsonReceipt
-	call := officeCall{who: r.who, method: http.MethodPost, path: "conflicts/" + d.origin + "/" + conflict + "/resolve", key: rival.key, in: rival.body, out: &receipt, final: "not_found"}
-	if !rival.may {
-		call.final = "impossible"
+	call := officeCall{
+		who: r.who, method: http.MethodPost, path: "conflicts/" + d.origin + "/" + conflict + "/resolve", key: rival.key, in: rival.body, out: &receipt,
+		final: "not_found impossible",
 	}
-	switch err := r.office(ctx, address, call); {
+	err := r.office(ctx, address, call)
+	rival.refusal = finalCode(err)
+	switch {
 	case err == nil:
-		rival.won = true
 		r.history.answered(sent, receipt.proto())
 		r.history.locked(func() { r.history.resolved[conflictName(d.origin, conflict)] = true })
-	case refusedWith(err, call.final):
+	case rival.refusal != "":
 		r.history.locked(func() { delete(r.history.uploads, rival.uploadID) }) // so the model gives it no effect
 	default:
 		return err
@@ -147,30 +153,37 @@ func (r *resolver) resolve(ctx context.Context, address string, d dispute, rival
 	return nil
 }
 
+func (r *resolver) note(format string, args ...any) {
+	r.breaches = append(r.breaches, fmt.Sprintf(format, args...))
+}
+
 // judge checks that one resolution has counted, and that the record shows it.
 func (r *resolver) judge(ctx context.Context, d dispute, rivals []*resolution) error {
 	var record jsonRecord
-	call := officeCall{who: r.who, method: http.MethodGet, path: fmt.Sprint("tables/", table{d.at, disputeType}, "/records/", d.id), out: &record}
-	if err := r.office(ctx, r.pagingAddress(r.random), call); err != nil {
+	call := officeCall{who: r.who, method: http.MethodGet, path: fmt.Sprint("tables/", table{d.at, disputeType}, "/records/", d.id), out: &record, final: "not_found"}
+	if err := r.office(ctx, r.pagingAddress(r.random), call); err != nil && finalCode(err) == "" {
 		return err
 	}
-	won := 0
+	won, got := 0, string(record.Fields[statusField])
 	for _, rival := range rivals {
-		if !rival.won {
+		switch {
+		case !rival.may && rival.refusal != "impossible":
+			r.note("an edit of %s, which is another record than its conflict's, was refused as %q", d.id, rival.refusal)
+		case rival.may && rival.refusal != "" && rival.refusal != "not_found":
+			r.note("a resolution for %s was refused as %q", d.id, rival.refusal)
+		case rival.refusal == "" && got != rival.status:
+			r.note("%s has the status %s after a resolution that leaves it %s", d.id, got, rival.status)
+		}
+		if rival.refusal != "" {
 			continue
 		}
 		won++
 		if rival.region != d.origin {
 			r.Count(DistantResolutions)
 		}
-		if got := string(record.Fields[statusField]); !rival.may {
-			r.Violate(Resolutions, "a resolution was accepted for %s, which is another record than its conflict's", d.id)
-		} else if got != rival.status {
-			r.Violate(Resolutions, "%s has the status %s after a resolution that leaves it %s", d.id, got, rival.status)
-		}
 	}
 	if won != 1 {
-		r.Violate(Resolutions, "%d resolutions of the %s were accepted", won, conflictName(d.origin, r.conflictOf(d)))
+		r.note("%d resolutions of the %s were accepted", won, conflictName(d.origin, r.conflictOf(d)))
 	}
 	r.Count("conflicts resolved")
 	return nil
@@ -197,4 +210,10 @@ func (r *resolver) work(ctx context.Context) {
 
 func (r *resolver) finish(ctx context.Context) error {
 	return failed(r.who.device, retry(ctx, func() error { return r.advance(ctx) }))
+}
+
+func (r *resolver) verify(model, []*upload) {
+	for _, breach := range r.breaches {
+		r.Violate(Resolutions, "%s", breach)
+	}
 }

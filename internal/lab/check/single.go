@@ -2,10 +2,8 @@ package check
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/grouplog/grouplog/proto/pb"
@@ -53,9 +51,8 @@ func (c *clerk) sendSingle(ctx context.Context, address string, u *clerkUpload) 
 	err = c.office(ctx, address, officeCall{
 		who: c.who, method: u.single.method, path: u.single.path, header: u.single.header, key: u.key, in: u.single.body, out: &receipt, final: singleRefusals,
 	})
-	told := ""
-	if refused, ok := errors.AsType[*refusal](err); ok && slices.Contains(strings.Fields(singleRefusals), refused.Code) {
-		told = refused.Code
+	told := finalCode(err)
+	if told != "" {
 		receipt, err = c.sendUpload(ctx, address, u)
 	}
 	if err != nil {
