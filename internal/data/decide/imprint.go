@@ -38,6 +38,10 @@ type column struct {
 	written     bool    // an import made the record so, and no import has found it otherwise since
 	inherited   bool    // written is release 0.3.0's word
 	past        hashSet // the values before the last
+
+	// A row that may be one of release 0.3.0's has lost to an inherited value. The rows after it have seen that value all the same.
+	doubted bool   // so it was, and no import has found the record otherwise since
+	agreed  uint64 // the value's fingerprint, if so
 }
 
 // Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, any own place, any totals with their count, and the columns.
@@ -88,8 +92,11 @@ func parseImprint(stored []byte, region string) (*imprint, error) {
 		}
 		for s.More() {
 			c := column{name: s.Uint64(), value: s.Uint64()}
-			readFlags(&s, &c.written, &c.inherited)
+			readFlags(&s, &c.written, &c.inherited, &c.doubted)
 			c.past = s.Bytes()
+			if c.doubted {
+				c.agreed = s.Uint64()
+			}
 			p.columns = append(p.columns, c)
 		}
 	default:
@@ -116,7 +123,10 @@ func (p *imprint) encode() []byte {
 	}
 	for _, c := range p.columns {
 		stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, c.name), c.value)
-		stored = record.AppendBytes(append(stored, flagsOf(c.written, c.inherited)), c.past)
+		stored = record.AppendBytes(append(stored, flagsOf(c.written, c.inherited, c.doubted)), c.past)
+		if c.doubted {
+			stored = binary.LittleEndian.AppendUint64(stored, c.agreed)
+		}
 	}
 	return stored
 }

@@ -86,6 +86,9 @@ type rowMerge struct {
 	old      bool // the row may be one that release 0.3.0 imported
 	inherits bool // it is the first since
 
+	// hadBefore reports whether such a row is known to have had a value, which no column's past holds. It may be nil.
+	hadBefore func(record.Field) bool
+
 	next    imprint
 	repeats bool // the row is the last one again
 }
@@ -112,6 +115,7 @@ func (m *rowMerge) merge(cells []cell) {
 		if c.value != 0 && c.name != placeName {
 			c, m.repeats = column{name: c.name, past: c.past.with(c.value)}, false
 		}
+		c.doubted = c.doubted && c.name == placeName
 		m.next.columns = append(m.next.columns, c)
 	}
 	if len(m.next.columns) > maxColumns {
@@ -130,9 +134,12 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 	}
 	next, next.value = last, given
 	stands, changed := held == last.value, given != last.value
-	own := stands && last.written && !(changed && last.inherited && m.old)
+	doubts := stands && last.written && changed && last.inherited && m.old
+	own := stands && last.written && !doubts
+	stillAgreed := last.doubted && held == last.agreed
 	// A file that lacks a column has seen nothing of it, and a row does not show whether its file has the column.
-	seen := stands && changed && given != 0 && m.last.known && !m.last.forgot && !last.past.has(given) && !m.old && !m.blind
+	seen := (stands || stillAgreed) && changed && given != 0 && m.last.known && !m.last.forgot && !last.past.has(given) && !m.old && !m.blind
+	seen = seen && (own || m.hadBefore == nil || !m.hadBefore(c.given))
 	if m.inherits && changed && (given == 0 || !last.written) {
 		own, seen = false, false // the last row may have been an export's, with values that this file has never had
 	}
@@ -145,6 +152,8 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 		c.verdict = cellLoses
 	}
 	next.written = own || c.verdict == cellApplies && given != held
+	// Before the first row since release 0.3.0, no file is known to have had the value.
+	next.doubted, next.agreed = (doubts && !m.inherits || stillAgreed) && c.verdict != cellApplies && given != held && !m.blind, held
 	if changed {
 		m.repeats, next.inherited = false, false
 		if last.value != 0 {

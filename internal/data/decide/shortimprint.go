@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -109,6 +110,12 @@ func (h inheritance) hadEarlier(cells []cell, place entry) bool {
 // takesBack reports whether some of a row's differences from its record lead to an earlier row. So it is when the last row was an export's,
 // and the file has since changed other cells than technicians have.
 func (h inheritance) takesBack(cells []cell, place entry) bool {
+	rows, tried := h.earlierMixes(cells, place)
+	return len(rows) > 0 || !tried // if there are too many ways to try, it may
+}
+
+// earlierMixes returns the earlier rows that can be made of a row's values and its record's, unless there are too many ways to try.
+func (h inheritance) earlierMixes(cells []cell, place entry) (rows [][]cell, tried bool) {
 	const mostTried = 6
 	var differing []int
 	for i := range cells {
@@ -117,14 +124,14 @@ func (h inheritance) takesBack(cells []cell, place entry) bool {
 		}
 	}
 	if len(h.earlier) == 0 {
-		return false
+		return nil, true
 	}
 	mixed, first := slices.Clone(cells), 1
 	if len(differing) > mostTried { // a field that the row lacks is most likely a technician's
 		differing, first = slices.DeleteFunc(differing, func(i int) bool { return cells[i].given.Kind == pb.Field_ABSENT }), 0
 	}
 	if len(differing) > mostTried {
-		return true // there are too many ways to try, so it may
+		return nil, false
 	}
 	for taken := first; taken < 1<<len(differing); taken++ {
 		for bit, i := range differing {
@@ -134,17 +141,31 @@ func (h inheritance) takesBack(cells []cell, place entry) bool {
 			}
 		}
 		if h.hadEarlier(mixed, place) {
-			return true
+			rows = append(rows, slices.Clone(mixed))
 		}
 	}
-	return false
+	return rows, true
+}
+
+// valuesBefore returns rowMerge.hadBefore for a row. The search is dear, and few rows need it.
+func (h inheritance) valuesBefore(cells []cell, place entry) func(record.Field) bool {
+	mixes := sync.OnceValues(func() ([][]cell, bool) { return h.earlierMixes(cells, place) })
+	return func(f record.Field) bool {
+		rows, _ := mixes()
+		return slices.ContainsFunc(slices.Concat(rows...), func(c cell) bool {
+			return bytes.Equal(c.given.Name, f.Name) && record.SameValue(c.given, f)
+		})
+	}
 }
 
 // mergeInherited is merge for any imprint, in a record at this place.
 func (m *rowMerge) mergeInherited(cells []cell, place string) {
 	h := m.last.inheritance
 	if len(h.entries) == 0 {
-		m.old = len(h.earlier) > 0 && h.hadEarlier(cells, entryOf(flat.PlaceField(place)))
+		if len(h.earlier) > 0 {
+			here := entryOf(flat.PlaceField(place))
+			m.old, m.hadBefore = h.hadEarlier(cells, here), h.valuesBefore(cells, here)
+		}
 		m.merge(cells)
 		return
 	}

@@ -47,23 +47,60 @@ func TestImprintsOfAnEarlierReleaseUndoNoEdit(t *testing.T) {
 		{caughtUp, "import @p a=2; import a=1", "@p a=2 kept kept_server a"},
 	} {
 		for _, upgraded := range []bool{false, true} {
-			s, table := decidetest.New(t, 1, 32<<20), record.Table{Region: "r", Type: "t"}
-			s.Leader.Latest = func() bool { return upgraded }
-			stored, err := hex.DecodeString(c.left[1])
-			s.Check(err)
-			s.Edit("r", scriptedEdit(c.left[0]))
-			s.Check(s.Do(t.Context(), decide.Job{Decide: func(b *decide.Batch) error { b.Entry.SetImprint(table, "1", stored); return nil }}))
-			var receipt *pb.Receipt
-			for step := range strings.SplitSeq(c.script, "; ") {
-				receipt = s.Edit("r", scriptedEdit(step))
-			}
-			if got := describeImport(s, "r", "1", receipt); got != c.want {
-				t.Errorf("upgraded %v: %s; %s: got %q, want %q", upgraded, c.left[0], c.script, got, c.want)
-			}
-			imprints, err := s.Replicas[0].Imprints(table, []string{"1"})
-			if s.Check(err); !upgraded && imprints["1"][0] != stored[0] {
-				t.Errorf("%s: a node of the earlier release could not read the imprint", c.script)
-			}
+			playAfter(t, c.left, upgraded, c.script, c.want)
 		}
+	}
+}
+
+// playAfter plays a script on what release 0.3.0 left.
+func playAfter(t *testing.T, left [2]string, upgraded bool, script, want string) {
+	t.Helper()
+	s, table := decidetest.New(t, 1, 32<<20), record.Table{Region: "r", Type: "t"}
+	s.Leader.Latest = func() bool { return upgraded }
+	stored, err := hex.DecodeString(left[1])
+	s.Check(err)
+	s.Edit("r", scriptedEdit(left[0]))
+	s.Check(s.Do(t.Context(), decide.Job{Decide: func(b *decide.Batch) error { b.Entry.SetImprint(table, "1", stored); return nil }}))
+	var receipt *pb.Receipt
+	for step := range strings.SplitSeq(script, "; ") {
+		receipt = s.Edit("r", scriptedEdit(step))
+	}
+	if got := describeImport(s, "r", "1", receipt); got != want {
+		t.Errorf("upgraded %v: %s; %s: got %q, want %q", upgraded, left[0], script, got, want)
+	}
+	imprints, err := s.Replicas[0].Imprints(table, []string{"1"})
+	if s.Check(err); !upgraded && imprints["1"][0] != stored[0] {
+		t.Errorf("%s: a node of the earlier release could not read the imprint", script)
+	}
+}
+
+func TestARowThatMayBeOldFreezesNoField(t *testing.T) {
+	// The file agrees with the record, and then goes back to a row that release 0.3.0 imported.
+	const doubted = "import a=2 b=1 c=2; import a=1 b=1; "
+	for script, want := range map[string]string{
+		doubted + "import a=1 b=1":                                      "@ a=2 b=1 c=2 kept",
+		doubted + "import a=3 b=1 c=3":                                  "@ a=3 b=1 c=3",
+		doubted + "import a=1 b=5; import a=3 b=5 c=3":                  "@ a=3 b=5 c=3",
+		doubted + "import a=3 b=1 c=3; import a=1 b=1":                  "@ a=1 b=1",
+		doubted + "import b=1; import a=1 b=5":                          "@ a=2 b=5 c=2 kept_server a",
+		doubted + "patch a=7; import a=3 b=1 c=3":                       "@ a=7 b=1 c=3 kept_server a",
+		doubted + "patch -a; import a=3 b=1":                            "@ b=1 c=2 kept kept_server a",
+		doubted + "patch a=7; import a=1 b=1; patch a=2; import a=3":    "@ a=2 c=2 kept_server a",
+		doubted + "patch -c; import a=1 b=1; patch c=2; import a=1 c=3": "@ a=2 c=2 kept_server c",
+		// No file has had these values, which may be an export's.
+		"import a=1 b=1; import a=3 b=1 c=3": "@ a=2 b=1 c=2 kept kept_server a c",
+	} {
+		playAfter(t, overwrittenExport, true, script, want)
+	}
+}
+
+func TestANewRowTakesNoAgreedValueBackToOneOfAnEarlierRelease(t *testing.T) {
+	for script, want := range map[string]string{
+		"import @p a=2; import a=1 b=5":                         "@p a=2 b=5 kept_server a",
+		"import @p a=2; patch c=1; import a=1 b=5":              "@p a=2 b=5 c=1 kept_server a",
+		"import @p a=2; import a=3 b=5":                         "@p a=3 b=5",
+		"import @p a=2; import a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1": "@p a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1",
+	} {
+		playAfter(t, caughtUp, true, script, want)
 	}
 }
