@@ -296,7 +296,8 @@ func (c *collector) settle(ctx context.Context, rows []waiting) error {
 		case w.holder.Imported == "elsewhere" && !w.exported && !c.options.Overwrite:
 			refusals[i] = fmt.Errorf("another writer has moved its record to the region %q: --overwrite moves it again", w.holder.Region)
 		case !w.mayMove() && !c.options.Overwrite:
-			refusals[i] = fmt.Errorf("another writer may have put its record in the region %q since the file was made: --overwrite moves it", w.holder.Region)
+			refusals[i] = fmt.Errorf("another writer may have put its record in the region %q since the file was made: "+
+				"`grouplog office move` moves it and keeps its fields, and --overwrite moves and replaces it", w.holder.Region)
 		default:
 			moves.Go(func() (err error) {
 				refusals[i], err = c.move(w)
