@@ -17,6 +17,6 @@ A second look agreed, and showed that no fix is safe. On 0.3.0's own code, these
 The files `a=1` and then `a=3` must apply in the first, and must make a conflict in the others. A first import and a first export likewise leave one imprint, which is the case of the emptied cell.
 The log cannot decide either: it does not say which writes were imports, and is trimmed.
 
-**Cost.** Conflicts, until the office applies a lost value or imports with `--overwrite`. Importing the last file again right after the upgrade avoids most.
+**Cost.** Conflicts, until the office applies a lost value or imports with `--overwrite`. Importing the last file again right after the upgrade avoids most, and lets a field [follow again](step-4-does-not-stop-frozen-fields.md) after the rest.
 
 **Test.** The script in `internal/lab/openbugs`, which is expected to fail.
