@@ -99,26 +99,26 @@ type FileReader interface {
 // AddFile copies content to the device's cache, durably, and returns the value that refers to it. The next sync uploads it.
 // name is for people, and may be empty; its extension gives the media type.
 func (c *Client) AddFile(name string, content io.Reader) (File, error) {
-	o, err := c.opened()
-	if err != nil {
-		return File{}, err
-	}
 	var author string
 	var awaited bool
-	err = c.asAuthor(func(user string) (err error) {
+	err := c.asAuthor(func(user string) error {
 		awaited = c.users.overdue.Load() > 0
-		if user != sqlstore.Undecided {
-			author, err = o.store.Attribute(user)
-		}
-		return err
+		return c.use(func(o *opening) (err error) {
+			if user != sqlstore.Undecided {
+				author, err = o.store.Attribute(user)
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return File{}, err
 	}
 	file, err := c.copyFile(name, content, author)
 	if err == nil && awaited && c.users.overdue.Load() == 0 { // the answer has come while the file was being copied
-		author, err = o.store.Attribute("")
-		err = cmp.Or(err, o.attributeFiles(author))
+		err = c.use(func(o *opening) error {
+			author, err := o.store.Attribute("")
+			return cmp.Or(err, o.attributeFiles(author))
+		})
 	}
 	if err != nil {
 		return File{}, err
@@ -132,9 +132,16 @@ func (c *Client) copyFile(name string, content io.Reader, author string) (File, 
 		return File{}, err
 	}
 	added, err := o.files.Add(content, author)
-	if cause := context.Cause(o.open); errors.Is(err, ErrClosed) && errors.Is(cause, ErrSuspended) {
-		return File{}, cause
-	} else if err != nil {
+	if errors.Is(err, ErrClosed) {
+		c.awaitErasure()
+		switch cause := context.Cause(o.open); {
+		case errors.Is(cause, ErrSuspended):
+			err = cause
+		case errors.Is(cause, errErasing):
+			err = ErrErased
+		}
+	}
+	if err != nil {
 		return File{}, err
 	}
 	return File{Hash: added.Hash, Size: added.Size, Name: name, MediaType: mime.TypeByExtension(path.Ext(name))}, nil

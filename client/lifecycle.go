@@ -21,7 +21,10 @@ type opening struct {
 	end    context.CancelCauseFunc
 }
 
-var errReopening = errors.New("the store is being opened again")
+var (
+	errReopening = errors.New("the store is being opened again")
+	errErasing   = errors.New("the store is being erased")
+)
 
 func (o *opening) damaged() bool {
 	select {
@@ -152,11 +155,15 @@ func (c *Client) runOn(ctx context.Context, o *opening, sync func(context.Contex
 		case <-ctx.Done():
 		}
 	}()
-	err := sync(ctx, o)
-	if Code(err) == wire.CodeEraseOrdered {
-		return c.erase(ctx, o)
+	for {
+		if err := sync(ctx, o); Code(err) != wire.CodeEraseOrdered {
+			return err
+		}
+		// If the order is withdrawn meanwhile, the sync goes on as usual.
+		if err := c.erase(ctx, o); Code(err) != wire.CodeNotOrdered {
+			return err
+		}
 	}
-	return err
 }
 
 func (c *Client) awaitOpened(ctx context.Context) (*opening, error) {
@@ -238,6 +245,10 @@ func (c *Client) erase(ctx context.Context, o *opening) error {
 		if err != nil {
 			return err
 		}
+		// Handing in can take days on a poor link, and not every answer to it shows that the order still stands.
+		if err := o.device.ConfirmOrder(ctx); err != nil {
+			return err
+		}
 		erased, err := c.eraseIfHandedIn(o)
 		if erased {
 			return errors.Join(ErrErased, err)
@@ -251,14 +262,12 @@ func (c *Client) erase(ctx context.Context, o *opening) error {
 func (c *Client) eraseIfHandedIn(o *opening) (bool, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if erased, err := o.files.EraseIfSent(); !erased {
+	stopped, err := o.files.EraseIfSent(o.store.StopIfHandedIn)
+	if !stopped {
 		return false, err
 	}
-	if stopped, err := o.store.StopIfHandedIn(); !stopped {
-		return false, err
-	}
-	o.end(errReopening)
-	if err := errors.Join(o.files.Close(), o.store.Erase()); err != nil {
+	o.end(errErasing)
+	if err := errors.Join(err, o.store.Erase()); err != nil {
 		return false, err
 	}
 	return true, c.openStore()

@@ -23,6 +23,7 @@ const (
 	CodeTokenExpired   = "token_expired"
 	CodeRevoked        = "revoked"
 	CodeEraseOrdered   = "erase_ordered"
+	CodeNotOrdered     = "erase_not_ordered"
 	CodeOtherCluster   = "other_cluster"
 	CodeForbidden      = record.CodeForbidden
 	CodeNotFound       = "not_found"
@@ -60,6 +61,9 @@ type Refusal struct {
 	RetryAfterMS uint32 `json:"retry_after_ms,omitempty"`
 	Epoch        uint64 `json:"epoch,omitempty"`
 }
+
+// ErrNotOrdered refuses what a device hands in without an order to erase, as after its reinstatement.
+var ErrNotOrdered = Refuse(CodeNotOrdered, "this device has no order to erase its copy, or has it no longer: sync again")
 
 // Refuse returns a refusal with a formatted message.
 func Refuse(code, format string, args ...any) *Refusal {

@@ -23,12 +23,12 @@ const stallLimit = 45 * time.Second
 var errBadHash = wire.Refuse(wire.CodeMalformed, "a file is named by its SHA-256, as 64 lower-case hexadecimal digits")
 
 func (s *Service) serveUpload(w http.ResponseWriter, r *http.Request, grant *auth.Grant) error {
+	author := r.URL.Query().Get("author") // of a file that is handed in
+	if author != "" && !grant.Surrender {
+		return wire.ErrNotOrdered
+	}
 	if len(grant.WriteScopes) == 0 && !grant.Surrender {
 		return wire.Refuse(wire.CodeForbidden, "the token may not write anything")
-	}
-	var author string
-	if grant.Surrender {
-		author = r.URL.Query().Get("author")
 	}
 	return s.servePut(w, r, grant.Subject, author)
 }

@@ -16,6 +16,10 @@ func (s *session) checkAllowed(request *pb.SyncRequest) error {
 	if s.grant.Surrender && (!request.Surrender || len(request.Tables) > 0) {
 		return TokenRefusal(auth.ErrEraseOrdered)
 	}
+	// Its uploads may be failed calls, or other users'. And the device would take any answer for leave to erase itself.
+	if request.Surrender && !s.grant.Surrender {
+		return wire.ErrNotOrdered
+	}
 	if err := c.CheckHold(s.grant); err != nil {
 		return err
 	}

@@ -69,4 +69,5 @@ func TestADeviceOrderedToEraseMayOnlySurrender(t *testing.T) {
 	}
 	sh.ok("device", "reinstate", "lost")
 	expect(accepted, &pb.SyncRequest{})
+	expect(wire.CodeNotOrdered, &pb.SyncRequest{Surrender: true})
 }

@@ -130,13 +130,14 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 // surrender sets apart the edits that the office has taken for review. They have not failed, so that those which depend on them follow.
 // The upload may have been decided, wholly or in part, before the order to erase. What failed then has yet to be handed in.
 func (a *Answer) surrender() {
-	receipt, decided := a.Receipt, a.Receipt.Outcomes
-	if at := slices.IndexFunc(decided, func(o *pb.Outcome) bool { return o.Rejection.GetCode() == record.CodeErased }); at >= 0 {
-		a.HandedIn = a.Upload.Edits[min(int(decided[at].Edit), len(a.Upload.Edits)):]
-		decided = decided[:at]
+	receipt := a.Receipt
+	at := slices.IndexFunc(receipt.Outcomes, func(o *pb.Outcome) bool { return o.Rejection.GetCode() == record.CodeErased })
+	if at < 0 { // it is saved like any other, and a restore may want it again
+		return
 	}
+	a.HandedIn = a.Upload.Edits[min(int(receipt.Outcomes[at].Edit), len(a.Upload.Edits)):]
 	a.Retain, a.Surrendered = false, true
-	a.Receipt = &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Outcomes: decided}
+	a.Receipt = &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Outcomes: receipt.Outcomes[:at]}
 }
 
 func (u *Upload) sameWriter(o *Upload) bool { return u.Writer == o.Writer }

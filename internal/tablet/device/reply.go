@@ -66,6 +66,9 @@ func (r *run) request(ctx context.Context) (err error) {
 	if err := x.hello(x.reply.Hello); err != nil {
 		return err
 	}
+	if r.confirming {
+		return wire.ErrNotOrdered
+	}
 	if r.device.handingIn {
 		return r.device.reinstate()
 	}

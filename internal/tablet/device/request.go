@@ -38,6 +38,10 @@ func (r *run) plan() (*plan, error) {
 	p := &plan{message: &pb.SyncRequest{
 		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.clusterEpoch(), Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly, Surrender: r.surrender,
 	}}
+	if r.confirming {
+		p.message.Surrender = false
+		return p, nil
+	}
 	if !r.device.config.StandardCodec && r.device.cutModels < maxCutModels {
 		p.message.Codecs = []pb.Codec{pb.Codec_MODEL}
 	}
@@ -202,6 +206,7 @@ func (p *plan) encode() (request exchange.Request, err error) {
 		frame := p.frames[i]
 		frame.Writer, frame.Sequence, frame.After = u.Writer, uint64(u.Link.Sequence), nil
 		frame.FirstVersion = u.Separate
+		frame.Surrender = p.message.Surrender // a 0.3.0 node that has no order goes by this alone, and would otherwise apply it
 		if u.After != nil {
 			frame.After = &pb.Upload_Predecessor{Sequence: uint64(u.After.Sequence), Sum: u.After.Sum}
 		}

@@ -34,6 +34,7 @@ func (d *Device) SyncTelling(ctx context.Context, tell func(record.Table)) (Resu
 }
 
 // Surrender hands every user's unsaved edits to the office, for a device that is to be erased. None of them applies.
+// If the order has been withdrawn, it fails with the code of wire.ErrNotOrdered.
 func (d *Device) Surrender(ctx context.Context) error {
 	_, err := d.sync(ctx, goal{surrender: true})
 	return err
@@ -53,6 +54,7 @@ func (d *Device) Live(ctx context.Context) error {
 // goal is what a call of Sync or Live is for.
 type goal struct {
 	headsOnly, live, surrender bool
+	confirming                 bool // with surrender: it only asks whether the order stands
 	tell                       func(record.Table)
 }
 

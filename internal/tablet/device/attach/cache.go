@@ -87,8 +87,9 @@ func (c *Cache) disconnect() error {
 	return dbfile.Disconnect(conn)
 }
 
-// EraseIfSent deletes the database, unless one of its files has not been acknowledged.
-func (c *Cache) EraseIfSent() (erased bool, err error) {
+// EraseIfSent closes the cache and deletes its database, if all of its files have been acknowledged and stop then agrees.
+// No file is added in between, and stop must not use the cache. It reports whether stop has agreed, also if deleting fails.
+func (c *Cache) EraseIfSent(stop func() (bool, error)) (stopped bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var unsent int64
@@ -96,8 +97,11 @@ func (c *Cache) EraseIfSent() (erased bool, err error) {
 	if err != nil || unsent > 0 {
 		return false, err
 	}
-	err = errors.Join(c.disconnect(), c.file.Remove())
-	return err == nil, err
+	if stopped, err := stop(); !stopped {
+		return false, err
+	}
+	c.closed = true
+	return true, errors.Join(c.disconnect(), c.file.Remove())
 }
 
 // entry is a row of the table files.

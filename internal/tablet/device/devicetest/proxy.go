@@ -20,6 +20,9 @@ import (
 type Proxy struct {
 	server *httptest.Server
 
+	// Rewrite, if it is set before the first request, returns the body to send on in place of a request's own.
+	Rewrite func(body []byte) []byte
+
 	mu     sync.Mutex
 	handle func(w http.ResponseWriter, forward func() []byte)
 }
@@ -31,6 +34,9 @@ func (s *Site) NewProxy() *Proxy {
 	p.server = httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		abortOn(err)
+		if p.Rewrite != nil {
+			body = p.Rewrite(body)
+		}
 		p.mu.Lock()
 		handle := p.handle
 		p.mu.Unlock()
