@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** The same one, unchanged. It failed twice on loaded machines, and was not made to fail on purpose.
+**Test.** `TestWorkOutlastsAnyNumberOfReopenings` replaces the opening under ten attempts, and fails without the fix.
