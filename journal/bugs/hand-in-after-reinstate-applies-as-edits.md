@@ -16,6 +16,6 @@
 
 **Left.**
 - A 0.3.0 node refuses the uploads that are sent as a hand-in as `forbidden`. They become problems, and are in the office's list, where a new node would let the good ones be saved. Asking for the order after every failure would narrow that, but doubles the connections that a poor link must carry.
-- A 0.3.0 tablet keeps its store, and its `Sync` or `Live` ends with the new code. By the code, its next sync sends its failed calls as ordinary ones, as after any reinstatement: it has queued them with nothing to tell them apart.
+- A 0.3.0 tablet keeps its store, and its `Sync` or `Live` ends with the new code. [Its next sync sends its failed calls](old-tablet-resends-failed-call-after-reinstate.md) as ordinary ones.
 
 **Test.** `TestATabletThatIsReinstatedAsItHandsInKeepsItsStoreAndAppliesNoFailedCall`, `TestAnotherUsersFileIsNotHandedInWithoutAnOrder` and `TestAnEditSavedBeforeAWithdrawnOrderIsOfferedAfterARestore`. The script that showed it passes, also with 0.3.0's node or library on one side.
