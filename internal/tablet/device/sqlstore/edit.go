@@ -237,6 +237,7 @@ func (w *writer) record(name device.RecordName) *editing {
 	if r == nil {
 		r = new(editing)
 		r.whole, r.copies = w.current(name)
+		r.saved = w.savedFields(name, r.copies)
 		if w.forApp && r.exists() && w.hides(name, r.key()) {
 			r.whole = record.Record{}
 		}

@@ -10,6 +10,7 @@ type editing struct {
 	whole  record.Record  // out of date while there is an editor
 	editor *record.Editor // during such a run
 	copies []copied
+	saved  func(field string) bool // for a writer; see existed.go
 }
 
 func (r *editing) key() record.Key {
@@ -66,10 +67,9 @@ func (r *editing) noteSeen(e *pb.Edit) {
 			f.Seen = new(r.fields().Get(f.Name).Fingerprint())
 		}
 	case pb.Edit_ADD, pb.Edit_APPEND:
-		// A field that only an unsaved edit has made is absent if that edit fails, and then nobody has removed it.
 		for _, f := range e.Fields {
 			held := r.fields().Get(f.Name)
-			f.Existed = len(r.copies) > 0 && r.copies[0].Body.Get(f.Name).Kind != pb.Field_ABSENT && held.Kind != pb.Field_ABSENT
+			f.Existed = held.Kind != pb.Field_ABSENT && r.saved(f.Name)
 			if len(held.Value) <= record.LongestSeenTotal {
 				f.Seen = new(held.Fingerprint())
 			}

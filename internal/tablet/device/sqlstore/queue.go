@@ -130,7 +130,9 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 		v.vacate(call)
 	}
 	for _, a := range change.Answered {
+		beneath := t.beneathAdds(a.Upload.ID)
 		v.answer(a)
+		v.claimSavedFields(beneath)
 	}
 	for _, call := range change.Parked {
 		v.park(t.callRows(call.Edits[0]), &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store may have sent the edit"})
