@@ -105,3 +105,26 @@ func TestAbsentUsersAddShowsOnceBehindUploadsWithoutAnAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddThatWaitsForAnotherUserShowsOnceWhenItsRecordReturns(t *testing.T) {
+	t.Parallel()
+	for _, sentByCopy := range []bool{true, false} {
+		site := siteWithHours(t)
+		original := newApp(t, configFor(site, "ben"), north).sync().apply(client.Patch(seventeen, client.Fields{"status": "open"}))
+		original = original.as(configFor(site, "ana")).apply(addHours(5))
+		must(t, original.SetNeeds(south))
+		original = original.returnsTo(site, "ana")
+		spare := original.clone(configFor(site, "ana"))
+		if sentByCopy {
+			reopen(t, original.path, configFor(site, "ben")).returnsTo(site, "ben").returnsTo(site, "ana")
+		}
+		must(t, spare.SetNeeds(north))
+		for range 2 {
+			spare = spare.returnsTo(site, "ana")
+			spare.want(seventeen, `pending p {"hours":15,"status":"open"}`)
+		}
+		spare = spare.returnsTo(site, "ben").as(configFor(site, "ana")).sync()
+		spare.wantProblems()
+		spare.want(seventeen, `synced p {"hours":15,"status":"open"}`)
+	}
+}

@@ -18,7 +18,7 @@ import (
 // The chain's last upload, for this, is the last that the cluster has from this store: a copy may have used the numbers of those
 // that never arrived. So the ones without a receipt are probed first.
 
-// AbsentDoubt is a record that lags behind the copy only for adds of other users, which this store has not sent.
+// AbsentDoubt is a record that lags behind the copy only for adds that this store has not sent, and that are other users' or wait for one.
 type AbsentDoubt struct {
 	RecordName
 	Calls []Call // each has only its first edit
@@ -31,10 +31,12 @@ func (r *run) absentDoubts() ([]AbsentDoubt, error) {
 		chain := r.device.queue.chain(call.ChainID)
 		return chain.Forked || chain.shares(call) || r.overtaken[chain]
 	}
+	// A chain's inquiry cannot go beside its uploads.
+	sending := func(call Call) bool { return r.sendsFor(call.Author) && len(r.device.queue.pending[call.ChainID]) > 0 }
 	return slices.DeleteFunc(doubts, func(d AbsentDoubt) bool {
 		// Until its table is done, the copy may change again, or be that of an earlier epoch.
 		_, done := r.done[d.Table]
-		return !done || slices.ContainsFunc(d.Calls, copied)
+		return !done || slices.ContainsFunc(d.Calls, copied) || slices.ContainsFunc(d.Calls, sending)
 	}), err
 }
 

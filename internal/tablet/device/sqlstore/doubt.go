@@ -25,6 +25,8 @@ type base struct {
 	// absent has other users' unsent calls that are in doubt, unless an edit that awaits a receipt keeps the base frozen anyway.
 	absent     []device.Call
 	lastAbsent int64 // the last edit in doubt of such calls
+	// lastWaiting is the user's last add in doubt that cannot be sent before another user's edit. Once left out, it counts as absent.
+	lastWaiting int64
 }
 
 // holds reports whether the base is in use, and has an edit in it.
@@ -32,8 +34,9 @@ func (b *base) holds(e *editRow) bool {
 	return b.frozen && (e.number <= b.includes || e.saved && b.group.Holds(e.epoch, e.position))
 }
 
-// awaitsReceipt is true of the edits that this store has sent, or that the user can send. For the others, see device/absent.go.
-const awaitsReceipt = "(upload IS NOT NULL OR author = ? OR EXISTS (" + vacatedUploads + "))"
+// wasSent is true of the edits that this store has sent. They await a receipt, as do those that the user can send.
+// For the others, see device/absent.go.
+const wasSent = "(upload IS NOT NULL OR EXISTS (" + vacatedUploads + "))"
 
 func (e *editRow) accumulates() bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }
 
@@ -64,18 +67,23 @@ func (t *tx) inDoubt(name device.RecordName, copies []copied, b *base) (last int
 	if b.leftOut > 0 {
 		beforeSent = t.lastSent(name, b.leftOut)
 	}
-	const edits = "SELECT number, author, op IN (?, ?), " + awaitsReceipt + ", hops, epoch, position, call FROM edits INDEXED BY edits_by_id WHERE " +
+	const edits = "SELECT number, author, op IN (?, ?), " + wasSent + ", hops, epoch, position, call FROM edits INDEXED BY edits_by_id WHERE " +
 		ofRecord + " AND settled = 0 AND number <= ? ORDER BY number"
 	// An author's edits of a record apply in order, so a copy that lacks one lacks those that follow.
 	lacking := map[string]bool{}
-	for r := range t.rows(edits, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user, name, b.doubted) {
+	behindOther := false // another user's edit has no answer
+	for r := range t.rows(edits, int(pb.Edit_ADD), int(pb.Edit_APPEND), name, b.doubted) {
 		number, author, accumulates := r.ColumnInt64(0), r.ColumnText(1), r.ColumnBool(2)
 		switch {
 		case r.null(6):
+			sent, own := r.ColumnBool(3), author == t.user
+			behindOther = behindOther || !own
 			switch {
 			case !accumulates || lacking[author]:
-			case r.ColumnBool(3):
+			case sent, own && (!behindOther || number <= beforeSent):
 				last = number
+			case own && number > b.leftOut:
+				last, b.lastWaiting = number, number
 			case number > beforeSent:
 				b.lastAbsent = number
 				chain := device.ChainID{Author: author, Region: name.Region}
@@ -157,7 +165,8 @@ func (t *tx) reviewBase(name device.RecordName, copies []copied) {
 	case b.frozen && !b.outdated && !b.Exists() && latest.Exists():
 		if shown, _, _ := t.overlay(name, copies, math.MaxInt64); !shown.Exists() {
 			// The user's own edit that has never left this store is shown, rather than left out for fear of a copy of the store.
-			b.leftOut = max(t.lastSent(name, b.doubted), b.lastAbsent)
+			// That counts on this sync to send it, which it cannot if the edit waits for another user.
+			b.leftOut = max(t.lastSent(name, b.doubted), b.lastAbsent, b.lastWaiting)
 			b.doubted = b.leftOut
 			t.saveBase(name, b)
 		}
