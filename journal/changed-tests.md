@@ -55,3 +55,10 @@ This has had no second reading.
 | Change | Why |
 |---|---|
 | The office tests' `call` | It sent a resolution again after a 503 without a key, which the manual asks for. `TestLostValuesReachARecordThatHasMoved` once got `not_found`, which that would explain; the cause is not proven. Each resolution now has a key of its own. |
+
+A further model read the tests that changed with the question of where a record is.
+
+| Change | Verdict |
+|---|---|
+| f57e417, `TestReplyCutAnywhere` | As strict. It cuts the same reply at the same points, with the same assertions. The reply to the question, which now comes first, is never cut. |
+| 818a9a4, `TestOneIDInTwoRegionsCostsOneRequest` | As exact, but it accepts a higher cost: two requests after a short reply, where it demanded one. That is [the fix's cost](bugs/calls-on-both-rows-reverse.md). |
