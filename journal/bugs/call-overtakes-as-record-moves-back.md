@@ -9,6 +9,13 @@ With one node and an office that moves the record to and fro, a script showed it
 
 **Failed attempt.** Having a call also wait if the copy lacks its own record. The script still failed in 3 of 3 runs, within 19 turns, presumably because a copy can have a moving record in both regions.
 
+**Second attempt.** Before a call passes another user's, one request asks a node where both names lead (`SyncRequest.locate`). The call goes only if both are found, in different regions. The script then reversed none of 375 turns in two runs, where five runs without it had failed within five turns. It was not landed, since the simulator and the scenarios had not been run with it. It also has these limits:
+
+- It narrows the race and does not close it. A node looks the names up one beside the other, so a whole move between the two lookups still passes for two records. A proof needs something in the answer that identifies the record, or its stay in the region.
+- The later call would wait for the other user if its own record is deleted or unreadable, or the node runs 0.3.0.
+- It leaves one user's calls as they are.
+- It costs a request for every 32 such pairs.
+
 **Not tried.** Always waiting closes it, but makes a user wait for another's edit of an unrelated record, and [parks edits in copies of a store](calls-on-both-rows-reverse.md). The later call could instead name the earlier call's region, and the server could answer `moved` if its record has come from there.
 
-**Test.** None in the checker, which compares the order of a tablet's edits only in records that never move. With the parcels included, one of 37 runs failed, by [a related bug](calls-on-both-rows-reverse.md).
+**Test.** The script `call-overtakes-as-record-moves-back`, which is expected to fail. None in the checker, which compares the order of a tablet's edits only in records that never move. With the parcels included, one of 37 runs failed, by [a related bug](calls-on-both-rows-reverse.md).
