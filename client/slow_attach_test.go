@@ -417,3 +417,78 @@ func TestAnOverwritingFormKeepsTheRetakeThoughItsRecordChangesBeforeItIsSent(t *
 		t.Errorf("the photo is %q, with the problems %q", got, codes)
 	}
 }
+
+// In a story, "+a" begins to attach the file a, "-a" ends that, and "undo" withdraws the first unsaved call.
+func TestOverlappingAttachesOfALoneWriter(t *testing.T) {
+	t.Parallel()
+	for story, want := range map[string]struct{ photo, problems string }{
+		"+a +b -a +c -b sync -c":               {photo: "north c"},
+		"+a +b -a +c -b sync +d -c sync -d":    {photo: "north d"},
+		"+a +b -a +c -b -c":                    {photo: "north c"},
+		"+a +b blank -a -b":                    {photo: "north b"},
+		"+a +b blank -a sync -b":               {photo: "north b"},
+		"+a +b -a blank -b":                    {photo: "north b"},
+		"+a +b move -a undo -b":                {photo: "north b"},
+		"+a +b move -a undo-last -b":           {photo: "south b"},
+		"claim +a undo +b move -a -b":          {photo: "south b", problems: "patch:aborted"},
+		"patch overwrite +a undo -a":           {photo: "north a"},
+		"patch overwrite +a undo sync -a":      {photo: "north a"},
+		"patch overwrite +a undo undo -a":      {photo: "north a"},
+		"patch form +a undo -a":                {photo: "north a"},
+		"patch +a +b -a overwrite undo-2nd -b": {photo: "north b"},
+		"patch +a +b form undo -a -b":          {photo: "north b"},
+		"patch +a +b form -a undo -b":          {photo: "north b"},
+		"patch overwrite +a undo form undo -a": {photo: "north a"},
+		"overwrite-new +a undo -a":             {photo: "north a"},
+		"patch move +a undo -a":                {photo: "south a"},
+		"patch overwrite move +a undo -a":      {photo: "south a"},
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			_, ana, ben := pair(t, north, south)
+			ana.apply(client.Patch(seventeen, client.Fields{"photo": "old"})).sync()
+			ref, finish := seventeen, map[string]func() error{}
+			for i, step := range strings.Fields(story) {
+				calls, err := ana.Unsaved()
+				must(t, err)
+				switch step {
+				case "sync":
+					ana.sync()
+				case "undo":
+					must(t, ana.Withdraw(calls[0].ID))
+				case "undo-2nd":
+					must(t, ana.Withdraw(calls[1].ID))
+				case "undo-last":
+					must(t, ana.Withdraw(calls[len(calls)-1].ID))
+				case "claim":
+					ana.apply(client.Patch(ref, client.Fields{"status": "claimed"}).If(client.Fields{"status": "open"}))
+				case "patch":
+					ana.apply(client.Patch(ref, client.Fields{"photo": "none"}))
+				case "blank":
+					ana.apply(client.Put(ref, client.Fields{"status": "done"}))
+				case "overwrite-new":
+					ana.apply(client.Put(ref, client.Fields{"photo": "new"}).Overwriting())
+				case "move":
+					ana.apply(client.Move(ref, "south"))
+					ref = inTheSouth
+				case "form", "overwrite":
+					form, err := ana.Get(t.Context(), ref)
+					must(t, err)
+					form.Fields["status"] = i
+					put := client.Put(ref, form.Fields)
+					put.Overwrite = step == "overwrite"
+					ana.apply(put)
+				default:
+					if name := step[1:]; step[0] == '+' {
+						finish[name] = ana.beginAttachTo(ref, name)
+					} else {
+						must(t, finish[name]())
+					}
+				}
+			}
+			if codes, got := ana.sync().problemCodes(), ben.sync().photo(); got != want.photo || codes != want.problems {
+				t.Errorf("the photo is %q, with the problems %q", got, codes)
+			}
+		})
+	}
+}

@@ -20,7 +20,7 @@ import (
 // It has no place in the queue meanwhile, since that would hold the record's later edits back for as long as a recording lasts.
 // It joins the end, and its outcome is made what it would have been ahead of them. It goes to where they move the record.
 // If one of them sets its field or deletes the record, it stands by, until that one is saved or gone.
-// For another writer's move, see relocate.go.
+// For another writer's move, see relocate.go, and for the value that it claims to have seen, lateseen.go.
 
 // Late names a late patch.
 type Late int64
@@ -33,7 +33,7 @@ type lateRow struct {
 	time   time.Time
 	queued int64 // its number in the queue, or 0
 	doom   doom
-	// carried has the fingerprints of values that puts have read in the field and written back. They are stored as the edit's Require.
+	// carried has, as Seen, the numbers of the puts that have read the field's value and written it back. They are stored as the edit's Require.
 	carried []*pb.Field
 }
 
@@ -53,18 +53,24 @@ func (l *lateRow) overtakenBy(e *editRow) bool {
 	if f == nil || e.shownEdit().Op != pb.Edit_PUT {
 		return f != nil || e.Op == pb.Edit_DELETE
 	}
-	carried := e.Op == pb.Edit_PUT && slices.ContainsFunc(l.carried, func(c *pb.Field) bool { return c.GetSeen() == fingerprintOf(f) })
+	carried := slices.ContainsFunc(l.carried, func(c *pb.Field) bool { return c.GetSeen() == uint64(e.number) })
 	return f.Kind != pb.Field_ABSENT && fingerprintOf(f) != l.field().GetSeen() && !carried
 }
 
-// noteCarried is for a put that is about to be queued whole. Later the copy may no longer tell which values it has only carried over.
-func (t *tx) noteCarried(put Edit, shown *editing) {
-	for _, l := range t.latePatches("type = ? AND id = ? AND NOT ended", put.Type, put.Id) {
+// noteCarried is for a put that is about to be queued. Later the copy may no longer tell which values it has only carried over,
+// and rework may add them to the patch that it is queued as.
+func (w *writer) noteCarried(put Edit, shown *editing) {
+	for _, l := range w.latePatches("type = ? AND id = ? AND NOT ended", put.Type, put.Id) {
 		f := fieldOf(put.Edit, l.field().Name)
-		if f != nil && fingerprintOf(f) == shown.fingerprint(f.Name) && !slices.ContainsFunc(t.editsAfter(l), l.overtakenBy) {
-			l.carried = append(l.carried, &pb.Field{Seen: new(fingerprintOf(f))})
-			t.saveLate(l)
+		if f == nil || fingerprintOf(f) != shown.fingerprint(f.Name) || slices.ContainsFunc(w.editsAfter(l), l.overtakenBy) {
+			continue
 		}
+		l.carried = append(l.carried, &pb.Field{Seen: new(uint64(w.next))})
+		predecessor, leaves := w.predecessor(l)
+		if predecessor != 0 && leaves == fingerprintOf(f) {
+			l.field().Seen = &leaves // the put will set it if that edit is removed
+		}
+		w.saveLate(l)
 	}
 }
 
@@ -105,10 +111,16 @@ func (t *tx) saveLate(l *lateRow) {
 	t.exec("UPDATE late SET next = ?, queued = ?, doomed = ?, region = ?, edit = ? WHERE number = ?", l.next, l.queued, int64(l.doom), l.Region, stored, l.number)
 }
 
-// endLate leaves the row of one that has no value yet, so that Complete can tell that it is not wanted.
 func (t *tx) endLate(l *lateRow) {
 	t.exec("UPDATE late SET ended = 1 WHERE number = ?", l.number)
-	t.exec("DELETE FROM late WHERE number = ? AND complete", l.number)
+	t.sweepLate()
+}
+
+// sweepLate deletes the rows of ended patches. It leaves one that has no value yet, so that Complete can tell that it is not wanted,
+// and one whose edit a patch of a later call would otherwise give way to.
+func (t *tx) sweepLate() {
+	t.exec(`DELETE FROM late WHERE ended AND complete AND NOT (queued != 0 AND EXISTS (
+		SELECT 1 FROM late f WHERE f.type = late.type AND f.id = late.id AND f.number > late.number AND NOT f.ended))`)
 }
 
 // BeginLate notes a user's patch of one field, if the app can read the record. Complete or Abandon must follow.
@@ -159,16 +171,32 @@ func (s *Store) Complete(patch Late, value *pb.Field) error {
 
 // Abandon forgets a late patch, unless it has its value.
 func (s *Store) Abandon(patch Late) error {
-	return s.write(lazy, func(t *tx) { t.exec("DELETE FROM late WHERE handle = ? AND NOT complete", int64(patch)) })
+	return s.write(lazy, func(t *tx) {
+		t.exec("DELETE FROM late WHERE handle = ? AND NOT complete", int64(patch))
+		t.sweepLate()
+	})
 }
 
 // AbandonAll does so for those that an earlier run of the app has left.
 func (s *Store) AbandonAll() error {
-	return s.write(lazy, func(t *tx) { t.exec("DELETE FROM late WHERE NOT complete") })
+	return s.write(lazy, func(t *tx) {
+		t.exec("DELETE FROM late WHERE NOT complete")
+		t.sweepLate()
+	})
 }
 
 // editsAfter returns the unanswered edits of a late patch's record that the app has made since its call.
 func (t *tx) editsAfter(l *lateRow) []*editRow {
+	return slices.DeleteFunc(t.queuedSince(l), func(e *editRow) bool { return t.isOfEarlierCall(e, l) })
+}
+
+// isOfEarlierCall reports whether an edit is that of a late patch whose call came before another's.
+func (t *tx) isOfEarlierCall(e *editRow, l *lateRow) bool {
+	return t.number("SELECT 1 FROM late WHERE queued = ? AND number < ?", e.number, l.number) == 1
+}
+
+// queuedSince returns the unanswered edits of a late patch's record that have joined the queue since its call.
+func (t *tx) queuedSince(l *lateRow) []*editRow {
 	later := t.laterEdits(l.name(), l.next-1)
 	if origin := l.name(); l.Followed != nil { // until its table is downloaded, the record shows there too
 		origin.Region = l.Followed.Origin
@@ -179,16 +207,14 @@ func (t *tx) editsAfter(l *lateRow) []*editRow {
 		later = append(later, t.laterEdits(e.name(), e.number-1)...)
 	}
 	slices.SortStableFunc(later, func(a, b *editRow) int { return cmp.Compare(a.number, b.number) })
-	return slices.DeleteFunc(later, func(e *editRow) bool {
-		return e.saved || t.number("SELECT 1 FROM late WHERE queued = ? AND number < ?", e.number, l.number) == 1
-	})
+	return slices.DeleteFunc(later, func(e *editRow) bool { return e.saved })
 }
 
 // reviewAllLate is for when edits have been answered or removed, and the overlay is up to date.
 func (t *tx) reviewAllLate() {
-	for _, listed := range t.latePatches("complete") {
+	for _, listed := range t.latePatches("complete AND NOT ended") {
 		first := t.lastEdit() + 1
-		for _, l := range t.latePatches("number = ?", listed.number) { // those before it may have changed it
+		for _, l := range t.latePatches("number = ? AND NOT ended", listed.number) { // those before it may have changed it
 			t.reviewLate(l) // its call has returned, so a rejection is left to the server
 		}
 		// It belongs to the running sync, and another copy of the store may have it too.
@@ -206,10 +232,14 @@ func (t *tx) reviewLate(l *lateRow) *pb.Error {
 		return nil
 	}
 	e := Edit{l.Region, proto.CloneOf(l.Edit.Edit)}
+	predecessor, leaves := t.predecessor(l)
+	if predecessor != 0 && !t.stillCarried(l) {
+		e.Fields[0].Seen = &leaves
+	}
 	for _, ahead := range later {
 		if ahead.Op == pb.Edit_MOVE {
 			e.Region, e.Followed = ahead.MovedTo, nil
-		} else if l.clearedBy(ahead) {
+		} else if l.clearedBy(ahead) && ahead.number > predecessor {
 			e.Fields[0].Seen = new(record.NoField.Fingerprint())
 		}
 	}
@@ -266,7 +296,7 @@ func (t *tx) queueLate(l *lateRow, e Edit, behindLater bool) (rejection *pb.Erro
 
 	followers := t.latePatches("type = ? AND id = ? AND number > ? AND NOT ended", l.Type, l.Id, l.number)
 	for _, f := range followers {
-		if (f.Region == l.Region || f.Region == e.Region) && f.field().Name == l.field().Name {
+		if l.doom == 0 && (f.Region == l.Region || f.Region == e.Region) && f.field().Name == l.field().Name {
 			f.field().Seen = new(fingerprintOf(l.field()))
 			t.saveLate(f)
 		}
@@ -291,7 +321,13 @@ func (t *tx) lateAfterSaving(u *device.Upload) {
 		return
 	}
 	for _, l := range t.latePatches("NOT ended") {
-		for _, e := range t.editsAfter(l) {
+		later := t.editsAfter(l)
+		predecessor, leaves := t.predecessor(l)
+		if t.number("SELECT 1 FROM edits WHERE number = ? AND upload = ?", predecessor, u.ID) == 1 && !t.stillCarried(l) {
+			l.field().Seen = &leaves
+			t.saveLate(l)
+		}
+		for _, e := range later {
 			if e.upload != u.ID || e.number == l.queued {
 				continue
 			}
@@ -303,7 +339,7 @@ func (t *tx) lateAfterSaving(u *device.Upload) {
 			case e.origin == l.Region:
 				l.Region, l.Followed = e.Region, nil
 			}
-			if l.clearedBy(e) {
+			if l.clearedBy(e) && e.number > predecessor {
 				l.field().Seen = new(record.NoField.Fingerprint())
 			}
 			t.saveLate(l)
@@ -323,26 +359,20 @@ func (t *tx) lateBeforeParking(e *editRow) {
 	}
 }
 
-// stillCarried reports whether a later put will set the value that the patch's writer saw: it is sent whole, or is yet to be reworked.
-func (t *tx) stillCarried(l *lateRow) bool {
-	return slices.ContainsFunc(t.editsAfter(l), func(e *editRow) bool {
-		put := e.shownEdit()
-		f := fieldOf(put.Edit, l.field().Name)
-		return put.Op == pb.Edit_PUT && (e.asked == nil || e.upload == 0) && f != nil && fingerprintOf(f) == l.field().GetSeen()
-	})
-}
-
 // lateAfterRemoving is for an edit that has left the queue unsaved. It does to late patches what rework does to queued ones.
 func (t *tx) lateAfterRemoving(e *editRow) {
 	for _, l := range t.latePatches("type = ? AND id = ? AND NOT ended", e.Type, e.Id) {
-		if l.Region != e.Region && l.Region != e.MovedTo && l.Region != e.origin {
+		madeHere := t.number("SELECT 1 FROM late WHERE queued = ? AND region = ?", e.number, l.Region) == 1 // and queued behind a move
+		here := l.Region == e.Region || l.Region == e.MovedTo || l.Region == e.origin
+		if !here && !madeHere && !t.movedToLate(e, l) {
 			continue
 		}
-		if e.decides && e.number < l.next {
+		if here && e.decides && e.number < l.next {
 			l.doom = max(l.doom, doomAborted)
 		}
-		if f := fieldOf(e.Edit.Edit, l.field().Name); e.Op == pb.Edit_PATCH && f != nil && f.Seen != nil && fingerprintOf(f) == l.field().GetSeen() && !t.stillCarried(l) {
-			l.field().Seen = f.Seen
+		before := t.seenBefore(e, l)
+		if before != nil && !t.stillCarried(l) {
+			l.field().Seen = before
 		}
 		t.saveLate(l)
 	}
