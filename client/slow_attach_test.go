@@ -439,6 +439,9 @@ func TestOverlappingAttachesOfALoneWriter(t *testing.T) {
 		"overwrite-new +a undo -a":             {photo: "north a"},
 		"patch move +a undo -a":                {photo: "south a"},
 		"patch overwrite move +a undo -a":      {photo: "south a"},
+		"patch +a +b form undo -a -b":          {photo: "north b"},
+		"patch +a +b form -a undo -b":          {photo: "north b"},
+		"patch overwrite +a undo form undo -a": {photo: "north a"},
 	} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()

@@ -8,7 +8,7 @@
 
 **Fix.** An ended row stays while a later call's row is open (`sweepLate` in `sqlstore/late.go`).
 
-**Left.** A retake is still dropped if a form that carries an unsaved value of the field is put during the copy, that value's edit is withdrawn, and the retake's claim changes meanwhile. In the test's words: `patch +a +b form undo -a -b`, `patch +a +b form -a undo -b`, `patch overwrite +a undo form undo -a`. All three pass if `writer.apply` calls `noteCarried` before it turns a put into a patch.
+**The same loss by another way.** A retake was also dropped if a form that carried an unsaved value of the field was put during the copy, that value's edit was withdrawn, and the retake's claim changed meanwhile. `writer.apply` now notes what a put carries before it turns the put into a patch.
 
 **Cost.** None to speak of.
 

@@ -182,6 +182,9 @@ func (w *writer) apply(e Edit) error {
 	if !r.exists() && e.Op != pb.Edit_PUT && e.Op != pb.Edit_DELETE {
 		return ErrNotFound
 	}
+	if e.Op == pb.Edit_PUT && r.exists() {
+		w.noteCarried(e, r)
+	}
 	var asked *pb.Edit
 	if e.Op == pb.Edit_PUT && e.SeenHash != nil && e.RequireHash == nil && r.exists() {
 		asked = proto.CloneOf(e.Edit)
@@ -193,9 +196,6 @@ func (w *writer) apply(e Edit) error {
 	r.noteSeen(e.Edit)
 	if e.Op == pb.Edit_MOVE {
 		return w.move(e, r)
-	}
-	if e.Op == pb.Edit_PUT && r.exists() {
-		w.noteCarried(e, r)
 	}
 	// A put that sees no record has one beneath it all the same, if the queued delete before it fails.
 	if e.SeenHash == nil && (e.Op == pb.Edit_DELETE && r.exists() || e.Op == pb.Edit_PUT && (r.exists() || w.hasEdits(e.name()))) {
