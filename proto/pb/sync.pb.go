@@ -1841,7 +1841,7 @@ func (x *RecordRef) GetId() string {
 // Whereabouts answers SyncRequest.locate, before any receipt or table. 0.3.0 never sends it.
 type Whereabouts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Whereabouts_Record  `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"` // in the order asked
+	Stays         []bool                 `protobuf:"varint,1,rep,packed,name=stays,proto3" json:"stays,omitempty"` // in the order asked. False if the record has left or is leaving, is deleted, is unreadable to the token, or is not found in time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,9 +1876,9 @@ func (*Whereabouts) Descriptor() ([]byte, []int) {
 	return file_sync_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Whereabouts) GetRecords() []*Whereabouts_Record {
+func (x *Whereabouts) GetStays() []bool {
 	if x != nil {
-		return x.Records
+		return x.Stays
 	}
 	return nil
 }
@@ -2448,58 +2448,6 @@ func (x *Upload_Predecessor) GetSum() uint64 {
 	return 0
 }
 
-type Whereabouts_Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`     // that holds it. Empty if it is deleted, on its way, unreadable to the token, or not found in time
-	Followed      *Followed              `protobuf:"bytes,2,opt,name=followed,proto3" json:"followed,omitempty"` // what an edit has to say there, if that is another region
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Whereabouts_Record) Reset() {
-	*x = Whereabouts_Record{}
-	mi := &file_sync_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Whereabouts_Record) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Whereabouts_Record) ProtoMessage() {}
-
-func (x *Whereabouts_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Whereabouts_Record.ProtoReflect.Descriptor instead.
-func (*Whereabouts_Record) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{19, 0}
-}
-
-func (x *Whereabouts_Record) GetRegion() string {
-	if x != nil {
-		return x.Region
-	}
-	return ""
-}
-
-func (x *Whereabouts_Record) GetFollowed() *Followed {
-	if x != nil {
-		return x.Followed
-	}
-	return nil
-}
-
 var File_sync_proto protoreflect.FileDescriptor
 
 const file_sync_proto_rawDesc = "" +
@@ -2682,12 +2630,9 @@ const file_sync_proto_rawDesc = "" +
 	"\tRecordRef\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x9d\x01\n" +
-	"\vWhereabouts\x129\n" +
-	"\arecords\x18\x01 \x03(\v2\x1f.grouplog.v1.Whereabouts.RecordR\arecords\x1aS\n" +
-	"\x06Record\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\tR\x06region\x121\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x15.grouplog.v1.FollowedR\bfollowed\"\xba\x01\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"#\n" +
+	"\vWhereabouts\x12\x14\n" +
+	"\x05stays\x18\x01 \x03(\bR\x05stays\"\xba\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -2750,7 +2695,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                 // 0: grouplog.v1.Codec
 	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
@@ -2782,7 +2727,6 @@ var file_sync_proto_goTypes = []any{
 	(*Commit)(nil),             // 27: grouplog.v1.Commit
 	(*TableEnd)(nil),           // 28: grouplog.v1.TableEnd
 	(*Upload_Predecessor)(nil), // 29: grouplog.v1.Upload.Predecessor
-	(*Whereabouts_Record)(nil), // 30: grouplog.v1.Whereabouts.Record
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -2809,18 +2753,16 @@ var file_sync_proto_depIdxs = []int32{
 	18, // 21: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
 	0,  // 22: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
 	21, // 23: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	30, // 24: grouplog.v1.Whereabouts.records:type_name -> grouplog.v1.Whereabouts.Record
-	19, // 25: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	3,  // 26: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	25, // 27: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 28: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 29: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	6,  // 30: grouplog.v1.Whereabouts.Record.followed:type_name -> grouplog.v1.Followed
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 24: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	3,  // 25: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	25, // 26: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 27: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 28: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -2838,7 +2780,7 @@ func file_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -296,7 +296,7 @@ func (c *call) check(f frame) error {
 			c.refused(t.String(), m.Error)
 		}
 	case *pb.Whereabouts:
-		if len(m.Records) == 0 || len(m.Records) != len(c.request.Locate) {
+		if len(m.Stays) == 0 || len(m.Stays) != len(c.request.Locate) {
 			return errEncoding
 		}
 	case *pb.Error:

@@ -12,27 +12,23 @@ import (
 // locateTime is how long an unavailable region may hold up a request that asks about one of its records.
 const locateTime = time.Second
 
-// tellWhereabouts says where the records are that the request asks about.
+// tellWhereabouts says whether the records that the request asks about are still in their regions.
 func (s *session) tellWhereabouts(ctx context.Context) error {
 	if len(s.request.Locate) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTime)
 	defer cancel()
-	answer := new(pb.Whereabouts)
+	answer := &pb.Whereabouts{Stays: make([]bool, len(s.request.Locate))}
 	var lookups sync.WaitGroup
-	for _, ref := range s.request.Locate {
-		told := new(pb.Whereabouts_Record)
-		answer.Records = append(answer.Records, told)
+	for i, ref := range s.request.Locate {
 		if !s.grant.CanRead(ref.Region, ref.Type) {
 			continue
 		}
 		lookups.Go(func() {
 			// The device has to do without an answer anyway, so a failure ends nothing.
-			found, err := s.router.Whereabouts(ctx, ref)
-			if err == nil && s.grant.CanRead(found.Region, ref.Type) {
-				told.Region, told.Followed = found.Region, found.Followed
-			}
+			stays, err := s.router.Stays(ctx, ref)
+			answer.Stays[i] = stays && err == nil
 		})
 	}
 	lookups.Wait()

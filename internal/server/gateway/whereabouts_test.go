@@ -17,7 +17,7 @@ func TestARequestLocatesOnlyWhatItsTokenMayRead(t *testing.T) {
 	n := startNode(t)
 	office := devicetest.SiteOf(t, n.cluster)
 	request := new(pb.SyncRequest)
-	for i, trail := range [][]string{{"north"}, {"north", "south", "east"}, {"north", "south"}, {"south", "east"}} {
+	for i, trail := range [][]string{{"north"}, {"north", "south", "east"}, {"north", "south"}, {"south"}} {
 		id := fmt.Sprint(i)
 		office.Write(trail[0], &pb.Edit{Type: "pole", Id: id})
 		for at, to := range trail[1:] {
@@ -28,20 +28,16 @@ func TestARequestLocatesOnlyWhatItsTokenMayRead(t *testing.T) {
 	request.Locate = append(request.Locate, &pb.RecordRef{Region: "east", Type: "unknown", Id: "0"})
 	office.Eventually("the node has found them in time", func() bool {
 		var answer pb.Whereabouts
-		for in := bufio.NewReader(n.post("t", frames(request)).Body); answer.Records == nil; {
+		for in := bufio.NewReader(n.post("t", frames(request)).Body); answer.Stays == nil; {
 			kind, payload, err := wire.ReadFrame(in)
 			if must(kind, err) == wire.Whereabouts {
 				must(0, proto.Unmarshal(payload, &answer))
 			}
 		}
-		var got []string
-		for _, r := range answer.Records {
-			got = append(got, r.Region+"<"+r.Followed.GetFrom())
+		if !slices.Equal(answer.Stays[1:], make([]bool, 4)) {
+			t.Fatalf("the token is told %v", answer.Stays)
 		}
-		if !slices.Equal(got[2:], []string{"<", "<", "<"}) {
-			t.Fatalf("the token is told %q", got)
-		}
-		return slices.Equal(got[:2], []string{"north<", "east<south"})
+		return answer.Stays[0]
 	})
 
 	for want, refs := range map[string][]*pb.RecordRef{

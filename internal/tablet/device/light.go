@@ -233,12 +233,6 @@ func (l *Light) OwnValues(record.Table) ([]uint64, error) { return nil, nil }
 // Standing implements Store. No call follows its record here, so none has to wait for one that might.
 func (*Light) Standing(RecordName) (Standing, error) { return Stays, nil }
 
-// Unplaced implements Store. Its patches come with their values.
-func (*Light) Unplaced() ([]Unplaced, error) { return nil, nil }
-
-// Relocate implements Store.
-func (*Light) Relocate(RecordName, string, *pb.Followed) error { return nil }
-
 // Suspects implements Store. It has no copies.
 func (*Light) Suspects() ([]int64, error) { return nil, nil }
 

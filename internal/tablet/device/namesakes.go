@@ -2,9 +2,11 @@ package device
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // A call names its record by the region in which the app saw it, and learns of a move only from its own receipt. So a later call
@@ -122,17 +124,25 @@ func (r *run) planLocating(p *plan, o *outbox) bool {
 	}
 	p.unlocated = o.unlocated
 	for _, name := range p.unlocated {
-		p.message.Locate = append(p.message.Locate, name.proto())
+		p.message.Locate = append(p.message.Locate, &pb.RecordRef{Region: name.Region, Type: name.Type, Id: name.ID})
 	}
 	r.nameHome(p)
 	return true
+}
+
+func (x *reading) whereabouts(answer *pb.Whereabouts) error {
+	if len(answer.Stays) != len(x.message.Locate) {
+		return fmt.Errorf("the reply locates %d records, not %d", len(answer.Stays), len(x.message.Locate))
+	}
+	x.located = answer.Stays
+	return nil
 }
 
 // noteLocated ends such a request. A record that the node has not found, or a node of 0.3.0 has not looked for, may be elsewhere.
 func (x *reading) noteLocated() {
 	x.run.stays, x.run.staysAfter = map[RecordName]bool{}, x.run.lastEdit
 	x.run.progressed, x.run.locatedLast = true, true
-	for i, found := range x.located {
-		x.run.stays[x.unlocated[i]] = found.Region == x.unlocated[i].Region
+	for i, stays := range x.located {
+		x.run.stays[x.unlocated[i]] = stays
 	}
 }

@@ -27,7 +27,6 @@ type plan struct {
 
 	doubts    []AbsentDoubt // that its inquiries may end
 	forGoals  bool          // it asks for heads, to level tables
-	unplaced  []Unplaced    // that it asks about
 	unlocated []RecordName  // it asks about these, and does nothing else
 }
 
@@ -51,9 +50,6 @@ func (r *run) plan() (*plan, error) {
 	}
 	if r.planLocating(p, o) || r.planHeads(p, o) {
 		return p, nil
-	}
-	if err := r.askAboutLate(p); err != nil {
-		return nil, err
 	}
 	left, err := r.chooseUploads(p, o)
 	if err != nil {

@@ -44,10 +44,6 @@ type Store interface {
 	Calls(last int64) ([]Call, error)
 	// Standing tells what is known of a record that such a call edits.
 	Standing(RecordName) (Standing, error)
-	// Unplaced lists the records that have a patch waiting for its value, and whose id the copy has in another region.
-	Unplaced() ([]Unplaced, error)
-	// Relocate takes such patches to the region that a node has found their record in.
-	Relocate(name RecordName, region string, followed *pb.Followed) error
 	// Edits returns those of an upload's edits that the store still has for it, in order. An upload without an ID is not sealed yet.
 	Edits(*Upload) ([]Queued, error)
 	// OwnValues returns the hashes of the large values in a table's sent edits that the copy does not hold yet. Commit can read a log without them.

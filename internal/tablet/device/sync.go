@@ -147,8 +147,6 @@ type run struct {
 
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
-
-	asked []Unplaced // by the latest request that was answered; see whereabouts.go
 }
 
 func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, error) {
@@ -318,11 +316,7 @@ func (r *run) unfinished(ctx context.Context) (bool, error) {
 		return true, err
 	}
 	r.unsaved = o.unsaved
-	if !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }) {
-		return true, nil
-	}
-	unplaced, err := r.unplaced()
-	return slices.ContainsFunc(unplaced, func(u Unplaced) bool { return !slices.Contains(r.asked, u) }), err
+	return !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }), nil
 }
 
 // takeUpDoubts adds to the run the edits, made since it began, that keep a record older than its target. It returns the tables with such records.

@@ -20,7 +20,7 @@ import (
 // It has no place in the queue meanwhile, since that would hold the record's later edits back for as long as a recording lasts.
 // It joins the end, and its outcome is made what it would have been ahead of them. It goes to where they move the record.
 // If one of them sets its field or deletes the record, it stands by, until that one is saved or gone.
-// For another writer's move, see relocate.go, and for the value that it claims to have seen, lateseen.go.
+// For the value that it claims to have seen, see lateseen.go.
 
 // Late names a late patch.
 type Late int64
@@ -198,10 +198,6 @@ func (t *tx) isOfEarlierCall(e *editRow, l *lateRow) bool {
 // queuedSince returns the unanswered edits of a late patch's record that have joined the queue since its call.
 func (t *tx) queuedSince(l *lateRow) []*editRow {
 	later := t.laterEdits(l.name(), l.next-1)
-	if origin := l.name(); l.Followed != nil { // until its table is downloaded, the record shows there too
-		origin.Region = l.Followed.Origin
-		later = append(later, t.laterEdits(origin, l.next-1)...)
-	}
 	// Others may have moved the record, and some of its edits followed it.
 	for _, e := range t.edits("number >= ? AND origin = ? AND type = ? AND id = ? AND region != origin AND position IS NULL", l.next, l.name()) {
 		later = append(later, t.laterEdits(e.name(), e.number-1)...)
@@ -238,7 +234,7 @@ func (t *tx) reviewLate(l *lateRow) *pb.Error {
 	}
 	for _, ahead := range later {
 		if ahead.Op == pb.Edit_MOVE {
-			e.Region, e.Followed = ahead.MovedTo, nil
+			e.Region = ahead.MovedTo
 		} else if l.clearedBy(ahead) && ahead.number > predecessor {
 			e.Fields[0].Seen = new(record.NoField.Fingerprint())
 		}
@@ -290,9 +286,6 @@ func (t *tx) queueLate(l *lateRow, e Edit, behindLater bool) (rejection *pb.Erro
 	w.beginCall()
 	rejection = w.queue(e, nil)
 	w.flush()
-	if e.Followed != nil {
-		t.exec("UPDATE edits SET origin = ? WHERE number = ?", e.Followed.Origin, l.queued)
-	}
 
 	followers := t.latePatches("type = ? AND id = ? AND number > ? AND NOT ended", l.Type, l.Id, l.number)
 	for _, f := range followers {
@@ -335,9 +328,9 @@ func (t *tx) lateAfterSaving(u *device.Upload) {
 			case l.overtakenBy(e):
 				t.endLate(l)
 			case e.Op == pb.Edit_MOVE:
-				l.Region, l.Followed, l.next = e.MovedTo, nil, e.number+1
+				l.Region, l.next = e.MovedTo, e.number+1
 			case e.origin == l.Region:
-				l.Region, l.Followed = e.Region, nil
+				l.Region = e.Region
 			}
 			if l.clearedBy(e) && e.number > predecessor {
 				l.field().Seen = new(record.NoField.Fingerprint())
