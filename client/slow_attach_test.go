@@ -462,3 +462,15 @@ func TestARetakeWinsThoughAnotherUserMovesItsRecordTwice(t *testing.T) {
 		t.Errorf("the photo is %q, with the problems %q", got, codes)
 	}
 }
+
+func TestSlowAttachesThatAreEachFollowedByAMoveHaveNoConflict(t *testing.T) {
+	t.Parallel()
+	_, ana, ben := pair(t, north, south, east)
+	first := ana.beginAttach("first")
+	retake := ana.apply(client.Move(seventeen, "south")).beginAttachTo(inTheSouth, "retake")
+	ana.apply(client.Move(inTheSouth, "east"))
+	must(t, errors.Join(first(), retake()))
+	if codes, got := ana.sync().problemCodes(), ben.sync().photo(); got != "east retake" || codes != "" {
+		t.Errorf("the photo is %q, with the problems %q", got, codes)
+	}
+}

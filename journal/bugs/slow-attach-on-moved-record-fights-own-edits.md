@@ -1,8 +1,10 @@
 # After another's move, a slow attach is not shown, and conflicts with its tablet's later edits
 
+**Open**, but for the third form.
+
 **Found by** a model testing this release's fixes.
 
-**How it showed.**
+**How it shows.**
 
 1. Another user moves the record during the copy, and a sync brings that. Once `Attach` has returned, reads lack the photo until the next sync. A later delete is refused as `changed`, and a later patch of the field gets `overwrote`.
 2. With a retake in the new region during the copy, the first photo replaces it. The retake is kept in a conflict.
@@ -12,14 +14,10 @@
 
 **Fix of 3.** It hands it on to those in the region that it is queued for, too. `TestSlowAttachesOnEitherSideOfAMoveHaveNoConflict` shows it.
 
-**Fix of 1 and 2.** Once the copy has the record's id in another region, requests ask where the record is (`SyncRequest.locate`), and a sync that has just brought that row makes one more request to do so. The node follows the redirects. The patch then goes to that region, with the `followed` that a receipt would have given it, so it reaches no other record that takes the id there. The answer comes before the receipts, so a retake in the same request is not missed. See `device/whereabouts.go` and `sqlstore/relocate.go`.
-
-Only a patch that has no value yet is moved. One that has it is also in backups of the store, and copies that sent it to different regions could apply it twice.
+**Failed attempt at 1 and 2** (30c1593). Once the copy had the record's id in another region, requests asked a node where the record was, and a patch that had no value yet went there. The script passed.
+But the patch then had two names, and the rules that order it among the tablet's own edits knew only one. So it could [land on another record](relocated-attach-lands-on-stranger.md) in silence, or [replace its retake](relocated-attach-replaces-retake.md), and the node's answer [told of other shards](locate-counts-unreadable-shards-writes.md).
+The old bug always leaves a conflict that has the lost value, so the change was taken out.
 
 **Rejected.** Moving the patch when its id leaves one region and shows in another. A log does not tell a move from a delete, so this can take another record for it.
 
-**Left.** The patch still learns of the move only from its receipt, as before, if the copy ends between the download and the answer, if the node is of 0.3.0, or if an absent user's edit of the record waits in the old region.
-
-**Cost.** A new field and a new frame in the protocol. Each request reads the table of late patches, which is mostly empty. A request that asks can wait a second for an unavailable region. Not timed.
-
-**Tests.** `TestASlowAttachEndsAsIfItWereAwaited`, `TestASlowAttachFollowsTwoMovesThatALiveSyncBrings`, `TestASlowAttachGivesWayToARetakeOnEitherRowOfAMovedRecord`, `TestASlowAttachThatHasFollowedAMoveReachesNoOtherRecord`.
+**Test.** The script in `internal/lab/openbugs`, which is expected to fail.
