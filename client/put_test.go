@@ -132,7 +132,23 @@ func TestUnsentEditsOfFormat2AreMended(t *testing.T) {
 	)
 }
 
-// The same store is what a sync that was cut leaves, if it has brought a rival's value of a field that the put did not change.
+// A table that is no longer needed keeps its copy, hidden, until the next sync.
+func TestUnsentEditsOfFormat2InADroppedTableAreMended(t *testing.T) {
+	t.Parallel()
+	site, path := restoredFor(t, "testdata/format-2-edits.db.gz")
+	conn, err := sqlite3.Open(path)
+	must(t, err)
+	must(t, errors.Join(conn.Exec("DELETE FROM edits WHERE id = 'form'; DELETE FROM needs; DELETE FROM needed"), conn.Close()))
+	for _, id := range []string{"put", "deleted"} {
+		site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", id, "far", "status", `"open"`, "warning", `"live"`))
+	}
+	reopen(t, path, only(site, "ana")).sync().wantProblems(
+		`conflict overwrote {"status":"done"} {"status":"open","warning":"live"}`,
+		"conflict changed null null",
+	)
+}
+
+// That fixture is also what a sync that was cut leaves, if it has brought a rival's value of a field that the put did not change.
 func TestUpgradeMakesNoPutOverwriteARivalsValue(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -54,8 +54,7 @@ func (t *tx) reportUnmet(put *editRow, shown record.Body) {
 	}
 }
 
-// wasHidden reports whether a record's first edit claims to have seen it at a place that the table's need leaves out.
+// wasHidden reports whether a record's first edit claims to have seen it at a place that the needs leave out.
 func (t *tx) wasHidden(name device.RecordName, e *editRow) bool {
-	need, wanted := t.overlayState.needs[name.Table]
-	return wanted && e.SeenPlace != nil && !need.Contains(record.MakeKey(*e.SeenPlace, name.ID))
+	return e.SeenPlace != nil && !t.overlayState.needed(name.Table, record.MakeKey(*e.SeenPlace, name.ID))
 }
