@@ -23,7 +23,7 @@ func (s *Store) CachedRecordBytes() uint64 { return s.records.WeightedSize() }
 // HeldByReplay returns the decoded bytes that a search for a record holds at once, in a group that has no snapshot.
 func (s *Shard) HeldByReplay(t *Table, g *Group, id string) (int, error) {
 	f := new(finder)
-	if err := f.search(s, t, g, g.Start, id); err != nil {
+	if err := f.search(s, t, g, g.Start, g.Version, id); err != nil {
 		return 0, err
 	}
 	_, _, err := f.replay(s, t, id)

@@ -61,25 +61,30 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 	if g.Records == 0 {
 		return record.Record{}, nil
 	}
+	return s.findAsOf(t, g, g.Version, key, arena)
+}
+
+// findAsOf is Find at a version of g. It fails with ErrGone if that has been trimmed.
+func (s *Shard) findAsOf(t *Table, g *Group, version record.Version, key record.Key, arena *record.Arena) (record.Record, error) {
 	f := finders.Get().(*finder)
 	defer f.release()
-	snapshot, from := g.Snapshot(g.Version), g.Start
+	snapshot, from := g.Snapshot(version), g.Start
 	if snapshot != nil {
 		from = snapshot.Version
 	}
 	id := key.ID()
 	at, known := recordKey{logKey{t.identity, g.ID}, id}, recordAt{}
 	recall := func() {
-		if cached, ok := s.store.records.GetIfPresent(at); ok && from <= cached.version && cached.version <= g.Version {
+		if cached, ok := s.store.records.GetIfPresent(at); ok && from <= cached.version && cached.version <= version {
 			known, from = cached, cached.version
 		}
 	}
 	// A zstd chunk takes hundreds of microseconds to open, and a long log tens to search.
-	costly := g.RawBytes/g.Records >= costlyBytes || snapshot != nil && (!snapshot.Coded || g.LogBytes-snapshot.LogBytes >= costlyBytes)
+	costly := g.RawBytes/max(g.Records, 1) >= costlyBytes || snapshot != nil && (!snapshot.Coded || g.LogBytes-snapshot.LogBytes >= costlyBytes)
 	if costly {
 		recall()
 	}
-	if err := f.search(s, t, g, from, id); err != nil {
+	if err := f.search(s, t, g, from, version, id); err != nil {
 		return record.Record{}, err
 	}
 	if !costly && len(f.hits) >= costlyUpdates {
@@ -124,7 +129,7 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 		found.Body = arena.Clone(found.Body) // it may be in f's memory
 	}
 	if costly {
-		s.store.records.Set(at, recordAt{found, g.Version})
+		s.store.records.Set(at, recordAt{found, version})
 	}
 	return found, nil
 }
@@ -139,9 +144,9 @@ func (f *finder) release() {
 	}
 }
 
-// search lists the updates after a version that may be of this record.
-func (f *finder) search(s *Shard, t *Table, g *Group, from record.Version, id string) error {
-	log, err := s.Log(t, g, from, g.Version, math.MaxUint64)
+// search lists the updates after one version, up to another, that may be of this record.
+func (f *finder) search(s *Shard, t *Table, g *Group, from, to record.Version, id string) error {
+	log, err := s.Log(t, g, from, to, math.MaxUint64)
 	if err == nil {
 		wanted := tagOf(id)
 		f.hits = log.spans[1].search(log.spans[0].search(f.hits, wanted), wanted)
@@ -156,7 +161,7 @@ func (s *Shard) Changed(t *Table, g *Group, since record.Version, id string) boo
 	}
 	f := finders.Get().(*finder)
 	defer f.release()
-	return f.search(s, t, g, since, id) != nil || len(f.hits) > 0
+	return f.search(s, t, g, since, g.Version, id) != nil || len(f.hits) > 0
 }
 
 // replay gathers the record's patches, back to the put or the delete before them if there is one.

@@ -155,6 +155,16 @@ func TestAVersion1PutOrDeleteDestroysNothingUnseen(t *testing.T) {
 		o.sends(",overwrote n=7", o.chained(o.depart("leaver", "a", "c"), o.edit(pb.Edit_DELETE))...)
 	})
 	for i, want := range []string{"", "overwrote n=7"} {
+		tell(t, site, fmt.Sprint("after its own move ", i), func(s story) {
+			s.set("b", "1")
+			o := &oldTablet{story: s}
+			o.sends("", o.copyTo(o.id, "a")) // and downloads the copy
+			if want != "" {
+				s.set("a", "7")
+			}
+			s.gets("", s.send(o.depart(o.id, "b", "a")))
+			o.sends(want, o.edit(pb.Edit_PUT, "n", "2"))
+		})
 		play(fmt.Sprint("across a split ", i), func(o *oldTablet, rival func(pb.Edit_Op, ...string)) {
 			if want != "" {
 				rival(pb.Edit_PATCH, "n", "7")
