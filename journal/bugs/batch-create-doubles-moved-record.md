@@ -8,6 +8,6 @@
 
 **Fix.** A submission says if it came by version 2, and the leader knows the office's own. Only a put by `/v1/sync` that has a place, as every move's does, replaces a redirect. The flag marks the new protocol and not the old, so that a 0.3.0 node's tablets can move records back during an upgrade.
 
-**Cost.** A move back that a 0.1.0 tablet has sealed, and sends only after its library's upgrade, becomes a problem, and the record stays where it was. A 0.1.0 tablet's own create-if-absent with a place is still the same bytes as a move back. Doubles that exist cannot be told from records that share an id, so they are not mended.
+**Cost.** A move back that a 0.1.0 tablet has sealed, and sends only after its library's upgrade, became a problem: see `restore-fails-old-tablets-move-back`. A 0.1.0 tablet's own create-if-absent with a place is still the same bytes as a move back. Doubles that exist cannot be told from records that share an id, so they are not mended.
 
 **Test.** `TestARedirectLeadsToItsOwnRecord`.

@@ -482,6 +482,7 @@ type Location struct {
 	Move            uint64                 `protobuf:"varint,9,opt,name=move,proto3" json:"move,omitempty"`         // the Move.position of the move that it is leaving by
 	BodyHash        uint64                 `protobuf:"fixed64,10,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
 	Copy            *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
+	Discarded       *Copy                  `protobuf:"bytes,12,opt,name=discarded,proto3" json:"discarded,omitempty"` // a copy that its own maker has deleted, if the id has been free since
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -593,13 +594,21 @@ func (x *Location) GetCopy() *Copy {
 	return nil
 }
 
+func (x *Location) GetDiscarded() *Copy {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
+}
+
 // Copy remembers a create that may be the first step of a version 1 client's move.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Maker         uint64                 `protobuf:"fixed64,1,opt,name=maker,proto3" json:"maker,omitempty"` // a hash of the device's name
 	BodyHash      uint64                 `protobuf:"fixed64,2,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
 	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Displaced     string                 `protobuf:"bytes,4,opt,name=displaced,proto3" json:"displaced,omitempty"` // where the redirect led that it has replaced
+	Displaced     string                 `protobuf:"bytes,4,opt,name=displaced,proto3" json:"displaced,omitempty"`              // where the redirect led that it has replaced
+	PutHash       uint64                 `protobuf:"fixed64,5,opt,name=put_hash,json=putHash,proto3" json:"put_hash,omitempty"` // of the body as it was put, before the rest of its upload
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +671,66 @@ func (x *Copy) GetDisplaced() string {
 	return ""
 }
 
+func (x *Copy) GetPutHash() uint64 {
+	if x != nil {
+		return x.PutHash
+	}
+	return 0
+}
+
+// End says when an id last became free.
+type End struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Deleter       uint64                 `protobuf:"fixed64,2,opt,name=deleter,proto3" json:"deleter,omitempty"` // as Copy.maker, if a device's delete has freed it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *End) Reset() {
+	*x = End{}
+	mi := &file_moves_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *End) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*End) ProtoMessage() {}
+
+func (x *End) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use End.ProtoReflect.Descriptor instead.
+func (*End) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *End) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *End) GetDeleter() uint64 {
+	if x != nil {
+		return x.Deleter
+	}
+	return 0
+}
+
 // Retraction deletes the copy that a version 1 client has made of a record, after the rest of its move has failed.
 type Retraction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -675,7 +744,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +756,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +769,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{8}
+	return file_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Retraction) GetSubmission() *Submission {
@@ -744,7 +813,7 @@ type RedirectsCall struct {
 
 func (x *RedirectsCall) Reset() {
 	*x = RedirectsCall{}
-	mi := &file_moves_proto_msgTypes[9]
+	mi := &file_moves_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +825,7 @@ func (x *RedirectsCall) String() string {
 func (*RedirectsCall) ProtoMessage() {}
 
 func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[9]
+	mi := &file_moves_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +838,7 @@ func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedirectsCall.ProtoReflect.Descriptor instead.
 func (*RedirectsCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{9}
+	return file_moves_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RedirectsCall) GetRegion() string {
@@ -810,7 +879,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +891,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +904,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{10}
+	return file_moves_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Redirects) GetMovedTo() map[string]string {
@@ -863,7 +932,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_moves_proto_msgTypes[11]
+	mi := &file_moves_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +944,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[11]
+	mi := &file_moves_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +957,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{11}
+	return file_moves_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claim) GetRegion() string {
@@ -948,7 +1017,7 @@ const file_moves_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"seen_place\x18\x04 \x01(\tR\tseenPlace\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\tR\x04from\"\xb8\x02\n" +
+	"\x04from\x18\x05 \x01(\tR\x04from\"\xe9\x02\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04here\x18\x01 \x01(\bR\x04here\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x19\n" +
@@ -961,12 +1030,17 @@ const file_moves_proto_rawDesc = "" +
 	"\x04move\x18\t \x01(\x04R\x04move\x12\x1b\n" +
 	"\tbody_hash\x18\n" +
 	" \x01(\x06R\bbodyHash\x12%\n" +
-	"\x04copy\x18\v \x01(\v2\x11.grouplog.v1.CopyR\x04copy\"s\n" +
+	"\x04copy\x18\v \x01(\v2\x11.grouplog.v1.CopyR\x04copy\x12/\n" +
+	"\tdiscarded\x18\f \x01(\v2\x11.grouplog.v1.CopyR\tdiscarded\"\x8e\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05maker\x18\x01 \x01(\x06R\x05maker\x12\x1b\n" +
 	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHash\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tdisplaced\x18\x04 \x01(\tR\tdisplaced\"\xa2\x01\n" +
+	"\tdisplaced\x18\x04 \x01(\tR\tdisplaced\x12\x19\n" +
+	"\bput_hash\x18\x05 \x01(\x06R\aputHash\";\n" +
+	"\x03End\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
+	"\adeleter\x18\x02 \x01(\x06R\adeleter\"\xa2\x01\n" +
 	"\n" +
 	"Retraction\x127\n" +
 	"\n" +
@@ -1002,7 +1076,7 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_moves_proto_goTypes = []any{
 	(*Move)(nil),          // 0: grouplog.v1.Move
 	(*Moves)(nil),         // 1: grouplog.v1.Moves
@@ -1012,33 +1086,35 @@ var file_moves_proto_goTypes = []any{
 	(*LocateCall)(nil),    // 5: grouplog.v1.LocateCall
 	(*Location)(nil),      // 6: grouplog.v1.Location
 	(*Copy)(nil),          // 7: grouplog.v1.Copy
-	(*Retraction)(nil),    // 8: grouplog.v1.Retraction
-	(*RedirectsCall)(nil), // 9: grouplog.v1.RedirectsCall
-	(*Redirects)(nil),     // 10: grouplog.v1.Redirects
-	(*Claim)(nil),         // 11: grouplog.v1.Claim
-	nil,                   // 12: grouplog.v1.Redirects.MovedToEntry
-	(*Submission)(nil),    // 13: grouplog.v1.Submission
-	(*Edit)(nil),          // 14: grouplog.v1.Edit
-	(*Conflict)(nil),      // 15: grouplog.v1.Conflict
-	(*Error)(nil),         // 16: grouplog.v1.Error
+	(*End)(nil),           // 8: grouplog.v1.End
+	(*Retraction)(nil),    // 9: grouplog.v1.Retraction
+	(*RedirectsCall)(nil), // 10: grouplog.v1.RedirectsCall
+	(*Redirects)(nil),     // 11: grouplog.v1.Redirects
+	(*Claim)(nil),         // 12: grouplog.v1.Claim
+	nil,                   // 13: grouplog.v1.Redirects.MovedToEntry
+	(*Submission)(nil),    // 14: grouplog.v1.Submission
+	(*Edit)(nil),          // 15: grouplog.v1.Edit
+	(*Conflict)(nil),      // 16: grouplog.v1.Conflict
+	(*Error)(nil),         // 17: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
-	13, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	14, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
-	15, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
+	14, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	15, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
+	16, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
 	0,  // 3: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
 	0,  // 4: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	16, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	17, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
 	0,  // 6: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
 	3,  // 7: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
 	7,  // 8: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
-	13, // 9: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
-	12, // 10: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 9: grouplog.v1.Location.discarded:type_name -> grouplog.v1.Copy
+	14, // 10: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
+	13, // 11: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }
@@ -1054,7 +1130,7 @@ func file_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,7 @@ type preparedEdit struct {
 	sawRecord   bool     // its writer has given a seen place
 	heldBack    bool     // it follows a departure in its request
 	bringsBack  bool     // a put may replace a redirect
+	discarded   *pb.Copy // of a departure's record; see discards.go
 }
 
 // An arena frees nothing before its upload ends, and what it holds beyond the records is not counted. So only a small upload has one.

@@ -118,6 +118,9 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	if result.Failed() {
 		return result, nil
 	}
+	if r.u.discardedAnother(i, current.Record) {
+		return record.Result{Rejection: NotArrived}, nil
+	}
 	if r.inCompany && !current.Exists() && !r.changing(draft) && presumesRecord(e) {
 		return record.Result{Conflicts: []*pb.Conflict{{Code: record.ConflictDeleted}}}, nil
 	}
@@ -140,7 +143,7 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	next := recordState{ID: e.Id, Current: after, group: current.group}
 	switch {
 	case !next.Exists():
-		next.group, next.movedTo = nil, cmp.Or(current.movedTo, e.MovedTo)
+		next.group, next.movedTo = nil, cmp.Or(current.movedTo, r.u.redirect(i))
 	case next.Key != current.Key:
 		next.group = r.group(t, t.GroupAt(next.Key))
 	}
@@ -242,14 +245,18 @@ func (r *run) logChanges(call uint32) {
 		if before.Key != after.Key || before.movedTo != after.movedTo {
 			r.Entry.SetLocation(t.Name, after.ID, store.Location{Exists: after.Exists(), Place: after.Key.Place(), MovedTo: after.movedTo})
 		}
+		deleted := !after.Exists() && after.movedTo == ""
+		if !before.Exists() && (after.Exists() || deleted) && r.u.mayCopy(r.u.edits[r.touched[i].edit]) {
+			r.noteCopy(&r.touched[i])
+			if deleted {
+				r.endTrails(t.Name, after.ID, r.u.maker())
+			}
+		}
 		if before.Hash == after.Hash {
 			continue
 		}
-		if !after.Exists() && after.movedTo == "" {
-			r.setTombstone(t.Name, after.ID)
-		}
-		if !before.Exists() && after.Exists() && r.u.mayCopy(r.u.edits[r.touched[i].edit]) {
-			r.noteCopy(&r.touched[i])
+		if deleted {
+			r.setTombstone(t.Name, after.ID, r.u.maker())
 		}
 		r.receipt.Changed++
 		var update record.Update

@@ -11,17 +11,17 @@ import (
 // A delete leaves a tombstone, so that no import or two-step move brings its record back. Other rows can outlive the record under its id:
 // its imprints, and the redirects in the regions that it has passed through. Those are replaced by tombstones later.
 
-func (b *Batch) setTombstone(table record.Table, id string) {
+func (b *Batch) setTombstone(table record.Table, id string, deleter uint64) {
 	b.Entry.SetTombstone(table, id, nil)
 	put(&b.tombstones, table, append(b.tombstones[table], id))
-	b.endTrails(table, id)
+	b.endTrails(table, id, deleter)
 }
 
 // endTrails keeps the redirects that lead here from leading to the next record with this id.
 // It waits for the upgrade, since an older leader does not note the end of a two-step move, whose record would then seem to have ended.
-func (b *Batch) endTrails(table record.Table, id string) {
+func (b *Batch) endTrails(table record.Table, id string, deleter uint64) {
 	if b.leader.Latest() {
-		b.Entry.SetEnd(table, id)
+		b.Entry.SetEnd(table, id, deleter)
 	}
 }
 
@@ -41,19 +41,33 @@ func (b *Batch) tombstonesOf(table record.Table, ids ...string) (map[string][]by
 	return found, err
 }
 
-// NoteDeleted gives a tombstone to each of these ids that has neither that, nor a record or a redirect. Its job must run alone.
+// NoteDeleted gives each of these ids that has neither a record nor a redirect what a delete leaves: a tombstone and an end,
+// if it lacks them. Its job must run alone.
 func (b *Batch) NoteDeleted(table record.Table, ids []string) error {
 	locations, err := b.Shard.Locations(table, ids)
 	if err != nil {
 		return err
 	}
 	tombstones, err := b.tombstonesOf(table, ids...)
+	if err != nil {
+		return err
+	}
 	for _, id := range ids {
-		if _, known := locations[id]; err == nil && !known && tombstones[id] == nil {
+		if _, known := locations[id]; known {
+			continue
+		}
+		if tombstones[id] == nil {
 			b.Entry.SetTombstone(table, id, nil)
 		}
+		end, err := b.Shard.End(table, id)
+		if err != nil {
+			return err
+		}
+		if end == 0 {
+			b.endTrails(table, id, 0)
+		}
 	}
-	return err
+	return nil
 }
 
 // forgetArrivals does at once what Forget would do later, for the batch's deleted records that had been moved in.
@@ -134,7 +148,7 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		if r.MovedTo != "" {
 			// So the id's next record here has a higher revision than the last one's delete.
 			b.Entry.Position = max(b.Entry.Position, r.Position) + 1
-			b.endTrails(table, r.ID)
+			b.endTrails(table, r.ID, 0)
 		}
 	}
 	return nil

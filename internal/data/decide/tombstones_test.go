@@ -6,6 +6,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // A sweep finds a redirect dead, and stalls. Meanwhile a new record takes the id, and moves to the same region.
@@ -32,5 +33,31 @@ func TestALateSweepLeavesANewRedirect(t *testing.T) {
 	move()
 	if to := forget(first); to != "south" {
 		t.Errorf("the new redirect leads to %q", to)
+	}
+}
+
+// Release 0.3.0 left a tombstone, and no end.
+func TestADeleteFromBeforeTheUpgradeEndsItsRecordsTrail(t *testing.T) {
+	s := decidetest.New(t, 1, 32<<20)
+	alone := func(do func(*decide.Batch) error) { s.Check(s.Do(t.Context(), decide.Job{Alone: true, Decide: do})) }
+	ids := []string{"deleted", "here", "gone on"}
+	alone(func(b *decide.Batch) error {
+		b.Entry.Position++
+		for _, id := range ids {
+			b.Entry.SetTombstone(table, id, nil)
+			move := &pb.Move{Type: table.Type, Id: id, Submission: &pb.Submission{Upload: &pb.Upload{Region: "south"}}}
+			b.Entry.SetVerdict(move, &pb.Verdict{Move: 1, Position: uint64(b.Entry.Position)})
+		}
+		b.Entry.SetLocation(table, "here", store.Location{Exists: true})
+		b.Entry.SetLocation(table, "gone on", store.Location{MovedTo: "west"})
+		b.Entry.Position++
+		return nil
+	})
+	alone(func(b *decide.Batch) error { return b.NoteDeleted(table, ids) })
+	for _, id := range ids {
+		ended, err := s.Replicas[0].EndedSinceArrival(table, id, "south")
+		if s.Check(err); ended != (id == "deleted") {
+			t.Errorf("has the trail of %q ended? %v", id, ended)
+		}
 	}
 }

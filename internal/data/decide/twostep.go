@@ -26,10 +26,10 @@ type Copy struct {
 	HeldBack bool // its request need not list all that the device holds
 }
 
-// Copies lists the upload's copies.
+// Copies lists the upload's copies, if it was sealed for version 1.
 func (u *Upload) Copies() (list []Copy) {
 	for i, e := range u.edits {
-		if !u.SecondVersion && u.mayCopy(e) && u.rejections[i] == nil {
+		if (!u.SecondVersion || u.Upload.FirstVersion) && u.mayCopy(e) && u.rejections[i] == nil {
 			list = append(list, Copy{i, e.Type, e.Id, xxhash.Sum64(u.prepared[i].body), u.prepared[i].heldBack})
 		}
 	}
@@ -39,14 +39,18 @@ func (u *Upload) Copies() (list []Copy) {
 // BringBack lets a copy replace the redirect under its id.
 func (u *Upload) BringBack(c Copy) { u.prepared[c.Edit].bringsBack = true }
 
+// maker stands for the upload's device in rows that stay for good.
+func (u *Upload) maker() uint64 { return xxhash.Sum64String(u.machine()) }
+
 func (r *run) noteCopy(t *touch) {
 	r.Entry.SetCopy(t.table.Name, t.now.ID, &pb.Copy{
-		Maker: xxhash.Sum64String(r.u.machine()), BodyHash: xxhash.Sum64(t.now.Body), Position: uint64(r.Entry.Position), Displaced: t.before.movedTo,
+		Maker: r.u.maker(), Position: uint64(r.Entry.Position), Displaced: t.before.movedTo,
+		BodyHash: xxhash.Sum64(t.now.Body), PutHash: xxhash.Sum64(r.u.prepared[t.edit].body),
 	})
 }
 
 // Made reports whether the upload's device has made a copy, which may be nil.
-func (u *Upload) Made(c *pb.Copy) bool { return c != nil && c.Maker == xxhash.Sum64String(u.machine()) }
+func (u *Upload) Made(c *pb.Copy) bool { return c != nil && c.Maker == u.maker() }
 
 func isDeparture(e *pb.Edit) bool { return e.Op == pb.Edit_DELETE && e.MovedTo != "" }
 
@@ -117,6 +121,10 @@ func (b *Batch) Locate(call *pb.LocateCall) (*pb.Location, error) {
 		return at, err
 	}
 	if !current.Exists() {
+		at.Discarded, err = b.Shard.DiscardedCopy(t.Name, call.Id)
+		if err != nil {
+			return nil, err
+		}
 		deleted, err := b.tombstonesOf(t.Name, call.Id)
 		at.Deleted = deleted[call.Id] != nil
 		return at, err

@@ -12,7 +12,7 @@ import (
 // A redirect names only a region and an id. These rows tell whether the record that it was left for has ended in that region,
 // whatever has the id now. Like tombstones they stay for good, so they hold only a hash of the id.
 const (
-	endRows      = "ended/"    // table, id: the position at which the id last became free
+	endRows      = "ended/"    // table, id: an End
 	arrivalRows  = "arrived/"  // table, id: the position at which a move last brought a record with the id
 	copyRows     = "copied/"   // table, id: a Copy
 	handoverRows = "handover/" // table, id, source: a Verdict, for the last two-step move from there
@@ -22,14 +22,21 @@ func (s *Shard) trailKey(rows string, t record.Table, id string) key {
 	return append(s.rowKey(rows).table(t), idHash(id)...)
 }
 
-// SetEnd records that the id is free as of the entry's position.
-func (e *Entry) SetEnd(t record.Table, id string) {
-	e.setMessage(e.shard.trailKey(endRows, t, id), wrapperspb.UInt64(uint64(e.Position)))
+// SetEnd records that the id is free as of the entry's position. deleter is zero unless a device has freed it.
+func (e *Entry) SetEnd(t record.Table, id string, deleter uint64) {
+	e.setMessage(e.shard.trailKey(endRows, t, id), &pb.End{Position: uint64(e.Position), Deleter: deleter})
 }
 
-// End returns what SetEnd has last recorded, or zero.
+// End returns the position that SetEnd has last recorded, or zero.
 func (s *Shard) End(t record.Table, id string) (uint64, error) {
-	return s.trailPosition(endRows, t, id)
+	end, err := s.end(t, id)
+	return end.Position, err
+}
+
+func (s *Shard) end(t record.Table, id string) (*pb.End, error) {
+	end := new(pb.End)
+	_, err := s.getMessage(s.trailKey(endRows, t, id), end)
+	return end, err
 }
 
 // SetArrival records that a move has brought a record with the id as of the entry's position.
@@ -39,12 +46,8 @@ func (e *Entry) SetArrival(t record.Table, id string) {
 
 // Arrival returns what SetArrival has last recorded, or zero.
 func (s *Shard) Arrival(t record.Table, id string) (uint64, error) {
-	return s.trailPosition(arrivalRows, t, id)
-}
-
-func (s *Shard) trailPosition(rows string, t record.Table, id string) (uint64, error) {
 	var position wrapperspb.UInt64Value
-	_, err := s.getMessage(s.trailKey(rows, t, id), &position)
+	_, err := s.getMessage(s.trailKey(arrivalRows, t, id), &position)
 	return position.Value, err
 }
 
@@ -88,11 +91,20 @@ func (e *Entry) SetHandover(t record.Table, id, from string, v *pb.Verdict) {
 
 // Copy returns the first step of a two-step move that may have made the id's record, or nil.
 func (s *Shard) Copy(t record.Table, id string) (*pb.Copy, error) {
+	return s.copyIf(t, id, func(c *pb.Copy, end *pb.End) bool { return end.Position < c.Position })
+}
+
+// DiscardedCopy returns the id's last copy if no move has ended on it, and its own maker was the last to free the id. Otherwise it returns nil.
+func (s *Shard) DiscardedCopy(t record.Table, id string) (*pb.Copy, error) {
+	return s.copyIf(t, id, func(c *pb.Copy, end *pb.End) bool { return end.Position >= c.Position && end.Deleter == c.Maker })
+}
+
+func (s *Shard) copyIf(t record.Table, id string, holds func(*pb.Copy, *pb.End) bool) (*pb.Copy, error) {
 	c := new(pb.Copy)
 	if found, err := s.getMessage(s.trailKey(copyRows, t, id), c); !found || err != nil {
 		return nil, err
 	}
-	if end, err := s.End(t, id); end >= c.Position || err != nil {
+	if end, err := s.end(t, id); err != nil || !holds(c, end) {
 		return nil, err
 	}
 	return c, nil

@@ -12,7 +12,8 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
-// Before release 0.3.0 a delete left no tombstone. After an upgrade, each shard makes them once from its logs, and imports wait for that.
+// Before release 0.3.0 a delete left no tombstone, and up to it no end of its record's trail.
+// After an upgrade, each shard makes them once from its logs, and imports wait for that.
 
 // deletesNotedRow marks a shard that has done so.
 const deletesNotedRow = "deletes-noted"

@@ -114,6 +114,16 @@ func TestARedirectLeadsToItsOwnRecord(t *testing.T) {
 		}
 		s.isAt("b=1")
 	})
+	tell(t, site, "and an upload that was sealed for it", func(s story) {
+		s.set("a", "1")
+		s.travel("a", "b")
+		s.path = wire.SyncPath
+		back := s.copyTo(s.id, "a")
+		back.FirstVersion = true
+		s.gets("", s.send(back))
+		s.gets("", s.send(s.depart(s.id, "b", "a")))
+		s.isAt("a=1")
+	})
 	tell(t, site, "a delete is told of a move", func(s story) {
 		s.set("a", "1")
 		s.travel("a", "b")

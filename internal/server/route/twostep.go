@@ -21,8 +21,8 @@ import (
 
 // A version 1 client moves a record by itself: it puts a copy in the target, and then deletes the original, naming the target.
 // The server cannot tell that put from a create, but it can guard the delete. It lets the original go only while the record is
-// somewhere else. If the delete fails for good, because a rival has moved or deleted the record or the writer may not delete it,
-// it takes the copy back. Any client can send such a delete, so nothing that it says is trusted.
+// somewhere else, or once the client itself has deleted it there. If the delete fails for good, because a rival has moved or deleted
+// the record or the writer may not delete it, it takes the copy back. Any client can send such a delete, so nothing that it says is trusted.
 
 const (
 	departuresAtOnce = 64
@@ -31,10 +31,7 @@ const (
 	earlierMovePoll = earlierMoveWait / 10
 )
 
-var (
-	errLeaving = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
-	notArrived = &pb.Error{Code: wire.CodeImpossible, Message: "the record is not in the region that it is said to have moved to, so it stays"}
-)
+var errLeaving = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
 
 type recordName struct{ region, typ, id string }
 
@@ -117,7 +114,7 @@ func eachDeparture(departures []departure, do func(i int) error) error {
 	return group.Wait()
 }
 
-// finding is what a departure's guard has found: why it must not apply, or where its record is.
+// finding is what a departure's guard has found: why it must not apply, where its record is, or that its writer has deleted the copy.
 type finding struct {
 	rejection *pb.Error
 	forNow    bool // the end of an earlier move may lift the rejection
@@ -161,6 +158,8 @@ func (r *Router) guardDepartures(ctx context.Context, departures []departure) (d
 	for i, d := range departures {
 		if f := found[i]; f.rejection != nil {
 			d.upload.Reject(d.Edit, f.rejection)
+		} else if f.region == "" {
+			d.upload.Discarded(d.Edit, f.Discarded)
 		} else if !d.upload.Retracts {
 			// Whether a rule objects must not confirm a guess at a record that the token cannot read.
 			knows := auth.ScopesCover(d.upload.ReadScopes, f.region, d.Type) || d.upload.Made(f.Copy) && f.Copy.BodyHash == f.BodyHash || !r.cluster.Latest()
@@ -178,7 +177,9 @@ func (r *Router) findCopy(ctx context.Context, d departure) (f finding, err erro
 	switch {
 	case err != nil:
 	case f.region == "":
-		f.rejection = notArrived
+		if d.upload.Retracts || d.Blind || d.SeenHash == nil || !d.upload.Made(f.GetDiscarded()) {
+			f.rejection = decide.NotArrived
+		}
 	case f.Leaving:
 		err = errLeaving
 	case f.region == d.Target && d.upload.Made(f.Copy) && f.Copy.Displaced != "":
