@@ -1,6 +1,6 @@
 # A record that a 0.1.0 tablet moved and then deleted stayed in its source
 
-**Found by** a model testing the upgrade. Releases 0.2.0 and 0.3.0 have it.
+**Open** if the tablet moves the record twice or more before it deletes it. **Found by** a model testing the upgrade. Releases 0.2.0 and 0.3.0 have it.
 
 **How it showed.** Offline, a lone tablet moved a record south and deleted it there. After the sync the record was in the north, with the problem `impossible`.
 
@@ -15,3 +15,5 @@
 **Cost.** Nine more bytes for each deleted id and for each copy. One more row is read when a record is asked for and not found. Not timed.
 
 **Test.** `TestATwoStepMoveWhoseCopyHasBeenDeleted`. The tester's script with the real 0.1.0 passes. Of 60 random stories of a lone 0.1.0 tablet, half of them upgraded on the way, 4 ended with wrong records before and 7 after a restore; now none does.
+Of 160 other stories, 21 ended wrong before and 32 after a restore; now 3 do. All three failed before too, have several moves, and show `impossible`. One leaves the record in two regions.
+The likely cause is that a copy is noted only if it is its record's first edit in its upload. The script in `internal/lab/openbugs` shows the shortest.

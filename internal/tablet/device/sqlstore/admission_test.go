@@ -9,6 +9,7 @@ import (
 )
 
 // openToTheLimit opens as many queries as there may be, of which none has an end.
+// They reserve a quarter of a 32-bit address space, so its callers do not run in parallel.
 func openToTheLimit(t *testing.T, s *Store) (open []*sql.Rows) {
 	t.Helper()
 	for range maxReaders {
@@ -22,7 +23,6 @@ func openToTheLimit(t *testing.T, s *Store) (open []*sql.Rows) {
 }
 
 func TestQueriesPastTheLimitWaitWhileOthersAreRead(t *testing.T) {
-	t.Parallel()
 	s := storeWith(t, 1, 1)
 	if _, err := countRows(t, s, "SELECT nonsense"); err == nil { // it must give its place back
 		t.Fatal("a bad query ran")
@@ -50,7 +50,6 @@ func TestQueriesPastTheLimitWaitWhileOthersAreRead(t *testing.T) {
 }
 
 func TestAWaitingQueryEndsWithItsContextOrItsStore(t *testing.T) {
-	t.Parallel()
 	s := storeWith(t, 1, 1)
 	openToTheLimit(t, s)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
