@@ -47,15 +47,20 @@ func (b *Batch) writerOf(u *Upload) (*writerDraft, error) {
 	if err != nil || w.known || !u.fromTablet() {
 		return w, err
 	}
-	owner, inBatch := b.owners[store.Writer{Region: name.Region, Number: name.Number}]
-	if !inBatch {
-		owner, err = b.Shard.Owner(name)
-	}
+	owner, err := b.owner(name)
 	if owner == "" || err != nil {
 		return w, err
 	}
 	name.Device = owner
 	return b.writer(name)
+}
+
+// owner returns the subject to which a writer's number belongs in its region, or "".
+func (b *Batch) owner(name store.Writer) (string, error) {
+	if owner, ok := b.owners[store.Writer{Region: name.Region, Number: name.Number}]; ok {
+		return owner, nil
+	}
+	return b.Shard.Owner(name)
 }
 
 func (b *Batch) writer(name store.Writer) (*writerDraft, error) {
@@ -91,10 +96,16 @@ func (b *Batch) register(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	w.known = true
 	put(&b.writerCounts, subject, count+1)
 	b.Entry.SetWriterCount(subject, count+1)
-	if u.fromTablet() {
-		put(&b.owners, store.Writer{Region: w.name.Region, Number: w.name.Number}, w.name.Device)
-		b.Entry.SetOwner(w.name)
+	// A tablet's first upload names no predecessor if it is a guard, or if a restore has lost the one that it had.
+	if u.Office || !isRandom(w.name) {
+		return nil, nil
 	}
+	owner, err := b.owner(w.name)
+	if owner != "" || err != nil {
+		return nil, err
+	}
+	put(&b.owners, store.Writer{Region: w.name.Region, Number: w.name.Number}, w.name.Device)
+	b.Entry.SetOwner(w.name)
 	return nil, nil
 }
 

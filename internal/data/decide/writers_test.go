@@ -213,3 +213,22 @@ func TestAnUploadThatHasLostEditsKeepsItsName(t *testing.T) {
 		t.Errorf("the sum is %s", value(s, "a"))
 	}
 }
+
+// A tablet's first upload names no predecessor if it is a guard, or if a restore has lost the one that it had.
+func TestAWriterThatBeginsWithoutAPredecessorGetsAnOwner(t *testing.T) {
+	s, tablet := decidetest.New(t, 1, 32<<20), newChain(randomWriter)
+	s.Edit(table.Region, edit(pb.Edit_PUT, "a", "0"))
+	chained := tablet.next(s, edit(pb.Edit_ADD, "a", "1"))
+	first := proto.CloneOf(chained)
+	first.After = nil
+	saved := s.Submit(&pb.Submission{Device: "ann", Upload: first})[0]
+
+	// Another subject's upload that names none has a history of its own, and takes nothing over.
+	other := newChain(randomWriter).next(s, edit(pb.Edit_ADD, "a", "10"))
+	other.After = nil
+	s.Submit(&pb.Submission{Device: "bob", Upload: other})
+
+	if again := s.Submit(&pb.Submission{Device: "cy", Upload: chained})[0]; !proto.Equal(again, saved) || value(s, "a") != "11" {
+		t.Errorf("got %v, then %v, and a sum of %s", saved, again, value(s, "a"))
+	}
+}
