@@ -15,4 +15,6 @@
 
 The later days are alike, so the thresholds are not what holds the space, and the change was dropped. In both runs days 16, 24 and 32 stand out, at over 200. That was not traced.
 
+**Attempt at a short script.** With the built-in records, `--scale 0.01 --window 2s --no-faults` still took 37 s for each of its first two days, on eight cores that other work shared. The 35 days do not fit in three minutes, so it was stopped.
+
 **Test.** The command above. It takes a quarter of an hour, and passes at the scales that CI could afford, so CI does not play it.

@@ -14,6 +14,8 @@ A client that reads zstd needs the record decoded, so it is charged what the fir
 
 **Left.** What decoding a log needs for a moment is bounded by the cores and not by bytes, where a few bytes of code stand for megabytes.
 
+**At ten times the size,** in one run on a busy machine, 4,500 such syncs took the same node to 329 MiB. The case allows 640.
+
 **Tests.** `TestDownloadsOfALargeRecordStayWithinMemory` (2,542 and 1,796 MiB before) and `TestLargeRecordsAreSentInPiecesWhileTheirFilesAreRewritten`.
 
 The true charge at first failed `TestSyncsThatStallKeepNobodyOutAndASlowLinkFinishes`: on a small node one stalled zstd download filled its table's share, and the rule for slow links always spared the first. It now cuts that one too, if it keeps others out.

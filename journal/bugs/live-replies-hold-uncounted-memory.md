@@ -9,4 +9,6 @@ A need's bounds are cut at 2 KiB, which is longer than any key and so changes no
 
 **Cost.** A walk over the request after each live round; not timed. A node holds fewer live replies if each has hundreds of cursors.
 
+**At ten times the size,** in one run on a busy machine, 600 such requests of one token left the node at 98 MiB: 128 were answered and the rest cut off. From ten tokens at once, 533 were answered, and the node peaked at 462 MiB. The case allows 640.
+
 **Test.** `TestLiveRepliesAreChargedForTheirRequests` (880 and 941 MiB before).

@@ -7,4 +7,6 @@
 **Attempt.** It did not repeat on a quiet machine. 6,000 tablets with edits arrived in 4 s at five servers that shared one core, a backlog of 32 s (`sim run scenarios/shift-change.toml --scale 0.05 --window 4s --server-cpus 1 --no-faults`). In three runs no node logged a silent peer.
 The count of elections was not read, and no large trim was tried. Nothing was changed.
 
+**A trim did not show it either.** Three nodes of 512 MiB with eight shards took 290,500 records of 400 bytes in 400 regions, and then `trim 0s`, which ran for 14 s. In that one run, on a busy machine, no node logged anything about a peer during the trim. The count of elections was again not read.
+
 **Test.** None shows it.

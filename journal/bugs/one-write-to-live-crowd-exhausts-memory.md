@@ -14,4 +14,6 @@ Such reads now have a budget, and a block's place in its page is found once. Tha
 
 **Left.** A round of under 8 KiB is charged nothing, so a client that has stopped reading holds its reply's buffer uncounted until it is cut off, after 45 s.
 
+**At ten times the size,** in one run on a busy machine, 10,000 clients took the node to 535 MiB. That is within the 640 that the case allows, but above its `--memory`; how many were let in was not counted. Ten such uploads to 1,000 clients took it to 400 MiB.
+
 **Tests.** `TestOneWriteToALiveCrowdStaysWithinMemoryAndKeepsNobodyOut` (up to 3,592 MiB before), `TestEveryReplyOfALiveCrowdGetsALargeWriteInTurn` and `TestLiveRoundsTakeTurnsAndLeaveRoomForAnotherTable`.

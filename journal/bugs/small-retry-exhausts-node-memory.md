@@ -11,4 +11,6 @@ A receipt's size is known only once the leader has read it, so this is charged j
 
 **Cost.** Receipts with outcomes are measured once more; not timed. The case now peaks at 253 MiB.
 
+**At ten times the size,** in one run on a busy machine, 4,000 repeats all got their receipts, and the node peaked at 215 MiB. The case allows 640.
+
 **Tests.** `TestOneCallAnswersOnlyAFewRepeatsWithLargeConflicts` and `TestRepeatsOfALargeConflictStayWithinMemory` (10,706 MiB before).

@@ -11,4 +11,6 @@ Refusing new ones would have let anybody shut the port. The socket lies beneath 
 
 **Left.** The operators' port still shares the count of open files with the tablets'.
 
+**At ten times the size,** in one run on a busy machine, 12,000 such connections took the node to 390 MiB. The case allows 640.
+
 **Tests.** `TestConnectionsWithoutATokenStayWithinMemory` (874 MiB before) and `TestTheLobbyClosesHeavyConnectionsFirstAndThenTheOldest`.
