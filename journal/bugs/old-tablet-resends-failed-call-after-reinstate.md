@@ -8,4 +8,4 @@
 
 **Attempts.** Refusing the hand-in stops only the first `Sync`. A node could take a hand-in without an order for review, but the reinstated tablet would then erase itself, and one that had restarted would still send the calls.
 
-**Test.** None in the repository. It was shown with an app built on 0.3.0's source. With 0.3.0's command line behind a proxy that dropped the link, the hand-in still got through, probably by the node's own address.
+**Test.** The script in `internal/lab/openbugs`, which builds an app on 0.3.0's source and is expected to fail.
