@@ -12,4 +12,6 @@
 
 **Tried first.** Counting and the collector's setting alone left 605 MiB, and a budget of 128 MiB 570. A heap profile then showed the uploads' buffers.
 
+**At ten times the size** there is no verdict. On a busy machine, an import of 25 million rows was stopped after eight minutes, having read 406 of the file's 434 MB. It had peaked at 1270 MiB by then. Twice the manual's figures, which is the case's rule, would allow 2,400 for the whole file.
+
 **Test.** `TestBatchesCountTheMemoryOfShortRows`.
