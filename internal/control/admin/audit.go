@@ -78,20 +78,22 @@ func MergeAudits(entries []AuditEntry) []AuditEntry {
 type Audit struct {
 	Path string
 	Node string
-	// Now dates the entries, if it is set. That must be before the first.
-	Now func() time.Time
 
 	mu    sync.Mutex
+	now   atomic.Pointer[func() time.Time]
 	share atomic.Pointer[func(AuditEntry)]
 }
+
+// DateBy has now date the entries from here on. A starting node records actions before it has that clock.
+func (a *Audit) DateBy(now func() time.Time) { a.now.Store(&now) }
 
 // ShareWith has share pass each action served here to other nodes' Append, so that it outlives this disk.
 func (a *Audit) ShareWith(share func(AuditEntry)) { a.share.Store(&share) }
 
 func (a *Audit) record(entry AuditEntry) {
-	now := a.Now
-	if now == nil {
-		now = clock.Now
+	now := clock.Now
+	if agreed := a.now.Load(); agreed != nil {
+		now = *agreed
 	}
 	entry.Time, entry.Node = now().UTC(), a.Node
 	slog.Info("operator action", "from", entry.From, "action", entry.Action, "request", entry.Request, "status", entry.Status)

@@ -16,7 +16,7 @@ import (
 // Call it after Attach.
 func (c *Cluster) ShareAudit(audit *admin.Audit) {
 	handle(c, methodAudit, func(_ context.Context, entry admin.AuditEntry) (bool, error) { return true, audit.Append(entry) })
-	audit.Now = c.Now
+	audit.DateBy(c.Now)
 	audit.ShareWith(func(entry admin.AuditEntry) {
 		ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
 		defer cancel()
