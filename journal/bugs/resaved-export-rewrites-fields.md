@@ -10,6 +10,6 @@
 
 Carrying such values in `_exported`, as ids are, was considered. A column that is deleted before the file is passed on would then stay readable in it.
 
-**Cost.** Two bytes in each such row. A change of notation that is meant needs `--verbatim`. Not caught: a row that creates its record, a sum of money or a percentage in another notation, `TRUE` for `true`, and any row that a node of 0.3.0 decides. Values that were rewritten cannot be told from edits.
+**Cost.** Two bytes in each such row. A change of notation that is meant needs `--verbatim`. Not caught: a row that creates its record, a sum of money or a percentage in another notation, `TRUE` for `true`, a date saved as a count of days, and any row that a node of 0.3.0 decides. Values that were rewritten cannot be told from edits.
 
 **Test.** `TestAnExportedFieldThatASpreadsheetHasReformattedRejectsItsRow`. It fails without the fix.

@@ -91,12 +91,15 @@ func TestAnExportedFieldThatASpreadsheetHasReformattedRejectsItsRow(t *testing.T
 		{"123456789012", "1.23457E+11"}: true, {"123456789012", "1.23E+11"}: true, {"1234567890123456", "1234567890123450"}: true,
 		{"42.347512345678", "42.34751235"}: true, {"2027-03-12", "3/12/2027"}: true, {"2027-03-03", "03.03.27"}: true, {"3-12", "12-Mar"}: true,
 		{"3-12", "2027-03-12"}: true, {"10:30", "10:30:00 AM"}: true, {"2027-03-12 10:30:45", "3/12/2027 10:30"}: true, {"12 March 2027", "12-Mar-27"}: true,
+		{"5 Sept 2027", "5-Sep-27"}: true, {"5 Juni 2027", "05.06.2027"}: true, {"01.5", "1.50"}: true,
 
 		{"12", "1.2"}: false, {"1.5", "15"}: false, {"5", "0.5"}: false, {"-5", "5"}: false, {"1.05", "1.5"}: false, {"9.5", "14"}: false, {"100", "100%"}: false,
 		{"1234567890123456789", "1234567890123456788"}: false, {"42.34751", "42.3475"}: false, {"1.2", "1.2.1"}: false, {"1.2.3", "1.2"}: false,
 		{"2027-03-12", "2027-12-03"}: false, {"2027-03-12", "4/5/2027"}: false, {"2027-03-12", "2027-03-12 10:30"}: false, {"12-Mar", "12-Apr"}: false,
 		{"10:30 AM", "10:30 PM"}: false, {"10:30", "10:30 PM"}: false, {"12", "12 poles"}: false, {"5 meters", "5 metres"}: false, {"12 Main", "12-May"}: false,
 		{"3-12", "3/12"}: false, {"555 0100 12", "555-0100-12"}: false,
+		{"5 Jun 2027", "6 May 2027"}: false, {"1 Feb", "2 Jan"}: false, {"4 Mayfield", "4 Mayfair"}: false, {"4 Market", "4 March"}: false,
+		{"356938035643809", "356938035643810"}: false,
 	} {
 		for _, c := range []struct {
 			format  string
@@ -118,6 +121,23 @@ func TestAnExportedFieldThatASpreadsheetHasReformattedRejectsItsRow(t *testing.T
 			if got := m.state()["a"]; got != want || (report.Rejected == 1) != (want == edit[0]) {
 				t.Errorf("%q with %+v: the record has %q, and %v", edit, c, got, report.Shortfall())
 			}
+		}
+	}
+}
+
+func TestTheRejectionOfAReformattedFieldKeepsItsRemedy(t *testing.T) {
+	shard := decidetest.New(t, 1, 32<<20)
+	for i, name := range []string{"postcode", strings.Repeat("ü", 30)} {
+		m := &importModel{shardSender: shardSender{shard, t, fmt.Sprint("t", i)}}
+		m.load("id,"+name+"\n1,02134\n", Mapping{Type: m.typ, Region: "east"})
+		var file strings.Builder
+		_, err := exporter.Write(&file, func(visit func(record.Table, record.Record) error) error { return visit(m.find()) }, exporter.Options{Format: exporter.CSV})
+		m.Check(err)
+		saved, said := strings.Replace(file.String(), "02134", "2134", 1), ""
+		_, err = Run(t.Context(), strings.NewReader(saved), Options{Sender: m.shardSender, Rejected: func(reason string) { said = reason }})
+		m.Check(err)
+		if !strings.Contains(said, "--verbatim") || !strings.Contains(said, name[:8]) {
+			t.Errorf("%q: %s", name, said)
 		}
 	}
 }

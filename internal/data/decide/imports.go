@@ -225,8 +225,9 @@ func (row *rowImport) checkResaved() *pb.Error {
 	exported := sync.OnceValue(flat.Baseline(row.Import.Baseline).Index)
 	for _, c := range row.cells {
 		if !c.identical() && flat.Resaved(c.held, c.given) && !record.SameValue(c.given, c.held) && exported().Had(c.held) {
+			// The remedy comes first, since a receipt keeps only maxMessageBytes.
 			return &pb.Error{Code: record.CodeInvalid, Message: fmt.Sprintf(
-				"%.40q holds %s, and a spreadsheet seems to have reformatted it since the export: open that column as text, or use --verbatim if the change is meant",
+				"seems reformatted by a spreadsheet (open it as text, or use --verbatim): %.40q holds %s",
 				c.given.Name, c.given.Value)}
 		}
 	}

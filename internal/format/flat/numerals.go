@@ -75,7 +75,8 @@ func isRounded(exported, now string) bool {
 	if len(now) < len(exported) {
 		return math.Abs(a-b) <= 1e-9*max(math.Abs(a), 1)
 	}
-	return len(strings.TrimRight(now, "0")) < len(strings.TrimRight(exported, "0")) && math.Abs(a-b) <= 1e-14*math.Abs(a)
+	losesDigits := len(strings.Trim(bareDigits(exported), "0")) > 15
+	return len(strings.TrimRight(now, "0")) < len(strings.TrimRight(exported, "0")) && (a == b || losesDigits && math.Abs(a-b) <= 1e-14*math.Abs(a))
 }
 
 // numbersIn returns a numeral's numbers without padding. A date's are in order, and without the century.

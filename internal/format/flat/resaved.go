@@ -47,8 +47,13 @@ func numeralIn(f record.Field) string {
 }
 
 var (
-	months = []string{"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"}
-	words  = regexp.MustCompile(`\pL+`)
+	// months holds each month's English name, and those of other languages that begin like it.
+	months = [][]string{
+		{"january", "januari", "janvier", "janeiro"}, {"february", "februari", "febrero", "febbraio"}, {"march", "mars", "marts", "marzo", "março"},
+		{"april", "aprile"}, {"may", "mayo"}, {"june", "junio", "junho"}, {"july", "julio", "julho"}, {"august", "augustus", "augusti"},
+		{"september", "septembre", "septiembre"}, {"october", "octobre", "octubre"}, {"november", "novembre", "noviembre", "novembro"}, {"december"},
+	}
+	words = regexp.MustCompile(`\pL+`)
 	// moment matches a date with its year, a time, or a day with its month's name: what a spreadsheet writes.
 	moment    = regexp.MustCompile(`^\d{1,4}[-./]\d\d?[-./]\d{2,4}\b|^\d\d?:\d\d|\pL`)
 	wholeYear = regexp.MustCompile(`\b20\d\d\b`)
@@ -60,6 +65,10 @@ func isSameMoment(exported, now string) bool {
 	if !moment.MatchString(now) || parts == nil {
 		return false
 	}
+	a, b := monthIn(exported), monthIn(now)
+	if a != 0 && b != 0 && a != b {
+		return false // the day and the month may change places only as numbers
+	}
 	if strings.Count(exported, ":") == 2 && slices.Equal(partsOf(exported[:strings.LastIndex(exported, ":")]), parts) {
 		return true
 	}
@@ -67,14 +76,22 @@ func isSameMoment(exported, now string) bool {
 	return slices.Equal(was, parts) || len(was) == 2 && slices.Equal(was, partsOf(wholeYear.ReplaceAllString(now, "")))
 }
 
+// monthIn returns the number of the month that a text's first word names, whole or shortened, or else 0.
+func monthIn(text string) int {
+	word := strings.ToLower(words.FindString(text))
+	return 1 + slices.IndexFunc(months, func(names []string) bool {
+		return len(word) >= 3 && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, word) })
+	})
+}
+
 // partsOf returns the numbers of a date or a time, sorted and without zeros or centuries. It returns nil if there is a word of another kind.
 func partsOf(text string) (parts []int) {
 	for _, word := range words.FindAllString(strings.ToLower(text), -1) {
-		month := slices.IndexFunc(months, func(name string) bool { return strings.HasPrefix(word, name) })
-		if month < 0 && word != "am" {
+		month := monthIn(word)
+		if month == 0 && word != "am" {
 			return nil
 		}
-		parts = append(parts, month+1)
+		parts = append(parts, month)
 	}
 	for _, digits := range digitRuns.FindAllString(century.ReplaceAllString(text, "$1"), -1) {
 		n, _ := strconv.Atoi(digits) // one that is too long is the largest, and no date has that
