@@ -40,7 +40,7 @@ public class AttachmentReader internal constructor(private val handle: Long, pub
     /** Returns fewer bytes than asked only at the file's end. */
     public suspend fun read(offset: Long = 0, length: Int = size.toInt()): ByteArray {
         val bytes = ByteArray(minOf(length.toLong(), maxOf(size - offset, 0)).toInt())
-        for (at in bytes.indices step PIECE_SIZE) invoke(handle, "read", piece(offset + at, bytes.size - at)).bytes.copyInto(bytes, at)
+        for (at in bytes.indices step PIECE_SIZE) await(handle, "read", piece(offset + at, bytes.size - at)).bytes.copyInto(bytes, at)
         return bytes
     }
 

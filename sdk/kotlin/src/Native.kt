@@ -1,13 +1,10 @@
 package grouplog
 
-import kotlin.coroutines.ContinuationInterceptor
-import kotlin.coroutines.resume
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.currentCoroutineContext
 import kotlinx.coroutines.ensureActive
-import kotlinx.coroutines.suspendCancellableCoroutine
 import kotlinx.coroutines.withContext
 
 /** A failure of the library, or a refusal by the cluster. [code] is stable, such as "precondition_failed": docs/c.md lists them. */
@@ -88,21 +85,10 @@ internal fun invokeBlocking(handle: Long, method: String, request: Any? = null):
 
 // A method takes its turn in Native.run. So that calls keep their order, nothing may suspend or switch threads before that.
 
-/** For local work. A caller on Dispatchers.IO does it on its own thread, and pays for no switch. */
-internal suspend fun invoke(handle: Long, method: String, request: Any? = null): Reply = with(Invocation()) {
-    if (currentCoroutineContext()[ContinuationInterceptor] !== Dispatchers.IO) return await(handle, method, request)
-    currentCoroutineContext().ensureActive()
-    guarded { canceller ->
-        suspendCancellableCoroutine { caller ->
-            caller.invokeOnCancellation { Native.release(canceller) }
-            Native.run(handle, method, encode(request), canceller, this@with, true)
-            caller.resume(Unit)
-        }
-        reply()
-    }
-}
-
-/** Holds no thread while the method runs. A cancelled call returns only once the method has ended. */
+/**
+ * Holds no thread while the method runs, even on Dispatchers.IO: it may wait for an attach or a query that needs one of those threads.
+ * A cancelled call returns only once the method has ended.
+ */
 internal suspend fun await(handle: Long, method: String, request: Any? = null): Reply = with(Invocation()) {
     currentCoroutineContext().ensureActive()
     guarded { canceller ->
@@ -128,7 +114,7 @@ internal inline fun <T> Reply.using(block: (Long) -> T): T = try {
 
 internal suspend inline fun forEachItem(stream: Long, action: (Any?) -> Unit) {
     while (stream != 0L) {
-        val reply = invoke(stream, "next")
+        val reply = await(stream, "next")
         if (reply.ended) return
         action(reply.value)
     }

@@ -20,7 +20,7 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
     public companion object {
         /** Opens the store in this file, or creates it. It does not use the network. */
         public suspend fun open(path: String, config: Config = Config()): Tablet =
-            Tablet(invoke(LIBRARY, "open", config.encode(path)).handle).apply { config.refreshToken?.let(::serveTokens) }
+            Tablet(await(LIBRARY, "open", config.encode(path)).handle).apply { config.refreshToken?.let(::serveTokens) }
 
         /** The user that a token names, which is its subject. */
         public fun userOf(token: String): String = invokeBlocking(LIBRARY, "userOf", token).value as String
@@ -180,15 +180,15 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
     public suspend fun prefetches(): List<Prefetch> = eachOf(ask("prefetches"), ::prefetchOf)
 
     private suspend fun perform(method: String, request: Any? = null) {
-        invoke(handle, method, request)
+        await(handle, method, request)
     }
 
-    private suspend fun ask(method: String, request: Any? = null) = invoke(handle, method, request).value
+    private suspend fun ask(method: String, request: Any? = null) = await(handle, method, request).value
 
     private suspend fun read(method: String, request: Any) = await(handle, method, request).let { AttachmentReader(it.handle, it.value as Long) }
 
     private suspend inline fun forEachRow(method: String, query: Any, action: (Any?) -> Unit) {
-        val first = invoke(handle, method, query)
+        val first = await(handle, method, query)
         first.using { rest ->
             (first.value as List<*>).forEach(action)
             forEachItem(rest) { page -> (page as List<*>).forEach(action) }
@@ -196,7 +196,7 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
     }
 
     private fun <T> follow(method: String, request: Any? = null, decode: (Any?) -> T): Flow<T> = flow {
-        invoke(handle, method, request).using { stream ->
+        await(handle, method, request).using { stream ->
             while (true) emit(decode((awaitUnlessClosed(stream, "next") ?: break).value))
         }
     }
@@ -207,7 +207,7 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
             val request = (awaitUnlessClosed(requests, "next") ?: break).value
             launch {
                 // Whatever it throws is the answer, even its own timeout: the sync would otherwise wait for ever.
-                runCatching { invoke(handle, "answerToken", mapOf("request" to request, "token" to refresh())) }.onFailure {
+                runCatching { await(handle, "answerToken", mapOf("request" to request, "token" to refresh())) }.onFailure {
                     awaitUnlessClosed(handle, "answerToken", mapOf("request" to request, "error" to "$it".encodeToByteArray().decodeToString()))
                 }
             }

@@ -109,6 +109,15 @@ fun main() {
         assertEquals(listOf(file.await()), seen.await()?.fields?.attachments())
     }
 
+    test("more calls on Dispatchers.IO than it has threads do not stall earlier attaches") { tablet ->
+        val orders = List(20) { order.copy(id = "$it") }
+        tablet.apply(orders.map { Edit.put(it, mapOf()) })
+        val files = orders.map { async(start = CoroutineStart.UNDISPATCHED) { tablet.attach(it, "photo", "a.jpg", it.id.repeat(5000).byteInputStream()) } }
+        val threads = maxOf(64, Runtime.getRuntime().availableProcessors())
+        val seen = List(2 * threads) { async(Dispatchers.IO) { tablet.list("north", "order").flatMap { it.fields.attachments() }.toSet() } }
+        assertEquals(setOf(files.awaitAll().toSet()), seen.awaitAll().toSet())
+    }
+
     test("a coroutine that is cancelled already begins nothing") { tablet ->
         for (dispatcher in listOf(Dispatchers.Default, Dispatchers.IO)) {
             launch(dispatcher) {
