@@ -41,3 +41,7 @@ The wait on the servers rose from 0.16 to 0.30 s, and that over the link from 0.
 | PostgreSQL's CPU-ms a reconnect, in the same runs | 15.9, 10.8, 10.7 | 10.6, 10.6, 10.9 |
 
 At the median a reconnect costs 15% more, and the day 32% more. The machine's host was busy in the first run of 0.3.0 and in the last two of 235d589.
+
+The release's last code, d8c8919, was timed the same way without PostgreSQL: 5.75, 4.91 and 5.80 CPU-ms a reconnect against 4.41, 4.64 and 4.54, so 27% more at the median. Over the day it is 32.5, 28.6 and 28.7 against 22.6, 23.6 and 24.0, so 21% more.
+The wait on the servers was 0.30, 0.32 and 1.05 s against 0.17 to 0.18, and that over the link 0.24, 0.28 and 1.14 s against 0.04 to 0.05. In the third run the host was busy, and the simulator itself ran late.
+The two series overlap, so they do not show whether the last fixes cost anything.
