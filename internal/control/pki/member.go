@@ -16,7 +16,7 @@ import (
 const DefaultPort = 7400
 
 // MemberSyntax describes what ParseMember reads.
-const MemberSyntax = "[NAME=]HOST[:PORT][/PEERHOST[:PORT][/OPERATORHOST[:PORT]]][@ZONE]"
+const MemberSyntax = "[NAME=]HOST[:PORT][/PEERHOST[:PORT][/OPERATORHOST[:PORT]]][@[SITE/]ZONE]"
 
 // Member is what is fixed about a node when it is created.
 type Member struct {
@@ -26,10 +26,19 @@ type Member struct {
 	PeerAddress string      `json:"peer_address"` // for other nodes
 	// OperatorAddress, if set, is the only one that serves the operator's routes.
 	OperatorAddress string `json:"operator_address,omitempty"`
-	Zone            string `json:"zone,omitempty"`
-	Relay           bool   `json:"relay,omitempty"` // holds no replicas
+	// Zone names nodes that may fail together, as ZONE or SITE/ZONE. So two sites' zones never share a name.
+	Zone  string `json:"zone,omitempty"`
+	Relay bool   `json:"relay,omitempty"` // holds no replicas
 	// Moved is the generation of the keys at which the node last got new addresses.
 	Moved int `json:"moved,omitempty"`
+}
+
+// Site is the data centre that the node's zone is in, or empty if none was named.
+func (m Member) Site() string {
+	if site, _, named := strings.Cut(m.Zone, "/"); named {
+		return site
+	}
+	return ""
 }
 
 // AdminAddress is where operators reach the node.
@@ -51,6 +60,9 @@ func ParseMember(text string) (Member, error) {
 		m.Name, rest = name, after
 	}
 	m.Zone = zone
+	if strings.HasPrefix(zone, "/") || strings.HasSuffix(zone, "/") {
+		return m, fmt.Errorf("node %q is not %s: name both the site and the zone, as in @east/rack-1", text, MemberSyntax)
+	}
 	public, private, _ := strings.Cut(rest, "/")
 	private, operator, hasOperator := strings.Cut(private, "/")
 	host, port, err := splitAddress(public, DefaultPort)

@@ -23,9 +23,17 @@ func TestParseMember(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", text, got, err)
 		}
 	}
-	for _, text := range []string{"", "a:0", "a:65535", "a:port", "https://a", "0.0.0.0", "::", "a b"} {
+	for _, text := range []string{"", "a:0", "a:65535", "a:port", "https://a", "0.0.0.0", "::", "a b", "a@east/", "a@/rack-1"} {
 		if m, err := ParseMember(text); err == nil {
 			t.Errorf("%q was read as %+v", text, m)
+		}
+	}
+}
+
+func TestANodeIsAtTheSiteThatItsZoneNames(t *testing.T) {
+	for text, want := range map[string]string{"a": "", "a@rack-1": "", "a@east/rack-1": "east", "a/b@east/hall-2/rack-1": "east"} {
+		if m, err := ParseMember(text); m.Site() != want || err != nil {
+			t.Errorf("%s is at %q, %v", text, m.Site(), err)
 		}
 	}
 }
