@@ -754,6 +754,7 @@ type Submission struct {
 	Claims        []byte                 `protobuf:"bytes,8,opt,name=claims,proto3" json:"claims,omitempty"`                                     // the token's body as JSON, for rules
 	SecondVersion bool                   `protobuf:"varint,9,opt,name=second_version,json=secondVersion,proto3" json:"second_version,omitempty"` // it came by version 2 of the sync protocol. Release 0.3.0 does not say
 	Holdings      *Holdings              `protobuf:"bytes,10,opt,name=holdings,proto3" json:"holdings,omitempty"`                                // set if it was made for version 1, whose puts and deletes do not say what their writer saw
+	Capability    uint32                 `protobuf:"varint,11,opt,name=capability,proto3" json:"capability,omitempty"`                           // of its request
 	ReadScopes    []string               `protobuf:"bytes,15,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`          // for references to attachments
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -857,6 +858,13 @@ func (x *Submission) GetHoldings() *Holdings {
 		return x.Holdings
 	}
 	return nil
+}
+
+func (x *Submission) GetCapability() uint32 {
+	if x != nil {
+		return x.Capability
+	}
+	return 0
 }
 
 func (x *Submission) GetReadScopes() []string {
@@ -2100,7 +2108,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12.\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.grouplog.v1.ReceiptR\areceipt\x122\n" +
 	"\x06others\x18\x03 \x03(\v2\x1a.grouplog.v1.StoredReceiptR\x06others\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xf5\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x95\x03\n" +
 	"\n" +
 	"Submission\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12+\n" +
@@ -2117,7 +2125,10 @@ const file_store_proto_rawDesc = "" +
 	"\x06claims\x18\b \x01(\fR\x06claims\x12%\n" +
 	"\x0esecond_version\x18\t \x01(\bR\rsecondVersion\x121\n" +
 	"\bholdings\x18\n" +
-	" \x01(\v2\x15.grouplog.v1.HoldingsR\bholdings\x12\x1f\n" +
+	" \x01(\v2\x15.grouplog.v1.HoldingsR\bholdings\x12\x1e\n" +
+	"\n" +
+	"capability\x18\v \x01(\rR\n" +
+	"capability\x12\x1f\n" +
 	"\vread_scopes\x18\x0f \x03(\tR\n" +
 	"readScopes\"W\n" +
 	"\bHoldings\x121\n" +
