@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/time/rate"
 
 	"github.com/grouplog/grouplog/internal/base/loops"
 )
@@ -64,7 +65,7 @@ func (s *Store) Scrubbed() bool { return s.scrubbed.Load() }
 
 func (s *Store) scrubInBackground(ctx context.Context, minRest time.Duration) {
 	for rest := time.Duration(0); loops.Sleep(ctx, rest); {
-		pass := scrub{Store: s}
+		pass := newScrub(s)
 		err := pass.run(ctx)
 		rest = min(max(time.Duration(pass.bytes/scrubAverage)*time.Second, minRest), maxScrubRest)
 		if err == nil {
@@ -78,8 +79,13 @@ func (s *Store) scrubInBackground(ctx context.Context, minRest time.Duration) {
 // scrub is one pass over the store. Damage stops the node.
 type scrub struct {
 	*Store
+	limit  *rate.Limiter
 	bytes  int64 // read so far
 	buffer []byte
+}
+
+func newScrub(s *Store) *scrub {
+	return &scrub{Store: s, limit: rate.NewLimiter(scrubRate, scrubReadBytes)}
 }
 
 func (s *scrub) run(ctx context.Context) error {
@@ -112,10 +118,13 @@ func (s *scrub) run(ctx context.Context) error {
 	return nil
 }
 
-func (s *scrub) pace(ctx context.Context, bytes int64) error {
+// pace waits only while the scrub is ahead of its rate. A sleep after every read would cost a millisecond, however small the read.
+func (s *scrub) pace(ctx context.Context, bytes int64) (err error) {
 	s.bytes += bytes
-	loops.Sleep(ctx, time.Duration(float64(bytes)/scrubRate*float64(time.Second)))
-	return ctx.Err()
+	for ; bytes > 0 && err == nil; bytes -= scrubReadBytes {
+		err = s.limit.WaitN(ctx, int(min(bytes, scrubReadBytes)))
+	}
+	return err
 }
 
 // checkTable reads one of the database's files, past the database's cache.

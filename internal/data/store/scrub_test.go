@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -143,7 +144,7 @@ func TestAScrubFindsDamageThatNobodyReads(t *testing.T) {
 		dir := storedFolder(t)
 		s, stopped := openWatched(t, nil, dir)
 		must(t, c.damage(dir))
-		err := (&scrub{Store: s}).run(t.Context())
+		err := newScrub(s).run(t.Context())
 		if c.want == "" {
 			must(t, err)
 		} else if len(stopped) == 0 || !strings.Contains((<-stopped).Error(), c.want) {
@@ -210,4 +211,23 @@ func TestATableThatIsDamagedUnderAReaderStopsTheNodeByName(t *testing.T) {
 			t.Errorf("a table that is %s stops the node with %v", name, cause)
 		}
 	}
+}
+
+func TestAScrubWaitsOnlyWhileItIsAheadOfItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, readTime = 1000, 10 * time.Microsecond
+		s, began := newScrub(nil), time.Now()
+		for range reads {
+			time.Sleep(readTime)
+			must(t, s.pace(t.Context(), 1000))
+		}
+		if waited := time.Since(began) - reads*readTime; waited != 0 {
+			t.Errorf("reads at half the rate waited %v", waited)
+		}
+		began = time.Now()
+		must(t, s.pace(t.Context(), 3*scrubRate))
+		if waited := time.Since(began).Round(100 * time.Millisecond); waited != 3*time.Second {
+			t.Errorf("three seconds' worth of bytes took %v", waited)
+		}
+	})
 }
