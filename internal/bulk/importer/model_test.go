@@ -14,6 +14,7 @@ import (
 	"github.com/grouplog/grouplog/internal/bulk/exporter"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
+	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -68,7 +69,7 @@ func (s shardSender) Find(_ string, ids map[string][]string) (holders []Holder, 
 		imprints, err := s.Replicas[0].Imprints(table, []string{"1"})
 		s.Check(err)
 		if where.Exists && (ids[""] != nil || ids[table.Region] != nil) {
-			holders = append(holders, Holder{Region: table.Region, ID: "1", State: "present", Imported: decide.WhereImported(imprints["1"], table.Region)})
+			holders = append(holders, Holder{Region: table.Region, ID: "1", State: "present", Imported: merge.WhereImported(imprints["1"], table.Region)})
 		} else if where.MovedTo != "" && ids[table.Region] != nil {
 			holders = append(holders, Holder{Region: table.Region, ID: "1", State: "moved"})
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -63,13 +64,13 @@ type preparedEdit struct {
 	hint        record.Key  // where the record probably is, if the edit says
 	body        record.Body // of a put that replaces whatever is there
 	speculation *speculation
-	lastImport  *imprint // of an imported row's record, if there is one
-	tombstone   []byte   // likewise
-	livesOn     bool     // a delete only ends a move, so no rule against deletes applies
-	sawRecord   bool     // its writer has given a seen place
-	heldBack    bool     // it follows a departure in its request
-	bringsBack  bool     // a put may replace a redirect
-	discarded   *pb.Copy // of a departure's record; see discards.go
+	lastImport  *merge.Imprint // of an imported row's record, if there is one
+	tombstone   []byte         // likewise
+	livesOn     bool           // a delete only ends a move, so no rule against deletes applies
+	sawRecord   bool           // its writer has given a seen place
+	heldBack    bool           // it follows a departure in its request
+	bringsBack  bool           // a put may replace a redirect
+	discarded   *pb.Copy       // of a departure's record; see discards.go
 }
 
 // An arena frees nothing before its upload ends, and what it holds beyond the records is not counted. So only a small upload has one.

@@ -1,10 +1,7 @@
 package decide
 
 import (
-	"cmp"
-
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -13,12 +10,12 @@ import (
 
 // This file has what a move's target does for imports.
 
-// arrivingImprint returns the imprint that a record is to have in its target, or nil. It is that of the source,
+// arrivingImprint returns the imprint that a record is to have in its target. It is that of the source,
 // so that the next row is merged as it would be there.
-func (b *Batch) arrivingImprint(a *pb.Arrival) (*imprint, error) {
+func (b *Batch) arrivingImprint(a *pb.Arrival) (*merge.Imprint, error) {
 	m := a.Move
-	p, err := parseImprint(a.Imprint, m.Submission.Upload.Region)
-	if err != nil || p == nil && !b.leader.Latest() {
+	p, err := merge.ParseImprint(a.Imprint, m.Submission.Upload.Region)
+	if err != nil {
 		return nil, err
 	}
 	name := imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}
@@ -26,41 +23,20 @@ func (b *Batch) arrivingImprint(a *pb.Arrival) (*imprint, error) {
 	if err != nil {
 		return nil, err
 	}
-	left, _ := parseImprint(b.newestImprint(name, stored), m.Target) // damage must not hold up the move, which replaces it
-	if p == nil && !m.ByImport {
-		left = nil // it is of an earlier record with this id
-	}
-	p = cmp.Or(p, new(imprint))
-	if len(p.entries) == 0 {
-		p.recall(left)
-	}
-	// A record that no file has named has been moved in as well, and the target's file may have a row of its own under the id.
-	p.placed, p.region = m.ByImport, cmp.Or(p.region, unknownHash)
-	if m.ByImport {
-		p.region = xxhash.Sum64String(m.Target)
-	}
-	return p, nil
+	left, _ := merge.ParseImprint(b.newestImprint(name, stored), m.Target) // damage must not hold up the move, which replaces it
+	return merge.Arrived(p, left, m.Target, m.ByImport), nil
 }
 
 // carryImprint gives a record that has arrived its arrivingImprint.
-func (b *Batch) carryImprint(m *pb.Move, p *imprint) {
-	name := imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}
-	switch {
-	case p == nil:
-		b.Entry.DeleteImprint(name.table, name.id)
-		put(&b.imprints, name, nil)
-	case len(p.entries) > 0 && !b.leader.Latest():
-		b.setImprint(name, p.encodeShort(m.Target))
-	default:
-		b.setImprint(name, p.encode())
-	}
+func (b *Batch) carryImprint(m *pb.Move, p *merge.Imprint) {
+	b.setImprint(imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}, p.Encode())
 }
 
 var errNoRow = &pb.Error{Code: record.CodeInvalid, Message: "a move's row must be one imported row of its type"}
 
 // tryRow returns the rejection that the row for which an import moves a record would meet once that had arrived, or nil.
 // It changes nothing: the row is sent when the move has ended.
-func (b *Batch) tryRow(a *pb.Arrival, last *imprint) (*pb.Error, error) {
+func (b *Batch) tryRow(a *pb.Arrival, last *merge.Imprint) (*pb.Error, error) {
 	m, s := a.Move, a.Move.Submission
 	if len(m.Asked.GetRow()) == 0 {
 		return nil, nil

@@ -46,17 +46,14 @@ func TestImprintsOfAnEarlierReleaseUndoNoEdit(t *testing.T) {
 		{caughtUp, "import a=1", "@p a=2 kept kept_server a"},
 		{caughtUp, "import @p a=2; import a=1", "@p a=2 kept kept_server a"},
 	} {
-		for _, upgraded := range []bool{false, true} {
-			playAfter(t, c.left, upgraded, c.script, c.want)
-		}
+		playAfter(t, c.left, c.script, c.want)
 	}
 }
 
 // playAfter plays a script on what release 0.3.0 left.
-func playAfter(t *testing.T, left [2]string, upgraded bool, script, want string) {
+func playAfter(t *testing.T, left [2]string, script, want string) {
 	t.Helper()
 	s, table := decidetest.New(t, 1, 32<<20), record.Table{Region: "r", Type: "t"}
-	s.Leader.Latest = func() bool { return upgraded }
 	stored, err := hex.DecodeString(left[1])
 	s.Check(err)
 	s.Edit("r", scriptedEdit(left[0]))
@@ -66,11 +63,7 @@ func playAfter(t *testing.T, left [2]string, upgraded bool, script, want string)
 		receipt = s.Edit("r", scriptedEdit(step))
 	}
 	if got := describeImport(s, "r", "1", receipt); got != want {
-		t.Errorf("upgraded %v: %s; %s: got %q, want %q", upgraded, left[0], script, got, want)
-	}
-	imprints, err := s.Replicas[0].Imprints(table, []string{"1"})
-	if s.Check(err); !upgraded && imprints["1"][0] != stored[0] {
-		t.Errorf("%s: a node of the earlier release could not read the imprint", script)
+		t.Errorf("%s; %s: got %q, want %q", left[0], script, got, want)
 	}
 }
 
@@ -90,7 +83,7 @@ func TestARowThatMayBeOldFreezesNoField(t *testing.T) {
 		// No file has had these values, which may be an export's.
 		"import a=1 b=1; import a=3 b=1 c=3": "@ a=2 b=1 c=2 kept kept_server a c",
 	} {
-		playAfter(t, overwrittenExport, true, script, want)
+		playAfter(t, overwrittenExport, script, want)
 	}
 }
 
@@ -101,6 +94,6 @@ func TestANewRowTakesNoAgreedValueBackToOneOfAnEarlierRelease(t *testing.T) {
 		"import @p a=2; import a=3 b=5":                         "@p a=3 b=5",
 		"import @p a=2; import a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1": "@p a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1",
 	} {
-		playAfter(t, caughtUp, true, script, want)
+		playAfter(t, caughtUp, script, want)
 	}
 }

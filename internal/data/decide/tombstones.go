@@ -3,6 +3,7 @@ package decide
 import (
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -83,10 +84,10 @@ func (b *Batch) forgetArrivals() error {
 		}
 		for id, row := range stored {
 			_, replaced := b.imprints[imprintName{table, id}]
-			last, _ := parseImprint(row, table.Region) // an import of the record reports any damage
-			if !replaced && last != nil && last.movedInto(table.Region) {
+			last, _ := merge.ParseImprint(row, table.Region) // an import of the record reports any damage
+			if !replaced && last != nil && last.MovedInto(table.Region) {
 				b.Entry.DeleteImprint(table, id)
-				b.Entry.SetTombstone(table, id, last.rowSum())
+				b.Entry.SetTombstone(table, id, last.RowSum())
 			}
 		}
 	}
@@ -132,7 +133,7 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		return err
 	}
 	for _, r := range remnants {
-		last, err := parseImprint(imprints[r.ID], table.Region)
+		last, err := merge.ParseImprint(imprints[r.ID], table.Region)
 		if err != nil {
 			return err
 		}
@@ -144,7 +145,7 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		}
 		b.Entry.SetLocation(table, r.ID, store.Location{})
 		b.Entry.DeleteImprint(table, r.ID)
-		b.Entry.SetTombstone(table, r.ID, last.rowSum())
+		b.Entry.SetTombstone(table, r.ID, last.RowSum())
 		if r.MovedTo != "" {
 			// So the id's next record here has a higher revision than the last one's delete.
 			b.Entry.Position = max(b.Entry.Position, r.Position) + 1

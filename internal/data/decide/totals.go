@@ -1,13 +1,11 @@
 package decide
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -16,22 +14,7 @@ import (
 // offer again. So a record's imprint notes each number or list that they have set, and an add that is offered again says what its writer saw.
 // A note outlasts its epoch: the backup that holds it may be restored before the tablet has returned.
 
-// total is a field and the value that it was set to, as fingerprints.
-type total struct{ name, value uint64 }
-
 func (l *Leader) restored() bool { return l.Epoch != nil && l.Epoch() > 1 }
-
-// mayBeTotal reports whether adds or appends could have made a value. Adds can be negative, so that includes 0.
-func mayBeTotal(f record.Field) bool {
-	value := bytes.TrimSpace(f.Value)
-	if f.Kind != pb.Field_JSON || len(value) == 0 {
-		return false
-	}
-	if value[0] == '[' {
-		return len(bytes.TrimSpace(value[1:])) > 1
-	}
-	return value[0] == '-' || '0' <= value[0] && value[0] <= '9'
-}
 
 func offeredAgain(u *Upload, i int) bool {
 	op := u.edits[i].Op
@@ -73,12 +56,12 @@ func (b *Batch) readTotals(u *Upload) error {
 		}
 		for _, id := range ids {
 			name, newest := recordName{typ, id}, b.newestImprint(imprintName{table, id}, stored)
-			p, err := parseImprint(newest, table.Region)
+			p, err := merge.ParseImprint(newest, table.Region)
 			if err != nil {
 				return fmt.Errorf("the last import of %s/%s: %w", table, id, err)
 			}
 			if p != nil {
-				put(&u.totals, name, p.totalOf)
+				put(&u.totals, name, p.Total)
 			}
 			if _, noted := u.noting[name]; noted {
 				u.noting[name] = newest
@@ -96,38 +79,9 @@ func (r *run) noteTotals() {
 			continue
 		}
 		name := imprintName{t.table.Name, t.now.ID}
-		last, _ := parseImprint(r.newestImprint(name, map[string][]byte{name.id: stored}), name.table.Region) // readTotals has read it
-		p := cmp.Or(last, new(imprint))
-		if totals := p.totalsAfter(cellsOf(t.before.Record, t.now.Body, nil)); !slices.Equal(totals, p.totals) {
-			p.totals = totals
-			r.setImprint(name, p.encode())
+		last, _ := merge.ParseImprint(r.newestImprint(name, map[string][]byte{name.id: stored}), name.table.Region) // readTotals has read it
+		if p := cmp.Or(last, new(merge.Imprint)); p.NoteTotals(t.before.Record, t.now.Body) {
+			r.setImprint(name, p.Encode())
 		}
 	}
-}
-
-// totalsAfter returns the notes of a record whose fields have changed from held to given.
-func (p *imprint) totalsAfter(cells []cell) (totals []total) {
-	for _, c := range cells {
-		if !mayBeTotal(c.given) {
-			continue
-		}
-		value, noted := p.totalOf(string(c.given.Name))
-		if !c.identical() && !record.SameValue(c.given, c.held) {
-			value, noted = c.given.Fingerprint(), true
-		}
-		if noted {
-			totals = append(totals, total{xxhash.Sum64(c.given.Name), value})
-		}
-	}
-	slices.SortFunc(totals, func(a, b total) int { return cmp.Compare(a.name, b.name) })
-	return totals
-}
-
-// totalOf is a record.Totals.
-func (p *imprint) totalOf(field string) (uint64, bool) {
-	at, found := slices.BinarySearchFunc(p.totals, xxhash.Sum64String(field), func(t total, name uint64) int { return cmp.Compare(t.name, name) })
-	if !found {
-		return 0, false
-	}
-	return p.totals[at].value, true
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -192,7 +192,7 @@ func findAnywhere(shard *store.Shard, tables []record.Table, ids []string) (foun
 				found = append(found, shardFind{Find: Find{Region: t.Region, ID: id, State: "moved", MovedTo: location.MovedTo}, Redirect: true})
 			} else if records[id] < enoughRecords {
 				records[id]++
-				found = append(found, shardFind{Find: Find{Region: t.Region, ID: id, State: "present", Imported: decide.WhereImported(imprints[id], t.Region)}, Since: since})
+				found = append(found, shardFind{Find: Find{Region: t.Region, ID: id, State: "present", Imported: merge.WhereImported(imprints[id], t.Region)}, Since: since})
 			}
 		}
 		remains, err := shard.Tombstones(t, hashed)

@@ -1,4 +1,4 @@
-package decide
+package merge
 
 import (
 	"cmp"
@@ -10,9 +10,9 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
-// imprint is what imports have given a record, without the values. It is the common ancestor when a file's next row is merged.
-// An exported row brings its own ancestor, and changes only origin and corrections: to a file, it is another writer's edit.
-type imprint struct {
+// Imprint is what imports have given a record, without the values. It is the base when a file's next row is merged.
+// An exported row brings its own base, and changes only origin and corrections: to a file, it is another writer's edit.
+type Imprint struct {
 	known   bool     // a file's row has named the record. Until then, any value or its absence may be another writer's
 	columns []column // of such rows, in order of name. One that has never had a value is left out
 	forgot  bool     // columns that the rows no longer have were dropped for room
@@ -68,12 +68,12 @@ func readFlags(s *record.Scanner, flags ...*bool) {
 	}
 }
 
-// parseImprint reads the imprint that is stored in a region. It returns nil for no row.
-func parseImprint(stored []byte, region string) (*imprint, error) {
+// ParseImprint reads the imprint that is stored in a region. It returns nil for no row.
+func ParseImprint(stored []byte, region string) (*Imprint, error) {
 	if stored == nil {
 		return nil, nil
 	}
-	s, p := record.NewScanner(stored), new(imprint)
+	s, p := record.NewScanner(stored), new(Imprint)
 	switch s.Uvarint() {
 	case shortFormat:
 		p.readShort(&s, region)
@@ -108,7 +108,8 @@ func parseImprint(stored []byte, region string) (*imprint, error) {
 	return p, nil
 }
 
-func (p *imprint) encode() []byte {
+// Encode returns the imprint as it is stored.
+func (p *Imprint) Encode() []byte {
 	stored := append(make([]byte, 0, 32+20*len(p.columns)), imprintFormat, flagsOf(p.known, p.forgot, p.placed, len(p.totals) > 0, p.strayed))
 	stored = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(stored, p.region), p.origin)
 	stored = record.AppendBytes(record.AppendBytes(record.AppendBytes(stored, p.corrections), p.entries), p.earlier)
@@ -133,8 +134,8 @@ func (p *imprint) encode() []byte {
 
 func byName(a, b column) int { return cmp.Compare(a.name, b.name) }
 
-// rowSum is what a tombstone keeps of an imprint, which may be nil.
-func (p *imprint) rowSum() []byte {
+// RowSum is what a tombstone keeps of an imprint, which may be nil.
+func (p *Imprint) RowSum() []byte {
 	if p == nil || !p.known {
 		return nil
 	}
@@ -150,18 +151,18 @@ func (p *imprint) rowSum() []byte {
 	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(row))
 }
 
-// movedInto reports whether another writer has brought the record to this region, and no file's row has named it there.
-func (p *imprint) movedInto(region string) bool {
+// MovedInto reports whether another writer has brought the record to this region, and no file's row has named it there.
+func (p *Imprint) MovedInto(region string) bool {
 	return p.region != 0 && p.region != xxhash.Sum64String(region)
 }
 
 // WhereImported says what a stored imprint knows of the region that its record is in, as Find.Imported of the office's search does.
 func WhereImported(stored []byte, region string) string {
-	p, _ := parseImprint(stored, region) // an import of the record reports any damage
+	p, _ := ParseImprint(stored, region) // an import of the record reports any damage
 	switch {
 	case p == nil || p.region == 0:
 		return ""
-	case p.movedInto(region):
+	case p.MovedInto(region):
 		return "elsewhere"
 	case p.placed:
 		return "here"
@@ -169,8 +170,25 @@ func WhereImported(stored []byte, region string) string {
 	return "agreed"
 }
 
+// Arrived returns the imprint of a record that has been moved to a region, where an earlier stay may have left one. Either may be nil. It may change p.
+func Arrived(p, left *Imprint, region string, byImport bool) *Imprint {
+	if p == nil && !byImport {
+		left = nil // it is of an earlier record with this id
+	}
+	p = cmp.Or(p, new(Imprint))
+	if len(p.entries) == 0 {
+		p.recall(left)
+	}
+	// A record that no file has named has been moved in as well, and the target's file may have a row of its own under the id.
+	p.placed, p.region = byImport, cmp.Or(p.region, unknownHash)
+	if byImport {
+		p.region = xxhash.Sum64String(region)
+	}
+	return p
+}
+
 // recall adds the past of the imprint that the record left behind in a region, where rows may have come since. That may be nil.
-func (p *imprint) recall(left *imprint) {
+func (p *Imprint) recall(left *Imprint) {
 	if left == nil {
 		return
 	}

@@ -1,4 +1,4 @@
-package decide
+package merge
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// This file has the imprints of releases up to 0.3.0, which are also written until every node has been upgraded.
+// This file has the imprints of releases up to 0.3.0.
 // One is a format byte, a byte of flags, earlier with its length, and the entries.
 //
 // Its last row may be an export's, and it may credit an import with another writer's values. So it becomes columns only when
@@ -28,7 +28,6 @@ type inheritance struct {
 const (
 	shortFormat = 1
 	rowHashSize = 4
-	earlierRows = 32
 
 	entrySize = 6
 	// notWritten, in an entry's first byte, marks a value that the import did not write.
@@ -53,7 +52,7 @@ func entryOf(f record.Field) (e entry) {
 	return e
 }
 
-func (p *imprint) readShort(s *record.Scanner, region string) {
+func (p *Imprint) readShort(s *record.Scanner, region string) {
 	var carried bool
 	readFlags(s, new(bool), &carried)
 	p.known, p.region, p.earlier = true, xxhash.Sum64String(region), s.Bytes()
@@ -63,20 +62,11 @@ func (p *imprint) readShort(s *record.Scanner, region string) {
 	}
 }
 
-// encodeShort takes an imprint that has entries. It always says that another writer has edited the record, which is the safe side.
-func (p *imprint) encodeShort(region string) []byte {
-	earlier := p.earlier[max(len(p.earlier)-earlierRows*rowHashSize, 0):]
-	return append(record.AppendBytes([]byte{shortFormat, flagsOf(true, p.movedInto(region))}, earlier), p.entries...)
-}
-
 // shortRow returns a row's entries. One without a place has this entry for it.
 func shortRow(cells []cell, place entry) []byte {
 	row := slices.Clone(place[:])
 	for _, c := range cells {
 		e := entryOf(c.given)
-		if !c.written {
-			e[0] |= notWritten
-		}
 		if c.isPlace() {
 			copy(row, e[:])
 		} else if c.given.Kind != pb.Field_ABSENT {

@@ -1,4 +1,4 @@
-package decide
+package merge
 
 import (
 	"encoding/binary"

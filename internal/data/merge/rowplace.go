@@ -1,4 +1,4 @@
-package decide
+package merge
 
 import (
 	"cmp"
@@ -14,18 +14,18 @@ type placing struct{ applied, lost *string }
 
 // placing follows the verdicts of the cells. A place that is a geohash says nothing by itself, though:
 // it goes with the coordinates that the record is left with, unless another writer has put the record elsewhere.
-func (row *rowImport) placing() (p placing) {
+func (row *merger) placing() (p placing) {
 	if row.Place == nil {
 		return p
 	}
-	verdict, held, sources := row.cells[0].verdict, row.current.Key.Place(), row.placeSources()
+	verdict, held, sources := row.cells[0].verdict, row.Current.Key.Place(), row.placeSources()
 	applied, lost := sources.have(cellApplies), sources.have(cellLoses)
 	if verdict == cellStays && !applied && !lost {
 		return p
 	}
 	// geohash takes the row's value of the cells that have one of these verdicts, and the record's of the others.
 	geohash := func(verdicts ...cellVerdict) string { return sources.geohash(len(*row.Place), verdicts) }
-	if row.blind || *row.Place == "" || geohash(cellStays, cellApplies, cellLoses) != *row.Place {
+	if row.Blind || *row.Place == "" || geohash(cellStays, cellApplies, cellLoses) != *row.Place {
 		switch {
 		case verdict == cellApplies && !lost:
 			p.applied = row.Place
@@ -48,12 +48,12 @@ func (row *rowImport) placing() (p placing) {
 }
 
 // notePlace corrects a merged row's imprint for where its placing leaves the record.
-func (row *rowImport) notePlace(next *imprint) {
+func (row *merger) notePlace(next *Imprint) {
 	if row.Place == nil {
 		return
 	}
 	next.strayed, next.ownPlace = false, 0
-	if row.replaces || !row.current.Exists() {
+	if row.replaces || !row.Current.Exists() {
 		return
 	}
 	c := row.cells[0]
@@ -73,7 +73,7 @@ func (row *rowImport) notePlace(next *imprint) {
 // sources are the cells that a row's place is the geohash of.
 type sources []cell
 
-func (row *rowImport) placeSources() (s sources) {
+func (row *merger) placeSources() (s sources) {
 	for _, name := range row.Import.PlaceFields {
 		at := slices.IndexFunc(row.cells, func(c cell) bool { return string(c.given.Name) == name })
 		if at < 0 || row.cells[at].given.Kind != pb.Field_JSON {

@@ -1,4 +1,4 @@
-package decide
+package merge
 
 import (
 	"bytes"
@@ -16,7 +16,6 @@ type cell struct {
 	given, held record.Field
 	verdict     cellVerdict
 	own         bool // an import wrote what the record holds. It is set only for a file's row
-	written     bool // column.written after the merge
 }
 
 type cellVerdict int8
@@ -80,7 +79,7 @@ func applyCells(current record.Record, cells []cell, place placing) record.Resul
 // rowMerge merges a file's row with its record, cell by cell. A value that the file has changed replaces one that an import wrote.
 // It replaces another writer's only if the last row agreed with that, and no earlier row had the new value: an old file has never seen the edit.
 type rowMerge struct {
-	last     *imprint
+	last     *Imprint
 	replaces bool // the row becomes the record, whatever that holds
 	blind    bool // nothing may depend on whether the row guesses a value of the record
 	old      bool // the row may be one that release 0.3.0 imported
@@ -89,7 +88,7 @@ type rowMerge struct {
 	// hadBefore reports whether such a row is known to have had a value, which no column's past holds. It may be nil.
 	hadBefore func(record.Field) bool
 
-	next    imprint
+	next    Imprint
 	repeats bool // the row is the last one again
 }
 
@@ -160,7 +159,6 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 			next.past = last.past.with(last.value)
 		}
 	}
-	c.written = next.written
 	return next
 }
 
@@ -168,7 +166,7 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 // the value that was exported, and no other. It does so once: if that value is back, another writer has put it back.
 //
 // Without a baseline any cell may have been edited, and nothing is certain.
-func (p *imprint) mergeExport(cells []cell, baseline flat.Baseline, region string, blind bool) (edited bool) {
+func (p *Imprint) mergeExport(cells []cell, baseline flat.Baseline, region string, blind bool) (edited bool) {
 	exported, seed := baseline.Index(), xxhash.Sum64(baseline)
 	unedited := 1 // the region
 	for i := range cells {
