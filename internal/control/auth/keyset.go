@@ -23,30 +23,52 @@ func (k *publishedKey) equal(other *publishedKey) bool {
 	return k.id == other.id && k.method == other.method && k.public.Equal(other.public)
 }
 
-// signingKeys reads a JSON Web Key Set. One with no such key is valid: the provider has withdrawn them all.
-func signingKeys(data []byte) ([]*publishedKey, error) {
-	var set struct {
+// keySet is what counts of a JSON Web Key Set.
+type keySet struct {
+	keys []*publishedKey
+	// unreadable says, by key id, why a key for signatures was skipped, as RFC 7517 asks of readers that do not understand one.
+	unreadable map[string]error
+}
+
+// readKeySet reads a JSON Web Key Set. One with no key for signatures is valid: the provider has withdrawn them all.
+func readKeySet(data []byte) (keySet, error) {
+	var published struct {
 		Keys []json.RawMessage `json:"keys"`
 	}
-	if err := json.Unmarshal(data, &set); err != nil {
-		return nil, err
+	if err := json.Unmarshal(data, &published); err != nil {
+		return keySet{}, err
 	}
-	if set.Keys == nil {
-		return nil, errors.New(`it has no "keys"`)
+	if published.Keys == nil {
+		return keySet{}, errors.New(`it has no "keys"`)
 	}
-	keys := []*publishedKey{}
-	for _, text := range set.Keys {
-		key, err := jwkset.NewJWKFromRawJSON(text, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
-		if err != nil {
-			continue // RFC 7517 asks readers to skip the keys that they do not understand
-		}
-		about := key.Marshal()
-		verifies := (about.USE == "" || about.USE == jwkset.UseSig) && (about.KEYOPS == nil || slices.Contains(about.KEYOPS, jwkset.KeyOpsVerify))
-		if public, ok := key.Key().(publicKey); ok && verifies {
-			keys = append(keys, &publishedKey{about.KID, about.ALG.String(), public})
+	set := keySet{[]*publishedKey{}, map[string]error{}}
+	for _, text := range published.Keys {
+		switch key, err := readKey(text); {
+		case err != nil:
+			set.unreadable[key.id] = err
+		case key.public != nil:
+			set.keys = append(set.keys, key)
 		}
 	}
-	return keys, nil
+	return set, nil
+}
+
+// readKey leaves out the public part of a key that is not for signatures. It reads only the members that a signature's check needs,
+// since providers publish certificates and thumbprints that break the RFCs beside sound keys.
+func readKey(text json.RawMessage) (*publishedKey, error) {
+	var k struct {
+		Kid, Alg, Use, Kty, Crv, X, Y, N, E string
+		Operations                          []string `json:"key_ops"`
+	}
+	err := json.Unmarshal(text, &k)
+	key := &publishedKey{id: k.Kid, method: k.Alg}
+	if err != nil || k.Use != "" && k.Use != "sig" || k.Operations != nil && !slices.Contains(k.Operations, "verify") {
+		return key, err
+	}
+	numbers := jwkset.JWKMarshal{KTY: jwkset.KTY(k.Kty), CRV: jwkset.CRV(k.Crv), X: k.X, Y: k.Y, N: k.N, E: k.E}
+	parsed, err := jwkset.NewJWKFromMarshal(numbers, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+	key.public, _ = parsed.Key().(publicKey)
+	return key, err
 }
 
 // findSigner returns the key that signed a token, or nil. A token without a key id may be any key's.

@@ -58,7 +58,7 @@ type Provider struct {
 	keysChanged atomic.Pointer[func()]
 
 	mu      sync.Mutex
-	keys    []*publishedKey
+	set     keySet
 	next    *fetch // the fetch that has not begun yet
 	failure error  // of the last fetch
 }
@@ -117,15 +117,21 @@ func (p *Provider) KeepIn(file string) error {
 	return p.use(saved.Set)
 }
 
-func (p *Provider) use(set json.RawMessage) error {
-	keys, err := signingKeys(set)
+func (p *Provider) use(data json.RawMessage) error {
+	set, err := readKeySet(data)
 	if err != nil {
 		return err
 	}
 	p.mu.Lock()
-	same := slices.EqualFunc(keys, p.keys, (*publishedKey).equal)
-	p.keys = keys
+	before := p.set
+	p.set = set
 	p.mu.Unlock()
+	for id, why := range set.unreadable {
+		if before.unreadable[id] == nil {
+			slog.Warn("cannot read one of the identity provider's keys", "key", id, "error", why)
+		}
+	}
+	same := slices.EqualFunc(set.keys, before.keys, (*publishedKey).equal)
 	if changed := p.keysChanged.Load(); changed != nil && !same {
 		(*changed)()
 	}
@@ -194,7 +200,7 @@ func (p *Provider) Fetch(ctx context.Context) error {
 func (p *Provider) Failure() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.failure == nil && p.keys != nil && len(p.keys) == 0 {
+	if p.failure == nil && p.set.keys != nil && len(p.set.keys) == 0 {
 		return fmt.Errorf("%s holds no key for signatures", p.config.URL)
 	}
 	return p.failure
@@ -218,7 +224,7 @@ func (p *Provider) download(ctx context.Context) (json.RawMessage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := signingKeys(set); err != nil {
+	if _, err := readKeySet(set); err != nil {
 		return nil, fmt.Errorf("%s is not a key set: %w", p.config.URL, err)
 	}
 	return set, nil
@@ -232,8 +238,8 @@ func (p *Provider) issued(body jwt.MapClaims) bool {
 // signerOf finds the key that signed a token. It says that there is none only after a fetch that began after the token
 // arrived, since a provider may put a new key under an old id.
 func (p *Provider) signerOf(t *jwt.Token) (*publishedKey, error) {
-	keys, next := p.state()
-	if key := findSigner(keys, t); key != nil {
+	set, next := p.state()
+	if key := findSigner(set.keys, t); key != nil {
 		return key, nil
 	}
 	select {
@@ -248,20 +254,23 @@ func (p *Provider) signerOf(t *jwt.Token) (*publishedKey, error) {
 	if next.err != nil {
 		return nil, ErrUnavailable
 	}
-	keys, _ = p.state()
-	if key := findSigner(keys, t); key != nil {
+	set, _ = p.state()
+	if key := findSigner(set.keys, t); key != nil {
 		return key, nil
+	}
+	if id, _ := t.Header["kid"].(string); set.unreadable[id] != nil {
+		return nil, fmt.Errorf("the identity provider's key %q cannot be read: %w", id, set.unreadable[id])
 	}
 	return nil, errors.New("none of the identity provider's keys signed it")
 }
 
 func (p *Provider) publishes(key *publishedKey) bool {
-	keys, _ := p.state()
-	return slices.ContainsFunc(keys, key.equal)
+	set, _ := p.state()
+	return slices.ContainsFunc(set.keys, key.equal)
 }
 
-func (p *Provider) state() ([]*publishedKey, *fetch) {
+func (p *Provider) state() (keySet, *fetch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.keys, p.next
+	return p.set, p.next
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -128,6 +129,38 @@ func TestOnlyKeysForSignaturesVerify(t *testing.T) {
 	expect(t, f.Verifier, "for verifying", good.sign(nil), nil)
 	expect(t, f.Verifier, "for encryption", encrypts.sign(nil), ErrInvalid)
 	expect(t, f.Verifier, "for wrapping", wraps.sign(nil), ErrInvalid)
+}
+
+func TestASoundKeyCountsWhateverIsPublishedBesideIt(t *testing.T) {
+	t.Parallel()
+	beside := [][]any{
+		{"x5c", []string{"bm8gY2VydGlmaWNhdGU="}, "x5t", "NDcxMQ"},
+		{"x5c", "not a list"},
+		{"x5u", "certificates.pem"},
+		{"key_ops", []string{"verify", "audit"}},
+	}
+	var keys []edKey
+	var published []map[string]any
+	for i, more := range beside {
+		keys = append(keys, newEdKey(string(rune('a'+i))))
+		published = append(published, keys[i].jwk(more...))
+	}
+	f := startProvider(t, plainProvider, published...)
+	for i, key := range keys {
+		if _, err := f.Verify(key.sign(nil)); err != nil {
+			t.Errorf("with %v: %v", beside[i], err)
+		}
+	}
+}
+
+func TestARefusalNamesAKeyThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	good, odd := newEdKey("good"), newEdKey("odd")
+	f := startProvider(t, plainProvider, good.jwk(), odd.jwk("crv", "Ed448"))
+	mustVerify(t, f.Verifier, good.sign(nil))
+	if _, err := f.Verify(odd.sign(nil)); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), `key "odd" cannot be read`) || !strings.Contains(err.Error(), "Ed448") {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestTheLastKeyCanBeWithdrawn(t *testing.T) {
