@@ -631,8 +631,9 @@ func (x *Import) GetMayBeResaved() bool {
 // Call is a run of edits that all apply, or none does.
 type Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edits         uint32                 `protobuf:"varint,1,opt,name=edits,proto3" json:"edits,omitempty"`                   // how many
-	TimeMs        int64                  `protobuf:"zigzag64,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // when the writer made it, by its own clock, less the time of the call before it in the list
+	Edits         uint32                 `protobuf:"varint,1,opt,name=edits,proto3" json:"edits,omitempty"`                       // how many
+	TimeMs        int64                  `protobuf:"zigzag64,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`     // when the writer made it, by its own clock, less the time of the call before it in the list
+	HandedIn      bool                   `protobuf:"varint,3,opt,name=handed_in,json=handedIn,proto3" json:"handed_in,omitempty"` // its writer has given up on it: keep it for the office, and apply none of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +680,13 @@ func (x *Call) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Call) GetHandedIn() bool {
+	if x != nil {
+		return x.HandedIn
+	}
+	return false
 }
 
 // EditList is an upload's content. Its encoded bytes are frozen before they are first sent.
@@ -754,10 +762,13 @@ type Upload struct {
 	Content       []byte                 `protobuf:"bytes,7,opt,name=content,proto3" json:"content,omitempty"`                                   // an encoded EditList
 	Compressed    bool                   `protobuf:"varint,8,opt,name=compressed,proto3" json:"compressed,omitempty"`                            // content is one zstd frame
 	// Set if the writer has taken edits out of an upload that it sent before. It is that upload's sum, and stands for this one's.
-	OriginalSum   uint64         `protobuf:"fixed64,9,opt,name=original_sum,json=originalSum,proto3" json:"original_sum,omitempty"`
-	Surrender     bool           `protobuf:"varint,10,opt,name=surrender,proto3" json:"surrender,omitempty"`                           // the device is about to erase these edits: keep them for the office to review, and apply none
-	Staged        *StagedContent `protobuf:"bytes,11,opt,name=staged,proto3" json:"staged,omitempty"`                                  // in place of content
-	FirstVersion  bool           `protobuf:"varint,12,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"` // release 0.1.0 sealed it, so its puts and deletes do not overwrite on purpose
+	OriginalSum  uint64         `protobuf:"fixed64,9,opt,name=original_sum,json=originalSum,proto3" json:"original_sum,omitempty"`
+	Surrender    bool           `protobuf:"varint,10,opt,name=surrender,proto3" json:"surrender,omitempty"`                           // the device is about to erase these edits: keep them for the office to review, and apply none
+	Staged       *StagedContent `protobuf:"bytes,11,opt,name=staged,proto3" json:"staged,omitempty"`                                  // in place of content
+	FirstVersion bool           `protobuf:"varint,12,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"` // release 0.1.0 sealed it, so its puts and deletes do not overwrite on purpose
+	// The edits, by index and ascending, that come after an unanswered one of their type and id in another region. If such an edit's
+	// record has come here by a move, the two may be of one record, so its call is "out_of_turn". A retry may list others.
+	Behind        []uint32 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +885,13 @@ func (x *Upload) GetFirstVersion() bool {
 		return x.FirstVersion
 	}
 	return false
+}
+
+func (x *Upload) GetBehind() []uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
 }
 
 // StagedContent names an upload's content that its writer has sent ahead, as it would a file.
@@ -1502,6 +1520,7 @@ type TableRequest struct {
 	Models        []uint32               `protobuf:"varint,7,rep,packed,name=models,proto3" json:"models,omitempty"`      // the table's models that the device holds
 	Own           []uint64               `protobuf:"fixed64,8,rep,packed,name=own,proto3" json:"own,omitempty"`           // the XXH64 of values of over 64 KiB that the device has written, which a log may leave out
 	Levels        bool                   `protobuf:"varint,9,opt,name=levels,proto3" json:"levels,omitempty"`             // leave every settled group and goal as asked: the device brings the table to one position unless follows_records is set
+	Writers       []uint64               `protobuf:"fixed64,10,rep,packed,name=writers,proto3" json:"writers,omitempty"`  // those of which TableStart is to say how far they have got in this region
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1618,82 @@ func (x *TableRequest) GetLevels() bool {
 	return false
 }
 
+func (x *TableRequest) GetWriters() []uint64 {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// Reached says which of a writer's uploads to a region a table holds. It is empty if the writer has sent none.
+type Reached struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`                       // of the last whole upload
+	Sum           uint32                 `protobuf:"fixed32,2,opt,name=sum,proto3" json:"sum,omitempty"`                                // the low half of that upload's sum: enough to tell it from another, but not to continue the writer's history
+	Begun         uint64                 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`                             // the number of a later upload that takes several entries, or 0
+	BegunEdits    uint32                 `protobuf:"varint,4,opt,name=begun_edits,json=begunEdits,proto3" json:"begun_edits,omitempty"` // how many of its edits are held
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reached) Reset() {
+	*x = Reached{}
+	mi := &file_sync_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reached) ProtoMessage() {}
+
+func (x *Reached) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
+func (*Reached) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Reached) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Reached) GetSum() uint32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *Reached) GetBegun() uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+func (x *Reached) GetBegunEdits() uint32 {
+	if x != nil {
+		return x.BegunEdits
+	}
+	return 0
+}
+
 // Model is a static code for one table. Its id is never used again in the table. Without content it is the empty model, as model 0 is.
 type Model struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1610,7 +1705,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_sync_proto_msgTypes[16]
+	mi := &file_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1717,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[16]
+	mi := &file_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1730,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{16}
+	return file_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Model) GetId() uint32 {
@@ -1673,7 +1768,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1780,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1793,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{17}
+	return file_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SyncRequest) GetEpoch() uint64 {
@@ -1797,7 +1892,7 @@ type RecordRef struct {
 
 func (x *RecordRef) Reset() {
 	*x = RecordRef{}
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1904,7 @@ func (x *RecordRef) String() string {
 func (*RecordRef) ProtoMessage() {}
 
 func (x *RecordRef) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1917,7 @@ func (x *RecordRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRef.ProtoReflect.Descriptor instead.
 func (*RecordRef) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{18}
+	return file_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordRef) GetRegion() string {
@@ -1856,7 +1951,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1963,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1976,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{19}
+	return file_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Whereabouts) GetStays() []bool {
@@ -1901,13 +1996,14 @@ type Hello struct {
 	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`         // names the cluster together with its restores
 	TimeS         int64                  `protobuf:"varint,7,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"` // the node's Unix time
 	Authorities   [][]byte               `protobuf:"bytes,8,rep,name=authorities,proto3" json:"authorities,omitempty"`   // with addresses: the cluster's CAs in DER, once they have been rotated
+	Capability    uint32                 `protobuf:"varint,9,opt,name=capability,proto3" json:"capability,omitempty"`    // as in SyncRequest, for what every node of the cluster does
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2015,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2028,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{20}
+	return file_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -1984,6 +2080,13 @@ func (x *Hello) GetAuthorities() [][]byte {
 	return nil
 }
 
+func (x *Hello) GetCapability() uint32 {
+	if x != nil {
+		return x.Capability
+	}
+	return 0
+}
+
 // TableStart opens a table's parts. Tables do not interleave.
 type TableStart struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1997,14 +2100,15 @@ type TableStart struct {
 	// Set if the request has a settled cursor or a goal, and no group is left short of a version at which a record changed groups. 0.3.0 never sets it.
 	FollowsRecords bool `protobuf:"varint,8,opt,name=follows_records,json=followsRecords,proto3" json:"follows_records,omitempty"`
 	// The sum of the needed groups' digests at the position, modulo 2^32. It is set if one of them gets no part.
-	Digest        *uint32 `protobuf:"fixed32,9,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	Digest        *uint32    `protobuf:"fixed32,9,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	Reached       []*Reached `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty"` // for each of TableRequest.writers, exactly at the position
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2120,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2133,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{21}
+	return file_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -2095,6 +2199,13 @@ func (x *TableStart) GetDigest() uint32 {
 	return 0
 }
 
+func (x *TableStart) GetReached() []*Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
 // SnapshotRun announces a snapshot's bytes from offset to size.
 type SnapshotRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2108,7 +2219,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2231,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2244,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{22}
+	return file_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -2184,7 +2295,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2307,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2320,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{23}
+	return file_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -2301,7 +2412,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2424,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2437,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{24}
+	return file_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -2362,7 +2473,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2485,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2498,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{25}
+	return file_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -2414,7 +2525,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2537,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,14 +2634,15 @@ const file_sync_proto_rawDesc = "" +
 	"\x0eids_may_repeat\x18\x05 \x01(\bR\fidsMayRepeat\x12!\n" +
 	"\fregion_field\x18\x06 \x01(\tR\vregionField\x12!\n" +
 	"\fplace_fields\x18\a \x03(\tR\vplaceFields\x12$\n" +
-	"\x0emay_be_resaved\x18\b \x01(\bR\fmayBeResaved\"5\n" +
+	"\x0emay_be_resaved\x18\b \x01(\bR\fmayBeResaved\"R\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05edits\x18\x01 \x01(\rR\x05edits\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x12R\x06timeMs\"r\n" +
+	"\atime_ms\x18\x02 \x01(\x12R\x06timeMs\x12\x1b\n" +
+	"\thanded_in\x18\x03 \x01(\bR\bhandedIn\"r\n" +
 	"\bEditList\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
 	"\x05edits\x18\x02 \x03(\v2\x11.grouplog.v1.EditR\x05edits\x12'\n" +
-	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xd9\x03\n" +
+	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xf1\x03\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05types\x18\x02 \x03(\tR\x05types\x12\x16\n" +
@@ -2546,7 +2658,8 @@ const file_sync_proto_rawDesc = "" +
 	"\tsurrender\x18\n" +
 	" \x01(\bR\tsurrender\x122\n" +
 	"\x06staged\x18\v \x01(\v2\x1a.grouplog.v1.StagedContentR\x06staged\x12#\n" +
-	"\rfirst_version\x18\f \x01(\bR\ffirstVersion\x1a;\n" +
+	"\rfirst_version\x18\f \x01(\bR\ffirstVersion\x12\x16\n" +
+	"\x06behind\x18\r \x03(\rR\x06behind\x1a;\n" +
 	"\vPredecessor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\";\n" +
@@ -2606,7 +2719,7 @@ const file_sync_proto_rawDesc = "" +
 	"\fgoal_version\x18\x06 \x01(\x04R\vgoalVersion\x12\x1f\n" +
 	"\vgoal_digest\x18\a \x01(\x06R\n" +
 	"goalDigest\x12#\n" +
-	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xa6\x02\n" +
+	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xc0\x02\n" +
 	"\fTableRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12(\n" +
@@ -2616,7 +2729,15 @@ const file_sync_proto_rawDesc = "" +
 	"\fdictionaries\x18\x06 \x01(\rR\fdictionaries\x12\x16\n" +
 	"\x06models\x18\a \x03(\rR\x06models\x12\x10\n" +
 	"\x03own\x18\b \x03(\x06R\x03own\x12\x16\n" +
-	"\x06levels\x18\t \x01(\bR\x06levels\"1\n" +
+	"\x06levels\x18\t \x01(\bR\x06levels\x12\x18\n" +
+	"\awriters\x18\n" +
+	" \x03(\x06R\awriters\"n\n" +
+	"\aReached\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\aR\x03sum\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x1f\n" +
+	"\vbegun_edits\x18\x04 \x01(\rR\n" +
+	"begunEdits\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"\x88\x03\n" +
@@ -2643,7 +2764,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\"#\n" +
 	"\vWhereabouts\x12\x14\n" +
-	"\x05stays\x18\x01 \x03(\bR\x05stays\"\xba\x01\n" +
+	"\x05stays\x18\x01 \x03(\bR\x05stays\"\xda\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -2651,7 +2772,10 @@ const file_sync_proto_rawDesc = "" +
 	"\x04home\x18\x04 \x01(\rR\x04home\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x15\n" +
 	"\x06time_s\x18\a \x01(\x03R\x05timeS\x12 \n" +
-	"\vauthorities\x18\b \x03(\fR\vauthorities\"\xc9\x02\n" +
+	"\vauthorities\x18\b \x03(\fR\vauthorities\x12\x1e\n" +
+	"\n" +
+	"capability\x18\t \x01(\rR\n" +
+	"capability\"\xf9\x02\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -2662,7 +2786,9 @@ const file_sync_proto_rawDesc = "" +
 	"\x06models\x18\x06 \x03(\v2\x12.grouplog.v1.ModelR\x06models\x12\x14\n" +
 	"\x05model\x18\a \x01(\rR\x05model\x12'\n" +
 	"\x0ffollows_records\x18\b \x01(\bR\x0efollowsRecords\x12\x1b\n" +
-	"\x06digest\x18\t \x01(\aH\x00R\x06digest\x88\x01\x01B\t\n" +
+	"\x06digest\x18\t \x01(\aH\x00R\x06digest\x88\x01\x01\x12.\n" +
+	"\areached\x18\n" +
+	" \x03(\v2\x14.grouplog.v1.ReachedR\areachedB\t\n" +
 	"\a_digest\"e\n" +
 	"\vSnapshotRun\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
@@ -2706,7 +2832,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                 // 0: grouplog.v1.Codec
 	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
@@ -2727,17 +2853,18 @@ var file_sync_proto_goTypes = []any{
 	(*Cursor)(nil),             // 16: grouplog.v1.Cursor
 	(*Staged)(nil),             // 17: grouplog.v1.Staged
 	(*TableRequest)(nil),       // 18: grouplog.v1.TableRequest
-	(*Model)(nil),              // 19: grouplog.v1.Model
-	(*SyncRequest)(nil),        // 20: grouplog.v1.SyncRequest
-	(*RecordRef)(nil),          // 21: grouplog.v1.RecordRef
-	(*Whereabouts)(nil),        // 22: grouplog.v1.Whereabouts
-	(*Hello)(nil),              // 23: grouplog.v1.Hello
-	(*TableStart)(nil),         // 24: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),        // 25: grouplog.v1.SnapshotRun
-	(*Part)(nil),               // 26: grouplog.v1.Part
-	(*Commit)(nil),             // 27: grouplog.v1.Commit
-	(*TableEnd)(nil),           // 28: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil), // 29: grouplog.v1.Upload.Predecessor
+	(*Reached)(nil),            // 19: grouplog.v1.Reached
+	(*Model)(nil),              // 20: grouplog.v1.Model
+	(*SyncRequest)(nil),        // 21: grouplog.v1.SyncRequest
+	(*RecordRef)(nil),          // 22: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),        // 23: grouplog.v1.Whereabouts
+	(*Hello)(nil),              // 24: grouplog.v1.Hello
+	(*TableStart)(nil),         // 25: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),        // 26: grouplog.v1.SnapshotRun
+	(*Part)(nil),               // 27: grouplog.v1.Part
+	(*Commit)(nil),             // 28: grouplog.v1.Commit
+	(*TableEnd)(nil),           // 29: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil), // 30: grouplog.v1.Upload.Predecessor
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -2748,7 +2875,7 @@ var file_sync_proto_depIdxs = []int32{
 	6,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
 	5,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	29, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	30, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
 	4,  // 10: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 11: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
@@ -2757,23 +2884,24 @@ var file_sync_proto_depIdxs = []int32{
 	14, // 14: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	12, // 15: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	3,  // 16: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	25, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	26, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	3,  // 18: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	16, // 19: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	17, // 20: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
 	18, // 21: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
 	0,  // 22: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	21, // 23: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	19, // 24: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	3,  // 25: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	25, // 26: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 27: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 28: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 23: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	20, // 24: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	19, // 25: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	3,  // 26: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	26, // 27: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 28: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 29: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -2784,14 +2912,14 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[1].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[21].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
