@@ -27,6 +27,7 @@ type Plan struct {
 	shard    *store.Shard
 	table    *store.Table
 	position record.Position
+	reached  []*pb.Reached // by the request's writers, at that position
 	request  *pb.TableRequest
 	options  Options
 	ctx      context.Context
@@ -55,11 +56,11 @@ type unit struct {
 // New plans the reply from the shard's present state. The caller has passed a barrier.
 func New(ctx context.Context, shard *store.Shard, request *pb.TableRequest, options Options) (*Plan, error) {
 	for attempt := 1; ; attempt++ {
-		table, position, err := shard.Table(record.Table{Region: request.Region, Type: request.Type})
+		table, position, reached, err := shard.TableReached(record.Table{Region: request.Region, Type: request.Type}, request.Writers)
 		if err != nil {
 			return nil, err
 		}
-		p := &Plan{shard: shard, table: table.ForOneReader(), position: position, request: request, options: options, ctx: ctx}
+		p := &Plan{shard: shard, table: table.ForOneReader(), position: position, reached: reached, request: request, options: options, ctx: ctx}
 		// A compaction or trim may have overtaken this view of the table.
 		if err := p.plan(); !errors.Is(err, store.ErrGone) || attempt == 5 {
 			return p, err
@@ -226,7 +227,7 @@ func (p *Plan) Empty() bool { return len(p.units) == 0 }
 
 // Next returns the request that the device would make once it has this reply.
 func (p *Plan) Next() *pb.TableRequest {
-	next := &pb.TableRequest{Region: p.request.Region, Type: p.request.Type, Needs: p.request.Needs, Models: p.request.Models}
+	next := &pb.TableRequest{Region: p.request.Region, Type: p.request.Type, Needs: p.request.Needs, Models: p.request.Models, Writers: p.request.Writers}
 	if !p.Empty() { // or else the table is not sent
 		held := slices.Clone(p.request.Models)
 		for _, m := range p.newModels() {

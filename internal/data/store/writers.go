@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -19,8 +20,10 @@ const (
 )
 
 // seek is get for a key that is often absent. A get would first read each file's whole filter.
-func (s *Shard) seek(k key, use func(value []byte) error) error {
-	return scan(s.store.db, k, append(slices.Clip(k), 0), func(_, value []byte) error {
+func (s *Shard) seek(k key, use func(value []byte) error) error { return seek(s.store.db, k, use) }
+
+func seek(from pebble.Reader, k key, use func(value []byte) error) error {
+	return scan(from, k, append(slices.Clip(k), 0), func(_, value []byte) error {
 		if err := use(value); err != nil {
 			return err
 		}

@@ -33,7 +33,8 @@ const (
 	MaxTables      = 4096
 	MaxNeeds       = 16_384 // ranges, in all tables together
 	MaxCursors     = 1 << 18
-	MaxLocated     = 64 // records that a request asks about
+	MaxWriters     = 16_384 // that a request asks about, in all tables together
+	MaxLocated     = 64     // records that a request asks about
 )
 
 // Kind is a frame's first byte.

@@ -110,8 +110,7 @@ func (c *Cache) Scale(share float64) { c.cached.Scale(share) }
 
 // Answer returns nil unless every table of the call is popular and can be had.
 func (c *Cache) Answer(ctx context.Context, call *pb.TablesCall) *Answer {
-	// Partial downloads differ for each device. The other cases are rare, or must reach a holder to be sampled for regrouping.
-	if call.HeadsOnly || slices.ContainsFunc(call.Tables, resumes) || slices.ContainsFunc(call.Tables, repairs) {
+	if call.HeadsOnly || slices.ContainsFunc(call.Tables, particular) {
 		return nil
 	}
 	keys, popular := make([]string, len(call.Tables)), true
@@ -150,8 +149,10 @@ func (c *Cache) Answer(ctx context.Context, call *pb.TablesCall) *Answer {
 	return a
 }
 
-func repairs(request *pb.TableRequest) bool {
-	return slices.ContainsFunc(request.Cursors, (*pb.Cursor).GetRepair)
+// particular reports whether a reply is for one device alone: it resumes a download, repairs a copy, or tells of the device's writers,
+// who can get further while the table's ETag stays.
+func particular(request *pb.TableRequest) bool {
+	return len(request.Staged) > 0 || len(request.Writers) > 0 || slices.ContainsFunc(request.Cursors, (*pb.Cursor).GetRepair)
 }
 
 // alone returns the call for one of its tables, with nothing in it that is particular to the device.
@@ -241,5 +242,3 @@ func (c *Cache) fetch(ctx context.Context, call *pb.TablesCall) (*cachedReply, e
 	reply.parts, reply.position = parts, record.Position(reply.start.Position)
 	return reply, nil
 }
-
-func resumes(request *pb.TableRequest) bool { return len(request.Staged) > 0 }

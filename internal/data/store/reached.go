@@ -1,0 +1,53 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// TableReached is Table, and also says how far some tablets' writers had got in the table's region at exactly that position.
+// So a tablet can tell which of its uploads a download holds, though it has no receipts for them.
+func (s *Shard) TableReached(name record.Table, writers []uint64) (_ *Table, _ record.Position, reached []*pb.Reached, err error) {
+	if len(writers) == 0 {
+		table, position, err := s.Table(name)
+		return table, position, nil, err
+	}
+	s.mu.RLock()
+	resident, err := s.loadLocked(name)
+	if err != nil {
+		s.mu.RUnlock()
+		return nil, 0, nil, err
+	}
+	// The rows are read from a snapshot, so that entries need not wait for that.
+	table, position, rows := resident.current, s.counters.Position, s.store.db.NewSnapshot()
+	s.mu.RUnlock()
+	defer func() { err = errors.Join(err, rows.Close()) }()
+
+	for _, number := range writers {
+		watermark, err := s.ownersWatermark(rows, Writer{Region: name.Region, Number: number})
+		if err != nil {
+			return nil, 0, nil, err
+		}
+		r := &pb.Reached{Sequence: watermark.Last, Sum: uint32(watermark.LastSum)}
+		for _, begun := range watermark.Unfinished { // uploads that name their predecessors have one at most
+			r.Begun, r.BegunEdits = begun.Sequence, begun.NextEdit
+		}
+		reached = append(reached, r)
+	}
+	return table, position, reached, nil
+}
+
+// ownersWatermark returns the watermark of whichever subject owns a writer's number. Only random numbers have owners.
+func (s *Shard) ownersWatermark(rows pebble.Reader, w Writer) (*pb.Watermark, error) {
+	watermark := new(pb.Watermark)
+	err := seek(rows, s.ownerKey(w), func(owner []byte) error {
+		w.Device = string(owner)
+		return seek(rows, s.writerKey(w), func(value []byte) error { return proto.Unmarshal(value, watermark) })
+	})
+	return watermark, err
+}
