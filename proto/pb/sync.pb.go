@@ -537,7 +537,10 @@ type Import struct {
 	IdsMayRepeat  bool                   `protobuf:"varint,5,opt,name=ids_may_repeat,json=idsMayRepeat,proto3" json:"ids_may_repeat,omitempty"` // so a record that another writer has moved to the row's region and id may not be the row's
 	RegionField   string                 `protobuf:"bytes,6,opt,name=region_field,json=regionField,proto3" json:"region_field,omitempty"`       // holds the region. With ids_may_repeat, a row that changes nothing else is taken for that record's
 	PlaceFields   []string               `protobuf:"bytes,7,rep,name=place_fields,json=placeFields,proto3" json:"place_fields,omitempty"`       // the place is their geohash: a latitude and a longitude, or a geometry
-	MayBeResaved  bool                   `protobuf:"varint,8,opt,name=may_be_resaved,json=mayBeResaved,proto3" json:"may_be_resaved,omitempty"` // so the row is rejected if a field is the exported value as a spreadsheet would reformat it
+	MayBeResaved  bool                   `protobuf:"varint,8,opt,name=may_be_resaved,json=mayBeResaved,proto3" json:"may_be_resaved,omitempty"` // so the row is rejected if a spreadsheet could have made the change in one of its fields
+	EditedFields  []string               `protobuf:"bytes,9,rep,name=edited_fields,json=editedFields,proto3" json:"edited_fields,omitempty"`    // but for these, whose changes are meant
+	Vouched       bool                   `protobuf:"varint,10,opt,name=vouched,proto3" json:"vouched,omitempty"`                                // what releases up to 0.3.0 credit to imports is this file's own, and its history starts with this row
+	Unstamped     bool                   `protobuf:"varint,11,opt,name=unstamped,proto3" json:"unstamped,omitempty"`                            // the row is from an export of such a release, so its record may have been deleted without a trace
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +627,27 @@ func (x *Import) GetPlaceFields() []string {
 func (x *Import) GetMayBeResaved() bool {
 	if x != nil {
 		return x.MayBeResaved
+	}
+	return false
+}
+
+func (x *Import) GetEditedFields() []string {
+	if x != nil {
+		return x.EditedFields
+	}
+	return nil
+}
+
+func (x *Import) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *Import) GetUnstamped() bool {
+	if x != nil {
+		return x.Unstamped
 	}
 	return false
 }
@@ -1040,6 +1064,7 @@ type Conflict struct {
 	LostPlace     *string                `protobuf:"bytes,10,opt,name=lost_place,json=lostPlace,proto3,oneof" json:"lost_place,omitempty"` // set if a place lost
 	User          string                 `protobuf:"bytes,11,opt,name=user,proto3" json:"user,omitempty"`                                  // the edit's author, if that is not the device
 	Replaces      bool                   `protobuf:"varint,12,opt,name=replaces,proto3" json:"replaces,omitempty"`                         // with moved: the edit was to replace the record, whatever that held
+	Dropped       []uint32               `protobuf:"fixed32,13,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`                   // with moved: hashes of the names of the fields that an imported row no longer has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1181,13 @@ func (x *Conflict) GetReplaces() bool {
 		return x.Replaces
 	}
 	return false
+}
+
+func (x *Conflict) GetDropped() []uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
 }
 
 // Outcome tells of an edit that did not simply apply. Exactly one of rejection and conflict is set.
@@ -2624,7 +2656,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bFollowed\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x91\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xee\x02\n" +
 	"\x06Import\x12\x1c\n" +
 	"\toverwrite\x18\x01 \x01(\bR\toverwrite\x12\x1f\n" +
 	"\vcomposed_id\x18\x02 \x01(\tR\n" +
@@ -2634,7 +2666,11 @@ const file_sync_proto_rawDesc = "" +
 	"\x0eids_may_repeat\x18\x05 \x01(\bR\fidsMayRepeat\x12!\n" +
 	"\fregion_field\x18\x06 \x01(\tR\vregionField\x12!\n" +
 	"\fplace_fields\x18\a \x03(\tR\vplaceFields\x12$\n" +
-	"\x0emay_be_resaved\x18\b \x01(\bR\fmayBeResaved\"R\n" +
+	"\x0emay_be_resaved\x18\b \x01(\bR\fmayBeResaved\x12#\n" +
+	"\redited_fields\x18\t \x03(\tR\feditedFields\x12\x18\n" +
+	"\avouched\x18\n" +
+	" \x01(\bR\avouched\x12\x1c\n" +
+	"\tunstamped\x18\v \x01(\bR\tunstamped\"R\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05edits\x18\x01 \x01(\rR\x05edits\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x12R\x06timeMs\x12\x1b\n" +
@@ -2671,7 +2707,7 @@ const file_sync_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tpassed_in\x18\x05 \x03(\x04R\bpassedIn\"\xd7\x02\n" +
+	"\tpassed_in\x18\x05 \x03(\x04R\bpassedIn\"\xf1\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
@@ -2686,7 +2722,8 @@ const file_sync_proto_rawDesc = "" +
 	"lost_place\x18\n" +
 	" \x01(\tH\x00R\tlostPlace\x88\x01\x01\x12\x12\n" +
 	"\x04user\x18\v \x01(\tR\x04user\x12\x1a\n" +
-	"\breplaces\x18\f \x01(\bR\breplacesB\r\n" +
+	"\breplaces\x18\f \x01(\bR\breplaces\x12\x18\n" +
+	"\adropped\x18\r \x03(\aR\adroppedB\r\n" +
 	"\v_lost_place\"\x96\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04edit\x18\x01 \x01(\rR\x04edit\x120\n" +
