@@ -921,11 +921,12 @@ func (x *Redirects) GetPosition() uint64 {
 	return 0
 }
 
-// Claim reserves a conflict for one attempt to resolve it in the region that its record has moved to.
+// Claim reserves a conflict or a refused call for one attempt to apply it in the region that its record has moved to.
 type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // random
+	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`   // random
+	Edits         []uint32               `protobuf:"varint,3,rep,packed,name=edits,proto3" json:"edits,omitempty"` // of a refused call: those that the attempt makes, by index
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +973,13 @@ func (x *Claim) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *Claim) GetEdits() []uint32 {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
 }
 
 var File_moves_proto protoreflect.FileDescriptor
@@ -1059,10 +1067,11 @@ const file_moves_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x1a:\n" +
 	"\fMovedToEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\x06R\aattemptB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
+	"\x05edits\x18\x03 \x03(\rR\x05editsB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_moves_proto_rawDescOnce sync.Once

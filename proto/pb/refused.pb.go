@@ -25,16 +25,19 @@ const (
 
 // Refused is one call, or one edit of an upload without calls.
 type Refused struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"` // of the token, whose share of the list it counts against
-	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`
-	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"` // the author, if that is not the device
-	TimeMs        int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	MadeMs        int64                  `protobuf:"varint,6,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"` // by the writer's clock; 0 if it did not say
-	Reason        *Error                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	Edits         []*Edit                `protobuf:"bytes,8,rep,name=edits,proto3" json:"edits,omitempty"`
-	Identity      uint64                 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"` // set if its upload got no receipt, so that a retry is not listed again
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Region   string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Subject  string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"` // of the token, whose share of the list it counts against
+	Device   string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`
+	User     string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"` // the author, if that is not the device
+	TimeMs   int64                  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	MadeMs   int64                  `protobuf:"varint,6,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"` // by the writer's clock; 0 if it did not say
+	Reason   *Error                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Edits    []*Edit                `protobuf:"bytes,8,rep,name=edits,proto3" json:"edits,omitempty"`         // those that the office has applied in another region have become a SKIP
+	Identity uint64                 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"` // set if its upload got no receipt, so that a retry is not listed again
+	Position uint64                 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"` // of the shard when it was listed. Formats before 5 noted none
+	// Set if the item only stands for so many calls that the list had no room for. Its edits then have nothing but their types.
+	LeftOut       uint64 `protobuf:"varint,11,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +135,20 @@ func (x *Refused) GetIdentity() uint64 {
 	return 0
 }
 
+func (x *Refused) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Refused) GetLeftOut() uint64 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
+}
+
 // RefusedTotals is about one shard's list.
 type RefusedTotals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +207,7 @@ var File_refused_proto protoreflect.FileDescriptor
 const file_refused_proto_rawDesc = "" +
 	"\n" +
 	"\rrefused.proto\x12\vgrouplog.v1\x1a\n" +
-	"sync.proto\"\x8a\x02\n" +
+	"sync.proto\"\xc1\x02\n" +
 	"\aRefused\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -200,7 +217,10 @@ const file_refused_proto_rawDesc = "" +
 	"\amade_ms\x18\x06 \x01(\x03R\x06madeMs\x12*\n" +
 	"\x06reason\x18\a \x01(\v2\x12.grouplog.v1.ErrorR\x06reason\x12'\n" +
 	"\x05edits\x18\b \x03(\v2\x11.grouplog.v1.EditR\x05edits\x12\x1a\n" +
-	"\bidentity\x18\t \x01(\x06R\bidentity\"9\n" +
+	"\bidentity\x18\t \x01(\x06R\bidentity\x12\x1a\n" +
+	"\bposition\x18\n" +
+	" \x01(\x04R\bposition\x12\x19\n" +
+	"\bleft_out\x18\v \x01(\x04R\aleftOut\"9\n" +
 	"\rRefusedTotals\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytesB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"

@@ -1269,6 +1269,7 @@ type Receipt struct {
 	Changed        uint32                 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`                                     // records that the upload changed, counted for each call
 	TargetPosition uint64                 `protobuf:"varint,6,opt,name=target_position,json=targetPosition,proto3" json:"target_position,omitempty"` // after a move: a group of the target region as of this position or later holds the record
 	Kept           uint32                 `protobuf:"varint,15,opt,name=kept,proto3" json:"kept,omitempty"`                                          // imported rows that changed nothing, though their records differ from them
+	Region         string                 `protobuf:"bytes,16,opt,name=region,proto3" json:"region,omitempty"`                                       // only between nodes, for the office: the one that position counts in, if the edit has followed its record
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1350,6 +1351,13 @@ func (x *Receipt) GetKept() uint32 {
 		return x.Kept
 	}
 	return 0
+}
+
+func (x *Receipt) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // Cursor names a group that the device holds.
@@ -1976,7 +1984,8 @@ func (x *RecordRef) GetId() string {
 // Whereabouts answers SyncRequest.locate, before any receipt or table. 0.3.0 never sends it.
 type Whereabouts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stays         []bool                 `protobuf:"varint,1,rep,packed,name=stays,proto3" json:"stays,omitempty"` // in the order asked. False if the record has left or is leaving, is deleted, is unreadable to the token, or is not found in time
+	Stays         []bool                 `protobuf:"varint,1,rep,packed,name=stays,proto3" json:"stays,omitempty"`            // in the order asked. False if the record has left or is leaving, is deleted, is unreadable to the token, or is not found in time
+	MovedTo       []string               `protobuf:"bytes,2,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // likewise: the region that the record went to from there, or empty. 0.4.0 sends none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2014,6 +2023,13 @@ func (*Whereabouts) Descriptor() ([]byte, []int) {
 func (x *Whereabouts) GetStays() []bool {
 	if x != nil {
 		return x.Stays
+	}
+	return nil
+}
+
+func (x *Whereabouts) GetMovedTo() []string {
+	if x != nil {
+		return x.MovedTo
 	}
 	return nil
 }
@@ -2729,7 +2745,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x04edit\x18\x01 \x01(\rR\x04edit\x120\n" +
 	"\trejection\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\trejection\x121\n" +
 	"\bconflict\x18\x03 \x01(\v2\x15.grouplog.v1.ConflictR\bconflict\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\rR\x04more\"\xf0\x01\n" +
+	"\x04more\x18\x04 \x01(\rR\x04more\"\x88\x02\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\rR\x06upload\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -2737,7 +2753,8 @@ const file_sync_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\v2\x12.grouplog.v1.ErrorR\x05error\x12\x18\n" +
 	"\achanged\x18\x05 \x01(\rR\achanged\x12'\n" +
 	"\x0ftarget_position\x18\x06 \x01(\x04R\x0etargetPosition\x12\x12\n" +
-	"\x04kept\x18\x0f \x01(\rR\x04kept\"\xca\x01\n" +
+	"\x04kept\x18\x0f \x01(\rR\x04kept\x12\x16\n" +
+	"\x06region\x18\x10 \x01(\tR\x06region\"\xca\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -2799,9 +2816,10 @@ const file_sync_proto_rawDesc = "" +
 	"\tRecordRef\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"#\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\">\n" +
 	"\vWhereabouts\x12\x14\n" +
-	"\x05stays\x18\x01 \x03(\bR\x05stays\"\xda\x01\n" +
+	"\x05stays\x18\x01 \x03(\bR\x05stays\x12\x19\n" +
+	"\bmoved_to\x18\x02 \x03(\tR\amovedTo\"\xda\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
