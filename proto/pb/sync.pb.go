@@ -1196,7 +1196,8 @@ type Outcome struct {
 	Edit          uint32                 `protobuf:"varint,1,opt,name=edit,proto3" json:"edit,omitempty"` // index in the upload
 	Rejection     *Error                 `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	Conflict      *Conflict              `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	More          uint32                 `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"` // how many edits after this one have the same rejection
+	More          uint32                 `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`     // how many edits after this one have the same rejection
+	Listed        bool                   `protobuf:"varint,5,opt,name=listed,proto3" json:"listed,omitempty"` // the office has been given the edit for review. A receipt with an error may have such an outcome, and nothing else in it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1258,13 @@ func (x *Outcome) GetMore() uint32 {
 		return x.More
 	}
 	return 0
+}
+
+func (x *Outcome) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
 }
 
 // Receipt answers an upload. It is an acknowledgement only if error is unset.
@@ -2740,12 +2748,13 @@ const file_sync_proto_rawDesc = "" +
 	"\x04user\x18\v \x01(\tR\x04user\x12\x1a\n" +
 	"\breplaces\x18\f \x01(\bR\breplaces\x12\x18\n" +
 	"\adropped\x18\r \x03(\aR\adroppedB\r\n" +
-	"\v_lost_place\"\x96\x01\n" +
+	"\v_lost_place\"\xae\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04edit\x18\x01 \x01(\rR\x04edit\x120\n" +
 	"\trejection\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\trejection\x121\n" +
 	"\bconflict\x18\x03 \x01(\v2\x15.grouplog.v1.ConflictR\bconflict\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\rR\x04more\"\x88\x02\n" +
+	"\x04more\x18\x04 \x01(\rR\x04more\x12\x16\n" +
+	"\x06listed\x18\x05 \x01(\bR\x06listed\"\x88\x02\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\rR\x06upload\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
