@@ -59,7 +59,8 @@ func TestStoresOfEarlierReleases(t *testing.T) {
 // The fixture was made by release 1 with a need of the north's places up to "q". Its record "hours" got an add that was rejected,
 // and then a plain one. It moves five records south: "done" wholly; "half" as far as its saved put;
 // "frozen" and "late" as far as a frozen put; and "queued", which it then edits, not at all.
-func TestHalfDoneMovesOfFormat1AreFinished(t *testing.T) {
+// The cluster has lost the first two's saved puts, which are offered again. No delete can end such a move, so the app is told.
+func TestHalfDoneMovesOfFormat1AreFinishedOrListed(t *testing.T) {
 	t.Parallel()
 	site, path := restoredFor(t, "testdata/format-1-moves.db.gz")
 	for _, id := range []string{"done", "half", "late", "frozen", "queued", "hours"} {
@@ -73,9 +74,16 @@ func TestHalfDoneMovesOfFormat1AreFinished(t *testing.T) {
 	must(t, a.SetNeeds(north, south))
 	a.want(order("north", "hidden"), `synced z {"status":"open"}`)
 
-	a.sync().wantProblems(`rejected precondition_failed {"hours":8} null`)
+	const halfMade = "rejected impossible null null"
+	for _, p := range a.sync().wantProblems(`rejected precondition_failed {"hours":8} null`, halfMade, halfMade)[1:] {
+		if p.MovedTo != "south" {
+			t.Errorf("the problem does not name the move's target: %+v", p)
+		}
+		a.want(order("south", p.Edit.ID), `synced q {"status":"open"}`)
+		a.want(p.Edit.Ref, `problem p {"status":"open"}`)
+	}
 	for _, tablet := range []*app{a, newApp(t, configFor(site, "ben"), north, south).sync()} {
-		for id, fields := range map[string]string{"done": "", "half": "", "frozen": "", "late": `"note":"by the office",`, "queued": `"crew":7,"n":1,`} {
+		for id, fields := range map[string]string{"frozen": "", "late": `"note":"by the office",`, "queued": `"crew":7,"n":1,`} {
 			tablet.want(order("north", id), "none")
 			tablet.want(order("south", id), `synced q {`+fields+`"status":"open"}`)
 		}
@@ -90,7 +98,9 @@ func TestAFrozenDeleteOfFormat1DestroysNothingUnseen(t *testing.T) {
 	t.Parallel()
 	site, path := restoredFor(t, "testdata/format-1-delete.db.gz")
 	site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "note", `"by the office"`))
-	reopen(t, path, only(site, "ana")).sync().wantProblems(`conflict overwrote null {"note":"by the office"}`)
+	a := reopen(t, path, only(site, "ana")).sync()
+	a.wantProblems("conflict changed null null")
+	a.want(seventeen, `problem p {"note":"by the office"}`)
 }
 
 // The fixture was made by release 1, which downloaded orders 1 to 3, put 1, deleted 2, put 3, and tried no further sync.

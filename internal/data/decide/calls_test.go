@@ -123,8 +123,8 @@ func TestACallAppliesWhollyOrNotAtAll(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := decidetest.New(t, 2, 32<<20)
-			s.Edit(table.Region, edit(pb.Edit_PUT, "order", "1"), edit(pb.Edit_PUT, "stock", "10"), edit(pb.Edit_PUT, "truck", "0"), edit(pb.Edit_PUT, "gone", "1"))
-			s.Edit(table.Region, &pb.Edit{Op: pb.Edit_DELETE, Type: table.Type, Id: "gone", MovedTo: "south"})
+			s.Edit(table.Region, edit(pb.Edit_PUT, "order", "1"), edit(pb.Edit_PUT, "stock", "10"), edit(pb.Edit_PUT, "truck", "0"))
+			redirect(t, s, "gone", "south")
 			got := outcomes(s.Submit(called(t, table.Region, c.calls...))[0])
 			if left, open := values(s, "order", "stock", "truck", "new"), strings.Join(openConflicts(s), " "); got != c.outcomes || left != c.values || open != c.conflicts {
 				t.Errorf("got %q, with %s and the conflicts %q", got, left, open)
@@ -173,7 +173,7 @@ func TestAPlaceConflictsOnlyInACall(t *testing.T) {
 
 func TestAPutDoesNotDuplicateAMovedRecord(t *testing.T) {
 	s := decidetest.New(t, 1, 32<<20)
-	s.Edit(table.Region, edit(pb.Edit_PUT, "a", "1"), &pb.Edit{Op: pb.Edit_DELETE, Type: table.Type, Id: "a", MovedTo: "south"})
+	redirect(t, s, "a", "south")
 	got := s.Edit(table.Region, edit(pb.Edit_PUT, "a", "2"))
 	if outcomes(got) != "0 moved south" || string(got.Outcomes[0].Conflict.Lost[0].Value) != "2" || value(s, "a") != "" {
 		t.Errorf("got %v", got)
@@ -181,18 +181,16 @@ func TestAPutDoesNotDuplicateAMovedRecord(t *testing.T) {
 	back := create("a", "3")
 	back.RequireHash, back.Place = new(uint64(0)), new("")
 	if got := outcomes(s.Edit(table.Region, back)); got != "0 moved south" {
-		t.Errorf("a put that has not been compared with the original got %q", got)
+		t.Errorf("a create got %q", got)
 	}
-	sealed, _ := s.Seal(table.Region, back)
-	upload := decide.Decode(&pb.Submission{Device: "test", Upload: sealed})
-	upload.BringBack(upload.Copies()[0])
-	s.Check(s.Do(t.Context(), decide.Job{Decide: func(b *decide.Batch) error {
-		_, err := b.Upload(upload)
-		return err
+}
+
+// redirect leaves under an id what a move to another region does.
+func redirect(t *testing.T, s *decidetest.Shard, id, to string) {
+	s.Check(s.Do(t.Context(), decide.Job{Alone: true, Decide: func(b *decide.Batch) error {
+		b.Entry.SetLocation(table, id, store.Location{MovedTo: to})
+		return nil
 	}}))
-	if value(s, "a") != "3" {
-		t.Error("a released tablet cannot move the record back")
-	}
 }
 
 func large(id string, size int) *pb.Edit {

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/cache"
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -51,9 +50,7 @@ type Leader struct {
 	// Time returns bounds on the present. Entries are stamped with the later.
 	Time func() (earliest, latest time.Time)
 
-	pools      pools
-	ownResults cache.Cache[uint64, cursor]                // see unseen.go
-	departed   cache.Cache[chainRequest, record.Sequence] // see heldback.go
+	pools pools
 }
 
 // NewLeader returns a Leader for a cluster that has no settings and no older nodes.
@@ -65,8 +62,6 @@ func NewLeader() *Leader {
 	}
 	return &Leader{
 		Time: ownClock, Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32),
-		ownResults: cache.New[uint64](ownResultsBytes, func(cursor) int { return 0 }),
-		departed:   cache.New[chainRequest](departedBytes, func(record.Sequence) int { return 0 }),
 	}
 }
 

@@ -23,8 +23,6 @@ type Upload struct {
 	Request string
 	// Office says that the upload came by the office interface.
 	Office bool
-	// Retracts says that the upload is the server's own, for Batch.Retract.
-	Retracts bool
 	// Alone and After are the Job's, for Decider.Commit.
 	Alone bool
 	After record.Position
@@ -44,16 +42,13 @@ type Upload struct {
 	margin     int                          // see blindMargin
 	arena      *record.Arena                // of a small upload
 
-	records      *reservation    // for the records that deciding holds; nil if there is no limit
-	heldBefore   int             // of that, by the caller's earlier uploads in this batch
-	reached      *pb.Progress    // set by Batch.Upload if the upload needs another entry
-	committed    *pb.Progress    // how far earlier entries have got, for an upload that has no watermark to say so
-	hasWatermark bool            // its writer has had an upload applied
-	ownsMove     bool            // Awaits is the upload's own move
-	step         *moveStep       // set if the upload is the server's own, and carries out part of a move
-	arrivals     map[int]arrival // by edit, where its departures' records are
-
-	held map[string]holding // by type; see unseen.go
+	records      *reservation // for the records that deciding holds; nil if there is no limit
+	heldBefore   int          // of that, by the caller's earlier uploads in this batch
+	reached      *pb.Progress // set by Batch.Upload if the upload needs another entry
+	committed    *pb.Progress // how far earlier entries have got, for an upload that has no watermark to say so
+	hasWatermark bool         // its writer has had an upload applied
+	ownsMove     bool         // Awaits is the upload's own move
+	step         *moveStep    // set if the upload is the server's own, and carries out part of a move
 
 	astray map[follower]bool // see SendBack
 
@@ -66,11 +61,7 @@ type preparedEdit struct {
 	speculation *speculation
 	lastImport  *merge.Imprint // of an imported row's record, if there is one
 	tombstone   []byte         // likewise
-	livesOn     bool           // a delete only ends a move, so no rule against deletes applies
 	sawRecord   bool           // its writer has given a seen place
-	heldBack    bool           // it follows a departure in its request
-	bringsBack  bool           // a put may replace a redirect
-	discarded   *pb.Copy       // of a departure's record; see discards.go
 }
 
 // An arena frees nothing before its upload ends, and what it holds beyond the records is not counted. So only a small upload has one.
@@ -86,7 +77,6 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
-	u.held = holdingsByType(s.Holdings)
 	if len(s.Unreadable) > 0 {
 		u.margin = blindMargin()
 	}
@@ -153,6 +143,8 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 		return u.checkImport(e)
 	case e.Op == pb.Edit_MOVE:
 		return u.checkMove(e)
+	case e.Op == pb.Edit_DELETE && e.MovedTo != "":
+		return errHalfMove
 	case (record.HasPrecondition(e) || e.GetSeenHash() != 0) && u.blind(e.Type):
 		return &pb.Error{Code: record.CodeForbidden, Message: "a precondition needs a token that may read this region and type"}
 	}

@@ -106,7 +106,7 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	if err != nil {
 		return failure, err
 	}
-	if current.movedTo != "" && !r.ignoresMove(i) && e.Import == nil {
+	if current.movedTo != "" && r.u.step == nil && e.Import == nil {
 		return r.movedAway(r.u.whole(i), current.movedTo, r.u.prepared[i].body), nil
 	}
 	r.readBytes += len(current.Body)
@@ -118,9 +118,6 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 	if result.Failed() {
 		return result, nil
 	}
-	if r.u.discardedAnother(i, current.Record) {
-		return record.Result{Rejection: NotArrived}, nil
-	}
 	if r.inCompany && !current.Exists() && !r.changing(draft) && presumesRecord(e) {
 		return record.Result{Conflicts: []*pb.Conflict{{Code: record.ConflictDeleted}}}, nil
 	}
@@ -129,21 +126,20 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 		return failure, nil
 	}
 	if len(r.u.calls) == 0 && after.Hash != current.Hash {
-		failure.Rejection = r.checkRules(t, i, current.Record, after.Record)
+		if c := r.u.unseen(i, current.Record); c != nil {
+			return record.Result{Conflicts: []*pb.Conflict{c}}, nil
+		}
+		failure.Rejection = r.checkRules(t, current.Record, after.Record)
 		if failure.Rejection != nil {
 			return failure, nil
 		}
-	}
-	result, err = r.guardUnseen(t, draft, i, current, result, after)
-	if result.Failed() || err != nil {
-		return result, err
 	}
 	r.meet(i, result.Conflicts)
 
 	next := recordState{ID: e.Id, Current: after, group: current.group}
 	switch {
 	case !next.Exists():
-		next.group, next.movedTo = nil, cmp.Or(current.movedTo, r.u.redirect(i))
+		next.group, next.movedTo = nil, cmp.Or(current.movedTo, e.MovedTo)
 	case next.Key != current.Key:
 		next.group = r.group(t, t.GroupAt(next.Key))
 	}
@@ -174,14 +170,6 @@ func (r *run) applyWhole(t *tableDraft, draft *recordDraft, i int) (failure reco
 // Alone it has nothing to do if the record is gone, but a call's other edits may rest on it.
 func presumesRecord(e *pb.Edit) bool {
 	return e.Op == pb.Edit_DELETE && e.RequireHash == nil && (e.SeenHash == nil || *e.SeenHash != 0)
-}
-
-// ignoresMove reports whether an edit applies to an id that has moved away as if it had been deleted. Only the steps of moves do.
-// A departure then fails by its precondition, which is what its client expects.
-func (r *run) ignoresMove(i int) bool {
-	e := r.u.edits[i]
-	departs := isDeparture(e) && e.GetRequireHash() != 0 && len(r.u.calls) == 0
-	return r.u.step != nil || departs || r.u.prepared[i].bringsBack
 }
 
 // movedAway is the failure of an edit whose record has moved. body is a put's, if that was prepared. A call's writer has its edits,
@@ -245,18 +233,11 @@ func (r *run) logChanges(call uint32) {
 		if before.Key != after.Key || before.movedTo != after.movedTo {
 			r.Entry.SetLocation(t.Name, after.ID, store.Location{Exists: after.Exists(), Place: after.Key.Place(), MovedTo: after.movedTo})
 		}
-		deleted := !after.Exists() && after.movedTo == ""
-		if !before.Exists() && (after.Exists() || deleted) && r.u.mayCopy(r.u.edits[r.touched[i].edit]) {
-			r.noteCopy(&r.touched[i])
-			if deleted {
-				r.endTrails(t.Name, after.ID, r.u.maker())
-			}
-		}
 		if before.Hash == after.Hash {
 			continue
 		}
-		if deleted {
-			r.setTombstone(t.Name, after.ID, r.u.maker())
+		if !after.Exists() && after.movedTo == "" {
+			r.setTombstone(t.Name, after.ID)
 		}
 		r.receipt.Changed++
 		var update record.Update

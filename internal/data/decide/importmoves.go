@@ -63,5 +63,5 @@ func (b *Batch) tryRow(a *pb.Arrival, last *merge.Imprint) (*pb.Error, error) {
 	if result.Failed() || result.Record.Hash() == arrived.Hash() {
 		return result.Rejection, nil
 	}
-	return r.checkRules(t, 0, arrived, result.Record), nil
+	return r.checkRules(t, arrived, result.Record), nil
 }

@@ -71,9 +71,6 @@ func (u *Upload) IsMove() bool {
 // OwnsMove reports whether the move that the upload awaits is its own, so that its end gives the upload's receipt.
 func (u *Upload) OwnsMove() bool { return u.ownsMove }
 
-// UnwritableTarget rejects a move of either kind that leads outside its token's scopes.
-var UnwritableTarget = &pb.Error{Code: record.CodeForbidden, Message: "the token may not write this type in the region to move to"}
-
 // checkMove is Upload.check for a move. Its writer must be able to read the record, or it could move it to where it can.
 func (u *Upload) checkMove(e *pb.Edit) *pb.Error {
 	switch {
@@ -84,7 +81,7 @@ func (u *Upload) checkMove(e *pb.Edit) *pb.Error {
 	case u.blind(e.Type):
 		return &pb.Error{Code: record.CodeForbidden, Message: "a move needs a token that may read this region and type"}
 	case !auth.ScopesCover(u.WriteScopes, e.MovedTo, e.Type):
-		return UnwritableTarget
+		return &pb.Error{Code: record.CodeForbidden, Message: "the token may not write this type in the region to move to"}
 	}
 	return nil
 }
@@ -157,7 +154,7 @@ func stepOf(m *pb.Move, region string, e *pb.Edit, step moveStep) *Upload {
 		&pb.Submission{Device: s.Device, Machine: s.Machine, User: s.User, Claims: s.Claims, Upload: &pb.Upload{Region: region}},
 		[]*pb.Edit{e}, []*pb.Call{{Edits: 1, TimeMs: m.MadeMs}},
 	)
-	u.step, u.Reviewed, u.prepared[0].livesOn = &step, true, e.Op == pb.Edit_DELETE
+	u.step, u.Reviewed = &step, true
 	return u
 }
 
@@ -214,7 +211,7 @@ func (b *Batch) arrive(a *pb.Arrival, trail Trail) (_ *pb.Verdict, awaits *pb.Mo
 	}
 	if taken {
 		b.Entry.Position++
-		verdict = &pb.Verdict{Move: m.Position, Rejection: IDTaken(m.Target)}
+		verdict = &pb.Verdict{Move: m.Position, Rejection: idTaken(m.Target)}
 	} else {
 		verdict, err = b.takeIn(a)
 	}
@@ -226,8 +223,8 @@ func (b *Batch) arrive(a *pb.Arrival, trail Trail) (_ *pb.Verdict, awaits *pb.Mo
 	return verdict, nil, nil
 }
 
-// IDTaken is the rejection of a move to a region that has another record with the id, or a redirect to one.
-func IDTaken(region string) *pb.Error {
+// idTaken is the rejection of a move to a region that has another record with the id, or a redirect to one.
+func idTaken(region string) *pb.Error {
 	return &pb.Error{Code: record.CodeIDTaken, Message: fmt.Sprintf("region %.60s has another record with this id, or keeps the id for one that has moved away", region)}
 }
 
@@ -271,7 +268,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 		b.noteArrival(m)
 		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, nil
 	case receipt.Outcomes[0].Rejection.GetCode() == record.CodePrecondition:
-		return &pb.Verdict{Move: m.Position, Rejection: IDTaken(m.Target)}, nil
+		return &pb.Verdict{Move: m.Position, Rejection: idTaken(m.Target)}, nil
 	}
 	return &pb.Verdict{Move: m.Position, Rejection: receipt.Outcomes[0].Rejection}, nil
 }

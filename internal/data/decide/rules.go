@@ -8,30 +8,17 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// checkRules returns the rejection of a change that breaks one of its table's rules, or nil. edit is one that made the change.
-// A move is checked once, by its target, with the record as it was in the source. One in two steps is checked so at its second.
-func (r *run) checkRules(t *tableDraft, edit int, before, after record.Record) *pb.Error {
-	if t.rules == nil {
+// checkRules returns the rejection of a change that breaks one of its table's rules, or nil.
+// A move is checked once, by its target, with the record as it was in the source.
+func (r *run) checkRules(t *tableDraft, before, after record.Record) *pb.Error {
+	step := r.u.step
+	if t.rules == nil || step != nil && !after.Exists() {
 		return nil
 	}
 	change := rules.Change{Old: before, New: after, Region: t.Name.Region, OldRegion: t.Name.Region}
-	if to, departs := r.u.arrivals[edit]; departs && !after.Exists() {
-		move := change
-		move.Region, move.New = to.region, record.Record{Key: record.MakeKey(to.place, before.Key.ID()), Body: before.Body}
-		if rejection := r.checkChange(t, move); rejection != nil {
-			return rejection
-		}
-	}
-	if !after.Exists() && r.u.prepared[edit].livesOn {
-		return nil
-	}
-	if step := r.u.step; step != nil {
+	if step != nil {
 		change.Old, change.OldRegion = step.original, step.from
 	}
-	return r.checkChange(t, change)
-}
-
-func (r *run) checkChange(t *tableDraft, change rules.Change) *pb.Error {
 	if r.writer == nil {
 		r.writer = &rules.Writer{User: cmp.Or(r.u.User, r.u.Device), Device: r.u.machine(), Claims: r.u.Claims}
 	}
@@ -54,7 +41,7 @@ func (r *run) checkCall() (guilty int, failure record.Result, _ error) {
 		if r.work > maxWorkBytes {
 			return t.edit, failure, errOverLimit
 		}
-		failure.Rejection = r.checkRules(t.table, t.edit, t.before.Record, t.now.Record)
+		failure.Rejection = r.checkRules(t.table, t.before.Record, t.now.Record)
 		if failure.Rejection != nil {
 			return t.edit, failure, nil
 		}

@@ -9,20 +9,20 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// A delete leaves a tombstone, so that no import or two-step move brings its record back. Other rows can outlive the record under its id:
+// A delete leaves a tombstone, so that no import brings its record back. Other rows can outlive the record under its id:
 // its imprints, and the redirects in the regions that it has passed through. Those are replaced by tombstones later.
 
-func (b *Batch) setTombstone(table record.Table, id string, deleter uint64) {
+func (b *Batch) setTombstone(table record.Table, id string) {
 	b.Entry.SetTombstone(table, id, nil)
 	put(&b.tombstones, table, append(b.tombstones[table], id))
-	b.endTrails(table, id, deleter)
+	b.endTrails(table, id)
 }
 
 // endTrails keeps the redirects that lead here from leading to the next record with this id.
 // It waits for the upgrade, since an older leader does not note the end of a two-step move, whose record would then seem to have ended.
-func (b *Batch) endTrails(table record.Table, id string, deleter uint64) {
+func (b *Batch) endTrails(table record.Table, id string) {
 	if b.leader.Latest() {
-		b.Entry.SetEnd(table, id, deleter)
+		b.Entry.SetEnd(table, id)
 	}
 }
 
@@ -65,7 +65,7 @@ func (b *Batch) NoteDeleted(table record.Table, ids []string) error {
 			return err
 		}
 		if end == 0 {
-			b.endTrails(table, id, 0)
+			b.endTrails(table, id)
 		}
 	}
 	return nil
@@ -149,7 +149,7 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		if r.MovedTo != "" {
 			// So the id's next record here has a higher revision than the last one's delete.
 			b.Entry.Position = max(b.Entry.Position, r.Position) + 1
-			b.endTrails(table, r.ID, 0)
+			b.endTrails(table, r.ID)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ func offeredAgain(u *Upload, i int) bool {
 
 // setsTotals reports whether an edit is the office's put or patch. A tablet's is held against what it saw, and meets a conflict otherwise.
 func setsTotals(u *Upload, i int) bool {
-	e, byProgram := u.edits[i], len(u.calls) == 0 && u.SecondVersion && !u.Upload.FirstVersion
+	e, byProgram := u.edits[i], len(u.calls) == 0 && !u.firstVersion()
 	return (e.Op == pb.Edit_PUT || e.Op == pb.Edit_PATCH) && u.rejections[i] == nil && u.step == nil && (u.Office || e.Import != nil || byProgram)
 }
 

@@ -88,8 +88,8 @@ func TestConcurrentRetriesApplyOnce(t *testing.T) {
 
 func TestBadEditsAreNamedAndTheRestApply(t *testing.T) {
 	s := decidetest.New(t, 1, 32<<20)
-	s.Edit(table.Region, edit(pb.Edit_PUT, "text", `"x"`), edit(pb.Edit_PUT, "gone", "1"),
-		&pb.Edit{Op: pb.Edit_DELETE, Type: table.Type, Id: "gone", MovedTo: "south"})
+	s.Edit(table.Region, edit(pb.Edit_PUT, "text", `"x"`))
+	redirect(t, s, "gone", "south")
 	upload, _ := s.Seal(table.Region,
 		edit(pb.Edit_ADD, "text", "1"), edit(pb.Edit_PUT, "huge", strings.Repeat("1", record.MaxSize)), &pb.Edit{Type: "secret", Id: "a"},
 		edit(pb.Edit_PATCH, "gone", "2"), edit(pb.Edit_PATCH, "never", "2"), edit(pb.Edit_PUT, "fine", "5"))

@@ -153,7 +153,7 @@ func (p *Plan) withSharedLog(part *part, from record.Version, limit uint64) (*pa
 			part.log, err = p.asZstd(log)
 		}
 	}
-	if errors.Is(err, store.ErrGone) || errors.Is(err, store.ErrLogTooLong) || errors.Is(err, errAppends) {
+	if errors.Is(err, store.ErrGone) || errors.Is(err, store.ErrLogTooLong) {
 		return nil, nil
 	}
 	return part, err

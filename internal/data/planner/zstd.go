@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"errors"
-
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -17,8 +15,6 @@ const (
 	// mostRecodedBytes is the longest log that a plan codes again and holds. A snapshot goes in place of a longer one, a chunk at a time.
 	mostRecodedBytes = 16 << 20
 )
-
-var errAppends = errors.New("the log has appends, which protocol 1 lacks")
 
 // asZstd codes a log again, for a device that reads no models. The same goes for a log that is older than its table's models.
 func (p *Plan) asZstd(log store.Log) (recoded blockLog, err error) {
@@ -71,11 +67,6 @@ func (p *Plan) recode(log store.Log, grow func(bytes int) error) (blockLog, erro
 	err := log.Versions(func(updates []record.Update) error {
 		if err := grow(cap(blocks)); err != nil {
 			return err
-		}
-		for _, u := range updates {
-			if !p.options.Encoding.GetAppends() && u.Op == record.Patch && u.Body.HasAppends() {
-				return errAppends
-			}
 		}
 		plain := packer.Plain(updates)
 		if elided, own := wire.Elide(plain, updates, p.request.Own); own {

@@ -61,11 +61,7 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 	if g.Records == 0 {
 		return record.Record{}, nil
 	}
-	return s.findAsOf(t, g, g.Version, key, arena)
-}
-
-// findAsOf is Find at a version of g. It fails with ErrGone if that has been trimmed.
-func (s *Shard) findAsOf(t *Table, g *Group, version record.Version, key record.Key, arena *record.Arena) (record.Record, error) {
+	version := g.Version
 	f := finders.Get().(*finder)
 	defer f.release()
 	snapshot, from := g.Snapshot(version), g.Start

@@ -14,29 +14,23 @@ import (
 const (
 	endRows      = "ended/"    // table, id: an End
 	arrivalRows  = "arrived/"  // table, id: the position at which a move last brought a record with the id
-	copyRows     = "copied/"   // table, id: a Copy
-	handoverRows = "handover/" // table, id, source: a Verdict, for the last two-step move from there
+	handoverRows = "handover/" // table, id, source: a Verdict, for the last move from there by a tablet of 0.1.0. None is written now
 )
 
 func (s *Shard) trailKey(rows string, t record.Table, id string) key {
 	return append(s.rowKey(rows).table(t), idHash(id)...)
 }
 
-// SetEnd records that the id is free as of the entry's position. deleter is zero unless a device has freed it.
-func (e *Entry) SetEnd(t record.Table, id string, deleter uint64) {
-	e.setMessage(e.shard.trailKey(endRows, t, id), &pb.End{Position: uint64(e.Position), Deleter: deleter})
+// SetEnd records that the id is free as of the entry's position.
+func (e *Entry) SetEnd(t record.Table, id string) {
+	e.setMessage(e.shard.trailKey(endRows, t, id), &pb.End{Position: uint64(e.Position)})
 }
 
 // End returns the position that SetEnd has last recorded, or zero.
 func (s *Shard) End(t record.Table, id string) (uint64, error) {
-	end, err := s.end(t, id)
-	return end.Position, err
-}
-
-func (s *Shard) end(t record.Table, id string) (*pb.End, error) {
 	end := new(pb.End)
 	_, err := s.getMessage(s.trailKey(endRows, t, id), end)
-	return end, err
+	return end.Position, err
 }
 
 // SetArrival records that a move has brought a record with the id as of the entry's position.
@@ -73,47 +67,7 @@ func (s *Shard) LastMove(t record.Table, id, from string) (departure, arrival ui
 	if err != nil {
 		return 0, 0, err
 	}
-	handover, err := s.Handover(t, id, from)
+	handover := new(pb.Verdict)
+	_, err = s.getMessage(s.trailKey(handoverRows, t, id).text(from), handover)
 	return max(verdict.Move, handover.Move), max(verdict.Position, handover.Position), err
 }
-
-// Handover is Verdict for a move in two steps.
-func (s *Shard) Handover(t record.Table, id, from string) (*pb.Verdict, error) {
-	v := new(pb.Verdict)
-	_, err := s.getMessage(s.trailKey(handoverRows, t, id).text(from), v)
-	return v, err
-}
-
-// SetHandover writes what Handover returns.
-func (e *Entry) SetHandover(t record.Table, id, from string, v *pb.Verdict) {
-	e.setMessage(e.shard.trailKey(handoverRows, t, id).text(from), v)
-}
-
-// Copy returns the first step of a two-step move that may have made the id's record, or nil.
-func (s *Shard) Copy(t record.Table, id string) (*pb.Copy, error) {
-	return s.copyIf(t, id, func(c *pb.Copy, end *pb.End) bool { return end.Position < c.Position })
-}
-
-// DiscardedCopy returns the id's last copy if no move has ended on it, and its own maker was the last to free the id. Otherwise it returns nil.
-func (s *Shard) DiscardedCopy(t record.Table, id string) (*pb.Copy, error) {
-	return s.copyIf(t, id, func(c *pb.Copy, end *pb.End) bool { return end.Position >= c.Position && end.Deleter == c.Maker })
-}
-
-func (s *Shard) copyIf(t record.Table, id string, holds func(*pb.Copy, *pb.End) bool) (*pb.Copy, error) {
-	c := new(pb.Copy)
-	if found, err := s.getMessage(s.trailKey(copyRows, t, id), c); !found || err != nil {
-		return nil, err
-	}
-	if end, err := s.end(t, id); err != nil || !holds(c, end) {
-		return nil, err
-	}
-	return c, nil
-}
-
-// SetCopy writes what Copy returns.
-func (e *Entry) SetCopy(t record.Table, id string, c *pb.Copy) {
-	e.setMessage(e.shard.trailKey(copyRows, t, id), c)
-}
-
-// DeleteCopy records that the id's record is no longer a mere copy.
-func (e *Entry) DeleteCopy(t record.Table, id string) { e.delete(e.shard.trailKey(copyRows, t, id)) }

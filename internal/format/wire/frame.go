@@ -12,7 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// SyncPath is the endpoint of protocol version 2 and FirstSyncPath that of version 1. ContentType marks their framed bodies.
+// Capability is what this release's clients understand, for SyncRequest.capability. docs/protocol.md lists the numbers.
+const Capability = 1
+
+// SyncPath is the endpoint, and ContentType marks its framed bodies. FirstSyncPath was that of version 1, which is refused.
 const (
 	SyncPath      = "/v2/sync"
 	FirstSyncPath = "/v1/sync"

@@ -17,25 +17,26 @@ import (
 
 // The stable codes of refusals. docs/protocol.md says what a client does about each.
 const (
-	CodeMalformed      = "malformed"
-	CodeTooLarge       = record.CodeTooLarge
-	CodeUnauthorized   = "unauthorized"
-	CodeTokenExpired   = "token_expired"
-	CodeRevoked        = "revoked"
-	CodeEraseOrdered   = "erase_ordered"
-	CodeNotOrdered     = "erase_not_ordered"
-	CodeOtherCluster   = "other_cluster"
-	CodeForbidden      = record.CodeForbidden
-	CodeNotFound       = "not_found"
-	CodeImpossible     = "impossible"
-	CodeEpochChanged   = "epoch_changed"
-	CodeCursorAhead    = "cursor_ahead"
-	CodeCursorExpired  = "cursor_expired"
-	CodeSequenceReused = "sequence_reused"
-	CodeBelowWatermark = "below_mark"
-	CodeOutOfOrder     = "predecessor_missing"
-	CodeOverloaded     = "overloaded"
-	CodeUnavailable    = "unavailable"
+	CodeMalformed       = "malformed"
+	CodeTooLarge        = record.CodeTooLarge
+	CodeUnauthorized    = "unauthorized"
+	CodeTokenExpired    = "token_expired"
+	CodeRevoked         = "revoked"
+	CodeEraseOrdered    = "erase_ordered"
+	CodeNotOrdered      = "erase_not_ordered"
+	CodeOtherCluster    = "other_cluster"
+	CodeForbidden       = record.CodeForbidden
+	CodeNotFound        = "not_found"
+	CodeImpossible      = "impossible"
+	CodeEpochChanged    = "epoch_changed"
+	CodeCursorAhead     = "cursor_ahead"
+	CodeCursorExpired   = "cursor_expired"
+	CodeSequenceReused  = "sequence_reused"
+	CodeBelowWatermark  = "below_mark"
+	CodeOutOfOrder      = "predecessor_missing"
+	CodeOverloaded      = "overloaded"
+	CodeUnavailable     = "unavailable"
+	CodeUpgradeRequired = "upgrade_required"
 )
 
 var statusOf = map[string]int{
@@ -49,6 +50,7 @@ var statusOf = map[string]int{
 	record.CodeInvalid:      http.StatusBadRequest,
 	record.CodePrecondition: http.StatusPreconditionFailed,
 	CodeCursorExpired:       http.StatusGone,
+	CodeUpgradeRequired:     http.StatusGone,
 	CodeNotFound:            http.StatusNotFound,
 	CodeOverloaded:          http.StatusServiceUnavailable,
 	CodeUnavailable:         http.StatusServiceUnavailable,

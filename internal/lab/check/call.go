@@ -37,11 +37,7 @@ const (
 	kindWhereabouts
 )
 
-// The sync endpoints: the released one, and the one that has calls and moves.
-const (
-	syncV1 = "/v1/sync"
-	syncV2 = "/v2/sync"
-)
+const syncPath = "/v2/sync"
 
 // maxFrame is far above anything in this workload. It keeps a garbled size from exhausting memory.
 const maxFrame = 64 << 20
@@ -50,9 +46,9 @@ const maxFrame = 64 << 20
 type identity struct {
 	device, token string
 	user          string // the author of its edits
-	path          string // of the sync endpoint that it uses
 	regions       []string
 	revocation    *revocation // nil if it is never revoked
+	makesCalls    bool        // otherwise each of its edits stands alone
 	acceptsZstd   bool        // of a whole reply
 	sendsHint     bool
 }
@@ -165,7 +161,7 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	if err := c.note(body); err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+who.path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+syncPath, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -200,7 +196,7 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode == http.StatusNotFound && who.path == syncV2 && w.FromFirstRelease {
+	if response.StatusCode == http.StatusNotFound && w.FromFirstRelease {
 		return nil, &refusal{status: response.StatusCode, body: text} // the node has not been upgraded
 	}
 	return nil, w.history.refusal(address, who, response.StatusCode, text, who.revocation.expected())
@@ -247,11 +243,8 @@ func (c *call) note(body []byte) error {
 				return err
 			}
 			id := uploadID{stream{c.who.device, m.Writer, m.Region}, m.Sequence, xxhash.Sum64(encoded.rest)}
-			u := c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user, path: c.who.path})
+			u := c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user})
 			c.uploads = append(c.uploads, u)
-			if c.who.path == syncV1 && !u.acked {
-				c.history.locked(func() { u.requests = append(u.requests, c.request) })
-			}
 		}
 	}
 }

@@ -2,7 +2,6 @@ package check
 
 import (
 	"testing"
-	"time"
 
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -27,51 +26,6 @@ func replayed(h *history) int {
 	}
 	h.replay(acked)
 	return h.report.Broken[NothingVanishes] + h.report.Broken[Atomic]
-}
-
-// The office writes a record at positions 1 and 2, which are its group's versions too. A tablet then deletes it.
-func TestAVersion1DeleteMeetsAConflictExactlyIfItsDeviceLackedTheRecord(t *testing.T) {
-	for name, c := range map[string]struct {
-		cursors       []uint64 // one for each request; 0 for none
-		need          span
-		trimmed       bool
-		must, mustNot bool
-	}{
-		"it has the record":       {cursors: []uint64{2}, mustNot: true},
-		"it has an older one":     {cursors: []uint64{1}, must: true},
-		"it names no cursor":      {cursors: []uint64{0}, must: true},
-		"it does not need it":     {cursors: []uint64{2}, need: span{"x", "y"}, must: true},
-		"either request may hold": {cursors: []uint64{1, 2}},
-		"the log may be trimmed":  {cursors: []uint64{2}, trimmed: true},
-	} {
-		for _, told := range []bool{false, true} {
-			h := newHistory()
-			acknowledge(h, "office", content{edits: []*pb.Edit{putJob("p", "1")}})
-			acknowledge(h, "office", content{edits: []*pb.Edit{putJob("p", "2")}})
-			acknowledge(h, "office", content{})
-			for version := range uint64(2) {
-				h.sightings = append(h.sightings, sighting{groupID: groupID{jobs, 1}, position: version + 1, first: version + 1, digests: []uint64{0}})
-			}
-			if c.trimmed {
-				h.trims = []trim{{before: time.Now()}}
-			}
-			var outcomes []*pb.Outcome
-			if told {
-				outcomes = []*pb.Outcome{{Conflict: &pb.Conflict{Code: "overwrote", Lost: []*pb.Field{jsonField(statusField, "2")}, LostPlace: new("p")}}}
-			}
-			u := acknowledge(h, "tablet", content{edits: []*pb.Edit{{Op: pb.Edit_DELETE, Type: jobs.typ, Id: "a", SeenPlace: new("p")}}, path: syncV1}, outcomes...)
-			for _, version := range c.cursors {
-				held := &pb.TableRequest{Region: jobs.region, Type: jobs.typ, Needs: []*pb.Range{{Low: []byte(c.need.low), High: []byte(c.need.high)}}}
-				if version > 0 {
-					held.Cursors = []*pb.Cursor{{Group: 1, Version: version}}
-				}
-				u.requests = append(u.requests, &pb.SyncRequest{Tables: []*pb.TableRequest{held}})
-			}
-			if broken := replayed(h) > 0; broken != (told && c.mustNot || !told && c.must) {
-				t.Errorf("%s, and the receipt has a conflict: %v; the checker finds a breach: %v", name, told, broken)
-			}
-		}
-	}
 }
 
 // A change of place fails with its call, and a put that merges then moves the record from p.

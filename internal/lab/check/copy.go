@@ -31,10 +31,9 @@ type heldGroup struct {
 // tableCopy is a probe's copy of one table. It follows "Parts" in the protocol, and stages nothing between replies.
 type tableCopy struct {
 	table
-	history  *history
-	device   string
-	released bool // it speaks version 1
-	need     span
+	history *history
+	device  string
+	need    span
 
 	rows         map[string]row // by key
 	groups       map[uint64]heldGroup
@@ -197,7 +196,7 @@ func (t *tableCopy) apply(f frame, intermediate bool) (heldGroup, *breach) {
 	}
 	if part.Snapshot != nil {
 		if held {
-			again := redownload{id, t.device, time.Now(), g.version, part.Snapshot.Version, g.position, len(f.snapshot), t.released}
+			again := redownload{id, t.device, time.Now(), g.version, part.Snapshot.Version, g.position, len(f.snapshot)}
 			t.history.locked(func() { t.history.redownloads = append(t.history.redownloads, again) })
 		}
 		if bad := t.replace(g.span, f.snapshot, part.Snapshot); bad != nil {
@@ -284,7 +283,6 @@ func (t *tableCopy) update(version versionID, within span, keys map[string]strin
 			now = newRow(name, r.body())
 		case kind == patch && exists:
 			changes := r.body()
-			t.noteAppends(version, changes)
 			now = old.with(old.key, changes)
 		case kind != remove || !exists:
 			return 0, fmt.Errorf("an update of kind %d to %q, which is not in the group", kind, name)
@@ -297,16 +295,4 @@ func (t *tableCopy) update(version versionID, within span, keys map[string]strin
 		change += now.hash - old.hash
 	}
 	return change, r.err()
-}
-
-func (t *tableCopy) noteAppends(version versionID, changes map[string]value) {
-	for _, v := range changes {
-		if v.kind != pb.Field_APPENDED {
-			continue
-		}
-		if t.released {
-			t.history.violate(Whole, "%s speaks version 1, and was sent added items in %v", t.device, version.groupID)
-		}
-		t.history.locked(func() { t.history.appends[version] = true })
-	}
 }

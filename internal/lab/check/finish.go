@@ -157,7 +157,6 @@ func (w *Workload) settleStream(ctx context.Context, open []upload, addresses []
 	for i, u := range open {
 		err := retry(ctx, func() error {
 			who := w.devices[u.device]
-			who.path = u.path
 			if final, err := w.deliver(ctx, who, addresses[random.IntN(len(addresses))], encodeRequest(new(pb.SyncRequest), u.frame)); !final {
 				return fmt.Errorf("%v, number %d of the %d that its writer left open, got no final answer: %w", u.uploadID, i+1, len(open), err)
 			}

@@ -70,7 +70,6 @@ type content struct {
 	edits  []*pb.Edit
 	calls  []*pb.Call // none if each edit stands alone
 	author string
-	path   string // of the sync endpoint that it went to
 	// freesID says that its one edit's record had been deleted, wherever it was, before it was sent. No redirect may then stop it.
 	freesID bool
 }
@@ -90,8 +89,6 @@ type upload struct {
 	// predecessors are those that it named before it was acknowledged, with nil for none. Two copies of a store can give the same
 	// edits the same number after different uploads. The server applies one, and takes the other for a retry.
 	predecessors []*pb.Upload_Predecessor
-	// requests are those by version 1 that it left in before it was acknowledged. Any of them may have been the one that counted.
-	requests []*pb.SyncRequest
 
 	frame    *pb.Upload  // as last sent
 	receipt  *pb.Receipt // nil until it is acknowledged
@@ -157,7 +154,6 @@ type redownload struct {
 	held, landed uint64 // versions
 	heldPosition uint64
 	size         int
-	released     bool // it speaks version 1, whose logs cannot hold added items
 }
 
 // sentPart is a version of a group that a tablet was sent. It may not have arrived.
@@ -194,7 +190,6 @@ type history struct {
 	sightings   []sighting
 	ranges      map[groupID]span // as tablets were told them
 	updates     map[versionID][]byte
-	appends     map[versionID]bool // those that were sent as a list's added items
 	redownloads []redownload
 	views       []tabletView // with positions
 	localCopies []tabletView // with cursors
@@ -208,7 +203,7 @@ type history struct {
 func newHistory() *history {
 	return &history{
 		uploads: map[uploadID]*upload{}, acked: map[string]uint64{}, marks: map[stream]uint64{}, updates: map[versionID][]byte{},
-		appends: map[versionID]bool{}, ranges: map[groupID]span{}, resolved: map[string]bool{},
+		ranges: map[groupID]span{}, resolved: map[string]bool{},
 		report: Report{Counts: map[string]int{}, Broken: map[Promise]int{}},
 	}
 }

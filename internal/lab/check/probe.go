@@ -56,7 +56,7 @@ func (w *Workload) newProbe(who identity, random *rand.Rand) *probe {
 }
 
 func (p *probe) follow(name table) {
-	t := &tableCopy{table: name, history: p.history, device: p.device, released: p.path == syncV1}
+	t := &tableCopy{table: name, history: p.history, device: p.device}
 	t.forget()
 	p.copies = append(p.copies, t)
 }
@@ -82,10 +82,10 @@ func typesOf(edits []*pb.Edit) (named []string) {
 	return named
 }
 
-// edit queues an upload that spans groups, and often both of a region's tables. Under version 2 it is divided into calls.
+// edit queues an upload that spans groups, and often both of a region's tables. It may be divided into calls.
 func (p *probe) edit() {
 	first := p.random.IntN(len(p.regions)) * len(types)
-	inCalls := p.path == syncV2
+	inCalls := p.makesCalls
 	var edits []*pb.Edit
 	var calls []*pb.Call
 	for i := range 1 + p.random.IntN(6) {

@@ -55,13 +55,12 @@ type replayer struct {
 	model
 	queues    map[string][]step // by region, what is left to replay
 	revisions map[recordName]uint64
-	known     *knowledge
 }
 
 // replay plays each region in order of position. Regions have no order between them, but for an arrival, which waits until
 // its source has got as far as the record that was moved.
 func (h *history) replay(acked []*upload) model {
-	r := replayer{h, model{}, map[string][]step{}, map[recordName]uint64{}, h.newKnowledge()}
+	r := replayer{h, model{}, map[string][]step{}, map[recordName]uint64{}}
 	for _, u := range acked {
 		r.queues[u.region] = append(r.queues[u.region], step{upload: u})
 		if u.isMove() && u.receipt.TargetPosition > 0 {
@@ -161,7 +160,6 @@ func (r *replayer) play(region string) {
 		want = r.applyCalls(s.upload)
 	}
 	r.verifyOutcomes(s.upload, want)
-	r.known.played(s.upload)
 }
 
 func (r *replayer) verifyOutcomes(u *upload, want []string) {
@@ -197,7 +195,6 @@ type draft struct {
 	model
 	commit
 	of     *upload
-	known  *knowledge
 	failed failedClaims
 }
 
@@ -216,12 +213,6 @@ func (d *draft) evaluate(edit *pb.Edit, inCall bool) verdict {
 	if strings.HasSuffix(edit.Type, permitSuffix) && d.of.brokeRule(edit) { // the inspector judges whether it should have
 		return verdict{outcome: "rule", failed: true}
 	}
-	if d.of.path == syncV1 && !inCall {
-		v = d.unseenByFirstVersion(d.effects[i].after, edit, v)
-		if !v.failed {
-			d.known.own[ownResult{d.of.device, table{d.region, edit.Type}, v.after.hash}] = true
-		}
-	}
 	d.effects[i].after = v.after
 	return v
 }
@@ -239,7 +230,7 @@ func (r *replayer) commit(u *upload, c commit) {
 
 // applyEach applies an upload without calls: its edits fail one by one, and the rest commit together.
 func (r *replayer) applyEach(u *upload) (outcomes []string) {
-	d := draft{r.model, commit{region: u.region, position: u.receipt.Position}, u, r.known, nil}
+	d := draft{r.model, commit{region: u.region, position: u.receipt.Position}, u, nil}
 	for _, edit := range u.edits {
 		outcome := d.evaluate(edit, false).outcome
 		if u.mixed {
@@ -260,7 +251,7 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 	for i, call := range u.calls {
 		own := edits[:call.Edits]
 		edits, madeMS = edits[call.Edits:], madeMS+call.TimeMs
-		d := draft{r.model, commit{region: u.region, position: u.firstPosition() + uint64(i), madeMS: madeMS}, u, r.known, claims}
+		d := draft{r.model, commit{region: u.region, position: u.firstPosition() + uint64(i), madeMS: madeMS}, u, claims}
 		said, failed := slices.Repeat([]string{aborted}, len(own)), true
 		if slices.ContainsFunc(own, func(edit *pb.Edit) bool { return blocked[nameOf(edit)] }) {
 			r.count("dependent calls aborted", 1)

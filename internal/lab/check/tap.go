@@ -139,14 +139,12 @@ func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	seen, budget := t.admit(r)
 	defer t.running.Done()
 	body, err := io.ReadAll(r.Body)
-	if err != nil || !slices.Contains(t.Addresses(), r.Host) || r.URL.Path != syncV1 && r.URL.Path != syncV2 {
+	if err != nil || !slices.Contains(t.Addresses(), r.Host) || r.URL.Path != syncPath {
 		panic(http.ErrAbortHandler)
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	who := t.who
-	who.path = r.URL.Path
-	c, err := t.send(ctx, who, r.Host, body)
+	c, err := t.send(ctx, t.who, r.Host, body)
 	if refused, ok := errors.AsType[*refusal](err); ok && refused.notice != nil {
 		t.mu.Lock()
 		t.notice = refused.notice

@@ -93,13 +93,12 @@ func (view tabletView) keys(t *tableModel) []string {
 	return slices.AppendSeq(slices.Collect(maps.Keys(view.hashes)), maps.Keys(t.keys))
 }
 
-// verifyRedownload checks that a snapshot of a held group had a reason: the log was trimmed, would not have been much less,
-// or has no form that the device reads.
+// verifyRedownload checks that a snapshot of a held group had a reason: the log was trimmed, or would not have been much less.
 func (h *history) verifyRedownload(acked []*upload, again redownload) {
 	var log []byte
 	for version := again.held + 1; version <= again.landed; version++ {
 		updates, seen := h.updates[versionID{again.groupID, version}]
-		if !seen || again.released && h.appends[versionID{again.groupID, version}] {
+		if !seen {
 			return
 		}
 		log = appendString(log, string(updates))

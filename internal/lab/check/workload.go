@@ -213,11 +213,8 @@ func (w *Workload) prepare(ctx context.Context, random *rand.Rand) (err error) {
 // enrol makes a device that may read and write these regions.
 func (w *Workload) enrol(ctx context.Context, kind string, regions ...string) (identity, error) {
 	who := identity{device: fmt.Sprint(w.prefix, kind, len(w.devices)), regions: regions, sendsHint: w.Crowd && len(w.devices)%2 == 1}
-	// Half of the devices speak each version of the protocol. A third have a user apart from themselves, which needs upgraded nodes.
-	who.user, who.path = who.device, syncV1
-	if len(w.devices)%4 >= 2 {
-		who.path, who.acceptsZstd = syncV2, len(w.devices)%8 >= 4
-	}
+	// Half of the devices make calls. A third have a user apart from themselves.
+	who.user, who.makesCalls, who.acceptsZstd = who.device, len(w.devices)%4 >= 2, len(w.devices)%8 >= 4
 	if len(w.devices)%3 == 1 && !w.FromFirstRelease {
 		who.user = "user of " + who.device
 	}

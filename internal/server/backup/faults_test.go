@@ -67,10 +67,8 @@ func TestNoBackupLosesAMovingRecord(t *testing.T) {
 	var movers errgroup.Group
 	var moves atomic.Int64
 	region := func(n int) string { return fmt.Sprint("region-", n%regions) }
-	write, done := firstVersionWriter(site)
-	defer done()
 	apply := func(region string, edit *pb.Edit) error {
-		receipt, err := write(region, edit)
+		receipt, err := site.TryWrite(region, edit)
 		if err == nil && len(receipt.Outcomes) > 0 {
 			err = fmt.Errorf("%v did not apply: %v", edit, receipt)
 		}
@@ -79,15 +77,9 @@ func TestNoBackupLosesAMovingRecord(t *testing.T) {
 	for i := range records {
 		id := fmt.Sprint(i)
 		site.Write(region(i), put("order", id, "p"))
-		hash := record.Hash(record.MakeKey("p", id), nil)
 		movers.Go(func() (err error) {
 			for at := i; ctx.Err() == nil && err == nil; at++ {
-				// A move as the first release's tablets make it. Any other put may not bring a record back to a region that it has left.
-				arrival := put("order", id, "p")
-				arrival.RequireHash = new(uint64(0))
-				if err = apply(region(at+1), arrival); err == nil {
-					err = apply(region(at), &pb.Edit{Op: pb.Edit_DELETE, Type: "order", Id: id, SeenPlace: new("p"), RequireHash: &hash, MovedTo: region(at + 1)})
-				}
+				err = apply(region(at), &pb.Edit{Op: pb.Edit_MOVE, Type: "order", Id: id, MovedTo: region(at + 1)})
 				moves.Add(1)
 			}
 			return err

@@ -162,14 +162,11 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 	}
 	s.request = request
 	s.uploadsSize = r.ContentLength - s.attempt.BytesIn + int64(s.body.Buffered())
-	if r.URL.Path == wire.SyncPath {
-		// Until then a node of the first release might be asked for a table, or decide an upload.
-		if err := s.cluster.RequireUpgraded(); err != nil {
-			return err
-		}
-		model := slices.Contains(request.Codecs, pb.Codec_MODEL)
-		s.encoding = &pb.Encoding{Model: model, Plain: !model && acceptsZstd(r.Header), Appends: true}
+	if err := s.cluster.RequireUpgraded(); err != nil {
+		return err
 	}
+	model := slices.Contains(request.Codecs, pb.Codec_MODEL)
+	s.encoding = &pb.Encoding{Model: model, Plain: !model && acceptsZstd(r.Header), Appends: true}
 	if s.large() {
 		if err := s.ticket.GoBulk(); err != nil {
 			return err
@@ -186,4 +183,10 @@ func (s *session) shedForLeader() error {
 		}
 	}
 	return nil
+}
+
+// RefuseFirstVersion answers a tablet of release 0.1.0. It would take a bare 404 for a passing fault, and retry for ever.
+// A final code makes it stop, and keep its queue.
+func RefuseFirstVersion(w http.ResponseWriter, _ *http.Request) {
+	wire.Refuse(wire.CodeUpgradeRequired, "upgrade the app: this server no longer speaks to release 0.1.0. The tablet keeps its edits, and the new app sends them").Write(w)
 }

@@ -34,7 +34,6 @@ func (s *session) large() bool { return s.uploadsSize > largeUploads }
 
 // receiveUploads queues the request's uploads in their lanes. Those that have more behind them start to commit meanwhile.
 func (s *session) receiveUploads(ctx context.Context) error {
-	holdings := holdingsOf(s.request)
 	for n := uint32(0); ; n++ {
 		upload, size, err := s.readUpload()
 		switch {
@@ -51,9 +50,10 @@ func (s *session) receiveUploads(ctx context.Context) error {
 		s.attempt.Uploads++
 		l := s.lane(s.router.ShardOf(upload.Region))
 		submission := route.Submit(s.grant, upload)
-		submission.SecondVersion = s.http.URL.Path == wire.SyncPath
-		if !submission.SecondVersion || upload.FirstVersion {
-			submission.Holdings = holdings(upload)
+		submission.Capability = s.request.Capability
+		submission.SecondVersion = true // this and Holdings are for a leader of 0.4.0
+		if upload.FirstVersion {
+			submission.Holdings = new(pb.Holdings)
 		}
 		l.add(submission, queued{n, size})
 		s.unanswered.Add(int64(size))

@@ -39,7 +39,7 @@ func send(t *testing.T, p *profile.Profile, method, url, credential string, head
 
 // verdict is what a node makes of a profile's token. The sync is empty, so a good token gets as far as "malformed".
 func verdict(t *testing.T, p *profile.Profile, address string) string {
-	response, err := send(t, p, http.MethodPost, "https://"+address+"/v1/sync", p.Token)
+	response, err := send(t, p, http.MethodPost, "https://"+address+wire.SyncPath, p.Token)
 	if err != nil {
 		return unreachable
 	}
@@ -121,7 +121,7 @@ func TestOperatorRoutesAndThePeerPortAreGuarded(t *testing.T) {
 	}
 	expect(http.StatusForbidden, "POST", "/admin/v1/keys/rotate", p.Operator, "Sec-Fetch-Site", "cross-site")
 	expect(http.StatusConflict, "POST", "/admin/v1/init/prepare", p.Operator)
-	expect(http.StatusUnauthorized, "POST", "/v1/sync", p.Operator)
+	expect(http.StatusUnauthorized, "POST", wire.SyncPath, p.Operator)
 	expect(http.StatusOK, "GET", "/healthz", "")
 	expect(http.StatusOK, "GET", "/readyz", "")
 

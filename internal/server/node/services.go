@@ -62,7 +62,7 @@ func (s *services) start(n *Node) error {
 	record.Mount(n.Operator, n.Cluster)
 	syncs := gateway.New(router, n.Cluster, n.Host, n.Transport, n.Budgets, record, n.syncMetrics)
 	n.Public.Handle("POST "+wire.SyncPath, syncs)
-	n.Public.Handle("POST "+wire.FirstSyncPath, syncs)
+	n.Public.HandleFunc("POST "+wire.FirstSyncPath, gateway.RefuseFirstVersion)
 
 	leader.LimitMemory(n.Memory / 4)
 	n.Go(untilStopped(router.Run))

@@ -15,12 +15,12 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// syncOnce sends a request as a tablet of the first release would, and returns the reply's first frame or its refusal's code.
+// syncOnce sends a request, and returns the reply's first frame or its refusal's code.
 func syncOnce(t *testing.T, p *profile.Profile, message *pb.SyncRequest) (*pb.Hello, string) {
 	t.Helper()
 	body, err := wire.AppendFrame(nil, wire.SyncRequest, message)
 	must(t, err)
-	request, err := http.NewRequestWithContext(within(t), http.MethodPost, "https://"+p.Addresses[0]+wire.FirstSyncPath, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(within(t), http.MethodPost, "https://"+p.Addresses[0]+wire.SyncPath, bytes.NewReader(body))
 	must(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + p.Token}, "Content-Type": {wire.ContentType}}
 	response, err := (&http.Transport{TLSClientConfig: p.TLS(), DisableKeepAlives: true}).RoundTrip(request)

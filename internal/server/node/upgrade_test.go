@@ -105,32 +105,57 @@ func TestAnUpgradeFromTheSecondReleaseEndsByRefusingIt(t *testing.T) {
 	must(t, c.WaitSettled(within(t)))
 }
 
-func TestAFirstReleaseTabletsMoveRevivesNoDeletedRecord(t *testing.T) {
+// The tablet's move is refused, since the target has another record with the id. Its delete must not reach that one.
+func TestATabletOfTheFirstReleaseKeepsItsQueueUntilItsAppIsUpgraded(t *testing.T) {
 	t.Parallel()
 	released := localcluster.ReleasedBinary(t, "0.1.0")
-	c := localcluster.ForTest(t, localcluster.Options{Nodes: 1})
+	var upgraded atomic.Bool
+	c := localcluster.ForTest(t, localcluster.Options{Nodes: 1, Node: func(int) localcluster.NodeOptions {
+		if upgraded.Load() {
+			return localcluster.NodeOptions{}
+		}
+		return localcluster.NodeOptions{Binary: released}
+	}})
 	sh, dir := shell{t, c.Dir()}, t.TempDir()
 	sh.ok("token", "issue", "ana", "--read", "*/*", "--write", "*/*", "--out", dir+"/ana.json")
-	tablet := func(args ...string) string {
+	try := func(binary string, args ...string) (string, error) {
 		args = append([]string{"device", "--profile", dir + "/ana.json", "--store", dir + "/ana.db"}, args...)
-		output, err := exec.CommandContext(within(t), released, args...).CombinedOutput()
+		output, err := exec.CommandContext(within(t), binary, args...).CombinedOutput()
+		return string(output), err
+	}
+	tablet := func(binary string, args ...string) string {
+		t.Helper()
+		output, err := try(binary, args...)
 		if err != nil {
 			t.Fatalf("%v: %v\n%s", args, err, output)
 		}
-		return string(output)
+		return output
 	}
-	sh.ok("office", "put", "north", "order", "17", `{"status":"open"}`)
-	tablet("sync", "north/order", "south/order")
-	tablet("move", "north", "order", "17", "south", "depot")
-	tablet("patch", "south", "order", "17", "status=done")
-	sh.ok("office", "delete", "north", "order", "17")
-	tablet("sync")
-	tablet("sync")
-	sh.refuses("no record", "office", "get", "south", "order", "17")
-	if text := sh.ok("office", "conflicts"); !strings.Contains(text, `"status":"done"`) {
-		t.Errorf("the tablet's edit is not among the conflicts:\n%s", text)
+	for _, id := range []string{"edited", "moved", "namesake"} {
+		tablet(released, "put", "north", "order", id, "status=open")
 	}
-	if shown, problems := tablet("list", "south", "order"), tablet("problems"); shown != "" || problems == "" {
-		t.Errorf("the tablet shows %q, and the problems %q", shown, problems)
+	tablet(released, "sync", "north/order", "south/order")
+	tablet(released, "patch", "north", "order", "edited", "status=done")
+	tablet(released, "move", "north", "order", "moved", "south", "depot")
+	tablet(released, "move", "north", "order", "namesake", "south", "depot")
+	tablet(released, "delete", "south", "order", "namesake")
+
+	must(t, c.Stop(0))
+	upgraded.Store(true)
+	must(t, c.Start(0))
+	must(t, c.WaitSettled(within(t)))
+	sh.ok("office", "put", "south", "order", "namesake", `{"status":"open"}`, "--place", "depot") // just like the one that the tablet has deleted
+	if output, err := try(released, "sync"); err == nil || !strings.Contains(output, "upgrade the app") {
+		t.Errorf("the old tablet's sync gives %v: %s", err, output)
+	}
+	tablet(localcluster.Binary(t), "sync")
+	for name, want := range map[string]string{"north order edited": "done", "north order namesake": "open", "south order namesake": "open", "south order moved": "open"} {
+		if got := sh.ok(append([]string{"office", "get"}, strings.Fields(name)...)...); !strings.Contains(got, want) {
+			t.Errorf("%s is %s", name, got)
+		}
+	}
+	sh.refuses("has moved", "office", "get", "north", "order", "moved")
+	if problems := tablet(localcluster.Binary(t), "problems"); strings.Count(problems, "\n") != 2 || !strings.Contains(problems, "id_taken") {
+		t.Errorf("the problems are %s", problems)
 	}
 }

@@ -275,7 +275,7 @@ func lostEdit(c *pb.Conflict) *pb.Edit {
 	return e
 }
 
-// keepsDeleted reports whether what lost is a whole record, which a version 1 client has deleted unseen.
+// keepsDeleted reports whether what lost is a whole record, which a tablet of 0.1.0 deleted unseen. Such conflicts may still be stored.
 func keepsDeleted(c *pb.Conflict) bool {
 	return c.Op == pb.Edit_DELETE && c.Code == record.ConflictOverwrote
 }

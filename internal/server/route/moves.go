@@ -2,12 +2,14 @@ package route
 
 import (
 	"context"
-	"sync"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
+
+var errLeaving = wire.Refuse(wire.CodeUnavailable, "the record is being moved out of the region that it was moved to")
 
 // mover is a node's part in moves between regions. decide/moves.go describes their steps.
 type mover struct {
@@ -15,22 +17,13 @@ type mover struct {
 	arrive    *Op[*pb.Arrival, *pb.Verdict]
 	end       *Op[*pb.Ending, *pb.Receipt]
 	locate    *Op[*pb.LocateCall, *pb.Location]
-	retract   *Op[*pb.Retraction, *pb.Receipt]
-	handOver  handoverOp // to the target of a two-step move
-	handBack  handoverOp // to the original, once the copy has been taken back
 	redirects *Op[*pb.RedirectsCall, *pb.Redirects]
-
-	leavingMu sync.Mutex
-	leaving   map[recordName]int // counts the departures of version 1 clients that this node's leaders are about to commit
 }
 
 func (r *Router) registerMoves() {
-	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", r.decideLocation)
-	r.moves.retract, r.moves.redirects = OnLeader(r, "move-retract", r.decideRetraction), OnReplica(r, "move-redirects", readRedirects)
+	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", decideLocation)
+	r.moves.redirects = OnReplica(r, "move-redirects", readRedirects)
 	r.moves.end = OnLeader(r, "move-end", r.decideEnding)
-	r.moves.handOver = r.onHandover("move-hand-over", (*decide.Batch).HandOver)
-	r.moves.handBack = r.onHandover("move-hand-back", (*decide.Batch).HandBack)
-	r.moves.leaving = map[recordName]int{}
 }
 
 // carry takes a move that has begun to its end, and returns its receipt. Any number of callers may do so at once.
@@ -93,9 +86,9 @@ func (r *Router) decideArrival(ctx context.Context, target *Local, a *pb.Arrival
 
 // trailAtTarget finds whose redirect a moving record would replace: its own, a deleted record's, or another's that lives.
 func (r *Router) trailAtTarget(ctx context.Context, target *Local, m *pb.Move) (decide.Trail, error) {
-	name := recordName{m.Target, m.Type, m.Id}
-	trail := decide.Trail{Stamp: target.RedirectStamp(name.table(), m.Id)}
-	where, err := target.Locate(name.table(), m.Id)
+	table := record.Table{Region: m.Target, Type: m.Type}
+	trail := decide.Trail{Stamp: target.RedirectStamp(table, m.Id)}
+	where, err := target.Locate(table, m.Id)
 	if err != nil || where.MovedTo == "" {
 		return trail, err
 	}
@@ -105,14 +98,14 @@ func (r *Router) trailAtTarget(ctx context.Context, target *Local, m *pb.Move) (
 	trail.MovedTo = where.MovedTo
 	holder, end, err := r.follow(ctx, &pb.LocateCall{From: m.Target, Region: where.MovedTo, Type: m.Type, Id: m.Id}, m.Target)
 	switch {
-	case err != nil || holder == m.Submission.Upload.Region:
+	case err != nil || holder.GetRegion() == m.Submission.Upload.Region:
 	case end.GetLeaving() && end.Move < m.Position:
 		// It may be this record, whose previous move has not ended. As in Arrive, only a later move waits for an earlier one.
 		err = errLeaving
-	case holder != "" || end == nil:
+	case holder != nil || end == nil:
 		trail.Taken = true
 	case r.cluster.Current():
-		err = forget(ctx, target, name.table(), []decide.Remnant{{ID: m.Id, MovedTo: trail.MovedTo, Stamp: trail.Stamp, Position: record.Position(end.Position)}})
+		err = forget(ctx, target, table, []decide.Remnant{{ID: m.Id, MovedTo: trail.MovedTo, Stamp: trail.Stamp, Position: record.Position(end.Position)}})
 	}
 	return trail, err
 }

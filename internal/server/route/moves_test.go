@@ -3,7 +3,6 @@ package route_test
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,16 +36,15 @@ type writer struct {
 	site
 	token  string
 	client *http.Client
-	path   string // if it is empty, an upload without calls goes by version 1
 }
 
 func (s site) writer(scopes ...string) writer {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: s.TLS()}}
 	s.t.Cleanup(client.CloseIdleConnections)
-	return writer{s, s.Token("tablet", scopes...), client, ""}
+	return writer{s, s.Token("tablet", scopes...), client}
 }
 
-// seal returns the first upload of a new writer. A version 1 client makes no calls.
+// seal returns the first upload of a new writer.
 func (w writer) seal(region string, calls bool, edits ...*pb.Edit) *pb.Upload {
 	var list []*pb.Call
 	for i := 0; calls && i < len(edits); i++ {
@@ -63,11 +61,7 @@ func (w writer) seal(region string, calls bool, edits ...*pb.Edit) *pb.Upload {
 func (w writer) post(ctx context.Context, upload *pb.Upload) (*pb.Receipt, error) {
 	body, _ := wire.AppendFrame(nil, wire.SyncRequest, new(pb.SyncRequest))
 	body, _ = wire.AppendFrame(body, wire.Upload, upload)
-	path := wire.SyncPath
-	if list, _, _ := wire.DecodeUpload(upload); len(list.GetCalls()) == 0 {
-		path = wire.FirstSyncPath
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+w.Addrs()[rand.N(w.Size())]+cmp.Or(w.path, path), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+w.Addrs()[rand.N(w.Size())]+wire.SyncPath, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -164,37 +158,6 @@ func (w writer) conflictOf(region, id string) string {
 	return ""
 }
 
-// The steps of a version 1 client's move.
-func (w writer) copyTo(id, region string) *pb.Upload {
-	put := order(pb.Edit_PUT, id, "n", "1")
-	put.RequireHash, put.Place = new(uint64(0)), new("")
-	return w.seal(region, false, put)
-}
-
-func (w writer) depart(id, region, to string) *pb.Upload {
-	seen := record.Record{Key: record.MakeKey("", id), Body: record.MakeBody(order(pb.Edit_PUT, id, "n", "1").Fields)}
-	return w.seal(region, false, &pb.Edit{Op: pb.Edit_DELETE, Type: "order", Id: id, SeenPlace: new(""), RequireHash: new(seen.Hash()), MovedTo: to})
-}
-
-func TestAfterARestoreAReleasedMoveLosesItsCopyOnlyToADelete(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, localcluster.Options{Nodes: 1, Shards: 4})
-	s.Write("a", order(pb.Edit_PUT, "deleted", "n", "1"))
-	s.Write("a", order(pb.Edit_DELETE, "deleted"))
-	authority, err := pki.LoadAuthority(s.Dir())
-	must(t, err)
-	b, err := backup.Take(s.Ctx, s.Admin(), filepath.Join(t.TempDir(), "backup"), backup.Options{Authority: authority})
-	must(t, err)
-	w := newSite(t, localcluster.Options{Nodes: 1, Backup: b}).writer()
-	for id, want := range map[string]string{"deleted": "[]", "made after the backup": "[b=1]"} {
-		w.send(w.copyTo(id, "b"))
-		w.send(w.depart(id, "a", "b"))
-		if got := w.copies(id); fmt.Sprint(got) != want {
-			t.Errorf("the record that was %s is at %q", id, got)
-		}
-	}
-}
-
 func TestMoves(t *testing.T) {
 	s := newSite(t, localcluster.Options{Nodes: 3, Shards: 4})
 	w := s.writer()
@@ -276,75 +239,6 @@ func TestMoves(t *testing.T) {
 		}
 	})
 
-	copyTo, depart := w.copyTo, w.depart
-	t.Run("released rivals", func(t *testing.T) {
-		for range 5 {
-			id := fresh("a")
-			together(copyTo(id, "b"), copyTo(id, "c"))
-			if got := together(depart(id, "a", "b"), depart(id, "a", "c")); got[0] == "" {
-				want(t, id, "b=1")
-			} else {
-				want(t, id, "c=1")
-			}
-		}
-	})
-	t.Run("a released move there and back", func(t *testing.T) {
-		id := fresh("a")
-		for _, upload := range []*pb.Upload{copyTo(id, "b"), depart(id, "a", "b"), copyTo(id, "a"), depart(id, "b", "a")} {
-			if got := outcome(w.send(upload)); got != "" {
-				t.Errorf("got %s", got)
-			}
-		}
-		want(t, id, "a=1")
-	})
-	t.Run("the same, offered again after a restore", func(t *testing.T) {
-		for range 10 {
-			id := fresh("a")
-			together(copyTo(id, "b"), copyTo(id, "a"))
-			together(depart(id, "a", "b"), depart(id, "b", "a"))
-			if got := w.copies(id); len(got) != 1 {
-				t.Errorf("the record is at %q", got)
-			}
-		}
-	})
-	t.Run("a released move of a deleted record", func(t *testing.T) {
-		for _, changed := range []bool{false, true} {
-			id := fresh("a")
-			s.Write("a", order(pb.Edit_DELETE, id))
-			w.send(copyTo(id, "b"))
-			if changed {
-				s.Write("b", order(pb.Edit_PATCH, id, "n", "77"))
-			}
-			departure := depart(id, "a", "b")
-			w.send(departure)
-			want(t, id, "")
-			if kept := w.conflictOf("b", id); kept != map[bool]string{false: "deleted 1", true: "deleted 77"}[changed] {
-				t.Errorf("the copy is kept as %q", kept)
-			}
-			s.Write("b", order(pb.Edit_PUT, id, "n", "1"))
-			w.send(departure)
-			want(t, id, "b=1")
-		}
-	})
-	t.Run("a released move of a record that a rival has moved and deleted", func(t *testing.T) {
-		id := fresh("a")
-		w.call("a", move(id, "c"))
-		s.Write("c", order(pb.Edit_DELETE, id))
-		w.send(copyTo(id, "b"))
-		w.send(depart(id, "a", "b"))
-		want(t, id, "")
-	})
-	t.Run("a released loser that has changed its copy, and moved it on", func(t *testing.T) {
-		id := fresh("a")
-		w.call("a", move(id, "c"))
-		for _, upload := range []*pb.Upload{copyTo(id, "b"), copyTo(id, "d"), depart(id, "b", "d"), w.seal("d", false, order(pb.Edit_PATCH, id, "n", "5")), depart(id, "a", "b")} {
-			w.send(upload)
-		}
-		want(t, id, "c=1")
-		if kept := w.conflictOf("d", id); kept != "moved 5" {
-			t.Errorf("the copy is kept as %q", kept)
-		}
-	})
 	t.Run("an id is free again once its record has been deleted", func(t *testing.T) {
 		id := fresh("a")
 		w.call("a", move(id, "b"))
@@ -356,16 +250,6 @@ func TestMoves(t *testing.T) {
 			t.Errorf("got %q", got)
 		}
 		want(t, id, "a=3")
-	})
-	t.Run("a released move that has lost its target or its source", func(t *testing.T) {
-		id := fresh("a")
-		if got := outcome(w.send(depart(id, "a", "b"))); got != wire.CodeImpossible {
-			t.Errorf("got %q", got)
-		}
-		outsider := s.writer("b/*")
-		outsider.send(copyTo(id, "b"))
-		outsider.send(depart(id, "a", "b"))
-		want(t, id, "a=1")
 	})
 }
 

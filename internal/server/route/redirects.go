@@ -39,35 +39,35 @@ func readRedirects(_ context.Context, local *Local, call *pb.RedirectsCall) (*pb
 	return reply, nil
 }
 
+func decideLocation(ctx context.Context, local *Local, call *pb.LocateCall) (location *pb.Location, err error) {
+	err = local.Do(ctx, decide.Job{Region: call.Region, Decide: func(b *decide.Batch) (err error) {
+		location, err = b.Locate(call)
+		return err
+	}})
+	return location, err
+}
+
 func (r *Router) locate(ctx context.Context, call *pb.LocateCall) (*pb.Location, error) {
 	return r.moves.locate.Call(ctx, r.ShardOf(call.Region), call)
 }
 
-// follow returns the region that holds a record, on its trail from where the call asks. It returns none if the trail comes to avoid
-// or goes round, and only the last location if it ends.
-func (r *Router) follow(ctx context.Context, call *pb.LocateCall, avoid string) (region string, _ *pb.Location, _ error) {
-	last, end, err := r.trail(ctx, call, avoid)
-	return holderAt(last, end), end, err
-}
-
-func holderAt(last *pb.LocateCall, end *pb.Location) string {
-	if end.GetHere() {
-		return last.Region
-	}
-	return ""
-}
-
-// trail is follow, but returns the last call. That has not been made if there is no location.
-func (r *Router) trail(ctx context.Context, call *pb.LocateCall, avoid string) (last *pb.LocateCall, _ *pb.Location, _ error) {
+// follow returns the call that finds a record, on its trail from where the given one asks, and the last location.
+// There is no call if the trail ends, and no location either if it comes to avoid or goes round.
+func (r *Router) follow(ctx context.Context, call *pb.LocateCall, avoid string) (holder *pb.LocateCall, _ *pb.Location, _ error) {
 	for visits := map[string]int{}; call.Region != avoid && visits[call.Region] < maxHops; {
 		visits[call.Region]++
 		location, err := r.locate(ctx, call)
-		if err != nil || location.MovedTo == "" {
-			return call, location, err
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case location.Here:
+			return call, location, nil
+		case location.MovedTo == "":
+			return nil, location, nil
 		}
-		call = &pb.LocateCall{From: call.Region, Region: location.MovedTo, Type: call.Type, Id: call.Id, SeenPlace: call.SeenPlace}
+		call = &pb.LocateCall{From: call.Region, Region: location.MovedTo, Type: call.Type, Id: call.Id}
 	}
-	return call, nil, nil
+	return nil, nil, nil
 }
 
 // hop is one step of a trail.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -52,7 +50,6 @@ func (r *Router) Upload(ctx context.Context, id replica.ShardID, submissions []*
 	n, size := 0, 0
 	for ; n < min(len(submissions), callUploads) && size < callBytes; n++ {
 		size += len(submissions[n].Upload.Content) + len(submissions[n].Claims) + 32*(len(submissions[n].WriteScopes)+len(submissions[n].ReadScopes))
-		size += proto.Size(submissions[n].Holdings)
 	}
 	return r.upload.Call(ctx, id, &pb.UploadCall{Submissions: submissions[:n]})
 }
@@ -97,23 +94,7 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 			return nil, err
 		}
 	}
-	if err := r.admitMovesBack(ctx, local, uploads); err != nil {
-		return nil, err
-	}
-	uploads, departures := untilSecondDeparture(uploads)
-	if len(departures) == 0 {
-		return r.commitPastMoves(ctx, local, uploads, decide)
-	}
-	departed, err := r.guardDepartures(ctx, departures)
-	if err != nil {
-		return nil, err
-	}
-	receipts, err := r.commitPastMoves(ctx, local, uploads, decide)
-	departed()
-	if err != nil {
-		return nil, err
-	}
-	return receipts, interrupted(r.endDepartures(ctx, local, departures, receipts))
+	return r.commitPastMoves(ctx, local, uploads, decide)
 }
 
 func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }

@@ -36,6 +36,7 @@ func (r *run) plan() (*plan, error) {
 	defer r.device.sealing.Unlock()
 	p := &plan{message: &pb.SyncRequest{
 		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.clusterEpoch(), Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly, Surrender: r.surrender,
+		Capability: wire.Capability,
 	}}
 	if r.confirming {
 		p.message.Surrender = false

@@ -99,7 +99,6 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 			t.refresh(table, a.dirty)
 		}
 		t.fillArrivals()
-		t.finishMoves(table)
 		s.committed = func() {
 			s.groups[table] = after
 			if c.Purge {

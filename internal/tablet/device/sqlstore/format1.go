@@ -42,7 +42,12 @@ func (t *tx) migrateFormat1() {
 }
 
 func (t *tx) migrateEdits() {
-	// A move of which neither half has been sent becomes one that the server carries out.
+	// A move whose put has not been answered becomes one that the server carries out. The put leaves its upload, with the record's
+	// later edits, since it would make a second record. If it has done so already, the move is rejected and the app is told.
+	t.exec(`UPDATE edits_1 AS e SET upload = NULL WHERE position IS NULL AND EXISTS (
+		SELECT 1 FROM edits_1 put JOIN edits_1 d ON d.number = put.number + 1 AND d.waits_for = put.number JOIN uploads_1 u ON u.number = put.upload
+		WHERE (put.region, put.type, put.id) = (e.region, e.type, e.id) AND put.number <= e.number
+			AND put.position IS NULL AND NOT put.automatic AND u.description ->> 'Reoffered' IS NOT TRUE)`)
 	const edits = `SELECT e.number, e.region, e.key, e.nonce, e.joined AND e.upload IS NULL, e.automatic, u.number, e.epoch, e.position, e.edit, e.moving,
 			d.region, d.key, d.edit, d.moving
 		FROM edits_1 e LEFT JOIN uploads_1 u ON u.number = e.upload
@@ -125,49 +130,4 @@ func (t *tx) migrateChains() {
 		change.Chains = append(change.Chains, chain)
 	}
 	t.saveQueue(change)
-}
-
-// finishMoves takes up the moves of format 1 whose put was saved and whose delete was then rejected, once the copy shows why.
-// It sends the late changes after the record, and deletes again. A move that it cannot finish stays a problem for the app.
-func (t *tx) finishMoves(table record.Table) {
-	type move struct {
-		problem  int64
-		author   string
-		epoch    uint64
-		position record.Position
-		sent     record.Body
-		delete   *pb.Edit
-	}
-	var moves []move
-	const stalled = "SELECT number, author, epoch, position, moving, edit FROM problems INDEXED BY problems_moving WHERE region = ? AND type = ? AND moving IS NOT NULL"
-	for r := range t.rows(stalled, table) {
-		m := move{r.ColumnInt64(0), r.ColumnText(1), r.unsigned(2), record.Position(r.unsigned(3)), r.body(4), new(pb.Edit)}
-		r.message(5, m.delete)
-		moves = append(moves, m)
-	}
-	for _, m := range moves {
-		name := device.RecordName{Table: table, ID: m.delete.Id}
-		copies := t.copies(name)
-		if len(copies) == 0 || !copies[0].group.Holds(m.epoch, m.position) || t.hasEdits(name) {
-			continue
-		}
-		t.dismiss(m.problem)
-		held := copies[0].Record
-		late := &pb.Edit{Op: pb.Edit_PATCH, Type: table.Type, Id: name.ID, Fields: fieldsOf(m.sent.Diff(held.Body))}
-		for _, f := range late.Fields {
-			f.Seen = new(m.sent.Get(f.Name).Fingerprint())
-		}
-		m.delete.SeenPlace, m.delete.RequireHash = new(held.Key.Place()), new(held.Hash())
-		w := t.newWriter("")
-		w.author = m.author
-		first := w.next
-		for _, e := range []Edit{{m.delete.MovedTo, late}, {table.Region, m.delete}} {
-			w.beginCall()
-			w.queue(e, nil)
-		}
-		w.flush()
-		// They belong to the running sync, and the delete must not follow a patch that fails.
-		t.exec("UPDATE edits SET hops = 1, decides = 1 WHERE number >= ?", first)
-		t.exec("UPDATE edit_values SET moving = ? WHERE number = ?", blob(held.Body), first+1)
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -24,11 +23,9 @@ func (v *verdicts) addProblem(e *editRow, outcome *pb.Outcome, parked bool) {
 		return
 	}
 	v.touch(e.table())
-	stalledMove := e.Op == pb.Edit_DELETE && e.moving != nil && outcome.Rejection.GetCode() == record.CodePrecondition
-	v.exec(`INSERT INTO problems (region, type, id, call, author, time_ms, parked, epoch, position, outcome, edit, moving)
-		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`,
-		e.name(), e.call, e.author, time.Now().UnixMilli(), parked, v.answered.Epoch, v.answered.Receipt.GetPosition(), outcome, e.shownEdit().Edit,
-		nullUnless(stalledMove, e.moving))
+	v.exec(`INSERT INTO problems (region, type, id, call, author, time_ms, parked, epoch, position, outcome, edit)
+		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`,
+		e.name(), e.call, e.author, time.Now().UnixMilli(), parked, v.answered.Epoch, v.answered.Receipt.GetPosition(), outcome, e.shownEdit().Edit)
 }
 
 func (t *tx) dismiss(number int64) {

@@ -352,15 +352,10 @@ func (v *verdicts) finish() {
 		AND upload IS NOT NULL ORDER BY number DESC`
 	v.rejectDependents()
 	v.rework()
-	tables := map[record.Table]bool{}
 	for name, takenBack := range v.dirty {
-		tables[name.Table] = true
 		if takenBack || v.number(awaited, name) == 0 {
 			v.recompute(name)
 		}
-	}
-	for table := range tables {
-		v.finishMoves(table)
 	}
 	v.reviewAllLate()
 }
