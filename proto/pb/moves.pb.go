@@ -398,7 +398,6 @@ type LocateCall struct {
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	SeenPlace     string                 `protobuf:"bytes,4,opt,name=seen_place,json=seenPlace,proto3" json:"seen_place,omitempty"`
 	From          string                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"` // the region whose redirect leads here, if one does
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,13 +454,6 @@ func (x *LocateCall) GetId() string {
 	return ""
 }
 
-func (x *LocateCall) GetSeenPlace() string {
-	if x != nil {
-		return x.SeenPlace
-	}
-	return ""
-}
-
 func (x *LocateCall) GetFrom() string {
 	if x != nil {
 		return x.From
@@ -470,21 +462,15 @@ func (x *LocateCall) GetFrom() string {
 }
 
 type Location struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Here            bool                   `protobuf:"varint,1,opt,name=here,proto3" json:"here,omitempty"`
-	Leaving         bool                   `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"` // it is here, and a move is taking it away
-	MovedTo         string                 `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
-	Hash            uint64                 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
-	HashAtSeenPlace uint64                 `protobuf:"fixed64,5,opt,name=hash_at_seen_place,json=hashAtSeenPlace,proto3" json:"hash_at_seen_place,omitempty"` // the hash that it would have there
-	Place           string                 `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
-	Deleted         bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`   // it has a tombstone, and is neither here nor moved; or another record has the id since
-	Position        uint64                 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"` // of the shard
-	Move            uint64                 `protobuf:"varint,9,opt,name=move,proto3" json:"move,omitempty"`         // the Move.position of the move that it is leaving by
-	BodyHash        uint64                 `protobuf:"fixed64,10,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
-	Copy            *Copy                  `protobuf:"bytes,11,opt,name=copy,proto3" json:"copy,omitempty"`
-	Discarded       *Copy                  `protobuf:"bytes,12,opt,name=discarded,proto3" json:"discarded,omitempty"` // a copy that its own maker has deleted, if the id has been free since
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Here          bool                   `protobuf:"varint,1,opt,name=here,proto3" json:"here,omitempty"`
+	Leaving       bool                   `protobuf:"varint,2,opt,name=leaving,proto3" json:"leaving,omitempty"` // it is here, and a move is taking it away
+	MovedTo       string                 `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	Position      uint64                 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"` // of the shard
+	Move          uint64                 `protobuf:"varint,9,opt,name=move,proto3" json:"move,omitempty"`         // the Move.position of the move that it is leaving by
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -545,27 +531,6 @@ func (x *Location) GetHash() uint64 {
 	return 0
 }
 
-func (x *Location) GetHashAtSeenPlace() uint64 {
-	if x != nil {
-		return x.HashAtSeenPlace
-	}
-	return 0
-}
-
-func (x *Location) GetPlace() string {
-	if x != nil {
-		return x.Place
-	}
-	return ""
-}
-
-func (x *Location) GetDeleted() bool {
-	if x != nil {
-		return x.Deleted
-	}
-	return false
-}
-
 func (x *Location) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
@@ -580,116 +545,17 @@ func (x *Location) GetMove() uint64 {
 	return 0
 }
 
-func (x *Location) GetBodyHash() uint64 {
-	if x != nil {
-		return x.BodyHash
-	}
-	return 0
-}
-
-func (x *Location) GetCopy() *Copy {
-	if x != nil {
-		return x.Copy
-	}
-	return nil
-}
-
-func (x *Location) GetDiscarded() *Copy {
-	if x != nil {
-		return x.Discarded
-	}
-	return nil
-}
-
-// Copy remembers a create that may be the first step of a version 1 client's move.
-type Copy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Maker         uint64                 `protobuf:"fixed64,1,opt,name=maker,proto3" json:"maker,omitempty"` // a hash of the device's name
-	BodyHash      uint64                 `protobuf:"fixed64,2,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Displaced     string                 `protobuf:"bytes,4,opt,name=displaced,proto3" json:"displaced,omitempty"`              // where the redirect led that it has replaced
-	PutHash       uint64                 `protobuf:"fixed64,5,opt,name=put_hash,json=putHash,proto3" json:"put_hash,omitempty"` // of the body as it was put, before the rest of its upload
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Copy) Reset() {
-	*x = Copy{}
-	mi := &file_moves_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Copy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Copy) ProtoMessage() {}
-
-func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
-func (*Copy) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Copy) GetMaker() uint64 {
-	if x != nil {
-		return x.Maker
-	}
-	return 0
-}
-
-func (x *Copy) GetBodyHash() uint64 {
-	if x != nil {
-		return x.BodyHash
-	}
-	return 0
-}
-
-func (x *Copy) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Copy) GetDisplaced() string {
-	if x != nil {
-		return x.Displaced
-	}
-	return ""
-}
-
-func (x *Copy) GetPutHash() uint64 {
-	if x != nil {
-		return x.PutHash
-	}
-	return 0
-}
-
 // End says when an id last became free.
 type End struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Deleter       uint64                 `protobuf:"fixed64,2,opt,name=deleter,proto3" json:"deleter,omitempty"` // as Copy.maker, if a device's delete has freed it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +567,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +580,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{8}
+	return file_moves_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *End) GetPosition() uint64 {
@@ -722,82 +588,6 @@ func (x *End) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
-}
-
-func (x *End) GetDeleter() uint64 {
-	if x != nil {
-		return x.Deleter
-	}
-	return 0
-}
-
-// Retraction deletes the copy that a version 1 client has made of a record, after the rest of its move has failed.
-type Retraction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Submission    *Submission            `protobuf:"bytes,1,opt,name=submission,proto3" json:"submission,omitempty"`                       // of the delete
-	Departure     uint64                 `protobuf:"fixed64,2,opt,name=departure,proto3" json:"departure,omitempty"`                       // names the delete that failed
-	KeepsValues   bool                   `protobuf:"varint,3,opt,name=keeps_values,json=keepsValues,proto3" json:"keeps_values,omitempty"` // as a conflict
-	Harmless      bool                   `protobuf:"varint,4,opt,name=harmless,proto3" json:"harmless,omitempty"`                          // it only undoes its writer's own put, so no rule applies
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Retraction) Reset() {
-	*x = Retraction{}
-	mi := &file_moves_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Retraction) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Retraction) ProtoMessage() {}
-
-func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
-func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Retraction) GetSubmission() *Submission {
-	if x != nil {
-		return x.Submission
-	}
-	return nil
-}
-
-func (x *Retraction) GetDeparture() uint64 {
-	if x != nil {
-		return x.Departure
-	}
-	return 0
-}
-
-func (x *Retraction) GetKeepsValues() bool {
-	if x != nil {
-		return x.KeepsValues
-	}
-	return false
-}
-
-func (x *Retraction) GetHarmless() bool {
-	if x != nil {
-		return x.Harmless
-	}
-	return false
 }
 
 // RedirectsCall asks a replica about some records of a table.
@@ -813,7 +603,7 @@ type RedirectsCall struct {
 
 func (x *RedirectsCall) Reset() {
 	*x = RedirectsCall{}
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +615,7 @@ func (x *RedirectsCall) String() string {
 func (*RedirectsCall) ProtoMessage() {}
 
 func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +628,7 @@ func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedirectsCall.ProtoReflect.Descriptor instead.
 func (*RedirectsCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{10}
+	return file_moves_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RedirectsCall) GetRegion() string {
@@ -879,7 +669,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_moves_proto_msgTypes[11]
+	mi := &file_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +681,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[11]
+	mi := &file_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +694,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{11}
+	return file_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Redirects) GetMovedTo() map[string]string {
@@ -933,7 +723,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_moves_proto_msgTypes[12]
+	mi := &file_moves_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +735,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[12]
+	mi := &file_moves_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +748,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{12}
+	return file_moves_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Claim) GetRegion() string {
@@ -1017,46 +807,23 @@ const file_moves_proto_rawDesc = "" +
 	"\trejection\x18\x03 \x01(\v2\x12.grouplog.v1.ErrorR\trejection\"_\n" +
 	"\x06Ending\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.grouplog.v1.MoveR\x04move\x12.\n" +
-	"\averdict\x18\x02 \x01(\v2\x14.grouplog.v1.VerdictR\averdict\"{\n" +
+	"\averdict\x18\x02 \x01(\v2\x14.grouplog.v1.VerdictR\averdict\"b\n" +
 	"\n" +
 	"LocateCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1d\n" +
-	"\n" +
-	"seen_place\x18\x04 \x01(\tR\tseenPlace\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\tR\x04from\"\xe9\x02\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\tR\x04fromJ\x04\b\x04\x10\x05\"\xa3\x01\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04here\x18\x01 \x01(\bR\x04here\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12+\n" +
-	"\x12hash_at_seen_place\x18\x05 \x01(\x06R\x0fhashAtSeenPlace\x12\x14\n" +
-	"\x05place\x18\x06 \x01(\tR\x05place\x12\x18\n" +
-	"\adeleted\x18\a \x01(\bR\adeleted\x12\x1a\n" +
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12\x1a\n" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12\x12\n" +
-	"\x04move\x18\t \x01(\x04R\x04move\x12\x1b\n" +
-	"\tbody_hash\x18\n" +
-	" \x01(\x06R\bbodyHash\x12%\n" +
-	"\x04copy\x18\v \x01(\v2\x11.grouplog.v1.CopyR\x04copy\x12/\n" +
-	"\tdiscarded\x18\f \x01(\v2\x11.grouplog.v1.CopyR\tdiscarded\"\x8e\x01\n" +
-	"\x04Copy\x12\x14\n" +
-	"\x05maker\x18\x01 \x01(\x06R\x05maker\x12\x1b\n" +
-	"\tbody_hash\x18\x02 \x01(\x06R\bbodyHash\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tdisplaced\x18\x04 \x01(\tR\tdisplaced\x12\x19\n" +
-	"\bput_hash\x18\x05 \x01(\x06R\aputHash\";\n" +
+	"\x04move\x18\t \x01(\x04R\x04moveJ\x04\b\x05\x10\bJ\x04\b\n" +
+	"\x10\r\"'\n" +
 	"\x03End\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
-	"\adeleter\x18\x02 \x01(\x06R\adeleter\"\xa2\x01\n" +
-	"\n" +
-	"Retraction\x127\n" +
-	"\n" +
-	"submission\x18\x01 \x01(\v2\x17.grouplog.v1.SubmissionR\n" +
-	"submission\x12\x1c\n" +
-	"\tdeparture\x18\x02 \x01(\x06R\tdeparture\x12!\n" +
-	"\fkeeps_values\x18\x03 \x01(\bR\vkeepsValues\x12\x1a\n" +
-	"\bharmless\x18\x04 \x01(\bR\bharmless\"a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bpositionJ\x04\b\x02\x10\x03\"a\n" +
 	"\rRedirectsCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
@@ -1085,7 +852,7 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_moves_proto_goTypes = []any{
 	(*Move)(nil),          // 0: grouplog.v1.Move
 	(*Moves)(nil),         // 1: grouplog.v1.Moves
@@ -1094,36 +861,31 @@ var file_moves_proto_goTypes = []any{
 	(*Ending)(nil),        // 4: grouplog.v1.Ending
 	(*LocateCall)(nil),    // 5: grouplog.v1.LocateCall
 	(*Location)(nil),      // 6: grouplog.v1.Location
-	(*Copy)(nil),          // 7: grouplog.v1.Copy
-	(*End)(nil),           // 8: grouplog.v1.End
-	(*Retraction)(nil),    // 9: grouplog.v1.Retraction
-	(*RedirectsCall)(nil), // 10: grouplog.v1.RedirectsCall
-	(*Redirects)(nil),     // 11: grouplog.v1.Redirects
-	(*Claim)(nil),         // 12: grouplog.v1.Claim
-	nil,                   // 13: grouplog.v1.Redirects.MovedToEntry
-	(*Submission)(nil),    // 14: grouplog.v1.Submission
-	(*Edit)(nil),          // 15: grouplog.v1.Edit
-	(*Conflict)(nil),      // 16: grouplog.v1.Conflict
-	(*Error)(nil),         // 17: grouplog.v1.Error
+	(*End)(nil),           // 7: grouplog.v1.End
+	(*RedirectsCall)(nil), // 8: grouplog.v1.RedirectsCall
+	(*Redirects)(nil),     // 9: grouplog.v1.Redirects
+	(*Claim)(nil),         // 10: grouplog.v1.Claim
+	nil,                   // 11: grouplog.v1.Redirects.MovedToEntry
+	(*Submission)(nil),    // 12: grouplog.v1.Submission
+	(*Edit)(nil),          // 13: grouplog.v1.Edit
+	(*Conflict)(nil),      // 14: grouplog.v1.Conflict
+	(*Error)(nil),         // 15: grouplog.v1.Error
 }
 var file_moves_proto_depIdxs = []int32{
-	14, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	15, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
-	16, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
+	12, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	13, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
+	14, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
 	0,  // 3: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
 	0,  // 4: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	17, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	15, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
 	0,  // 6: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
 	3,  // 7: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
-	7,  // 8: grouplog.v1.Location.copy:type_name -> grouplog.v1.Copy
-	7,  // 9: grouplog.v1.Location.discarded:type_name -> grouplog.v1.Copy
-	14, // 10: grouplog.v1.Retraction.submission:type_name -> grouplog.v1.Submission
-	13, // 11: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 8: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }
@@ -1139,7 +901,7 @@ func file_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -172,12 +172,12 @@ func (x *ModelReview) GetPatchRatio() float32 {
 	return 0
 }
 
-// Encoding is what a device can read. The zero value is protocol 1.
+// Encoding is what a device can read.
 type Encoding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Model         bool                   `protobuf:"varint,1,opt,name=model,proto3" json:"model,omitempty"`     // blocks and chunks go as they are stored
 	Plain         bool                   `protobuf:"varint,2,opt,name=plain,proto3" json:"plain,omitempty"`     // the whole reply will be compressed, so small blocks need not be
-	Appends       bool                   `protobuf:"varint,3,opt,name=appends,proto3" json:"appends,omitempty"` // Field.APPENDED
+	Appends       bool                   `protobuf:"varint,3,opt,name=appends,proto3" json:"appends,omitempty"` // Field.APPENDED. It is always set, for nodes of 0.4.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,7 +752,7 @@ type Submission struct {
 	User          string                 `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`                                         // likewise
 	WriteScopes   []string               `protobuf:"bytes,7,rep,name=write_scopes,json=writeScopes,proto3" json:"write_scopes,omitempty"`        // for the target of a move
 	Claims        []byte                 `protobuf:"bytes,8,opt,name=claims,proto3" json:"claims,omitempty"`                                     // the token's body as JSON, for rules
-	SecondVersion bool                   `protobuf:"varint,9,opt,name=second_version,json=secondVersion,proto3" json:"second_version,omitempty"` // it came by version 2 of the sync protocol. Release 0.3.0 does not say
+	SecondVersion bool                   `protobuf:"varint,9,opt,name=second_version,json=secondVersion,proto3" json:"second_version,omitempty"` // it came by a sync. Only a leader of 0.4.0 reads this
 	Holdings      *Holdings              `protobuf:"bytes,10,opt,name=holdings,proto3" json:"holdings,omitempty"`                                // set if it was made for version 1, whose puts and deletes do not say what their writer saw
 	Capability    uint32                 `protobuf:"varint,11,opt,name=capability,proto3" json:"capability,omitempty"`                           // of its request
 	ReadScopes    []string               `protobuf:"bytes,15,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`          // for references to attachments
@@ -874,11 +874,9 @@ func (x *Submission) GetReadScopes() []string {
 	return nil
 }
 
-// Holdings is what a request says that its device holds of an upload's tables.
+// Holdings had what a request of version 1 said that its device held.
 type Holdings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*TableRequest        `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`   // with only their types, needs and cursors
-	Regions       []string               `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"` // all in which it holds a table, of whichever type
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,20 +909,6 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Holdings) GetTables() []*TableRequest {
-	if x != nil {
-		return x.Tables
-	}
-	return nil
-}
-
-func (x *Holdings) GetRegions() []string {
-	if x != nil {
-		return x.Regions
-	}
-	return nil
 }
 
 type UploadCall struct {
@@ -2130,10 +2114,8 @@ const file_store_proto_rawDesc = "" +
 	"capability\x18\v \x01(\rR\n" +
 	"capability\x12\x1f\n" +
 	"\vread_scopes\x18\x0f \x03(\tR\n" +
-	"readScopes\"W\n" +
-	"\bHoldings\x121\n" +
-	"\x06tables\x18\x01 \x03(\v2\x19.grouplog.v1.TableRequestR\x06tables\x12\x18\n" +
-	"\aregions\x18\x02 \x03(\tR\aregions\"G\n" +
+	"readScopes\"\x16\n" +
+	"\bHoldingsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"G\n" +
 	"\n" +
 	"UploadCall\x129\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x17.grouplog.v1.SubmissionR\vsubmissions\"Y\n" +
@@ -2247,24 +2229,23 @@ var file_store_proto_depIdxs = []int32{
 	9,  // 8: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
 	29, // 9: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
 	11, // 10: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
-	30, // 11: grouplog.v1.Holdings.tables:type_name -> grouplog.v1.TableRequest
-	10, // 12: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	28, // 13: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	30, // 14: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
-	2,  // 15: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	30, // 16: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	31, // 17: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	19, // 18: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
-	19, // 19: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
-	32, // 20: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	26, // 21: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
-	23, // 22: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	24, // 23: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 11: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
+	28, // 12: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	30, // 13: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	2,  // 14: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
+	30, // 15: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	31, // 16: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	19, // 17: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
+	19, // 18: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
+	32, // 19: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	26, // 20: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	23, // 21: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	24, // 22: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
