@@ -31,7 +31,7 @@ type Cluster interface {
 	// Departures visits each move that had not ended at the cursor and has begun before the call, and returns the next cursor.
 	// An empty cursor means now.
 	Departures(ctx context.Context, cursor string, visit func(from record.Table, id, to string)) (string, error)
-	// Follow reads a record in its table, or wherever it has moved from there. It may fail with wire.ErrTrailEnds.
+	// Follow reads a record in its table, or wherever it has moved from there.
 	Follow(ctx context.Context, t record.Table, id string) (record.Table, record.Record, error)
 }
 

@@ -3,16 +3,13 @@ package exporter
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // Each table is copied at its own moment, so a record that moves meanwhile may be in several of the copies, or in none.
@@ -81,33 +78,16 @@ func (s start) trails(ctx context.Context, cluster Cluster) (map[name][]name, er
 	return byRoot, nil
 }
 
-// readings bounds how often the trails are read again for a record that has moved past the end of its own.
-const readings = 16
-
 // settleMoves sets c.outdated and c.moved.
 func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) error {
 	c.outdated, c.moved = map[name]bool{}, map[record.Table][]record.Record{}
-	found := map[name]record.Record{}
-	var lost map[name]error // a name of each record that has yet to be found; nil at first
-	for reading := 1; lost == nil || len(lost) > 0; reading++ {
-		all, err := began.trails(ctx, cluster)
-		if err != nil {
-			return fmt.Errorf("look for records that have moved during the export: %w", err)
-		}
-		if lost != nil { // the others have been read, or had not moved when the copy was whole
-			maps.DeleteFunc(all, func(_ name, names []name) bool {
-				return !slices.ContainsFunc(names, func(n name) bool { return lost[n] != nil })
-			})
-		}
-		lost, err = c.readMoved(ctx, cluster, all, found)
-		if err != nil {
-			return err
-		}
-		for _, err := range lost {
-			if reading == readings {
-				return err
-			}
-		}
+	all, err := began.trails(ctx, cluster)
+	if err != nil {
+		return fmt.Errorf("look for records that have moved during the export: %w", err)
+	}
+	found, err := c.readMoved(ctx, cluster, all)
+	if err != nil {
+		return err
 	}
 	for n, r := range found {
 		c.outdated[n], c.moved[n.Table] = true, append(c.moved[n.Table], r)
@@ -118,18 +98,10 @@ func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) er
 	return nil
 }
 
-// follow reads the record that has had these names. A trail breaks off at a region that the token may not read,
-// and at a node of release 0.3.0, so each name is tried.
+// follow reads the record that has had these names. A trail breaks off at a region that the token may not read, so each name is tried.
 func follow(ctx context.Context, cluster Cluster, names []name) (name, record.Record, error) {
-	left := 0
 	for _, n := range names {
 		table, r, err := cluster.Follow(ctx, n.Table, n.id)
-		if errors.Is(err, wire.ErrTrailEnds) {
-			left++
-			if left < len(names) {
-				continue
-			}
-		}
 		if err != nil {
 			return n, r, fmt.Errorf("read %q, which has moved from or to %s during the export: %w", n.id, n.Table, err)
 		}
@@ -140,10 +112,10 @@ func follow(ctx context.Context, cluster Cluster, names []name) (name, record.Re
 	return name{}, record.Record{}, nil
 }
 
-// readMoved adds the records of these trails to found. It returns a name of each that has moved past the end of its own.
-func (c *Copy) readMoved(ctx context.Context, cluster Cluster, all map[name][]name, found map[name]record.Record) (map[name]error, error) {
+// readMoved returns the records of these trails.
+func (c *Copy) readMoved(ctx context.Context, cluster Cluster, all map[name][]name) (map[name]record.Record, error) {
 	var mu sync.Mutex
-	lost := map[name]error{}
+	found := map[name]record.Record{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(followedAtOnce)
 	for _, names := range all {
@@ -154,10 +126,6 @@ func (c *Copy) readMoved(ctx context.Context, cluster Cluster, all map[name][]na
 			n, r, err := follow(ctx, cluster, names)
 			mu.Lock()
 			defer mu.Unlock()
-			if errors.Is(err, wire.ErrTrailEnds) {
-				lost[n] = err
-				return nil
-			}
 			if r.Exists() {
 				found[n] = r
 			}
@@ -165,5 +133,5 @@ func (c *Copy) readMoved(ctx context.Context, cluster Cluster, all map[name][]na
 		})
 	}
 	err := group.Wait()
-	return lost, err
+	return found, err
 }

@@ -119,7 +119,7 @@ func Status(err error) int {
 	return http.StatusServiceUnavailable
 }
 
-// codeOf stands in for the code in an answer from the first release, or from net/http itself.
+// codeOf stands in for the code in an answer from net/http itself.
 func codeOf(status int) string {
 	switch {
 	case status >= http.StatusInternalServerError:

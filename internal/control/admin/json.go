@@ -33,7 +33,7 @@ func JSONUpTo[In, Out any](limit int64, serve func(ctx context.Context, in In) (
 	})
 }
 
-// failure is a refusal as operator routes send it. The first release sent no code.
+// failure is a refusal as operator routes send it.
 type failure struct {
 	Code    string `json:"code"`
 	Message string `json:"error"`

@@ -118,9 +118,6 @@ func (c *Cluster) signingKey(ctx context.Context, _ struct{}) (auth.Key, error) 
 // IssueToken signs a token with the cluster's current key.
 func (c *Cluster) IssueToken(ctx context.Context, claims auth.Claims) (string, error) {
 	key, err := c.signingKey(ctx, struct{}{})
-	if err == nil && claims.User != "" { // an earlier release would not see the device, nor its revocation
-		err = c.RequireUpgraded()
-	}
 	if err != nil {
 		return "", err
 	}
@@ -184,11 +181,6 @@ func (c *Cluster) retireKey(ctx context.Context, id string) error {
 
 // setProvider trusts an identity provider, once its keys have been fetched. nil trusts none.
 func (c *Cluster) setProvider(ctx context.Context, config *auth.ProviderConfig) error {
-	if config != nil && !config.Default() {
-		if err := c.RequireUpgraded(); err != nil {
-			return err
-		}
-	}
 	if config != nil {
 		provider, err := auth.NewProvider(*config)
 		if err == nil {

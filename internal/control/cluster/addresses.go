@@ -58,9 +58,6 @@ func (c *Cluster) publish(ctx context.Context, addresses []string) error {
 		}
 		addresses[i] = address
 	}
-	if err := c.RequireUpgraded(); err != nil {
-		return err
-	}
 	return c.updateView(ctx, func(v *placement.View) error {
 		v.Published = addresses
 		return nil

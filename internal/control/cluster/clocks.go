@@ -42,9 +42,6 @@ type clockVotes struct {
 // While too few clocks are known, earliest is the zero time. Neither is for measuring a wait.
 func (c *Cluster) Time() (earliest, latest time.Time) {
 	own := clock.Now()
-	if !c.Latest() { // older releases do not tell their time
-		return own, own
-	}
 	return c.clocks.votes.Load().bounds(own, own.Sub(c.started))
 }
 
@@ -101,11 +98,11 @@ func (c *Cluster) watchClocks(ctx context.Context) {
 		period = clockPeriod
 		due := clock.Since(read) >= clockPeriod || !c.clocks.votes.Load().enough()
 		for _, id := range c.clockVoters(c.View()) {
-			if _, heard := c.clocks.readings[id]; !heard && id != c.self && c.Latest() {
+			if _, heard := c.clocks.readings[id]; !heard && id != c.self {
 				period, due = firstClockPeriod, due || c.transport.Alive(id)
 			}
 		}
-		if due && c.Latest() {
+		if due {
 			read = clock.Now()
 			c.readClocks(ctx)
 		}
@@ -151,9 +148,6 @@ func (c *Cluster) clockVoters(view *placement.View) []peer.NodeID {
 }
 
 func (c *Cluster) clockHealth(h *Health) {
-	if !c.Latest() {
-		return
-	}
 	own, votes := clock.Now(), c.clocks.votes.Load()
 	earliest, latest := votes.bounds(own, own.Sub(c.started))
 	linked := placement.Count(c.clockVoters(c.View()), func(id peer.NodeID) bool { return id != c.self && c.transport.Alive(id) })

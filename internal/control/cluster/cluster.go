@@ -185,7 +185,7 @@ func (c *Cluster) UsualLeader(shard replica.ShardID) peer.NodeID {
 // Verifier checks device tokens against the cluster's keys and revocations.
 func (c *Cluster) Verifier() *auth.Verifier { return c.verifier }
 
-// VerifyPeer refuses a connection from an impostor, from a node that was removed, and from an earlier release once the cluster is upgraded.
+// VerifyPeer refuses a connection from an impostor, from a node that was removed, and from a release that is too old for the cluster.
 func (c *Cluster) VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) error {
 	if slices.Contains(c.View().Removed, claimed) {
 		return fmt.Errorf("node %d was removed from the cluster", claimed)
@@ -197,6 +197,9 @@ func (c *Cluster) VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) err
 		return fmt.Errorf("the disk of node %s is full", c.Self().Name)
 	}
 	format := pki.PeerFormat(state)
+	if format < OldestFormat {
+		return fmt.Errorf("node %d runs a release before 0.4.0, which cannot work beside this one: stop it, and start it with %s", claimed, c.config.Version)
+	}
 	// A refused one is not noted, since it may be a clone, and the node itself would then be dropped.
 	if format >= min(c.View().Format, Format) {
 		c.formats.Store(claimed, format)

@@ -8,7 +8,7 @@ import (
 )
 
 // Floor is a number in the meta shard that only rises. It is no setting: it changes far too often to wake those who watch them,
-// and raising it needs no condition. Latest must be true, since an earlier release's replica would drop it.
+// and raising it needs no condition.
 type Floor struct {
 	cluster *Cluster
 

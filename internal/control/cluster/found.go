@@ -93,6 +93,7 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 		}
 	}
 	// The first round may take the operator an hour; the second catches a node that lost its disk meanwhile, and sets the format.
+	needed := genesis.View.Format // by a backup's data
 	for range 2 {
 		format := Format
 		for _, m := range authority.Members {
@@ -101,12 +102,12 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 			if err := RetryUntilAnswered(ctx, m, waiting, prepare); err != nil {
 				return err
 			}
+			if prepared.Format < needed {
+				return fmt.Errorf("node %s runs a release that is too old for this backup: start it with this one", m.Name)
+			}
 			format = min(format, prepared.Format)
 		}
 		genesis.View.Format = format
-		if !latest(&genesis.View) { // the upgrade will see to both
-			genesis.View.OldDeletes, genesis.Floor = false, 0
-		}
 	}
 	if err := noteFounding(authority, false); err != nil {
 		return err

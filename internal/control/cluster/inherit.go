@@ -27,7 +27,8 @@ func InheritedGenesis(authority *pki.Authority, settings map[string][]byte) (*Ge
 	maps.Copy(genesis.Settings, settings)
 	delete(genesis.Settings, viewKey)
 	delete(genesis.Settings, holdKey)
-	genesis.View.Published, genesis.View.OldDeletes = old.Published, old.OldDeletes || !latest(&old)
+	genesis.View.Published, genesis.View.OldDeletes = old.Published, hasOldDeletes(&old)
+	genesis.View.Format = max(old.Format, OldestFormat)
 	return genesis, nil
 }
 

@@ -241,7 +241,7 @@ func (c *Cluster) adoptView(old *placement.View) {
 			slog.Info("a node changed state", "name", n.Name, "state", n.State)
 		}
 	}
-	if latest(view) && len(old.Nodes) > 0 && !latest(old) {
+	if view.Format == Format && len(old.Nodes) > 0 && old.Format < Format {
 		slog.Info("the upgrade is complete", "format", view.Format)
 	}
 	for _, id := range view.Removed {

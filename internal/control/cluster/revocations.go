@@ -42,9 +42,6 @@ func (c *Cluster) revoke(ctx context.Context, names []string) error {
 }
 
 func (c *Cluster) orderErase(ctx context.Context, devices []string) error {
-	if err := c.RequireUpgraded(); err != nil {
-		return err
-	}
 	return c.setRevocation(ctx, devices, revocationValue(c.Now()), erasePrefix)
 }
 

@@ -26,7 +26,7 @@ type Status struct {
 	Settled bool `json:"settled"`
 	// MovesDue means that replicas will move to repair shards or to fill a node that has none.
 	MovesDue bool `json:"moves_due"`
-	// Upgraded is Cluster.Latest. Until then, NotUpgraded names the nodes that are down or run an earlier release.
+	// Upgraded says that the cluster has this release's format. Until then, NotUpgraded names the nodes that are down or run an earlier release.
 	Upgraded    bool     `json:"upgraded"`
 	NotUpgraded []string `json:"not_upgraded,omitempty"`
 	// TabletsHeld means that syncs wait for `grouplog tablets release`.
@@ -113,11 +113,11 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 func summarize(view *placement.View, seen reports) *Status {
 	status := &Status{Copies: view.Copies(), DeadAfter: view.DeadAfter, SpareFailures: view.MaxCopies}
 	status.MovesDue = placement.MovesDue(view, seen.up)
-	status.Upgraded = latest(view)
+	status.Upgraded = view.Format >= Format
 	if !status.Upgraded {
 		status.NotUpgraded = view.Names(seen.notUpgraded(view))
 	}
-	// With no node left to wait for, the flag is about to be raised.
+	// With no node left to wait for, the format is about to be raised.
 	status.Settled = !status.MovesDue && (status.Upgraded || len(status.NotUpgraded) > 0)
 	leaders, usual := seen.leaders(view), placement.UsualLeaders(view)
 	for i, led := range leaders {

@@ -11,40 +11,24 @@ import (
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
-// Format numbers what this release's nodes send each other and write to Raft logs. A node of format 1 reports none.
-const Format = 4
+const (
+	// Format numbers what this release's nodes send each other and write to Raft logs.
+	Format = 5
+	// OldestFormat is that of release 0.4.0, the oldest whose nodes may run beside this one's. Stored data may be older.
+	OldestFormat = 4
+)
 
-// Upgraded reports whether every member runs release 0.2.0 or later, so that nodes may use format 2. Once true it stays
-// true, and a node of the first release is refused. Nodes learn it at slightly different times, so each must accept
-// the new formats from its start. It costs one atomic load.
-func (c *Cluster) Upgraded() bool { return upgraded(c.View()) }
+// AtLeast reports whether every member reads this format, so that nodes may use it. Once true it stays true, and a node that
+// lacks the format is refused. Nodes learn it at slightly different times, so each must accept the new format from its start.
+// It costs one atomic load.
+func (c *Cluster) AtLeast(format int) bool { return c.View().Format >= format }
 
-func upgraded(v *placement.View) bool { return v.Format >= 2 }
-
-// Current is Upgraded for format 3, in which a tombstone stands for a deleted record's imprint, and a verdict may have a hashed key.
-func (c *Cluster) Current() bool { return c.View().Format >= 3 }
-
-// Latest is Upgraded for this release's format.
-func (c *Cluster) Latest() bool { return latest(c.View()) }
-
-func latest(v *placement.View) bool { return v.Format >= Format }
-
-var errNotUpgraded = wire.Refuse(wire.CodeUnavailable, "this needs every node to run the new release: `grouplog status` names those that do not")
-
-// RequireUpgraded returns the refusal for a feature that needs format 2, or nil once that may be used.
-func (c *Cluster) RequireUpgraded() error { return refuseUnless(c.Upgraded()) }
-
-// RequireCurrent is RequireUpgraded for format 3.
-func (c *Cluster) RequireCurrent() error { return refuseUnless(c.Current()) }
-
-// RequireLatest is RequireUpgraded for this release's format.
-func (c *Cluster) RequireLatest() error { return refuseUnless(c.Latest()) }
-
-func refuseUnless(upgraded bool) error {
-	if upgraded {
+// Require returns a retryable refusal until AtLeast is true.
+func (c *Cluster) Require(format int) error {
+	if c.AtLeast(format) {
 		return nil
 	}
-	return errNotUpgraded
+	return wire.Refuse(wire.CodeUnavailable, "this needs every node to run the new release: `grouplog status` names those that do not")
 }
 
 // notUpgraded lists the members that are down or run an earlier release.
@@ -57,17 +41,17 @@ func (r reports) notUpgraded(view *placement.View) (nodes []peer.NodeID) {
 	return nodes
 }
 
-// completeUpgrade raises the flag once every member reports this release. It runs on every node, since the meta shard's
+// completeUpgrade raises the format once every member reports this release. It runs on every node, since the meta shard's
 // leader may be the last to be upgraded, or unable to reach all.
 func (c *Cluster) completeUpgrade(ctx context.Context) {
-	for !c.Latest() && loops.Sleep(ctx, pullEvery) {
+	for !c.AtLeast(Format) && loops.Sleep(ctx, pullEvery) {
 		view := c.View()
 		if len(view.Nodes) == 0 || slices.ContainsFunc(view.Nodes, func(n placement.Node) bool { return c.lacksFormat(n.ID, Format) }) {
 			continue
 		}
 		err := c.updateView(ctx, func(v *placement.View) error {
 			if len(c.ask(ctx, v).notUpgraded(v)) == 0 {
-				v.OldDeletes, v.Format = true, max(v.Format, Format)
+				v.OldDeletes, v.Format = hasOldDeletes(v), max(v.Format, Format)
 			}
 			return nil
 		})
@@ -81,4 +65,11 @@ func (c *Cluster) completeUpgrade(ctx context.Context) {
 func (c *Cluster) lacksFormat(id peer.NodeID, format int) bool {
 	has, known := c.formats.Load(id)
 	return known && has.(int) < min(format, Format)
+}
+
+// HasOldDeletes reports whether the logs may hold deletes from before release 0.4.0. It is true from the start of an upgrade from one.
+func (c *Cluster) HasOldDeletes() bool { return hasOldDeletes(c.View()) }
+
+func hasOldDeletes(v *placement.View) bool {
+	return v.OldDeletes || v.Format < OldestFormat && len(v.Nodes) > 0
 }

@@ -15,10 +15,21 @@ func TestARefusedCloneDoesNotCountAgainstItsOriginal(t *testing.T) {
 	handshake := func(protocol string) error {
 		return c.VerifyPeer(3, tls.ConnectionState{NegotiatedProtocol: protocol, PeerCertificates: []*x509.Certificate{{Subject: pkix.Name{CommonName: "node 3"}}}})
 	}
-	if original, clone := handshake("grouplog-peer-4/"), handshake("grouplog-peer-3/"); original != nil || clone == nil {
+	if original, clone := handshake("grouplog-peer-5/"), handshake("grouplog-peer-4/"); original != nil || clone == nil {
 		t.Fatalf("the original got %v, and the clone %v", original, clone)
 	}
 	if c.lacksFormat(3, Format) {
 		t.Error("the original would be dropped at the next change of the view")
+	}
+}
+
+// Nodes write ends and tombstones from their start, and imports must wait for the old ones before the format has been raised too.
+func TestOnlyAClusterFromBeforeTheOldestFormatHasOldDeletes(t *testing.T) {
+	for format, want := range map[int]bool{0: true, 3: true, OldestFormat: false, Format: false} {
+		c := new(Cluster)
+		c.view.Store(&placement.View{Format: format, Nodes: make([]placement.Node, 1)})
+		if c.HasOldDeletes() != want {
+			t.Errorf("with format %d, it says %v", format, !want)
+		}
 	}
 }

@@ -89,10 +89,10 @@ type View struct {
 	DeadAfter time.Duration `json:"dead_after"`
 	// Published, if set, is where tablets are told to connect, in place of the nodes' own addresses.
 	Published []string `json:"published,omitempty"`
-	// Format is the one that every member is known to read. See cluster.Cluster.Upgraded.
+	// Format is the one that every member is known to read. See cluster.Cluster.AtLeast.
 	Format int `json:"format,omitempty"`
-	// OldDeletes says that the cluster, or the backup that it was restored from, came to this release from an earlier one, whose deletes did not raise the floor of positions.
-	// Those before 0.3.0 left no tombstones either, and a cluster of 0.3.0 does not say whether it is older.
+	// OldDeletes says that the cluster, or the backup that it was restored from, began on a release before 0.4.0, whose deletes did not raise the floor of positions.
+	// Those before 0.3.0 left no tombstones either, and a cluster of 0.3.0 does not say whether it is older. See cluster.Cluster.HasOldDeletes.
 	OldDeletes bool `json:"old_deletes,omitempty"`
 }
 

@@ -74,10 +74,8 @@ func (g *groupDraft) nextVersion() record.Version {
 }
 
 func newBatch(leader *Leader, shard *store.Shard, now time.Time) *Batch {
-	entry := shard.NewEntry()
-	entry.Upgraded = entry.Upgraded || leader.Upgraded()
 	return &Batch{
-		Shard: shard, Entry: entry, Now: now, leader: leader,
+		Shard: shard, Entry: shard.NewEntry(), Now: now, leader: leader,
 		tables: map[record.Table]*tableDraft{}, writers: map[store.Writer]*writerDraft{},
 	}
 }

@@ -81,7 +81,7 @@ type recordName struct{ typ, id string }
 // applyEdits evaluates an upload's edits in order, from where earlier entries have got to. If it stops short it sets u.reached.
 func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err error) {
 	r := run{Batch: b, u: u, failed: slices.Clone(from.GetFailed())}
-	r.outcomes = newOutcomes(from.GetReceipt(), len(u.calls) > 0 || b.Entry.Upgraded)
+	r.outcomes = newOutcomes(from.GetReceipt())
 	r.recallBlocked()
 	b.applied = store.Applied{
 		Position: b.Entry.Position + 1, Region: u.Upload.Region, Device: u.machine(), User: u.user(),
@@ -116,10 +116,7 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 	b.history.Add(&b.applied)
 	if next < len(u.edits) {
 		u.reached = &pb.Progress{
-			Sequence: u.Upload.Sequence, ContentSum: u.contentSum, NextEdit: uint32(next), Receipt: store.WithoutValues(r.receipt), Failed: r.failed,
-		}
-		if b.leader.Latest() { // a leader of an earlier release would not know the upload by its original sum
-			u.reached.ContentSum = u.sum
+			Sequence: u.Upload.Sequence, ContentSum: u.sum, NextEdit: uint32(next), Receipt: store.WithoutValues(r.receipt), Failed: r.failed,
 		}
 	}
 	return r.receipt, nil
@@ -230,7 +227,7 @@ func (r *run) applyEach(first int) (next int, _ error) {
 			break
 		}
 		failure, err := r.apply(next)
-		if err == errOverLimit && r.receiptHasRoom() && r.Entry.Upgraded {
+		if err == errOverLimit && r.receiptHasRoom() {
 			break
 		}
 		switch {
@@ -376,7 +373,7 @@ func (r *run) movedTo(e *pb.Edit) (string, error) {
 // finishUploads writes what is written once per entry for its uploads.
 func (b *Batch) finishUploads() error {
 	for _, w := range b.writers {
-		if err := w.write(b.Entry, b.Entry.Upgraded); err != nil {
+		if err := w.write(b.Entry); err != nil {
 			return err
 		}
 	}

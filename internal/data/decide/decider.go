@@ -41,8 +41,8 @@ type Leader struct {
 	KeepPrevious func(record.Table) bool
 	// Rules returns the rules of a table's type. It may be nil, or return nil.
 	Rules func(record.Table) *rules.Set
-	// Upgraded reports whether entries may use format 2, and Latest whether they may use this release's.
-	Upgraded, Latest func() bool
+	// AtLeast reports whether every node reads this cluster format, so that entries may use it.
+	AtLeast func(format int) bool
 	// Epoch returns the cluster's epoch. It may be nil.
 	Epoch func() uint64
 	// SettingsCurrent reports whether this node's settings, such as the conflict policy, are recent enough to decide by.
@@ -55,13 +55,12 @@ type Leader struct {
 
 // NewLeader returns a Leader for a cluster that has no settings and no older nodes.
 func NewLeader() *Leader {
-	always := func() bool { return true }
 	ownClock := func() (time.Time, time.Time) {
 		now := clock.Now()
 		return now, now
 	}
 	return &Leader{
-		Time: ownClock, Upgraded: always, Latest: always, SettingsCurrent: always, pools: newPools(math.MaxInt32),
+		Time: ownClock, AtLeast: func(int) bool { return true }, SettingsCurrent: func() bool { return true }, pools: newPools(math.MaxInt32),
 	}
 }
 

@@ -49,7 +49,7 @@ func (r *run) apply(i int) (failure record.Result, err error) {
 		return record.Result{Rejection: rejection}, nil
 	}
 	margin := r.u.margin
-	if r.held > maxEffectBytes-margin || !r.receiptHasRoom() || (r.readBytes > maxReadBytes-margin || r.work > maxWorkBytes-int64(margin)) && r.Entry.Upgraded {
+	if r.held > maxEffectBytes-margin || !r.receiptHasRoom() || r.readBytes > maxReadBytes-margin || r.work > maxWorkBytes-int64(margin) {
 		return failure, errOverLimit
 	}
 	t, err := r.table(record.Table{Region: r.u.Upload.Region, Type: e.Type})
@@ -242,7 +242,7 @@ func (r *run) logChanges(call uint32) {
 		r.receipt.Changed++
 		var update record.Update
 		if after.Exists() {
-			update = r.touched[i].update(r.Entry.Upgraded)
+			update = r.touched[i].update()
 		}
 		r.noteInHistory(&r.touched[i], call, appendedAt(before.Body, update))
 		if before.Exists() {
@@ -320,9 +320,9 @@ func (r *run) outcome(edit int, current recordState, keep record.KeepServer, spe
 	return result, store.CurrentOf(result.Record)
 }
 
-func (t *touch) update(appends bool) record.Update {
+func (t *touch) update() record.Update {
 	if t.speculation != nil && t.speculation.after.Hash == t.now.Hash {
 		return t.speculation.update
 	}
-	return shortestUpdate(t.before.Record, t.now.Record, appends, nil)
+	return shortestUpdate(t.before.Record, t.now.Record, nil)
 }

@@ -13,7 +13,7 @@ import (
 
 // noteEpoch must come before the watermark moves.
 func (b *Batch) noteEpoch(w *writerDraft) {
-	if b.leader.Epoch == nil || !isRandom(w.name) || !b.leader.Latest() {
+	if b.leader.Epoch == nil || !isRandom(w.name) {
 		return
 	}
 	m, epoch := w.watermark, b.leader.Epoch()

@@ -64,7 +64,7 @@ func (u *Upload) SendBack(origin record.Table, ids []string) {
 
 // strayed reports whether an edit has followed a redirect that may no longer lead to its record.
 func (r *run) strayed(table record.Table, e *pb.Edit) (bool, error) {
-	if e.Followed == nil || len(r.u.calls) == 0 || !r.leader.Latest() {
+	if e.Followed == nil || len(r.u.calls) == 0 {
 		return false, nil
 	}
 	if r.u.astray[followerOf(e)] {

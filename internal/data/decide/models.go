@@ -18,7 +18,7 @@ const (
 func (b *Batch) chooseModels() (err error) {
 	for _, g := range b.groups {
 		t := g.table
-		if !b.Entry.Upgraded || len(g.ends) == 0 || t.coder != nil {
+		if len(g.ends) == 0 || t.coder != nil {
 			continue
 		}
 		t.model = t.NewestModel()

@@ -92,9 +92,6 @@ func (b *Batch) holdForMove(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	if err := b.loadMoves(); err != nil {
 		return nil, err
 	}
-	if u.IsMove() && !b.Entry.Upgraded {
-		return refused(wire.Refuse(wire.CodeUnavailable, "moves wait until every node has been upgraded")), nil
-	}
 	var locked map[recordName]*pb.Move
 	size := 0
 	for _, m := range b.moves.list {
@@ -265,7 +262,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 		return nil, err
 	case len(receipt.Outcomes) == 0:
 		b.carryImprint(m, imprint)
-		b.noteArrival(m)
+		b.Entry.SetArrival(record.Table{Region: m.Target, Type: m.Type}, m.Id)
 		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, nil
 	case receipt.Outcomes[0].Rejection.GetCode() == record.CodePrecondition:
 		return &pb.Verdict{Move: m.Position, Rejection: idTaken(m.Target)}, nil

@@ -17,18 +17,17 @@ const (
 	maxReceiptBytes = 8 << 20
 )
 
-// outcomes is a receipt in the making.
+// outcomes is a receipt in the making. Neighbours with the same rejection share an outcome.
 type outcomes struct {
 	receipt      *pb.Receipt
-	outcomeBytes int  // without conflicts' values
-	ranges       bool // neighbours with the same rejection share an outcome
+	outcomeBytes int // without conflicts' values
 }
 
-func newOutcomes(soFar *pb.Receipt, ranges bool) outcomes {
+func newOutcomes(soFar *pb.Receipt) outcomes {
 	if soFar == nil {
-		return outcomes{receipt: new(pb.Receipt), ranges: ranges}
+		return outcomes{receipt: new(pb.Receipt)}
 	}
-	return outcomes{receipt: proto.CloneOf(soFar), outcomeBytes: proto.Size(soFar), ranges: ranges}
+	return outcomes{receipt: proto.CloneOf(soFar), outcomeBytes: proto.Size(soFar)}
 }
 
 func (o *outcomes) receiptHasRoom() bool { return o.outcomeBytes < maxReceiptBytes }
@@ -40,7 +39,7 @@ func (o *outcomes) reject(edit int, rejection *pb.Error) {
 	} else if len(message) > maxMessageBytes && rejection.Code != record.CodeRule {
 		message = strings.ToValidUTF8(message[:maxMessageBytes], "")
 	}
-	if n := len(o.receipt.Outcomes); n > 0 && o.ranges {
+	if n := len(o.receipt.Outcomes); n > 0 {
 		last := o.receipt.Outcomes[n-1]
 		if last.Edit+last.More+1 == uint32(edit) && last.Rejection.GetCode() == rejection.Code && last.Rejection.Message == message {
 			last.More++

@@ -19,13 +19,10 @@ type version struct {
 
 func (v *version) updates() []record.Update { return v.group.updates[v.from:v.to] }
 
-// shortestUpdate sends only the fields that have changed and, if appends is set, only the new items of a long list.
-func shortestUpdate(before, after record.Record, appends bool, arena *record.Arena) record.Update {
+// shortestUpdate sends only the fields that have changed, and only the new items of a long list.
+func shortestUpdate(before, after record.Record, arena *record.Arena) record.Update {
 	if before.Key == after.Key {
-		patch := arena.Diff(before.Body, after.Body)
-		if appends {
-			patch = before.Body.WithAppends(patch)
-		}
+		patch := before.Body.WithAppends(arena.Diff(before.Body, after.Body))
 		if len(patch) <= len(after.Body) {
 			return record.Update{Op: record.Patch, ID: after.Key.ID(), Body: patch}
 		}
@@ -45,11 +42,7 @@ var packings = sync.Pool{New: func() any { return new(packing) }}
 func (p *packing) pack() {
 	for i := range p.versions {
 		v, before := &p.versions[i], len(p.blocks)
-		if t, updates := v.group.table, v.updates(); t.coder != nil {
-			p.blocks = p.Coded(t.model, t.coder, updates).Append(p.blocks)
-		} else {
-			p.blocks = p.Plain(updates).Append(p.blocks)
-		}
+		p.blocks = p.Coded(v.group.table.model, v.group.table.coder, v.updates()).Append(p.blocks)
 		v.size = len(p.blocks) - before
 	}
 }

@@ -32,7 +32,7 @@ type speculation struct {
 // Prefetch reads the records of the uploads' edits, and evaluates those edits.
 func (d *Decider) Prefetch(uploads []*Upload) {
 	var tables []*store.Table
-	room, appends := prefetchBytes, d.shard.Upgraded()
+	room := prefetchBytes
 	for _, u := range uploads {
 		var speculations []speculation
 		var read map[recordName]bool // a later edit of a record starts from the earlier one's result
@@ -75,7 +75,7 @@ func (d *Decider) Prefetch(uploads []*Upload) {
 			}
 			f := speculation{group: g.ID, version: g.Version, before: store.CurrentOf(found), after: store.CurrentOf(result.Record)}
 			if f.after.Exists() {
-				f.update = shortestUpdate(found, result.Record, appends, u.arena)
+				f.update = shortestUpdate(found, result.Record, u.arena)
 			}
 			speculations = append(speculations, f)
 			u.prepared[i].speculation = &speculations[len(speculations)-1]

@@ -110,12 +110,9 @@ func (b *Batch) setDropped(t record.Table, id string, before, after iter.Seq[str
 			passed[hash], row.Hashes = true, append(row.Hashes, shortHash(hash))
 		}
 	}
-	if len(row.Hashes) > 0 && b.Entry.Upgraded {
-		if b.leader.Latest() {
-			id = HashedID(id)
-		}
+	if len(row.Hashes) > 0 {
 		// One commit may drop a file from a record and from its conflict, so the name covers every hash.
-		b.Entry.SetRow(fmt.Sprintf("%s%016x%016x", droppedRowsOf(t, id), row.TimeMs, xxhash.Sum64(fmt.Append(nil, row.Hashes))), row)
+		b.Entry.SetRow(fmt.Sprintf("%s%016x%016x", droppedRowsOf(t, HashedID(id)), row.TimeMs, xxhash.Sum64(fmt.Append(nil, row.Hashes))), row)
 	}
 }
 

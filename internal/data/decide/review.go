@@ -100,9 +100,6 @@ func (d *Decider) ReviewBusiest(ctx context.Context) (bool, error) {
 
 // ReviewModels looks at every table, and audits those that are due. pause, if not nil, runs before each.
 func (d *Decider) ReviewModels(ctx context.Context, pause func()) error {
-	if !d.leader.Upgraded() {
-		return nil
-	}
 	names, err := d.shard.Tables()
 	for i := 0; i < len(names) && err == nil; i++ {
 		if pause != nil {

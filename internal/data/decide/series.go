@@ -19,7 +19,7 @@ func (r *run) seriesOf(first, end int) (*recordDraft, *record.Editor) {
 	if t == nil || t.Name.Type != e.Type || t.Name.Region != r.u.Upload.Region {
 		t = r.tables[record.Table{Region: r.u.Upload.Region, Type: e.Type}]
 	}
-	if t == nil || t.rules != nil || t.keepPrevious || !r.Entry.Upgraded {
+	if t == nil || t.rules != nil || t.keepPrevious {
 		return nil, nil
 	}
 	draft := t.records[e.Id]

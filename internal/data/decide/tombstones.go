@@ -15,22 +15,7 @@ import (
 func (b *Batch) setTombstone(table record.Table, id string) {
 	b.Entry.SetTombstone(table, id, nil)
 	put(&b.tombstones, table, append(b.tombstones[table], id))
-	b.endTrails(table, id)
-}
-
-// endTrails keeps the redirects that lead here from leading to the next record with this id.
-// It waits for the upgrade, since an older leader does not note the end of a two-step move, whose record would then seem to have ended.
-func (b *Batch) endTrails(table record.Table, id string) {
-	if b.leader.Latest() {
-		b.Entry.SetEnd(table, id)
-	}
-}
-
-// noteArrival tells a record that a move has brought from one that has been put here since the id's end. No end is noted before the upgrade.
-func (b *Batch) noteArrival(m *pb.Move) {
-	if b.leader.Latest() {
-		b.Entry.SetArrival(record.Table{Region: m.Target, Type: m.Type}, m.Id)
-	}
+	b.Entry.SetEnd(table, id) // so that the redirects that lead here do not lead to the next record with this id
 }
 
 // tombstonesOf returns those of these ids that have a tombstone, the batch's own included.
@@ -65,7 +50,7 @@ func (b *Batch) NoteDeleted(table record.Table, ids []string) error {
 			return err
 		}
 		if end == 0 {
-			b.endTrails(table, id)
+			b.Entry.SetEnd(table, id)
 		}
 	}
 	return nil
@@ -74,9 +59,6 @@ func (b *Batch) NoteDeleted(table record.Table, ids []string) error {
 // forgetArrivals does at once what Forget would do later, for the batch's deleted records that had been moved in.
 // The id's next record would otherwise pass for one that has been moved in too.
 func (b *Batch) forgetArrivals() error {
-	if !b.leader.Latest() {
-		return nil
-	}
 	for table, ids := range b.tombstones {
 		stored, err := b.Shard.Imprints(table, ids)
 		if err != nil {
@@ -149,7 +131,7 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		if r.MovedTo != "" {
 			// So the id's next record here has a higher revision than the last one's delete.
 			b.Entry.Position = max(b.Entry.Position, r.Position) + 1
-			b.endTrails(table, r.ID)
+			b.Entry.SetEnd(table, r.ID)
 		}
 	}
 	return nil

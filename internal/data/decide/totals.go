@@ -31,7 +31,7 @@ func setsTotals(u *Upload, i int) bool {
 // readTotals finds the imprints of the records whose adds are offered again, or whose totals may be set.
 func (b *Batch) readTotals(u *Upload) error {
 	u.totals, u.noting = nil, nil
-	if !b.leader.restored() || !b.leader.Latest() {
+	if !b.leader.restored() {
 		return nil
 	}
 	var ids map[string][]string // by type

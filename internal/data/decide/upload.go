@@ -115,7 +115,7 @@ func (b *Batch) admit(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	if u.Upload.Surrender {
 		return b.admitSurrender(u)
 	}
-	if !u.mayWrite(b.Entry.Upgraded) {
+	if !u.mayWrite() {
 		return refused(wire.Refuse(record.CodeForbidden, "the token may not write these types in region %s", u.Upload.Region)), b.keepUnwritable(u)
 	}
 	if u.Expires {
@@ -125,10 +125,9 @@ func (b *Batch) admit(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 }
 
 // mayWrite reports whether the token may write any of the upload's types, or for an upload without any, anything in its region.
-// Nodes of the first release pass on no scopes.
-func (u *Upload) mayWrite(haveScopes bool) bool {
+func (u *Upload) mayWrite() bool {
 	if len(u.Upload.Types) == 0 {
-		return !haveScopes || auth.ScopesReach(u.WriteScopes, u.Upload.Region)
+		return auth.ScopesReach(u.WriteScopes, u.Upload.Region)
 	}
 	return slices.ContainsFunc(u.Upload.Types, func(typ string) bool { return !slices.Contains(u.Unwritable, typ) })
 }

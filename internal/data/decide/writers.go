@@ -184,14 +184,12 @@ func (w *writerDraft) last() store.NumberedReceipt {
 	return store.NumberedReceipt{Sequence: record.Sequence(w.watermark.Last), Sum: w.watermark.LastSum, Receipt: w.watermark.LastReceipt}
 }
 
-// write adds the writer's rows to the entry. A leader of the first release would not give a bare receipt its values back.
-func (w *writerDraft) write(e *store.Entry, bare bool) error {
+// write adds the writer's rows to the entry. Their conflicts' values are stored only with the conflicts.
+func (w *writerDraft) write(e *store.Entry) error {
 	rows := slices.DeleteFunc(w.rows, func(r store.NumberedReceipt) bool { return r.Sequence <= record.Sequence(w.watermark.Released) })
-	if bare {
-		w.watermark.LastReceipt = store.WithoutValues(w.watermark.LastReceipt)
-		for i := range rows {
-			rows[i].Receipt = store.WithoutValues(rows[i].Receipt)
-		}
+	w.watermark.LastReceipt = store.WithoutValues(w.watermark.LastReceipt)
+	for i := range rows {
+		rows[i].Receipt = store.WithoutValues(rows[i].Receipt)
 	}
 	if w.changed {
 		trimUnused(w.watermark)

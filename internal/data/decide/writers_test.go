@@ -89,17 +89,36 @@ func resolve(t *testing.T, s *decidetest.Shard, r *pb.Receipt) {
 	})
 }
 
+// storeWhole gives the stored receipts of uploads 1 to 3 their conflicts' values, as release 0.1.0 kept them.
+func storeWhole(t *testing.T, s *decidetest.Shard, receipts []*pb.Receipt) {
+	writer := store.Writer{Region: table.Region, Device: "ann", Number: randomWriter}
+	alone(t, s, func(b *decide.Batch) error {
+		watermark, err := b.Shard.Watermark(writer)
+		s.Check(err)
+		watermark.LastReceipt = receipts[2]
+		b.Entry.SetWatermark(writer, watermark)
+		for i, whole := range receipts[:2] {
+			row, err := b.Shard.Receipt(writer, record.Sequence(i+1))
+			s.Check(err)
+			row.Receipt = whole
+			b.Entry.SetReceipts(writer, []store.NumberedReceipt{*row})
+		}
+		return nil
+	})
+}
+
 func TestReceiptsKeepNoValues(t *testing.T) {
 	for _, released := range []bool{false, true} {
 		s, tablet := decidetest.New(t, 1, 32<<20), newChain(randomWriter)
-		s.Leader.Upgraded = func() bool { return !released }
 		var submissions []*pb.Submission
 		var receipts []*pb.Receipt
 		for n := range 3 {
 			submission, receipt := overwrite(s, tablet, fmt.Sprint(n))
 			submissions, receipts = append(submissions, submission), append(receipts, receipt)
 		}
-		s.Leader.Upgraded = func() bool { return true }
+		if released {
+			storeWhole(t, s, receipts)
+		}
 		for left := released; left; {
 			alone(t, s, func(b *decide.Batch) error {
 				return b.Entry.ConvertReceipts(2, func(store.Writer) bool { return true })

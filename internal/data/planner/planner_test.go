@@ -99,11 +99,9 @@ func playHistory(t *testing.T, rng *rand.Rand) {
 	past := map[record.Position]map[string]record.Record{0: {}}
 	devices := []*device{newDevice(t), newDevice(t, randomNeeds(rng)...), newDevice(t, randomNeeds(rng)...), newDevice(t, randomNeeds(rng)...)}
 	for _, d := range devices {
-		d.encoding = []*pb.Encoding{d.encoding, d.encoding, nil, {Appends: true}, {Appends: true, Plain: true}}[rng.IntN(5)]
+		d.encoding = []*pb.Encoding{d.encoding, d.encoding, {}, {Plain: true}}[rng.IntN(4)]
 	}
-	step, upgradeAt := 0, rng.IntN(2)*rng.IntN(*steps/2)
-	s.Leader.Upgraded = func() bool { return step >= upgradeAt }
-	for ; step < *steps; step++ {
+	for step := 0; step < *steps; step++ {
 		position := s.Replicas[0].Counters().Position
 		past[position] = maps.Clone(model)
 		switch n := rng.IntN(106); {

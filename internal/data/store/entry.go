@@ -18,9 +18,7 @@ type Entry struct {
 	writes
 	shard *Shard
 	base  record.Position
-	// Upgraded says that every node reads the present format. It may be set, but not cleared.
-	Upgraded bool
-	err      error
+	err   error
 }
 
 // headerRoom is left before an entry's writes, so that encoding it copies nothing.
@@ -64,7 +62,7 @@ func (w writes) each(visit func(key, value []byte) error) error {
 // NewEntry starts an entry at the shard's present position. Whatever it is decided from must be read after this call.
 func (s *Shard) NewEntry() *Entry {
 	counters := s.Counters()
-	return &Entry{Counters: counters, writes: make(writes, headerRoom, 512), shard: s, base: counters.Position, Upgraded: s.Upgraded()}
+	return &Entry{Counters: counters, writes: make(writes, headerRoom, 512), shard: s, base: counters.Position}
 }
 
 // Reserve makes room for this many more bytes.
@@ -76,11 +74,7 @@ func (e *Entry) Size() int { return len(e.writes) - headerRoom }
 // Encode returns the entry to propose.
 func (e *Entry) Encode() ([]byte, error) {
 	e.Position = max(e.Position, e.base+1)
-	format := byte(firstFormat)
-	if e.Upgraded {
-		format = formatVersion
-	}
-	header := e.Counters.append(binary.AppendUvarint(append(make([]byte, 0, headerRoom), format), uint64(e.base)))
+	header := e.Counters.append(binary.AppendUvarint(append(make([]byte, 0, headerRoom), formatVersion), uint64(e.base)))
 	encoded := e.writes[headerRoom-len(header):]
 	copy(encoded, header)
 	return encoded, e.err
@@ -94,14 +88,10 @@ func (e *Entry) setMessage(k key, m proto.Message) {
 	e.set(k, value)
 }
 
-// AppendLog adds a block to a group's log as its next version, and advances head over it. The block is coded if the entry is upgraded,
-// and otherwise plain. The head itself is written by SetHead.
+// AppendLog adds a block to a group's log as its next version, and advances head over it. The head itself is written by SetHead.
 func (e *Entry) AppendLog(t record.Table, group record.GroupID, head *Head, block []byte, updates []record.Update) {
 	head.Version++
-	var tags []byte
-	if e.Upgraded {
-		tags = appendTags(make([]byte, 0, 32), updates)
-	}
+	tags := appendTags(make([]byte, 0, 32), updates)
 	e.set(e.shard.groupKey(kindBlock, t, group), block, tags)
 	head.LogBytes += uint64(len(block))
 	e.LogBytes += uint64(len(block))

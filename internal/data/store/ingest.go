@@ -145,7 +145,7 @@ func (in *ingestion) takeCatalog(k, value []byte) error {
 	in.catalog = append(in.catalog, catalogRow{key: k, localState: h})
 	for _, snapshot := range h.snapshots {
 		for n := range snapshot.chunks {
-			in.chunks[string(chunkKey(kindChunk, k, snapshot, n))] = &snapshot.chunks[n]
+			in.chunks[string(chunkKey(k, snapshot, n))] = &snapshot.chunks[n]
 		}
 	}
 	return nil

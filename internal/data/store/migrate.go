@@ -8,9 +8,6 @@ import (
 	"io"
 	"iter"
 	"log/slog"
-
-	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // migrate moves the pages and chunks that format 1 kept in the database into segments. Those rows are just what a transfer holds,
@@ -67,17 +64,4 @@ func (s *Store) migrateShard(id uint16) error {
 		err = errors.Join(err, s.db.Compact(context.Background(), all, all.end(), false))
 	}
 	return err
-}
-
-// firstFormatIndex returns the index that a node of the first release expects beside a chunk.
-func firstFormatIndex(chunk []byte) (index []byte, err error) {
-	err = wire.ReadChunks(chunk, nil, func(records []record.Record) error {
-		var previous record.Key
-		for _, r := range records {
-			index = binary.LittleEndian.AppendUint64(record.AppendKey(index, previous, r.Key), r.Hash())
-			index, previous = binary.AppendUvarint(index, uint64(r.Size())), r.Key
-		}
-		return nil
-	})
-	return index, err
 }

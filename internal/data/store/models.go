@@ -54,15 +54,6 @@ func (c *coding) StoredModel(id uint32) *pb.Model {
 // HasDictionaries reports whether the table was written in store format 1, and has not outlived that yet.
 func (c *coding) HasDictionaries() bool { return len(c.dictionaries) > 0 }
 
-// DictionaryETag is the part of a table's ETag that nodes of the first release count for its dictionaries.
-// Afterwards each replica deletes them in its own time, so it is the most that a table could have.
-func (s *Shard) DictionaryETag(t *Table) uint64 {
-	if s.Upgraded() {
-		return wire.CodecModel - firstDictionary
-	}
-	return uint64(len(t.dictionaries))
-}
-
 // Model opens one of a table's models. It fails with ErrGone if that has been deleted.
 func (s *Shard) Model(t *Table, id uint32) (*codec.Model, error) {
 	if id == 0 {

@@ -69,10 +69,10 @@ func (t *transfer) WriteTo(w io.Writer) (written int64, err error) {
 // each visits the rows of one kind as they travel.
 func (t *transfer) each(kind byte, visit func(key, value []byte) error) error {
 	switch {
-	case kind == kindPageAddress || kind == kindIndex && t.format != firstFormat:
+	case kind == kindPageAddress || kind == kindIndex:
 		return nil
-	case kind == kindChunk || kind == kindIndex:
-		return t.eachChunk(kind, visit)
+	case kind == kindChunk:
+		return t.eachChunk(visit)
 	case kind == kindPage:
 		var page []byte
 		all := t.shard.key(kindPageAddress)
@@ -88,7 +88,7 @@ func (t *transfer) each(kind byte, visit func(key, value []byte) error) error {
 	return scan(t.Snapshot, all, all.end(), visit)
 }
 
-func (t *transfer) eachChunk(kind byte, visit func(key, value []byte) error) error {
+func (t *transfer) eachChunk(visit func(key, value []byte) error) error {
 	var chunk []byte
 	all := t.shard.key(kindCatalog)
 	return scan(t.Snapshot, all, all.end(), func(k, value []byte) error {
@@ -102,11 +102,8 @@ func (t *transfer) eachChunk(kind byte, visit func(key, value []byte) error) err
 		for _, snapshot := range h.snapshots {
 			for n, c := range snapshot.chunks {
 				chunk, err = t.shard.store.segments.get(chunk, c.extent)
-				if err == nil && kind == kindIndex {
-					chunk, err = firstFormatIndex(chunk)
-				}
 				if err == nil {
-					err = visit(chunkKey(kind, k, snapshot, n), chunk)
+					err = visit(chunkKey(k, snapshot, n), chunk)
 				}
 				if err != nil {
 					return err
@@ -118,8 +115,8 @@ func (t *transfer) eachChunk(kind byte, visit func(key, value []byte) error) err
 }
 
 // chunkKey names a chunk in a transfer, given the key of its group's local state.
-func chunkKey(kind byte, localState []byte, snapshot *Snapshot, n int) key {
-	k := append(key{kind}, localState[1:len(localState)-1]...).number(uint64(snapshot.Version)).small(uint64(n))
+func chunkKey(localState []byte, snapshot *Snapshot, n int) key {
+	k := append(key{kindChunk}, localState[1:len(localState)-1]...).number(uint64(snapshot.Version)).small(uint64(n))
 	if snapshot.Coded {
 		k = k.small(uint64(snapshot.Model))
 	}

@@ -196,9 +196,6 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode == http.StatusNotFound && w.FromFirstRelease {
-		return nil, &refusal{status: response.StatusCode, body: text} // the node has not been upgraded
-	}
 	return nil, w.history.refusal(address, who, response.StatusCode, text, who.revocation.expected())
 }
 

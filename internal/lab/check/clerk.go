@@ -58,7 +58,7 @@ func (c *clerk) edit() *clerkUpload {
 		return c.script()
 	}
 	region := c.who.regions[c.random.IntN(len(c.who.regions))]
-	if c.nodesAreCurrent() && c.random.IntN(10) == 0 {
+	if c.random.IntN(10) == 0 {
 		return c.seal(region, false, moveEdit(c.random, c.who.regions, region, anyParcel(c.random)))
 	}
 	var edits []*pb.Edit
@@ -73,7 +73,7 @@ func (c *clerk) edit() *clerkUpload {
 		}
 		edits = append(edits, edit)
 	}
-	return c.seal(region, c.nodesAreCurrent() && c.random.IntN(2) == 0, edits...)
+	return c.seal(region, c.random.IntN(2) == 0, edits...)
 }
 
 func (c *clerk) submit(ctx context.Context, address string, u *clerkUpload) error {

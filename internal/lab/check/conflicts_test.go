@@ -57,17 +57,14 @@ func TestOnlyTheValueThatAFailedCallHadSeenIsNoConflict(t *testing.T) {
 		return &pb.Edit{Op: pb.Edit_PATCH, Type: jobs.typ, Id: "a", Fields: []*pb.Field{field}}
 	}
 	for name, c := range map[string]struct {
-		seen                 string
-		early, must, mustNot bool
+		seen          string
+		must, mustNot bool
 	}{
-		"it had seen the value":                 {seen: "1", mustNot: true},
-		"it had seen another":                   {seen: "0", must: true},
-		"an earlier release may forget it":      {seen: "1", early: true},
-		"an earlier release must tell of other": {seen: "0", early: true, must: true},
+		"it had seen the value": {seen: "1", mustNot: true},
+		"it had seen another":   {seen: "0", must: true},
 	} {
 		for _, told := range []bool{false, true} {
 			h := newHistory()
-			h.oldNodes = c.early
 			acknowledge(h, "office", content{edits: []*pb.Edit{putJob("p", "1")}})
 			missing := &pb.Edit{Op: pb.Edit_PATCH, Type: jobs.typ, Id: "missing"}
 			outcomes := []*pb.Outcome{{Conflict: &pb.Conflict{Code: "deleted"}}, {Edit: 1, Rejection: &pb.Error{Code: aborted}}}

@@ -220,7 +220,6 @@ func (f *follower) verifyCommit(c uploadCommit, changes []feedChange) {
 // wrongOrigin says what is amiss in a change's author, time, move and revision.
 func (f *follower) wrongOrigin(c uploadCommit, e effect, got feedChange) string {
 	switch {
-	case f.FromFirstRelease && got.Author == "": // from a node that has not been upgraded
 	case got.Author != c.author:
 		return fmt.Sprintf("the author %q, not %q", got.Author, c.author)
 	case c.madeMS != 0 && got.Made.UnixMilli() != c.madeMS:

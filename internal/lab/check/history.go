@@ -78,13 +78,8 @@ type content struct {
 type upload struct {
 	uploadID
 	content
-	sent time.Time // first
-	// mixed says that a node of the first release may have decided it or passed on its receipt. Those know no lost places.
-	mixed bool
-	// early says that an earlier release may have decided it. Those let a call pass over the delete of a record that is gone,
-	// and a move over a rival's place.
-	early       bool
-	minPosition uint64 // the region's last acknowledged position by then
+	sent        time.Time // first
+	minPosition uint64    // the region's last acknowledged position by then
 
 	// predecessors are those that it named before it was acknowledged, with nil for none. Two copies of a store can give the same
 	// edits the same number after different uploads. The server applies one, and takes the other for a retry.
@@ -196,8 +191,6 @@ type history struct {
 	trims       []trim
 	maxAge      time.Duration // of the log, if the run has set it
 	report      Report
-	oldNodes    bool // some node may still run an earlier release
-	firstNodes  bool // and that is the first
 }
 
 func newHistory() *history {
@@ -245,8 +238,6 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 	u := h.uploads[id]
 	if u == nil {
 		u = &upload{uploadID: id, content: asked, sent: time.Now(), minPosition: h.acked[id.region]}
-		u.early = h.oldNodes
-		u.mixed = h.firstNodes && u.calls == nil && !u.isMove() // calls and moves wait for the upgrade
 		h.uploads[id] = u
 	}
 	u.frame = frame
@@ -284,11 +275,6 @@ func (h *history) answered(u attempt, receipt *pb.Receipt) {
 }
 
 func (h *history) acknowledgedLocked(u attempt, receipt *pb.Receipt) {
-	for _, o := range receipt.Outcomes {
-		if u.mixed && o.Conflict != nil {
-			o.Conflict.LostPlace = nil
-		}
-	}
 	if first := u.receipt; first != nil {
 		h.report.Counts["retries acknowledged"]++
 		sameOutcome := func(a, b *pb.Outcome) bool { return proto.Equal(a, b) }

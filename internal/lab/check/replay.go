@@ -205,11 +205,7 @@ func (d *draft) evaluate(edit *pb.Edit, inCall bool) verdict {
 	if i < 0 {
 		i, d.effects = len(d.effects), append(d.effects, effect{recordName: nameOf(edit), before: t.rows[edit.Id], after: t.rows[edit.Id]})
 	}
-	v := evaluate(d.effects[i].after, t.movedTo[edit.Id], edit, inCall, nil)
-	// An earlier release forgets failed calls, so the receipt says which rule held.
-	if told := d.of.outcome(slices.Index(d.of.edits, edit)); len(d.failed) > 0 && (!d.of.early || told == nil || describeOutcome(told) != v.outcome) {
-		v = evaluate(d.effects[i].after, t.movedTo[edit.Id], edit, inCall, d.failed)
-	}
+	v := evaluate(d.effects[i].after, t.movedTo[edit.Id], edit, inCall, d.failed)
 	if strings.HasSuffix(edit.Type, permitSuffix) && d.of.brokeRule(edit) { // the inspector judges whether it should have
 		return verdict{outcome: "rule", failed: true}
 	}
@@ -232,11 +228,7 @@ func (r *replayer) commit(u *upload, c commit) {
 func (r *replayer) applyEach(u *upload) (outcomes []string) {
 	d := draft{r.model, commit{region: u.region, position: u.receipt.Position}, u, nil}
 	for _, edit := range u.edits {
-		outcome := d.evaluate(edit, false).outcome
-		if u.mixed {
-			outcome = strings.TrimSuffix(outcome, " at "+edit.GetPlace())
-		}
-		outcomes = append(outcomes, outcome)
+		outcomes = append(outcomes, d.evaluate(edit, false).outcome)
 	}
 	r.commit(u, d.commit)
 	return outcomes
@@ -278,11 +270,8 @@ func (d *draft) missesRecord(edit *pb.Edit, earlier []*pb.Edit) bool {
 	if edit.Op != pb.Edit_DELETE || edit.RequireHash != nil || edit.SeenHash != nil && *edit.SeenHash == 0 {
 		return false
 	}
-	if d.table(table{d.region, edit.Type}).rows[edit.Id].key != "" ||
-		slices.ContainsFunc(earlier, func(e *pb.Edit) bool { return e.Op == pb.Edit_PUT && nameOf(e) == nameOf(edit) }) {
-		return false
-	}
-	return !d.of.early || d.of.outcome(slices.Index(d.of.edits, edit)).GetConflict().GetCode() == "deleted"
+	return d.table(table{d.region, edit.Type}).rows[edit.Id].key == "" &&
+		!slices.ContainsFunc(earlier, func(e *pb.Edit) bool { return e.Op == pb.Edit_PUT && nameOf(e) == nameOf(edit) })
 }
 
 func (d *draft) evaluateCall(edits []*pb.Edit) (outcomes []string, failed bool) {
@@ -365,7 +354,7 @@ func (r *replayer) depart(u *upload) (outcome string) {
 	c.effects = []effect{{recordName: nameOf(edit), before: moved, movedTo: edit.MovedTo}}
 	r.commit(u, c)
 	held := placeOf(moved.key)
-	if edit.Place != nil && edit.SeenPlace != nil && held != *edit.Place && held != *edit.SeenPlace && (!u.early || u.outcome(0) != nil) {
+	if edit.Place != nil && edit.SeenPlace != nil && held != *edit.Place && held != *edit.SeenPlace {
 		return "overwrote at " + held
 	}
 	return ""

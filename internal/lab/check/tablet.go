@@ -194,7 +194,7 @@ func (t *tablet) judge(order appOrder, answer *appAnswer, seen tapped) {
 	for _, need := range t.needs {
 		view := t.view(need, answer)
 		view.positions = seen.positions[view.table]
-		if len(view.positions) > 0 && !t.old {
+		if len(view.positions) > 0 {
 			view.since, view.until = slices.Min(view.positions), slices.Max(view.positions)
 			t.synced[need.Type] = view.since
 		}
@@ -222,9 +222,7 @@ func (t *tablet) noteLocalCopy(read *appAnswer, next tapped) {
 				view.until = max(view.until, part.position)
 			}
 		}
-		if !t.old || !t.FromEarlierRelease {
-			view.earlier, t.read[held.Type] = t.read[held.Type], &view
-		}
+		view.earlier, t.read[held.Type] = t.read[held.Type], &view
 		t.history.locked(func() { t.history.localCopies = append(t.history.localCopies, view) })
 	}
 }
@@ -246,7 +244,7 @@ func (t *tablet) edits() []client.Edit {
 
 // claimEdits take the claimed anchor if it is as the app last read it. The loser must leave no trace in the other record.
 func (t *tablet) claimEdits() []client.Edit {
-	if !t.ready || t.old || t.claim == "" || t.random.IntN(3) > 0 {
+	if !t.ready || t.claim == "" || t.random.IntN(3) > 0 {
 		return nil
 	}
 	ref := client.Ref{Region: t.who.regions[0], Type: types[0], ID: claimed}

@@ -44,11 +44,9 @@ func (w *Workload) widen(ctx context.Context) (err error) {
 	}
 	consumer := &follower{Workload: w, who: enrol("consumer", shared...), random: child(random), consumer: true}
 	w.actors = append(w.actors, consumer, &follower{Workload: w, who: enrol("follower", w.allRegions[0]), random: child(random)})
-	if !w.FromFirstRelease { // a node that has not been upgraded knows no files or rules
-		inspecting := &inspector{clerk: clerkOf(shared...), operator: child(random)}
-		w.actors = append(w.actors, inspecting, &courier{clerk: clerkOf(shared[0]), stranger: clerkOf(shared[1])})
-		w.releases = append(w.releases, inspecting.removeRules)
-	}
+	inspecting := &inspector{clerk: clerkOf(shared...), operator: child(random)}
+	w.actors = append(w.actors, inspecting, &courier{clerk: clerkOf(shared[0]), stranger: clerkOf(shared[1])})
+	w.releases = append(w.releases, inspecting.removeRules)
 	for range 2 {
 		moving := &mover{Workload: w, who: enrol("mover", shared...), random: child(random), rival: clerkOf(shared...), owed: map[string]bool{}}
 		if err != nil {

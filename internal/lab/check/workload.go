@@ -38,11 +38,7 @@ type Options struct {
 	App     []string // the command that calls RunApp
 	// OldApp, if set, is App of an earlier release. Half of the tablets begin with it, and half of those change at UpgradeApps.
 	OldApp []string
-	// FromEarlierRelease says that OldApp, and the nodes until they are upgraded, are held only to what 0.3.0 kept.
-	FromEarlierRelease bool
-	// FromFirstRelease says that nodes of 0.1.0 are being upgraded. They know no calls, moves, users, files or rules.
-	FromFirstRelease bool
-	Dir              string // for the tablets' stores
+	Dir    string // for the tablets' stores
 	// Trim has the log trimmed now and then. That affects the whole cluster; all else stays in regions of the run's own.
 	Trim bool
 	// Retention, if set, becomes the whole cluster's policy, and must trim the log within the run.
@@ -96,7 +92,6 @@ type Workload struct {
 // Start creates the records, which needs a working cluster, and starts the load. The caller must call Finish.
 func Start(ctx context.Context, options Options) (*Workload, error) {
 	w := &Workload{Options: options, history: newHistory(), devices: map[string]identity{}, prefix: fmt.Sprintf("check-%x-", options.Seed)}
-	w.history.oldNodes, w.history.firstNodes = w.FromEarlierRelease, w.FromFirstRelease
 	w.Regions, w.Probes = cmp.Or(w.Regions, 4), cmp.Or(w.Probes, 12)
 	w.Pause, w.Deadline = cmp.Or(w.Pause, 40*time.Millisecond), cmp.Or(w.Deadline, time.Minute)
 	w.transport = &http.Transport{
@@ -215,7 +210,7 @@ func (w *Workload) enrol(ctx context.Context, kind string, regions ...string) (i
 	who := identity{device: fmt.Sprint(w.prefix, kind, len(w.devices)), regions: regions, sendsHint: w.Crowd && len(w.devices)%2 == 1}
 	// Half of the devices make calls. A third have a user apart from themselves.
 	who.user, who.makesCalls, who.acceptsZstd = who.device, len(w.devices)%4 >= 2, len(w.devices)%8 >= 4
-	if len(w.devices)%3 == 1 && !w.FromFirstRelease {
+	if len(w.devices)%3 == 1 {
 		who.user = "user of " + who.device
 	}
 	err := w.issueToken(ctx, &who)
@@ -268,17 +263,6 @@ func (w *Workload) Counted(what string) (n int) {
 
 // UpgradeApps has some tablets open their stores with App in place of OldApp, when they next start.
 func (w *Workload) UpgradeApps() { w.appsUpgraded.Store(true) }
-
-// NodesUpgraded says that no node runs the release of OldApp any more.
-func (w *Workload) NodesUpgraded() {
-	w.history.locked(func() { w.history.oldNodes, w.history.firstNodes = false, false })
-}
-
-// nodesAreCurrent reports whether every node knows this release's JSON interface.
-func (w *Workload) nodesAreCurrent() (current bool) {
-	w.history.locked(func() { current = !w.history.firstNodes })
-	return current
-}
 
 // Progress gives the uploads acknowledged and the violations found so far.
 func (w *Workload) Progress() (acknowledged, violations int) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 )
 
-// releases is the commit of each release that a rolling upgrade may start from.
-var releases = map[string]string{"0.1.0": "79e28d2", "0.2.0": "06019de", "0.3.0": "1c0e844"}
+// releases is the commit of each release that an upgrade may start from.
+var releases = map[string]string{"0.1.0": "79e28d2", "0.2.0": "06019de", "0.3.0": "1c0e844", "0.4.0": "53ae457"}
 
 // ReleasedBinary builds a release's executable from the repository's history.
 func ReleasedBinary(t testing.TB, version string) string {

@@ -60,7 +60,7 @@ func (t *Transport) serveReaches(_ context.Context, _ NodeID, req []byte) ([]byt
 	return nil, err
 }
 
-// dialDetour opens a link through the first node that says that it reaches the peer. Version 1 says that of none.
+// dialDetour opens a link through the first node that says that it reaches the peer.
 func (l *link) dialDetour(ctx context.Context) (*conn, error) {
 	candidates := slices.DeleteFunc(l.t.sessions(), func(s *session) bool { return s.link == l || !s.carriesTunnels() })
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })

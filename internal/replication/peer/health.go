@@ -14,7 +14,7 @@ const (
 	pulse = 100 * time.Millisecond
 	// keepalivePulses without a message are followed by a keepalive.
 	keepalivePulses = 2
-	// silentPulses without a byte end the connection. Version 1, which sends no timestamps, may pause for 0.6 s by design.
+	// silentPulses without a byte end the connection. It has longer until the first timestamp.
 	silentPulses, unstampedSilentPulses = 7, 18
 
 	// The peer is late while its newest timestamp is older than this.

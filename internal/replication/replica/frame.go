@@ -91,7 +91,7 @@ type eligibility uint8
 
 const (
 	eligible eligibility = iota
-	// unfit can lead, though not serve everyone. Releases up to 0.3.0 say it while they catch up, and take it for eligible.
+	// unfit can lead, though not serve everyone.
 	unfit
 	ineligible
 )
@@ -192,7 +192,7 @@ func (f messageFields) message() *pb.Message {
 }
 
 func (d *decoder) message() shardMessage {
-	shard, _ := d.shard(), d.bool() // version 1 sets the flag if the acknowledgement may wait
+	shard, _ := d.shard(), d.bool() // the flag is unused
 	m := messageFields{
 		pb.MessageType(d.atMost(uint64(pb.MsgPreVoteResp))),
 		d.Uvarint(), d.Uvarint(), d.Uvarint(), d.Uvarint(), d.Uvarint(), d.Uvarint(), d.Uvarint(), d.bool(),

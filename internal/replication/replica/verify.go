@@ -183,11 +183,11 @@ func decodeReports(reply []byte, count int) []report {
 	for i := range reports {
 		reports[i] = report{replica: d.replica(), term: d.Uvarint(), last: d.entryID(), members: d.members()}
 	}
-	// The flags follow all the reports. Version 1 sends none, so its disks count as unverified.
-	for i := 0; i < count && d.More(); i++ {
+	// The flags follow all the reports.
+	for i := range reports {
 		reports[i].verified = d.bool()
 	}
-	copied := d.More() && d.bool() // release 0.3.0 does not say
+	copied := d.bool()
 	for i := range reports {
 		reports[i].copied = copied
 	}

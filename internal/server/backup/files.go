@@ -32,8 +32,6 @@ const (
 	filesList   = "files.txt" // a hash and a size on each line
 	filesAtOnce = 8
 	fileTries   = 4
-	// firstFormatWithFiles is the cluster format of release 0.2.0.
-	firstFormatWithFiles = 2
 )
 
 // Attachments describes a backup's files. Each lies whole in its folder, though it may be a hard link that earlier backups share.
@@ -166,9 +164,6 @@ func (t *taker) copyFiles(ctx context.Context) error {
 		}
 		return nil
 	})
-	if admin.Code(err) == wire.CodeNotFound && t.format < firstFormatWithFiles { // a node of the first release has no such route
-		return nil
-	}
 	// No error shows that a file has been collected meanwhile. Only the catalog can.
 	if err == nil && len(failed) > 0 {
 		err = eachCatalogued(ctx, t.client, b.Cluster, func(_ context.Context, e files.Entry) error {

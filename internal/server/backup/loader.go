@@ -20,7 +20,7 @@ import (
 // LoadPath takes a shard's file by PUT, and by GET says whether the node has it. Its query has the new epoch, and the Shard as JSON.
 const LoadPath = "/admin/v1/init/shard"
 
-// loadedShard is the answer to both. A node of an earlier release gives no position.
+// loadedShard is the answer to both.
 type loadedShard struct {
 	Position record.Position `json:"position"`
 }

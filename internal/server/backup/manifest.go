@@ -19,17 +19,21 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 )
 
 const (
-	// format covers the folder's layout, the manifest and what the shards' rows mean. A backup of a cluster whose format is still
-	// below 4 gets format 1, since the earlier releases can restore that. The shards' files and the authority state their own.
-	format         = 2
+	// format covers the folder's layout, the manifest and what the shards' rows mean. It follows the cluster's format, so that a release
+	// refuses rows that it would misread. The shards' files and the authority state their own.
+	format         = 3
 	settingsFormat = 1
 )
+
+// formatFor returns the format of a backup of a cluster with this one.
+func formatFor(clusterFormat int) int { return max(1, format-(cluster.Format-clusterFormat)) }
 
 const (
 	manifestFile  = "manifest.json"

@@ -201,10 +201,7 @@ func (t *taker) attempt(ctx context.Context) (copying bool, err error) {
 		return true, err
 	}
 	b.Sum = b.sum()
-	b.Format = format
-	if t.format < cluster.Format {
-		b.Format = 1
-	}
+	b.Format = formatFor(t.format)
 	return true, jsonfile.Write(b.path(manifestFile), b.Format, b.Manifest)
 }
 

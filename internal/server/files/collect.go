@@ -100,7 +100,7 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 			return found && now.Sub(time.UnixMilli(dropped.TimeMs)) > settings.Grace+3*settings.period(), err // its references are gone by then
 		}, nil),
 	)
-	if err == nil && s.cluster.Latest() {
+	if err == nil {
 		err = hashDroppedRows(ctx, local)
 	}
 	if err != nil {
@@ -247,7 +247,7 @@ func (s *Service) review(ctx context.Context, local *route.Local, references []r
 	}
 	for i, r := range references {
 		references[i].isNamed = found[i].named
-		references[i].hashID = found[i].absent && r.goneMS != 0 && !decide.IsHashedID(r.use.Id) && s.cluster.Latest()
+		references[i].hashID = found[i].absent && r.goneMS != 0 && !decide.IsHashedID(r.use.Id)
 	}
 	err = s.settleNamed(ctx, local, references, waiting)
 	changed := slices.DeleteFunc(references, func(r reference) bool { return !r.due() })

@@ -46,7 +46,7 @@ func (s *Service) serveDownload(w http.ResponseWriter, r *http.Request, grant *a
 	if err := asking.Wait(); err != nil {
 		return err
 	}
-	if named.Flags[0] && !found.Counts && found.File != nil && s.cluster.Latest() {
+	if named.Flags[0] && !found.Counts && found.File != nil {
 		settled, err := s.catalog.settle.Call(r.Context(), s.shardOf(use.Hash), &pb.FileUses{Uses: []*pb.FileUse{use}, Writer: grant.Subject, Reads: grant.ReadScopes})
 		if err != nil {
 			return err

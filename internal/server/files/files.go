@@ -109,9 +109,6 @@ func (s *Service) authenticated(serve func(http.ResponseWriter, *http.Request, *
 		if err != nil {
 			return err
 		}
-		if err := s.cluster.RequireUpgraded(); err != nil {
-			return err
-		}
 		if !s.admit(grant.Subject) {
 			return &wire.Refusal{Code: wire.CodeOverloaded, Message: "this node or this token has too many transfers under way", RetryAfterMS: 2000}
 		}

@@ -40,7 +40,7 @@ func TestADeletedRecordsIDLeavesTheRowsOfItsFiles(t *testing.T) {
 			if release == "this" {
 				s = newSite(t, localcluster.Options{Nodes: 1})
 			} else {
-				s, upgrade = upgrading(t, release, 1, func(int) bool { return false })
+				s, upgrade = upgrading(t, release, 1)
 			}
 			const id = "jane.doe@example.com"
 			ana, offline, p, plan := s.user("ana"), s.user("offline"), newPhoto(10), newPhoto(10)

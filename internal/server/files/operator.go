@@ -28,8 +28,6 @@ const (
 	settingKey = "files"
 	// DefaultGrace outlasts a tablet that is offline for 21 days, and then the 14 days for which it can offer its edits to a restored cluster.
 	DefaultGrace = 45 * 24 * time.Hour
-	// refreshTimeout is how long a list waits for the cluster's settings, before the caller is left to ask another node.
-	refreshTimeout = 3 * time.Second
 	// operator is the uploader of restored files. No token has this subject.
 	operator = "\x00operator"
 )
@@ -122,9 +120,6 @@ func (s *Service) changeSettings(ctx context.Context, change Settings) error {
 	}
 	return cluster.UpdateJSON(ctx, s.cluster, settingKey, func(settings *storedSettings) error {
 		if was, now := settings.Bucket, change.Bucket; was != nil && now != nil && (was.Name != now.Name || was.Endpoint != now.Endpoint) {
-			if err := s.cluster.RequireLatest(); err != nil {
-				return err
-			}
 			settings.Former = append(settings.Former, *was)
 		}
 		settings.Grace, settings.Bucket = cmp.Or(change.Grace, settings.Grace), cmp.Or(change.Bucket, settings.Bucket)
@@ -140,17 +135,7 @@ func (s *Service) list(r *http.Request) ([]Entry, error) {
 	if err != nil || !slices.Contains(s.router.Shards(), replica.ShardID(id)) {
 		return nil, wire.Refuse(wire.CodeMalformed, "name a shard that holds records with ?shard=N")
 	}
-	if !s.cluster.Upgraded() { // or else this node has an old or empty disk, and has not heard yet
-		ctx, cancel := context.WithTimeout(r.Context(), refreshTimeout)
-		defer cancel()
-		if err := s.cluster.Refresh(ctx); err != nil {
-			return nil, err
-		}
-	}
 	entries := []Entry{}
-	if !s.cluster.Upgraded() {
-		return entries, nil
-	}
 	page, err := s.catalog.query.Call(r.Context(), replica.ShardID(id), &pb.FileQuery{After: r.FormValue("after")})
 	for _, a := range page.GetAnswers() {
 		if a.File != nil {

@@ -18,9 +18,6 @@ import (
 // Refer notes in the catalog the references that a writer is about to write. It comes first, so that no record names a file
 // without the collector knowing. A reference whose edit then fails is collected like any other that is gone.
 func (s *Service) Refer(ctx context.Context, uses *pb.FileUses) error {
-	if err := s.cluster.RequireUpgraded(); err != nil { // a node of 0.1.0 would not know the call
-		return err
-	}
 	shardOf := func(use *pb.FileUse) replica.ShardID { return s.shardOf(use.Hash) }
 	return byShard(ctx, uses.Uses, shardOf, func(ctx context.Context, id replica.ShardID, page []*pb.FileUse) error {
 		_, err := s.catalog.refer.Call(ctx, id, &pb.FileUses{Uses: page, Writer: uses.Writer, Reads: uses.Reads})

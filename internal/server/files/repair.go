@@ -313,7 +313,7 @@ func (s *Service) repairLoop(ctx context.Context) {
 
 // current reports whether this node's settings and view may be acted on.
 func (s *Service) current() bool {
-	return s.cluster.Upgraded() && s.cluster.Verifier().Current()
+	return s.cluster.Verifier().Current()
 }
 
 // eachPage passes all of a shard's files to visit.

@@ -10,7 +10,7 @@ import (
 
 func TestFilesOfTheThirdReleaseAreCheckedAsTheyAreServed(t *testing.T) {
 	t.Parallel()
-	s, upgrade := upgrading(t, "0.3.0", 3, func(int) bool { return false })
+	s, upgrade := upgrading(t, "0.3.0", 3)
 	p := s.user("ana").at(0).attach(300_000)
 	_, damaged := flipped("", bytes.Clone(p.content))
 	must(t, os.WriteFile(s.path(0, p), damaged, 0o600))

@@ -19,7 +19,7 @@ import (
 // The bucket keeps back the second half of the file until the reader has some of the first, as if that took very long.
 func TestABackupAndATabletDoNotWaitUntilAnOlderFileHasBeenReadThrough(t *testing.T) {
 	t.Parallel()
-	s, upgrade := upgrading(t, "0.3.0", 1, func(int) bool { return false })
+	s, upgrade := upgrading(t, "0.3.0", 1)
 	store := s.objectStore()
 	s.set(store.settings("photos"))
 	p := s.user("ana").attach(4 << 20)

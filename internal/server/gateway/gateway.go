@@ -162,9 +162,6 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 	}
 	s.request = request
 	s.uploadsSize = r.ContentLength - s.attempt.BytesIn + int64(s.body.Buffered())
-	if err := s.cluster.RequireUpgraded(); err != nil {
-		return err
-	}
 	model := slices.Contains(request.Codecs, pb.Codec_MODEL)
 	s.encoding = &pb.Encoding{Model: model, Plain: !model && acceptsZstd(r.Header), Appends: true}
 	if s.large() {

@@ -51,7 +51,7 @@ func (s *services) start(n *Node) error {
 	n.Go(untilStopped(s.store.Run))
 	leader := decide.NewLeader()
 	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: leader, Budgets: n.Budgets, Memory: n.replyMemory(), Metrics: n.Metrics})
-	leader.Upgraded, leader.Latest, leader.SettingsCurrent = n.Cluster.Upgraded, n.Cluster.Latest, n.Cluster.SettingsCurrent
+	leader.AtLeast, leader.SettingsCurrent = n.Cluster.AtLeast, n.Cluster.SettingsCurrent
 	leader.Epoch = func() uint64 { return n.Cluster.Charter().Epoch }
 	leader.Time = n.Cluster.Time
 	n.scaleCaches.Store(new(func(share float64) {

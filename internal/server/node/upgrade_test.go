@@ -3,6 +3,7 @@
 package node_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,110 +14,138 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 )
 
-func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testing.T) {
-	t.Parallel()
-	released := localcluster.ReleasedBinary(t, "0.1.0")
-	var upgraded [3]atomic.Bool
-	c := localcluster.ForTest(t, localcluster.Options{Node: func(i int) localcluster.NodeOptions {
-		if upgraded[i].Load() {
-			return localcluster.NodeOptions{}
-		}
-		return localcluster.NodeOptions{Binary: released}
-	}})
-	sh := shell{t, c.Dir()}
-	restart := func(i int, upgrade bool) {
-		must(t, c.Stop(i))
-		upgraded[i].Store(upgrade)
-		must(t, c.Start(i))
-	}
-	for i := range 2 {
-		restart(i, true)
-		must(t, c.WaitSettled(within(t)))
-	}
-	if text := sh.ok("status"); status(t, c).Upgraded || !strings.Contains(text, "waiting for n3 to run this release") {
-		t.Fatalf("with one released node left:\n%s", text)
-	}
-	sh.refuses("every node to run the new release", "token", "issue", "tablet", "--user", "ana", "--server", c.Addrs()[0])
-
-	restart(2, true)
-	must(t, c.WaitSettled(within(t)))
-	if !status(t, c).Upgraded {
-		t.Fatal("every node is upgraded and settled, and the cluster is not")
-	}
-	sh.ok("token", "issue", "tablet", "--user", "ana")
-
-	restart(2, false)
-	awaitLog(t, c, 2, "has format 4, and this release reads format 1")
-	must(t, c.Wipe(2))
-	must(t, os.RemoveAll(c.MarkDir(2)))
-	must(t, c.Start(2))
-	awaitLog(t, c, 2, "runs an earlier release of grouplog, and the cluster has been upgraded")
-	if s := status(t, c); s.Nodes[2].Up || !s.Upgraded {
-		t.Errorf("the released binary was let in: %+v", s.Nodes[2])
-	}
-	restart(2, true)
-	must(t, c.WaitSettled(within(t)))
+// mixed is a cluster whose nodes may each run another release.
+type mixed struct {
+	*localcluster.Cluster
+	shell
+	binaries [3]atomic.Pointer[string]
 }
 
-func TestAnUpgradeFromTheSecondReleaseEndsByRefusingIt(t *testing.T) {
-	t.Parallel()
-	released := localcluster.ReleasedBinary(t, "0.2.0")
-	var upgraded [3]atomic.Bool
-	c := localcluster.ForTest(t, localcluster.Options{Shards: 4, Node: func(i int) localcluster.NodeOptions {
-		if upgraded[i].Load() {
-			return localcluster.NodeOptions{}
-		}
-		return localcluster.NodeOptions{Binary: released}
+const thisRelease = ""
+
+func startOn(t *testing.T, binary string, nodes int) *mixed {
+	m := new(mixed)
+	m.Cluster = localcluster.ForTest(t, localcluster.Options{Nodes: nodes, Shards: 4, Node: func(i int) localcluster.NodeOptions {
+		return localcluster.NodeOptions{Binary: *cmp.Or(m.binaries[i].Load(), &binary)}
 	}})
-	sh := shell{t, c.Dir()}
-	restart := func(i int, upgrade bool) {
-		must(t, c.Stop(i))
-		upgraded[i].Store(upgrade)
-		must(t, c.Start(i))
+	m.shell = shell{t, m.Dir()}
+	return m
+}
+
+// restart stops these nodes, and then starts them on a binary.
+func (m *mixed) restart(binary string, nodes ...int) {
+	for _, i := range nodes {
+		must(m.t, m.Stop(i))
 	}
-	for i := range 3 {
-		if i > 0 && status(t, c).Upgraded {
-			t.Fatalf("the upgrade is complete after %d nodes", i)
-		}
-		id := fmt.Sprint(i)
-		sh.ok("office", "put", "north", "order", id, "{}")
-		sh.ok("office", "move", "north", "order", id, "south")
-		sh.ok("office", "delete", "south", "order", id)
-		restart(i, true)
-		must(t, c.WaitSettled(within(t)))
+	for _, i := range nodes {
+		m.binaries[i].Store(&binary)
+		must(m.t, m.Start(i))
 	}
-	eventually(t, func() string {
-		if !status(t, c).Upgraded {
+}
+
+func (m *mixed) roll(binary string, nodes ...int) {
+	for _, i := range nodes {
+		m.restart(binary, i)
+		must(m.t, m.WaitSettled(within(m.t)))
+	}
+}
+
+// work leaves a moved record, and a deleted one that has moved.
+func (m *mixed) work(name string) {
+	for _, id := range []string{name, name + "-deleted"} {
+		m.ok("office", "put", "north", "order", id, `{"status":"open"}`)
+		m.ok("office", "move", "north", "order", id, "south")
+	}
+	m.ok("office", "delete", "south", "order", name+"-deleted")
+}
+
+func (m *mixed) hasUpgradedWith(names ...string) {
+	eventually(m.t, func() string {
+		if !status(m.t, m.Cluster).Upgraded {
 			return "the upgrade is not complete"
-		}
-		out, err := sh.command("office", "put", "north", "order", "0", "{}").CombinedOutput()
-		if err != nil {
-			return string(out)
 		}
 		return ""
 	})
-	restart(2, false)
-	awaitLog(t, c, 2, "has format 4, and this release reads format 2")
-	must(t, c.Wipe(2))
-	must(t, os.RemoveAll(c.MarkDir(2)))
-	must(t, c.Start(2))
-	awaitLog(t, c, 2, "runs an earlier release of grouplog, and the cluster has been upgraded")
-	restart(2, true)
-	must(t, c.WaitSettled(within(t)))
+	for _, name := range names {
+		m.ok("office", "get", "south", "order", name)
+		m.refuses("has moved", "office", "get", "north", "order", name)
+		m.ok("office", "put", "north", "order", name+"-deleted", "{}")
+	}
+}
+
+func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testing.T) {
+	t.Parallel()
+	released := localcluster.ReleasedBinary(t, "0.4.0")
+	m := startOn(t, released, 3)
+	for i := range 3 {
+		if s := status(t, m.Cluster); i > 0 && s.Upgraded && s.SeenFrom == "n1" {
+			t.Fatalf("the upgrade is complete after %d nodes", i)
+		}
+		if text := m.ok("status", "--server", m.Addrs()[0]); i == 2 && !strings.Contains(text, "waiting for n3 to run this release") {
+			t.Fatalf("with one released node left:\n%s", text)
+		}
+		m.work(fmt.Sprint(i))
+		m.roll(thisRelease, i)
+	}
+	m.hasUpgradedWith("0", "1", "2")
+
+	m.restart(released, 2)
+	awaitLog(t, m.Cluster, 2, "has format 5, and this release reads format 4")
+	must(t, m.Wipe(2))
+	must(t, os.RemoveAll(m.MarkDir(2)))
+	must(t, m.Start(2))
+	awaitLog(t, m.Cluster, 2, "runs an earlier release of grouplog, and the cluster has been upgraded")
+	if s := status(t, m.Cluster); s.Nodes[2].Up || !s.Upgraded {
+		t.Errorf("the released binary was let in: %+v", s.Nodes[2])
+	}
+	m.roll(thisRelease, 2)
+}
+
+func TestAnOlderClusterUpgradesThroughTheLastRelease(t *testing.T) {
+	t.Parallel()
+	m := startOn(t, localcluster.ReleasedBinary(t, "0.3.0"), 3)
+	m.work("first")
+	m.roll(localcluster.ReleasedBinary(t, "0.4.0"), 0, 1, 2)
+	m.hasUpgradedWith()
+	m.work("second")
+	m.roll(thisRelease, 0, 1, 2)
+	m.hasUpgradedWith("first", "second")
+}
+
+func TestAnOlderClusterUpgradesWithAllNodesStopped(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"0.2.0", "0.3.0"} { // the test of the first release's tablet has that release
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			m := startOn(t, localcluster.ReleasedBinary(t, release), 3)
+			m.work("first")
+			m.restart(thisRelease, 0, 1, 2)
+			must(t, m.WaitSettled(within(t)))
+			m.hasUpgradedWith("first")
+		})
+	}
+}
+
+func TestNodesBeforeTheLastReleaseAreRefusedFromTheStart(t *testing.T) {
+	t.Parallel()
+	m := startOn(t, localcluster.ReleasedBinary(t, "0.3.0"), 3)
+	m.work("first")
+	m.restart(thisRelease, 0, 1)
+	awaitLog(t, m.Cluster, 0, "node 3 runs a release before 0.4.0")
+	must(t, m.Stop(2)) // so that no command waits at it
+	m.work("second")
+	m.binaries[2].Store(new(thisRelease))
+	must(t, m.Start(2))
+	must(t, m.WaitSettled(within(t)))
+	m.hasUpgradedWith("first", "second")
 }
 
 // The tablet's move is refused, since the target has another record with the id. Its delete must not reach that one.
 func TestATabletOfTheFirstReleaseKeepsItsQueueUntilItsAppIsUpgraded(t *testing.T) {
 	t.Parallel()
 	released := localcluster.ReleasedBinary(t, "0.1.0")
-	var upgraded atomic.Bool
-	c := localcluster.ForTest(t, localcluster.Options{Nodes: 1, Node: func(int) localcluster.NodeOptions {
-		if upgraded.Load() {
-			return localcluster.NodeOptions{}
-		}
-		return localcluster.NodeOptions{Binary: released}
-	}})
-	sh, dir := shell{t, c.Dir()}, t.TempDir()
+	m := startOn(t, released, 1)
+	sh, dir := m.shell, t.TempDir()
 	sh.ok("token", "issue", "ana", "--read", "*/*", "--write", "*/*", "--out", dir+"/ana.json")
 	try := func(binary string, args ...string) (string, error) {
 		args = append([]string{"device", "--profile", dir + "/ana.json", "--store", dir + "/ana.db"}, args...)
@@ -140,10 +169,7 @@ func TestATabletOfTheFirstReleaseKeepsItsQueueUntilItsAppIsUpgraded(t *testing.T
 	tablet(released, "move", "north", "order", "namesake", "south", "depot")
 	tablet(released, "delete", "south", "order", "namesake")
 
-	must(t, c.Stop(0))
-	upgraded.Store(true)
-	must(t, c.Start(0))
-	must(t, c.WaitSettled(within(t)))
+	m.roll(thisRelease, 0)
 	sh.ok("office", "put", "south", "order", "namesake", `{"status":"open"}`, "--place", "depot") // just like the one that the tablet has deleted
 	if output, err := try(released, "sync"); err == nil || !strings.Contains(output, "upgrade the app") {
 		t.Errorf("the old tablet's sync gives %v: %s", err, output)

@@ -55,8 +55,8 @@ var operationsByName = map[string]pb.Edit_Op{
 	"put": pb.Edit_PUT, "patch": pb.Edit_PATCH, "delete": pb.Edit_DELETE, "add": pb.Edit_ADD, "append": pb.Edit_APPEND, "move": pb.Edit_MOVE,
 }
 
-// proto returns the edit. A released leader knows only the fingerprints that depend on spelling.
-func (e *Edit) proto(upgraded bool) (edit *pb.Edit, err error) {
+// proto returns the edit.
+func (e *Edit) proto() (edit *pb.Edit, err error) {
 	op, known := operationsByName[strings.ToLower(e.Op)]
 	if !known {
 		return nil, wire.Refuse(wire.CodeMalformed, "op is %.20q, and must be put, patch, delete, add, append or move", e.Op)
@@ -79,14 +79,10 @@ func (e *Edit) proto(upgraded bool) (edit *pb.Edit, err error) {
 	if err != nil {
 		return nil, err
 	}
-	fingerprint := record.Field.RawFingerprint
-	if upgraded {
-		fingerprint = record.Field.Fingerprint
-	}
 	seen, err := condition("seen", e.Seen)
 	for _, f := range seen {
 		if i, found := slices.BinarySearchFunc(edit.Fields, f.Name, func(g *pb.Field, name string) int { return strings.Compare(g.Name, name) }); found {
-			edit.Fields[i].Seen = new(fingerprint(record.Field{Value: f.Value, Kind: f.Kind}))
+			edit.Fields[i].Seen = new(record.Field{Value: f.Value, Kind: f.Kind}.Fingerprint())
 		}
 	}
 	return edit, err
@@ -109,7 +105,6 @@ type edits struct {
 	count, fields int
 	types         []string
 	moves         bool
-	upgraded      bool // for Edit.proto
 }
 
 func (list *edits) add(e *pb.Edit) (err error) {
@@ -150,7 +145,7 @@ func (list *edits) UnmarshalJSONFrom(d *jsontext.Decoder) error {
 		if err := jsonv2.UnmarshalDecode(d, &e); err != nil {
 			return err
 		}
-		edit, err := e.proto(list.upgraded)
+		edit, err := e.proto()
 		if err != nil {
 			refusal := wire.RefusalFor(err)
 			return wire.Refuse(refusal.Code, "edit %d: %s", list.count, refusal.Message)

@@ -236,10 +236,6 @@ func (s *Server) readShards(ctx context.Context, shards shardStates, wanted []in
 		}
 		wanted = wanted[count:]
 	}
-	for i := range page.Changes { // a node of release 0.1.0 leaves these out
-		c := &page.Changes[i]
-		c.Revision, c.Author = cmp.Or(c.Revision, c.Position), cmp.Or(c.Author, c.Writer)
-	}
 	return page, wanted, nil
 }
 

@@ -1,7 +1,6 @@
 package office
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -58,7 +57,7 @@ type searchQuery struct {
 	Anywhere []byte // sorted, with zero bytes between them, since every shard has to decode them
 	Token    string
 	Region   string // if set, the only one that Anywhere means
-	Trails   bool   // give the redirects of the ids in Anywhere, which a node of release 0.3.0 would pass on
+	Trails   bool   // give the redirects of the ids in Anywhere
 }
 
 // shardFind is a Find, with what it takes to settle the moves that a search of Anywhere has met.
@@ -73,7 +72,7 @@ func (s *Server) find(ctx context.Context, r *request) (any, error) {
 	if err := r.decode(&search); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkName("type", search.Type), s.cluster.RequireCurrent()); err != nil {
+	if err := checkName("type", search.Type); err != nil {
 		return nil, err
 	}
 	count, byShard := len(search.Anywhere), map[replica.ShardID][]RegionIDs{}

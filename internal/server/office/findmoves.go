@@ -35,7 +35,7 @@ func (s *Server) settleFinds(ctx context.Context, v tableScope, all []shardFind)
 }
 
 // followTrails replaces the redirects among the finds by the records that they lead to, for ids that have no other.
-// A node of release 0.3.0 searches its whole shard, whichever region is named, so several trails may give the same find.
+// Several trails may give the same find.
 func followTrails(last []shardFind, search func(region string, ids []string) ([]shardFind, error)) (all []shardFind, _ error) {
 	present, listed := map[string]bool{}, map[[2]string]bool{}
 	for range maxTrail {

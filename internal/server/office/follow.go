@@ -15,7 +15,7 @@ import (
 
 // This file has the calls by which a reader of many tables keeps up with the records that move between them.
 
-// These go in the Prefer header, since a node of release 0.3.0 ignores that and refuses an unknown parameter.
+// These go in the Prefer header.
 const (
 	preferMoves    = "moves"    // the feed may leave out all but the departures of moves, and includes those of the moves that have begun
 	preferSpelling = "spelling" // see Record.Spelled
@@ -74,9 +74,6 @@ func (c *Client) Follow(ctx context.Context, t record.Table, id string) (record.
 			return t, record.Record{}, err
 		}
 		if found[0].State == "moved" {
-			if found[0].MovedTo == "" {
-				return t, record.Record{}, wire.ErrTrailEnds
-			}
 			t.Region = found[0].MovedTo
 			continue
 		}

@@ -14,7 +14,7 @@ func FuzzBodies(f *testing.F) {
 	f.Add([]byte(`{"region":"r","sequence":1,"edits":[{"op":"move","type":"t","id":"1","moved_to":"s","require_hash":"00000000000000ff"},{"op":"add","require":{"absent":["a"]}}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r := request{Request: httptest.NewRequest(http.MethodPost, "/", nil), body: [][]byte{body}, decoding: newBudget(0)}
-		u := upload{Edits: edits{upgraded: true}}
+		var u upload
 		if err := r.decode(&u); err != nil {
 			if code := wire.RefusalFor(err).Code; code == wire.CodeUnavailable {
 				t.Errorf("it is told to try again: %v", err)

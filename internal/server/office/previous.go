@@ -44,9 +44,6 @@ func (s *Settings) setPrevious(ctx context.Context, setting PreviousSetting) ([]
 	if err := record.CheckName("type", setting.Type); err != nil {
 		return nil, wire.Refuse(wire.CodeMalformed, "%v", err)
 	}
-	if err := s.cluster.RequireUpgraded(); err != nil {
-		return nil, err
-	}
 	var value json.RawMessage
 	if setting.Keep {
 		value = json.RawMessage("true")

@@ -100,7 +100,7 @@ func (s *Server) readRecord(ctx context.Context, r *request, shard replica.Shard
 // recordOrTrail is sizeOrRead, but sends nobody after a record that has been deleted since it moved: another may have its id there.
 func (s *Server) recordOrTrail(ctx context.Context, local *route.Local, q recordQuery) (Record, error) {
 	found, failure := s.sizeOrRead(local.Shard, q)
-	if failure == nil || wire.RefusalFor(failure).Code != wire.CodeNotFound || !s.cluster.Latest() {
+	if failure == nil || wire.RefusalFor(failure).Code != wire.CodeNotFound {
 		return found, failure
 	}
 	movedTo, err := redirectOn(local.Shard, q)

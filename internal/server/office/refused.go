@@ -96,7 +96,7 @@ func (s *Server) listRefused(ctx context.Context, r *request) (any, error) {
 	filter, filterErr := r.filter()
 	limit, limitErr := r.limit()
 	after, afterErr := r.after()
-	if err := cmp.Or(filterErr, limitErr, afterErr, s.cluster.RequireUpgraded()); err != nil {
+	if err := cmp.Or(filterErr, limitErr, afterErr); err != nil {
 		return nil, err
 	}
 	q, shards := refusedQuery{View: tableScope{Filter: filter, Token: r.token}}, s.shardsOf(filter)
@@ -169,7 +169,7 @@ func (s *Server) dismissRefused(ctx context.Context, r *request) (any, error) {
 
 func (s *Server) review(ctx context.Context, r *request, apply bool) (*Receipt, error) {
 	u := upload{Region: r.pathName("region"), Atomic: true}
-	if err := cmp.Or(checkName("region", u.Region), s.cluster.RequireUpgraded()); err != nil {
+	if err := checkName("region", u.Region); err != nil {
 		return nil, err
 	}
 	number, err := strconv.ParseUint(r.PathValue("id"), 10, 64)

@@ -50,7 +50,7 @@ func (s *Server) getConflict(ctx context.Context, r *request) (any, error) {
 // sidesOf follows the conflict's record if that has moved.
 func (s *Server) sidesOf(ctx context.Context, r *request, name conflictName, c *pb.Conflict) (Sides, error) {
 	sides, err := s.sides(ctx, s.router.ShardOf(name.Region), name)
-	if err != nil || sides.CurrentRegion == "" || !s.cluster.Latest() {
+	if err != nil || sides.CurrentRegion == "" {
 		return sides, err
 	}
 	found, err := s.holderOf(ctx, name, c, sides.CurrentRegion)
@@ -234,7 +234,7 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 func (s *Server) prepareResolution(ctx context.Context, r *request, name conflictName, c *pb.Conflict, u upload, shown *Hash) (write, error) {
 	var holder *pb.LocateCall
 	var err error
-	if u.Edits.count > 0 && s.cluster.Latest() {
+	if u.Edits.count > 0 {
 		holder, err = s.movedRecordOf(ctx, name, c)
 	}
 	if err != nil {

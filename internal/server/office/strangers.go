@@ -42,7 +42,7 @@ func checkNoStranger(shard *store.Shard, name conflictName, c *pb.Conflict) erro
 func (s *Server) reviewFailure(ctx context.Context, item *pb.Refused, receipt *Receipt) error {
 	for _, o := range receipt.Outcomes {
 		e := item.Edits[o.Edit]
-		if o.Conflict == nil || e.Followed == nil || o.Conflict.MovedTo != e.Followed.Origin || !s.cluster.Latest() {
+		if o.Conflict == nil || e.Followed == nil || o.Conflict.MovedTo != e.Followed.Origin {
 			continue
 		}
 		redirect, err := s.redirect(ctx, s.router.ShardOf(item.Region), recordQuery{Table: record.Table{Region: item.Region, Type: e.Type}, ID: e.Id})

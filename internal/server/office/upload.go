@@ -41,7 +41,7 @@ type Outcome struct {
 }
 
 func (s *Server) upload(ctx context.Context, r *request) (any, error) {
-	u := upload{Edits: edits{upgraded: s.cluster.Upgraded()}}
+	var u upload
 	if err := r.decode(&u); err != nil {
 		return nil, err
 	}
@@ -83,10 +83,8 @@ func (s *Server) submitOne(ctx context.Context, r *request, e Edit) (*Receipt, e
 		return nil, err
 	}
 	e.Type, e.ID = t.Type, r.pathName("id")
-	// Outside a call, a leader of release 0.3.0 would take a create for a version 1 client moving the record back.
-	upgraded := s.cluster.Upgraded()
-	u := upload{Region: t.Region, Atomic: upgraded && r.Method == http.MethodPut}
-	edit, err := e.proto(upgraded)
+	u := upload{Region: t.Region, Atomic: r.Method == http.MethodPut}
+	edit, err := e.proto()
 	if err == nil {
 		err = u.Edits.add(edit)
 	}
@@ -95,7 +93,7 @@ func (s *Server) submitOne(ctx context.Context, r *request, e Edit) (*Receipt, e
 	}
 	receipt, err := s.submit(ctx, r, u)
 	if u.Atomic && err == errKeyReused {
-		u.Atomic = false // as it was if it was first sent before the upgrade
+		u.Atomic = false // as it was if release 0.3.0 took it first
 		receipt, err = s.submit(ctx, r, u)
 	}
 	if err != nil {
@@ -168,9 +166,6 @@ func (s *Server) submit(ctx context.Context, r *request, u upload) (*Receipt, er
 		key = rand.Text() // its receipt comes later, and must be found again
 	}
 	u.Atomic = u.Atomic || u.Edits.moves
-	if err := s.cluster.RequireUpgraded(); u.Atomic && err != nil {
-		return nil, err
-	}
 	w, err := r.prepare(u, key)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ import (
 func (s *Server) repeatable(serve func(context.Context, *request) (any, error)) func(context.Context, *request) (any, error) {
 	return func(ctx context.Context, r *request) (any, error) {
 		key := r.Header.Get("Idempotency-Key")
-		if key == "" || !s.cluster.Latest() {
+		if key == "" {
 			return serve(ctx, r)
 		}
 		sum := sha256.New()

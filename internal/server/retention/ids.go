@@ -19,7 +19,7 @@ const sweptRow = "ids-swept"
 func (s *Service) sweepIDs(ctx context.Context) {
 	looked := clock.Now()
 	s.every(ctx, reviewPeriod, "could not sweep the ids of deleted records, and will try again", func(policy Policy) error {
-		if clock.Since(looked) < min(auditPeriod, policy.EraseWithin/8) || !s.cluster.Current() {
+		if clock.Since(looked) < min(auditPeriod, policy.EraseWithin/8) {
 			return nil
 		}
 		looked = clock.Now()
@@ -42,7 +42,7 @@ func (s *Service) sweepIDs(ctx context.Context) {
 
 func (s *Service) noteOldDeletes(ctx context.Context) {
 	s.every(ctx, reviewPeriod, "could not read the deletes from before the upgrade, and will try again", func(Policy) error {
-		if !s.cluster.View().OldDeletes {
+		if !s.cluster.HasOldDeletes() {
 			return nil
 		}
 		return s.eachLed(func(_ replica.ShardID, local *route.Local) error { return s.router.NoteOldDeletes(ctx, local) })

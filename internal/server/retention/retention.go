@@ -167,7 +167,7 @@ func (s *Service) TrimOlder(ctx context.Context, age time.Duration) error {
 // With purge, no removed value in that log is kept for a download that may resume.
 func (s *Service) Trim(ctx context.Context, before time.Time, purge bool) error {
 	op := s.trim
-	if purge && s.cluster.Latest() {
+	if purge {
 		op = s.purge
 	}
 	return s.trimEverywhere(ctx, op, &pb.TrimCall{BeforeMs: before.UnixMilli()})
@@ -190,7 +190,7 @@ func (s *Service) trimEverywhere(ctx context.Context, op *route.Op[*pb.TrimCall,
 	if err := s.maintainAllNodes(ctx); err != nil {
 		return err
 	}
-	if err := s.maintainAllNodes(ctx); err != nil || op != s.purge && !call.All || !s.cluster.Latest() {
+	if err := s.maintainAllNodes(ctx); err != nil || op != s.purge && !call.All {
 		return err
 	}
 	// Only now, so that it holds up no reader of the nodes that were within reach.

@@ -47,13 +47,16 @@ func tableOf(request *pb.TableRequest) record.Table {
 	return record.Table{Region: request.Region, Type: request.Type}
 }
 
+// firstETag is where nodes of 0.4.0 start counting. Nodes compare each other's ETags, so all must agree.
+const firstETag = 5
+
 // etagOf returns a table's ETag. Groups and versions are only ever added, so it grows with every change, alike on all replicas.
 func etagOf(shard *store.Shard, request *pb.TableRequest) (etag uint64, position record.Position, _ error) {
 	table, position, err := shard.Table(tableOf(request))
 	if err != nil {
 		return 0, 0, err
 	}
-	return uint64(table.LastGroup()) + table.VersionSum() + shard.DictionaryETag(table), position, nil
+	return uint64(table.LastGroup()) + table.VersionSum() + firstETag, position, nil
 }
 
 func readETags(_ context.Context, local *Local, call *pb.TablesCall) (*pb.TableETags, error) {

@@ -13,9 +13,6 @@ import (
 
 // checkFollowed sends back the edits whose origin no longer leads to the region that they have followed their records to.
 func (r *Router) checkFollowed(ctx context.Context, local *Local, uploads []*decide.Upload) error {
-	if !r.cluster.Latest() {
-		return nil
-	}
 	for _, u := range uploads {
 		unvouched, err := u.Unvouched(local.Shard)
 		if err != nil {

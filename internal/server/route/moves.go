@@ -45,7 +45,7 @@ func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Rece
 	}
 	ending := &pb.Ending{Move: m, Verdict: verdict}
 	// If the shard has been handed over meanwhile, an upload with a sequence number is sent again to its new leader. A review has none.
-	if m.Reviews != 0 && r.cluster.Latest() {
+	if m.Reviews != 0 {
 		return r.moves.end.Call(ctx, r.ShardOf(region), ending)
 	}
 	return r.decideEnding(ctx, source, ending)
@@ -104,7 +104,7 @@ func (r *Router) trailAtTarget(ctx context.Context, target *Local, m *pb.Move) (
 		err = errLeaving
 	case holder != nil || end == nil:
 		trail.Taken = true
-	case r.cluster.Current():
+	default:
 		err = forget(ctx, target, table, []decide.Remnant{{ID: m.Id, MovedTo: trail.MovedTo, Stamp: trail.Stamp, Position: record.Position(end.Position)}})
 	}
 	return trail, err

@@ -22,7 +22,7 @@ var errDeletesUnnoted = wire.Refuse(wire.CodeUnavailable, "imports wait until th
 
 // RequireTombstones returns a retryable refusal while the shard's logs may have deletes without tombstones.
 func (r *Router) RequireTombstones(shard *store.Shard) error {
-	if !r.cluster.View().OldDeletes {
+	if !r.cluster.HasOldDeletes() {
 		return nil
 	}
 	if noted, err := shard.Row(deletesNotedRow, new(emptypb.Empty)); noted || err != nil {
@@ -32,7 +32,7 @@ func (r *Router) RequireTombstones(shard *store.Shard) error {
 }
 
 func (r *Router) holdImports(local *Local, uploads []*decide.Upload) error {
-	if !r.cluster.View().OldDeletes || !slices.ContainsFunc(uploads, (*decide.Upload).Imports) {
+	if !r.cluster.HasOldDeletes() || !slices.ContainsFunc(uploads, (*decide.Upload).Imports) {
 		return nil
 	}
 	return r.RequireTombstones(local.Shard)

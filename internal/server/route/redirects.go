@@ -128,9 +128,6 @@ func forget(ctx context.Context, local *Local, table record.Table, remnants []de
 // freeIDs drops the redirects that the uploads would meet, if their records have been deleted. So a create finds its id free,
 // and no other edit is sent on to whatever has the id there now.
 func (r *Router) freeIDs(ctx context.Context, local *Local, uploads []*decide.Upload) error {
-	if !r.cluster.Current() {
-		return nil
-	}
 	for _, u := range uploads {
 		for table, ids := range u.Unfound() {
 			found, err := local.Locations(table, ids)
@@ -152,7 +149,6 @@ func (r *Router) freeIDs(ctx context.Context, local *Local, uploads []*decide.Up
 }
 
 // SweepIDs takes the ids of deleted records out of the rows that have outlived them, in a shard that this node leads.
-// Cluster.Current must be true.
 func (r *Router) SweepIDs(ctx context.Context, local *Local) error {
 	tables, err := local.Tables()
 	for i := 0; i < len(tables) && err == nil; i++ {

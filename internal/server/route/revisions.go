@@ -15,7 +15,7 @@ import (
 
 // placeAboveDeletes has the uploads decided above every acknowledged delete, if they may create a record.
 func (r *Router) placeAboveDeletes(ctx context.Context, uploads []*decide.Upload) error {
-	if !r.cluster.Latest() || !slices.ContainsFunc(uploads, (*decide.Upload).MayCreate) {
+	if !slices.ContainsFunc(uploads, (*decide.Upload).MayCreate) {
 		return nil
 	}
 	floor, err := r.floor.Get(ctx)
@@ -30,7 +30,7 @@ func (r *Router) placeAboveDeletes(ctx context.Context, uploads []*decide.Upload
 
 // noteDeletes raises the floor past these uploads' deletes. One that has changed nothing counts too, since it may be a retry.
 func (r *Router) noteDeletes(ctx context.Context, local *Local, answered []*decide.Upload) error {
-	if !r.cluster.Latest() || !slices.ContainsFunc(answered, (*decide.Upload).Deletes) {
+	if !slices.ContainsFunc(answered, (*decide.Upload).Deletes) {
 		return nil
 	}
 	if err := r.floor.Raise(ctx, uint64(local.Counters().Position)); err != nil {

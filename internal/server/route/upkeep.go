@@ -29,7 +29,7 @@ func (r *Router) Run(ctx context.Context) {
 	converted := map[*Local]bool{}
 	loops.Every(ctx, upkeepPeriod, nil, func(ctx context.Context) {
 		for _, id := range r.Shards() {
-			if _, working := busy.Load(id); working || !r.host.Leading(id) || !r.leader.Upgraded() {
+			if _, working := busy.Load(id); working || !r.host.Leading(id) {
 				continue
 			}
 			local, moves, err := r.movesOf(id)

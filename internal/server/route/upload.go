@@ -43,10 +43,6 @@ func Submit(grant *auth.Grant, upload *pb.Upload) *pb.Submission {
 // Upload commits the first of a shard's submissions, in order, and returns their receipts: at least one, and as many as fit one entry.
 // After an error, any number of them may have been applied.
 func (r *Router) Upload(ctx context.Context, id replica.ShardID, submissions []*pb.Submission) (*pb.UploadReply, error) {
-	// A released node would take such an upload for an empty one.
-	if err := r.cluster.RequireUpgraded(); err != nil && slices.ContainsFunc(submissions, isStaged) {
-		return nil, err
-	}
 	n, size := 0, 0
 	for ; n < min(len(submissions), callUploads) && size < callBytes; n++ {
 		size += len(submissions[n].Upload.Content) + len(submissions[n].Claims) + 32*(len(submissions[n].WriteScopes)+len(submissions[n].ReadScopes))

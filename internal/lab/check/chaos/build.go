@@ -36,16 +36,14 @@ func (b Build) compile(ctx context.Context, pkg string, command ...string) (stri
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
 		return "", err
 	}
-	found, err := goCommand(ctx, b.Tree, "list", "-m", "-f", "{{.Path}} {{.Dir}}")
+	root, err := goCommand(ctx, b.Tree, "list", "-m", "-f", "{{.Dir}}")
 	if err != nil {
 		return "", fmt.Errorf("the test build needs Go, and grouplog's source tree as the working directory: %w", err)
 	}
-	module, root, _ := strings.Cut(found, " ")
 	sources := &overlay{root: root, files: map[string]string{}}
 	sources.apply(b.Bugs)
-	err = errors.Join(sources.adaptRelease(ctx, module), sources.err)
-	if err != nil {
-		return "", err
+	if sources.err != nil {
+		return "", sources.err
 	}
 	replace := map[string]string{}
 	for path, text := range sources.files {

@@ -8,7 +8,6 @@ package chaos
 import (
 	"cmp"
 	"context"
-	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"io"
@@ -31,10 +30,8 @@ type Options struct {
 	Machines Machines
 	// OldServer, if set, is the test build of an earlier release. The cluster and some tablets start on it, and are upgraded between rounds.
 	OldServer string
-	// SameRelease says that OldServer is built from this release, so that nothing is excused for it.
-	SameRelease bool
-	Dir         string // an empty folder for the nodes, the tablets and their logs
-	Seed        uint64
+	Dir       string // an empty folder for the nodes, the tablets and their logs
+	Seed      uint64
 	// Servers is the number of storage nodes. The default is 3 for odd seeds and 5 for even ones.
 	Servers int
 	Rounds  int      // of up to three overlapping faults each; default 6
@@ -104,11 +101,6 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 	}
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
-		old, err := buildinfo.ReadFile(r.OldServer)
-		if err != nil {
-			return report, err
-		}
-		load.FromEarlierRelease, load.FromFirstRelease = !r.SameRelease, old.Main.Path == firstModule
 	}
 	r.work, err = check.Start(ctx, load)
 	if err != nil {

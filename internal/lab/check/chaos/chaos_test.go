@@ -122,7 +122,7 @@ func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	keepsPromises(t, Options{Seed: 1, OldServer: old, SameRelease: true, Rounds: 1, Faults: []string{"pause"}}, "fault: upgrade", "tablets upgraded")
+	keepsPromises(t, Options{Seed: 1, OldServer: old, Rounds: 1, Faults: []string{"pause"}}, "fault: upgrade", "tablets upgraded")
 }
 
 func TestEveryoneConvergesOnceFaultsAndWritesStop(t *testing.T) {

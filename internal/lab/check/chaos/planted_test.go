@@ -83,13 +83,13 @@ var widePlantedFaults = map[string]plantedFault{
 		Patch{"internal/data/decide/moves.go", "b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))", ""}, "clock-jump", check.Moves,
 	},
 	"an id that is never freed": {
-		Patch{"internal/server/route/redirects.go", "if !r.cluster.Current() {", "if true {"}, "clock-jump", check.NothingVanishes,
+		Patch{"internal/server/route/redirects.go", "range u.Unfound() {", "range map[record.Table][]string{} {\n_ = u"}, "clock-jump", check.NothingVanishes,
 	},
 	"a live record's redirect forgotten": {
 		Patch{"internal/server/route/redirects.go", "reply.MovedTo[id]; !known {", "reply.MovedTo[id]; !known || to == \"\" {"}, "clock-jump", check.NothingVanishes,
 	},
 	"a change without its author": {
-		Patch{"internal/server/office/feed.go", "cmp.Or(c.Author, c.Writer)", "c.Writer"}, "clock-jump", check.Feed,
+		Patch{"internal/server/office/changes.go", "Author: call.Author", "Author: call.Device"}, "clock-jump", check.Feed,
 	},
 	"a failed write answered as saved": {
 		Patch{"internal/server/office/upload.go", "return receipt, receipt.failure()", "return receipt, nil"}, "clock-jump", check.NothingVanishes,

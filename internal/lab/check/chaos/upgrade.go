@@ -31,13 +31,10 @@ func upgrade(ctx context.Context, b blow) error {
 	r := b.run
 	r.mu.Lock()
 	r.upgraded[b.node] = true
-	half, all := len(r.upgraded) > len(r.seats)/2, len(r.upgraded) >= len(r.seats)
+	half := len(r.upgraded) > len(r.seats)/2
 	r.mu.Unlock()
 	if half {
 		r.work.UpgradeApps()
-	}
-	if all {
-		defer r.work.NodesUpgraded()
 	}
 	if b.random.IntN(4) == 0 {
 		return kill(ctx, b)
