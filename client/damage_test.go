@@ -212,6 +212,62 @@ func TestDamagedLogIsReportedAndLaterEditsSurvive(t *testing.T) {
 	}
 }
 
+// Ways in which a log loses its end.
+var cuts = map[string]func(path string, log []byte) error{
+	"halved":          func(path string, log []byte) error { return os.Truncate(path, int64(len(log)/2)) },
+	"cut to a header": func(path string, _ []byte) error { return os.Truncate(path, pageSize) },
+	"emptied":         func(path string, _ []byte) error { return os.Truncate(path, 0) },
+	"deleted":         func(path string, _ []byte) error { return os.Remove(path) },
+	"zeroed from a frame on": func(path string, log []byte) error {
+		clear(log[32+2*(24+pageSize):])
+		return os.WriteFile(path, log, 0o600)
+	},
+}
+
+func TestLogThatLostItsEndIsReported(t *testing.T) {
+	t.Parallel()
+	for way, key := range bothWays {
+		for name, cut := range cuts {
+			for _, log := range []string{"-wal", "-files-wal"} {
+				config := client.Config{User: "ana", Key: key}
+				a := newApp(t, config, north).as(config).notes(0, 5, 10)
+				a.addPhoto("marker")
+				path := a.kill()
+				must(t, cut(path+log, []byte(folder(t, path)[log])))
+				a = reopen(t, path, config)
+				_, err := a.UnsentFiles()
+				if problems := a.problems(); err != nil || len(problems) == 0 || problems[0].Code != "store_damaged" {
+					t.Errorf("%s, with %s %s: %v, and problems %+v", way, log, name, err, problems)
+				}
+			}
+		}
+	}
+}
+
+func TestLogThatWasGivenUpIsNotMissed(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	for _, key := range bothWays {
+		config := configFor(site, "ana")
+		config.Key = key
+		a := newApp(t, config, north).apply(client.Put(seventeen, client.Fields{}).Overwriting())
+		a = reopen(t, a.sync().kill(), config) // a sync empties the log
+		a = a.notes(0, 1, 10).as(config)       // and closing deletes it
+		a.wantProblems()
+
+		// Release 0.4.0 left its last note behind.
+		note := folder(t, a.notes(1, 2, 10).path)["-synced"]
+		must(t, errors.Join(a.Close(), os.WriteFile(a.path+"-synced", []byte(note[:16]), 0o600)))
+		a = reopen(t, a.path, config)
+		a.wantProblems()
+
+		// An app starts again by deleting the files that it knows of.
+		path := a.notes(2, 3, 10).kill()
+		must(t, errors.Join(os.Remove(path), os.Remove(path+"-wal")))
+		reopen(t, path, config).as(config).wantProblems()
+	}
+}
+
 func TestEditThatLostItsContentCannotBeRetried(t *testing.T) {
 	t.Parallel()
 	site, config := devicetest.NewSite(t, 1), client.Config{User: "ana"}

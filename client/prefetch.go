@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/attach"
+	"github.com/grouplog/grouplog/internal/tablet/transfer"
 )
 
 // Prefetch has syncs download the files of a need's records, as far as they fit in the cache. Other files come only on Fetch.
@@ -75,13 +77,9 @@ func (c *Client) wantedFiles(ctx context.Context) (wanted []attach.Wanted, _ err
 	return wanted, nil
 }
 
-// dropUnnamedFiles deletes the files that no record on the device names any longer, so that they leave with their records.
+// dropUnnamedFiles deletes those of the held files that no record on the device names any longer, so that they leave with their records.
 // The device's own stay while an edit or a problem names them.
-func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening) error {
-	held, err := o.files.Evictable()
-	if err != nil {
-		return err
-	}
+func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening, held []transfer.Source) (err error) {
 	unnamed := map[string]bool{}
 	for _, source := range held {
 		r, err := c.Get(ctx, Ref{source.Table.Region, source.Table.Type, source.ID})
@@ -121,16 +119,21 @@ func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening) error {
 func (c *Client) syncFiles(ctx context.Context, o *opening, live bool, skip func(hash string) bool) (missed []string, err error) {
 	session := o.files.Session()
 	defer session.Close()
-	if err := c.dropUnnamedFiles(ctx, o); err != nil {
-		return nil, err
-	}
 	if err := o.files.Renew(o.device.User()); err != nil {
 		return nil, err
 	}
+	held, err := o.files.Evictable()
+	if err != nil {
+		return nil, err
+	}
+	// This may read every record, so it runs beside the uploads. In short syncs, whichever came first would starve the other.
+	dropping := make(chan error, 1)
+	go func() { dropping <- c.dropUnnamedFiles(ctx, o, held) }()
+	dropped := sync.OnceValue(func() error { return <-dropping })
 	for {
 		unsent := session.Send(ctx)
-		if _, some := errors.AsType[*attach.FileError](unsent); unsent != nil && !some {
-			return missed, unsent
+		if _, some := errors.AsType[*attach.FileError](unsent); dropped() != nil || unsent != nil && !some {
+			return missed, cmp.Or(unsent, dropped())
 		}
 		wanted, err := c.wantedFiles(ctx)
 		if err == nil {
@@ -151,11 +154,12 @@ func (c *Client) followFiles(ctx context.Context, o *opening) {
 	misses := map[string]miss{}
 	retryAt := func(m miss) time.Time { return m.last.Add(min(max(m.last.Sub(m.first), firstRetry), longestRetry)) }
 	var failing miss
+	var start headStart
 	for records := c.Watch(ctx); ctx.Err() == nil; {
 		began, changed, waiting := time.Now(), o.files.Changed(), map[string]miss{}
 		var missed []string
 		var err error
-		if o.device.Status().Phase == device.UpToDate { // records go first
+		if start.due(o.device.Status(), began) {
 			missed, err = c.syncFiles(ctx, o, true, func(hash string) bool {
 				m := misses[hash]
 				if time.Now().After(retryAt(m)) {
@@ -195,6 +199,30 @@ func (c *Client) followFiles(ctx context.Context, o *opening) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// headStart lets the records of a live sync go before its files, but only for a while:
+// an app that keeps editing, or a shard that is down, keeps them from ever being up to date.
+type headStart struct {
+	asked  time.Time
+	waited time.Duration // with a link, since the records were last up to date
+}
+
+// due reports whether files may go now.
+func (h *headStart) due(s device.Status, now time.Time) bool {
+	const brief, long, bulk = time.Second, 30 * time.Second, 64 << 10
+	since := now.Sub(cmp.Or(h.asked, now))
+	h.asked = now
+	switch s.Phase {
+	case device.UpToDate:
+		*h = headStart{}
+		return true
+	case device.NoLink, device.NeedsToken:
+		return false
+	}
+	h.waited += since
+	busy := s.UploadTotal-s.UploadBytes+s.PartEstimate-s.PartBytes > bulk
+	return h.waited >= long || h.waited >= brief && !busy
 }
 
 var closed = func() <-chan struct{} {

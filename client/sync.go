@@ -97,10 +97,16 @@ func (c *Client) SyncFirst(ctx context.Context, needs ...Need) (rest <-chan erro
 func (c *Client) sync(ctx context.Context, current func(record.Table), withFiles bool) error {
 	return c.run(ctx, func(ctx context.Context, o *opening) error {
 		err := c.syncRecords(ctx, o, current)
-		if _, someTables := errors.AsType[*device.TableError](err); !withFiles || err != nil && !someTables && !errors.Is(err, ErrEditsWait) {
+		if _, someTables := errors.AsType[*device.TableError](err); err != nil && !someTables && !errors.Is(err, ErrEditsWait) {
 			return err
 		}
-		if _, failed := c.syncFiles(ctx, o, false, func(string) bool { return false }); failed != nil {
+		if withFiles {
+			if _, failed := c.syncFiles(ctx, o, false, func(string) bool { return false }); failed != nil {
+				err = errors.Join(err, failed)
+			}
+		}
+		// The check of the store gets the time that is left. To run out of it is no failure, since the next sync goes on with it.
+		if failed := o.store.Verify(ctx); errors.Is(failed, ErrDamaged) || failed != nil && ctx.Err() == nil && !errors.Is(failed, ErrClosed) {
 			return errors.Join(err, failed)
 		}
 		return err
@@ -112,9 +118,6 @@ func (c *Client) syncRecords(ctx context.Context, o *opening, current func(recor
 	for again := false; ; again = true {
 		answers := c.users.answers.Load()
 		if _, err := o.device.SyncTelling(ctx, current); err != nil {
-			return err
-		}
-		if err := o.store.Verify(ctx); err != nil {
 			return err
 		}
 		// An author may have been named too late for the run to send their edits. Any that is named after that is of newer ones.

@@ -46,6 +46,7 @@ type Config struct {
 	Token        func(ctx context.Context, expired bool) (string, error)
 	Epoch        func() uint64 // the cluster's, as of the last sync
 	Uses         func() ([]sqlstore.FileUse, error)
+	Lost         func() error // tells the app that damage may have taken files of which no row is left
 	Changed      func(Status) // optional
 }
 

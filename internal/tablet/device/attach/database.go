@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -181,6 +182,9 @@ func (c *Cache) openFile() (err error) {
 	}
 	_ = dbfile.EmptyLog(c.conn) // what a killed app has left there has no other copy, but a full disk must not keep it from being sent
 	repaired, lost, err := dbfile.Losses(c.conn)
+	if err == nil && slices.Contains(lost, dbfile.Anything) {
+		err = c.config.Lost()
+	}
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 )
 
 // flow decides when transfers may run, and knows those that do.
@@ -14,7 +15,9 @@ type flow struct {
 	mu       sync.Mutex
 	changed  chan struct{} // closed and replaced when there may be something new to do
 	metered  bool
-	syncs    int // of records, which go first
+	paused   bool      // by a sync of records
+	heldUp   bool      // that pause has stopped a transfer
+	turnEnds time.Time // until then, no sync pauses transfers again
 	running  map[string]*Status
 	failures map[string]error
 }
@@ -53,10 +56,29 @@ func (c *Cache) LinkUp() {
 	}
 }
 
+// leastTurn is enough to connect on a poor link, ask where to resume, and get somewhere.
+const leastTurn = 15 * time.Second
+
 // Yield pauses uploads and prefetches until resume is called, so that a sync of records has the link to itself.
+// Those that it holds up then get a turn, at least as long as the pause, in which they share the link with any further sync.
+// Otherwise an app that syncs after each edit would never send a file.
 func (c *Cache) Yield() (resume func()) {
-	c.flow.update(func() { c.flow.syncs++ })
-	return func() { c.flow.update(func() { c.flow.syncs-- }) }
+	f, began, pauses := &c.flow, time.Now(), false
+	f.update(func() {
+		pauses = !f.paused && !began.Before(f.turnEnds)
+		f.paused = f.paused || pauses
+	})
+	if !pauses {
+		return func() {}
+	}
+	return func() {
+		f.update(func() {
+			if f.heldUp {
+				f.turnEnds = time.Now().Add(max(time.Since(began), leastTurn))
+			}
+			f.paused, f.heldUp = false, false
+		})
+	}
 }
 
 func (c *Cache) deferred(size int64) bool {
@@ -65,10 +87,12 @@ func (c *Cache) deferred(size int64) bool {
 	return c.flow.metered && size > c.config.MeteredLimit
 }
 
+// yielding tells a transfer whether it has to wait for a sync of records.
 func (c *Cache) yielding() bool {
 	c.flow.mu.Lock()
 	defer c.flow.mu.Unlock()
-	return c.flow.syncs > 0
+	c.flow.heldUp = c.flow.paused
+	return c.flow.paused
 }
 
 var errInterrupted = errors.New("the transfer has to wait")

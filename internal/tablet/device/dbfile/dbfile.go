@@ -1,6 +1,6 @@
 // Package dbfile looks after one of a tablet's SQLite files: its key, its checksums, its write-ahead log, and its repair.
 //
-// SQLite deletes a log that it cannot read, and takes a damaged frame for the log's end. So Prepare first reads the file
+// SQLite deletes a log that it cannot read, and takes a damaged frame or a cut for the log's end. So Prepare first reads the file
 // and its log by itself, writing nothing, and SQLite opens only a file whose key is proven and whose log is whole.
 // A file is repaired, and encrypted, by copying every row that can be read into a new one, which then takes its name.
 package dbfile
@@ -87,8 +87,10 @@ func (f File) Prepare() error {
 
 func (f File) needsRebuild() (bool, error) {
 	im, err := f.openImage()
-	if im == nil {
+	if err != nil {
 		return false, err
+	} else if im == nil {
+		return false, clearSyncNote(f.Path) // of a database that has been deleted
 	}
 	defer im.Close()
 	if header, known := im.header(); known && f.Accept != nil {
@@ -125,9 +127,9 @@ func (f File) Remove(suffixes ...string) error {
 	if err := remove(f.Path, suffixes...); err != nil {
 		return err
 	}
-	// The log goes before the file: by itself it could be taken for part of a new one.
+	// The log goes before the file, since by itself it could be taken for part of a new one, and after the note, which would miss it.
 	err := remove(f.Path, buildingSuffix, buildingSuffix+"-journal", builtSuffix, formerSuffix, formerSuffix+"-journal",
-		unreadableSuffix, unreadableSuffix+logSuffix, logSuffix, "-shm", "-journal", syncedSuffix, schemaSuffix, damagedSuffix, "")
+		unreadableSuffix, unreadableSuffix+logSuffix, syncedSuffix, logSuffix, "-shm", "-journal", schemaSuffix, damagedSuffix, "")
 	return errors.Join(err, syncFolder(filepath.Dir(f.Path)))
 }
 

@@ -69,7 +69,7 @@ func (im *image) load(f File) (found bool, err error) {
 		return false, err
 	}
 	im.logFile.cipher = im.main.cipher
-	im.log = indexLog(im.logFile, readSyncNote(f.Path+syncedSuffix), im.pageSize)
+	im.log = indexLog(im.logFile, readSyncNote(f.Path), im.pageSize)
 	return true, nil
 }
 

@@ -32,7 +32,7 @@ type logView struct {
 
 // logIndex is what a log holds.
 type logIndex struct {
-	damaged bool    // a frame that had reached the disk cannot be read
+	damaged bool    // a frame that had reached the disk is gone, or cannot be read
 	whole   logView // up to the last commit before any damage: a state that the database has had
 	last    logView // with the frames behind the damage too. A page may be older than its neighbours
 }
@@ -44,10 +44,7 @@ type logIndex struct {
 func indexLog(log *blocks, note syncNote, pageSize int) logIndex {
 	index := logIndex{whole: logView{pages: map[uint32]int64{}}, last: logView{pages: map[uint32]int64{}}}
 	frame := make([]byte, frameHeaderSize+pageSize)
-	frames := (log.size - logHeaderSize) / int64(len(frame))
-	if frames < 1 {
-		return index
-	}
+	frames := max(log.size-logHeaderSize, 0) / int64(len(frame))
 	var header [logHeaderSize]byte
 	broken := !log.read(header[:], 0) || binary.BigEndian.Uint32(header[:]) != logMagic || (checksum{}).add(header[:24]) != storedChecksum(header[24:])
 	salt, sum := binary.BigEndian.Uint64(header[16:]), storedChecksum(header[24:])
@@ -57,6 +54,9 @@ func indexLog(log *blocks, note syncNote, pageSize int) logIndex {
 	if note.Salt != salt {
 		note.Frames = 0
 	}
+	// Without a header, only a binding note is known to be of this log.
+	certain := !broken || note.Binding
+	index.damaged = certain && frames < note.Frames
 	open := map[uint32]int64{} // the frames of the transaction that is being read
 	for n := range frames {
 		at := logHeaderSize + n*int64(len(frame))
@@ -69,7 +69,7 @@ func indexLog(log *blocks, note syncNote, pageSize int) logIndex {
 		}
 		// A frame with another salt is left from an earlier log, unless one of ours follows it.
 		broken = broken || !sound
-		index.damaged = index.damaged || broken && (ours || !readable)
+		index.damaged = index.damaged || broken && (ours || !readable || certain && n < note.Frames)
 		if sound {
 			open[h.page()] = at + frameHeaderSize
 		} else if ours {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"os"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -28,6 +27,15 @@ func (g logGuard) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.File
 	return file, flags, err
 }
 
+func (g logGuard) Delete(name string, syncDir bool) error {
+	if path, isLog := strings.CutSuffix(name, logSuffix); isLog {
+		if err := clearSyncNote(path); err != nil {
+			return err
+		}
+	}
+	return g.VFS.Delete(name, syncDir)
+}
+
 // guardedLog leaves no hole in the log after a failed sync, notes how far each good one has got, and checks the pages that it reads.
 type guardedLog struct {
 	vfs.File
@@ -41,6 +49,11 @@ type guardedLog struct {
 }
 
 func (l *guardedLog) WriteAt(p []byte, offset int64) (int, error) {
+	if offset == 0 { // the log starts again
+		if err := clearSyncNote(l.path); err != nil {
+			return 0, err
+		}
+	}
 	l.synced = min(l.synced, offset)
 	if len(p) != frameHeaderSize {
 		l.written = offset + int64(len(p))
@@ -55,6 +68,15 @@ func (l *guardedLog) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, sqlite3.IOERR_DATA
 	}
 	return n, err
+}
+
+func (l *guardedLog) Truncate(size int64) error {
+	if frameSize, err := l.frameSize(); err != nil || size < logHeaderSize+readSyncNote(l.path).Frames*frameSize {
+		if err := clearSyncNote(l.path); err != nil {
+			return err
+		}
+	}
+	return l.File.Truncate(size)
 }
 
 func (l *guardedLog) Close() error {
@@ -122,10 +144,7 @@ func (l *guardedLog) note() {
 	} else if n, _ := l.ReadAt(last[:], logHeaderSize+(frames-1)*frameSize); n < len(last) || last.commitSize() == 0 {
 		return
 	}
-	if file, err := os.OpenFile(l.path+syncedSuffix, os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
-		_ = binary.Write(file, binary.BigEndian, syncNote{last.salt(), frames})
-		_ = file.Close()
-	}
+	syncNote{Salt: last.salt(), Frames: frames, Binding: true}.write(l.path)
 }
 
 // ErrUnknown marks a failed commit that could not be taken back either.
@@ -163,18 +182,4 @@ func Disown(conn *sqlite3.Conn) (err error) {
 	}
 	l.written = end
 	return l.Sync(vfs.SYNC_FULL)
-}
-
-// syncNote says that the log with this salt had so many frames on the disk, the last of them a commit.
-type syncNote struct {
-	Salt   uint64
-	Frames int64
-}
-
-func readSyncNote(path string) (note syncNote) {
-	if file, err := os.Open(path); err == nil {
-		_ = binary.Read(file, binary.BigEndian, &note) // without it, a damaged frame passes for the log's end
-		_ = file.Close()
-	}
-	return note
 }

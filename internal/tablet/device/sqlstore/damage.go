@@ -1,6 +1,8 @@
 package sqlstore
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,6 +11,8 @@ import (
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
 
 const (
@@ -16,28 +20,24 @@ const (
 
 	// CheckEvery is how long a check of the whole file counts, if nothing but the store has written to it since.
 	CheckEvery = 24 * time.Hour
+	// scanPages is how much of the file is checked while an edit may be waiting.
+	scanPages = 256
 )
 
 type health struct {
 	damaged chan struct{} // closed once a read has met damage
 	once    sync.Once
 
-	mu      sync.Mutex
-	checked time.Time
+	verifying sync.Mutex // the fields below change only under both it and the store's mutex
+	checked   time.Time
+	scan      dbfile.Scan // of the check that is under way
 }
 
-// stamp describes the file as the store closed it.
+// stamp describes the file as the store last left it, and how far it had been checked.
 type stamp struct {
 	Size, Modified int64
 	Checked        time.Time
-}
-
-func (s *Store) stamp(checked time.Time) (stamp, error) {
-	info, err := os.Stat(s.file.Path)
-	if err != nil {
-		return stamp{}, err
-	}
-	return stamp{info.Size(), info.ModTime().UnixNano(), checked}, nil
+	Scan           dbfile.Scan
 }
 
 func (s *Store) loadHealth() {
@@ -45,17 +45,20 @@ func (s *Store) loadHealth() {
 	if text, err := os.ReadFile(s.file.Path + checkedSuffix); err != nil || json.Unmarshal(text, &last) != nil {
 		return
 	}
-	if now, err := s.stamp(last.Checked); err == nil && now == last {
-		s.health.checked = last.Checked
+	if info, err := os.Stat(s.file.Path); err == nil && info.Size() == last.Size && info.ModTime().UnixNano() == last.Modified {
+		s.health.checked, s.health.scan = last.Checked, last.Scan
 	}
 }
 
+// saveHealth may fail: the file is then only checked again. The caller holds the store's mutex.
 func (s *Store) saveHealth() {
-	s.health.mu.Lock()
-	defer s.health.mu.Unlock()
-	if now, err := s.stamp(s.health.checked); err == nil && !now.Checked.IsZero() {
-		text, _ := json.Marshal(now)
-		_ = os.WriteFile(s.file.Path+checkedSuffix, text, 0o600) // without it, the file is only checked again
+	info, err := os.Stat(s.file.Path)
+	if err != nil {
+		return
+	}
+	text, _ := json.Marshal(stamp{info.Size(), info.ModTime().UnixNano(), s.health.checked, s.health.scan})
+	if kept, _ := os.ReadFile(s.file.Path + checkedSuffix); !bytes.Equal(kept, text) {
+		_ = os.WriteFile(s.file.Path+checkedSuffix, text, 0o600)
 	}
 }
 
@@ -69,19 +72,68 @@ func (s *Store) noteDamage() {
 // Damaged returns a channel that is closed once any read has met damage. Opening the store again repairs it.
 func (s *Store) Damaged() <-chan struct{} { return s.health.damaged }
 
+// ReportLostFiles adds a problem that says that work may be gone, for the database of attachments.
+func (s *Store) ReportLostFiles() error {
+	return s.write(durable, func(t *tx) { t.reportLoss([]string{dbfile.Anything}) })
+}
+
 // Verify returns ErrDamaged if the file is. It reads all of it, unless it has done so lately. It holds up no edit or sync.
+// If it is cut short, the next call goes on from there, also in another process.
 func (s *Store) Verify(ctx context.Context) error {
 	select {
 	case <-s.Damaged():
 		return ErrDamaged
 	default:
 	}
-	s.health.mu.Lock()
-	age := time.Since(s.health.checked)
-	s.health.mu.Unlock()
-	if age >= 0 && age < CheckEvery {
-		return nil
+	if !s.health.verifying.TryLock() {
+		return nil // another call is at it
 	}
+	defer s.health.verifying.Unlock()
+	if age := time.Since(s.health.checked); age >= 0 && age < CheckEvery {
+		return s.noteHealth(func() {}) // the sync has written to the file, and the app may be killed
+	}
+	for {
+		if ended, err := s.scanPiece(); err != nil {
+			return err
+		} else if ended {
+			break
+		} else if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	finish := func() { s.health.checked, s.health.scan = time.Now(), dbfile.Scan{} }
+	if s.health.scan.Doubtful {
+		if err := s.checkRows(ctx, true); err != nil {
+			return err
+		}
+		return s.noteHealth(finish)
+	}
+	// SQLite's check also finds sound pages in the wrong place. It cannot resume, so it gets one try, and takes no later sync's time.
+	if err := s.noteHealth(finish); err != nil {
+		return err
+	}
+	return s.checkRows(ctx, false)
+}
+
+func (s *Store) scanPiece() (ended bool, err error) {
+	closed := s.noteHealth(func() { ended, err = s.health.scan.Step(s.file, s.conn, scanPages) })
+	return ended, cmp.Or(closed, s.explain(err))
+}
+
+// noteHealth changes what is known of the file, and stamps it.
+func (s *Store) noteHealth(change func()) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil || s.erasing {
+		return ErrClosed
+	}
+	change()
+	s.saveHealth()
+	return nil
+}
+
+// checkRows has SQLite walk the tables and indexes. With ends, it also looks for long rows that are zeroed.
+func (s *Store) checkRows(ctx context.Context, ends bool) error {
 	r, err := s.newReader()
 	if err != nil {
 		return err
@@ -100,13 +152,8 @@ func (s *Store) Verify(ctx context.Context) error {
 		}
 		return stmt.Err()
 	})
-	if err == nil {
-		err = s.checkEnds(ctx, r)
+	if err != nil || !ends {
+		return err
 	}
-	if err == nil {
-		s.health.mu.Lock()
-		defer s.health.mu.Unlock()
-		s.health.checked = time.Now()
-	}
-	return err
+	return s.checkEnds(ctx, r)
 }
