@@ -129,3 +129,5 @@ With two of three nodes down, a node answered "offset 0" for a file that had bee
 
 Seed 32414 met the same answer when the holders had been away past `--dead-after`. That was on purpose, so that an uploader could bring back a lost file, but the holders then returned.
 A tablet now waits until they answer or are removed. Only `grouplog files restore` does not.
+
+**The scenario `photos` on an overloaded machine.** With drops 15 s apart and 2 GB of photos, on a machine with several times more work than cores, every file was whole. They took 1.04 and 1.25 times their links' need, and the worst cohort's `over_link_p99_s` was 1.37.

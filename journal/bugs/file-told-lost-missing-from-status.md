@@ -10,4 +10,4 @@
 
 **Cost.** One check in the background for such a file.
 
-**Test.** `TestAFileThatAReaderIsToldIsLostShowsInStatus`. The repair pass that follows a start finds such a loss by itself, so the test first loses another file in the same shard, and waits until status counts that one. An earlier form slept for 8 s instead. The test builds its nodes from the source as it runs, so the fix has to stay out for the whole run to see it fail.
+**Test.** `TestAFileThatAReaderIsToldIsLostShowsInStatus`. The repair pass that follows a start finds such a loss by itself, so the test first loses another file in the same shard, and waits until status counts that one. `TestAFileThatAReaderIsToldIsLostShowsInStatusOfThreeNodes` covers a remote holder and leader. It sleeps for 8 s instead, since with the marker three nodes pass without the fix. The test builds its nodes from the source as it runs, so the fix has to stay out for the whole run to see it fail.

@@ -11,4 +11,7 @@ With reservations alone the disks were safe, but only 2 of the 120 were stored: 
 
 **Cost.** A partial may go before its four days on a full disk. Each write takes one more lock, which was not measured.
 
+**Why the four days were not restored.** On a disk that is short, something must give: an idle partial, new uploads, or records. A partial is not acknowledged, so its client still has every byte, and dropping it costs only sending them again.
+Keeping it would let uploads that have been abandoned refuse everyone's files for four days, which happens by itself when a crowd's links drop on a filling disk. With room, no partial goes early, and none goes unless that lets a refused upload in or the disk is near its reserve.
+
 **Tests.** `TestUploadsUnderWayHoldTheirRoom`, `TestIdleUploadsGiveWayOnlyIfThatHelps`.

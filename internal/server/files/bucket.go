@@ -2,11 +2,9 @@ package files
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net/url"
 	"strings"
@@ -87,7 +85,7 @@ func (s *Service) openBucket(b Bucket) (*bucket, error) {
 		return nil, err
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(b.AccessKey, b.SecretKey, ""), Secure: secure, Transport: transport, Region: cmp.Or(b.Region, "us-east-1"), MaxRetries: 3,
+		Creds: credentials.NewStaticV4(b.AccessKey, b.SecretKey, ""), Secure: secure, Transport: transport, Region: cmp.Or(b.Region, "us-east-1"), MaxRetries: bucketAttempts,
 	})
 	if err != nil {
 		return nil, err
@@ -103,66 +101,8 @@ func (b *bucket) has(file *pb.StoredFile) bool {
 	return b.owns(file.Object) && file.Bucket == b.number && !file.Lost
 }
 
-// put sends one request, since the library holds the parts of a multipart upload in memory.
-func (b *bucket) put(ctx context.Context, hash string, from io.Reader, size int64) (object string, err error) {
-	object = b.prefix + hash + "." + rand.Text()[:10]
-	// Over plain HTTP, the library would sign an empty body in chunks and send it without a Content-Length.
-	_, err = b.client.PutObject(ctx, b.Name, object, from, size, minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: size == 0})
-	return object, b.explain(err)
-}
-
-func (b *bucket) get(ctx context.Context, object string, offset int64) (io.ReadCloser, error) {
-	var options minio.GetObjectOptions
-	if offset > 0 {
-		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
-	}
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.Name, object, options)
-	return body, b.explain(lostIfAbsent(object, err))
-}
-
-func lostIfAbsent(object string, err error) error {
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey, minio.NoSuchBucket, minio.InvalidRange:
-		return fmt.Errorf("%s: %w", object, errLost)
-	}
-	return err
-}
-
-// verify reads an object through, and fails unless it has this hash.
-func (b *bucket) verify(ctx context.Context, hash, object string) error {
-	body, err := b.get(ctx, object, 0)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = body.Close() }()
-	found, _, err := hashOf(ctx, body)
-	if err == nil && found != hash {
-		err = fmt.Errorf("%s is damaged: %w", object, errLost)
-	}
-	return b.explain(err)
-}
-
-// check fails unless the bucket has a file's object.
-func (b *bucket) check(ctx context.Context, file *pb.StoredFile) error {
-	info, err := b.client.StatObject(ctx, b.Name, file.Object, minio.StatObjectOptions{})
-	if err == nil && info.Size != file.Size {
-		err = fmt.Errorf("%s: %w", file.Object, errLost)
-	}
-	return b.explain(lostIfAbsent(file.Object, err))
-}
-
-func (b *bucket) remove(ctx context.Context, object string) error {
-	return b.explain(b.client.RemoveObject(ctx, b.Name, object, minio.RemoveObjectOptions{}))
-}
-
-// try writes, reads and deletes an object.
-func (b *bucket) try(ctx context.Context) error {
-	object, err := b.put(ctx, "trial", strings.NewReader("x"), 1)
-	if err != nil {
-		return err
-	}
-	return errors.Join(b.check(ctx, &pb.StoredFile{Object: object, Size: 1}), b.remove(ctx, object))
-}
+// newObject returns a name for a file's object.
+func (b *bucket) newObject(hash string) string { return b.prefix + hash + "." + rand.Text()[:10] }
 
 func (b *bucket) explain(err error) error {
 	if err != nil {

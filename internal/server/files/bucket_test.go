@@ -65,6 +65,35 @@ func objectsOf(ctx context.Context, client *minio.Client, p photo) (n int) {
 	return n
 }
 
+// Versioning is turned on behind the cluster's back, and one object has been hidden by a delete marker, as release 0.4.0 left them.
+func TestDeletedFilesLeaveABucketThatKeepsVersions(t *testing.T) {
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	bucket, store := startSeaweed(s)
+	s.set(files.Settings{Bucket: &bucket})
+	ana := s.user("ana")
+	unversioned := ana.attach(100)
+	must(t, store.EnableVersioning(s.Ctx, bucket.Name))
+	kept, deleted, hidden := ana.attach(100), ana.attach(100), ana.attach(100)
+	versionsOf := func(p photo) (keys []string) {
+		for version := range store.ListObjectsIter(s.Ctx, bucket.Name, minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+			must(t, version.Err)
+			if strings.Contains(version.Key, p.Hash) {
+				keys = append(keys, version.Key)
+			}
+		}
+		return keys
+	}
+	must(t, store.RemoveObject(s.Ctx, bucket.Name, versionsOf(hidden)[0], minio.RemoveObjectOptions{}))
+	s.set(shortGrace)
+	for _, p := range []photo{unversioned, deleted, hidden} {
+		ana.call(http.MethodDelete, "north", p.Hash, nil)
+	}
+	s.Eventually("no version of them is left", func() bool {
+		return versionsOf(unversioned) == nil && versionsOf(deleted) == nil && versionsOf(hidden) == nil
+	})
+	s.reads(0, kept)
+}
+
 func TestBucketOnSeaweedFS(t *testing.T) {
 	s := newSite(t, localcluster.Options{Nodes: 3})
 	bucket, store := startSeaweed(s)

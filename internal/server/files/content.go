@@ -30,7 +30,11 @@ func (s *Service) sources(ctx context.Context, hash string, file *pb.StoredFile)
 				if b != present && !s.answers(ctx, b) {
 					return nil, errSilent
 				}
-				return b.get(ctx, file.Object, offset)
+				body, err := b.get(ctx, file.Object, offset)
+				if b.number != own.number && errors.Is(err, errLost) {
+					return nil, errNotBroughtOver // which is no damage
+				}
+				return body, err
 			})
 		}
 		return sources, err

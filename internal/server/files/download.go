@@ -120,6 +120,9 @@ func (s *Service) serveFile(w http.ResponseWriter, r *http.Request, hash string,
 		return content.failure
 	}
 	reply.begin()
+	if file.Lost && file.Object != "" && content.end == file.Size {
+		s.recheckSoon(hash, file)
+	}
 	return nil
 }
 

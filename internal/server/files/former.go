@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -29,7 +30,10 @@ func (e formerAway) Error() string {
 
 func (e formerAway) Unwrap() error { return errLost }
 
-var errSilent = errors.New("it does not answer")
+var (
+	errSilent         = errors.New("it does not answer")
+	errNotBroughtOver = errors.New("the object is still in its former bucket")
+)
 
 // answers reports whether a former bucket is worth a request. One trial runs at a time, for as long as a slow bucket needs.
 func (s *Service) answers(ctx context.Context, b *bucket) bool {
@@ -53,23 +57,24 @@ func (s *Service) answers(ctx context.Context, b *bucket) bool {
 	return heard()
 }
 
-// bringOver copies an object from its former bucket to the present one.
-func (s *Service) bringOver(ctx context.Context, former, present *bucket, hash string, file *pb.StoredFile) (object string, err error) {
-	err = errSilent
-	if s.answers(ctx, former) {
-		err = former.verify(ctx, hash, file.Object)
+// bringOver copies an object from its former bucket to the present one. It keeps its name, so that two copies at once leave one object.
+func (s *Service) bringOver(ctx context.Context, former, present *bucket, hash string, file *pb.StoredFile) error {
+	if !s.answers(ctx, former) {
+		return formerAway{former.address(), errSilent}
 	}
-	if errors.Is(err, errLost) {
-		return "", err
-	}
-	if err == nil {
-		former.heard.Store(new(clock.Now()))
-		object, err = s.moveToBucket(ctx, present, hash, file)
-		if err == nil || ctx.Err() == nil {
-			return object, err
+	read := false
+	err := present.put(ctx, file.Object, hash, file.Size, func(ctx context.Context, to io.Writer) error {
+		err := former.sender(hash, file.Object)(ctx, to)
+		if err == nil {
+			read = true
+			former.heard.Store(new(clock.Now()))
 		}
+		return err
+	})
+	if err == nil || errors.Is(err, errLost) || read && ctx.Err() == nil {
+		return err
 	}
-	return "", formerAway{former.address(), err}
+	return formerAway{former.address(), err}
 }
 
 // abandon forgets the former buckets that have this address. They keep their places, by which the catalog knows the others.

@@ -201,3 +201,21 @@ func TestAFileThatAReaderIsToldIsLostShowsInStatus(t *testing.T) {
 	s.Ctx = ctx
 	s.awaitFiles(2)
 }
+
+// Here the reader's node, the holders and the shard's leader can differ.
+func TestAFileThatAReaderIsToldIsLostShowsInStatusOfThreeNodes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3})
+	ana := s.user("ana")
+	p := ana.attach(1000)
+	time.Sleep(8 * time.Second) // the passes that follow a start would find the loss by themselves
+	s.awaitFiles(0)
+	for _, holder := range s.holders(p) {
+		must(t, os.Remove(s.path(holder, p)))
+	}
+	ana.isRefused(wire.CodeNotUploaded, p, 10*time.Second)
+	ctx, cancel := context.WithTimeout(s.Ctx, 30*time.Second)
+	defer cancel()
+	s.Ctx = ctx
+	s.awaitFiles(1)
+}

@@ -49,7 +49,7 @@ func (s *Service) secureObject(ctx context.Context, hash string, file *pb.Stored
 			defer cancel()
 			moving = brief
 		}
-		now.Object, err = s.bringOver(moving, own, present, hash, file)
+		err = s.bringOver(moving, own, present, hash, file)
 		if _, away := errors.AsType[formerAway](err); away {
 			return err
 		}
@@ -63,6 +63,11 @@ func (s *Service) secureObject(ctx context.Context, hash string, file *pb.Stored
 		return s.change(ctx, &pb.FileChange{Hash: hash, File: now, Was: file})
 	}
 	return err
+}
+
+// recheckSoon takes the mark off a lost object if it is sound after all, as a reader has just found it.
+func (s *Service) recheckSoon(hash string, file *pb.StoredFile) {
+	s.mending.start(hash, func(ctx context.Context) error { return s.secure(ctx, hash, file) })
 }
 
 func markedLost(file *pb.StoredFile) *pb.StoredFile {

@@ -112,7 +112,7 @@ func (s *Service) changeSettings(ctx context.Context, change Settings) error {
 	if change.Bucket != nil {
 		bucket, err := s.openBucket(*change.Bucket)
 		if err == nil {
-			err = bucket.try(ctx)
+			_, err = bucket.try(ctx)
 		}
 		if err != nil {
 			return wire.Refuse(wire.CodeMalformed, "%v", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -57,8 +58,8 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 			continue
 		}
 		if bucket != nil {
-			source.Sums, moved.Bucket = file.Sums, bucket.number
-			moved.Object, err = s.moveToBucket(ctx, bucket, hash, source)
+			source.Sums, moved.Bucket, moved.Object = file.Sums, bucket.number, bucket.newObject(hash)
+			err = bucket.put(ctx, moved.Object, hash, file.Size, s.sender(hash, source))
 		} else {
 			staying, err = s.spread(ctx, &pb.FilePart{Hash: hash, Size: file.Size}, sources[i], nil, staying)
 			moved.Holders = convert[uint64](staying)
@@ -76,13 +77,17 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 	return nil
 }
 
-func (s *Service) moveToBucket(ctx context.Context, b *bucket, hash string, file *pb.StoredFile) (object string, err error) {
-	from, err := s.content(ctx, hash, file)
-	if err != nil {
-		return "", err
+// sender sends a file that is on the nodes.
+func (s *Service) sender(hash string, file *pb.StoredFile) sender {
+	return func(ctx context.Context, to io.Writer) error {
+		from, err := s.content(ctx, hash, file)
+		if err != nil {
+			return err
+		}
+		defer from.close()
+		_, err = io.Copy(to, from)
+		return err
 	}
-	defer from.close()
-	return b.put(ctx, hash, from, file.Size)
 }
 
 // secureSound is secure, but first reads every copy through, so that a damaged one counts as none.

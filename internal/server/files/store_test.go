@@ -2,6 +2,9 @@ package files_test
 
 import (
 	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -56,13 +59,27 @@ func (o *objectStore) edit(text string, change func(path string, content []byte)
 
 func (o *objectStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	o.mu.Lock()
-	fault, content := o.fault, o.objects[r.URL.Path]
+	fault := o.fault
 	o.mu.Unlock()
 	w.Header().Set("ETag", `"0"`)
-	switch {
-	case fault != nil && fault(w, r):
+	if fault == nil || !fault(w, r) {
+		o.serve(w, r)
+	}
+}
+
+func (o *objectStore) serve(w http.ResponseWriter, r *http.Request) {
+	o.mu.Lock()
+	objects := maps.Clone(o.objects)
+	o.mu.Unlock()
+	switch content := objects[r.URL.Path]; {
 	case r.URL.Query().Has("list-type"):
-		_, _ = io.WriteString(w, "<ListBucketResult/>")
+		_, _ = io.WriteString(w, "<ListBucketResult>")
+		for path, content := range objects {
+			if key, inBucket := strings.CutPrefix(path, r.URL.Path); inBucket && content != nil && strings.HasPrefix(key, r.FormValue("prefix")) {
+				fmt.Fprintf(w, "<Contents><Key>%s</Key><LastModified>%s</LastModified></Contents>", key, time.Now().Format(time.RFC3339))
+			}
+		}
+		_, _ = io.WriteString(w, "</ListBucketResult>")
 	case r.Method == http.MethodPut && r.ContentLength < 0:
 		w.WriteHeader(http.StatusLengthRequired)
 	case r.Method == http.MethodPut:
@@ -72,6 +89,10 @@ func (o *objectStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		if strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING") {
 			sent = withoutSignatures(sent)
+		}
+		if want, sum := r.Header.Get("Content-Md5"), md5.Sum(sent); want != "" && want != base64.StdEncoding.EncodeToString(sum[:]) {
+			refuse(w, http.StatusBadRequest, "BadDigest")
+			return
 		}
 		o.mu.Lock()
 		defer o.mu.Unlock()

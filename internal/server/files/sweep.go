@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -89,25 +90,27 @@ func (s *Service) sweepBucket(ctx context.Context, grace time.Duration) error {
 		return err
 	}
 	now, _ := s.cluster.Time()
-	objects := map[string][]string{} // by hash
+	// Versioning may have been turned on at any time. If the trial fails, all that can be deleted still is.
+	versions, trial := bucket.try(ctx)
+	objects := map[string][]minio.ObjectInfo{} // by hash
 	flush := func() error {
 		defer clear(objects)
 		return s.eachAnswer(ctx, slices.Collect(maps.Keys(objects)), func(a *pb.FileAnswer) (err error) {
 			for _, object := range objects[a.Hash] {
-				if object != a.File.GetObject() {
+				if object.Key != a.File.GetObject() {
 					err = errors.Join(err, bucket.remove(ctx, object))
 				}
 			}
 			return err
 		})
 	}
-	for object := range bucket.client.ListObjectsIter(ctx, bucket.Name, minio.ListObjectsOptions{Prefix: bucket.prefix, Recursive: true}) {
+	for object := range bucket.list(ctx, bucket.prefix, versions) {
 		if object.Err != nil {
-			return bucket.explain(object.Err)
+			return cmp.Or(trial, bucket.explain(object.Err))
 		}
 		hash, _, _ := strings.Cut(strings.TrimPrefix(object.Key, bucket.prefix), ".")
 		if record.IsFileHash(hash) && now.Sub(object.LastModified) > grace {
-			objects[hash] = append(objects[hash], object.Key)
+			objects[hash] = append(objects[hash], object)
 		}
 		if len(objects) == shardsAtOnce*pageRows {
 			if err := flush(); err != nil {
@@ -115,7 +118,7 @@ func (s *Service) sweepBucket(ctx context.Context, grace time.Duration) error {
 			}
 		}
 	}
-	return flush()
+	return errors.Join(trial, flush())
 }
 
 // scrubLoop reads this node's files slowly, and replaces those that are damaged. It starts after the second sweep,

@@ -209,9 +209,11 @@ func (s *Service) place(ctx context.Context, p *pb.FilePart) (*pb.StoredFile, er
 	return file, s.disk.withWhole(ctx, p, func(own whole) (err error) {
 		file.Sums = own.sums
 		if bucket != nil {
-			file.Bucket = bucket.number
-			file.Object, err = bucket.put(ctx, p.Hash, io.NewSectionReader(own, 0, p.Size), p.Size)
-			return err
+			file.Bucket, file.Object = bucket.number, bucket.newObject(p.Hash)
+			return bucket.put(ctx, file.Object, p.Hash, p.Size, func(_ context.Context, to io.Writer) error {
+				_, err := io.Copy(to, io.NewSectionReader(own, 0, p.Size))
+				return err
+			})
 		}
 		holders, err := s.spread(ctx, p, s.self(), &own, nil)
 		file.Holders = convert[uint64](holders)
