@@ -26,6 +26,33 @@ func (r *Router) registerMoves() {
 	r.moves.end = OnLeader(r, "move-end", r.decideEnding)
 }
 
+// finishMoves goes on from the first upload without a receipt, while that awaits a move: its own, or one that holds it up.
+// It returns all the receipts.
+func (r *Router) finishMoves(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide, receipts []*pb.Receipt) ([]*pb.Receipt, error) {
+	for len(receipts) < len(uploads) && uploads[len(receipts)].Awaits != nil {
+		waiting := uploads[len(receipts)]
+		moved, err := r.carry(ctx, local, waiting.Awaits)
+		if err != nil {
+			return nil, interrupted(err)
+		}
+		if waiting.OwnsMove() {
+			return append(receipts, moved), nil
+		}
+		more, err := local.Commit(ctx, uploads[len(receipts):], decide)
+		if err != nil {
+			return nil, interrupted(err)
+		}
+		receipts = append(receipts, more...)
+	}
+	return receipts, nil
+}
+
+// interrupted turns a failure that came after a commit into one that leaves the outcome open, so that no one takes it to mean
+// that nothing was done.
+func interrupted(err error) error {
+	return wire.Refuse(wire.CodeUnavailable, "a move to another region has not ended yet: %v", err)
+}
+
 // carry takes a move that has begun to its end, and returns its receipt. Any number of callers may do so at once.
 func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Receipt, error) {
 	region := m.Submission.Upload.Region

@@ -31,7 +31,7 @@ func (r *Router) RequireTombstones(shard *store.Shard) error {
 	return errDeletesUnnoted
 }
 
-func (r *Router) holdImports(local *Local, uploads []*decide.Upload) error {
+func (r *Router) holdImports(_ context.Context, local *Local, uploads []*decide.Upload) error {
 	if !r.cluster.HasOldDeletes() || !slices.ContainsFunc(uploads, (*decide.Upload).Imports) {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // referFor tells the catalog of attachments what these uploads are about to refer to.
-func (r *Router) referFor(ctx context.Context, uploads []*decide.Upload) error {
+func (r *Router) referFor(ctx context.Context, _ *Local, uploads []*decide.Upload) error {
 	var all []*pb.FileUses
 	for _, u := range uploads {
 		uses := u.Files()
@@ -29,7 +29,16 @@ func (r *Router) referFor(ctx context.Context, uploads []*decide.Upload) error {
 	return r.refer(ctx, all...)
 }
 
-// referForArrival does so for a record that is moving here. Its references count as they did where it comes from.
+// awaitBackup keeps uploads that name files waiting while a backup makes its cut. That may have copied the catalog before it had
+// their references, and then must not get the edits either.
+func (r *Router) awaitBackup(ctx context.Context, _ *Local, uploads []*decide.Upload) error {
+	if !r.moves.held() || !slices.ContainsFunc(uploads, func(u *decide.Upload) bool { return len(u.Files()) > 0 }) {
+		return nil
+	}
+	return r.moves.pass(ctx)
+}
+
+// referForArrival is referFor for a record that is moving here. Its references count as they did where it comes from.
 func (r *Router) referForArrival(ctx context.Context, a *pb.Arrival) error {
 	m := a.Move
 	uses := &pb.FileUses{Writer: m.Submission.Device, Reads: []string{auth.Scope(m.Submission.Upload.Region, m.Type)}}

@@ -14,7 +14,7 @@ import (
 // the cluster's floor has reached its position, and a create gets a position above the floor.
 
 // placeAboveDeletes has the uploads decided above every acknowledged delete, if they may create a record.
-func (r *Router) placeAboveDeletes(ctx context.Context, uploads []*decide.Upload) error {
+func (r *Router) placeAboveDeletes(ctx context.Context, _ *Local, uploads []*decide.Upload) error {
 	if !slices.ContainsFunc(uploads, (*decide.Upload).MayCreate) {
 		return nil
 	}

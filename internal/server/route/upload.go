@@ -6,7 +6,6 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
-	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -67,69 +66,4 @@ func (r *Router) decideUploads(ctx context.Context, local *Local, call *pb.Uploa
 	defer release()
 	receipts, err := r.Commit(ctx, local, uploads, (*decide.Batch).Upload)
 	return &pb.UploadReply{Receipts: receipts, Applied: local.Applied()}, err
-}
-
-// Commit is Upload for an operation that already runs on the shard's leader, and has had Leader.Decode decode the uploads.
-// It carries out their moves, and those that hold them up.
-func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
-	// Resolving a conflict, which runs alone, is one of the ways in which space comes back.
-	if !uploads[0].Alone {
-		if err := r.cluster.CheckSpace(replica.ShardID(local.ID())); err != nil {
-			return nil, err
-		}
-	}
-	if err := r.holdImports(local, uploads); err != nil {
-		return nil, err
-	}
-	if err := r.referFor(ctx, uploads); err != nil {
-		return nil, err
-	}
-	// A backup may have copied the catalog before it had these references, and then must not get the edits either.
-	if r.moves.held() && slices.ContainsFunc(uploads, namesFiles) {
-		if err := r.moves.pass(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return r.commitPastMoves(ctx, local, uploads, decide)
-}
-
-func namesFiles(u *decide.Upload) bool { return len(u.Files()) > 0 }
-
-func (r *Router) commitPastMoves(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
-	// Before any records are read ahead, whose memory would be held for as long as the meta shard has no leader.
-	if err := r.placeAboveDeletes(ctx, uploads); err != nil {
-		return nil, err
-	}
-	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error {
-		if err := r.freeIDs(ctx, local, uploads); err != nil {
-			return err
-		}
-		return r.checkFollowed(ctx, local, uploads)
-	})
-	for err == nil && len(receipts) < len(uploads) && uploads[len(receipts)].Awaits != nil {
-		waiting := uploads[len(receipts)]
-		moved, failure := r.carry(ctx, local, waiting.Awaits)
-		if failure != nil {
-			return nil, interrupted(failure)
-		}
-		if waiting.OwnsMove() {
-			receipts = append(receipts, moved)
-			break
-		}
-		more, failure := local.Commit(ctx, uploads[len(receipts):], decide)
-		receipts, err = append(receipts, more...), interrupted(failure)
-	}
-	if err != nil {
-		return receipts, err
-	}
-	return receipts, r.noteDeletes(ctx, local, uploads[:len(receipts)])
-}
-
-// interrupted turns a failure that came after a commit into one that leaves the outcome open, so that no one takes it to mean
-// that nothing was done.
-func interrupted(err error) error {
-	if err == nil {
-		return nil
-	}
-	return wire.Refuse(wire.CodeUnavailable, "a move to another region has not ended yet: %v", err)
 }

@@ -1,0 +1,49 @@
+package route
+
+import (
+	"context"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Commit is Upload for an operation that already runs on the shard's leader, and has had Leader.Decode decode the uploads.
+// A decider sees only its own shard, so the steps around it do what involves others.
+func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
+	// These may wait for long, so they come before the records are read ahead and hold memory.
+	err := runSteps(ctx, local, uploads, r.checkSpace, r.holdImports, r.referFor, r.awaitBackup, r.placeAboveDeletes)
+	if err != nil {
+		return nil, err
+	}
+	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error {
+		return runSteps(ctx, local, uploads, r.freeIDs, r.checkFollowed)
+	})
+	if err != nil {
+		return nil, err
+	}
+	receipts, err = r.finishMoves(ctx, local, uploads, decide, receipts)
+	if err != nil {
+		return nil, err
+	}
+	return receipts, r.noteDeletes(ctx, local, uploads[:len(receipts)])
+}
+
+// step prepares uploads to be decided. If it fails, none of them is.
+type step func(ctx context.Context, local *Local, uploads []*decide.Upload) error
+
+func runSteps(ctx context.Context, local *Local, uploads []*decide.Upload, steps ...step) error {
+	for _, step := range steps {
+		if err := step(ctx, local, uploads); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Router) checkSpace(_ context.Context, local *Local, uploads []*decide.Upload) error {
+	if uploads[0].Alone { // such as resolving a conflict, which is one of the ways in which space comes back
+		return nil
+	}
+	return r.cluster.CheckSpace(replica.ShardID(local.ID()))
+}
