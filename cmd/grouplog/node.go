@@ -227,13 +227,21 @@ func (m *membership) replace(old, text string) error {
 }
 
 func tuneCommand() *cobra.Command {
-	var tuning cluster.Tuning
+	var tuning cluster.TuneRequest
 	cmd := &cobra.Command{Use: "tune", Short: "Change how many copies the cluster keeps, or when it gives a node up", Args: cobra.NoArgs}
 	cmd.RunE = connectionFlags(cmd).asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/tune", tuning, nil)
+		if err := client.Call(cmd.Context(), http.MethodPost, "/admin/v1/tune", tuning, nil); err != nil || tuning.MaxCopies == 0 {
+			return err
+		}
+		status, err := cluster.ReadStatus(cmd.Context(), client)
+		if err == nil {
+			say(cmd, "Copies of each shard: %d. Failures that they survive: %d.", status.Copies, status.Copies/2)
+		}
+		return err
 	})
 	cmd.Flags().IntVar(&tuning.MaxCopies, "copies", 0, "most copies of each shard: 1, 3, 5 or 7")
 	cmd.Flags().DurationVar(&tuning.DeadAfter, "dead-after", 0, "silence after which a node's replicas move to spare nodes")
+	cmd.Flags().BoolVar(&tuning.FewerCopies, "fewer-copies", false, "lower the copies even though storage nodes are down")
 	cmd.MarkFlagsOneRequired("copies", "dead-after")
 	return cmd
 }

@@ -118,14 +118,18 @@ func verdict(status *cluster.Status) string {
 			moving++
 		}
 	}
-	text := fmt.Sprintf("The cluster can take %d more failures.", status.SpareFailures)
+	but := ""
+	if len(status.CannotLose) > 0 {
+		but = ", but NOT THE LOSS of " + strings.Join(status.CannotLose, " or ")
+	}
+	text := fmt.Sprintf("The cluster can take %d more failures%s.", status.SpareFailures, but)
 	switch {
 	case lost > 0:
 		text = fmt.Sprintf("NO QUORUM on %d shards: they refuse reads and writes until more of their nodes return, or what the notes say is mended.", lost)
 	case status.SpareFailures == 0:
 		text = "The cluster can take no more failures."
 	case status.SpareFailures == 1:
-		text = "The cluster can take 1 more failure."
+		text = "The cluster can take 1 more failure" + but + "."
 	}
 	if leaderless > 0 {
 		text += fmt.Sprintf(" %d shards are electing a leader.", leaderless)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 )
 
@@ -38,8 +40,42 @@ func (c *Cluster) updateView(ctx context.Context, edit func(*placement.View) err
 	return UpdateJSON(ctx, c, viewKey, edit)
 }
 
-func (c *Cluster) tune(ctx context.Context, t Tuning) error {
-	return c.updateView(ctx, t.apply)
+// TuneRequest changes a running cluster's Tuning.
+type TuneRequest struct {
+	Tuning
+	// FewerCopies allows fewer copies while storage nodes are down.
+	FewerCopies bool `json:"fewer_copies,omitempty"`
+}
+
+func (c *Cluster) tune(ctx context.Context, request TuneRequest) error {
+	return c.updateView(ctx, func(v *placement.View) error {
+		before := v.Copies()
+		if err := request.apply(v); err != nil || v.Copies() >= before {
+			return err
+		}
+		return request.allowFewerCopies(v, c.gather(ctx, v).up)
+	})
+}
+
+// allowFewerCopies stops an operator who lowers the copies to end an outage. That brings no quorum back, and takes effect when nobody expects it.
+func (r TuneRequest) allowFewerCopies(v *placement.View, up func(peer.NodeID) bool) error {
+	var down []string
+	for _, n := range v.Nodes {
+		if n.TakesReplicas() && !up(n.ID) {
+			down = append(down, n.Name)
+		}
+	}
+	lost := placement.Count(v.Placement, func(p placement.Replicas) bool {
+		return placement.Count(p.Holders, up) < placement.Majority(len(p.Holders))
+	})
+	switch {
+	case lost > 0:
+		return wire.Refuse(wire.CodeImpossible, "%d shards have no quorum, and fewer copies would not give them one: bring back %s, or restore a backup", lost, strings.Join(down, ", "))
+	case len(down) > 0 && !r.FewerCopies:
+		return wire.Refuse(wire.CodeImpossible, "the cluster works without %s, and would keep only %d of each shard even after their return: wait for them or replace them, or pass --fewer-copies",
+			strings.Join(down, ", "), v.Copies())
+	}
+	return nil
 }
 
 func (c *Cluster) addNode(ctx context.Context, m placement.Node) error {

@@ -21,6 +21,8 @@ type Status struct {
 	// SpareFailures is how many more nodes, whichever they are, can fail with every shard still
 	// working and every attachment within reach. It is negative when some shard has no quorum.
 	SpareFailures int `json:"spare_failures"`
+	// CannotLose names the sites and zones whose loss would leave some shard without the quorum that it has now.
+	CannotLose []string `json:"cannot_lose,omitempty"`
 	// Settled means that every shard has a leader and all its copies, none is moving, and every node
 	// that is up can serve and has checked its stored data.
 	Settled bool `json:"settled"`
@@ -68,6 +70,7 @@ type ShardStatus struct {
 	MovingTo      []string        `json:"moving_to,omitempty"`
 	Lag           uint64          `json:"lag"` // of the replica furthest behind
 	SpareFailures int             `json:"spare_failures"`
+	CannotLose    []string        `json:"cannot_lose,omitempty"`
 	Settled       bool            `json:"settled"`
 }
 
@@ -127,8 +130,11 @@ func summarize(view *placement.View, seen reports) *Status {
 		shard := summarizeShard(view, replica.ShardID(i), led, seen)
 		status.Shards = append(status.Shards, shard)
 		status.SpareFailures = min(status.SpareFailures, shard.SpareFailures)
+		status.CannotLose = append(status.CannotLose, shard.CannotLose...)
 		status.Settled = status.Settled && shard.Settled
 	}
+	slices.Sort(status.CannotLose)
+	status.CannotLose = slices.Compact(status.CannotLose)
 	for _, n := range view.Nodes {
 		r, up := seen[n.ID]
 		node := NodeStatus{
@@ -171,6 +177,9 @@ func summarizeShard(view *placement.View, id replica.ShardID, led replica.ShardS
 		return holds(m) && !seen[m.Node].Unchecked && clock.Now().Before(seen[m.Node].CertExpires)
 	})
 	shard.SpareFailures = max(shard.SpareFailures, min(spareFailures(members, holds), 0)) // till then there is a quorum
+	if shard.SpareFailures >= 0 {
+		shard.CannotLose = cannotLose(view, members, holds)
+	}
 	for _, m := range members {
 		shard.Lag = max(shard.Lag, m.Lag)
 	}
@@ -180,4 +189,22 @@ func summarizeShard(view *placement.View, id replica.ShardID, led replica.ShardS
 		shard.Settled = shard.Settled && votes(members, holder)
 	}
 	return shard
+}
+
+// cannotLose names the sites and zones without which too few of a shard's working members would be left.
+func cannotLose(view *placement.View, members []replica.Member, works func(replica.Member) bool) []string {
+	in := func(m replica.Member) []string {
+		n, _ := view.Node(m.Node)
+		return n.FailureDomains()
+	}
+	var vital []string
+	for _, member := range members {
+		for _, domain := range in(member) {
+			elsewhere := func(m replica.Member) bool { return works(m) && !slices.Contains(in(m), domain) }
+			if !slices.Contains(vital, domain) && spareFailures(members, elsewhere) < 0 {
+				vital = append(vital, domain)
+			}
+		}
+	}
+	return vital
 }

@@ -41,6 +41,17 @@ func (m Member) Site() string {
 	return ""
 }
 
+// FailureDomains names what the node may fail with, as operators read it: "site east", "zone east/rack-1".
+func (m Member) FailureDomains() (domains []string) {
+	if m.Site() != "" {
+		domains = append(domains, "site "+m.Site())
+	}
+	if m.Zone != "" {
+		domains = append(domains, "zone "+m.Zone)
+	}
+	return domains
+}
+
 // AdminAddress is where operators reach the node.
 func (m Member) AdminAddress() string { return cmp.Or(m.OperatorAddress, m.Address) }
 

@@ -19,10 +19,11 @@ function verdict(status) {
   const moving = status.shards.filter((shard) => shard.moving_to).length;
   const noted = status.nodes.filter((node) => troubles(node).length > 0).map((node) => node.name);
   const spare = status.spare_failures;
+  const but = status.cannot_lose ? `, but not the loss of ${status.cannot_lose.join(" or ")}` : "";
   const words = [
     down > 0 ? `${plural(down, "node")} down.` : "All nodes up.",
     leaderless > 0 ? `${plural(leaderless, "shard")} without a leader.` : "",
-    spare < 0 ? "Some shards have no quorum." : spare === 0 ? "No spare failure." : `Can take ${plural(spare, "more failure")}.`,
+    spare < 0 ? "Some shards have no quorum." : spare === 0 ? "No spare failure." : `Can take ${plural(spare, "more failure")}${but}.`,
     moving > 0 ? `${plural(moving, "replica")} moving.` : "",
     noted.length > 0 ? `See the health of ${noted.join(", ")}.` : "",
     status.tablets_held ? "Tablets are held off until `grouplog tablets release`." : "",
