@@ -1,11 +1,16 @@
 # A 0.3.0 tablet sends its failed calls again once an order to erase is withdrawn
 
-**Open.** **Found by** a model fixing [the same fault in today's library](hand-in-after-reinstate-applies-as-edits.md).
+**Found by** a model fixing [the same fault in a later library](hand-in-after-reinstate-applies-as-edits.md).
 
 **How it showed.** An app on the 0.3.0 library had a failed call, heard an order to erase, lost its link, and was reinstated. A new node refused its hand-in, and it kept its store. Its next `Sync` applied the call.
 
-**Cause.** That library queues its failed calls again as soon as it hears the order, with nothing to tell them from other edits. A node sees an ordinary upload.
+**Cause.** That library queues its failed calls again as soon as it hears the order, as new calls with new times. A node sees an ordinary upload, and a later library that opens the store sees ordinary edits.
 
-**Attempts.** Refusing the hand-in stops only the first `Sync`. A node could take a hand-in without an order for review, but the reinstated tablet would then erase itself, and one that had restarted would still send the calls.
+**Fix.** The library of 0.4.0 has it. The changelog says not to reinstate a device with an older one.
 
-**Test.** The script in `internal/lab/openbugs`, which builds an app on 0.3.0's source and is expected to fail.
+**Can a server refuse safely?** No.
+- Refusing the hand-in stops only the first `Sync`. Taking it for review would have the reinstated tablet erase itself, and one that had restarted sends no hand-in at all.
+- Calls that are dated between the order and the reinstatement could go to the office for review. But a tablet that was thought lost, and was only offline, has made all its sound edits in that time. Tablets of 0.3.0 and 0.4.0 send no version, so this would divert 0.4.0's too, and by the tablet's own clock.
+- The server keeps nothing of a call that failed by its condition, so it cannot recognise it.
+
+**Test.** `TestATabletThatIsReinstatedAsItHandsInKeepsItsStoreAndAppliesNoFailedCall`, for today's library. The script that showed the bug needed 0.3.0's source, and is gone.

@@ -61,7 +61,7 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 	must(t, err)
 	binary := localcluster.Binary(t)
 	env := append(os.Environ(), "GROUPLOG_SOURCE="+source, "PYTHONDONTWRITEBYTECODE=1")
-	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0"} {
+	for _, release := range []string{"0.2.0", "0.3.0"} {
 		env = append(env, "GROUPLOG_"+strings.ReplaceAll(release, ".", "")+"="+localcluster.ReleasedBinary(t, release))
 	}
 	for i, name := range bugs(t) {

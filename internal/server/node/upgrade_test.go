@@ -160,14 +160,17 @@ func TestATabletOfTheFirstReleaseKeepsItsQueueUntilItsAppIsUpgraded(t *testing.T
 		}
 		return output
 	}
-	for _, id := range []string{"edited", "moved", "namesake"} {
+	for _, id := range []string{"edited", "moved", "namesake", "toured"} {
 		tablet(released, "put", "north", "order", id, "status=open")
 	}
-	tablet(released, "sync", "north/order", "south/order")
+	tablet(released, "sync", "north/order", "south/order", "east/order")
 	tablet(released, "patch", "north", "order", "edited", "status=done")
 	tablet(released, "move", "north", "order", "moved", "south", "depot")
 	tablet(released, "move", "north", "order", "namesake", "south", "depot")
 	tablet(released, "delete", "south", "order", "namesake")
+	tablet(released, "move", "north", "order", "toured", "south", "depot")
+	tablet(released, "move", "south", "order", "toured", "east", "depot")
+	tablet(released, "delete", "east", "order", "toured")
 
 	m.roll(thisRelease, 0)
 	sh.ok("office", "put", "south", "order", "namesake", `{"status":"open"}`, "--place", "depot") // just like the one that the tablet has deleted
@@ -181,6 +184,9 @@ func TestATabletOfTheFirstReleaseKeepsItsQueueUntilItsAppIsUpgraded(t *testing.T
 		}
 	}
 	sh.refuses("has moved", "office", "get", "north", "order", "moved")
+	for _, region := range []string{"north", "south", "east"} {
+		sh.refuses("no record", "office", "get", region, "order", "toured")
+	}
 	if problems := tablet(localcluster.Binary(t), "problems"); strings.Count(problems, "\n") != 2 || !strings.Contains(problems, "id_taken") {
 		t.Errorf("the problems are %s", problems)
 	}
