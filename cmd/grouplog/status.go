@@ -24,7 +24,7 @@ func statusCommand() *cobra.Command {
 	}
 	cmd.RunE = connectionFlags(cmd).asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		if wait {
-			if err := awaitWithProgress(cmd, client, cluster.Unsettled); err != nil {
+			if err := awaitWithProgress(cmd, client, unsettled); err != nil {
 				return err
 			}
 		}
@@ -44,7 +44,7 @@ func statusCommand() *cobra.Command {
 				return []any{s.Shard, cmp.Or(s.Leader, "-"), s.Term, s.Commit, s.Lag, s.SpareFailures, strings.Join(s.Holders, " "), strings.Join(s.MovingTo, " ")}
 			})
 		}
-		say(cmd, "\n%s", verdict(status))
+		say(cmd, "\n%s", verdict(status)+tooOld(status))
 		return nil
 	})
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
@@ -68,6 +68,23 @@ func noteEarlierReleases(status *cluster.Status, own string) {
 			status.NotUpgraded = append(status.NotUpgraded, n.Name)
 		}
 	}
+}
+
+func unsettled(status *cluster.Status) string {
+	if status.Settled {
+		return ""
+	}
+	return cluster.Unsettled(status) + tooOld(status)
+}
+
+// tooOld explains why a node that has just been upgraded may seem down to one that it refuses.
+func tooOld(status *cluster.Status) string {
+	from, _ := status.Node(status.SeenFrom)
+	down := slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return !n.Up })
+	if !down || slices.Compare(releaseNumber(from.Version), []int{0, 4, 0}) >= 0 {
+		return ""
+	}
+	return fmt.Sprintf("\n%s runs a release before 0.4.0, which cannot work beside this one. If you have upgraded a node, stop the others and start them on this release too.", from.Name)
 }
 
 func releaseNumber(version string) []int {

@@ -81,8 +81,10 @@ func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testi
 		if s := status(t, m.Cluster); i > 0 && s.Upgraded && s.SeenFrom == "n1" {
 			t.Fatalf("the upgrade is complete after %d nodes", i)
 		}
-		if text := m.ok("status", "--server", m.Addrs()[0]); i == 2 && !strings.Contains(text, "waiting for n3 to run this release") {
-			t.Fatalf("with one released node left:\n%s", text)
+		for _, address := range m.Addrs() {
+			if text := m.ok("status", "--server", address); i == 2 && !strings.Contains(text, "waiting for n3 to run this release") {
+				t.Fatalf("with one released node left:\n%s", text)
+			}
 		}
 		m.work(fmt.Sprint(i))
 		m.roll(thisRelease, i)
@@ -130,7 +132,14 @@ func TestNodesBeforeTheLastReleaseAreRefusedFromTheStart(t *testing.T) {
 	t.Parallel()
 	m := startOn(t, localcluster.ReleasedBinary(t, "0.3.0"), 3)
 	m.work("first")
-	m.restart(thisRelease, 0, 1)
+	m.restart(thisRelease, 0)
+	eventually(t, func() string {
+		if text := m.ok("status", "--server", m.Addrs()[2]); !strings.Contains(text, "n3 runs a release before 0.4.0") {
+			return text
+		}
+		return ""
+	})
+	m.restart(thisRelease, 1)
 	awaitLog(t, m.Cluster, 0, "node 3 runs a release before 0.4.0")
 	must(t, m.Stop(2)) // so that no command waits at it
 	m.work("second")
