@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,21 +24,25 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
-const grouplog = "grouplog"
+const (
+	grouplog = "grouplog"
+	// cheaperPostgres is PostgreSQL with --compress values, which takes less CPU on records and sends more bytes.
+	cheaperPostgres = "postgres_values"
+)
 
-var allSystems = []string{grouplog, peer.Postgres, peer.NATS, peer.PerDevice}
+var allSystems = []string{grouplog, peer.Postgres, cheaperPostgres, peer.NATS, peer.PerDevice}
 
 // comparison is the flags of one compare command.
 type comparison struct {
 	variant
 	peer.Options
-	scaling            scenario.Options
-	values             scenario.Values
-	compress           string
-	systems            []string
-	cores              int
-	binary, reportPath string
-	prepared           string
+	scaling                scenario.Options
+	values                 scenario.Values
+	compress               string
+	systems                []string
+	cores                  int
+	binary, reportPath     string
+	prepared, serverBinary string
 }
 
 func compareCommand() *cobra.Command {
@@ -66,6 +71,7 @@ func compareCommand() *cobra.Command {
 	flags.StringVar(&c.PostgresBin, "postgres-bin", "", "the folder of PostgreSQL's programs")
 	flags.StringVar(&c.prepared, "prepared", "", "save grouplog's preparation in this folder, or start from the one saved")
 	flags.StringVar(&c.binary, "grouplog", "grouplog", "the grouplog executable")
+	flags.StringVar(&c.serverBinary, "server-binary", "", "run grouplog's servers from this executable, under the simulator of --grouplog")
 	return cmd
 }
 
@@ -83,21 +89,18 @@ func (c *comparison) run(ctx context.Context) (err error) {
 	}
 	c.Streams = cmp.Or(c.Streams, min(s.Data.Regions, 1000))
 	reports := map[string]*report.Report{}
-	for _, c.System = range c.systems {
-		fmt.Printf("\n== %s\n", c.System)
+	for _, system := range c.systems {
+		fmt.Printf("\n== %s\n", system)
 		var r *report.Report
-		if c.System == grouplog {
+		if system == grouplog {
 			r, err = c.runGrouplog(ctx, text)
 		} else {
-			r, err = peer.Run(ctx, workload.New(s), c.Options)
-			if err == nil {
-				err = r.Print(os.Stdout)
-			}
+			r, err = c.runPeer(ctx, system, workload.New(s))
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", c.System, err)
+			return fmt.Errorf("%s: %w", system, err)
 		}
-		reports[c.System] = r
+		reports[system] = r
 		if err := c.save(reports); err != nil {
 			return err
 		}
@@ -136,6 +139,19 @@ func (c *comparison) resolve() (err error) {
 	return err
 }
 
+func (c *comparison) runPeer(ctx context.Context, system string, w *workload.Workload) (*report.Report, error) {
+	o := c.Options
+	o.System = system
+	if system == cheaperPostgres {
+		o.System, o.CompressReplies = peer.Postgres, false
+	}
+	r, err := peer.Run(ctx, w, o)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.Print(os.Stdout)
+}
+
 // runGrouplog runs the product's own simulator, which prints its table and makes its own checks.
 func (c *comparison) runGrouplog(ctx context.Context, text []byte) (_ *report.Report, err error) {
 	dir, err := os.MkdirTemp("", "grouplog-bench-")
@@ -150,9 +166,9 @@ func (c *comparison) runGrouplog(ctx context.Context, text []byte) (_ *report.Re
 	sim := exec.CommandContext(ctx, "taskset", "--cpu-list", c.Cores.Tablets, c.binary, "sim", "run", path, "--no-faults", "--report", reportPath,
 		fmt.Sprint("--scale=", c.scaling.Scale), fmt.Sprint("--readers=", c.scaling.Readers), fmt.Sprint("--window=", c.scaling.Window),
 		fmt.Sprint("--servers=", c.Copies), fmt.Sprint("--clients=", c.Clients), "--server-cpus="+c.Cores.Servers, "--values="+c.values.Kind)
-	for flag, folder := range map[string]string{"--prepared": c.prepared, "--records": c.values.Folder} {
-		if folder != "" {
-			sim.Args = append(sim.Args, flag, folder)
+	for flag, value := range map[string]string{"--prepared": c.prepared, "--records": c.values.Folder, "--server-binary": c.serverBinary} {
+		if value != "" {
+			sim.Args = append(sim.Args, flag, value)
 		}
 	}
 	sim.Stdout, sim.Stderr = os.Stdout, os.Stderr
@@ -181,13 +197,16 @@ func (c *comparison) save(reports map[string]*report.Report) error {
 }
 
 func (c *comparison) summarize(reports map[string]*report.Report) (err error) {
-	fmt.Printf("\n%-20s %12s %13s %13s %14s %10s %12s %8s %11s %15s\n", fmt.Sprint("on ", c.cores, " cores"),
-		"CPU-ms each", "over the day", "reconnects/s", "slowest p99 s", "over link", "server wait", "kB down", "cores busy", "tablets' cores")
+	fmt.Printf("\n%-20s %12s %14s %13s %13s %14s %10s %12s %13s %8s %11s %15s\n", fmt.Sprint("on ", c.cores, " cores"),
+		"CPU-ms each", "a day's write", "over the day", "reconnects/s", "slowest p99 s", "over link", "server wait", "receipt wait", "kB down", "cores busy", "tablets' cores")
 	for _, system := range c.systems {
 		r := reports[system]
-		rate, day := float64(r.Reconnects)/r.LastFinishS, cmp.Or(r.Servers.DayCPUMsPerReconnect, new(float64))
-		fmt.Printf("%-20s %12.2f %13.2f %13.0f %14.2f %10.2f %12.2f %8.0f %11.2f %15.1f\n", system, r.Servers.CPUMsPerReconnect, *day, rate,
-			r.SlowestCohortP99S, r.WorstOverLinkP99S, r.All.ServerWaitP99S,
+		rate, write, day := float64(r.Reconnects)/r.LastFinishS, math.NaN(), math.NaN()
+		if s := r.Servers; s.DayCPUMsPerWrite != nil {
+			write, day = *s.DayCPUMsPerWrite, *s.DayCPUMsPerReconnect
+		}
+		fmt.Printf("%-20s %12.2f %14.2f %13.2f %13.0f %14.2f %10.2f %12.2f %13.2f %8.0f %11.2f %15.1f\n", system, r.Servers.CPUMsPerReconnect, write, day, rate,
+			r.SlowestCohortP99S, r.WorstOverLinkP99S, r.All.ServerWaitP99S, r.All.ReceiptWaitP99S,
 			float64(r.Servers.ServedBytes)/1000/float64(r.Reconnects), rate*r.Servers.CPUMsPerReconnect/1000, r.Simulator.CPUS/r.LastFinishS)
 		if !r.Passed() {
 			err = errors.Join(err, fmt.Errorf("%s: %w", system, r.Err()))

@@ -40,7 +40,7 @@ func TestPeersAnswerCorrectly(t *testing.T) {
 			if err := json.Unmarshal(text, &reports); err != nil {
 				t.Fatal(err)
 			}
-			if r := reports[system]; r.Reconnects != 48 || r.Servers.ServedBytes == 0 || r.Servers.CPUMsPerReconnect == 0 {
+			if r := reports[system]; r.Reconnects != 48 || r.Servers.ServedBytes == 0 || r.Servers.CPUMsPerReconnect == 0 || r.Servers.DayCPUMsPerWrite == nil || r.All.ReceiptWaitP99S == 0 {
 				t.Errorf("%d reconnects, and %+v", r.Reconnects, r.Servers)
 			}
 		})

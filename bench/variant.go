@@ -26,6 +26,7 @@ func (v variant) text() ([]byte, error) {
 	}
 	for _, table := range file["cohort"].(map[string]any) {
 		cohort := table.(map[string]any)
+		cohort["slow_start"] = !v.saturate // as on real links. An unlimited one has no round trip for it to cost
 		if v.readOnly {
 			cohort["edits"] = []int{0, 0}
 		}

@@ -28,6 +28,7 @@ func simCommand() *cobra.Command {
 		simAgeCommand(),
 		simPartCommand(),
 		simServeCommand(),
+		simNetworkCommand(),
 		simMergeCommand(),
 		simCeilingCommand(),
 		simChaosCommand(),

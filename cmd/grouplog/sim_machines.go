@@ -46,7 +46,7 @@ func simServeCommand() *cobra.Command {
 	load := machineFlags(cmd, &o.MachineOptions, "node", &o.Servers, "parts", &o.Parts)
 	pageCacheFlag(cmd, &o.Options)
 	cmd.Flags().StringVar(&o.Data, "data", "", "the server's data `folder`; a wipe event empties it")
-	cmd.Flags().StringVar(&o.Device, "network-device", "", "play partitions, cuts and slow links with tc on this `device`, which leads to the other servers")
+	cmd.Flags().StringVar(&o.Device, "network-device", "", "without --networks: play partitions, cuts and slow links with tc on this `device`, which leads to the other servers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if o.Data == "" {
 			return errors.New("--data is required")
@@ -60,12 +60,38 @@ func simServeCommand() *cobra.Command {
 	return cmd
 }
 
+func simNetworkCommand() *cobra.Command {
+	var o sim.MachineOptions
+	cmd := &cobra.Command{
+		Use:   "network SCENARIO.toml --machine I/K --parts N --networks ADDRESSES",
+		Short: "Carry the links between the servers of a scenario on many machines",
+		Long: "Be the I-th of the K machines of --networks. From the restart before time 0, the servers' connections pass through those,\n" +
+			"which play the distances between sites and the network's faults. It writes its record for `grouplog sim merge`,\n" +
+			"and then carries on until it is interrupted.",
+		Args: cobra.ExactArgs(1),
+	}
+	var machines int
+	load := machineFlags(cmd, &o, "machine", &machines, "parts", &o.Parts)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := load(args[0]); err != nil {
+			return err
+		}
+		if machines != len(o.Networks) {
+			return fmt.Errorf("--networks lists %d machines, not %d", len(o.Networks), machines)
+		}
+		o.Servers = len(o.Profile.Addresses)
+		return sim.RunNetwork(cmd.Context(), o)
+	}
+	return cmd
+}
+
 // machineFlags adds the flags of a machine that is one of its kind, among so many others of the other kind.
 func machineFlags(cmd *cobra.Command, o *sim.MachineOptions, kind string, ofKind *int, others string, ofOthers *int) (load func(path string) error) {
 	loadScenario, conn := scenarioFlags(cmd, &o.Options), connectionFlags(cmd)
 	place := cmd.Flags().String(kind, "", "this machine's number, from 0, and how many there are of its kind, as `I/N`")
 	cmd.Flags().IntVar(ofOthers, others, 0, "how many "+others+" the run has")
 	cmd.Flags().IntVar(&o.Loaders, "loaders", 0, "how many of the parts load the starting records; the others may start later (default: all)")
+	cmd.Flags().StringSliceVar(&o.Networks, "networks", nil, "the `addresses` of the machines that run \"sim network\", as host:first-port")
 	cmd.Flags().StringVar(&o.Out, "out", ".", "write this machine's record in this `folder`")
 	return func(path string) (err error) {
 		share, err := parseShare(kind, *place)

@@ -264,7 +264,24 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 			result.AddViolation(fmt.Sprintf("tablet %d: %v", t.Index, err))
 		}
 	}
-	return result, nil
+	result.Finish()
+	return result, r.addDay(ctx, result)
+}
+
+// addDay measures a stretch of an ordinary day's writes, at their real rate.
+func (r *run) addDay(ctx context.Context, result *report.Report) error {
+	r.log("playing an ordinary day's writes")
+	start := time.Now()
+	before, err := r.servers.CPU()
+	if err != nil {
+		return err
+	}
+	var writing errgroup.Group
+	writing.Go(func() error { return play.Day(ctx, r.w, r.w.Regions(workload.Part{}), start, r.Write) })
+	link.SleepUntil(ctx, start.Add(r.w.DayStretch()))
+	after, err := r.servers.CPU()
+	result.SetDay((process.Total(after) - process.Total(before)).Seconds())
+	return errors.Join(err, writing.Wait())
 }
 
 // addDeferred charges the window with all that the servers have used beyond counted once they are quiet and vacuumed.

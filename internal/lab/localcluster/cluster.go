@@ -215,6 +215,9 @@ func (c *Cluster) Addrs() (addresses []string) {
 	return addresses
 }
 
+// PeerAddr is where node i listens for other nodes.
+func (c *Cluster) PeerAddr(i int) string { return c.node(i).peerAddress }
+
 // CAPool holds the cluster's certificate authority.
 func (c *Cluster) CAPool() *x509.CertPool { return c.Profile().CAPool() }
 

@@ -51,7 +51,7 @@ func (c *Cluster) reserveOldPorts() (err error) {
 		return nil
 	}
 	for _, m := range c.authority.Members {
-		err = cmp.Or(err, c.ports.reserve(m.Address), c.ports.reserve(m.PeerAddress))
+		err = cmp.Or(err, c.ports.Reserve(m.Address), c.ports.Reserve(m.PeerAddress))
 	}
 	return err
 }
@@ -80,7 +80,7 @@ func (c *Cluster) enrol(i int, relay bool) (m pki.Member, err error) {
 	for j, address := range addresses {
 		if c.options.BasePort != 0 {
 			*address = loopback(c.options.BasePort + 2*int(c.authority.LastID) + j)
-			err = c.ports.reserve(*address)
+			err = c.ports.Reserve(*address)
 		} else {
 			*address, err = c.ports.Pick()
 		}

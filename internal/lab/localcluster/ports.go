@@ -24,7 +24,8 @@ type Ports struct {
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
-func (p *Ports) reserve(address string) error {
+// Reserve reserves one address.
+func (p *Ports) Reserve(address string) error {
 	hold, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return fmt.Errorf("%s is taken; is a local cluster already running there? %w", address, err)
@@ -43,7 +44,7 @@ func (p *Ports) reserve(address string) error {
 func (p *Ports) Pick() (address string, err error) {
 	for range 100 {
 		address = loopback(firstPort + rand.N(lastPort-firstPort))
-		err = p.reserve(address)
+		err = p.Reserve(address)
 		if err == nil {
 			break
 		}

@@ -24,7 +24,7 @@ func TestAReservedPortIsLeftToItsServer(t *testing.T) {
 			_ = conn.Close()
 			t.Fatal("an outgoing connection took the port")
 		}
-		if others.reserve(address) == nil {
+		if others.Reserve(address) == nil {
 			t.Fatal("another cluster took the port")
 		}
 		server, err := net.Listen("tcp", address)

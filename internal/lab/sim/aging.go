@@ -79,7 +79,7 @@ func Age(ctx context.Context, o LocalOptions, days int) (_ *report.Aging, err er
 // overDays gives a scenario a history of so many days, which also holds the tablets' edits.
 func overDays(from *scenario.Scenario, days int) *scenario.Scenario {
 	s := *from
-	s.Events, s.Cohorts = nil, slices.Clone(s.Cohorts)
+	s.Events, s.Sites, s.Cohorts = nil, scenario.Sites{}, slices.Clone(s.Cohorts)
 	for i, c := range s.Cohorts {
 		s.Cohorts[i].OfflineHours = []float64{0, float64(24 * days)}
 		s.Writes.HistoryPerDay += float64(c.Tablets*(c.Edits[0]+c.Edits[1])) / 2 / float64(max(s.Fleet.Tablets, 1))
@@ -121,7 +121,7 @@ func (a *aging) prepare(ctx context.Context) (err error) {
 	if err := a.storm(ctx, p.tablets, nil); err != nil {
 		return err
 	}
-	a.office, err = p.newBackOffice(ctx, preparationRequests)
+	a.office, err = p.newBackOffice(ctx, p.shareOf(preparationRequests), p.routes.Dial)
 	return err
 }
 

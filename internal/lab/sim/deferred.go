@@ -62,7 +62,7 @@ func (l *local) addDeferred(r *report.Report, servers []*serverRecord, left left
 	w := l.part.w
 	deferred := left.settling
 	for _, s := range servers {
-		if r.Photos == nil { // or else that is their CPU
+		if r.Photos == nil && r.Live == nil { // or else that is their CPU
 			deferred += s.CPUSeries[len(s.CPUSeries)-1] - s.CPU
 		}
 	}

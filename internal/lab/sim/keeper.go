@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
@@ -42,8 +40,9 @@ type keeper struct {
 	sharesDisk      bool          // with a server whose keeper counts the disk's writes
 
 	meter                *usage.Meter
-	down, paused, slowed int   // faults in force; they may overlap
-	counted              int64 // the present process's prepared bytes that are in the record
+	down, paused, slowed int      // faults in force; they may overlap
+	counted              counters // those that are in the record
+	idleRSS              int64    // before the live tablets connected
 
 	mu     sync.Mutex // guards record while the window is played
 	record serverRecord
@@ -74,6 +73,12 @@ func (k *keeper) awaitQuiet(ctx context.Context) error {
 	return nil
 }
 
+// noteIdle is called once the server is quiet after its last restart, before any tablet has connected.
+func (k *keeper) noteIdle(ctx context.Context) error {
+	k.idleRSS = usage.NewMeter(k.PID).Sample().PeakRSS
+	return k.count(ctx, 0)
+}
+
 // awaitReady waits until the server says that it is ready.
 func (k *keeper) awaitReady(ctx context.Context) error {
 	return persist(ctx, "wait for the server", func(ctx context.Context) error { return k.admin.Call(ctx, http.MethodGet, "/readyz", nil, nil) })
@@ -86,15 +91,13 @@ type change struct {
 	ends bool
 }
 
-func (c change) sameFault(e scenario.Event) bool {
-	return e.Kind == c.Kind && slices.Equal(e.Servers, c.Servers)
-}
+func (c change) sameFault(e scenario.Event) bool { return reflect.DeepEqual(e, c.Event) }
 
 // changes lists, in order, the starts and ends of the events that match. Those before the window start at time 0.
 func changes(s *scenario.Scenario, matches func(scenario.Event) bool) (list []change) {
 	for _, e := range s.Events {
-		if at := max(e.At, 0); matches(e) {
-			list = append(list, change{e, s.InWindow(at), false}, change{e, s.InWindow(at + e.Lasts), true})
+		if from, until := s.Span(e); matches(e) {
+			list = append(list, change{e, from, false}, change{e, until, true})
 		}
 	}
 	slices.SortStableFunc(list, func(a, b change) int { return cmp.Compare(a.at, b.at) })
@@ -136,11 +139,14 @@ func (k *keeper) keep(over context.Context, start time.Time) (*serverRecord, err
 	if k.resumedAt == 0 {
 		k.record = serverRecord{Run: fingerprint(k.Scenario), Number: k.number, Servers: k.servers}
 		link.SleepUntil(over, start.Add(-cpuInterval))
-		k.countPrepared(over)
-		k.record.PreparedBytes = 0
+		_ = k.count(over, 0) // or else the reading of noteIdle stands
+		k.record.PreparedBytes, k.record.Elections = 0, nil
 		link.SleepUntil(over, start.Add(-play.MeterLead))
 		k.meter = usage.NewMeter(k.PID)
+		k.record.LiveBytes = k.meter.Sample().PeakRSS - k.idleRSS
 	}
+	faults := k.changesAhead(func(e scenario.Event) bool { return !isOfNetwork(e) && slices.Contains(e.Targets(k.servers), k.number) })
+	stopCounting := background(over, func(ctx context.Context) { k.followCounters(ctx, start, faults) })
 	stopMeter := background(over, k.meter.Run)
 	var dropErr, saveErr error
 	stopDropping := background(over, func(ctx context.Context) { dropErr = k.dropPageCache(ctx) })
@@ -153,20 +159,21 @@ func (k *keeper) keep(over context.Context, start time.Time) (*serverRecord, err
 		}
 	})
 
-	err := playChanges(over, start, k.changesAhead(func(e scenario.Event) bool {
-		return !isOfNetwork(e) && slices.Contains(e.Targets(k.servers), k.number)
-	}), k.apply)
+	err := playChanges(over, start, faults, k.apply)
 	if err == nil {
 		<-over.Done()
 	}
 	stopMeter()
 	stopSeries()
 	stopDropping()
+	stopCounting()
 	if !k.sharesDisk {
 		usage.Sync()
 	}
 	sample()
-	k.countPrepared(over)
+	if err := k.count(over, k.Scenario.Minutes()-1); err != nil {
+		k.logf("server %d's prepared bytes and elections may be undercounted: %v", k.number, err)
+	}
 	k.record.DiskBytes = usage.DiskBytes(k.Dir())
 	k.checkAlive()
 	return &k.record, errors.Join(err, dropErr, saveErr)
@@ -218,7 +225,6 @@ func (k *keeper) apply(c change) error {
 		err = k.slowDisk(c.ends)
 	case c.Kind == scenario.Pause && !c.ends:
 		k.logf("pausing server %d", k.number)
-		k.countPrepared(context.Background())
 		k.paused++
 		if k.PID() != 0 {
 			err = k.Pause()
@@ -231,18 +237,20 @@ func (k *keeper) apply(c change) error {
 	case !c.ends:
 		k.logf("%s server %d", c.Kind, k.number)
 		k.checkAlive()
-		k.countPrepared(context.Background())
 		k.meter.Sample()
 		k.down++
-		k.counted = 0
-		err = k.Kill()
-		if c.Kind == scenario.Wipe {
-			err = errors.Join(err, k.Wipe())
+		switch c.Kind {
+		case scenario.Restart:
+			err = k.Stop()
+		case scenario.Wipe:
+			err = k.Wipe()
+		default:
+			err = k.Kill()
 		}
 	default:
 		k.down--
 		if k.down == 0 {
-			k.logf("restarting server %d", k.number)
+			k.logf("starting server %d again", k.number)
 			err = k.Start()
 			if err == nil && k.paused > 0 {
 				err = k.Pause()
@@ -273,51 +281,4 @@ func (k *keeper) slowDisk(ends bool) error {
 		conditions.SyncTime = slowSyncTime
 	}
 	return conditions.Impose(k.Dir())
-}
-
-const (
-	preparedMetric = "grouplog_prepared_bytes_total"
-	scrapeTimeout  = 2 * time.Second
-)
-
-// countPrepared adds what the server has prepared since it was last asked.
-func (k *keeper) countPrepared(ctx context.Context) {
-	if k.PID() == 0 || k.paused > 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), scrapeTimeout)
-	defer cancel()
-	var total int64
-	err := persist(ctx, "read its metrics", func(ctx context.Context) (err error) { // it may only just have started
-		total, err = scrape(ctx, k.admin, preparedMetric)
-		return err
-	})
-	if err != nil {
-		k.logf("server %d's prepared bytes may be undercounted: %v", k.number, err)
-		return
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.record.PreparedBytes, k.counted = k.record.PreparedBytes+total-k.counted, total
-}
-
-// scrape returns a counter, summed over its labels.
-func scrape(ctx context.Context, node *admin.Client, name string) (total int64, err error) {
-	response, err := node.Do(ctx, http.MethodGet, "/metrics", nil)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil {
-		return 0, err
-	}
-	if families[name] == nil {
-		return 0, fmt.Errorf("it has no metric %s", name)
-	}
-	for _, metric := range families[name].Metric {
-		total += int64(metric.GetCounter().GetValue())
-	}
-	return total, nil
 }

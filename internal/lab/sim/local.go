@@ -20,6 +20,7 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
 	"github.com/grouplog/grouplog/internal/lab/sim/usage"
+	"github.com/grouplog/grouplog/internal/lab/sim/wan"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
@@ -47,6 +48,8 @@ type local struct {
 	keepers    []*keeper
 	part       *part
 	serverArgs []string
+	network    *wan.Network     // from the restart before time 0
+	via        map[int][]string // each server's flags for it
 
 	closedCPU   time.Duration // of the clusters before this one
 	idleRestart time.Duration // the CPU time of a restart with nothing to finish
@@ -70,8 +73,10 @@ func Run(ctx context.Context, o LocalOptions) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, errors.Join(err, l.crashes())
 	}
+	defer window.stopLive()
 	window.schedule.Clients = o.Clients
-	servers, err := l.play(ctx, window)
+	var all runRecords
+	all.servers, all.networks, err = l.play(ctx, window)
 	if err != nil {
 		return nil, errors.Join(err, l.crashes())
 	}
@@ -87,9 +92,24 @@ func Run(ctx context.Context, o LocalOptions) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r := merge(l.part.w, []*partRecord{record}, servers, workload.Part{}, 0)
-	l.addDeferred(r, servers, left)
+	if err := l.playDay(ctx); err != nil {
+		return nil, errors.Join(err, l.crashes())
+	}
+	all.parts = []*partRecord{record}
+	r := all.merge(l.part.w, workload.Part{}, 0)
+	l.addDeferred(r, all.servers, left)
+	r.SetDay(all.dayCPU().Seconds())
 	return r, nil
+}
+
+func (l *local) playDay(ctx context.Context) error {
+	start := time.Now().Add(cpuInterval)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.part.playDay(ctx, start) })
+	group.Go(func() error {
+		return l.eachKeeper(ctx, func(k *keeper, ctx context.Context) error { return k.measureDay(ctx, start) })
+	})
+	return group.Wait()
 }
 
 // newLocal also returns the function that ends the servers and removes their folder.
@@ -104,6 +124,9 @@ func newLocal(o LocalOptions) (l *local, cleanUp func() error, err error) {
 		return nil, nil, err
 	}
 	return l, func() error {
+		if l.network != nil {
+			defer l.network.Close()
+		}
 		if err := l.closeCluster(); err != nil || o.Keep != "" {
 			return err
 		}
@@ -125,11 +148,11 @@ func workFolder(keep string) (string, error) {
 func (l *local) startCluster(ctx context.Context, relocate bool) (err error) {
 	l.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		Binary: cmp.Or(l.options.ServerBinary, l.Binary), Dir: filepath.Join(l.dir, "cluster"), Nodes: l.options.Servers, Shards: l.options.Shards,
-		Memory: l.options.Memory, Partitionable: slices.ContainsFunc(l.Scenario.Events, isOfNetwork), Relocate: relocate,
+		Memory: l.options.Memory, Relocate: relocate,
 		Node: func(i int) localcluster.NodeOptions {
-			o := localcluster.NodeOptions{CPUs: l.options.ServerCPUs, Args: l.serverArgs}
+			o := localcluster.NodeOptions{CPUs: l.options.ServerCPUs, Args: slices.Concat(l.serverArgs, l.via[i])}
 			if l.hasZones() {
-				o.Zone = fmt.Sprint("z", i%scenario.Zones)
+				o.Zone = l.Scenario.Sites.ZoneName(i)
 			}
 			return o
 		},
@@ -155,8 +178,10 @@ func (l *local) startCluster(ctx context.Context, relocate bool) (err error) {
 	return l.cluster.WaitSettled(ctx)
 }
 
-// hasZones reports whether placement has a choice of servers in a zone.
-func (l *local) hasZones() bool { return l.options.Servers > scenario.Zones }
+// hasZones reports whether the zones mean anything to placement.
+func (l *local) hasZones() bool {
+	return l.options.Servers > scenario.Zones || l.Scenario.Sites.Zones != nil
+}
 
 func (l *local) closeCluster() error {
 	cluster := l.cluster
@@ -176,6 +201,9 @@ func (l *local) eachKeeper(ctx context.Context, do func(*keeper, context.Context
 func (l *local) prepare(ctx context.Context) error {
 	l.part = newPart(l.run, workload.Part{Count: 1}, nil, filepath.Join(l.dir, "tablets"))
 	l.part.serverCPU = l.serverCPU
+	if err := l.part.checkOpenFiles(); err != nil {
+		return err
+	}
 	reused, err := l.reusePreparation()
 	if err != nil {
 		return err
@@ -219,16 +247,19 @@ func stopServer(k *keeper, _ context.Context) error  { return k.Stop() }
 func startServer(k *keeper, _ context.Context) error { return k.Start() }
 
 // play restarts the servers, so that no cache is warm and peak memory is the window's, and plays the window.
-func (l *local) play(ctx context.Context, w *window) ([]*serverRecord, error) {
+func (l *local) play(ctx context.Context, w *window) (servers []*serverRecord, networks []*networkRecord, err error) {
 	l.logf("restarting the servers")
-	err := inOrder(
+	err = inOrder(
 		func() error { return l.part.operator.addRules(ctx, l.options.Rules) },
+		l.startNetwork,
 		func() (err error) { l.idleRestart, err = l.restart(ctx); return err },
 		func() error { return w.awaitCluster(ctx) },
 		func() error { return l.eachKeeper(ctx, (*keeper).awaitQuiet) },
+		func() error { return l.eachKeeper(ctx, (*keeper).noteIdle) },
+		func() error { return w.connectLive(ctx) },
 	)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 
 	usage.Sync()
@@ -236,12 +267,13 @@ func (l *local) play(ctx context.Context, w *window) ([]*serverRecord, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	over, end := context.WithCancel(ctx)
 	defer end()
-	records := make([]*serverRecord, len(l.keepers))
+	servers, networks = make([]*serverRecord, len(l.keepers)), make([]*networkRecord, 1)
 	for i, k := range l.keepers {
-		group.Go(func() (err error) { records[i], err = k.keep(over, start); return err })
+		group.Go(func() (err error) { servers[i], err = k.keep(over, start); return err })
 	}
-	group.Go(func() error {
-		return l.playNetworkFaults(over, start, changes(l.Scenario, isOfNetwork), l.options.Servers, l.impose)
+	group.Go(func() (err error) {
+		networks[0], err = l.playNetwork(over, start, l.network, l.options.Servers)
+		return err
 	})
 	group.Go(func() error { return l.takeProfiles(over, start) })
 	group.Go(func() error {
@@ -252,7 +284,7 @@ func (l *local) play(ctx context.Context, w *window) ([]*serverRecord, error) {
 		}
 		return err
 	})
-	return records, group.Wait()
+	return servers, networks, group.Wait()
 }
 
 // crashes returns the end of the log of each server that has ended by itself, since the folder is about to go.

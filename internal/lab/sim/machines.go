@@ -15,26 +15,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
 
 // MachineOptions describe one machine's place in a run on many. All of a run's machines must agree on the scenario,
-// Parts, Servers and Loaders.
+// Parts, Servers, Loaders and Networks.
 type MachineOptions struct {
 	Options
 	Profile        *profile.Profile // the operator's
-	Number         int              // among the parts, or among the servers
+	Number         int              // among the parts, the servers or the network machines
 	Parts, Servers int
 	// Loaders is how many of the parts, from the first, load the starting records; default: all. The other parts may
 	// start as late as the end of that.
 	Loaders int
-	Out     string // the folder for this machine's record
+	// Networks are the machines that carry the links between servers, as host:port. Each listens on up to Servers² ports from that one.
+	Networks []string
+	Out      string // the folder for this machine's record
 }
 
 const (
-	partExtension, serverExtension = ".simpart", ".simserver"
+	partExtension, serverExtension, networkExtension = ".simpart", ".simserver", ".simnetwork"
 	// startNotice lets every machine hear of time 0 well before it.
 	startNotice = 10 * time.Second
 )
@@ -47,6 +50,17 @@ func (o *MachineOptions) check(among int) error {
 	if o.Loaders < 1 || o.Loaders > o.Parts {
 		return fmt.Errorf("%d of %d parts cannot be loaders", o.Loaders, o.Parts)
 	}
+	if len(o.Profile.Addresses) != o.Servers {
+		return fmt.Errorf("the profile lists %d servers, not %d", len(o.Profile.Addresses), o.Servers)
+	}
+	if o.Scenario.Sites.Zones != nil && len(o.Networks) == 0 {
+		return errors.New("a scenario with sites needs --networks: the machines that run `sim network`")
+	}
+	for _, address := range o.Networks {
+		if _, port, err := splitPort(address); err != nil || port < 1 || port+o.Servers*o.Servers > 1<<16 {
+			return fmt.Errorf("a network machine must be HOST:PORT, with room for %d ports from that one, not %q", o.Servers*o.Servers, address)
+		}
+	}
 	return os.MkdirAll(o.Out, 0o755)
 }
 
@@ -55,9 +69,23 @@ func (o *MachineOptions) join(ctx context.Context, name string) (*operator, *ren
 	if err != nil {
 		return nil, nil, err
 	}
-	run := crc32.ChecksumIEEE(fmt.Append(nil, fingerprint(o.Scenario), o.Parts, o.Servers, o.Loaders))
-	steps, err := join(ctx, operator, name, run, o.Parts+o.Servers)
+	run := crc32.ChecksumIEEE(fmt.Append(nil, fingerprint(o.Scenario), o.Parts, o.Servers, o.Loaders, o.Networks))
+	steps, err := join(ctx, operator, name, run, o.Parts+o.Servers+len(o.Networks))
 	return operator, steps, err
+}
+
+// untilPlayed starts some tasks, and ends their context when every part has played the window.
+func (o *MachineOptions) untilPlayed(ctx context.Context, steps *rendezvous, start time.Time, begin func(over context.Context, group *errgroup.Group)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	over, end := context.WithCancel(ctx)
+	begin(over, group)
+	group.Go(func() error {
+		defer end()
+		link.SleepUntil(ctx, start.Add(o.Scenario.Window+cpuInterval))
+		_, err := steps.await(ctx, partsPlayed, o.Parts)
+		return err
+	})
+	return group.Wait()
 }
 
 // inOrder runs steps until one fails.
@@ -96,18 +124,28 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 	var w *window
 	var start time.Time
 	var record *partRecord
+	defer func() {
+		if w != nil {
+			w.stopLive()
+		}
+	}()
 	return inOrder(
+		p.checkOpenFiles,
 		func() error { return o.loadCluster(ctx, p, steps) },
 		func() error { return p.reachTimeZero(ctx) },
 		func() (err error) { w, err = p.newWindow(ctx); return err },
 		func() error { r.logf("waiting for the servers to restart"); return steps.add(partsPrepared, 1) },
 		func() error { return w.announceStart(ctx, steps, o.Servers) },
-		func() (err error) { start, err = steps.awaitStart(ctx); return err },
+		func() (err error) { start, err = steps.awaitStart(ctx, timeZero); return err },
 		func() error { return w.play(ctx, start) },
 		func() error { r.logf("waiting for the other parts"); return steps.add(partsPlayed, 1) },
-		func() error { _, err := steps.await(ctx, serversKept, o.Servers); return err },
+		func() error { _, err := steps.await(ctx, faultsOver, o.Servers+len(o.Networks)); return err },
 		func() (err error) { record, err = w.finish(ctx); return err },
 		func() error { return r.save(o.Out, fmt.Sprint("part", o.Number, partExtension), record) },
+		func() error { return p.thenAnnounce(ctx, steps, dayStart) },
+		func() (err error) { start, err = steps.awaitStart(ctx, dayStart); return err },
+		func() error { return p.playDay(ctx, start) },
+		func() error { _, err := steps.await(ctx, dayMeasured, o.Servers); return err },
 	)
 }
 
@@ -124,16 +162,28 @@ func (o *MachineOptions) loadCluster(ctx context.Context, p *part, steps *rendez
 	return p.meet(ctx)
 }
 
-// announceStart has the leading part set time 0, once the servers are ready for it.
+// announceStart sets time 0, once the servers are ready for it and the live tablets have connected.
 func (w *window) announceStart(ctx context.Context, steps *rendezvous, servers int) error {
-	if !w.leads() {
-		return nil
-	}
 	return inOrder(
 		func() error { _, err := steps.await(ctx, serversQuiet, servers); return err },
-		func() error { return w.awaitCluster(ctx) },
-		func() error { return steps.add(timeZero, time.Now().Add(startNotice).UnixMilli()) },
+		func() error {
+			if w.leads() {
+				return w.awaitCluster(ctx)
+			}
+			return nil
+		},
+		func() error { return w.meet(ctx) },
+		func() error { return w.connectLive(ctx) },
+		func() error { return w.thenAnnounce(ctx, steps, timeZero) },
 	)
+}
+
+// thenAnnounce meets the other parts, and has the leading one announce a start.
+func (p *part) thenAnnounce(ctx context.Context, steps *rendezvous, counter string) error {
+	if err := p.meet(ctx); err != nil || !p.leads() {
+		return err
+	}
+	return steps.announce(counter)
 }
 
 func (r *run) save(dir, name string, record any) error {
@@ -161,6 +211,16 @@ func Merge(checked workload.Part, dirs ...string) (*report.Report, error) {
 	if s == nil {
 		return nil, errors.New("found 0 records of part 0")
 	}
+	var networks []*networkRecord
+	if s.Sites.Zones != nil {
+		networks, err = readRecords[networkRecord](dirs, networkExtension)
+		if err == nil {
+			err = checkComplete("network machine", networks, fingerprint(s), func(n *networkRecord) (uint64, int, int) { return n.Run, n.Number, n.Machines })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(servers, func(a, b *serverRecord) int { return cmp.Compare(a.Number, b.Number) })
 	err = errors.Join(
 		checkComplete("part", parts, fingerprint(s), func(p *partRecord) (uint64, int, int) { return p.Run, p.Part.Index, p.Part.Count }),
@@ -168,7 +228,12 @@ func Merge(checked workload.Part, dirs ...string) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return merge(workload.New(s), parts, servers, checked, clockError), nil
+	all := runRecords{parts, servers, networks}
+	r := all.merge(workload.New(s), checked, clockError)
+	if !slices.ContainsFunc(servers, func(s *serverRecord) bool { return !s.DayMeasured }) {
+		r.SetDay(all.dayCPU().Seconds())
+	}
+	return r, nil
 }
 
 func readRecords[R any](dirs []string, extension string) (records []*R, err error) {

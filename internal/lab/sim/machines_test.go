@@ -18,41 +18,45 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
+// takeOver has RunServer run the nodes of a cluster that has been formed. They stop when the test ends, with whatever else
+// is started in the group that it returns.
+func takeOver(t *testing.T, formed *localcluster.Cluster, machine func(int) MachineOptions) (context.Context, *errgroup.Group) {
+	authority, err := pki.LoadAuthority(formed.Dir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	machines := new(errgroup.Group)
+	t.Cleanup(func() {
+		if err := machines.Wait(); err != nil {
+			t.Error(err)
+		}
+	})
+	for i := range formed.Size() {
+		if err := formed.Kill(i); err != nil {
+			t.Fatal(err)
+		}
+		args := []string{"--identity", authority.IdentityPath(formed.Name(i)), "--mark-dir", formed.MarkDir(i), "--memory", "256MiB", "--log-level", "error"}
+		machines.Go(func() error {
+			return RunServer(t.Context(), ServerOptions{MachineOptions: machine(i), Args: args, Data: formed.DataDir(i)})
+		})
+	}
+	return t.Context(), machines
+}
+
 func TestPartsAndServersKeepInStepAndMerge(t *testing.T) {
 	t.Parallel()
 	const parts, servers = 3, 3
 	options := testOptions(t, scenario.Options{})
 	options.Scenario.Events = slices.DeleteFunc(options.Scenario.Events, isOfNetwork)
-	// The local cluster only makes the keys and forms the cluster. RunServer takes its nodes over.
 	formed := localcluster.ForTest(t, localcluster.Options{Nodes: servers})
 	options.Through = formed.Addrs()
-	authority, err := pki.LoadAuthority(formed.Dir())
-	if err != nil {
-		t.Fatal(err)
-	}
 	out := t.TempDir()
 	machine := func(number int) MachineOptions {
 		return MachineOptions{Options: options, Profile: formed.Profile(), Number: number, Parts: parts, Servers: servers, Loaders: 2, Out: out}
 	}
 
-	serving, stop := context.WithCancel(t.Context())
-	var keepers errgroup.Group
-	defer func() {
-		stop()
-		if keepers.Wait() != nil {
-			t.Error(keepers.Wait())
-		}
-	}()
-	for i := range servers {
-		if err := formed.Kill(i); err != nil {
-			t.Fatal(err)
-		}
-		args := []string{"--identity", authority.IdentityPath(formed.Name(i)), "--mark-dir", formed.MarkDir(i), "--memory", "256MiB", "--log-level", "error"}
-		keepers.Go(func() error {
-			return RunServer(serving, ServerOptions{MachineOptions: machine(i), Args: args, Data: formed.DataDir(i)})
-		})
-	}
-	err = forEach(t.Context(), -1, []int{0, 1, 2}, func(ctx context.Context, i int) error { return RunPart(ctx, machine(i)) })
+	takeOver(t, formed, machine)
+	err := forEach(t.Context(), -1, []int{0, 1, 2}, func(ctx context.Context, i int) error { return RunPart(ctx, machine(i)) })
 	if err != nil {
 		t.Fatal(err)
 	}

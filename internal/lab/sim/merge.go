@@ -31,6 +31,7 @@ type partRecord struct {
 	Events        []report.Event
 	WrittenBytes  int64
 	Prepared, CPU time.Duration
+	PeakRSS       int64
 
 	RegroupedBefore, RegroupedAfter regroup.Totals // from the leading part
 	Shards                          int            // likewise
@@ -42,17 +43,34 @@ type serverRecord struct {
 	Run             uint64 // the scenario's fingerprint
 	Number, Servers int
 	CPUSeries       []time.Duration // since time 0, at every cpuInterval
-	Crashes         int             // times that it ended by itself
-	Outages         []report.Event  // times that its machine went down
+	DayCPU          time.Duration   // in the stretch of an ordinary day
+	DayMeasured     bool
+	Crashes         int            // times that it ended by itself
+	Outages         []report.Event // times that its machine went down
 }
 
-// cpuUntil is the CPU time used between time 0 and a moment, which is rounded up.
-func (s *serverRecord) cpuUntil(moment time.Duration) time.Duration {
-	return s.CPUSeries[min(int(moment/cpuInterval)+1, len(s.CPUSeries)-1)]
+// valueAt reads a series that starts at time 0. The moment is rounded up.
+func valueAt[T any](series []T, moment time.Duration) T {
+	return series[min(int(moment/cpuInterval)+1, len(series)-1)]
+}
+
+// runRecords are all those of one run.
+type runRecords struct {
+	parts    []*partRecord
+	servers  []*serverRecord
+	networks []*networkRecord
+}
+
+func (all runRecords) dayCPU() (total time.Duration) {
+	for _, s := range all.servers {
+		total += s.DayCPU
+	}
+	return total
 }
 
 // merge checks a share of the promises and makes the report. The parts' clocks may be apart by up to clocks.
-func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, checked workload.Part, clocks time.Duration) *report.Report {
+func (all runRecords) merge(w *workload.Workload, checked workload.Part, clocks time.Duration) *report.Report {
+	parts, servers := all.parts, all.servers
 	var tablets []report.Tablet
 	evidence := audit.Evidence{Tablets: map[int]*audit.Trace{}, Office: map[int][]audit.Receipt{}}
 	for _, p := range parts {
@@ -68,6 +86,9 @@ func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, c
 	for _, violation := range audit.Check(w, &evidence, checked, clocks) {
 		r.AddViolation(violation)
 	}
+	if r.Live != nil {
+		addLiveWaits(r, w, &evidence)
+	}
 	for _, p := range parts {
 		if p.Shards > 0 && w.Hot.Regions > 0 {
 			r.BesideHot = new(report.Summarize(besideHot(w, tablets, p.Shards)))
@@ -77,6 +98,7 @@ func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, c
 		r.Merges += int(p.RegroupedAfter.Merges - p.RegroupedBefore.Merges)
 		r.Servers.WrittenBytes += p.WrittenBytes
 		r.Simulator.CPUS += p.CPU.Seconds()
+		r.Simulator.PeakRSSBytes += p.PeakRSS
 		r.Simulator.PrepareS = max(r.Simulator.PrepareS, p.Prepared.Seconds())
 	}
 	count := func(receipts []audit.Receipt) {
@@ -102,18 +124,22 @@ func merge(w *workload.Workload, parts []*partRecord, servers []*serverRecord, c
 
 	lastFinish := time.Duration(r.LastFinishS * float64(time.Second))
 	for _, s := range servers {
-		s.CPU = s.cpuUntil(lastFinish)
+		s.CPU = valueAt(s.CPUSeries, lastFinish)
 		r.AddServer(s.Server)
 		if p := r.Photos; p != nil {
-			p.CPUMsPerMB += s.cpuUntil(time.Duration(p.LastFinishS*float64(time.Second))).Seconds() * 1000 / (float64(p.Bytes) / 1e6)
+			p.CPUMsPerMB += valueAt(s.CPUSeries, time.Duration(p.LastFinishS*float64(time.Second))).Seconds() * 1000 / (float64(p.Bytes) / 1e6)
 		}
 		r.Events, r.FaultsInjected = append(r.Events, s.Outages...), r.FaultsInjected+len(s.Outages)
 		if s.Crashes > 0 {
 			r.AddViolation(fmt.Sprintf("server %d crashed by itself", s.Number))
 		}
 	}
+	for _, n := range all.networks {
+		r.Servers.BetweenSitesBytes += valueAt(n.BetweenSites, max(lastFinish, w.Window))
+		r.Simulator.NetworkLateP99S = max(r.Simulator.NetworkLateP99S, n.LateP99.Seconds())
+	}
 	addFaults(r, w, len(servers), max(lastFinish, w.Window))
-	r.TimeEvents()
+	r.Finish()
 	return r
 }
 
@@ -126,22 +152,26 @@ func besideHot(w *workload.Workload, tablets []report.Tablet, shards int) (besid
 	for i := range tablets {
 		t := &w.Tablets[tablets[i].Index]
 		inside := w.IsHot(t.Home()) || slices.ContainsFunc(t.Need, func(p workload.Patch) bool { return w.IsHot(p.Region) })
-		if !inside && hot[placement.ShardOf(mapping.Region(t.Home()), shards)] {
+		if !t.Live && !inside && hot[placement.ShardOf(mapping.Region(t.Home()), shards)] {
 			beside = append(beside, &tablets[i])
 		}
 	}
 	return beside
 }
 
+func targetName(fault scenario.Event, servers int) string {
+	if fault.Kind.IsOfSites() {
+		return "site " + strings.Join(fault.Sites, " ")
+	}
+	return "server " + strings.Trim(fmt.Sprint(fault.Targets(servers)), "[]")
+}
+
 // addFaults lists the faults that began before the run ended, and counts the refused events.
 func addFaults(r *report.Report, w *workload.Workload, servers int, end time.Duration) {
 	for _, e := range w.Events {
-		if at := max(e.At, 0); e.Kind.IsFault() && w.InWindow(at) <= end {
+		if from, until := w.Span(e); e.Kind.IsFault() && from <= end {
 			r.FaultsInjected++
-			r.Events = append(r.Events, report.Event{
-				Kind: string(e.Kind), Target: "server " + strings.Trim(fmt.Sprint(e.Targets(servers)), "[]"),
-				AtS: w.InWindow(at).Seconds(), UntilS: w.InWindow(at + e.Lasts).Seconds(),
-			})
+			r.Events = append(r.Events, report.Event{Kind: string(e.Kind), Target: targetName(e, servers), AtS: from.Seconds(), UntilS: until.Seconds()})
 		}
 	}
 	slices.SortStableFunc(r.Events, func(a, b report.Event) int { return cmp.Compare(a.AtS, b.AtS) })

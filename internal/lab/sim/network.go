@@ -2,56 +2,120 @@ package sim
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"net"
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
+	"github.com/grouplog/grouplog/internal/lab/sim/wan"
 )
-
-// slowRate is what each link of a slow server carries, in bytes a second.
-const slowRate = 2000
 
 func isOfNetwork(e scenario.Event) bool { return e.Kind.IsOfNetwork() }
 
-// playNetworkFaults makes the changes on time, and tells impose of each, and of the faults that are then in force.
-func (r *run) playNetworkFaults(over context.Context, start time.Time, list []change, servers int, impose func(change, []scenario.Event) error) error {
+// route is the connections that one server opens to another.
+type route struct{ from, to int }
+
+// playedRoutes lists those that join two sites, or that a fault will hit. The others need not pass through the simulator.
+func playedRoutes(s *scenario.Scenario, servers int) (routes []route) {
+	for from := range servers {
+		for to := range servers {
+			if s.Sites.Of(from) != s.Sites.Of(to) || s.Sites.LinkBetween(from, to, servers, s.Events) != (scenario.ServerLink{}) {
+				routes = append(routes, route{from, to})
+			}
+		}
+	}
+	return routes
+}
+
+// viaFlag has a server reach a peer at another address.
+func viaFlag(peer pki.Member, address string) string {
+	return fmt.Sprintf("--via=%d=%s", uint64(peer.ID), address)
+}
+
+// members returns the servers in the order of the profile, and requires them to be where the scenario says.
+func (o *operator) members(ctx context.Context, sites scenario.Sites) (members []pki.Member, err error) {
+	var status *cluster.Status
+	err = persist(ctx, "list the servers", func(ctx context.Context) (err error) {
+		status, err = cluster.ReadStatus(ctx, o.admin)
+		return err
+	})
+	for i := 0; i < len(o.addresses) && err == nil; i++ {
+		at := slices.IndexFunc(status.Nodes, func(n cluster.NodeStatus) bool {
+			return n.Address == o.addresses[i] || n.OperatorAddress == o.addresses[i]
+		})
+		if at < 0 {
+			return nil, fmt.Errorf("the profile lists %s, which is no node's address", o.addresses[i])
+		}
+		m := status.Nodes[at].Member
+		if sites.Zones != nil && m.Zone != sites.ZoneName(i) {
+			return nil, fmt.Errorf("the scenario puts server %d in the zone %s, but %s is in %q: make the keys with %s@%s", i, sites.ZoneName(i), m.Name, m.Zone, m.Address, sites.ZoneName(i))
+		}
+		members = append(members, m)
+	}
+	return members, err
+}
+
+// playNetworkFaults makes the changes on time, and tells impose of the faults that are in force after each.
+func (r *run) playNetworkFaults(over context.Context, start time.Time, list []change, servers int, impose func([]scenario.Event) error) error {
 	var inForce []scenario.Event
 	return playChanges(over, start, list, func(c change) error {
 		if c.ends {
-			r.logf("ending the %s of servers %v", c.Kind, c.Targets(servers))
+			r.logf("ending the %s of %s", c.Kind, targetName(c.Event, servers))
 			i := slices.IndexFunc(inForce, c.sameFault)
 			inForce = slices.Delete(inForce, i, i+1)
 		} else {
-			r.logf("%s of servers %v", c.Kind, c.Targets(servers))
+			r.logf("%s of %s", c.Kind, targetName(c.Event, servers))
 			inForce = append(inForce, c.Event)
 		}
-		return impose(c, inForce)
+		return impose(inForce)
 	})
 }
 
-func (l *local) impose(c change, inForce []scenario.Event) (err error) {
-	if !c.ends {
-		return l.impair(c.Event)
-	}
-	l.cluster.Heal()
-	for _, e := range inForce {
-		err = errors.Join(err, l.impair(e))
-	}
-	return err
+// networkRecord is what was measured of the links between servers, or of one machine's share of them.
+type networkRecord struct {
+	Run              uint64 // the scenario's fingerprint
+	Number, Machines int
+	BetweenSites     []int64 // bytes since time 0, at every cpuInterval
+	LateP99          time.Duration
 }
 
-func (l *local) impair(e scenario.Event) (err error) {
-	targets := e.Targets(l.options.Servers)
-	switch e.Kind {
-	case scenario.Cut:
-		return l.cluster.Partition(targets[:1], targets[1:])
-	case scenario.Slow:
-		for _, i := range targets {
-			err = errors.Join(err, l.cluster.Slow(i, slowRate))
+// playNetwork plays the faults and counts the bytes from start until the context over ends.
+func (r *run) playNetwork(over context.Context, start time.Time, network *wan.Network, servers int) (*networkRecord, error) {
+	record := &networkRecord{Run: fingerprint(r.Scenario), BetweenSites: []int64{0}}
+	stopCounting := background(over, func(ctx context.Context) {
+		link.SleepUntil(ctx, start)
+		network.TakeLateP99()
+		before := network.BetweenSites()
+		for link.SleepUntil(ctx, start.Add(time.Duration(len(record.BetweenSites))*cpuInterval)) {
+			record.BetweenSites = append(record.BetweenSites, network.BetweenSites()-before)
 		}
-		return err
+		record.LateP99 = network.TakeLateP99()
+	})
+	defer stopCounting()
+	err := r.playNetworkFaults(over, start, changes(r.Scenario, isOfNetwork), servers, func(inForce []scenario.Event) error {
+		network.Impose(inForce)
+		return nil
+	})
+	if err == nil {
+		<-over.Done()
 	}
-	others := slices.DeleteFunc(numbers(l.options.Servers, 1), func(i int) bool { return slices.Contains(targets, i) })
-	return l.cluster.Partition(targets, others)
+	return record, err
+}
+
+// startNetwork has the servers' later starts go through proxies in this process. The preparation does without.
+func (l *local) startNetwork() error {
+	l.network, l.via = wan.New(l.Scenario.Sites, l.options.Servers), map[int][]string{}
+	for _, r := range playedRoutes(l.Scenario, l.options.Servers) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		l.network.Carry(listener, r.from, r.to, l.cluster.PeerAddr(r.to))
+		l.via[r.from] = append(l.via[r.from], viaFlag(l.cluster.Member(r.to), listener.Addr().String()))
+	}
+	return nil
 }

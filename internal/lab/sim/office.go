@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -20,16 +21,18 @@ type backOffice struct {
 	saved atomic.Int64 // writes
 }
 
-// newBackOffice starts a sender. The parts of a run together keep about inFlight requests going for each server.
-func (p *part) newBackOffice(ctx context.Context, inFlight int) (*backOffice, error) {
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// newBackOffice starts a sender with so many requests in flight.
+func (p *part) newBackOffice(ctx context.Context, inFlight int, dial dialFunc) (*backOffice, error) {
 	profile, err := p.operator.officeProfile(fmt.Sprint("office", p.share.Index))
 	if err != nil {
 		return nil, err
 	}
 	options := sender.For(profile)
-	options.Dial = p.routes.Dial
+	options.Dial = dial
 	const fewest = 16 // however small the cluster
-	options.InFlight = max(p.shareOf(inFlight), fewest/p.share.Count)
+	options.InFlight = max(inFlight, fewest/p.share.Count)
 	options.Patience = 2*time.Minute + p.w.Window // a scenario may keep most servers down for a long time
 	return &backOffice{Sender: sender.New(ctx, options), w: p.w}, nil
 }

@@ -34,7 +34,7 @@ func (p *part) reachTimeZero(ctx context.Context) error {
 }
 
 func (p *part) withOffice(ctx context.Context, write func(history) error) error {
-	office, err := p.newBackOffice(ctx, preparationRequests)
+	office, err := p.newBackOffice(ctx, p.shareOf(preparationRequests), p.routes.Dial)
 	if err != nil {
 		return err
 	}

@@ -20,10 +20,11 @@ type savedPreparation struct {
 	Left  preparation
 }
 
-// setup names all that a preparation depends on. The window's length, its events, and the tablets' edits, photos and links are not part of that.
+// setup names all that a preparation depends on. The window's length, its events and writes, and all links are not part of that.
 func (l *local) setup() string {
 	s := *l.Scenario
 	s.Window, s.Cohorts, s.Photos = 0, nil, scenario.Photos{}
+	s.Sites, s.Dispatch, s.Notices = scenario.Sites{Zones: s.Sites.Zones}, scenario.Dispatch{}, nil
 	for _, c := range l.Scenario.Cohorts {
 		s.Cohorts = append(s.Cohorts, scenario.Cohort{Name: c.Name, Tablets: c.Tablets, OfflineHours: c.OfflineHours, Need: c.Need, Moved: c.Moved})
 	}

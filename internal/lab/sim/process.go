@@ -6,16 +6,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 )
 
 // serverProcess is the one server of a machine. Only PID may be called concurrently.
 type serverProcess struct {
-	binary string
-	args   []string
-	dir    string
-	output io.Writer
+	binary    string
+	args, via []string
+	dir       string
+	output    io.Writer
 
 	running atomic.Pointer[os.Process]
 	gone    chan struct{}
@@ -31,7 +32,7 @@ func (s *serverProcess) PID() int {
 }
 
 func (s *serverProcess) Start() error {
-	cmd := exec.Command(s.binary, append([]string{"serve", "--data", s.dir, "--exit-with-stdin"}, s.args...)...)
+	cmd := exec.Command(s.binary, slices.Concat([]string{"serve", "--data", s.dir, "--exit-with-stdin"}, s.args, s.via)...)
 	cmd.Stdout, cmd.Stderr = s.output, s.output
 	if _, err := cmd.StdinPipe(); err != nil {
 		return err

@@ -31,7 +31,10 @@ const (
 	serversQuiet     = "quiet"
 	timeZero         = "start" // in Unix milliseconds
 	partsPlayed      = "played"
-	serversKept      = "kept"
+	faultsOver       = "kept" // by the servers and the network machines
+	networksReady    = "carrying"
+	dayStart         = "day" // like timeZero
+	dayMeasured      = "measured"
 	failures         = "failed"
 	runName          = "run"
 )
@@ -80,7 +83,7 @@ func join(ctx context.Context, o *operator, name string, run uint32, machines in
 	for _, outcome := range receipt.GetOutcomes() {
 		switch outcome.Edit {
 		case 1:
-			err = errors.New("another machine has joined with another scenario, scale, or number of parts, loaders or servers")
+			err = errors.New("another machine has joined with another scenario, scale, or number of parts, loaders, servers or network machines")
 		case 2:
 			err = cmp.Or(err, fmt.Errorf("%s has joined a run on this cluster before; each run needs a new cluster", name))
 		}
@@ -170,14 +173,20 @@ func (r *rendezvous) meetings(counter string, machines int, chair bool) func(con
 	}
 }
 
-func (r *rendezvous) awaitStart(ctx context.Context) (time.Time, error) {
-	millis, err := r.await(ctx, timeZero, 1)
+// announce sets a counter to a moment that every machine will hear of well before it.
+func (r *rendezvous) announce(counter string) error {
+	return r.add(counter, time.Now().Add(startNotice).UnixMilli())
+}
+
+// awaitStart returns the moment that is announced in a counter.
+func (r *rendezvous) awaitStart(ctx context.Context, counter string) (time.Time, error) {
+	millis, err := r.await(ctx, counter, 1)
 	if err != nil {
 		return time.Time{}, err
 	}
 	wait := time.Until(time.UnixMilli(millis))
 	if wait < 0 {
-		return time.Time{}, fmt.Errorf("time 0 was %v ago when this machine learned of it; check its clock", -wait)
+		return time.Time{}, fmt.Errorf("the start was %v ago when this machine learned of it; check its clock", -wait)
 	}
 	return time.Now().Add(wait), nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
-	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/usage"
 )
@@ -23,13 +23,14 @@ type ServerOptions struct {
 	MachineOptions
 	Args   []string // further flags of grouplog serve
 	Data   string   // its data folder
-	Device string   // the network device that leads to the other servers; needed only for faults of the network
+	Device string   // the network device on which faults are played if there are no Networks
 }
 
 // progress is what a keeper saves throughout the window, so that it can go on after its machine has lost power.
 type progress struct {
 	Start  time.Time
 	Record serverRecord
+	Via    []string // the server's flags for the network machines
 }
 
 const progressFormat = 1
@@ -38,7 +39,8 @@ const progressFormat = 1
 type serverMachine struct {
 	*keeper
 	options ServerOptions
-	traffic *trafficControl // nil if the network has no faults
+	process *serverProcess
+	traffic *trafficControl // nil unless this machine plays the network's faults
 	steps   *rendezvous
 }
 
@@ -59,6 +61,7 @@ func RunServer(ctx context.Context, o ServerOptions) (err error) {
 	case resuming:
 		name = fmt.Sprint(name, "-", time.Now().UnixMilli())
 		m.resume(saved)
+		m.process.via = saved.Via
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
@@ -73,15 +76,20 @@ func RunServer(ctx context.Context, o ServerOptions) (err error) {
 	defer func() { steps.close(err) }()
 	m.steps, m.admin = steps, operator.admin.At(o.Profile.Addresses[o.Number])
 	if !resuming {
-		saved.Start, err = m.reachTimeZero(ctx)
+		saved.Start, err = m.reachTimeZero(ctx, operator)
 	}
-	var record *serverRecord
+	var day time.Time
+	save := func() error { return m.save(o.Out, fmt.Sprint("server", o.Number, serverExtension), &m.record) }
 	err = inOrder(
 		func() error { return err },
-		func() (err error) { record, err = m.keepUntilPlayed(ctx, saved.Start); return err },
-		func() error { return m.save(o.Out, fmt.Sprint("server", o.Number, serverExtension), record) },
+		func() error { return m.keepUntilPlayed(ctx, saved.Start) },
+		save,
 		func() error { return os.Remove(m.progressPath()) },
-		func() error { return steps.add(serversKept, 1) },
+		func() error { return steps.add(faultsOver, 1) },
+		func() (err error) { day, err = steps.awaitStart(ctx, dayStart); return err },
+		func() error { return m.measureDay(ctx, day) },
+		save,
+		func() error { return steps.add(dayMeasured, 1) },
 	)
 	if err == nil {
 		<-ctx.Done()
@@ -93,19 +101,16 @@ func newServerMachine(ctx context.Context, o ServerOptions) (*serverMachine, err
 	if err := o.check(o.Servers); err != nil {
 		return nil, err
 	}
-	if len(o.Profile.Addresses) != o.Servers {
-		return nil, fmt.Errorf("the profile lists %d servers, not %d", len(o.Profile.Addresses), o.Servers)
-	}
 	r, err := newRun(o.Options)
 	if err != nil {
 		return nil, err
 	}
 	process := &serverProcess{binary: r.Binary, args: o.Args, dir: o.Data, output: r.Log}
-	m := &serverMachine{keeper: &keeper{run: r, server: process, number: o.Number, servers: o.Servers}, options: o}
+	m := &serverMachine{keeper: &keeper{run: r, server: process, number: o.Number, servers: o.Servers}, options: o, process: process}
 	switch {
-	case !slices.ContainsFunc(o.Scenario.Events, isOfNetwork):
+	case len(o.Networks) > 0 || !slices.ContainsFunc(o.Scenario.Events, isOfNetwork):
 	case o.Device == "":
-		err = errors.New("a partition, a cut or a slow server needs --network-device")
+		err = errors.New("a partition, a cut or a slow server needs --networks or --network-device")
 	default:
 		m.traffic, err = newTrafficControl(ctx, o.Device, o.Number, o.Profile.Addresses)
 	}
@@ -131,40 +136,55 @@ func (m *serverMachine) resume(saved *progress) {
 }
 
 // reachTimeZero restarts the server once the parts have prepared, and returns time 0.
-func (m *serverMachine) reachTimeZero(ctx context.Context) (time.Time, error) {
+func (m *serverMachine) reachTimeZero(ctx context.Context, operator *operator) (time.Time, error) {
 	err := inOrder(
+		func() error { return m.findRoutes(ctx, operator) },
 		func() error { _, err := m.steps.await(ctx, partsPrepared, m.options.Parts); return err },
+		func() error { _, err := m.steps.await(ctx, networksReady, len(m.options.Networks)); return err },
 		func() error { return m.awaitQuiet(ctx) },
 		func() error { m.logf("restarting the server"); return m.Stop() },
 		m.Start,
 		func() error { return m.awaitReady(ctx) },
 		func() error { return m.steps.meet(ctx, serversRestarted, m.servers) },
 		func() error { return m.awaitQuiet(ctx) },
+		func() error { return m.noteIdle(ctx) },
 		func() error { usage.Sync(); return m.steps.add(serversQuiet, 1) },
 	)
 	if err != nil {
 		return time.Time{}, err
 	}
-	return m.steps.awaitStart(ctx)
+	return m.steps.awaitStart(ctx, timeZero)
 }
 
-func (m *serverMachine) keepUntilPlayed(ctx context.Context, start time.Time) (record *serverRecord, err error) {
+// findRoutes has the server's later starts go through the network machines. The preparation does without.
+func (m *serverMachine) findRoutes(ctx context.Context, operator *operator) error {
+	if len(m.options.Networks) == 0 {
+		return nil
+	}
+	members, err := operator.members(ctx, m.Scenario.Sites)
+	if err != nil {
+		return err
+	}
+	for _, r := range playedRoutes(m.Scenario, m.servers) {
+		if r.from == m.number {
+			_, host, port := m.options.routeAddress(r)
+			m.process.via = append(m.process.via, viaFlag(members[r.to], net.JoinHostPort(host, port)))
+		}
+	}
+	return nil
+}
+
+func (m *serverMachine) keepUntilPlayed(ctx context.Context, start time.Time) error {
 	m.logf("time 0 is at %s", start.UTC().Format(time.RFC3339Nano))
 	m.saveProgress = func(r serverRecord) error {
-		return jsonfile.Write(m.progressPath(), progressFormat, progress{start, r})
+		return jsonfile.Write(m.progressPath(), progressFormat, progress{start, r, m.process.via})
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	over, end := context.WithCancel(ctx)
-	group.Go(func() (err error) { record, err = m.keep(over, start); return err })
-	group.Go(func() error {
-		return m.playNetworkFaults(over, start, m.changesAhead(isOfNetwork), m.servers, m.traffic.impose)
+	return m.options.untilPlayed(ctx, m.steps, start, func(over context.Context, group *errgroup.Group) {
+		group.Go(func() error { _, err := m.keep(over, start); return err })
+		if m.traffic != nil {
+			group.Go(func() error {
+				return m.playNetworkFaults(over, start, m.changesAhead(isOfNetwork), m.servers, m.traffic.impose)
+			})
+		}
 	})
-	group.Go(func() error {
-		defer end()
-		link.SleepUntil(ctx, start.Add(m.Scenario.Window+cpuInterval))
-		_, err := m.steps.await(ctx, partsPlayed, m.options.Parts)
-		return err
-	})
-	err = group.Wait()
-	return record, err
 }

@@ -1,10 +1,11 @@
 // Package sim plays scenarios against real grouplog servers.
 //
 // A run has parts, which each prepare and play a share of the regions and tablets, and keepers, which each play one
-// server's faults and measure it. Both leave records, and Merge checks those and makes the report. Run does all of that
-// on one machine. RunPart and RunServer do it on many, and keep in step through the cluster under test.
+// server's faults and measure it. Proxies between the servers play the distances and the network's faults. All leave
+// records, and Merge checks those and makes the report. Run does all of that on one machine. RunPart, RunServer and
+// RunNetwork do it on many, and keep in step through the cluster under test.
 //
-// The packages below this one that know nothing of grouplog are scenario, workload, link, play, usage and report.
+// The packages below this one that know nothing of grouplog are scenario, workload, link, wan, play, usage and report.
 package sim
 
 import (

@@ -10,32 +10,8 @@ import (
 	"strings"
 
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
+	"github.com/grouplog/grouplog/internal/lab/sim/wan"
 )
-
-// linkFault is what the faults in force do to the link between two servers.
-type linkFault int
-
-const (
-	linkWhole linkFault = iota
-	linkSlow
-	linkCut
-)
-
-func faultOfLink(faults []scenario.Event, servers, from, to int) (worst linkFault) {
-	for _, e := range faults {
-		targets := e.Targets(servers)
-		hitsFrom, hitsTo := slices.Contains(targets, from), slices.Contains(targets, to)
-		switch {
-		case from == to:
-		case e.Kind == scenario.Cut && hitsFrom && hitsTo && (from == targets[0] || to == targets[0]),
-			e.Kind == scenario.Partition && hitsFrom != hitsTo:
-			return linkCut
-		case e.Kind == scenario.Slow && (hitsFrom || hitsTo):
-			worst = linkSlow
-		}
-	}
-	return worst
-}
 
 // trafficControl plays the network's faults on one server's machine, with Linux's tc. It acts on what this machine sends
 // to the other servers' machines, and they do the same.
@@ -71,7 +47,7 @@ func (t *trafficControl) rootQueue() string {
 }
 func (t *trafficControl) removal() string { return "qdisc del dev " + t.device + " root\n" }
 
-func (t *trafficControl) impose(_ change, inForce []scenario.Event) error {
+func (t *trafficControl) impose(inForce []scenario.Event) error {
 	return t.run(t.commands(inForce))
 }
 
@@ -79,16 +55,16 @@ func (t *trafficControl) impose(_ change, inForce []scenario.Event) error {
 func (t *trafficControl) commands(inForce []scenario.Event) string {
 	var classes strings.Builder
 	for peer, host := range t.hosts {
-		fault := faultOfLink(inForce, len(t.hosts), t.number, peer)
-		if fault == linkWhole {
+		link := scenario.Sites{}.LinkBetween(t.number, peer, len(t.hosts), inForce)
+		if !link.Cut && !link.Slow {
 			continue
 		}
 		queue := 1000 // packets
-		if fault == linkCut {
+		if link.Cut {
 			queue = 0
 		}
 		class := fmt.Sprintf("1:%x", peer+1)
-		fmt.Fprintf(&classes, "class add dev %s parent 1: classid %s htb rate %dbps quantum 1500\n", t.device, class, slowRate)
+		fmt.Fprintf(&classes, "class add dev %s parent 1: classid %s htb rate %dbps quantum 1500\n", t.device, class, wan.SlowRate)
 		fmt.Fprintf(&classes, "qdisc add dev %s parent %s pfifo limit %d\n", t.device, class, queue)
 		fmt.Fprintf(&classes, "filter add dev %s parent 1: protocol ip u32 match ip dst %s flowid %s\n", t.device, host, class)
 	}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,16 +15,22 @@ import (
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/lab/sim/audit"
+	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/mapping"
 	"github.com/grouplog/grouplog/internal/lab/sim/play"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
+	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
 	"github.com/grouplog/grouplog/internal/lab/sim/tablet"
 	"github.com/grouplog/grouplog/internal/lab/sim/usage"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
-// windowRequests is how many of the back office's requests may be in flight for each server during the window.
-const windowRequests = 3
+const (
+	// windowRequests is how many of the back office's requests may be in flight for each server during the window.
+	windowRequests = 3
+	// With live tablets, a part has a request for each of its writes in officeHeadroom, up to a limit.
+	officeHeadroom, mostOfficeRequests = 2 * time.Second, 1000
+)
 
 const leaderTimeout = time.Minute
 
@@ -32,10 +40,12 @@ type window struct {
 	schedule *play.Window
 	office   *backOffice
 	start    time.Time
+	paths    [scenario.Zones]map[string]link.Path // by the home region's zone
 
 	mu       sync.Mutex // guards the rest
 	record   partRecord
 	receipts map[workload.Write]audit.Receipt
+	live     []*tablet.Live
 }
 
 // newWindow does all that a part does between preparation and the restart of the servers.
@@ -46,12 +56,27 @@ func (p *part) newWindow(ctx context.Context) (*window, error) {
 		Run: fingerprint(p.Scenario), Part: p.share, Events: p.left.Events, WrittenBytes: w.schedule.WrittenBytes(),
 		Evidence: audit.Evidence{Tablets: map[int]*audit.Trace{}, Office: map[int][]audit.Receipt{}},
 	}
+	for zone := range w.paths {
+		w.paths[zone] = p.pathsFrom(p.w.Sites.Of(zone))
+	}
 	if p.leads() {
 		w.record.Scenario = p.Scenario
 	}
 	var err error
 	w.record.Evidence.Before, err = p.survey(ctx)
 	return w, err
+}
+
+// pathsFrom returns the ways to the servers from a site, by the address that is dialled.
+func (p *part) pathsFrom(site string) map[string]link.Path {
+	if p.w.Sites.Zones == nil {
+		return nil
+	}
+	paths := map[string]link.Path{}
+	for server, address := range p.operator.addresses {
+		paths[p.routes.To(address)] = p.w.PathTo(server, site)
+	}
+	return paths
 }
 
 // awaitCluster waits until the restart has left no trace but cold caches, and notes the splits and merges so far.
@@ -72,31 +97,25 @@ func (w *window) awaitCluster(ctx context.Context) (err error) {
 	return err
 }
 
-// play plays the window with time 0 at start.
-func (w *window) play(ctx context.Context, start time.Time) (err error) {
-	w.logf("playing %d reconnects in %v", len(w.tablets), w.w.Window)
+// play plays the window with time 0 at start. The live tablets are connected.
+func (w *window) play(ctx context.Context, start time.Time) error {
+	w.logf("playing %d reconnects in %v", len(w.tablets)-len(w.live), w.w.Window)
 	w.start, w.record.Prepared = start, time.Since(w.began)
-	group, ctx := errgroup.WithContext(ctx)
-	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopSending()
-	w.office, err = w.newBackOffice(sending, windowRequests)
-	if err != nil {
-		return err
+	for _, l := range w.live {
+		l.Begin(start)
 	}
 	meter := usage.NewMeter(os.Getpid)
+	defer background(ctx, meter.Run)()
+	group, live := errgroup.WithContext(ctx)
 	var events []report.Event
-	var results []report.Tablet
-	group.Go(func() (err error) { events, err = w.playRegroupings(ctx, start); return err })
-	group.Go(func() (err error) {
-		defer context.AfterFunc(ctx, stopSending)()
-		results, err = w.schedule.Play(ctx, w, start)
-		return cmp.Or(err, w.office.Close())
-	})
-	if err := group.Wait(); err != nil {
+	group.Go(func() (err error) { events, err = w.playRegroupings(live, start); return err })
+	group.Go(func() error { return w.playSchedule(live) })
+	if err := inOrder(group.Wait, func() error { return w.drainLive(ctx) }); err != nil {
 		return err
 	}
-	w.record.Tablets, w.record.Events = results, append(w.record.Events, events...)
-	w.record.CPU += meter.Sample().CPU
+	used := meter.Sample()
+	w.record.Events, w.record.CPU, w.record.PeakRSS = append(w.record.Events, events...), w.record.CPU+used.CPU, used.PeakRSS
+	w.stopLive()
 	for _, region := range w.regions {
 		for i, write := range w.w.OfficeWrites(region) {
 			receipt := w.receipts[write]
@@ -105,6 +124,28 @@ func (w *window) play(ctx context.Context, start time.Time) (err error) {
 		}
 	}
 	return nil
+}
+
+// playSchedule plays the reconnects and the back office.
+func (w *window) playSchedule(ctx context.Context) (err error) {
+	inFlight, dial := w.shareOf(windowRequests), w.routes.Dial
+	if w.w.HasLive() { // its writes are timed then, so few should wait for a request that a fault holds up
+		inFlight = max(inFlight, min(int(w.schedule.OfficeRate()*officeHeadroom.Seconds()), mostOfficeRequests))
+	}
+	if slices.ContainsFunc(w.w.Events, func(e scenario.Event) bool { return e.Kind == scenario.DarkSite }) {
+		const unlimited = 1e12
+		officeLink := link.New(link.Profile{DownRate: unlimited, UpRate: unlimited, Paths: w.pathsFrom("")}, w.start)
+		defer officeLink.Close()
+		dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			return officeLink.Dial(ctx, network, w.routes.To(address))
+		}
+	}
+	w.office, err = w.newBackOffice(ctx, inFlight, dial)
+	if err != nil {
+		return err
+	}
+	w.record.Tablets, err = w.schedule.Play(ctx, w, w.start)
+	return cmp.Or(err, w.office.Close())
 }
 
 // finish looks at the cluster once every part has played and the faults are over.
@@ -122,18 +163,28 @@ func (w *window) finish(ctx context.Context) (_ *partRecord, err error) {
 	return &w.record, err
 }
 
-// Tablet implements play.System.
-func (w *window) Tablet(ctx context.Context, turn play.Turn) report.Tablet {
+// job returns a tablet as it was left, with its edits, and with its link leading to the sites.
+func (w *window) job(turn play.Turn) (*tablet.Job, error) {
 	t := turn.Tablet
+	turn.Profile.Paths = w.paths[t.Home()%scenario.Zones]
 	loaded, err := w.load(t, t.Need)
 	if err != nil {
-		return turn.Fail(err)
+		return nil, err
 	}
 	if len(w.Through) > 0 {
 		loaded.Profile.Addresses, loaded.OnlyAddresses = rotated(w.Through, uint64(t.Index)), true
 	}
-	job := tablet.Job{Tablet: *loaded, Turn: turn, Region: mapping.Region(t.Held[0].Region), Edits: mapping.Edits(w.w, w.w.Edits(t)...)}
 	w.forget(t)
+	return &tablet.Job{Tablet: *loaded, Turn: turn, Region: mapping.Region(t.Held[0].Region), Edits: mapping.Edits(w.w, w.w.Edits(t)...)}, nil
+}
+
+// Tablet implements play.System.
+func (w *window) Tablet(ctx context.Context, turn play.Turn) report.Tablet {
+	t := turn.Tablet
+	job, err := w.job(turn)
+	if err != nil {
+		return turn.Fail(err)
+	}
 	var outcome tablet.Outcome
 	var cpu time.Duration
 	if w.hasFullCopy(t) || w.Processes > w.FullCopies && w.inShare(t, w.Processes) {

@@ -2,12 +2,13 @@
 //
 // Every receipt gives its upload's position in the region's history. With the workload, that fixes the contents of any
 // range of keys at any position. The audit replays each region that way, from the generator and the protocol's
-// definition of a digest, and compares every group that any tablet ended with:
+// definition of a digest, and compares every group that any tablet ended with, and every one that a live tablet committed:
 //
 //   - Its digest is that of exactly the writes up to its position, so none was lost, reordered or half applied.
 //   - Its version has grown by one for each call that changed it, so none was doubled or skipped, and one version
 //     has one content everywhere.
-//   - Exactly the patches that replace an unseen value, or find no record, have met a conflict.
+//   - Exactly the patches that replace an unseen value, or find no record, have met a conflict, and a call has
+//     applied whole or not at all.
 //   - It holds the tablet's own edits, and every write acknowledged before the tablet's link came up.
 //
 // What only a tablet can see, such as a gap in its log, is checked on the spot by a Witness.
@@ -30,6 +31,7 @@ import (
 type Receipt struct {
 	Edits     []int // which of its writer's edits it answers, from 0
 	Conflicts int   // how many of those met a conflict
+	Aborted   int   // how many failed with another of their call
 	Position  uint64
 	At        time.Duration // when it arrived, counted from time 0
 }
@@ -47,11 +49,18 @@ type Copy struct {
 	Digest       uint32  // the low bits of the sum of the groups' digests, which keeps a run's records small
 }
 
+// Commits are all the groups of one table that a live tablet has committed, in that order. The Digest covers them all.
+type Commits struct {
+	Copy
+	At []time.Duration // of each, counted from time 0
+}
+
 // Trace is what one tablet saw.
 type Trace struct {
 	LinkUp             time.Duration
 	Receipts           []Receipt // as they arrived
 	Copies             []Copy    // none if it failed
+	Commits            []Commits // of a live tablet
 	Violations         []string
 	Repairs, Snapshots int
 	DictionaryBytes    int
@@ -88,6 +97,9 @@ func Check(w *workload.Workload, e *Evidence, share workload.Part, clockError ti
 			}
 		}
 		see(trace.Copies, who, index, trace.LinkUp-clockError)
+		for _, c := range trace.Commits {
+			see([]Copy{c.Copy}, who+", over its commits", nobody, -workload.Forever)
+		}
 	}
 
 	var workers errgroup.Group

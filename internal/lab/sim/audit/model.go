@@ -40,6 +40,7 @@ type model struct {
 	tables   map[int]*table
 	written  map[workload.Key]state // of the records that are no longer as they were loaded
 	failed   map[ownRecord]failedPatches
+	aborted  map[ownRecord]bool // the tablet's last edit of the record was in a call of several that failed
 	value    []byte
 	versions int
 }
@@ -67,9 +68,9 @@ type lifeline struct {
 	base        uint64 // its version less changes, as first seen
 }
 
-// newModel returns a region as the history left it.
+// newModel returns a region as the history left it. Without sightings it has no digests, which take most of the time.
 func newModel(w *workload.Workload, region int, sightings []*sighting) *model {
-	m := &model{w: w, tables: map[int]*table{}, written: map[workload.Key]state{}}
+	m := &model{w: w, tables: map[int]*table{}, written: map[workload.Key]state{}, aborted: map[ownRecord]bool{}}
 	for _, t := range w.TypesIn(region) {
 		m.tables[t] = &table{groups: map[uint64]*lifeline{}}
 	}
@@ -89,6 +90,9 @@ func newModel(w *workload.Workload, region int, sightings []*sighting) *model {
 		newest[write.Key] = write
 	}
 	for write := range w.Starting(region) {
+		if sightings == nil {
+			break
+		}
 		if _, replaced := newest[write.Key]; !replaced {
 			m.add(write.Key, m.stateAfter(write).hash)
 		}
@@ -138,7 +142,7 @@ func (m *model) stateAfter(write workload.Write) state {
 	switch key := mapping.Key(m.w, write.Key); {
 	case write.Op == workload.Delete:
 		return state{}
-	case m.w.HasFields(int(write.Type)):
+	case !m.w.IsRaw(write.Key):
 		return state{m.hash(key, jsonValue, m.w.Record(write)...), write.Version}
 	default:
 		m.value = m.w.AppendValue(m.value[:0], write)
@@ -162,37 +166,78 @@ func (m *model) add(key workload.Key, term uint64) []*lifeline {
 	return t.over[slot]
 }
 
-// applyUpload returns how many of an upload's writes meet a conflict. Each of a tablet's is a call, and makes a version of its own.
-func (m *model) applyUpload(u *upload) (conflicts int) {
-	if u.tablet == nobody {
-		return m.apply(u.writes)
+// outcome is what an upload has to meet.
+type outcome struct {
+	conflicts, aborted int
+	// doubtful counts patches whose writer had seen an aborted edit of its own. Whether they overwrite anything depends
+	// on whether it had heard of the failure, and on its store.
+	doubtful int
+	changed  []int // the writes that altered their records
+}
+
+// applyUpload plays an upload. Each of its calls makes a version of its own.
+func (m *model) applyUpload(u *upload) (o outcome) {
+	for i := 0; i < len(u.writes); {
+		end := len(u.writes)
+		if u.tablet != nobody {
+			first, next := m.w.Tablets[u.tablet].CallOf(u.Edits[i])
+			end = min(end, i+next-first)
+		}
+		if call := u.writes[i:end]; len(call) > 1 && u.tablet != nobody && m.lacksARecord(call) {
+			o.conflicts, o.aborted = o.conflicts+1, o.aborted+len(call)-1
+			for _, write := range call {
+				m.aborted[ownRecord{u.tablet, write.Key}] = true
+			}
+		} else {
+			m.apply(u, i, end, &o)
+		}
+		i = end
 	}
-	for _, write := range u.writes {
+	return o
+}
+
+// lacksARecord reports whether a patch or a delete finds none, which fails a call of several edits.
+func (m *model) lacksARecord(call []workload.Write) bool {
+	exists := map[workload.Key]bool{}
+	for _, write := range call {
+		there, known := exists[write.Key]
+		if needs := write.Op == workload.PatchFields || write.Op == workload.Delete; needs && !there && (known || m.stateOf(write.Key).hash == 0) {
+			return true
+		}
+		exists[write.Key] = write.Op != workload.Delete
+	}
+	return false
+}
+
+// apply plays those of an upload's writes that make one version.
+func (m *model) apply(u *upload, first, end int, o *outcome) {
+	m.versions++
+	before := map[workload.Key]uint64{}
+	for _, write := range u.writes[first:end] {
 		if u.restates {
 			write = m.restated(u, write)
 		}
-		conflicts += m.apply([]workload.Write{write})
-	}
-	return conflicts
-}
-
-// apply plays writes that make one version, and returns how many of them meet a conflict.
-func (m *model) apply(writes []workload.Write) (conflicts int) {
-	m.versions++
-	before := map[workload.Key]uint64{}
-	for _, write := range writes {
-		old := m.stateOf(write.Key)
+		old, own := m.stateOf(write.Key), ownRecord{u.tablet, write.Key}
 		if _, seen := before[write.Key]; !seen {
 			before[write.Key] = old.hash
 		}
-		if write.Op == workload.PatchFields && old.hash == 0 {
-			conflicts++
+		switch {
+		case write.Op != workload.PatchFields:
+		case old.hash == 0:
+			o.conflicts++
 			continue
+		case m.aborted[own]:
+			o.doubtful++
+		case m.overwrites(write, old.version):
+			o.conflicts++
 		}
-		if write.Op == workload.PatchFields && m.overwrites(write, old.version) {
-			conflicts++
-		}
+		delete(m.aborted, own)
 		m.written[write.Key] = m.stateAfter(write)
+	}
+	for i := first; i < end; i++ {
+		if key := u.writes[i].Key; m.written[key].hash != before[key] {
+			o.changed = append(o.changed, i)
+		}
 	}
 	for key, old := range before {
 		now := m.written[key].hash
@@ -206,7 +251,6 @@ func (m *model) apply(writes []workload.Write) (conflicts int) {
 			}
 		}
 	}
-	return conflicts
 }
 
 // overwrites reports whether a patch replaces a value that its writer has not seen.

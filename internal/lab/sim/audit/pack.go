@@ -31,6 +31,7 @@ const (
 	edits
 	receiptPositions
 	receiptTimes
+	commitTimes
 	columns
 )
 
@@ -138,6 +139,7 @@ func (c *codec) copy(held *Copy) {
 func (c *codec) receipt(r *Receipt) {
 	list(c, &r.Edits, func(edit *int) { difference(c, edits, edit) })
 	plain(c, counts, &r.Conflicts)
+	plain(c, counts, &r.Aborted)
 	difference(c, receiptPositions, &r.Position)
 	c.millis(receiptTimes, &r.At, time.Millisecond-1)
 }
@@ -150,6 +152,10 @@ func (c *codec) trace(t **Trace) {
 	c.millis(linkUps, &trace.LinkUp, 0)
 	list(c, &trace.Receipts, c.receipt)
 	list(c, &trace.Copies, c.copy)
+	list(c, &trace.Commits, func(commits *Commits) {
+		c.copy(&commits.Copy)
+		list(c, &commits.At, func(at *time.Duration) { c.millis(commitTimes, at, time.Millisecond/2) })
+	})
 	list(c, &trace.Violations, func(text *string) {
 		if c.reading {
 			*text, c.Notes = c.Notes[0], c.Notes[1:]

@@ -45,8 +45,12 @@ func replay(w *workload.Workload, region int, uploads []upload, sightings []*sig
 	m := newModel(w, region, sightings)
 	for _, at := range stops {
 		for ; len(uploads) > 0 && uploads[0].Position <= at.Position; uploads = uploads[1:] {
-			if u, want := &uploads[0], m.applyUpload(&uploads[0]); u.Conflicts != want {
-				found.add("%s: the upload at %d was told of %d conflicts, but meets %d", mapping.Region(region), u.Position, u.Conflicts, want)
+			u := &uploads[0]
+			switch want := m.applyUpload(u); {
+			case u.Conflicts < want.conflicts || u.Conflicts > want.conflicts+want.doubtful:
+				found.add("%s: the upload at %d was told of %d conflicts, but meets %d", mapping.Region(region), u.Position, u.Conflicts, want.conflicts)
+			case u.Aborted != want.aborted:
+				found.add("%s: the upload at %d was told of %d aborted edits, but has %d", mapping.Region(region), u.Position, u.Aborted, want.aborted)
 			}
 		}
 		t := m.tables[at.by.Type]

@@ -36,7 +36,7 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 			}
 			uploads = append(uploads, u)
 		}
-		if tablet != nobody && len(positions) == len(writes) && !inOrder(w, writes, positions) {
+		if tablet != nobody && len(positions) == len(writes) && !inOrder(w, &w.Tablets[tablet], writes, positions) {
 			found.add("tablet %d: its edits were applied out of order", tablet)
 		}
 		return len(positions) == len(writes)
@@ -51,7 +51,7 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 			// A failed tablet is reported as that. What became of its edits is not known.
 			known = false
 			if trace.Copies != nil {
-				found.add("tablet %d: it finished, but its receipts do not match its %d edits", t.Index, t.EditCount)
+				found.add("tablet %d: it finished, but its receipts do not match its %d edits", t.Index, t.AllEdits())
 			}
 		}
 	}
@@ -69,20 +69,32 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 	return uploads, known
 }
 
-// largeEdit is a size that an edit must have for the library to send it apart from the others. It allows for the encoding.
+// largeEdit is a size that a call must have for the library to send it apart from the others. It allows for the encoding.
 const largeEdit = 60 << 10
 
+func isLarge(w *workload.Workload, call []workload.Write) bool {
+	sum := func(size func(workload.Write) int) (total int) {
+		for _, write := range call {
+			total += size(write)
+		}
+		return total
+	}
+	// The true sizes take long to work out.
+	return sum(func(write workload.Write) int { return 2 * w.TypicalSize(int(write.Type)) }) > largeEdit && sum(w.ValueSize) > largeEdit
+}
+
 // inOrder reports whether a tablet's writes applied in the order in which it made them. Others may overtake only a write
-// that the library holds back: a large one, and those after it on its record. Nothing overtakes a write to the same record.
-func inOrder(w *workload.Workload, writes []workload.Write, positions map[int]uint64) bool {
+// that the library holds back: those of a large call, and those after them on their records. Nothing overtakes a write to the same record.
+func inOrder(w *workload.Workload, t *workload.Tablet, writes []workload.Write, positions map[int]uint64) bool {
 	var reached uint64 // by the writes that none may overtake
 	last, heldBack := map[workload.Key]uint64{}, map[workload.Key]bool{}
 	for i, write := range writes {
 		if positions[i] < max(reached, last[write.Key]) {
 			return false
 		}
-		large := 2*w.TypicalSize(int(write.Type)) > largeEdit && w.ValueSize(write) > largeEdit
-		last[write.Key], heldBack[write.Key] = positions[i], heldBack[write.Key] || large
+		first, end := t.CallOf(i)
+		waits := isLarge(w, writes[first:end]) || slices.ContainsFunc(writes[first:end], func(other workload.Write) bool { return heldBack[other.Key] })
+		last[write.Key], heldBack[write.Key] = positions[i], waits
 		if !heldBack[write.Key] {
 			reached = positions[i]
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/sim/mapping"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -50,14 +51,18 @@ func (w *Witness) Acknowledged(edits []int64, receipt *pb.Receipt, at time.Durat
 	w.Receipts = append(w.Receipts, r)
 }
 
-// ReceiptOf reads an acknowledgement, but for its Edits. No write of a workload may be rejected.
+// ReceiptOf reads an acknowledgement, but for its Edits. No write of a workload may be rejected for a fault of its own.
 func ReceiptOf(receipt *pb.Receipt, at time.Duration) (r Receipt, err error) {
 	r = Receipt{Position: receipt.Position, At: at}
-	for _, outcome := range receipt.Outcomes {
-		if outcome.Conflict == nil {
+	for outcome := range wire.EachOutcome(receipt.Outcomes) {
+		switch {
+		case outcome.Conflict != nil:
+			r.Conflicts++
+		case outcome.Rejection.GetCode() == record.CodeAborted:
+			r.Aborted++
+		default:
 			err = fmt.Errorf("a write did not apply: %v", outcome)
 		}
-		r.Conflicts++
 	}
 	return r, err
 }
@@ -108,6 +113,24 @@ func (w *Witness) Committed(c *device.Commit) {
 	w.held[table] = append(slices.DeleteFunc(w.held[table], func(old device.Group) bool {
 		return c.Purge || slices.ContainsFunc(c.Remove, func(g device.Group) bool { return g.ID == old.ID })
 	}), c.Add...)
+}
+
+// Followed keeps the groups of a live tablet's commit, for Check and EachChange.
+func (w *Witness) Followed(needs []mapping.Need, c *device.Commit, at time.Duration) {
+	i := slices.IndexFunc(needs, func(n mapping.Need) bool { return n.Table == c.Table.Name })
+	if i < 0 {
+		w.broke("it was sent %s, which it does not need", c.Table.Name)
+		return
+	}
+	if w.Commits == nil {
+		w.Commits = make([]Commits, len(needs))
+		for j, need := range needs {
+			w.Commits[j].Copy = CopyOf(need, nil)
+		}
+	}
+	added, all := CopyOf(needs[i], c.Add), &w.Commits[i]
+	all.Groups, all.Digest = append(all.Groups, added.Groups...), all.Digest+added.Digest
+	all.At = append(all.At, slices.Repeat([]time.Duration{at}, len(added.Groups))...)
 }
 
 // upTo returns the groups from which a log that starts after a version can carry on: the same group at that version,

@@ -20,7 +20,7 @@ func connect(l *Link) (tablet, server net.Conn) {
 	near, far := net.Pipe()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.shape(l.spell, near), far
+	return l.shape(near, l.profile.Paths["server"]), far
 }
 
 func near(t *testing.T, what string, got, want time.Duration) {
@@ -105,7 +105,8 @@ func TestDropBreaksConnectionsAndAnnouncesTheReturn(t *testing.T) {
 		p := weak
 		p.DropEvery = time.Minute
 		var first time.Duration
-		for first = range p.Drops() {
+		for drop := range p.Drops() {
+			first = drop.At
 			break
 		}
 		start := time.Now()
@@ -154,7 +155,8 @@ func TestSilentDropTellsNobody(t *testing.T) {
 		p := weak
 		p.DropEvery, p.SilentDrops = time.Minute, 1
 		var first time.Duration
-		for first = range p.Drops() {
+		for drop := range p.Drops() {
+			first = drop.At
 			break
 		}
 		l := New(p, time.Now())
@@ -196,4 +198,60 @@ func TestSlowStartCostsWhatTheFloorIsCharged(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPathAddsItsRoundTripAndHoldsBytesWhileItIsDark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := Profile{RTT: 100 * time.Millisecond, DownRate: 1e9, UpRate: 1e9, UpAt: time.Second, Paths: map[string]Path{"server": {
+			{RTT: 40 * time.Millisecond}, {From: 3 * time.Second, Dark: true}, {From: 9 * time.Second, RTT: 400 * time.Millisecond},
+		}}}
+		zero := time.Now().Add(-p.UpAt)
+		l := New(p, time.Now())
+		defer l.Close()
+		tablet, server := connect(l)
+		go func() { _, _ = io.Copy(server, server) }()
+		for _, c := range []struct{ sent, echoed int }{{1000, 1140}, {4000, 9250}, {10_000, 10_500}} {
+			time.Sleep(time.Until(zero.Add(time.Duration(c.sent) * time.Millisecond)))
+			_, err := tablet.Write([]byte{1})
+			if _, readErr := tablet.Read(make([]byte, 1)); err != nil || readErr != nil {
+				t.Fatal(err, readErr)
+			}
+			near(t, "the echo", time.Since(zero), time.Duration(c.echoed)*time.Millisecond)
+		}
+	})
+}
+
+func TestADialOnADarkPathHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := weak
+		p.Paths = map[string]Path{"server": {{Dark: true}, {From: time.Minute}}}
+		l := New(p, time.Now())
+		defer l.Close()
+		dialing, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+		defer cancel()
+		if _, err := l.Dial(dialing, "tcp", "server"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("it ended with %v", err)
+		}
+	})
+}
+
+// The server's early bytes keep the link busy, and so hide the receipt's wait from the idle time.
+func TestTurnaroundRunsFromTheRequestsLastByte(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New(weak, time.Now())
+		defer l.Close()
+		tablet, server := connect(l)
+		go func() {
+			_, _ = io.CopyN(io.Discard, server, 20_000)
+			_, _ = server.Write(make([]byte, 50_000))
+			time.Sleep(600 * time.Millisecond)
+			_, _ = server.Write([]byte{1})
+		}()
+		_, err := tablet.Write(make([]byte, 20_000))
+		if _, readErr := io.CopyN(io.Discard, tablet, 50_001); err != nil || readErr != nil {
+			t.Fatal(err, readErr)
+		}
+		near(t, "the turnaround", l.Turnaround(), 600*time.Millisecond)
+		near(t, "idle", l.Stats().Idle, 0)
+	})
 }

@@ -52,7 +52,7 @@ func Edits(w *workload.Workload, writes ...workload.Write) []*pb.Edit {
 }
 
 func fields(w *workload.Workload, write workload.Write) []*pb.Field {
-	if !w.HasFields(int(write.Type)) {
+	if w.IsRaw(write.Key) {
 		return []*pb.Field{{Name: Field, Kind: pb.Field_BYTES, Value: w.AppendValue(nil, write)}}
 	}
 	made := w.Fields(write)

@@ -42,7 +42,8 @@ type Window struct {
 	Clients int
 
 	workload *workload.Workload
-	tablets  []*workload.Tablet
+	tablets  []*workload.Tablet // those that reconnect
+	live     []*workload.Tablet // which the system's driver plays
 	floors   []workload.Floor
 	office   []workload.Write
 }
@@ -50,21 +51,40 @@ type Window struct {
 // NewWindow does all the generating for these tablets, and for the back office's writes to these regions, so that
 // none of it is timed. w.TabletsOf and w.Regions give them; the zero workload.Part is everything.
 func NewWindow(w *workload.Workload, tablets []*workload.Tablet, regions []int) *Window {
-	p := &Window{workload: w, tablets: slices.Clone(tablets)}
+	p := &Window{workload: w, office: gather(regions, w.OfficeWrites)}
+	for _, t := range tablets {
+		if t.Live {
+			p.live = append(p.live, t)
+		} else {
+			p.tablets = append(p.tablets, t)
+		}
+	}
 	slices.SortStableFunc(p.tablets, func(a, b *workload.Tablet) int { return cmp.Compare(a.LinkUp, b.LinkUp) })
 	p.floors = w.Floors(p.tablets)
-	for _, region := range regions {
-		p.office = append(p.office, w.OfficeWrites(region)...)
-	}
-	slices.SortStableFunc(p.office, func(a, b workload.Write) int { return cmp.Compare(a.At, b.At) })
 	return p
+}
+
+func gather(regions []int, writesTo func(region int) []workload.Write) (writes []workload.Write) {
+	for _, region := range regions {
+		writes = append(writes, writesTo(region)...)
+	}
+	slices.SortStableFunc(writes, workload.ByTime)
+	return writes
+}
+
+// Live returns the share's tablets that stay connected. Play leaves them out.
+func (p *Window) Live() []*workload.Tablet { return p.live }
+
+// OfficeRate is the back office's writes a second in this share.
+func (p *Window) OfficeRate() float64 {
+	return float64(len(p.office)) / max(p.workload.Window, time.Second).Seconds()
 }
 
 // Writes is how many writes the share's tablets and back office make.
 func (p *Window) Writes() int {
 	total := len(p.office)
-	for _, t := range p.tablets {
-		total += t.EditCount
+	for _, t := range slices.Concat(p.tablets, p.live) {
+		total += t.AllEdits()
 	}
 	return total
 }
@@ -77,7 +97,7 @@ func (p *Window) WrittenBytes() (total int64) {
 		}
 	}
 	add(p.office)
-	for _, t := range p.tablets {
+	for _, t := range slices.Concat(p.tablets, p.live) {
 		add(p.workload.Edits(t))
 	}
 	return total
@@ -87,7 +107,7 @@ func (p *Window) WrittenBytes() (total int64) {
 // acknowledged.
 func (p *Window) Play(ctx context.Context, system System, start time.Time) ([]report.Tablet, error) {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return p.playOffice(ctx, group, system, start) })
+	group.Go(func() error { return sendOnTime(ctx, p.office, start, Timeout+p.workload.Window, system.Write) })
 
 	results := make([]report.Tablet, len(p.tablets))
 	var tablets errgroup.Group
@@ -104,7 +124,7 @@ func (p *Window) Play(ctx context.Context, system System, start time.Time) ([]re
 			if p.Clients > 0 {
 				played.LinkUp = time.Since(start)
 			}
-			results[i] = system.Tablet(ctx, Turn{&played, p.workload.Link(t), p.floors[i], p.workload.PhotosOf(t), start.Add(played.LinkUp)})
+			results[i] = system.Tablet(ctx, Turn{&played, p.workload.Link(&played), p.floors[i], p.workload.PhotosOf(t), start.Add(played.LinkUp)})
 			return nil
 		})
 	}
@@ -112,25 +132,29 @@ func (p *Window) Play(ctx context.Context, system System, start time.Time) ([]re
 	return results, group.Wait()
 }
 
-func (p *Window) playOffice(ctx context.Context, group *errgroup.Group, system System, start time.Time) error {
-	for left := p.office; len(left) > 0; {
-		if !link.SleepUntil(ctx, start.Add(left[0].At.Truncate(officeTick)+officeTick)) {
-			return ctx.Err()
-		}
+// Day plays these regions' writes in a stretch of an ordinary day, through a function like System.Write.
+func Day(ctx context.Context, w *workload.Workload, regions []int, start time.Time, write func(context.Context, []workload.Write) error) error {
+	return sendOnTime(ctx, gather(regions, w.DayWrites), start, Timeout, write)
+}
+
+// sendOnTime sends each write when it falls due, without waiting for earlier ones, and returns when all are acknowledged.
+func sendOnTime(ctx context.Context, left []workload.Write, start time.Time, timeout time.Duration, write func(context.Context, []workload.Write) error) error {
+	group, live := errgroup.WithContext(ctx)
+	for len(left) > 0 && link.SleepUntil(live, start.Add(left[0].At.Truncate(officeTick)+officeTick)) {
 		n, now := 1, time.Since(start)
 		for n < len(left) && left[n].At <= now {
 			n++
 		}
 		due := left[:n]
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, syncTimeout+p.workload.Window)
+			ctx, cancel := context.WithTimeout(live, timeout)
 			defer cancel()
-			if err := system.Write(ctx, due); err != nil {
+			if err := write(ctx, due); err != nil {
 				return fmt.Errorf("back-office write due at %v: %w", due[0].At, err)
 			}
 			return nil
 		})
 		left = left[n:]
 	}
-	return nil
+	return cmp.Or(group.Wait(), ctx.Err())
 }

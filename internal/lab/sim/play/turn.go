@@ -11,9 +11,9 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
-// A tablet has failed after syncTimeout plus timeoutFloors times its region floor.
+// A tablet has failed after Timeout plus timeoutFloors times its region floor.
 const (
-	syncTimeout   = 120 * time.Second
+	Timeout       = 120 * time.Second
 	timeoutFloors = 10
 )
 
@@ -35,7 +35,7 @@ func (t Turn) Play(ctx context.Context, reconnect func(context.Context, *Visit) 
 		result.Photos.Count, result.Photos.Bytes = result.Photos.Count+1, result.Photos.Bytes+photo.Size
 	}
 	floor := t.Floor.Region + t.Profile.TransferTime(result.Photos.Bytes, 0)
-	ctx, cancel := context.WithDeadline(ctx, t.UpAt.Add(syncTimeout+timeoutFloors*floor))
+	ctx, cancel := context.WithDeadline(ctx, t.UpAt.Add(Timeout+timeoutFloors*floor))
 	defer cancel()
 	v := &Visit{Tablet: t.Tablet, Link: link.New(t.Profile, t.UpAt), upAt: t.UpAt}
 	defer v.Link.Close()
@@ -44,6 +44,7 @@ func (t Turn) Play(ctx context.Context, reconnect func(context.Context, *Visit) 
 	}
 	v.Done()
 	result.Time, result.Ack, result.Link = time.Duration(v.done.Load()), time.Duration(v.acked.Load()), v.whenDone
+	result.ReceiptWait = time.Duration(v.receiptWait.Load())
 	if photos, last := &result.Photos, v.Link.Stats(); photos.Count > 0 {
 		photos.Time, photos.SentBytes = time.Since(t.UpAt)-result.Time, last.UpBytes-result.Link.UpBytes
 		photos.Floor = workload.PhotosFloor(t.Profile, photos.Bytes, last.Drops-result.Link.Drops)
@@ -62,16 +63,19 @@ type Visit struct {
 	*workload.Tablet
 	Link *link.Link
 
-	whenDone               link.Stats
-	upAt                   time.Time
-	acked, firstNeed, done atomic.Int64
+	whenDone                            link.Stats
+	upAt                                time.Time
+	acked, firstNeed, done, receiptWait atomic.Int64
 }
 
 // Now is the present moment, counted from time 0.
 func (v *Visit) Now() time.Duration { return v.LinkUp + time.Since(v.upAt) }
 
-// Acknowledged notes that an acknowledgement has just arrived. The last call counts.
-func (v *Visit) Acknowledged() { v.acked.Store(int64(time.Since(v.upAt))) }
+// Acknowledged notes that an acknowledgement has just been read from the link.
+func (v *Visit) Acknowledged() {
+	v.acked.Store(int64(time.Since(v.upAt)))
+	v.receiptWait.Store(max(v.receiptWait.Load(), int64(v.Link.Turnaround())))
+}
 
 // FirstNeedMet notes that the table which the tablet asked for first is current.
 func (v *Visit) FirstNeedMet() { v.firstNeed.CompareAndSwap(0, int64(time.Since(v.upAt))) }

@@ -2,11 +2,11 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/sim/link"
@@ -20,16 +20,19 @@ const (
 )
 
 // Tablet is what was measured of one reconnect. Its times count from its scheduled link-up.
+// For a live tablet that is time 0, and Time is that of its last commit or receipt.
 type Tablet struct {
-	Index     int
-	LinkUp    time.Duration // from time 0
-	Time, Ack time.Duration
-	FirstNeed time.Duration
-	Late      time.Duration // how long after its link-up the simulator started it
-	Link      link.Stats
-	Floor     workload.Floor
-	Photos    TabletPhotos
-	Failure   string // empty if it finished
+	Index       int
+	LinkUp      time.Duration // from time 0
+	Time, Ack   time.Duration
+	FirstNeed   time.Duration
+	Late        time.Duration   // how long after its link-up the simulator started it, or saved its latest call
+	ReceiptWait time.Duration   // the longest that a server took for one of its receipts; 0 if it had none
+	LiveTurns   []time.Duration // when it came to hold a live reply, lost it, and so on in turn
+	Link        link.Stats
+	Floor       workload.Floor
+	Photos      TabletPhotos
+	Failure     string // empty if it finished
 }
 
 // Event is one scripted event as it was played.
@@ -60,28 +63,36 @@ type Report struct {
 	Splits         int     `json:"splits"`
 	Merges         int     `json:"merges"`
 	SnapshotsSent  int     `json:"snapshots_sent"`
+	Elections      int     `json:"elections"`
 	Groups         int     `json:"groups,omitempty"`  // at time 0
 	Checked        string  `json:"checked,omitempty"` // the share whose violations are counted, if not all
 
-	SlowestCohortP99S     float64 `json:"slowest_cohort_p99_s"`
-	WorstOverLinkP99S     float64 `json:"worst_over_link_p99_s"` // of any cohort
-	Worst5sServerWaitP99S float64 `json:"worst_5s_server_wait_p99_s"`
+	WorstMinuteWaitP99S     float64 `json:"worst_minute_wait_p99_s"`
+	WorstCalmMinuteWaitP99S float64 `json:"worst_calm_minute_wait_p99_s"`
+	SlowestCohortP99S       float64 `json:"slowest_cohort_p99_s"`
+	WorstOverLinkP99S       float64 `json:"worst_over_link_p99_s"` // of any cohort
+	Worst5sServerWaitP99S   float64 `json:"worst_5s_server_wait_p99_s"`
 
 	All       Cohort            `json:"all"`
 	Hot       *Cohort           `json:"hot,omitempty"`
 	Elsewhere *Cohort           `json:"elsewhere,omitempty"`
 	BesideHot *Cohort           `json:"beside_hot,omitempty"` // those elsewhere whose home shares a shard with the hot area
 	Cohorts   map[string]Cohort `json:"cohorts"`
+	Live      *Live             `json:"live,omitempty"`
 	Photos    *Photos           `json:"photos,omitempty"`
 	Servers   Servers           `json:"servers"`
 	Simulator Simulator         `json:"simulator"`
 
 	Problems []string `json:"problems,omitempty"` // the first failures and violations
 	Events   []Event  `json:"events,omitempty"`
+	Minutes  []Minute `json:"minutes"`
 	Timeline []Slice  `json:"timeline"`
 
-	historyPerDay float64 // writes
-	spanWaits     map[int]float64
+	// Waits has the reconnects'. The caller adds those of live tablets.
+	Waits Waits `json:"-"`
+
+	workload  *workload.Workload
+	spanWaits map[int]float64
 }
 
 // Cohort sums up a set of tablets.
@@ -95,6 +106,7 @@ type Cohort struct {
 	FirstNeedP99S       float64 `json:"first_need_p99_s"`
 	OverLinkP99S        float64 `json:"over_link_p99_s"`
 	ServerWaitP99S      float64 `json:"server_wait_p99_s"`
+	ReceiptWaitP99S     float64 `json:"receipt_wait_p99_s"`
 	OverRegionFloorP99S float64 `json:"over_region_floor_p99_s"`
 	OverNeedFloorP99S   float64 `json:"over_need_floor_p99_s"`
 	BytesOverNeed       float64 `json:"bytes_over_need"`
@@ -118,18 +130,23 @@ type Servers struct {
 	PreparedBytes     int64     `json:"prepared_bytes"`
 	ServedBytes       int64     `json:"served_bytes"`
 	DictionaryBytes   int64     `json:"dictionary_bytes"` // among those served to light tablets
+	BetweenSitesBytes int64     `json:"between_sites_bytes"`
+
+	DayCPUMsPerWrite     *float64 `json:"day_cpu_ms_per_write,omitempty"`     // at the day's real rate, idle time included
+	DayCPUMsPerReconnect *float64 `json:"day_cpu_ms_per_reconnect,omitempty"` // the window, its deferred work and a day of those writes
 
 	// These are measured only on one machine.
 	DeferredCPUMsPerReconnect *float64 `json:"deferred_cpu_ms_per_reconnect,omitempty"`
 	HistoryCPUMsPerWrite      *float64 `json:"history_cpu_ms_per_write,omitempty"`
-	DayCPUMsPerReconnect      *float64 `json:"day_cpu_ms_per_reconnect,omitempty"` // the window, its deferred work and a day's history
-	CompactionCPUS            float64  `json:"fold_cpu_s,omitempty"`               // to compact every log once
+	CompactionCPUS            float64  `json:"fold_cpu_s,omitempty"` // to compact every log once
 }
 
 // Server is what one server used, over all its starts.
 type Server struct {
 	CPU                                                 time.Duration
 	PeakRSS, DiskBytes, DiskWrittenBytes, PreparedBytes int64
+	LiveBytes                                           int64 // how much its resident memory grew as the live tablets connected
+	Elections                                           []int // that it won, by minute
 }
 
 // Simulator shows whether the simulator itself was the limit.
@@ -139,41 +156,57 @@ type Simulator struct {
 	FullCopies       int     `json:"full_copies"`
 	StartLateP99S    float64 `json:"start_late_p99_s"`
 	DeliveryLateP99S float64 `json:"delivery_late_p99_s"` // of each tablet's latest delivery
+	NetworkLateP99S  float64 `json:"network_late_p99_s"`  // of the deliveries between servers
+	PeakRSSBytes     int64   `json:"peak_rss_bytes"`      // of all that play tablets together
 }
 
-// New sums up the tablets. The caller adds what only it knows: servers, events, checks.
+// New sums up the tablets. The caller adds what only it knows, such as servers, events and checks, and calls Finish.
 func New(w *workload.Workload, tablets []Tablet) *Report {
-	r := &Report{Scale: w.Scale, WindowS: w.Window.Seconds(), Reconnects: len(tablets), Cohorts: map[string]Cohort{}}
+	r := &Report{Scale: w.Scale, WindowS: w.Window.Seconds(), Cohorts: map[string]Cohort{}, Waits: Waits{}, workload: w}
 	r.Values = "bytes"
 	if w.Samples != nil {
 		r.Values = "records"
 	}
-	r.historyPerDay = w.Writes.HistoryPerDay * float64(w.Fleet.Tablets)
 	byCohort, bySlice := make([][]*Tablet, len(w.Cohorts)), make([][]*Tablet, timelineSlices)
-	var all, hot, elsewhere []*Tablet
+	var all, live, hot, elsewhere []*Tablet
 	for i := range tablets {
 		t := &tablets[i]
 		drawn := &w.Tablets[t.Index]
-		slice := min(timelineSlices-1, timelineSlices*drawn.LinkUp/max(w.Window, 1))
-		all, byCohort[drawn.Cohort], bySlice[slice] = append(all, t), append(byCohort[drawn.Cohort], t), append(bySlice[slice], t)
-		if w.IsHot(drawn.Home()) {
-			hot = append(hot, t)
-		} else {
-			elsewhere = append(elsewhere, t)
-		}
+		byCohort[drawn.Cohort] = append(byCohort[drawn.Cohort], t)
 		r.LastFinishS = max(r.LastFinishS, (t.LinkUp + t.Time).Seconds())
 		r.Servers.ServedBytes += t.Link.DownBytes
 		if t.Failure != "" {
 			r.Failed++
 			r.noteProblem("tablet %d failed: %s", t.Index, t.Failure)
 		}
+		if drawn.Live {
+			live = append(live, t)
+			continue
+		}
+		slice := min(timelineSlices-1, timelineSlices*drawn.LinkUp/max(w.Window, 1))
+		all, bySlice[slice] = append(all, t), append(bySlice[slice], t)
+		r.Waits.Add(drawn.Cohort, ForReconnect, w.MinuteOf(t.LinkUp), unlessFailed(t, overLink))
+		if w.IsHot(drawn.Home()) {
+			hot = append(hot, t)
+		} else {
+			elsewhere = append(elsewhere, t)
+		}
 	}
+	r.Reconnects = len(all)
+	if live != nil {
+		r.Live, r.LastFinishS = &Live{Tablets: len(live)}, max(r.LastFinishS, r.WindowS)
+	}
+	r.countMinutes(tablets)
 	r.All, r.Photos = Summarize(all), summarizePhotos(all)
 	if w.Hot.Regions > 0 {
 		r.Hot, r.Elsewhere = new(Summarize(hot)), new(Summarize(elsewhere))
 	}
 	r.WorstOverLinkP99S = r.All.OverLinkP99S
 	for i, c := range w.Cohorts {
+		if c.Live {
+			r.Cohorts[c.Name] = summarizeLive(byCohort[i])
+			continue
+		}
 		summary := Summarize(byCohort[i])
 		r.Cohorts[c.Name] = summary
 		if summary.Tablets > 0 {
@@ -185,6 +218,7 @@ func New(w *workload.Workload, tablets []Tablet) *Report {
 	for i, slice := range bySlice {
 		r.Timeline = append(r.Timeline, Slice{r.WindowS * float64(i) / timelineSlices, Summarize(slice)})
 	}
+	all = append(all, live...)
 	r.Simulator.StartLateP99S = quantile(all, 0.99, func(t *Tablet) float64 { return t.Late.Seconds() })
 	r.Simulator.DeliveryLateP99S = quantile(all, 0.99, func(t *Tablet) float64 { return t.Link.Late.Seconds() })
 	return r
@@ -220,9 +254,16 @@ func (r *Report) worstWait(from, to float64) (worst float64) {
 	return worst
 }
 
-// TimeEvents notes the worst wait around each event. That takes in the tablets that were under way when it began, and those
+// Finish works out what depends on the events and on the live tablets' waits.
+func (r *Report) Finish() {
+	r.timeEvents()
+	r.timeMinutes()
+	r.timeLive()
+}
+
+// timeEvents notes the worst wait around each event. That takes in the tablets that were under way when it began, and those
 // that met its recovery.
-func (r *Report) TimeEvents() {
+func (r *Report) timeEvents() {
 	for i, e := range r.Events {
 		r.Events[i].Worst5sServerWaitP99S = r.worstWait(e.AtS-waitSpan, e.UntilS)
 	}
@@ -233,11 +274,24 @@ func (r *Report) SetDeferred(cpu float64) {
 	r.Servers.DeferredCPUMsPerReconnect = new(cpu * 1000 / float64(max(r.Reconnects, 1)))
 }
 
-// SetHistory notes the CPU seconds of so many writes before the window. It follows AddServer and SetDeferred.
+// SetHistory notes the CPU seconds of so many writes before the window.
 func (r *Report) SetHistory(cpu float64, writes int64) {
-	s := &r.Servers
-	s.HistoryCPUMsPerWrite = new(cpu * 1000 / float64(max(writes, 1)))
-	s.DayCPUMsPerReconnect = new(s.CPUMsPerReconnect + *s.DeferredCPUMsPerReconnect + *s.HistoryCPUMsPerWrite*r.historyPerDay/float64(max(r.Reconnects, 1)))
+	r.Servers.HistoryCPUMsPerWrite = new(cpu * 1000 / float64(max(writes, 1)))
+}
+
+// SetDay notes the CPU seconds of the workload's stretch of an ordinary day. It follows AddServer, and SetDeferred if
+// that was measured: each of the day's writes leaves as much behind as one of the window's.
+func (r *Report) SetDay(cpu float64) {
+	s, w, reconnects := &r.Servers, r.workload, float64(max(r.Reconnects, 1))
+	if w.DayWriteCount() == 0 && w.Writes.HistoryPerDay > 0 {
+		return // the stretch was too short to tell
+	}
+	deferred := *cmp.Or(s.DeferredCPUMsPerReconnect, new(0.0))
+	s.DayCPUMsPerReconnect = new(s.CPUMsPerReconnect + deferred)
+	if w.DayWriteCount() > 0 {
+		s.DayCPUMsPerWrite = new(cpu*1000/float64(w.DayWriteCount()) + deferred*reconnects/float64(max(r.Writes, 1)))
+		*s.DayCPUMsPerReconnect += *s.DayCPUMsPerWrite * w.Writes.HistoryPerDay * float64(w.Fleet.Tablets) / reconnects
+	}
 }
 
 // AddServer adds one server's use to the totals.
@@ -249,6 +303,13 @@ func (r *Report) AddServer(s Server) {
 	total.PeakRSSBytes, total.DiskBytes = max(total.PeakRSSBytes, s.PeakRSS), max(total.DiskBytes, s.DiskBytes)
 	total.DiskWrittenBytes += s.DiskWrittenBytes
 	total.PreparedBytes += s.PreparedBytes
+	for minute, won := range s.Elections {
+		r.Elections += won
+		r.Minutes[minute].Elections += won
+	}
+	if r.Live != nil {
+		r.Live.BytesPerConnection += s.LiveBytes / int64(r.Live.Tablets)
+	}
 }
 
 // AddViolation counts a broken promise.
@@ -279,31 +340,39 @@ func save(path string, result any) error {
 	return os.WriteFile(path, append(text, '\n'), 0o644)
 }
 
-// Summarize sums up a set of tablets.
-func Summarize(tablets []*Tablet) Cohort {
+// summarizeLive sums up what live tablets have in common with those that reconnect.
+func summarizeLive(tablets []*Tablet) Cohort {
 	c := Cohort{Tablets: len(tablets)}
-	var down, needed int64
+	var writers []*Tablet
 	for _, t := range tablets {
-		down, needed = down+t.Link.DownBytes, needed+t.Floor.NeedBytes
 		if t.Failure != "" {
 			c.Failed++
 		}
+		if t.Failure != "" || t.ReceiptWait > 0 {
+			writers = append(writers, t)
+		}
+	}
+	c.ReceiptWaitP99S = seconds(writers, 0.99, func(t *Tablet) time.Duration { return t.ReceiptWait })
+	return c
+}
+
+// Summarize sums up a set of reconnects.
+func Summarize(tablets []*Tablet) Cohort {
+	c := summarizeLive(tablets)
+	var down, needed int64
+	for _, t := range tablets {
+		down, needed = down+t.Link.DownBytes, needed+t.Floor.NeedBytes
 	}
 	c.BytesOverNeed = float64(down) / float64(max(needed, 1))
 	total := func(t *Tablet) time.Duration { return t.Time }
-	over := func(t *Tablet, floor time.Duration) time.Duration {
-		return t.Time - time.Duration(floorAllowance*float64(floor))
-	}
 	p99 := func(of func(*Tablet) time.Duration) float64 { return seconds(tablets, 0.99, of) }
 	c.P50S, c.P99S, c.MaxS = seconds(tablets, 0.5, total), p99(total), seconds(tablets, 1, total)
 	c.AckP99S = p99(func(t *Tablet) time.Duration { return t.Ack })
 	c.FirstNeedP99S = p99(func(t *Tablet) time.Duration { return t.FirstNeed })
 	c.ServerWaitP99S = p99(serverWait)
-	c.OverLinkP99S = p99(func(t *Tablet) time.Duration {
-		return over(t, t.Floor.Unbroken) - time.Duration(t.Link.Drops)*t.Floor.PerDrop
-	})
-	c.OverRegionFloorP99S = p99(func(t *Tablet) time.Duration { return over(t, t.Floor.Region) })
-	c.OverNeedFloorP99S = p99(func(t *Tablet) time.Duration { return over(t, t.Floor.Need) })
+	c.OverLinkP99S = p99(overLink)
+	c.OverRegionFloorP99S = p99(func(t *Tablet) time.Duration { return overFloor(t, t.Floor.Region) })
+	c.OverNeedFloorP99S = p99(func(t *Tablet) time.Duration { return overFloor(t, t.Floor.Need) })
 	return c
 }
 
@@ -311,23 +380,20 @@ func serverWait(t *Tablet) time.Duration { return t.Link.Idle }
 
 // seconds is the quantile of a time, which is infinite for a failed tablet.
 func seconds(tablets []*Tablet, q float64, of func(*Tablet) time.Duration) float64 {
-	return quantile(tablets, q, func(t *Tablet) float64 {
-		if t.Failure != "" {
-			return failedSeconds
-		}
-		return of(t).Seconds()
-	})
+	return quantile(tablets, q, func(t *Tablet) float64 { return min(unlessFailed(t, of).Seconds(), failedSeconds) })
 }
 
-// quantile is by nearest rank, and 0 for no tablets.
-func quantile(tablets []*Tablet, q float64, of func(*Tablet) float64) float64 {
-	if len(tablets) == 0 {
-		return 0
+func unlessFailed(t *Tablet, of func(*Tablet) time.Duration) time.Duration {
+	if t.Failure != "" {
+		return Never
 	}
+	return of(t)
+}
+
+func quantile(tablets []*Tablet, q float64, of func(*Tablet) float64) float64 {
 	values := make([]float64, len(tablets))
 	for i, t := range tablets {
 		values[i] = of(t)
 	}
-	slices.Sort(values)
-	return values[int(math.Ceil(q*float64(len(values))-1e-9))-1]
+	return nearestRank(values, q)
 }

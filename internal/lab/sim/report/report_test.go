@@ -27,7 +27,7 @@ func TestWorstFiveSecondsShowWhatTheWholeWindowHides(t *testing.T) {
 	if whole, worst := Summarize(tablets).ServerWaitP99S, r.worstWait(0, 600); whole != 0 || worst != 3 {
 		t.Errorf("got %v s over the window and %v s at worst", whole, worst)
 	}
-	r.TimeEvents()
+	r.timeEvents()
 	if r.Events[0].Worst5sServerWaitP99S != 3 || r.Events[1].Worst5sServerWaitP99S != 0 {
 		t.Errorf("only the event within five seconds of that link-up should show its wait: %+v", r.Events)
 	}

@@ -27,12 +27,28 @@ func (r *Report) Print(to io.Writer) error {
 	if err := r.printCohorts(&text); err != nil {
 		return err
 	}
+	if r.Live != nil || r.FaultsInjected > 0 && len(r.Minutes) > 1 {
+		if err := r.printMinutes(&text); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(&text, "\nwait       p99 of the worst cohort: %s in the worst minute, and %s in the worst calm one\n",
+		secondsText(r.WorstMinuteWaitP99S), secondsText(r.WorstCalmMinuteWaitP99S))
+	if l := r.Live; l != nil {
+		fmt.Fprintf(&text, "live       %d tablets at %d kB each; p99 wait %s for %d changes (p50 %s), %s for notices, %s for %d calls\n", l.Tablets, l.BytesPerConnection/1000,
+			secondsText(l.ChangeWaitP99S), l.Changes, secondsText(l.ChangeWaitP50S), secondsText(l.NoticeWaitP99S), secondsText(l.CallWaitP99S), l.Calls)
+	}
 	s, sim := r.Servers, r.Simulator
-	fmt.Fprintf(&text, "\nservers    %d, %.2f CPU-ms per reconnect in all; the largest used %s of memory and %s of disk\n",
+	fmt.Fprintf(&text, "servers    %d, %.2f CPU-ms per reconnect in all; the largest used %s of memory and %s of disk\n",
 		s.Count, s.CPUMsPerReconnect, megabytes(s.PeakRSSBytes), megabytes(s.DiskBytes))
-	if s.DayCPUMsPerReconnect != nil {
-		fmt.Fprintf(&text, "           and %.2f deferred; with a day's history at %.3f CPU-ms a write, %.2f in all\n",
-			*s.DeferredCPUMsPerReconnect, *s.HistoryCPUMsPerWrite, *s.DayCPUMsPerReconnect)
+	if s.DeferredCPUMsPerReconnect != nil {
+		fmt.Fprintf(&text, "           and %.2f deferred\n", *s.DeferredCPUMsPerReconnect)
+	}
+	if s.DayCPUMsPerWrite != nil {
+		fmt.Fprintf(&text, "           with a day's writes at their real rate, %.2f CPU-ms each: %.1f in all\n", *s.DayCPUMsPerWrite, *s.DayCPUMsPerReconnect)
+	}
+	if s.BetweenSitesBytes > 0 {
+		fmt.Fprintf(&text, "           %s passed between their sites\n", megabytes(s.BetweenSitesBytes))
 	}
 	fmt.Fprintf(&text, "           p99 wait on them in the worst five seconds: %.2f s\n", r.Worst5sServerWaitP99S)
 	fmt.Fprintf(&text, "writes     %d of %s, of which %.1f%% met a conflict\n", r.Writes, r.Values, 100*float64(r.Conflicts)/float64(max(r.Writes, 1)))
@@ -42,7 +58,7 @@ func (r *Report) Print(to io.Writer) error {
 		fmt.Fprintf(&text, "photos     %d of %s, sent %.2f times, in %.2f times what their links need (p99 %.2f), at %.1f CPU-ms a megabyte\n",
 			p.Count, megabytes(p.Bytes), p.SentOverSize, p.OverFloorP50, p.OverFloorP99, p.CPUMsPerMB)
 	}
-	fmt.Fprintf(&text, "events     %d faults, %d splits, %d merges, %d refused\n", r.FaultsInjected, r.Splits, r.Merges, r.EventsRefused)
+	fmt.Fprintf(&text, "events     %d faults, %d splits, %d merges, %d refused; %d elections\n", r.FaultsInjected, r.Splits, r.Merges, r.EventsRefused, r.Elections)
 	for _, e := range r.Events {
 		if e.Refusal != "" {
 			fmt.Fprintf(&text, "           %s %s at %.1f s: %s\n", e.Kind, e.Target, e.AtS, e.Refusal)
@@ -50,8 +66,8 @@ func (r *Report) Print(to io.Writer) error {
 			fmt.Fprintf(&text, "           %s %s from %.1f to %.1f s: %.2f s in the worst five seconds\n", e.Kind, e.Target, e.AtS, e.UntilS, e.Worst5sServerWaitP99S)
 		}
 	}
-	fmt.Fprintf(&text, "simulator  %.1f CPU-s; p99 lateness %.0f ms at link-up and %.0f ms on the links; %d tablets kept full copies\n",
-		sim.CPUS, sim.StartLateP99S*1000, sim.DeliveryLateP99S*1000, sim.FullCopies)
+	fmt.Fprintf(&text, "simulator  %.1f CPU-s, %s; p99 lateness %.0f ms at link-up, %.0f on the links, %.0f between servers; %d tablets kept full copies\n",
+		sim.CPUS, megabytes(sim.PeakRSSBytes), sim.StartLateP99S*1000, sim.DeliveryLateP99S*1000, sim.NetworkLateP99S*1000, sim.FullCopies)
 	fmt.Fprintf(&text, "promises   %d violations, %d failed tablets, %d digest repairs\n", r.Violations, r.Failed, r.DigestRepairs)
 	if r.Checked != "" {
 		fmt.Fprintf(&text, "           only share %s was checked for violations\n", r.Checked)
@@ -64,18 +80,14 @@ func (r *Report) Print(to io.Writer) error {
 }
 
 func (r *Report) printCohorts(to io.Writer) error {
-	rows := []string{"\ttablets\tp50\tp99\tmax\tack p99\tfirst need p99\tserver wait p99\tover link p99\tbytes/need\t"}
+	rows := []string{"\ttablets\tp50\tp99\tmax\tack p99\tfirst need p99\tserver wait p99\treceipt wait p99\tover link p99\tbytes/need\t"}
 	add := func(name string, c *Cohort) {
-		if c == nil {
+		if c == nil || c.MaxS == 0 { // live tablets have no such times
 			return
 		}
 		row := fmt.Sprintf("%s\t%d\t", name, c.Tablets)
-		for _, seconds := range []float64{c.P50S, c.P99S, c.MaxS, c.AckP99S, c.FirstNeedP99S, c.ServerWaitP99S, c.OverLinkP99S} {
-			if seconds == failedSeconds {
-				row += "failed\t"
-			} else {
-				row += fmt.Sprintf("%.2f\t", seconds)
-			}
+		for _, seconds := range []float64{c.P50S, c.P99S, c.MaxS, c.AckP99S, c.FirstNeedP99S, c.ServerWaitP99S, c.ReceiptWaitP99S, c.OverLinkP99S} {
+			row += secondsText(seconds) + "\t"
 		}
 		rows = append(rows, fmt.Sprintf("%s%.2f\t", row, c.BytesOverNeed))
 	}
@@ -86,6 +98,32 @@ func (r *Report) printCohorts(to io.Writer) error {
 	add("elsewhere", r.Elsewhere)
 	add("beside hot", r.BesideHot)
 	add("all", &r.All)
+	return printTable(to, rows)
+}
+
+func (r *Report) printMinutes(to io.Writer) error {
+	rows := []string{"\nminute\t\treconnect p99\tchange p99\tcall p99\tlive replies\tnew connections\telections\t"}
+	for i, m := range r.Minutes {
+		row := fmt.Sprintf("%d\t%s\t", i+1, map[bool]string{true: "calm", false: "fault"}[m.Calm])
+		for _, wait := range []*float64{m.ReconnectWaitP99S, m.ChangeWaitP99S, m.CallWaitP99S} {
+			if wait != nil {
+				row += secondsText(*wait)
+			}
+			row += "\t"
+		}
+		rows = append(rows, fmt.Sprintf("%s%d\t%d\t%d\t", row, m.LiveReplies, m.NewConnections, m.Elections))
+	}
+	return printTable(to, rows)
+}
+
+func secondsText(seconds float64) string {
+	if seconds == failedSeconds {
+		return "failed"
+	}
+	return fmt.Sprintf("%.2f", seconds)
+}
+
+func printTable(to io.Writer, rows []string) error {
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', tabwriter.AlignRight)
 	if _, err := fmt.Fprintln(table, strings.Join(rows, "\n")); err != nil {
 		return err

@@ -7,10 +7,14 @@ import (
 
 // Upper limits that keep the generator's arithmetic in range.
 const (
-	maxCount = math.MaxInt32
-	maxHours = 100 * 365 * 24
-	maxTypes = 10_000
-	maxBytes = 64 << 20
+	maxCount        = math.MaxInt32
+	maxHours        = 100 * 365 * 24
+	maxTypes        = 10_000
+	maxBytes        = 64 << 20
+	maxMillis       = 1e6
+	maxNoticeBytes  = 4_000_000
+	maxCallEdits    = 1000
+	maxCallsPerHour = 36_000
 )
 
 // problems collects everything wrong with a file, so that one run names it all.
@@ -33,6 +37,15 @@ func (p *problems) sumsToOne(key string, parts []float64) {
 		sum += part
 	}
 	p.require(math.Abs(sum-1) <= 0.005, "%s must sum to 1, not %.4g", key, sum)
+}
+
+func (p *problems) isCurve(key string, weights []float64) {
+	var sum float64
+	for _, weight := range weights {
+		p.inRange(key, weight, 0, 1e12)
+		sum += weight
+	}
+	p.require(sum > 0, "%s needs a weight above 0", key)
 }
 
 // between is false for NaN, which TOML can express.
@@ -60,14 +73,20 @@ func (s *Scenario) check(p *problems) {
 	sizes := s.Photos.Bytes
 	p.require(len(sizes) == 2 && sizes[0] > 0 && sizes[0] <= sizes[1] && sizes[1] <= 1<<30, "photos.bytes must be [fewest, most], from 1 byte to 1 GiB")
 	p.inRange("arrival.window_s", s.Arrival.WindowSeconds, 0, 1e6)
-	var weight float64
-	for _, slice := range s.Arrival.Curve {
-		p.inRange("arrival.curve", slice, 0, 1e12)
-		weight += slice
-	}
-	p.require(weight > 0, "arrival.curve needs a weight above 0")
+	p.isCurve("arrival.curve", s.Arrival.Curve)
+	p.require(len(s.Notices) == 0 || s.Reference.Records > 0, "a notice needs reference.records above 0, or no tablet would get it")
 	s.checkTypes(p)
 	s.checkCohorts(p)
+	s.checkDispatch(p)
+	s.Sites.check(p)
+}
+
+func (s *Scenario) checkDispatch(p *problems) {
+	d := s.Dispatch
+	p.inRange("dispatch.per_s", d.PerSecond, 0, 1e6)
+	p.isCurve("dispatch.curve", d.Curve)
+	p.require(d.PerSecond == 0 && d.Type == "" || s.TypeNumber(d.Type) >= 0, "dispatch.type must name a type of this file, not %q", d.Type)
+	p.require(d.PerSecond == 0 || s.HasLive(), "dispatch needs a cohort with live = true")
 }
 
 func (s *Scenario) checkTypes(p *problems) {
@@ -95,7 +114,11 @@ func (s *Scenario) checkCohorts(p *problems) {
 			"%sedits must be [fewest, most]", key)
 		p.require(len(need) == 2 && need[0] >= 1 && need[0] <= 1e6 && need[1] >= 1,
 			"%sneed must be [patches, cells], each at least 1", key)
-		p.inRange(key+"rtt_ms", c.RTTMillis, 0, 1e6)
+		p.inRange(key+"calls_per_h", c.CallsPerHour, 0, maxCallsPerHour)
+		p.require(c.Live || c.CallsPerHour == 0, "%scalls_per_h needs live = true", key)
+		p.require(len(c.CallEdits) == 2 && c.CallEdits[0] >= 1 && c.CallEdits[0] <= c.CallEdits[1] && c.CallEdits[1] <= maxCallEdits,
+			"%scall_edits must be [fewest, most], from 1 to %d", key, maxCallEdits)
+		p.inRange(key+"rtt_ms", c.RTTMillis, 0, maxMillis)
 		p.inRange(key+"down_kbit", c.DownKbit, 0.001, 1e9)
 		p.inRange(key+"up_kbit", c.UpKbit, 0.001, 1e9)
 		p.inRange(key+"silent_drops", c.SilentDrops, 0, 1)

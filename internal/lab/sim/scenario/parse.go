@@ -18,6 +18,12 @@ type file struct {
 	Type   map[string]typeTable   `toml:"type"`
 	Cohort map[string]cohortTable `toml:"cohort"`
 	Event  []eventTable           `toml:"event"`
+	Notice []noticeTable          `toml:"notice"`
+}
+
+type noticeTable struct {
+	At    *float64 `toml:"at"`
+	Bytes *int     `toml:"bytes"`
 }
 
 type typeTable struct {
@@ -33,19 +39,15 @@ type cohortTable struct {
 	Edits        *[]int     `toml:"edits"`
 	Need         *[]int     `toml:"need"`
 	Moved        bool       `toml:"moved"`
+	Live         bool       `toml:"live"`
+	CallsPerHour float64    `toml:"calls_per_h"`
+	CallEdits    *[]int     `toml:"call_edits"`
 	RTT          *float64   `toml:"rtt_ms"`
 	Down         *float64   `toml:"down_kbit"`
 	Up           *float64   `toml:"up_kbit"`
 	DropEvery    *float64   `toml:"drop_every_s"`
 	SlowStart    bool       `toml:"slow_start"`
 	SilentDrops  float64    `toml:"silent_drops"`
-}
-
-type eventTable struct {
-	At     *float64 `toml:"at"`
-	Kind   Kind     `toml:"kind"`
-	Target []any    `toml:"target"`
-	Lasts  *float64 `toml:"lasts"`
 }
 
 // Load reads a scenario file and applies the options.
@@ -72,6 +74,7 @@ func Parse(text []byte, o Options) (*Scenario, error) {
 		Hot:       Hot{TabletShare: 0.1, WriteShare: 0.4},
 		Photos:    Photos{Count: 3, Bytes: []int64{3_000_000, 8_000_000}},
 		Arrival:   Arrival{WindowSeconds: 600, Curve: []float64{1}},
+		Dispatch:  Dispatch{Curve: []float64{1}},
 	}}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&f); err != nil {
 		return nil, explain(err)
@@ -113,48 +116,22 @@ func (f *file) withDefaults(p *problems) *Scenario {
 		s.Cohorts = append(s.Cohorts, Cohort{
 			Name: name, Tablets: orElse(c.Tablets, 0), OfflineHours: orElse(c.OfflineHours, []float64{8, 12}),
 			Edits: orElse(c.Edits, []int{10, 50}), Need: orElse(c.Need, []int{2, 8}), Moved: c.Moved,
+			Live: c.Live, CallsPerHour: c.CallsPerHour, CallEdits: orElse(c.CallEdits, []int{1, 1}),
 			RTTMillis: orElse(c.RTT, 300), DownKbit: orElse(c.Down, 1600), UpKbit: orElse(c.Up, 768),
 			DropEverySeconds: orElse(c.DropEvery, 180), SlowStart: c.SlowStart, SilentDrops: c.SilentDrops,
 		})
 	}
+	for i, n := range f.Notice {
+		p.require(between(orElse(n.At, -1), 0, 1), "notice %d: at must be a fraction of the window, from 0 to 1", i+1)
+		p.require(between(float64(orElse(n.Bytes, 0)), 1, maxNoticeBytes), "notice %d: bytes must be from 1 to %d", i+1, maxNoticeBytes)
+		s.Notices = append(s.Notices, Notice{orElse(n.At, 0), orElse(n.Bytes, 0)})
+	}
+	slices.SortStableFunc(s.Notices, func(a, b Notice) int { return cmp.Compare(a.At, b.At) })
 	for i, table := range f.Event {
 		s.Events = append(s.Events, table.event(s, fmt.Sprintf("event %d", i+1), p))
 	}
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return s
-}
-
-func (t eventTable) event(s *Scenario, name string, p *problems) Event {
-	e := Event{At: orElse(t.At, 0), Kind: t.Kind, Lasts: orElse(t.Lasts, 0.1)}
-	p.require(t.At != nil, "%s: at is required", name)
-	p.require(e.At == -1 || between(e.At, 0, 1000), "%s: at must be -1 or a fraction of the window from 0 up", name)
-	p.require(between(e.Lasts, 0, 1000), "%s: lasts must be from 0 to 1000 windows", name)
-	switch {
-	case slices.Contains(Faults, t.Kind):
-		for _, target := range t.Target {
-			if server, ok := target.(int64); ok && server >= 0 {
-				e.Servers = append(e.Servers, int(server))
-			}
-		}
-		p.require(len(e.Servers) > 0 && len(e.Servers) == len(t.Target), "%s: target must list server numbers", name)
-		p.require(t.Kind != Cut || len(e.Servers) == 2, "%s: the target of a cut must be two servers", name)
-	case t.Kind == Split || t.Kind == Merge:
-		if len(t.Target) != 3 {
-			p.require(false, `%s: target must be [region, cell, "type"]`, name)
-			break
-		}
-		region, isRegion := t.Target[0].(int64)
-		cell, isCell := t.Target[1].(int64)
-		e.Type, _ = t.Target[2].(string)
-		e.Region, e.Cell = int(region), int(cell)
-		p.require(isRegion && region >= 0, "%s: target must start with a region number", name)
-		p.require(isCell && cell >= 0 && e.Cell < s.Data.Cells, "%s: target's cell must be from 0 to %d", name, s.Data.Cells-1)
-		p.require(slices.ContainsFunc(s.Types, func(t Type) bool { return t.Name == e.Type }),
-			"%s: target names no type of this file: %v", name, t.Target[2])
-	default:
-		p.require(false, "%s: kind must be split, merge or one of %v, not %q", name, Faults, t.Kind)
-	}
-	return e
 }
 
 func orElse[T any](value *T, fallback T) T {

@@ -36,6 +36,7 @@ func (s *Scenario) scale(o Options) error {
 	p.inRange("the number of readers", float64(s.Readers), 1, 1000)
 	p.require(o.Window >= 0, "the window must not be negative")
 	p.require(o.PeakFault == "" || slices.Contains(Faults, o.PeakFault) && o.PeakFaultLasts > 0, "the fault at the peak must last some time, and be one of %v", Faults)
+	p.require(!o.PeakFault.IsOfSites() || len(s.Sites.Zones) > 1, "the fault %s needs a scenario with two sites or more", o.PeakFault)
 	if len(p) > 0 {
 		return errors.Join(p...)
 	}
@@ -73,7 +74,10 @@ func (s *Scenario) scale(o Options) error {
 	return nil
 }
 
-// addPeakFault strikes server or zone 0, or the link between servers 0 and 1.
+// peakDelayMillis is the round trip of a site_delay at the peak.
+const peakDelayMillis = 200
+
+// addPeakFault strikes server 0 or its zone or site, or the link from that to the next.
 func (s *Scenario) addPeakFault(kind Kind, lasts time.Duration) {
 	curve := s.Arrival.Curve
 	e := Event{
@@ -82,6 +86,19 @@ func (s *Scenario) addPeakFault(kind Kind, lasts time.Duration) {
 	}
 	if kind == Cut {
 		e.Servers = []int{0, 1}
+	}
+	if kind.IsOfSites() {
+		e.Sites = []string{s.Sites.Of(0)}
+		for zone := 1; kind == CutSites && len(e.Sites) < 2; zone++ {
+			e.Sites = slices.Compact(append(e.Sites, s.Sites.Of(zone)))
+		}
+		e.Servers = nil
+		for _, site := range e.Sites {
+			e.Servers = append(e.Servers, s.Sites.Zones[site]...)
+		}
+	}
+	if kind == SiteDelay {
+		e.RTTMillis = peakDelayMillis
 	}
 	s.Events = append(s.Events, e)
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })

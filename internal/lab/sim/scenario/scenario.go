@@ -9,7 +9,7 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/records"
 )
 
-// Scenario is one scenario file, checked and scaled. Types and cohorts are sorted by name, and events by time.
+// Scenario is one scenario file, checked and scaled. Types and cohorts are sorted by name, and events and notices by time.
 type Scenario struct {
 	Seed      int64     `toml:"seed"`
 	Data      Data      `toml:"data"`
@@ -19,6 +19,9 @@ type Scenario struct {
 	Hot       Hot       `toml:"hot"`
 	Photos    Photos    `toml:"photos"`
 	Arrival   Arrival   `toml:"arrival"`
+	Sites     Sites     `toml:"sites"`
+	Dispatch  Dispatch  `toml:"dispatch"`
+	Notices   []Notice  `toml:"-"`
 	Types     []Type    `toml:"-"`
 	Cohorts   []Cohort  `toml:"-"`
 	Events    []Event   `toml:"-"`
@@ -86,6 +89,19 @@ type Arrival struct {
 	Curve         []float64 `toml:"curve"`
 }
 
+// Dispatch is the work that the back office sends to live tablets.
+type Dispatch struct {
+	Type      string    `toml:"type"`
+	PerSecond float64   `toml:"per_s"` // at scale 1
+	Curve     []float64 `toml:"curve"`
+}
+
+// Notice is a new reference record of random bytes. At is a fraction of the window.
+type Notice struct {
+	At    float64
+	Bytes int
+}
+
 // Cohort is a set of tablets that draw alike.
 type Cohort struct {
 	Name         string
@@ -95,78 +111,49 @@ type Cohort struct {
 	Need         []int     // patches, cells in each
 	Moved        bool
 
+	Live         bool
+	CallsPerHour float64
+	CallEdits    []int // fewest, most
+
 	RTTMillis, DownKbit, UpKbit, DropEverySeconds float64
 	SlowStart                                     bool
 	SilentDrops                                   float64 // their share of the drops
 }
 
-// Kind names what an event does.
-type Kind string
-
-// The kinds of event.
-const (
-	Kill      Kind = "kill"
-	Wipe      Kind = "wipe"
-	Pause     Kind = "pause"
-	Partition Kind = "partition"
-	Cut       Kind = "cut"
-	Slow      Kind = "slow"
-	SlowDisk  Kind = "slow_disk"
-	KillZone  Kind = "kill_zone"
-	Split     Kind = "split"
-	Merge     Kind = "merge"
-)
-
-// Faults are the kinds that IsFault.
-var Faults = []Kind{Kill, Wipe, Pause, Partition, Cut, Slow, SlowDisk, KillZone}
-
-// Zones is how many zones a kill_zone event assumes. Server i is in zone i modulo this.
-const Zones = 5
-
-// IsOfNetwork reports whether a fault acts on the links between servers.
-func (k Kind) IsOfNetwork() bool { return k == Partition || k == Cut || k == Slow }
-
-// IsFault tells faults from regroupings.
-func (k Kind) IsFault() bool { return k != Split && k != Merge }
-
-// Event is a fault or a regrouping. At and Lasts are fractions of the window.
-type Event struct {
-	At, Lasts float64
-	Kind      Kind
-
-	Servers      []int  // faults: servers or zones; see Targets
-	Region, Cell int    // split and merge
-	Type         string // split and merge
+// TypeNumber returns the index in Types of a name, or -1.
+func (s *Scenario) TypeNumber(name string) int {
+	return slices.IndexFunc(s.Types, func(t Type) bool { return t.Name == name })
 }
 
-// BeforeWindow reports whether the event belongs after the history and before time 0.
-func (e Event) BeforeWindow() bool { return e.At < 0 }
+// HasLive reports whether any tablets stay connected.
+func (s *Scenario) HasLive() bool {
+	return slices.ContainsFunc(s.Cohorts, func(c Cohort) bool { return c.Live && c.Tablets > 0 })
+}
 
-// Targets returns the distinct servers that a fault hits in a cluster of the given size.
-func (e Event) Targets(servers int) []int {
-	var targets []int
-	if e.Kind == KillZone {
-		for server := range servers {
-			if slices.ContainsFunc(e.Servers, func(zone int) bool { return zone%Zones == server%Zones }) {
-				targets = append(targets, server)
-			}
-		}
-		return targets
-	}
-	seen := map[int]bool{}
-	for _, server := range e.Servers {
-		server %= servers
-		if !seen[server] {
-			seen[server] = true
-			targets = append(targets, server)
-		}
-	}
-	return targets
+// Minutes is how many minutes the stated window has. The last may be short.
+func (s *Scenario) Minutes() int { return max(1, int(math.Ceil(s.Arrival.WindowSeconds/60))) }
+
+// Minute is the time in which one of them is played.
+func (s *Scenario) Minute() time.Duration {
+	return max(1, s.InWindow(min(1, 60/s.Arrival.WindowSeconds)))
+}
+
+// MinuteOf returns the minute that a moment counts in. One after the window counts in the last.
+func (s *Scenario) MinuteOf(moment time.Duration) int {
+	return int(min(max(moment/s.Minute(), 0), time.Duration(s.Minutes()-1)))
+}
+
+// DayStretch is how long an ordinary day is played for. That is as long as the window, but at most 20 s.
+func (s *Scenario) DayStretch() time.Duration { return min(s.Window, 20*time.Second) }
+
+// Span returns when a fault starts and ends. One from before the window starts at time 0.
+func (s *Scenario) Span(e Event) (from, until time.Duration) {
+	return s.InWindow(max(e.At, 0)), s.InWindow(max(e.At, 0) + e.Lasts)
 }
 
 // InWindow converts a fraction of the window to played time.
 func (s *Scenario) InWindow(fraction float64) time.Duration {
-	return time.Duration(fraction * float64(s.Window))
+	return time.Duration(math.Round(fraction * float64(s.Window)))
 }
 
 // Retention is the age beyond which log entries are gone at time 0.

@@ -15,7 +15,7 @@ func TestDefaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := Cohort{Name: "c", Tablets: 1500, OfflineHours: []float64{8, 12}, Edits: []int{10, 50}, Need: []int{2, 8},
+	want := Cohort{Name: "c", Tablets: 1500, OfflineHours: []float64{8, 12}, Edits: []int{10, 50}, Need: []int{2, 8}, CallEdits: []int{1, 1},
 		RTTMillis: 300, DownKbit: 1600, UpKbit: 768, DropEverySeconds: 180}
 	if !reflect.DeepEqual(s.Cohorts[0], want) {
 		t.Errorf("cohort = %+v, want %+v", s.Cohorts[0], want)
@@ -105,5 +105,63 @@ func TestAFaultAtThePeakReplacesTheFilesFaults(t *testing.T) {
 	if e := s.Events[0]; len(s.Events) != 1 || s.InWindow(e.At) != 150*time.Second || s.InWindow(e.Lasts) != 30*time.Second ||
 		!slices.Equal(e.Targets(15), []int{0, 5, 10}) {
 		t.Errorf("got %+v", s.Events)
+	}
+}
+
+const withSites = minimal + `
+[sites]
+zones = { north-1 = [0, 1], b = [2, 3], c = [4] }
+rtt_ms = { north-1-b = 18, c-north-1 = 40, b-c = 30 }
+`
+
+func TestErrorsOfSitesAndLiveTabletsNameTheKey(t *testing.T) {
+	event := func(rest string) string { return withSites + "[[event]]\nat = 0\n" + rest }
+	sites := func(old, changed string) string { return strings.Replace(withSites, old, changed, 1) }
+	for text, want := range map[string]string{
+		sites("c = [4]", "c = [3]"):                                   "each of the zones",
+		sites("c = [4]", "c = [4], d = []"):                           "d has no zone",
+		sites("c = [4]", "'c/d' = [4]"):                               "the name",
+		sites(", b-c = 30", ""):                                       "one of b-c and c-b",
+		sites("b-c = 30", "b-c = 30, c-b = 31"):                       "one of b-c and c-b",
+		sites("b-c = 30", "b-c = 30, b-d = 1"):                        "b-d does not name",
+		sites("b-c = 30", "b-c = -1"):                                 "sites.rtt_ms.b-c",
+		withSites + "mbit = -1":                                       "sites.mbit",
+		withSites + "jitter_ms = nan":                                 "sites.jitter_ms",
+		minimal + "[sites]\nmbit = 1":                                 "sites.zones is required",
+		event("kind = 'dark_site'\ntarget = [0]"):                     "sites of sites.zones",
+		event("kind = 'kill_site'\ntarget = []"):                      "must list sites",
+		event("kind = 'cut_sites'\ntarget = ['b']"):                   "two sites",
+		event("kind = 'cut_sites'\ntarget = ['b', 'b']"):              "different sites",
+		event("kind = 'site_delay'\ntarget = ['b']"):                  "needs rtt_ms",
+		event("kind = 'restart'\ntarget = [1]\nrtt_ms = 5"):           "no other kind",
+		minimal + "calls_per_h = 4":                                   "needs live = true",
+		minimal + "live = true\ncall_edits = [0, 1]":                  "cohort.c.call_edits",
+		minimal + "[dispatch]\ntype = 'a'\nper_s = 1":                 "cohort with live",
+		minimal + "live = true\n[dispatch]\ntype = 'x'\nper_s = 1":    "dispatch.type",
+		minimal + "live = true\n[dispatch]\ncurve = [0]":              "dispatch.curve",
+		minimal + "[[notice]]\nat = 0.5":                              "notice 1: bytes",
+		minimal + "[[notice]]\nat = 2\nbytes = 1":                     "notice 1: at",
+		minimal + "[reference]\nrecords=0\n[[notice]]\nat=0\nbytes=1": "reference.records",
+	} {
+		if _, err := Parse([]byte(text), Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: error %v does not name %q", text, err, want)
+		}
+	}
+}
+
+func TestFaultsOfSitesHitTheirZones(t *testing.T) {
+	s, err := Parse([]byte(withSites+"[[event]]\nat = 0\nkind = 'kill_site'\ntarget = ['north-1', 'c']"), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := s.Events[0].Targets(10); !slices.Equal(got, []int{0, 1, 4, 5, 6, 9}) {
+		t.Errorf("it kills %v", got)
+	}
+	if zone, far := s.Sites.ZoneName(6), s.Sites.LinkBetween(6, 9, 10, s.Events); zone != "north-1/z1" || far != (ServerLink{Distance: Distance{RTT: 40 * time.Millisecond}}) {
+		t.Errorf("server 6 is in %s, and its link to server 9 is %+v", zone, far)
+	}
+	s, err = Parse([]byte(withSites), Options{PeakFault: CutSites, PeakFaultLasts: time.Second})
+	if err != nil || !s.Sites.LinkBetween(1, 2, 5, s.Events).Cut || s.Sites.LinkBetween(1, 4, 5, s.Events).Cut {
+		t.Errorf("a cut at the peak is %+v (%v)", s.Events, err)
 	}
 }

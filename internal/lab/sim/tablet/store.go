@@ -17,6 +17,7 @@ const syncTimeout = 2 * time.Minute
 type store interface {
 	device.Store
 	Enqueue(region string, edits ...*pb.Edit) (int64, error)
+	EnqueueTogether(region string, edits ...*pb.Edit) (int64, error)
 	Close() error
 	// inspect shows the witness whatever records the store keeps.
 	inspect(w *audit.Witness, needs []mapping.Need, held map[record.Table]device.Groups) error
@@ -90,6 +91,10 @@ func (s *lightStore) remember(groups map[record.Table]device.Groups) Memory {
 
 func (s *lightStore) Enqueue(region string, edits ...*pb.Edit) (int64, error) {
 	return s.Light.Enqueue(region, edits...), nil
+}
+
+func (s *lightStore) EnqueueTogether(region string, edits ...*pb.Edit) (int64, error) {
+	return s.Light.EnqueueTogether(region, edits...), nil
 }
 
 func (s *lightStore) Close() error { return nil }

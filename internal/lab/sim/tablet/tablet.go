@@ -89,7 +89,7 @@ func (t *Tablet) Sync(ctx context.Context) (held map[record.Table]device.Groups,
 	return d.Tables(), err
 }
 
-// Job is one reconnect.
+// Job is one reconnect, or one tablet that stays connected.
 type Job struct {
 	Tablet
 	Turn   play.Turn
@@ -97,7 +97,7 @@ type Job struct {
 	Edits  []*pb.Edit
 }
 
-// Outcome is what a reconnect measured and saw.
+// Outcome is what a job measured and saw.
 type Outcome struct {
 	report.Tablet
 	audit.Trace

@@ -96,6 +96,16 @@ func (w *Workload) officeFeed(region int) *Feed {
 		w.storm(windowStorm, region, w.stormIn(w.history, region), w.stormIn(w.window, region), likeArrivals))
 }
 
+func (w *Workload) dayFeed(region int) *Feed {
+	s := w.background(dayWrites, region, w.day, byOffice, func(u float64) time.Duration { return time.Duration(u * float64(w.DayStretch())) })
+	if region == Reference {
+		s.times.left = 0
+	} else {
+		s.drawn = w.window.background[region] // so that it creates other records than the window did
+	}
+	return newFeed(s, series{})
+}
+
 func newFeed(background, storm series) *Feed {
 	background.advance()
 	storm.advance()

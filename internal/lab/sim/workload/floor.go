@@ -51,7 +51,7 @@ func (w *Workload) Floors(tablets []*Tablet) []Floor {
 	for i, t := range tablets {
 		workers.Go(func() error {
 			f, p := &floors[i], w.Link(t)
-			f.UpBytes, f.NeedBytes, f.RegionBytes = w.upBytes(t), lacks[i].need.bytes(curves), lacks[i].region.bytes(curves)
+			f.UpBytes, f.NeedBytes, f.RegionBytes = w.SentBytes(w.Edits(t)...), lacks[i].need.bytes(curves), lacks[i].region.bytes(curves)
 			f.Unbroken, f.PerDrop = unbrokenTime(p, f.UpBytes, f.NeedBytes), p.DropLasts+3*p.RTT+p.SlowStartDelay(f.NeedBytes, p.DownRate)
 			f.Need, f.Region = f.withDrops(p, f.Unbroken), f.withDrops(p, unbrokenTime(p, f.UpBytes, f.RegionBytes))
 			return nil
@@ -61,10 +61,11 @@ func (w *Workload) Floors(tablets []*Tablet) []Floor {
 	return floors
 }
 
-func (w *Workload) upBytes(t *Tablet) (total int64) {
+// SentBytes is what a floor counts for writes that travel together.
+func (w *Workload) SentBytes(writes ...Write) (total int64) {
 	var streamed []Write
-	for _, edit := range w.Edits(t) {
-		if w.HasFields(int(edit.Type)) {
+	for _, edit := range writes {
+		if !w.IsRaw(edit.Key) {
 			streamed = append(streamed, edit)
 		} else {
 			total += w.FloorBytes(edit)
@@ -82,7 +83,7 @@ func unbrokenTime(p link.Profile, upBytes, downBytes int64) time.Duration {
 
 func (f *Floor) withDrops(p link.Profile, floor time.Duration) time.Duration {
 	for drop := range p.Drops() {
-		if drop >= floor || floor > longestFloor {
+		if drop.At >= floor || floor > longestFloor {
 			break
 		}
 		floor += f.PerDrop
@@ -142,7 +143,7 @@ func (w *Workload) addLacking(region int, visits []visit) {
 	for _, t := range w.Editors(region) {
 		writes = append(writes, w.Edits(t)...)
 	}
-	slices.SortStableFunc(writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(writes, ByTime)
 	slices.SortFunc(visits, func(a, b visit) int { return cmp.Compare(a.LinkUp, b.LinkUp) })
 
 	l := ledger{w: w, cells: make([]cellLedger, w.Data.Cells), newest: map[Key]entry{}}
@@ -215,7 +216,7 @@ type tableLedger struct {
 }
 
 func (l *ledger) apply(write Write) {
-	if l.w.HasFields(int(write.Type)) {
+	if !l.w.IsRaw(write.Key) {
 		l.applyFields(write)
 	} else {
 		l.applyRaw(write)

@@ -16,7 +16,7 @@ type Photo struct {
 // PhotosOf returns what a tablet has attached to its work.
 func (w *Workload) PhotosOf(t *Tablet) (photos []Photo) {
 	random, p := w.stream(tabletPhotos, t.Index), w.Photos
-	if t.EditCount == 0 || random.Float64() >= p.TabletShare {
+	if t.EditCount == 0 || t.Live || random.Float64() >= p.TabletShare {
 		return nil
 	}
 	for range p.Count {

@@ -25,6 +25,11 @@ const (
 	regionRecords
 	floorSamples
 	tabletPhotos
+	tabletCalls
+	dispatchWrites
+	noticeValues
+	dayCounts
+	dayWrites
 )
 
 func (w *Workload) seed(p purpose, number int) uint64 {

@@ -87,6 +87,9 @@ const rawFromShare = 0.9
 // HasFields reports whether a type's values are records of JSON fields, and not raw bytes.
 func (w *Workload) HasFields(number int) bool { return w.types[number].maker != nil }
 
+// IsRaw reports whether a record is raw bytes, as a notice is among records with fields.
+func (w *Workload) IsRaw(k Key) bool { return !w.HasFields(int(k.Type)) || w.IsNotice(k) }
+
 // TypicalSize is roughly the size of a type's values.
 func (w *Workload) TypicalSize(number int) int { return w.types[number].Bytes }
 
@@ -191,6 +194,10 @@ func (w *Workload) Fields(write Write) []records.Field {
 // sizes returns the length of a write's value, and of its random part.
 func (w *Workload) sizes(write Write) (size, random int) {
 	t := &w.types[write.Type]
+	if w.IsNotice(write.Key) {
+		size = w.Notices[write.Number-t.starting].Bytes
+		return size, size
+	}
 	u := float64(write.Seed>>11) / (1 << 53)
 	size = int(float64(t.Bytes)*(0.5+u) + 0.5)
 	return size, int(math.Ceil(float64(size) * t.RandomShare))
@@ -198,7 +205,7 @@ func (w *Workload) sizes(write Write) (size, random int) {
 
 // AppendValue appends what a write other than a delete sends: raw bytes, or a JSON object of its Fields.
 func (w *Workload) AppendValue(to []byte, write Write) []byte {
-	if w.HasFields(int(write.Type)) {
+	if !w.IsRaw(write.Key) {
 		return records.AppendJSON(to, w.Fields(write))
 	}
 	size, random := w.sizes(write)
@@ -211,7 +218,7 @@ func (w *Workload) ValueSize(write Write) int {
 	if write.Op == Delete {
 		return 0
 	}
-	if w.HasFields(int(write.Type)) {
+	if !w.IsRaw(write.Key) {
 		return len(w.AppendValue(nil, write))
 	}
 	size, _ := w.sizes(write)

@@ -12,7 +12,7 @@ import (
 // dropLasts is the length of every drop of a link.
 const dropLasts = 5 * time.Second
 
-// Tablet is one reconnect.
+// Tablet is one reconnect, or one tablet that stays connected.
 type Tablet struct {
 	Index     int
 	Cohort    int           // indexes the scenario's Cohorts
@@ -21,7 +21,9 @@ type Tablet struct {
 	Synced    bool          // false: it holds nothing
 	Offline   time.Duration // how long before time 0 it last synced
 	LinkUp    time.Duration
-	EditCount int
+	EditCount int    // queued
+	Live      bool   // its link is up from before time 0
+	Calls     []Call // those that it saves while live, in time order
 
 	firstEdit int // numbers the edits across the fleet
 	linkSeed  uint64
@@ -58,9 +60,18 @@ func (w *Workload) Spans(patches []Patch) []Span {
 	return joined
 }
 
-// Edits returns a tablet's queued writes in order, dated at its link-up. They all go to the region Held[0].
+// AllEdits counts the tablet's queued edits and those of its calls.
+func (t *Tablet) AllEdits() int {
+	if len(t.Calls) == 0 {
+		return t.EditCount
+	}
+	return t.Calls[len(t.Calls)-1].End
+}
+
+// Edits returns a tablet's writes in order: those queued, dated at its link-up, and then those of its calls. They all go
+// to the region Held[0].
 func (w *Workload) Edits(t *Tablet) []Write {
-	if t.EditCount == 0 {
+	if t.AllEdits() == 0 {
 		return nil
 	}
 	return slices.Clone(w.windowOf(t.Held[0].Region).edits[t.Index])
@@ -68,19 +79,26 @@ func (w *Workload) Edits(t *Tablet) []Write {
 
 func (w *Workload) drawEdits(t *Tablet) []Write {
 	random, patch := w.stream(tabletEdits, t.Index), t.Held[0]
-	edits := make([]Write, t.EditCount)
+	edits := make([]Write, t.AllEdits())
 	for i := range edits {
 		cell := (patch.First + random.IntN(patch.Cells)) % w.Data.Cells
 		edits[i] = w.drawWrite(random, patch.Region, cell, byTablet, t.firstEdit+i)
 		edits[i].At, edits[i].Writer = t.LinkUp, uint32(t.Index)
+	}
+	for i := range t.EditCount {
 		// They were made one after another while the tablet was away.
-		done := (float64(i) + float64(edits[i].Seed>>11)/(1<<53)) / float64(len(edits))
+		done := (float64(i) + float64(edits[i].Seed>>11)/(1<<53)) / float64(t.EditCount)
 		edits[i].Made = -time.Duration((1 - done) * float64(t.Offline))
+	}
+	for _, call := range t.Calls {
+		for i := call.First; i < call.End; i++ {
+			edits[i].At, edits[i].Made = call.At, call.At
+		}
 	}
 	return edits
 }
 
-// Editors returns the tablets whose queued edits go to a region.
+// Editors returns the tablets whose edits go to a region.
 func (w *Workload) Editors(region int) []*Tablet {
 	if region == Reference {
 		return nil
@@ -95,7 +113,7 @@ func (w *Workload) Editors(region int) []*Tablet {
 // Link returns a tablet's link as it is played.
 func (w *Workload) Link(t *Tablet) link.Profile {
 	c, speed := &w.Cohorts[t.Cohort], w.LinkSpeed
-	return link.Profile{
+	p := link.Profile{
 		RTT:         time.Duration(c.RTTMillis * float64(time.Millisecond) / speed),
 		DownRate:    c.DownKbit * 1000 / 8 * speed,
 		UpRate:      c.UpKbit * 1000 / 8 * speed,
@@ -104,13 +122,18 @@ func (w *Workload) Link(t *Tablet) link.Profile {
 		SilentDrops: c.SilentDrops,
 		SlowStart:   c.SlowStart,
 		Seed:        t.linkSeed,
+		UpAt:        t.LinkUp,
 	}
+	if t.Live {
+		p.DropsUntil = max(w.Window, 1)
+	}
+	return p
 }
 
 // PastRetention reports whether the log that a tablet needs is gone by time 0.
 func (w *Workload) PastRetention(t *Tablet) bool { return t.Synced && t.Offline > w.Retention() }
 
-// drawTablets fills Tablets, and returns the number of queued edits, in all and in the hot area. Added readers come
+// drawTablets fills Tablets, and returns the number of their edits, in all and in the hot area. Added readers come
 // last, so that they change nothing about the others.
 func (w *Workload) drawTablets() (edits, hotEdits int) {
 	w.editors = make([][]int32, w.Data.Regions)
@@ -119,13 +142,13 @@ func (w *Workload) drawTablets() (edits, hotEdits int) {
 			for range c.Tablets {
 				t := w.drawTablet(len(w.Tablets), cohort)
 				if reader > 0 {
-					t.EditCount = 0
+					t.EditCount, t.Calls = 0, nil
 				}
-				if region := t.Held[0].Region; t.EditCount > 0 {
+				if region := t.Held[0].Region; t.AllEdits() > 0 {
 					w.editors[region] = append(w.editors[region], int32(t.Index))
-					t.firstEdit, edits = edits, edits+t.EditCount
+					t.firstEdit, edits = edits, edits+t.AllEdits()
 					if w.IsHot(region) {
-						hotEdits += t.EditCount
+						hotEdits += t.AllEdits()
 					}
 				}
 				w.Tablets = append(w.Tablets, t)
@@ -146,6 +169,9 @@ func (w *Workload) drawTablet(index, cohort int) Tablet {
 	}
 	if w.Hot.Regions > 0 && random.Float64() < w.Hot.TabletShare {
 		t.Need[0].Region = random.IntN(w.Hot.Regions)
+	}
+	if c.Live {
+		t.Live, t.LinkUp, t.Calls = true, 0, w.drawCalls(index, c, t.EditCount)
 	}
 	t.Held = t.Need
 	if c.Moved {

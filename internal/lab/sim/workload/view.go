@@ -25,7 +25,7 @@ type seenRecord struct {
 
 // see turns an update of a record with fields into a patch of what its writer saw. One that revives a record stays whole.
 func (v *view) see(write Write) Write {
-	if write.Op == Create || !v.w.HasFields(int(write.Type)) {
+	if write.Op == Create || v.w.IsRaw(write.Key) {
 		return write
 	}
 	last, written := v.written[write.Key]
@@ -45,6 +45,7 @@ func (v *view) see(write Write) Write {
 // regionWindow is all the writes to a region during the window.
 type regionWindow struct {
 	office []Write
+	day    []Write         // after the window
 	edits  map[int][]Write // by tablet
 }
 
@@ -53,8 +54,25 @@ func (w *Workload) windowOf(region int) *regionWindow { return w.windows[region-
 // OfficeWrites returns the back office's writes to a region during the window, in time order.
 func (w *Workload) OfficeWrites(region int) []Write { return slices.Clone(w.windowOf(region).office) }
 
+// DayWrites returns a region's writes in a stretch of an ordinary day, which follows the window and counts its own time.
+// Those of all regions come at the rate of writes.history_per_day in the whole fleet, even at a small scale.
+func (w *Workload) DayWrites(region int) []Write { return slices.Clone(w.windowOf(region).day) }
+
+// DayWriteCount is how many of them there are in all regions.
+func (w *Workload) DayWriteCount() (total int) {
+	for _, n := range w.day.background {
+		total += n
+	}
+	return total
+}
+
+// ByTime compares when two writes are sent.
+func ByTime(a, b Write) int { return cmp.Compare(a.At, b.At) }
+
 func (w *Workload) drawWindow(region int) *regionWindow {
-	r := &regionWindow{office: slices.Collect(w.officeFeed(region).Until(Forever)), edits: map[int][]Write{}}
+	r := &regionWindow{edits: map[int][]Write{}, day: slices.Collect(w.dayFeed(region).Until(Forever))}
+	r.office = slices.Concat(slices.Collect(w.officeFeed(region).Until(Forever)), w.dispatched[region], w.notices(region))
+	slices.SortStableFunc(r.office, ByTime)
 	lists := [][]Write{r.office}
 	for _, t := range w.Editors(region) {
 		r.edits[t.Index] = w.drawEdits(t)
@@ -75,6 +93,9 @@ func (w *Workload) drawWindow(region int) *regionWindow {
 	}
 	for _, write := range all {
 		*write = history.view.see(*write)
+	}
+	for i, write := range r.day {
+		r.day[i] = history.view.see(write)
 	}
 	return r
 }

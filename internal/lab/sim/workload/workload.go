@@ -26,9 +26,11 @@ type Workload struct {
 	byType        weights
 	byOp          weights
 	byArrival     weights
-	editors       [][]int32 // for each region, the tablets whose queued edits go there
+	editors       [][]int32       // for each region, the tablets whose edits go there
+	dispatched    map[int][]Write // by region, in time order
 	history       period
 	window        period
+	day           period // see DayWrites
 	placeWidth    int
 	historyLength time.Duration
 	windows       []func() *regionWindow // by region, from Reference
@@ -53,6 +55,8 @@ func New(s *scenario.Scenario) *Workload {
 	day := 24 * time.Hour
 	w.history = w.sharePeriod(historyCounts, s.Writes.HistoryPerDay, s.History().Seconds()/day.Seconds(), 0, 0)
 	w.window = w.sharePeriod(windowCounts, s.Writes.OfficePerDay, s.Arrival.WindowSeconds/day.Seconds(), edits, hotEdits)
+	w.dispatched = w.drawDispatch()
+	w.day = w.sharePeriod(dayCounts, s.Writes.HistoryPerDay, w.DayStretch().Seconds()/min(s.Scale, 1)/day.Seconds(), 0, 0)
 	for region := Reference; region < s.Data.Regions; region++ {
 		w.windows = append(w.windows, sync.OnceValue(func() *regionWindow { return w.drawWindow(region) }))
 	}

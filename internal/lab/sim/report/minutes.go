@@ -1,0 +1,142 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
+)
+
+// fewestSamples is how many waits a cohort's minute needs to stand alone.
+const fewestSamples = 200
+
+// Minute is one minute of the window, which shrinks with it.
+type Minute struct {
+	FromS     float64 `json:"from_s"`
+	UntilS    float64 `json:"until_s"`
+	Calm      bool    `json:"calm"` // no fault is in force, or has ended within a minute before
+	Elections int     `json:"elections"`
+	MinuteFigures
+	Cohorts map[string]*MinuteFigures `json:"cohorts"`
+}
+
+// MinuteFigures are a cohort's in one minute, or of all cohorts: then the waits are the worst, and the counts the sums.
+// Minutes that are joined all show the joint wait.
+type MinuteFigures struct {
+	ReconnectWaitP99S *float64 `json:"reconnect_wait_p99_s,omitempty"`
+	ChangeWaitP99S    *float64 `json:"change_wait_p99_s,omitempty"`
+	CallWaitP99S      *float64 `json:"call_wait_p99_s,omitempty"`
+	LiveReplies       int      `json:"live_replies"` // that tablets hold at the minute's end
+	NewConnections    int      `json:"new_connections"`
+}
+
+func (f *MinuteFigures) raise(kind WaitKind, wait float64) {
+	p99 := [...]**float64{ForReconnect: &f.ReconnectWaitP99S, ForChange: &f.ChangeWaitP99S, ForCall: &f.CallWaitP99S}[kind]
+	if *p99 == nil || **p99 < wait {
+		*p99 = &wait
+	}
+}
+
+// Live sums up the tablets that stayed connected.
+type Live struct {
+	Tablets            int     `json:"tablets"`
+	Changes            int     `json:"changes"` // counted once for each tablet that needs them
+	Calls              int     `json:"calls"`
+	ChangeWaitP50S     float64 `json:"change_wait_p50_s"`
+	ChangeWaitP99S     float64 `json:"change_wait_p99_s"`
+	NoticeWaitP99S     float64 `json:"notice_wait_p99_s"`
+	CallWaitP99S       float64 `json:"call_wait_p99_s"`
+	BytesPerConnection int64   `json:"bytes_per_connection"`
+}
+
+// countMinutes starts the minutes with what the tablets' links have seen.
+func (r *Report) countMinutes(tablets []Tablet) {
+	w := r.workload
+	ends := make([]time.Duration, w.Minutes())
+	for i := range ends {
+		ends[i] = min(time.Duration(i+1)*w.Minute(), w.Window)
+		m := Minute{FromS: (time.Duration(i) * w.Minute()).Seconds(), UntilS: ends[i].Seconds(), Cohorts: map[string]*MinuteFigures{}}
+		for _, c := range w.Cohorts {
+			m.Cohorts[c.Name] = new(MinuteFigures)
+		}
+		r.Minutes = append(r.Minutes, m)
+	}
+	for _, t := range tablets {
+		cohort := w.Cohorts[w.Tablets[t.Index].Cohort].Name
+		for _, at := range t.Link.Opened {
+			m := &r.Minutes[w.MinuteOf(at)]
+			m.NewConnections++
+			m.Cohorts[cohort].NewConnections++
+		}
+		for i, end := range ends {
+			if turns, _ := slices.BinarySearch(t.LiveTurns, end); turns%2 == 1 {
+				r.Minutes[i].LiveReplies++
+				r.Minutes[i].Cohorts[cohort].LiveReplies++
+			}
+		}
+	}
+}
+
+// timeMinutes works out each minute's waits, and the worst of them.
+func (r *Report) timeMinutes() {
+	w := r.workload
+	const rounding = 1e-6
+	for i := range r.Minutes {
+		m := &r.Minutes[i]
+		m.Calm = !slices.ContainsFunc(r.Events, func(e Event) bool {
+			return scenario.Kind(e.Kind).IsFault() && e.AtS < m.UntilS-rounding && m.FromS+rounding < e.UntilS+w.Minute().Seconds()
+		})
+	}
+	for cohort, c := range w.Cohorts {
+		for _, kind := range []WaitKind{ForReconnect, ForChange, ForCall} {
+			samples := make([]int, len(r.Minutes))
+			for minute := range samples {
+				samples[minute] = len(r.Waits[series{cohort, kind, minute}])
+			}
+			first := 0
+			for _, end := range joinMinutes(samples) {
+				joined := r.Minutes[first:end]
+				wait := p99Of(r.Waits.pick(kind, func(s series) bool { return s.cohort == cohort && first <= s.minute && s.minute < end }))
+				for i := range joined {
+					joined[i].raise(kind, wait)
+					joined[i].Cohorts[c.Name].raise(kind, wait)
+				}
+				r.WorstMinuteWaitP99S = max(r.WorstMinuteWaitP99S, wait)
+				if !slices.ContainsFunc(joined, func(m Minute) bool { return !m.Calm }) {
+					r.WorstCalmMinuteWaitP99S = max(r.WorstCalmMinuteWaitP99S, wait)
+				}
+				first = end
+			}
+		}
+	}
+}
+
+// joinMinutes joins each minute that has too few samples with its next, and returns where each run of minutes ends.
+// The last ones have no next, so they join the run before. Minutes after the last sample are in no run.
+func joinMinutes(samples []int) (ends []int) {
+	gathered, last := 0, 0
+	for minute, n := range samples {
+		if n > 0 {
+			gathered, last = gathered+n, minute+1
+		}
+		if gathered >= fewestSamples {
+			gathered, ends = 0, append(ends, last)
+		}
+	}
+	if gathered > 0 {
+		ends = append(ends[:max(len(ends)-1, 0)], last)
+	}
+	return ends
+}
+
+// timeLive works out the live tablets' waits over the whole window.
+func (r *Report) timeLive() {
+	if r.Live == nil {
+		return
+	}
+	all := func(series) bool { return true }
+	changes, calls := r.Waits.pick(ForChange, all), r.Waits.pick(ForCall, all)
+	r.Live.Changes, r.Live.Calls = len(changes), len(calls)
+	r.Live.ChangeWaitP99S, r.Live.CallWaitP99S, r.Live.NoticeWaitP99S = p99Of(changes), p99Of(calls), p99Of(r.Waits.pick(ForNotice, all))
+	r.Live.ChangeWaitP50S = float64(nearestRank(changes, 0.5))
+}
