@@ -95,13 +95,11 @@ func TestAbsentUsersAddShowsOnceBehindUploadsWithoutAnAnswer(t *testing.T) {
 			} else {
 				spare = spare.loseRequest(site, "ana")
 			}
-			want := `pending p {"hours":115}`
 			if story == "the original sends it" {
 				reopen(t, original.path, ana).sync()
-				want = `pending p {"hours":15}`
 			}
 			officeAdds(site, "100")
-			spare.as(readerOf(t, site, "ben")).download(north).want(seventeen, want)
+			spare.as(readerOf(t, site, "ben")).download(north).want(seventeen, `pending p {"hours":115}`)
 		})
 	}
 }

@@ -30,10 +30,10 @@ func TestAnotherUsersAddInDoubtHidesNoRecord(t *testing.T) {
 		must(t, ben.SetNeeds(need))
 		must(t, ben.Sync(t.Context()))
 	}
-	ben.want(seventeen, `pending p {"hours":15}`)
+	ben.want(seventeen, `synced p {"hours":15}`)
 	newApp(t, configFor(site, "office"), north).sync().apply(addHours(100)).sync()
 	must(t, ben.Sync(t.Context()))
-	ben.want(seventeen, `pending p {"hours":115}`)
+	ben.want(seventeen, `synced p {"hours":115}`)
 	ben.as(configFor(site, "ana")).sync().want(seventeen, `synced p {"hours":115}`)
 }
 
@@ -41,15 +41,16 @@ func TestWithdrawalShowsAnAddInDoubtOnce(t *testing.T) {
 	t.Parallel()
 	site := siteWithHours(t)
 	ben := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).loseReceipts(site, "ana").as(configFor(site, "ben"))
-	must(t, ben.Sync(t.Context()))
 	ben.apply(addHours(100)).want(seventeen, `pending p {"hours":115}`)
 	calls, err := ben.Unsaved()
 	must(t, err)
 	must(t, ben.Withdraw(calls[1].ID))
 	ben.want(seventeen, `pending p {"hours":15}`)
+	ben.sync().apply(addHours(100)).want(seventeen, `pending p {"hours":115}`)
+	ben.withdrawFirst().want(seventeen, `synced p {"hours":15}`)
 }
 
-func TestSyncResolvesAnAddMadeWhileItWaited(t *testing.T) {
+func TestAnAddMadeWhileASyncWaitedShowsOnceOnWhatThatBrings(t *testing.T) {
 	t.Parallel()
 	for _, cloned := range []bool{false, true} {
 		site := siteWithHours(t)
@@ -76,7 +77,8 @@ func TestSyncResolvesAnAddMadeWhileItWaited(t *testing.T) {
 		}
 		close(linkUp)
 		must(t, <-ended)
-		ana.want(seventeen, `synced p {"hours":115}`)
+		ana.want(seventeen, `pending p {"hours":115}`)
+		ana.sync().want(seventeen, `synced p {"hours":115}`)
 	}
 }
 
@@ -109,6 +111,6 @@ func TestAddThatFollowsItsRecordDoesNotHideIt(t *testing.T) {
 	ana := newApp(t, configFor(site, "ana"), north, south).sync().apply(addHours(5))
 	newApp(t, configFor(site, "office"), north).sync().apply(client.Move(seventeen, "south")).sync()
 	ana = ana.syncOneReply(site, "ana")
-	ana.want(inTheSouth, `pending p {"hours":10}`)
+	ana.want(inTheSouth, `pending p {"hours":15}`)
 	ana.sync().want(inTheSouth, `synced p {"hours":15}`)
 }

@@ -77,7 +77,7 @@ func TestCloneParksAnEditInTheTargetOfAParkedMove(t *testing.T) {
 	original.sync().want(inTheSouth, `problem p {"status":"open"}`)
 }
 
-// Ben's first call keeps the record in view in the north, after Ana's has followed it.
+// Ben's last call is made on the record in the south, while his first is still queued for the north.
 func TestCallMadeAfterItsPremiseHasFollowedTheRecordFailsWithIt(t *testing.T) {
 	t.Parallel()
 	site := siteWithHours(t)
@@ -102,6 +102,6 @@ func TestCallMadeAfterItsPremiseHasFollowedTheRecordFailsWithIt(t *testing.T) {
 	if tablet.Sync(ctx) == nil {
 		t.Fatal("the call that followed was answered")
 	}
-	tablet = tablet.as(configFor(site, "ben")).apply(addHours(7)).returnsTo(site, "ana").returnsTo(site, "ben")
+	tablet = tablet.as(configFor(site, "ben")).apply(client.Add(inTheSouth, client.Fields{"hours": 7})).returnsTo(site, "ana").returnsTo(site, "ben")
 	tablet.wantProblems(`rejected precondition_failed {"hours":1} null`, `rejected aborted {"hours":5} null`, `rejected aborted {"hours":7} null`)
 }

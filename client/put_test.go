@@ -183,16 +183,35 @@ func TestPutKeepsAFieldThatItsOwnCallAddsTo(t *testing.T) {
 	ben.sync().want(seventeen, `synced p {"hours":6}`)
 }
 
-// The patch that the put has counted on fails when it is offered again.
-func TestPutThatWasSentWithoutAFieldIsAProblem(t *testing.T) {
+// The edit that the put has counted on fails when it is offered again.
+func TestPutKeepsItsFieldsIfAnEarlierEditFailsAfterARestore(t *testing.T) {
 	t.Parallel()
-	site, ana, _ := pair(t, north)
-	other := order("north", "other")
-	ana.apply(client.Put(other, client.Fields{})).sync()
-	restore := site.BackUp()
-	ana.apply(client.Patch(other, client.Fields{"n": 1}), client.Patch(seventeen, client.Fields{"hours": 5})).sync()
-	ana = ana.apply(client.Put(seventeen, client.Fields{"hours": 5})).loseReceipts(site, "ana")
-	site = restore()
-	site.Write("north", devicetest.Edit(pb.Edit_DELETE, "order", "other", ""))
-	ana.as(only(site, "ana")).sync().wantProblems(`conflict deleted {"n":1} {"n":1}`, `rejected aborted {"hours":5} null`, `conflict kept_server {"hours":5} {"hours":5}`)
+	for _, earlier := range []client.Edit{client.Patch(seventeen, client.Fields{"hours": 5}), addHours(5), client.Put(seventeen, client.Fields{"status": "open", "hours": 5})} {
+		for _, state := range []string{"unsent", "sealed", "settled", "settled behind a move"} {
+			t.Run(fmt.Sprint(earlier.Op, " ", state), func(t *testing.T) {
+				t.Parallel()
+				site, ana, _ := pair(t, north, south)
+				other, form := order("north", "other"), seventeen
+				ana.apply(client.Put(other, client.Fields{})).sync()
+				restore := site.BackUp()
+				ana.apply(client.Patch(other, client.Fields{"n": 1}), earlier).sync()
+				if strings.HasSuffix(state, "move") {
+					form = inTheSouth
+					ana.apply(client.Move(seventeen, "south")).sync()
+				}
+				ana.apply(client.Put(form, client.Fields{"hours": 5}))
+				if state == "sealed" {
+					ana = ana.loseReceipts(site, "ana")
+				} else if state != "unsent" {
+					ana.sync()
+				}
+				site = restore()
+				site.Write("north", devicetest.Edit(pb.Edit_DELETE, "order", "other", ""))
+				if codes := ana.as(only(site, "ana")).sync().problemCodes(); codes != fmt.Sprint("patch:deleted ", earlier.Op, ":aborted") && codes != "patch:deleted patch:aborted" {
+					t.Errorf("the problems are %s", codes)
+				}
+				newApp(t, only(site, "ben"), north, south).sync().want(form, `synced p {"hours":5}`)
+			})
+		}
+	}
 }

@@ -15,14 +15,15 @@ func officeRemoves(site *devicetest.Site, region, field string) {
 	site.Write(region, &pb.Edit{Op: pb.Edit_PATCH, Type: "order", Id: "17", Fields: []*pb.Field{{Name: field, Kind: pb.Field_ABSENT}}})
 }
 
-func TestAnAddToALaggingRecordDoesNotBringBackARemovedField(t *testing.T) {
+func TestAnAddThatWaitsForAnotherUserDoesNotBringBackARemovedField(t *testing.T) {
 	t.Parallel()
 	site := siteWithHours(t)
 	tablet := newApp(t, configFor(site, "ben"), north).sync().apply(client.Patch(seventeen, client.Fields{"status": "open"}))
 	tablet = tablet.as(configFor(site, "ana")).apply(step(seventeen, "ana"))
 	officeRemoves(site, "north", "hours")
-	tablet = tablet.returnsTo(site, "ana").apply(addHours(5))
-	tablet.want(seventeen, `pending p {"hours":15,"status":"open","steps":["ana"]}`)
+	tablet.apply(addHours(5)).want(seventeen, `pending p {"hours":15,"status":"open","steps":["ana"]}`)
+	tablet = tablet.returnsTo(site, "ana")
+	tablet.want(seventeen, `pending p {"status":"open","steps":["ana"]}`)
 	tablet = tablet.returnsTo(site, "ben").as(configFor(site, "ana")).sync()
 	tablet.wantProblems(lostFiveHours)
 	tablet.want(seventeen, `problem p {"status":"open","steps":["ana"]}`)

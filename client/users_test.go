@@ -32,7 +32,7 @@ func TestEditsWaitForTheirAuthor(t *testing.T) {
 	tablet.want(own, "synced  {}")
 	tablet.want(order("north", "urgent"), "synced  {}")
 	tablet.want(seventeen, `pending p {"n":11,"status":"open"}`)
-	if s := tablet.status(); s.User != "ben" || s.Unsaved != 2 || s.Waiting["ana"] != 2 {
+	if s := tablet.status(); s.User != "ben" || s.Unsaved != 1 || s.Waiting["ana"] != 1 { // his sync has fetched the lost receipt
 		t.Errorf("%+v", s)
 	}
 	if err := tablet.apply(client.Add(seventeen, client.Fields{"n": 100})).Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {

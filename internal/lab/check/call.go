@@ -240,6 +240,11 @@ func (c *call) note(body []byte) error {
 				return err
 			}
 			id := uploadID{stream{c.who.device, m.Writer, m.Region}, m.Sequence, xxhash.Sum64(encoded.rest)}
+			if len(list.Edits) == 0 && m.OriginalSum != 0 {
+				id.sum = m.OriginalSum
+				c.uploads = append(c.uploads, c.history.probing(id))
+				continue
+			}
 			u := c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user})
 			c.uploads = append(c.uploads, u)
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -247,6 +248,15 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 	h.marks[id.stream] = max(h.marks[id.stream], frame.StoredThrough)
 	predecessor := h.uploads[uploadID{id.stream, frame.After.GetSequence(), frame.After.GetSum()}]
 	return attempt{u, u.receipt != nil, predecessor != nil && predecessor.receipt != nil}
+}
+
+// probing notes a probe, which asks for an upload's receipt. It must get what a retry would, and can make nothing apply.
+func (h *history) probing(id uploadID) attempt {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.report.Counts["receipts probed for"]++
+	u := cmp.Or(h.uploads[id], &upload{uploadID: id}) // one that never left has no receipt
+	return attempt{upload: u, acked: u.receipt != nil}
 }
 
 // answered notes a receipt.

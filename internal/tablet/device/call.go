@@ -29,10 +29,7 @@ type RecordName struct {
 // Touch is a record that a call edits.
 type Touch struct {
 	RecordName
-	Size    int
 	Decides bool // if the call fails, later edits of the record must fail too
-	Relies  bool // see Summary
-	Opaque  bool // a later put cannot repeat its effect, and so has to know its outcome
 	Frees   bool // it deletes the record, which frees its id in every region that it has moved out of
 	Takes   bool // it may give the id to another record
 }
@@ -43,7 +40,6 @@ type Summary struct {
 	Type, ID string
 	Size     int
 	Decides  bool   // it makes the record, moves it, or has a precondition
-	Relies   bool   // it is a put that says only how it differs from what the record's earlier edits leave
 	GoesTo   string // the region that the record is on its way to, if any
 }
 
@@ -57,8 +53,7 @@ func (c *Call) Add(number int64, e Summary) {
 	touch := func(region string) {
 		c.Records = append(c.Records, Touch{
 			RecordName: RecordName{record.Table{Region: region, Type: e.Type}, e.ID},
-			Size:       e.Size, Decides: e.Decides, Relies: e.Relies, Opaque: e.Op != pb.Edit_PATCH && !e.Decides,
-			Frees: e.Op == pb.Edit_DELETE, Takes: e.Op == pb.Edit_PUT || e.Op == pb.Edit_MOVE && region == e.GoesTo,
+			Decides:    e.Decides, Frees: e.Op == pb.Edit_DELETE, Takes: e.Op == pb.Edit_PUT || e.Op == pb.Edit_MOVE && region == e.GoesTo,
 		})
 	}
 	c.Edits, c.Size, c.Moves = append(c.Edits, number), c.Size+e.Size, e.Op == pb.Edit_MOVE
@@ -76,10 +71,7 @@ type Queued struct {
 	Nonce uint64
 	Time  time.Time
 	Edit  *pb.Edit
-	// Overwrites says that it is an overwriting put, and that the store knows what its writer saw beneath it.
-	Overwrites bool
-	// Decides says that later calls to its record depend on it. A create or a move that has become a patch still does.
-	Decides bool
+	Early bool // its call cannot share an upload with the calls before it, and has to wait for their receipt
 }
 
 // Failed reports whether none of an edit applied.

@@ -81,6 +81,7 @@ func (d *Device) fresh(edits []int64, requeued bool) bool { return edits[0] > d.
 func (d *Device) fork(a *Answer) error {
 	q, u := &d.queue, a.Upload
 	chain := q.chain(u.ChainID)
+	q.change.Contested = append(q.change.Contested, u.Author)
 	if u.Reoffered || !d.fresh(u.Edits, u.Requeued) {
 		a.Parked = true
 		q.answer(a)

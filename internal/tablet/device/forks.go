@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -88,15 +89,20 @@ func (r *run) inquireAfterForks(sources map[ChainID]*source) error {
 		if s := sources[id]; s != nil && s.holdsMore() {
 			continue
 		}
-		chain := r.device.queue.chain(id)
-		u, err := chain.inquiry(chain.Last.Sequence)
+		u, err := r.device.queue.chain(id).inquiry()
 		if err != nil {
 			return err
 		}
-		u.seeksFork = true
 		sources[id] = &source{id: id, pending: []*Upload{u}}
 	}
 	return nil
+}
+
+// inquiry returns an upload that is always refused, and with predecessor_missing only if the cluster lacks the chain's last upload.
+func (c Chain) inquiry() (*Upload, error) {
+	frame, _, err := wire.SealUpload(c.Region, rand.Uint64(), nil)
+	never := Link{c.Last.Sequence, rand.Uint64()}
+	return &Upload{ChainID: c.ChainID, Writer: c.Writer, Link: Link{Sequence: never.Sequence + 1}, After: &never, frame: frame, inquiry: true}, err
 }
 
 // answerForkInquiry takes any answer as final, since a cluster that accepts no uploads must still let a sync end.

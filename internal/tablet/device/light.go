@@ -242,14 +242,8 @@ func (*Light) HandingIn() (bool, error) { return false, nil }
 // Reinstate implements Store.
 func (*Light) Reinstate() error { return nil }
 
-// Doubts implements Store. It shows no records.
-func (l *Light) Doubts() ([]Doubt, error) { return nil, nil }
-
-// AbsentDoubts implements Store.
-func (*Light) AbsentDoubts() ([]AbsentDoubt, error) { return nil, nil }
-
-// EndDoubts implements Store.
-func (*Light) EndDoubts([]RecordName) error { return nil }
+// Adds implements Store. It shows no records, so it cannot show one twice.
+func (*Light) Adds() ([]Add, error) { return nil, nil }
 
 // Restoring implements Store. Its calls stay in their uploads, which only their chains put in order.
 func (*Light) Restoring(bool) (Restoring, error) { return Restoring{}, nil }

@@ -29,11 +29,12 @@ func (r *run) sharesRestore() bool {
 
 func (u *Upload) unprobed() bool { return u.Reoffered && !u.Lost }
 
-// probe adds a source for each chain with uploads that are not known to be lost or held.
+// probe adds a source for each chain with uploads that are not known to be lost or held, or that a table holds.
 func (r *run) probe(o *outbox, sources map[ChainID]*source) error {
+	shared := r.sharesRestore()
 	for id, pending := range r.device.queue.pending {
 		for _, u := range pending {
-			if !u.unprobed() || r.surrender {
+			if !(shared && u.unprobed() || r.sought[u.ID].due) || r.surrender {
 				continue
 			}
 			probe, err := u.probe()

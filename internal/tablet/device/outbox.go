@@ -36,9 +36,8 @@ type outbox struct {
 	parked     []Call          // never to be sent
 	large      []largeUpload   // whose content is still to be transferred
 	arrived    map[int64]bool  // the first edits of the sources' large uploads
-	reoffering map[string]bool // regions that a restored cluster has yet to be brought up to date in
+	reoffering map[string]bool // regions whose tables wait for uploads that are offered again, or probed for
 	kept       record.Sequence // see Restoring
-	doubts     []AbsentDoubt   // that the sources' inquiries are for
 	unlocated  []RecordName    // the sources hold only if these are where the copy has them; see namesakes.go
 	unsaved    bool            // the user has edits without an answer, whether they can be sent or not
 }
@@ -72,18 +71,13 @@ func (r *run) outbox() (*outbox, error) {
 		return new(outbox), err
 	}
 	o, sources := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}, kept: order.kept}, map[ChainID]*source{}
-	if r.sharesRestore() {
-		if err := r.probe(o, sources); err != nil {
-			return nil, err
-		}
+	if err := r.probe(o, sources); err != nil {
+		return nil, err
 	}
 	for id, pending := range r.device.queue.pending {
 		if sources[id] == nil && r.sendsFor(id.Author) {
 			sources[id] = r.pendingSource(o, order, pending)
 		}
-	}
-	if err := r.inquire(o, sources); err != nil {
-		return nil, err
 	}
 	suspects, err := r.device.suspects()
 	if err != nil {

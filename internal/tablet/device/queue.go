@@ -75,10 +75,9 @@ type Upload struct {
 	Link        Link
 	After       *Link // nil once a restored cluster has lost the predecessor
 
-	frame     *pb.Upload // the content, while the upload is on its way
-	probes    *Upload    // set if it is only a probe for that one
-	inquiry   bool       // see absent.go
-	seeksFork bool       // with inquiry: see forks.go
+	frame   *pb.Upload // the content, while the upload is on its way
+	probes  *Upload    // set if it is only a probe for that one
+	inquiry bool       // see forks.go
 }
 
 // regions returns the upload's region, and those that it takes records to.

@@ -29,11 +29,8 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 
 // answer acts on a receipt.
 func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
-	if u.seeksFork {
-		return x.answerForkInquiry(u, receipt)
-	}
 	if u.inquiry {
-		return x.answerInquiry(u, receipt)
+		return x.answerForkInquiry(u, receipt)
 	}
 	q := &x.run.device.queue
 	lost := u.probes != nil && u.probes.lostBy(receipt)
@@ -52,6 +49,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	switch refusal := wire.ErrorOf(receipt.Error); {
 	case u.Refused && u.lostBy(receipt):
 		q.answer(answer)
+	case lost && !u.unprobed(): // another copy of the store has taken its number, which its author will find
 	case lost:
 		q.renumber(u.ChainID, at, func(u *Upload) { u.Lost = true })
 		q.change.Lost = append(q.change.Lost, u)
@@ -114,6 +112,9 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		return err
 	}
 	x.run.progressed = true
+	if s := x.run.sought[u.ID]; s.due {
+		x.run.sought[u.ID] = sought{through: s.through}
+	}
 	delete(x.run.faults, u.ChainID)
 	x.run.device.report(func(s *Status) {
 		for _, a := range answers {

@@ -32,11 +32,10 @@ type reading struct {
 	*plan
 	reply      *exchange.Reply
 	answered   []bool
-	vouched    []ChainID // no other copy of the store has continued these
-	located    []bool    // for each record asked about, whether it is still there
-	owed       int       // bytes of the uploads without a receipt
-	table      *arrival  // between TableStart and TableEnd
-	transient  error     // the first transient fault of an upload or table
+	located    []bool   // for each record asked about, whether it is still there
+	owed       int      // bytes of the uploads without a receipt
+	table      *arrival // between TableStart and TableEnd
+	transient  error    // the first transient fault of an upload or table
 	heartbeats int
 	askedAt    time.Time // when a live reply last had the app's token looked at
 	watching   bool      // the reply is live, and has been up to date

@@ -25,9 +25,11 @@ type plan struct {
 	backlog bool              // it is a request for uploads alone
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
-	doubts    []AbsentDoubt // that its inquiries may end
-	forGoals  bool          // it asks for heads, to level tables
-	unlocated []RecordName  // it asks about these, and does nothing else
+	writers   [][]Chain    // for each table, those that it is asked about; see reached.go
+	adds      []Add        // that those are for
+	lastEdit  int64        // at that time
+	forGoals  bool         // it asks for heads, to level tables
+	unlocated []RecordName // it asks about these, and does nothing else
 }
 
 // plan decides what the next request carries, and seals the edits that go in it. They are durable before any of them is sent.
@@ -63,7 +65,7 @@ func (r *run) plan() (*plan, error) {
 			return nil, err
 		}
 	}
-	p.unsent, p.doubts = o.unsent(p.uploads), o.doubts
+	p.unsent = o.unsent(p.uploads)
 	uploading := map[string]bool{}
 	for _, u := range p.uploads {
 		if !slices.Contains(p.message.UploadsTo, u.Region) {
@@ -102,7 +104,7 @@ func (r *run) plan() (*plan, error) {
 		p.message.Tables = append(p.message.Tables, table)
 	}
 	r.nameHome(p)
-	return p, nil
+	return p, r.askReached(p)
 }
 
 func (r *run) nameHome(p *plan) {

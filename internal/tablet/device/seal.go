@@ -18,12 +18,10 @@ const (
 // readyCalls returns, by chain, the calls that may be sent and wait for no other chain, whether they are sealed or not.
 // A call waits for the answer to every earlier one that touches one of its records, unless the two share an upload; a cutter checks that.
 // The order of a chain is not enough: a record may be away when one upload arrives, and back for the next.
-// A put depends on the outcome of every earlier call, and may share an upload only with those whose fields it can carry.
 func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName) Standing) map[ChainID][]Call {
 	type use struct {
 		chain  ChainID
 		blocks bool
-		binds  bool // it blocks a put
 	}
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
 	freed, others := freedIDs{}, newNamesakes(standing)
@@ -33,19 +31,15 @@ func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName)
 		others.note(c)
 		for _, t := range c.Records {
 			earlier, found := used[t.RecordName]
-			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large() || earlier.binds && t.Relies) {
+			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large()) {
 				waits = true
-			}
-			if found && t.Opaque { // it stands between the earlier calls and a put of its own call
-				earlier.binds = true
-				used[t.RecordName] = earlier
 			}
 		}
 		if !waits {
 			ready[c.ChainID] = append(ready[c.ChainID], c)
 		}
 		for _, t := range c.Records {
-			used[t.RecordName] = use{c.ChainID, waits || c.Moves || c.large(), t.Opaque || used[t.RecordName].binds}
+			used[t.RecordName] = use{c.ChainID, waits || c.Moves || c.large()}
 		}
 	}
 	return ready
@@ -108,10 +102,13 @@ func (c *cutter) next() (*Upload, error) {
 		if err != nil {
 			return nil, err
 		}
-		if numbers := premature(queued); len(numbers) > 0 {
-			for _, number := range numbers {
-				early[number] = true
+		known := len(early)
+		for _, q := range queued {
+			if q.Early {
+				early[q.ID] = true
 			}
+		}
+		if len(early) > known {
 			continue
 		}
 		if err := u.freeze(queued); err != nil {
@@ -133,7 +130,6 @@ func (c *cutter) next() (*Upload, error) {
 // or have an early edit, and returns their records. Inherited calls never share an upload with newer ones.
 func (c *cutter) take(early map[int64]bool) (taken []Call, passed map[RecordName]bool, raw, end int) {
 	edits, types, passed := 0, map[string]bool{}, map[RecordName]bool{}
-	carried, sizes := 0, map[RecordName]int{} // a put may grow by all that comes before it for its record
 	waits := func(t Touch) bool { return c.waiting[t.RecordName] || passed[t.RecordName] }
 	for ; end < len(c.calls); end++ {
 		call := c.calls[end]
@@ -148,13 +144,9 @@ func (c *cutter) take(early map[int64]bool) (taken []Call, passed map[RecordName
 		}
 		for _, t := range call.Records {
 			types[t.Type] = true
-			if t.Relies {
-				carried += sizes[t.RecordName]
-			}
-			sizes[t.RecordName] += t.Size
 		}
 		edits += len(call.Edits)
-		full := raw+call.Size > c.budget || carried > mostRaw || edits > wire.MaxUploadEdits || len(types) > wire.MaxUploadTypes
+		full := raw+call.Size > c.budget || edits > wire.MaxUploadEdits || len(types) > wire.MaxUploadTypes
 		if len(taken) > 0 && (full || call.Moves || c.device.fresh(call.Edits, call.Requeued) != c.device.fresh(taken[0].Edits, taken[0].Requeued)) {
 			break
 		}

@@ -48,12 +48,8 @@ type Store interface {
 	Edits(*Upload) ([]Queued, error)
 	// OwnValues returns the hashes of the large values in a table's sent edits that the copy does not hold yet. Commit can read a log without them.
 	OwnValues(record.Table) ([]uint64, error)
-	// Doubts lists the records that are shown as they were, because the copy may or may not hold an add or an append of the user's.
-	Doubts() ([]Doubt, error)
-	// AbsentDoubts lists the records that are shown as they were only because another copy of the store may have sent other users' adds.
-	AbsentDoubts() ([]AbsentDoubt, error)
-	// EndDoubts says of such records that the copy lacks those adds.
-	EndDoubts([]RecordName) error
+	// Adds lists the tables that have adds or appends without an answer, by author.
+	Adds() ([]Add, error)
 	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.
 	Restoring(outlived bool) (Restoring, error)
 	// Suspects returns the unsent calls that depend on a parked one, and are parked too if a claim is refused; see copies.go.
@@ -80,13 +76,6 @@ type Commit struct {
 	Denied  bool             // with Purge: the user has lost access to it, so their saved edits go too
 }
 
-// Doubt is a record that lags behind the copy until an edit has its answer.
-type Doubt struct {
-	Table record.Table
-	Edit  int64
-	Shown Group // the epoch and position of what is shown
-}
-
 // QueueChange is one atomic change to the queue.
 type QueueChange struct {
 	Sequence   record.Sequence // the last number given to an upload, afterwards
@@ -96,7 +85,8 @@ type QueueChange struct {
 	Lost       []*Upload // a restored cluster lacks them, so their edits have no answer any more
 	Vacated    []int64   // calls that leave their uploads and are queued again; see turns.go
 	Answered   []*Answer
-	Parked     []Call // another copy of the store may have sent them, so they go to the app
+	Parked     []Call   // another copy of the store may have sent them, so they go to the app
+	Contested  []string // another copy of the store has sent edits of these authors, which downloads may hold
 	// Sending says that uploads are about to leave. They release the receipts stored so far, so those must be on disk too.
 	Sending bool
 }

@@ -120,11 +120,11 @@ type run struct {
 	backlogNext  bool // it is the backlog's turn
 	sentBacklog  bool // in the latest request
 	backlogBytes int
-	proxyLimit   int              // the most bytes of uploads in a request, once a proxy has found one too large
-	faults       map[ChainID]int  // transient faults in a row
-	overtaken    map[Chain]bool   // an inquiry has found that another copy of the store went on from there
-	held         map[*Upload]bool // whether the cluster has an absent user's pending upload, once a probe has told
-	stalled      exchange.Backoff // paces a live sync's backlog
+	proxyLimit   int                        // the most bytes of uploads in a request, once a proxy has found one too large
+	faults       map[ChainID]int            // transient faults in a row
+	sought       map[record.Sequence]sought // by upload; see reached.go
+	unasked      []Add                      // likewise
+	stalled      exchange.Backoff           // paces a live sync's backlog
 	stalledUntil time.Time
 	transfers    transfers
 
@@ -165,8 +165,8 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	d.report(func(s *Status) { s.Result = Result{} })
 	r.device, r.backoff = d, exchange.Backoff{First: 100 * time.Millisecond, Longest: 30 * time.Second, Patience: d.config.Patience, Roaming: true}
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
-	r.wholeValues, r.outages, r.overtaken = map[record.Table]bool{}, map[record.Table]outage{}, map[Chain]bool{}
-	r.doubted, r.held = map[ChainID]bool{}, map[*Upload]bool{}
+	r.wholeValues, r.outages = map[record.Table]bool{}, map[record.Table]outage{}
+	r.doubted, r.sought = map[ChainID]bool{}, map[record.Sequence]sought{}
 	err := r.loop(ctx)
 	d.report(func(s *Status) {
 		s.Phase, s.Until = Idle, time.Time{}
@@ -306,28 +306,12 @@ func (r *run) takeUpNeeds() {
 // unfinished takes up new needs, starts on large uploads, and reports whether another request is due.
 func (r *run) unfinished(ctx context.Context) (bool, error) {
 	r.takeUpNeeds()
-	if !r.live { // which begins again after each edit
-		if _, err := r.takeUpDoubts(); err != nil {
-			return true, err
-		}
-	}
 	o, err := r.outboxAndTransfers(ctx)
 	if err != nil {
 		return true, err
 	}
 	r.unsaved = o.unsaved
 	return !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }), nil
-}
-
-// takeUpDoubts adds to the run the edits, made since it began, that keep a record older than its target. It returns the tables with such records.
-func (r *run) takeUpDoubts() (lagging []record.Table, err error) {
-	doubts, err := r.device.store.Doubts()
-	for _, d := range doubts {
-		if target, known := r.targets[d.Table]; known && !d.Shown.Holds(r.device.cluster.Epoch, target) {
-			r.lastEdit, lagging = max(r.lastEdit, d.Edit), append(lagging, d.Table)
-		}
-	}
-	return lagging, err
 }
 
 func (r *run) allSettled() bool {
@@ -459,6 +443,7 @@ func (r *run) changeEpoch(epoch, forks uint64) error {
 	}
 	r.forgetPositions()
 	clear(r.doubted)
+	clear(r.sought)
 	r.stays = nil
 	return nil
 }

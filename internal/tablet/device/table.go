@@ -39,6 +39,9 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	if int(start.Table) >= len(x.plan.needs) {
 		return fmt.Errorf("the reply has table %d, which was not asked for", start.Table)
 	}
+	if err := x.checkReached(start); err != nil {
+		return err
+	}
 	need := x.plan.needs[start.Table]
 	t := x.run.device.tables[need.Table]
 	if t == nil {
@@ -335,21 +338,8 @@ func (x *reading) complete(t *arrival) error {
 	if observe := x.run.device.config.Observer.Table; observe != nil {
 		observe(t.Name, lowest, t.Groups)
 	}
-	return x.run.tellIfCurrent(t.Name)
-}
-
-// tellIfCurrent names a table that is done, unless the run has yet to bring one of its records out of doubt.
-func (r *run) tellIfCurrent(table record.Table) error {
-	if r.tell == nil {
-		return nil
+	if x.run.tell != nil {
+		x.run.tell(t.Name)
 	}
-	lagging, err := r.takeUpDoubts()
-	if err != nil || slices.Contains(lagging, table) {
-		return err
-	}
-	doubts, err := r.absentDoubts()
-	if err == nil && !slices.ContainsFunc(doubts, func(d AbsentDoubt) bool { return d.Table == table }) {
-		r.tell(table)
-	}
-	return err
+	return nil
 }

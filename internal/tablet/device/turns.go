@@ -10,7 +10,7 @@ import (
 // A restored cluster gets the calls that touch one type and id in the order in which they were made, whatever their regions:
 // others may have moved the record between two of them.
 //
-// Mostly that is the order of their uploads, so an upload stays behind the earlier ones of other chains that share a record with it.
+// Mostly that is the order of their uploads, so an upload stays behind the earlier ones that share a record with it.
 // But a call may have to wait for another user, or for a call that is now in a later upload. It then vacates its own, which goes on
 // without it, and is queued again under its old number. So does a call that follows its record to another region.
 //
@@ -139,7 +139,7 @@ func (r *run) follows(t, earlier *turn) (waits, blocked bool) {
 		return false, earlier.Displaced
 	case !r.sendsFor(u.Author) && !u.unprobed():
 		return false, true
-	default:
-		return u.ChainID != t.upload.ChainID, false
+	default: // also in one chain: the earlier call may fail, or follow its record
+		return true, false
 	}
 }

@@ -57,14 +57,14 @@ func (t *tx) settleUndecided(user string) {
 		return
 	}
 	var calls []int64
-	for r := range t.rows("SELECT DISTINCT call FROM edits WHERE author = ? AND position IS NULL AND number < ? ORDER BY call", Undecided, end) {
+	for r := range t.rows("SELECT DISTINCT call FROM edits WHERE author = ? AND "+isUnanswered+" AND number < ? ORDER BY call", Undecided, end) {
 		calls = append(calls, r.ColumnInt64(0))
 	}
 	v, why := t.newVerdicts(), &pb.Error{Code: CodeAuthorUnknown, Message: "the app did not say who was signed in, so the edit was not sent: its author should make it again"}
 	for _, call := range calls {
 		v.park(t.callRows(call), why)
 	}
-	v.afterRemovals()
+	v.finish()
 	t.exec("UPDATE problems SET author = '' WHERE author = ?", Undecided)
 	t.adopted = t.adopted || len(calls) > 0
 }
@@ -75,10 +75,4 @@ func (t *tx) reserveAwaited() {
 		t.setAuthor("", Undecided, t.awaited, math.MaxInt64)
 		t.saveSetting("undecided", true)
 	}
-}
-
-// setAuthor replaces the author of the edits in a range of numbers, and of the late patches that were begun among them.
-func (t *tx) setAuthor(old, author string, from, end int64) {
-	t.exec("UPDATE edits SET author = ? WHERE author = ? AND number >= ? AND number < ?", author, old, from, end)
-	t.exec("UPDATE late SET author = ? WHERE author = ? AND next >= ? AND next < ?", author, old, from, end)
 }

@@ -55,8 +55,6 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		for _, g := range append(c.Add[:len(c.Add):len(c.Add)], c.Remove...) {
 			maps.Copy(a.dirty, t.tangled(table, g.Range))
 		}
-		foreseen := maps.Clone(a.dirty)
-		a.keepBases(c.Apply, nil)
 		t.overlayState.groups = func(other record.Table) device.Groups {
 			if other == table {
 				return after
@@ -69,7 +67,6 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		for _, stage := range c.Apply {
 			a.apply(stage)
 		}
-		a.keepBases(c.Apply, foreseen)
 		for _, keys := range c.Drop {
 			if a.removed != nil { // such a row may hide an older one
 				maps.Copy(a.removed, t.tangledCopies(table, keys))
@@ -98,7 +95,6 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 		} else {
 			t.refresh(table, a.dirty)
 		}
-		t.fillArrivals()
 		s.committed = func() {
 			s.groups[table] = after
 			if c.Purge {
@@ -115,22 +111,6 @@ type applier struct {
 	dirty   ids // whose shown row must be worked out again
 	removed ids // that may have left their group; nil if nobody asks
 	models  wire.Models
-}
-
-// keepBases keeps the bases of the dirty records. It runs before the parts are applied, and again, given the ids of that time,
-// for the records that the parts have brought from elsewhere.
-func (a *applier) keepBases(parts []*device.Stage, foreseen ids) {
-	if len(parts) == 0 {
-		return
-	}
-	brought := func(c copied) bool {
-		return foreseen != nil && !c.departed && slices.ContainsFunc(parts, func(s *device.Stage) bool { return s.Goal.Range.Contains(c.Key) })
-	}
-	for id := range a.dirty {
-		if name := (device.RecordName{Table: a.table, ID: id}); !foreseen[id] && a.hasUnansweredAdd(name) {
-			a.keepBase(name, slices.DeleteFunc(a.copies(name), brought))
-		}
-	}
 }
 
 func (a *applier) apply(stage *device.Stage) {

@@ -28,9 +28,6 @@ type Edit struct {
 func (e Edit) table() record.Table     { return record.Table{Region: e.Region, Type: e.Type} }
 func (e Edit) name() device.RecordName { return device.RecordName{Table: e.table(), ID: e.Id} }
 
-// opArrival marks the row that shows a moved record in its target region until the copy has it.
-const opArrival pb.Edit_Op = -1
-
 // Enqueue queues edits exactly as given, each as a call of its own. It returns the first one's number; the others follow it.
 func (s *Store) Enqueue(region string, edits ...*pb.Edit) (first int64, err error) {
 	return s.enqueue(region, edits, 1)
@@ -48,7 +45,7 @@ func (s *Store) enqueue(region string, edits []*pb.Edit, perCall int) (first int
 		for call := range slices.Chunk(edits, perCall) {
 			w.beginCall()
 			for _, e := range call {
-				w.queue(Edit{region, e}, nil)
+				w.queue(&editRow{Edit: Edit{region, e}})
 			}
 			w.endCall()
 		}
@@ -74,11 +71,10 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 			if end < 0 {
 				end = len(edits)
 			}
-			retried := retriedCall(edits[:end], retriable)
+			retried := takeRetried(edits[:end], &retriable)
 			w.applyCall(edits[:end])
 			if retried != 0 {
 				w.noteRetry(retried)
-				retriable = slices.DeleteFunc(retriable, func(p Problem) bool { return p.Call == retried })
 			}
 			edits = edits[end:]
 		}
@@ -112,8 +108,15 @@ type writer struct {
 	author     string
 	now        time.Time
 	call, next int64 // numbers of the open call's first edit, and of the next
-	records    map[device.RecordName]*editing
+	records    map[device.RecordName]*written
 	forApp     bool // its edits claim to have seen their records, so it knows only those that the app can read
+}
+
+// written is a record that a writer edits.
+type written struct {
+	editing
+	hidden bool  // the store holds it, but the app cannot read it
+	base   int64 // of its next edit, once that is known
 }
 
 func (t *tx) newWriter(user string) *writer {
@@ -125,14 +128,14 @@ func (t *tx) newWriter(user string) *writer {
 	case user != "":
 		t.signIn(user)
 	}
-	return &writer{tx: t, author: cmp.Or(user, t.user), now: time.Now(), next: t.lastEdit() + 1, records: map[device.RecordName]*editing{}}
+	return &writer{tx: t, author: cmp.Or(user, t.user), now: time.Now(), next: t.lastEdit() + 1, records: map[device.RecordName]*written{}}
 }
 
 func (w *writer) beginCall() { w.call = w.next }
 
 func (w *writer) endCall() {
 	if span := w.next - w.call; span > 1 {
-		w.exec("UPDATE edits SET span = ? WHERE number >= ?", span, w.call)
+		w.closeCall(w.call, span)
 	}
 }
 
@@ -159,10 +162,11 @@ func (w *writer) applyCall(edits []Edit) {
 	var size callSize
 	w.beginCall()
 	for _, e := range edits {
-		if err := w.apply(e); err != nil {
+		row := &editRow{Edit: e}
+		if err := w.apply(row); err != nil {
 			w.fail(fmt.Errorf("%s/%.80s: %w", e.table(), e.Id, err))
 		}
-		w.fail(size.add(e))
+		w.fail(size.add(row.Edit))
 		if w.err != nil {
 			return
 		}
@@ -173,35 +177,43 @@ func (w *writer) applyCall(edits []Edit) {
 	w.endCall()
 }
 
-// apply checks an edit against what the app sees, turns it into what is to be sent, and queues it.
-func (w *writer) apply(e Edit) error {
-	if err := validate(e); err != nil {
+// apply checks an edit against what the app sees, and queues it with that.
+func (w *writer) apply(e *editRow) error {
+	if err := validate(e.Edit); err != nil {
 		return err
 	}
 	r := w.record(e.name())
 	if !r.exists() && e.Op != pb.Edit_PUT && e.Op != pb.Edit_DELETE {
 		return ErrNotFound
 	}
-	if e.Op == pb.Edit_PUT && r.exists() {
-		w.noteCarried(e, r)
+	if r.base == 0 {
+		r.base = w.saveBase(w.seen(e.name()))
 	}
-	var asked *pb.Edit
-	if e.Op == pb.Edit_PUT && e.SeenHash != nil && e.RequireHash == nil && r.exists() {
-		asked = proto.CloneOf(e.Edit)
-		e.Op, e.SeenHash, e.Fields = pb.Edit_PATCH, nil, fieldsOf(r.record().Body.Diff(record.MakeBody(e.Fields)))
-		if err := validate(e); err != nil {
+	e.base, e.decides = r.base, e.overwrites() && !r.exists() && !w.hasEdits(e.name())
+	w.overtakeLate(e.Edit, &r.editing)
+	e.draft(&r.editing)
+	if e.asked != nil {
+		if err := validate(e.Edit); err != nil {
 			return err
 		}
 	}
-	r.noteSeen(e.Edit)
 	if e.Op == pb.Edit_MOVE {
 		return w.move(e, r)
 	}
-	// A put that sees no record has one beneath it all the same, if the queued delete before it fails.
-	if e.SeenHash == nil && (e.Op == pb.Edit_DELETE && r.exists() || e.Op == pb.Edit_PUT && (r.exists() || w.hasEdits(e.name()))) {
-		defer w.noteOverwritten(w.next, r.record().Hash())
+	return wire.ErrorOf(w.queue(e))
+}
+
+// seen returns the base of an edit that is made now.
+func (w *writer) seen(name device.RecordName) *base {
+	if w.record(name).hidden {
+		return new(base)
 	}
-	return wire.ErrorOf(w.queue(e, asked))
+	h := w.history(name)
+	return h.baseOf(h.overlay(nil).views[name.Region])
+}
+
+func (t *tx) hasEdits(name device.RecordName) bool {
+	return t.number("SELECT 1 FROM edits WHERE "+ofRecord+" AND "+isShown, name) == 1
 }
 
 func validate(e Edit) error {
@@ -213,15 +225,17 @@ func validate(e Edit) error {
 
 // move queues a move, and the record's arrival in the other region. A row with its id there may be an older state of the record itself,
 // so only the server can say that the id is taken.
-func (w *writer) move(e Edit, r *editing) error {
-	arrival := Edit{e.MovedTo, &pb.Edit{Op: opArrival, Type: e.Type, Id: e.Id}}
+func (w *writer) move(e *editRow, r *written) error {
+	arrival := &editRow{Edit: Edit{e.MovedTo, &pb.Edit{Op: opArrival, Type: e.Type, Id: e.Id}}}
 	target, moving := w.record(arrival.name()), r.record()
 	if e.Place != nil {
 		moving.Key = record.MakeKey(*e.Place, e.Id)
 	}
-	rejection := w.queue(e, nil)
+	rejection := w.queue(e)
 	target.set(moving)
-	w.insert(arrival, moving.Key, nil, blob(moving.Body))
+	target.hidden, target.base, r.base = false, r.base, 0
+	arrival.key, arrival.moving = moving.Key, blob(moving.Body)
+	w.insert(arrival)
 	return wire.ErrorOf(rejection)
 }
 
@@ -232,14 +246,12 @@ func fieldsOf(body record.Body) (fields []*pb.Field) {
 	return fields
 }
 
-func (w *writer) record(name device.RecordName) *editing {
+func (w *writer) record(name device.RecordName) *written {
 	r := w.records[name]
 	if r == nil {
-		r = new(editing)
-		r.whole, r.copies = w.current(name)
-		r.saved = w.savedFields(name, r.copies)
+		r = &written{editing: editing{whole: w.shown(name), copies: w.copies(name)}, base: w.openBases[name]}
 		if w.forApp && r.exists() && w.hides(name, r.key()) {
-			r.whole = record.Record{}
+			r.whole, r.hidden, r.base = record.Record{}, true, 0
 		}
 		w.records[name] = r
 	}
@@ -252,28 +264,30 @@ func (t *tx) hides(name device.RecordName, key record.Key) bool {
 }
 
 // queue stores an edit and lays it over its record. It returns the rejection that the edit would meet there, if any.
-func (w *writer) queue(e Edit, asked *pb.Edit) (rejection *pb.Error) {
+func (w *writer) queue(e *editRow) (rejection *pb.Error) {
 	r := w.record(e.name())
 	before := r.key()
-	rejection = record.Validate(e.Edit)
+	rejection = record.Validate(e.Edit.Edit)
 	if rejection == nil {
-		rejection = r.apply(e.Edit)
+		rejection = r.apply(e.Edit.Edit)
 	}
-	var moving record.Body
-	if e.Op != pb.Edit_PUT && before != "" && r.exists() && r.key() != before {
-		moving = blob(r.record().Body)
-	}
-	w.insert(e, cmp.Or(r.key(), before, record.MakeKey(e.GetSeenPlace(), e.Id)), asked, moving)
+	e.key, r.base = cmp.Or(r.key(), before, record.MakeKey(e.GetSeenPlace(), e.Id)), e.base
+	w.insert(e)
 	return rejection
 }
 
-func (w *writer) insert(e Edit, key record.Key, asked *pb.Edit, moving record.Body) {
-	w.insertEdit(&editRow{number: w.next, call: w.call, span: 1, Edit: e, key: key, author: w.author, time: w.now, nonce: rand.Uint64(), asked: asked, moving: moving})
+func (w *writer) insert(e *editRow) {
+	e.number, e.call, e.span, e.author, e.time, e.nonce = w.next, w.call, 1, w.author, w.now, rand.Uint64()
+	w.insertEdit(e)
 	w.next++
 }
 
 func (w *writer) flush() {
 	for name, r := range w.records {
+		delete(w.openBases, name)
+		if r.base != 0 {
+			w.openBases[name] = r.base
+		}
 		w.show(name, r.copies, r.record(), layerPending)
 	}
 }

@@ -1,6 +1,9 @@
 package sqlstore
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -10,7 +13,6 @@ type editing struct {
 	whole  record.Record  // out of date while there is an editor
 	editor *record.Editor // during such a run
 	copies []copied
-	saved  func(field string) bool // for a writer; see existed.go
 }
 
 func (r *editing) key() record.Key {
@@ -48,6 +50,36 @@ func (r *editing) apply(e *pb.Edit) *pb.Error {
 	return result.Rejection
 }
 
+// lay applies what an edit does, whatever it requires: only the server judges a call. Of a move, it applies the place.
+func (r *editing) lay(e *pb.Edit) {
+	effect := &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Place: e.Place, Fields: e.Fields}
+	switch e.Op {
+	case pb.Edit_PUT:
+		effect.SeenHash = e.SeenHash
+	case pb.Edit_MOVE:
+		effect.Op = pb.Edit_PATCH
+	default:
+	}
+	if record.Validate(effect) == nil {
+		r.apply(effect)
+	}
+}
+
+// show is lay for the overlay. If another copy of the store may have saved an add, nothing tells whether it has until its author syncs.
+// So that it never shows twice, it is then laid only over the value that its author saw, or over a list that lacks its item.
+func (r *editing) show(e *editRow) {
+	if !e.contested || e.saved || !r.exists() {
+		r.lay(e.Edit.Edit)
+		return
+	}
+	fields := slices.DeleteFunc(slices.Clone(e.Fields), func(f *pb.Field) bool {
+		held := r.fields().Get(f.Name)
+		unchanged := held.Kind == pb.Field_ABSENT || f.Seen != nil && *f.Seen == held.Fingerprint()
+		return !unchanged && (e.Op == pb.Edit_ADD || bytes.Contains(held.Value, bytes.TrimSpace(f.Value)))
+	})
+	r.lay(&pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Place: e.Place, Fields: fields})
+}
+
 // noteSeen puts in an edit what its writer sees of the record, so that the server can tell what has changed since.
 func (r *editing) noteSeen(e *pb.Edit) {
 	if r.exists() {
@@ -69,7 +101,7 @@ func (r *editing) noteSeen(e *pb.Edit) {
 	case pb.Edit_ADD, pb.Edit_APPEND:
 		for _, f := range e.Fields {
 			held := r.fields().Get(f.Name)
-			f.Existed = held.Kind != pb.Field_ABSENT && r.saved(f.Name)
+			f.Existed = held.Kind != pb.Field_ABSENT
 			if len(held.Value) <= record.LongestSeenTotal {
 				f.Seen = new(held.Fingerprint())
 			}

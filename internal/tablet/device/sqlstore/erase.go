@@ -35,7 +35,7 @@ func (s *Store) RequeueProblems() error {
 				}
 				t.dismiss(p.Number)
 				t.exec("INSERT INTO handing_in VALUES (?, ?, ?)", w.next, p.Parked, p.Outcome)
-				w.queue(p.Edit, nil)
+				w.queue(&editRow{Edit: p.Edit})
 			}
 			w.endCall()
 		}
@@ -85,7 +85,7 @@ func (s *Store) Reinstate() error {
 			v.addProblem(e, outcome, parked)
 		}
 		t.exec("DELETE FROM handing_in")
-		v.afterRemovals()
+		v.finish()
 	})
 }
 

@@ -27,7 +27,7 @@ func (e Edit) Files() (hashes []string) {
 func (s *Store) FileUses() (uses []FileUse, err error) {
 	const naming = `SELECT nullif(author, ?), saved, edit FROM (
 		SELECT author, position IS NOT NULL AS saved, edit FROM edits CROSS JOIN edit_values USING (number)
-		UNION ALL SELECT author, 0, edit FROM problems UNION ALL SELECT author, 0, edit FROM late WHERE NOT ended)
+		UNION ALL SELECT author, 0, edit FROM problems UNION ALL SELECT author, 0, edit FROM late)
 		WHERE instr(edit, CAST('"$file"' AS BLOB))`
 	err = s.read(func(t *tx) {
 		for r := range t.rows(naming, Undecided) {

@@ -26,8 +26,8 @@ func (t *tx) migrateFormat1() {
 		ALTER TABLE edits RENAME TO edits_1; ALTER TABLE uploads RENAME TO uploads_1; ALTER TABLE problems RENAME TO problems_1;` +
 		queueSchema + `
 		INSERT INTO sqlite_sequence SELECT substr(name, 1, length(name) - 2), seq FROM sqlite_sequence WHERE name IN ('edits_1', 'problems_1');
-		INSERT INTO problems (number, region, type, id, call, author, time_ms, parked, epoch, position, outcome, edit, moving)
-			SELECT number, region, type, id, -number, '', time_ms, parked, epoch, position, outcome, edit, moving FROM problems_1;
+		INSERT INTO problems (number, region, type, id, call, author, time_ms, parked, epoch, position, outcome, edit)
+			SELECT number, region, type, id, -number, '', time_ms, parked, epoch, position, outcome, edit FROM problems_1;
 		UPDATE stored SET shown = 1 WHERE NOT shown AND (layer > 0 OR NOT tangled)`))
 	t.migrateEdits()
 	t.migrateUploads()
@@ -35,10 +35,6 @@ func (t *tx) migrateFormat1() {
 	t.fail(t.conn.Exec("DROP TABLE edits_1; DROP TABLE uploads_1; DROP TABLE problems_1; DROP TABLE contents"))
 
 	t.saveNeeded(t.loadNeeds())
-	t.loadOverlayState()
-	for _, name := range t.names("SELECT DISTINCT region, type, id FROM stored WHERE tangled") {
-		t.recompute(name)
-	}
 }
 
 func (t *tx) migrateEdits() {
@@ -98,8 +94,9 @@ func (t *tx) migrateUploads() {
 		for i, edit := range list.GetEdits() {
 			u.Decides = u.Decides || device.Summarize(edit).Decides
 			if number := u.Edits[i]; saved && !failed[i] && t.number("SELECT 1 FROM edits WHERE number = ?", number) == 0 {
-				t.insertEdit(&editRow{number: number, call: number, span: 1, Edit: Edit{u.Region, edit}, time: time.UnixMilli(0), upload: u.ID, saved: true})
-				t.settle(number)
+				e := &editRow{number: number, call: number, span: 1, Edit: Edit{u.Region, edit}, time: time.UnixMilli(0), upload: u.ID, saved: true}
+				t.insertEdit(e)
+				t.settle(e)
 			}
 		}
 		t.exec("INSERT INTO uploads (number, retained, description, reported) VALUES (?, ?, ?, ?)", u.ID, !r.null(1), asJSON{u}, asJSON{reported})

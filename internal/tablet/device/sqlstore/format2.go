@@ -1,11 +1,29 @@
 package sqlstore
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// What format 3 added to the tables of format 2.
+const (
+	copyOfFormat3  = `CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID`
+	queueOfFormat3 = `CREATE TABLE bases (region TEXT, type TEXT, id TEXT, epoch INTEGER, includes INTEGER);
+CREATE TABLE vacated (
+  number INTEGER, upload INTEGER, call INTEGER NOT NULL, applied INTEGER NOT NULL DEFAULT 0, inherited INTEGER NOT NULL DEFAULT 0, PRIMARY KEY (number, upload)
+) WITHOUT ROWID;
+CREATE INDEX vacated_by_upload ON vacated (upload);
+CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL);
+ALTER TABLE edit_values ADD overwritten INTEGER;
+ALTER TABLE edit_values ADD tail INTEGER NOT NULL DEFAULT 255;
+ALTER TABLE problems ADD tail INTEGER NOT NULL DEFAULT 255;
+CREATE TABLE late (number INTEGER PRIMARY KEY AUTOINCREMENT, handle, next, author, time_ms, region, type, id, complete, ended, doomed, queued, edit, tail);
+CREATE INDEX late_by_id ON late (type, id);`
 )
 
 // mendUnsent puts right the unsent edits of format 2, as far as the store can tell what happened to them.
@@ -18,9 +36,7 @@ func (t *tx) mendUnsent() {
 		if len(edits) == 0 { // their values lay on a damaged page
 			continue
 		}
-		var shown editing
-		before, _, _ := t.overlay(name, t.copies(name), edits[0].number)
-		shown.set(before)
+		shown := t.inCopy(name)
 		for i, e := range edits {
 			unsent := e.upload == 0 && !e.saved && shown.exists()
 			if unsent && e.asked != nil && t.mayHaveLostBase(e, synced) {
@@ -45,11 +61,8 @@ func (t *tx) mayHaveLostBase(put *editRow, synced time.Time) bool {
 // reportUnmet makes a problem of the fields that a put asks for and will not set. They are not added to the put:
 // a sync that was cut leaves no trace, so the values in their place may be another writer's, which the put must not undo.
 func (t *tx) reportUnmet(put *editRow, shown record.Body) {
-	var differ []string
-	for _, f := range fieldsOf(shown.Diff(record.MakeBody(put.asked.Fields))) {
-		differ = append(differ, f.Name)
-	}
-	if lost := put.leftOut(differ); len(lost) > 0 {
+	named := func(f *pb.Field) bool { return fieldOf(put.Edit.Edit, f.Name) != nil }
+	if lost := slices.DeleteFunc(fieldsOf(shown.Diff(record.MakeBody(put.asked.Fields))), named); len(lost) > 0 {
 		t.newVerdicts().addProblem(put, &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictKeptServer, Lost: lost}}, false)
 	}
 }
@@ -57,4 +70,69 @@ func (t *tx) reportUnmet(put *editRow, shown record.Body) {
 // wasHidden reports whether a record's first edit claims to have seen it at a place that the needs leave out.
 func (t *tx) wasHidden(name device.RecordName, e *editRow) bool {
 	return e.SeenPlace != nil && !t.overlayState.needed(name.Table, record.MakeKey(*e.SeenPlace, name.ID))
+}
+
+// claimNothing makes a patch meet a conflict over each value that it replaces, and a delete over any record.
+func claimNothing(e *pb.Edit) {
+	switch {
+	case e.Op == pb.Edit_PATCH:
+		for _, f := range e.Fields {
+			f.Seen = new(uint64(0))
+		}
+		e.SeenPlace = new("")
+	case e.Op == pb.Edit_DELETE && e.SeenHash != nil:
+		e.SeenHash = new(uint64(0))
+	}
+}
+
+// mendDoubts is for each record that was left as it was, or hidden, because the copy may hold an add that has no receipt.
+func (t *tx) mendDoubts() {
+	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE "+isUnanswered+" AND op IN (?, ?)", int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
+		if laid := t.history(name).overlay(nil).views[name.Region].record(); !sameRecord(t.shown(name), laid) {
+			t.contestSent(name)
+		}
+	}
+}
+
+// mendFollowed has the edits that followed their records say which redirect they took. Without that they could not find their way back
+// after a restore. Format 2 kept only their origin, and let moves follow too, which no longer do.
+func (t *tx) mendFollowed() {
+	for _, e := range t.edits("origin != region AND op >= 0 AND op != ?", int(pb.Edit_MOVE)) {
+		e.Followed = &pb.Followed{Origin: e.origin, From: e.origin, Position: math.MaxUint64}
+		t.rewrite(e)
+	}
+}
+
+// mendVacated links the calls that followed their records under format 2 to the uploads, offered to a restored cluster, that still name them.
+// That format released the receipts of such uploads, and sent them without a Void. So only a failure in a receipt is proof.
+func (t *tx) mendVacated() {
+	t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, inherited) SELECT e.number, u.number, e.call, 1
+		FROM uploads u CROSS JOIN json_each(u.description, '$.Edits') named CROSS JOIN edits e ON e.number = named.value
+		WHERE u.description ->> '$.Reoffered' AND e.origin IS NOT NULL AND e.upload IS NOT u.number`)
+}
+
+// mendArrivedMoves marks the moves that an earlier format has made patches of.
+func (t *tx) mendArrivedMoves() {
+	for _, e := range t.edits("op = ? AND decides AND origin IS NOT NULL", int(pb.Edit_PATCH)) {
+		if len(e.Fields) == 0 && !record.HasPrecondition(e.Edit.Edit) {
+			t.exec("UPDATE edits SET hops = ? WHERE number = ?", hopsOfArrivedMove, e.number)
+		}
+	}
+}
+
+// mendClaims says what the unanswered claims of an earlier format cover: all that their chains have queued.
+func (t *tx) mendClaims() {
+	q := t.loadQueue()
+	for _, u := range q.Pending {
+		if at := slices.IndexFunc(q.Chains, func(c device.Chain) bool { return c.ChainID == u.ChainID }); u.Claim && at >= 0 {
+			u.Covers = device.Cover{Writer: q.Chains[at].Writer, Last: t.lastEdit()}
+			t.saveUpload(u)
+		}
+	}
+}
+
+// writeTails stores the column in the rows of an earlier format, which only read as if they had it.
+func (t *tx) writeTails() {
+	t.exec("UPDATE edit_values SET tail = ?", tail)
+	t.exec("UPDATE problems SET tail = ?", tail)
 }

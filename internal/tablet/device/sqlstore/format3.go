@@ -1,96 +1,93 @@
 package sqlstore
 
 import (
-	"fmt"
+	"slices"
 
-	"github.com/grouplog/grouplog/internal/format/record"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/tablet/device"
-	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// A migration is one of the differences between formats 2 and 3. Any of its parts may be missing.
-type migration struct {
-	copySchema  string    // statements that bring what schema.sql makes up to date
-	queueSchema string    // the same for queue.sql. A store of format 1 skips them, since it gets those tables anew
-	mend        func(*tx) // runs once all tables have today's shape, with the needs and groups loaded
-}
+// Format 3 kept only the drafts of edits, and not what their authors saw. Its "bases" were something else: a record as it was before
+// a download or a restore, shown for as long as an add was in doubt.
 
-func migrations() []migration {
-	return []migration{
-		{copySchema: `CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID`},
-		{queueSchema: `CREATE TABLE bases (
-  region TEXT, type TEXT, id TEXT,
-  key BLOB NOT NULL, body BLOB NOT NULL, epoch INTEGER NOT NULL, position INTEGER NOT NULL,
-  doubted INTEGER NOT NULL, includes INTEGER NOT NULL, left_out INTEGER NOT NULL,
-  PRIMARY KEY (region, type, id)
-)`, mend: (*tx).mendDoubts},
-		{queueSchema: `CREATE TABLE vacated (
-  number INTEGER, upload INTEGER, call INTEGER NOT NULL,
-  applied INTEGER NOT NULL DEFAULT 0,
-  inherited INTEGER NOT NULL DEFAULT 0,
-  PRIMARY KEY (number, upload)
-) WITHOUT ROWID;
-CREATE INDEX vacated_by_upload ON vacated (upload)`, mend: (*tx).mendVacated},
-		{queueSchema: `CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL)`},
-		{queueSchema: `ALTER TABLE edit_values ADD overwritten INTEGER`},
-		{queueSchema: `ALTER TABLE edit_values ADD tail INTEGER NOT NULL DEFAULT 255;
-ALTER TABLE problems ADD tail INTEGER NOT NULL DEFAULT 255`, mend: (*tx).writeTails},
-		{queueSchema: `CREATE TABLE late (
-  number INTEGER PRIMARY KEY AUTOINCREMENT, handle INTEGER NOT NULL, next INTEGER NOT NULL, author TEXT NOT NULL, time_ms INTEGER NOT NULL,
-  region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
-  complete INTEGER NOT NULL DEFAULT 0, ended INTEGER NOT NULL DEFAULT 0, doomed INTEGER NOT NULL DEFAULT 0, queued INTEGER NOT NULL DEFAULT 0,
-  edit BLOB NOT NULL, tail INTEGER NOT NULL DEFAULT 255
-);
-CREATE INDEX late_by_id ON late (type, id)`},
-		{mend: (*tx).reindexLongNumbers},
-		{mend: (*tx).mendRebuilt},
-		{mend: (*tx).mendUnsent},
-		{mend: (*tx).mendOverwrites},
-		{mend: (*tx).mendArrivedMoves},
-		{mend: (*tx).mendClaims},
-		{mend: (*tx).mendFollowed},
+// queueOfFormat4 leaves the old tables under other names, for convertFormat3. The column "overwritten" is read once more by findBases.
+const queueOfFormat4 = `ALTER TABLE edits ADD base INTEGER;
+ALTER TABLE edits ADD held_in INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE edits ADD contested INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE edit_values RENAME overwritten TO moving_through;
+DROP INDEX problems_moving; ALTER TABLE problems DROP moving;
+DROP INDEX late_by_id; ALTER TABLE late RENAME TO late_3; ALTER TABLE bases RENAME TO bases_3;
+`
+
+func (t *tx) convertFormat3() {
+	t.script(`UPDATE edits SET held_in = coalesce((SELECT b.epoch FROM bases_3 b WHERE (b.region, b.type, b.id) = (edits.region, edits.type, edits.id)
+			AND edits.number <= b.includes AND b.epoch < (SELECT value ->> 'Epoch' FROM settings WHERE name = 'cluster')), 0) WHERE NOT settled;
+		UPDATE edits SET held_in = (SELECT value ->> 'Epoch' - 1 FROM settings WHERE name = 'cluster') WHERE settled;
+		UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number NOT IN (SELECT number FROM edits WHERE op = -1 AND length(key) > 0);
+		INSERT INTO late (number, handle, next, author, time_ms, region, type, id, complete, doomed, queued, edit, tail)
+			SELECT number, handle, next, author, time_ms, region, type, id, complete, doomed, queued, edit, tail FROM late_3 WHERE NOT ended`)
+	for _, name := range t.names("SELECT region, type, id FROM bases_3") {
+		t.contestSent(name)
+	}
+	t.script("DROP TABLE late_3; DROP TABLE bases_3")
+	t.dropUndecodable("late", "edit")
+	for _, l := range t.latePatches("1") {
+		carried := l.Require // the numbers of the puts that only wrote the field's value back
+		for _, e := range t.trailOf(l).edits {
+			unseen := !slices.ContainsFunc(carried, func(c *pb.Field) bool { return c.GetSeen() == uint64(e.number) })
+			if !e.saved && e.number != l.queued && l.replacedBy(e.made(), l.field().GetSeen()) && unseen {
+				l.overtakers = append(l.overtakers, e.number)
+			}
+		}
+		l.Require = nil
+		t.saveLate(l)
 	}
 }
 
-// migrate turns a store of an earlier format into one of today's.
-func (t *tx) migrate(version int64) {
-	for _, m := range migrations() {
-		t.script(m.copySchema)
-		if version == 2 {
-			t.script(m.queueSchema)
+// contestSent is for a record whose copy may hold those of its adds that have left the store, and have no receipt.
+func (t *tx) contestSent(name device.RecordName) {
+	t.exec("UPDATE edits SET contested = 1 WHERE "+ofRecord+" AND "+isUnanswered+" AND held_in = 0 AND op IN (?, ?) AND (upload IS NOT NULL OR number IN (SELECT number FROM vacated))",
+		name, int(pb.Edit_ADD), int(pb.Edit_APPEND))
+}
+
+// findBases gives a record's unanswered edits the copy for their base, if that makes the drafts which they have. Otherwise they stay frozen.
+func (t *tx) findBases() {
+	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE " + isUnanswered + " AND " + isMade) {
+		h := t.history(name)
+		v := h.overlay(nil).views[name.Region]
+		b, seen := &base{Record: v.start}, editing{whole: v.start}
+		var open []*editRow
+		for _, e := range v.laid {
+			if e.saved && len(open) == 0 {
+				seen.lay(e.Edit.Edit)
+				b.Record = seen.record()
+				continue
+			}
+			if e.saved || e.heldIn != 0 || e.contested || !e.draftedFrom(&seen) {
+				open = nil
+				break
+			}
+			open = append(open, e)
+			seen.lay(e.Edit.Edit)
+		}
+		for _, e := range open {
+			t.setBase(e, t.saveBase(b))
 		}
 	}
-	if version == 1 {
-		t.migrateFormat1()
-	}
-	// The mends read edits, and come before the rest of a repair.
-	repaired, _, err := dbfile.Losses(t.conn)
-	t.fail(err)
-	if repaired {
-		t.dropUndecodable("edit_values", "edit", "asked")
-	}
-	t.setting("user", &t.user)
-	for _, m := range migrations() {
-		if m.mend != nil {
-			t.loadOverlayState()
-			m.mend(t)
-		}
-	}
-	t.script(fmt.Sprint("PRAGMA user_version = ", format))
+	t.exec("UPDATE edit_values SET moving_through = NULL WHERE moving_through != 0")
 }
 
-// script runs any number of statements.
-func (t *tx) script(statements string) {
-	if t.err == nil {
-		t.fail(t.conn.Exec(statements))
+// draftedFrom reports whether an edit's draft is the one that it would have if its author had seen this record.
+func (e *editRow) draftedFrom(seen *editing) bool {
+	if replaces := e.SeenHash == nil && (e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE); replaces && uint64(e.movingThrough) != seen.record().Hash() {
+		return false // the column has the hash of the record that the edit overwrote
 	}
-}
-
-// loadOverlayState is for a transaction that runs before the store has loaded its needs and groups.
-func (t *tx) loadOverlayState() {
-	held := map[record.Table]device.Groups{}
-	for _, table := range t.tables() {
-		held[table.Name] = table.Groups
+	again, old := *e, proto.CloneOf(e.Edit.Edit)
+	again.draft(seen)
+	for _, f := range slices.Concat(old.Fields, again.Fields) {
+		f.Existed = false // format 3 claimed that only once the field was saved
 	}
-	t.overlayState = overlayState{byTable(t.loadNeeds()), func(table record.Table) device.Groups { return held[table] }}
+	return proto.Equal(old, again.Edit.Edit)
 }

@@ -1,14 +1,16 @@
 package sqlstore
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
+
+// What the app reads is a function of the copy and the queue: each edit that the copy does not hold is laid over it, in order.
+// A group holds an edit if it is at the position of the edit's receipt. That is exact, since the engine takes no download that holds
+// an upload before it has the receipt (device/reached.go). The result is kept in the table "stored", where queries can use indexes.
 
 // The layers of the table "stored".
 const (
@@ -23,8 +25,10 @@ type ids map[string]bool
 // tangled returns the ids in a range whose shown row depends on more than their one row in the copy.
 func (t *tx) tangled(table record.Table, keys record.Range) ids {
 	const bounds = "region = ?1 AND type = ?2 AND key >= ?3 AND key < ?4"
+	const query = "SELECT id FROM stored INDEXED BY stored_tangled WHERE " + bounds + " AND tangled UNION ALL SELECT id FROM edits WHERE NOT settled AND " + bounds +
+		" UNION ALL SELECT id FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND " + isUnanswered
 	found := ids{}
-	for r := range t.rows("SELECT id FROM stored INDEXED BY stored_tangled WHERE "+bounds+" AND tangled UNION ALL SELECT id FROM edits WHERE NOT settled AND "+bounds, table, keys) {
+	for r := range t.rows(query, table, keys) {
 		found[r.ColumnText(0)] = true
 	}
 	return found
@@ -72,118 +76,146 @@ func (t *tx) refresh(table record.Table, dirty ids) {
 	}
 }
 
-// recompute lays a record's edits over its row in the copy, and settles the edits that the copy has come to hold.
+// recompute brings a record's drafts and overlay up to date, and settles the edits that the copy has come to hold.
 func (t *tx) recompute(name device.RecordName) {
-	copies := t.copies(name)
-	t.reviewBase(name, copies)
-	shown, layer, held := t.overlay(name, copies, math.MaxInt64)
-	for _, number := range held {
-		t.settle(number)
+	h := t.history(name)
+	drafts := h.redraft()
+	o := h.overlay(drafts.moved)
+	for arrival, moved := range o.moved {
+		t.setMoving(arrival, moved)
 	}
-	t.show(name, copies, shown, layer)
+	awaited := len(o.held) > 0 && t.number("SELECT 1 FROM late WHERE type = ? AND id = ?", name.Type, name.ID) == 1
+	for _, e := range o.held {
+		// An older row shows again if the record moves on before that row's group catches up.
+		older := slices.ContainsFunc(o.views[e.Region].copies, func(c copied) bool { return !e.heldBy(c.group) })
+		if !older && !awaited && !drafts.needed[e.number] {
+			t.settle(e)
+		}
+	}
+	for region, v := range o.views {
+		delete(t.openBases, in(name, region))
+		t.show(in(name, region), v.copies, v.record(), v.layer)
+	}
 }
 
-// settle takes a saved edit out of the overlay. While its upload is retained, only what would be sent again is kept.
-func (t *tx) settle(number int64) {
-	t.exec("DELETE FROM edits WHERE number = ? AND (op = ? OR upload IS NULL AND NOT EXISTS ("+vacatedUploads+" AND applied))", number, int(opArrival))
-	t.exec("UPDATE edits SET settled = 1 WHERE number = ?", number)
-	t.exec("UPDATE edit_values SET asked = NULL, moving = NULL WHERE number = ? AND (asked IS NOT NULL OR moving IS NOT NULL)", number)
+// view is a record in one region, as edits are laid over it.
+type view struct {
+	editing
+	layer   int
+	start   record.Record // what the edits in laid lie on
+	laid    []*editRow
+	through int64 // start has the edits up to this one in it
+	here    bool  // the record has not left the region, as far as the store knows
 }
 
-// overlay returns a record with its edits below number end applied, and the numbers of those that the copy holds.
-func (t *tx) overlay(name device.RecordName, copies []copied, end int64) (_ record.Record, layer int, held []int64) {
-	var shown editing
-	b := cmp.Or(t.baseOf(name, copies), new(base))
-	if b.frozen {
-		shown.set(b.Record)
-		layer = layerSaved
-	} else if len(copies) > 0 {
-		shown.set(copies[0].Record)
+// restart has the view show another record, or none.
+func (v *view) restart(r record.Record, through int64) {
+	v.set(r)
+	v.start, v.laid, v.through, v.here = r, nil, through, r.Exists()
+}
+
+// overlay is what a history makes of the copy.
+type overlay struct {
+	views map[string]*view           // by region
+	held  []*editRow                 // the saved edits that the copy holds
+	moved map[*editRow]record.Record // the arrivals whose records are not as they have stored them
+}
+
+// overlay changes nothing. seen has what redraft has found for the arrivals, if it has run.
+func (h *history) overlay(seen map[int64]record.Record) overlay {
+	o := overlay{views: map[string]*view{}, moved: map[*editRow]record.Record{}}
+	for _, region := range h.regions {
+		v := &view{editing: editing{copies: h.copies(in(h.name, region))}}
+		if len(v.copies) > 0 {
+			v.restart(v.copies[0].Record, 0)
+		}
+		o.views[region] = v
 	}
-	for r := range t.rows(selectEdits+"region = ? AND type = ? AND id = ? AND settled = 0 AND number < ? ORDER BY number", name, end) {
-		e := r.edit()
+	leaving, begun := map[int64]view{}, map[*view]bool{}
+	for _, e := range h.rows {
+		v := o.views[e.Region]
+		if e.goesTo != "" && e.Op != pb.Edit_MOVE && !e.saved && !v.here {
+			v = o.views[e.goesTo]
+		}
 		// Without a row in the copy, all edits that follow a shown one are shown too, wherever they left the record.
-		if !b.frozen && e.saved && (layer == layerCopy || len(copies) > 0) && t.caughtUp(name.Table, copies, e) {
-			// An older copy shows again if the record moves on before that copy's group catches up.
-			if !slices.ContainsFunc(copies, func(c copied) bool { return !c.group.Holds(e.epoch, e.position) }) {
-				held = append(held, e.number)
-			}
+		held := len(v.copies) > 0 && e.heldBy(v.copies[0].group) || len(v.copies) == 0 && !begun[v] && h.heldWithoutRow(e)
+		if held && e.saved {
+			o.held = append(o.held, e)
 			continue
 		}
-		layer = max(layer, layerSaved)
+		v.layer, begun[v] = max(v.layer, layerSaved), begun[v] || !held
 		if !e.saved {
-			layer = layerPending
+			v.layer = layerPending
 		}
 		switch {
-		case b.holds(e):
-		case !e.saved && e.accumulates() && e.number <= b.leftOut:
-		case e.Op == opArrival, e.saved && e.moving != nil && e.Op != pb.Edit_DELETE && !shown.exists():
-			// It comes from another region, or the group that it left has caught up and the one that it went to has not.
-			shown.set(record.Record{Key: e.key, Body: e.moving})
-		case record.Validate(e.Edit.Edit) == nil:
-			// Only the server judges a call, and until it has, all of the call is shown.
-			e.Require, e.RequireHash = nil, nil
-			if e.Op == pb.Edit_DELETE {
-				e.SeenHash = nil
+		case held || e.number <= v.through && e.Op != opArrival && e.Op != opDeparture:
+		case e.Op == opArrival:
+			if moved := v.arrive(e, leaving[e.number], seen[e.number]); moved.Exists() && (e.movingThrough != 0 || !sameRecord(moved, record.Record{Key: e.key, Body: e.moving})) {
+				o.moved[e] = moved
 			}
-			shown.apply(e.Edit.Edit)
+		case e.Op == opDeparture:
+			v.restart(record.Record{}, 0)
+		default:
+			v.show(e)
+			v.laid = append(v.laid, e)
+			if e.Op == pb.Edit_MOVE {
+				leaving[e.number+1] = *v
+				v.restart(record.Record{}, 0)
+			}
 		}
 	}
-	return shown.record(), layer, held
+	return o
 }
 
-// beneath returns a function that reports whether a record's overlay starts from a state that has an edit in it already.
-func (t *tx) beneath(name device.RecordName, copies []copied) func(*editRow) bool {
-	b := cmp.Or(t.baseOf(name, copies), new(base))
-	return func(e *editRow) bool {
-		inCopy := !b.frozen && e.saved && len(copies) > 0 && t.caughtUp(name.Table, copies, e)
-		return e.name() == name && (e.settled || inCopy || b.holds(e))
+// arrive shows the record of a move in its target: as the source has it, or else as well as it is known. It returns that record if it is news.
+func (v *view) arrive(arrival *editRow, source view, seen record.Record) record.Record {
+	switch {
+	case source.exists():
+		v.restart(source.record(), source.through)
+		v.start, v.laid = source.start, source.laid
+		return v.whole
+	case !arrival.saved && v.exists(): // it has left the source for here already
+	case seen.Exists():
+		v.restart(seen, 0)
+		return seen
+	case arrival.moving != nil:
+		v.restart(record.Record{Key: arrival.key, Body: arrival.moving}, arrival.movingThrough)
 	}
+	return record.Record{}
 }
 
-// caughtUp reports whether the copy holds a saved edit, or never will.
+// heldBy reports whether a group of the edit's record includes the edit.
+func (e *editRow) heldBy(g device.Group) bool {
+	return e.heldIn != 0 && g.Epoch <= e.heldIn || e.saved && g.Holds(e.epoch, e.position)
+}
+
+// heldWithoutRow reports whether a copy that lacks an edit's record holds the edit, or never will.
 // A key that is needed but has no group yet is still to catch up, or a new record would vanish until the first download.
-func (t *tx) caughtUp(table record.Table, copies []copied, e *editRow) bool {
-	if len(copies) > 0 {
-		return copies[0].group.Holds(e.epoch, e.position)
-	}
-	if group, held := t.overlayState.groups(table).Covering(e.key); held {
+func (t *tx) heldWithoutRow(e *editRow) bool {
+	if group, covered := t.overlayState.groups(e.table()).Covering(e.key); covered {
 		// Until the table is whole, the record may have gone on to a group that is still to come.
-		return group.Holds(e.epoch, e.position) && !group.Early
+		return e.heldBy(group) && !(group.Early && e.saved)
 	}
-	return !t.overlayState.needed(table, e.key)
+	return e.saved && !t.overlayState.needed(e.table(), e.key)
 }
 
 func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, layer int) {
 	t.touch(name.Table)
 	t.filling.note(name.Table, name.ID)
-	t.exec("DELETE FROM stored WHERE region = ? AND type = ? AND id = ? AND layer > 0", name)
-	t.setShown(copies, layer)
+	t.exec("DELETE FROM stored WHERE "+ofRecord+" AND layer > 0", name)
+	for i, c := range copies {
+		t.exec("UPDATE stored SET shown = ?1, tangled = ?2 WHERE rowid = ?3 AND (shown, tangled) != (?1, ?2)",
+			i == 0 && layer == layerCopy, layer != layerCopy || len(copies) > 1 || c.departed, c.rowid)
+	}
 	if layer != layerCopy && shown.Exists() {
 		t.exec("INSERT INTO stored VALUES (?, ?, ?, ?, ?, 1, 1, ?)", name, shown.Key, layer, shown.Body)
 	}
 }
 
-// setShown says of a record's rows in the copy whether they are shown.
-func (t *tx) setShown(copies []copied, layer int) {
-	for i, c := range copies {
-		t.exec("UPDATE stored SET shown = ?1, tangled = ?2 WHERE rowid = ?3 AND (shown, tangled) != (?1, ?2)",
-			i == 0 && layer == layerCopy, layer != layerCopy || len(copies) > 1 || c.departed, c.rowid)
+// shown returns a record with its edits applied, whether it is needed or not.
+func (t *tx) shown(name device.RecordName) record.Record {
+	for r := range t.rows("SELECT key, body FROM stored INDEXED BY stored_by_id WHERE "+ofRecord+" AND shown", name) {
+		return record.Record{Key: r.key(0), Body: r.body(1)}
 	}
-}
-
-// current returns a record with its edits applied, and its rows in the copy.
-func (t *tx) current(name device.RecordName) (record.Record, []copied) {
-	copies := t.copies(name)
-	for r := range t.rows("SELECT key, body FROM stored WHERE region = ? AND type = ? AND id = ? AND layer > 0", name) {
-		return record.Record{Key: r.key(0), Body: r.body(1)}, copies
-	}
-	if len(copies) == 0 || t.hasEdits(name) {
-		return record.Record{}, copies
-	}
-	return copies[0].Record, copies
-}
-
-func (t *tx) hasEdits(name device.RecordName) bool {
-	return t.number("SELECT 1 FROM edits WHERE region = ? AND type = ? AND id = ? AND settled = 0", name) == 1
+	return record.Record{}
 }

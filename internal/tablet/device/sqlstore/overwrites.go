@@ -4,7 +4,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -17,13 +16,11 @@ func (t *tx) mendOverwrites() {
 		if len(edits) == 0 { // their values lay on a damaged page
 			continue
 		}
-		var shown editing
-		before, _, _ := t.overlay(name, t.copies(name), edits[0].number)
-		shown.set(before)
+		shown := t.inCopy(name)
 		for _, e := range edits {
 			overwrites := (e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE) && e.SeenHash == nil && e.RequireHash == nil
 			if overwrites && e.upload == 0 && !e.saved && e.time.UnixMilli() == 0 {
-				t.claimSeen(e, &shown)
+				t.claimSeen(e, shown)
 			}
 			if e.Op == opArrival {
 				shown.set(record.Record{Key: e.key, Body: e.moving})
@@ -31,7 +28,6 @@ func (t *tx) mendOverwrites() {
 				shown.lay(e.Edit.Edit)
 			}
 		}
-		t.recompute(name)
 	}
 }
 
@@ -45,13 +41,9 @@ func (t *tx) claimSeen(e *editRow, shown *editing) {
 		patch.Op, patch.SeenHash, patch.Fields = pb.Edit_PATCH, nil, fieldsOf(shown.record().Body.Diff(record.MakeBody(e.Fields)))
 		shown.noteSeen(patch)
 		if record.Validate(patch) == nil {
-			if shown.exists() && shown.key() != e.key {
-				e.moving = blob(record.MakeBody(e.Fields))
-			}
-			t.exec("UPDATE edit_values SET asked = ?, moving = ? WHERE number = ?", e.Edit.Edit, nullUnless(e.moving != nil, e.moving), e.number)
-			e.Edit.Edit = patch
+			e.asked, e.Edit.Edit = e.Edit.Edit, patch
 		}
 	}
+	e.decides = e.decides || record.IsPremise(e.Edit.Edit)
 	t.rewrite(e)
-	t.exec("UPDATE edits SET op = ?, decides = ? WHERE number = ?", int(e.Op), e.decides || device.Summarize(e.Edit.Edit).Decides, e.number)
 }

@@ -14,7 +14,6 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 	var dependents []int64
 	for {
 		for _, e := range rows {
-			v.lateBeforeParking(e)
 			v.remove(e, true)
 			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
 			if e.decides && why.GetCode() != CodeDamaged {

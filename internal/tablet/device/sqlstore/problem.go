@@ -25,7 +25,7 @@ func (v *verdicts) addProblem(e *editRow, outcome *pb.Outcome, parked bool) {
 	v.touch(e.table())
 	v.exec(`INSERT INTO problems (region, type, id, call, author, time_ms, parked, epoch, position, outcome, edit)
 		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`,
-		e.name(), e.call, e.author, time.Now().UnixMilli(), parked, v.answered.Epoch, v.answered.Receipt.GetPosition(), outcome, e.shownEdit().Edit)
+		e.name(), e.call, e.author, time.Now().UnixMilli(), parked, v.answered.Epoch, v.answered.Receipt.GetPosition(), outcome, e.made().Edit)
 }
 
 func (t *tx) dismiss(number int64) {

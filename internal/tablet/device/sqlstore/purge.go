@@ -47,15 +47,6 @@ func (t *tx) purge(table record.Table, denied bool, dirty ids) {
 	t.touch(table)
 	maps.Copy(dirty, t.tangled(table, record.Range{}))
 	t.exec("DELETE FROM dictionaries WHERE region = ? AND type = ?", table)
-	t.exec("DELETE FROM bases WHERE region = ? AND type = ?", table)
-	t.exec("UPDATE problems SET moving = NULL WHERE region = ? AND type = ?", table)
-	var saved []int64
-	for r := range t.rows("SELECT number FROM edits WHERE region = ? AND type = ? AND settled = 0 AND position IS NOT NULL", table) {
-		saved = append(saved, r.ColumnInt64(0))
-	}
-	for _, number := range saved {
-		t.settle(number)
-	}
 	if denied {
 		t.voidSaved(table)
 	}
@@ -63,15 +54,17 @@ func (t *tx) purge(table record.Table, denied bool, dirty ids) {
 }
 
 // voidSaved leaves of the user's saved edits to a table only the names of their records. If a restored cluster lacks one,
-// its call fails whole, and the app hears of it.
+// its call fails whole, and the app hears of it. The table's other edits lose their bases, which hold its values.
 func (t *tx) voidSaved(table record.Table) {
-	var saved []*editRow
-	for r := range t.rows("SELECT number, id FROM edits WHERE region = ? AND type = ? AND position IS NOT NULL AND author = ?", table, t.user) {
-		saved = append(saved, &editRow{number: r.ColumnInt64(0), Edit: Edit{table.Region, &pb.Edit{Op: opLost, Type: table.Type, Id: r.ColumnText(1)}}})
-	}
-	for _, e := range saved {
-		t.rewrite(e)
-		t.exec("UPDATE edits SET key = ? WHERE number = ?", record.MakeKey("", e.Id), e.number)
+	for _, e := range t.edits("region = ? AND type = ?", table) {
+		if !e.saved {
+			t.freeze(e)
+			continue
+		}
+		t.settle(e)
+		if e.author == t.user {
+			t.void(e)
+		}
 	}
 }
 

@@ -27,11 +27,10 @@ func (s *Store) Calls(last int64) (calls []device.Call, err error) {
 }
 
 func (t *tx) calls(last int64) (calls []device.Call) {
-	const unanswered = `SELECT number, call, region, type, id, op, size, decides, goes_to, author, upload, hops > 0,
-			CASE op WHEN ?2 THEN decides WHEN ?3 THEN (SELECT length(asked) > 0 FROM edit_values v WHERE v.number = edits.number) END
-		FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND op >= 0 AND (call <= ?1 OR hops > 0) ORDER BY number`
+	const unanswered = "SELECT number, call, region, type, id, op, size, decides, goes_to, author, upload, hops > 0 FROM edits INDEXED BY edits_unanswered WHERE " +
+		isUnanswered + " AND " + isMade + " AND (call <= ? OR hops > 0) ORDER BY number"
 	var open int64
-	for r := range t.rows(unanswered, last, int(pb.Edit_PUT), int(pb.Edit_PATCH)) {
+	for r := range t.rows(unanswered, last) {
 		if call := r.ColumnInt64(1); call != open {
 			open = call
 			calls = append(calls, device.Call{
@@ -40,7 +39,6 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 		}
 		calls[len(calls)-1].Add(r.ColumnInt64(0), device.Summary{
 			Type: r.ColumnText(3), ID: r.ColumnText(4), Op: pb.Edit_Op(r.ColumnInt(5)), Size: r.ColumnInt(6), Decides: r.ColumnBool(7), GoesTo: r.ColumnText(8),
-			Relies: r.ColumnBool(12),
 		})
 	}
 	return calls
@@ -50,23 +48,32 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 	err = s.read(func(t *tx) {
 		var rows []*editRow
+		var early map[int64]bool
 		if u.ID == 0 {
 			for _, number := range u.Edits {
 				rows = append(rows, t.edits("number = ? AND upload IS NULL", number)...)
 			}
-			carry(rows)
+			_, early = share(rows)
 		} else {
 			rows = t.sealedEdits(u)
 		}
 		for _, e := range rows {
 			t.tellSeenTotals(e, u)
-			queued = append(queued, device.Queued{
-				ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit,
-				Overwrites: e.Op == pb.Edit_PUT && e.overwritten != nil, Decides: e.decides,
-			})
+			queued = append(queued, device.Queued{ID: e.number, Call: e.call, Nonce: e.nonce, Time: e.time, Edit: e.Edit.Edit, Early: early[e.number]})
 		}
 	})
 	return queued, err
+}
+
+// Adds implements device.Store.
+func (s *Store) Adds() (adds []device.Add, err error) {
+	const query = "SELECT DISTINCT region, type, iif(author = ?, ?, author), upload IS NULL FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered + " AND op IN (?, ?)"
+	err = s.read(func(t *tx) {
+		for r := range t.rows(query, Undecided, t.user, int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
+			adds = append(adds, device.Add{Table: r.table(0), Author: r.ColumnText(2), Unsent: r.ColumnBool(3)})
+		}
+	})
+	return adds, err
 }
 
 func (t *tx) loadQueue() (q device.Queue) {
@@ -112,27 +119,26 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 	}
 	for _, u := range change.Sealed {
 		t.exec("INSERT INTO uploads (number, description) VALUES (?, ?)", u.ID, asJSON{u})
-		for _, number := range u.Edits {
-			t.exec("UPDATE edits SET upload = ?1 WHERE number = ?2 OR number = ?2 + 1 AND op = ?3", u.ID, number, int(opArrival))
-		}
+		t.seal(u)
 		if len(u.Edits) > 1 {
-			t.keepCarried(u.ID)
+			t.keepShared(u.ID)
 		}
 	}
 	for _, u := range change.Renumbered {
 		t.saveUpload(u)
 	}
+	for _, author := range change.Contested {
+		t.contest(author)
+	}
 	v := t.newVerdicts()
 	for _, u := range change.Lost {
-		v.unsave(t.lostWith(u.ID))
+		v.lose(t.lostWith(u.ID))
 	}
 	for _, call := range change.Vacated {
-		v.vacate(call)
+		v.vacateCall(call)
 	}
 	for _, a := range change.Answered {
-		beneath := t.beneathAdds(a.Upload.ID)
 		v.answer(a)
-		v.claimSavedFields(beneath)
 	}
 	for _, call := range change.Parked {
 		v.park(t.callRows(call.Edits[0]), &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store may have sent the edit"})
@@ -142,15 +148,6 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 
 func (t *tx) saveUpload(u *device.Upload) {
 	t.exec("UPDATE uploads SET description = ? WHERE number = ?", asJSON{u}, u.ID)
-}
-
-// dropUpload forgets an upload, and those of its edits that only it has kept.
-func (t *tx) dropUpload(id record.Sequence) {
-	t.exec("DELETE FROM edits WHERE upload = ? AND settled", id)
-	t.exec("DELETE FROM edits WHERE number IN (SELECT number FROM vacated WHERE upload = ? AND applied)", id)
-	t.exec("DELETE FROM vacated WHERE upload = ?", id)
-	t.exec("UPDATE edits SET upload = NULL WHERE upload = ?", id)
-	t.exec("DELETE FROM uploads WHERE number = ?", id)
 }
 
 // SignIn implements device.Store.
@@ -240,7 +237,7 @@ type Summary struct {
 func (s *Store) Summary() (summary Summary, err error) {
 	summary.Unsaved = map[string]int{}
 	err = s.read(func(t *tx) {
-		for r := range t.rows("SELECT author, count(*) FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND op >= 0 GROUP BY author") {
+		for r := range t.rows("SELECT author, count(*) FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered + " AND " + isMade + " GROUP BY author") {
 			summary.Unsaved[r.ColumnText(0)] = r.ColumnInt(1)
 		}
 		summary.Problems, summary.User = int(t.number("SELECT count(*) FROM problems")), t.user

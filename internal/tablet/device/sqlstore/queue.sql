@@ -1,19 +1,22 @@
--- The tables of format 2 that hold the device's own work, and the view that the app reads.
+-- The tables that hold the device's own work, and the view that the app reads.
 
--- An edit stays until the copy holds it and its upload is no longer retained. One that fails becomes a problem.
+-- An edit stays until the copy holds it and its upload is no longer retained. editstate.go has its states.
 CREATE TABLE edits (
   number INTEGER PRIMARY KEY AUTOINCREMENT,
   call INTEGER NOT NULL, span INTEGER NOT NULL, -- its call is the span rows from number call on
   region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
   key BLOB NOT NULL, -- where the edit left the record, as far as the device knew
-  op INTEGER NOT NULL, -- -1: the arrival of a moved record, which is shown but never sent
+  op INTEGER NOT NULL, -- below 0 in rows that are shown but never sent
   size INTEGER NOT NULL, decides INTEGER NOT NULL,
   goes_to TEXT, -- the region that the record is moving to, or is known to have moved to
   author TEXT NOT NULL, time_ms INTEGER NOT NULL, nonce INTEGER NOT NULL,
   origin TEXT, hops INTEGER NOT NULL DEFAULT 0, -- the region that it was made for, and how often it has followed its record since
   upload INTEGER,
   epoch INTEGER, position INTEGER, -- of its receipt
-  settled INTEGER NOT NULL DEFAULT 0 -- the copy holds it, so it is kept only for a restore
+  settled INTEGER NOT NULL DEFAULT 0, -- the copy holds it, so it is kept only for a restore
+  base INTEGER, -- what its author saw, unless it is frozen
+  held_in INTEGER NOT NULL DEFAULT 0, -- a copy of this epoch, or an earlier one, holds it whatever a restore has done to its receipt
+  contested INTEGER NOT NULL DEFAULT 0 -- another copy of the store may have saved it
 );
 CREATE INDEX edits_by_id ON edits (region, type, id, settled);
 CREATE INDEX edits_by_key ON edits (region, type, key) WHERE NOT settled;
@@ -24,21 +27,13 @@ CREATE INDEX edits_going ON edits (goes_to, type, id) WHERE goes_to IS NOT NULL;
 -- Values are apart from the rows above, so that a change of state does not rewrite them.
 CREATE TABLE edit_values (
   number INTEGER PRIMARY KEY,
-  edit BLOB NOT NULL,
-  asked BLOB, -- the put that the app made, if it is sent as a patch
-  moving BLOB, -- the record's body, if the edit takes it to another place or region
-  overwritten INTEGER, -- of an overwriting put or delete: the hash of the record that the app saw
+  edit BLOB NOT NULL, -- its draft: what the app made, with what it expects to replace
+  asked BLOB, -- the put that the app made, if the draft is a patch. Once it has settled, a patch of the fields that earlier edits set for it
+  moving BLOB, -- of an arrival: the record's body
+  moving_through INTEGER, -- the last edit that is in that body already, if any is
   tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );
 CREATE TRIGGER edit_values_follow AFTER DELETE ON edits BEGIN DELETE FROM edit_values WHERE number = old.number; END;
-
--- What a record was before a download that may include one of its unanswered adds. doubt.go explains the columns.
-CREATE TABLE bases (
-  region TEXT, type TEXT, id TEXT,
-  key BLOB NOT NULL, body BLOB NOT NULL, epoch INTEGER NOT NULL, position INTEGER NOT NULL,
-  doubted INTEGER NOT NULL, includes INTEGER NOT NULL, left_out INTEGER NOT NULL,
-  PRIMARY KEY (region, type, id)
-);
 
 CREATE TABLE chains (author TEXT NOT NULL, region TEXT NOT NULL, moves INTEGER NOT NULL, description TEXT NOT NULL);
 CREATE UNIQUE INDEX chains_by_id ON chains (author, region, moves);
@@ -64,25 +59,14 @@ CREATE INDEX vacated_by_upload ON vacated (upload);
 -- The edits that were problems, and are queued only to be handed in for an order to erase.
 CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL);
 
--- The patches whose values come after their calls, while other edits may bear on them. late.go explains the columns.
-CREATE TABLE late (
-  number INTEGER PRIMARY KEY AUTOINCREMENT, handle INTEGER NOT NULL, next INTEGER NOT NULL, author TEXT NOT NULL, time_ms INTEGER NOT NULL,
-  region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
-  complete INTEGER NOT NULL DEFAULT 0, ended INTEGER NOT NULL DEFAULT 0, doomed INTEGER NOT NULL DEFAULT 0, queued INTEGER NOT NULL DEFAULT 0,
-  edit BLOB NOT NULL, tail INTEGER NOT NULL DEFAULT 255
-);
-CREATE INDEX late_by_id ON late (type, id); -- also tells a repair whether a damaged page held any row
-
 CREATE TABLE problems (
   number INTEGER PRIMARY KEY AUTOINCREMENT, region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
   call INTEGER NOT NULL, author TEXT NOT NULL,
   time_ms INTEGER NOT NULL, parked INTEGER NOT NULL, epoch INTEGER NOT NULL, position INTEGER NOT NULL,
   outcome BLOB NOT NULL, edit BLOB NOT NULL,
-  moving BLOB, -- the body that format 1 sent to another region, while the store may still finish that move
   tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );
 CREATE INDEX problems_by_id ON problems (region, type, id);
-CREATE INDEX problems_moving ON problems (region, type) WHERE moving IS NOT NULL;
 
 -- The needs as disjoint ranges. The view looks each record up here, so a change of needs rewrites no record, and works on a full disk.
 CREATE TABLE needed (region TEXT, type TEXT, low BLOB, high BLOB NOT NULL, PRIMARY KEY (region, type, low)) WITHOUT ROWID;

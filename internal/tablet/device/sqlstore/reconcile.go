@@ -34,6 +34,7 @@ func (s *Store) reconcile() error {
 		lost = append(lost, t.dropUndecodable("edit_values", "edit", "asked")...)
 		lost = append(lost, t.dropUndecodable("problems", "edit")...)
 		lost = append(lost, t.dropUndecodable("late", "edit")...)
+		t.script("UPDATE edits SET base = NULL; UPDATE late SET base = NULL; DELETE FROM bases") // any may have lost an edit that lay on it
 		t.recheckCopy()
 		t.recheckQueue(lost)
 		t.reportLoss(lost)
@@ -83,9 +84,6 @@ func (t *tx) reportLoss(tables []string) {
 	}
 }
 
-// opLost is the operation of a problem's edit whose content was lost, so that it cannot be made again.
-const opLost pb.Edit_Op = -2
-
 // forgetGuess marks an edit that has no more than recheckQueue can make up. Taken as it stands, a put would empty its record, whoever had changed it.
 func (p *Problem) forgetGuess() {
 	if e := p.Edit.Edit; p.Outcome.Rejection.GetCode() == CodeDamaged && proto.Equal(e, &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id}) {
@@ -93,8 +91,8 @@ func (p *Problem) forgetGuess() {
 	}
 }
 
-func (t *tx) names(query string) (names []device.RecordName) {
-	for r := range t.rows(query) {
+func (t *tx) names(query string, args ...any) (names []device.RecordName) {
+	for r := range t.rows(query, args...) {
 		names = append(names, r.name(0))
 	}
 	return names

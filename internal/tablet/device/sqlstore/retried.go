@@ -23,19 +23,21 @@ func (t *tx) retriable(numbers []int64) []Problem {
 
 const vacatedBy = "(vacated.call = ?1 OR vacated.number = ?1) AND NOT applied"
 
-// retriedCall returns the failed call that these edits repeat, or 0.
-func retriedCall(edits []Edit, problems []Problem) int64 {
+// takeRetried returns the failed call that these edits repeat, or 0, and takes their problems off the list.
+// The rest of that call may be repeated in another region.
+func takeRetried(edits []Edit, problems *[]Problem) int64 {
 	if !slices.ContainsFunc(edits, func(e Edit) bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }) {
 		return 0
 	}
-	for _, call := range failedCalls(problems) {
-		left := slices.Clone(edits)
+	for _, call := range failedCalls(*problems) {
+		left, repeated := slices.Clone(edits), map[int64]bool{}
 		for _, p := range call {
 			if at := slices.IndexFunc(left, p.Edit.sameEffect); at >= 0 {
-				left = slices.Delete(left, at, at+1)
+				left, repeated[p.Number] = slices.Delete(left, at, at+1), true
 			}
 		}
 		if len(left) == 0 {
+			*problems = slices.DeleteFunc(*problems, func(p Problem) bool { return repeated[p.Number] })
 			return call[0].Call
 		}
 	}

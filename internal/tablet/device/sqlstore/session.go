@@ -59,17 +59,6 @@ func (t *tx) guard(session uint64) {
 	t.saveQueue(change)
 }
 
-// mendClaims says what the unanswered claims of an earlier format cover: all that their chains have queued.
-func (t *tx) mendClaims() {
-	q := t.loadQueue()
-	for _, u := range q.Pending {
-		if at := slices.IndexFunc(q.Chains, func(c device.Chain) bool { return c.ChainID == u.ChainID }); u.Claim && at >= 0 {
-			u.Covers = device.Cover{Writer: q.Chains[at].Writer, Last: t.lastEdit()}
-			t.saveUpload(u)
-		}
-	}
-}
-
 func (s *Store) endSession() {
 	if s.session != 0 {
 		_ = s.write(lazy, func(t *tx) { t.saveSetting("session", session{}) }) // a failure costs no more than a crash does

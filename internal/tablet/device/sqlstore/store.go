@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	format        = 3
+	format        = 4
 	applicationID = 0x47724c67 // "GrLg"
 	// secure_delete makes a purge leave no trace in free pages.
 	pragmas = `PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
@@ -36,7 +36,10 @@ var (
 	//go:embed schema.sql
 	copySchema string
 	//go:embed queue.sql
-	queueSchema string
+	editsSchema string
+	//go:embed drafts.sql
+	draftsSchema string
+	queueSchema  = editsSchema + draftsSchema
 )
 
 // Errors of a store as a whole.
@@ -81,9 +84,11 @@ type Store struct {
 	statements map[string]*sqlite3.Stmt
 	syncing    bool
 	filling    *filling
-	committed  func() // brings the fields below up to date, if the open transaction commits
-	needs      map[record.Table]device.Need
-	groups     map[record.Table]device.Groups
+	// openBases has the base that a record's next edit shares with its last, while its overlay has not been worked out again.
+	openBases map[device.RecordName]int64
+	committed func() // brings the fields below up to date, if the open transaction commits
+	needs     map[record.Table]device.Need
+	groups    map[record.Table]device.Groups
 }
 
 // Open opens the store in this file, or creates it.
@@ -108,7 +113,7 @@ func (o Options) Open(path string) (*Store, error) {
 }
 
 func (o Options) open(path string) (*Store, error) {
-	s := &Store{options: o, groups: map[record.Table]device.Groups{}}
+	s := &Store{options: o, groups: map[record.Table]device.Groups{}, openBases: map[device.RecordName]int64{}}
 	s.health.damaged = make(chan struct{})
 	s.queries.places = make(chan struct{}, maxReaders)
 	s.queries.readers = map[*reader]bool{}

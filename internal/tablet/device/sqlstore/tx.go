@@ -72,6 +72,7 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 	}
 	if err != nil {
 		s.user, s.filling = user, nil
+		clear(s.openBases)
 		return err
 	}
 	if committed != nil {

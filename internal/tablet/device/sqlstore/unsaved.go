@@ -21,12 +21,12 @@ type Call struct {
 // Unsaved lists the calls without a receipt, oldest first.
 func (s *Store) Unsaved() (calls []Call, err error) {
 	err = s.read(func(t *tx) {
-		for _, e := range t.edits("position IS NULL AND op >= 0") {
+		for _, e := range t.edits(isUnanswered + " AND " + isMade) {
 			if len(calls) == 0 || calls[len(calls)-1].Number != e.call {
 				calls = append(calls, Call{Number: e.call, Author: e.author, Time: e.time, Sent: t.mayBeHeld(e)})
 			}
 			last := &calls[len(calls)-1]
-			last.Edits = append(last.Edits, e.shownEdit())
+			last.Edits = append(last.Edits, e.made())
 		}
 	})
 	return calls, err
@@ -35,7 +35,7 @@ func (s *Store) Unsaved() (calls []Call, err error) {
 // mayBeHeld reports whether the cluster may have an edit from this store. It cannot have an unsent retry of a call that has only ever failed here.
 func (t *tx) mayBeHeld(e *editRow) bool {
 	const sent = "EXISTS (" + vacatedUploads + " AND NOT retained AND NOT (v.call != edits.call AND " + failedFirst + "))"
-	return e.upload != 0 || e.saved || t.number("SELECT 1 FROM edits WHERE number = ? AND "+sent, e.number) == 1
+	return !e.unsent() || t.number("SELECT 1 FROM edits WHERE number = ? AND "+sent, e.number) == 1
 }
 
 // Withdraw takes back a call that has not been sent. Later calls that depend on it become problems.
@@ -59,15 +59,5 @@ func (t *tx) withdraw(rows []*editRow) {
 	for _, e := range rows {
 		v.remove(e, false)
 	}
-	v.afterRemovals()
-}
-
-// afterRemovals brings the later edits, and the overlay, in line with the removal of unsent ones.
-func (v *verdicts) afterRemovals() {
-	v.rejectDependents()
-	v.rework()
-	for name := range v.dirty {
-		v.recompute(name)
-	}
-	v.reviewAllLate()
+	v.finish()
 }

@@ -91,32 +91,15 @@ func (t *tx) vacateFailed(uploads []*device.Upload) {
 	}
 }
 
-// mendVacated links the calls that followed their records under format 2 to the uploads, offered to a restored cluster, that still name them.
-// That format released the receipts of such uploads, and sent them without a Void. So only a failure in a receipt is proof.
-func (t *tx) mendVacated() {
-	t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, inherited) SELECT e.number, u.number, e.call, 1
-		FROM uploads u CROSS JOIN json_each(u.description, '$.Edits') named CROSS JOIN edits e ON e.number = named.value
-		WHERE u.description ->> '$.Reoffered' AND e.origin IS NOT NULL AND e.upload IS NOT u.number`)
-}
-
-// vacate takes a call out of its upload, and queues it again.
-func (v *verdicts) vacate(call int64) {
+// vacateCall takes a call out of its upload, and queues it again.
+func (v *verdicts) vacateCall(call int64) {
 	rows := v.callRows(call)
 	if len(rows) > 0 && rows[0].saved {
-		rows = v.unsave(rows)
+		rows = v.lose(rows)
 	}
 	for _, e := range rows {
-		v.noteVacated(e)
-		v.exec("UPDATE edits SET upload = NULL WHERE number = ?", e.number)
+		v.vacate(e)
 	}
-}
-
-// vacateRefused is for an upload that is never to be sent again. The calls that are still in it have applied in another.
-func (t *tx) vacateRefused(upload record.Sequence) {
-	for _, e := range t.edits("upload = ?", upload) {
-		t.noteVacated(e)
-	}
-	t.exec("UPDATE edits SET upload = NULL WHERE upload = ?", upload)
 }
 
 // sealedEdits returns what a sealed upload is to be sent with.
@@ -192,7 +175,7 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 		case did:
 			v.settleElsewhere(rows, a)
 		case rows[0].saved && rows[0].upload == 0 && v.number("SELECT 1 FROM edits WHERE number = ? AND "+appliedElsewhere, rows[0].number) == 0:
-			v.unsave(rows) // it had applied here in the last history
+			v.lose(rows) // it had applied here in the last history
 		}
 	}
 	v.correctProblems(applied)
@@ -220,7 +203,7 @@ func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 			position = a.Receipt.Position
 		}
 		v.dirty[e.name()] = true
-		v.exec("UPDATE edits SET epoch = ?, position = ? WHERE number = ?", a.Epoch, position, e.number)
+		v.acknowledgeElsewhere(e, a.Epoch, position)
 	}
 }
 

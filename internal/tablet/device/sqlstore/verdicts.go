@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -60,17 +61,17 @@ func (v *verdicts) answer(a *device.Answer) {
 	default:
 		v.report(u, a.Receipt.Outcomes)
 		v.handedIn(a)
-		v.lateAfterSaving(u)
-		const acknowledge = `UPDATE edits SET epoch = ?, position = iif(op = ?, ?, ?) WHERE upload = ? AND settled = 0 RETURNING region, type, id`
-		for r := range v.rows(acknowledge, a.Epoch, int(opArrival), a.Receipt.TargetPosition, a.Receipt.Position, u.ID) {
-			if name := r.name(0); !v.dirty[name] {
+		for _, name := range v.acknowledge(a) {
+			if !v.dirty[name] {
 				v.dirty[name] = false
 			}
 		}
 	}
 	refused := u.Refused && a.Refusal != nil && !a.Parked
 	if refused {
-		v.vacateRefused(u.ID)
+		for _, e := range v.edits("upload = ?", u.ID) { // these have applied in another upload, and this one is never sent again
+			v.vacate(e)
+		}
 	}
 	if a.Retain || refused {
 		v.exec("UPDATE uploads SET retained = 1 WHERE number = ?", u.ID)
@@ -147,7 +148,7 @@ func (v *verdicts) takeBack(f failedCall) {
 			v.noteVacated(e)
 		}
 		v.park(rows, &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store has taken the edit out of its upload, and may have saved it since"})
-	case target == "":
+	case target == "" && (at < 0 || f.outcome(rows[at]).Conflict.GetCode() != record.ConflictDeleted):
 		v.reject(rows, f.outcome)
 	case at >= 0:
 		v.rejectDependent(rows, rows[at].name())
@@ -168,7 +169,6 @@ func (v *verdicts) dropLost(e *editRow, c *pb.Conflict) {
 	e.Fields = slices.DeleteFunc(e.Fields, func(f *pb.Field) bool { return lost[f.Name] })
 	if c.LostPlace != nil {
 		e.Place = nil
-		v.exec("UPDATE edit_values SET moving = NULL WHERE number = ?", e.number)
 	}
 	v.rewrite(e)
 	v.dirty[e.name()] = true
@@ -191,46 +191,73 @@ func destination(rows []*editRow, outcome func(*editRow) *pb.Outcome) (target st
 	return target
 }
 
-// followers notes a record's new region in its later edits, also those that are still in a region which it had left before.
-// It replaces what an earlier call has noted, since the record may have moved on after that call ended.
-const followers = `UPDATE edits SET goes_to = nullif(?1, region) WHERE number IN (
-		SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ?2 AND type = ?3 AND id = ?4 AND op != ?7 AND number > ?5
-		UNION ALL SELECT number FROM edits INDEXED BY edits_going WHERE goes_to = ?2 AND type = ?3 AND id = ?4 AND op != ?7 AND number > ?5)
-	AND upload IS NOT ?6 AND (position IS NULL OR EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
-
-// requeue queues a call again for the region that its records have gone to. It keeps its place among the other calls.
+// requeue queues a call again for the region that its records have gone to.
 func (v *verdicts) requeue(rows []*editRow, target string) {
 	for _, e := range rows {
 		v.dirty[e.name()] = true
 		if e.Op == opArrival {
-			v.exec("DELETE FROM edits WHERE number = ?", e.number)
+			v.deleteEdit(e)
 			continue
 		}
 		v.noteVacated(e)
-		v.pinFollower(e, target)
 		// Later edits of the record will follow it too, and edits made in its new region must not overtake them.
-		v.exec(followers, target, e.name(), e.number, e.upload, int(pb.Edit_MOVE))
+		v.noteMoved(e.name(), target, e.number, e.upload)
+		e.hops++
 		if e.Op == pb.Edit_MOVE { // somebody else has taken the record there, and only its place is left to set
-			e.Op, e.MovedTo = pb.Edit_PATCH, ""
-			v.exec("UPDATE edits SET span = 1 WHERE number = ?", e.number)
-			e.hops = hopsOfArrivedMove
-		} else {
-			e.hops++
+			e.Op, e.MovedTo, e.span, e.hops = pb.Edit_PATCH, "", 1, hopsOfArrivedMove
 		}
-		v.noteRedirect(e, target)
-		v.exec(`UPDATE edits SET origin = coalesce(origin, region), region = ?, op = ?, hops = ?, goes_to = NULL,
-			upload = NULL, epoch = NULL, position = NULL, settled = 0 WHERE number = ?`, target, int(e.Op), e.hops, e.number)
+		// The redirect lets the server tell the record from another with its id. In the region that the edit was made for, the id is enough.
+		// An edit is also sent back there if the row that it has reached is another record's, which must stay in view.
+		e.Followed = nil
+		if origin := cmp.Or(e.origin, e.Region); origin != target {
+			e.Followed = &pb.Followed{Origin: origin, From: e.Region, Position: v.answered.Receipt.GetPosition()}
+			v.noteDeparture(e.name())
+		}
 		e.Region = target
+		v.follow(e)
 		v.dirty[e.name()] = true
 	}
 }
 
-// mendArrivedMoves marks the moves that an earlier format has made patches of.
-func (t *tx) mendArrivedMoves() {
-	for _, e := range t.edits("op = ? AND decides AND origin IS NOT NULL", int(pb.Edit_PATCH)) {
-		if len(e.Fields) == 0 && !record.HasPrecondition(e.Edit.Edit) {
-			t.exec("UPDATE edits SET hops = ? WHERE number = ?", hopsOfArrivedMove, e.number)
+// noteDeparture hides the row of a record that the receipt says has moved away. It would show without the edits that have followed it.
+func (v *verdicts) noteDeparture(name device.RecordName) {
+	d := &editRow{
+		Edit: Edit{name.Region, &pb.Edit{Op: opDeparture, Type: name.Type, Id: name.ID}}, span: 1,
+		saved: true, epoch: v.answered.Epoch, position: record.Position(v.answered.Receipt.GetPosition()),
+	}
+	const noted = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND settled = 0 AND number < 0 AND position = ?"
+	if copies := v.copies(name); len(copies) > 0 && !d.heldBy(copies[0].group) && v.number(noted, name, d.position) == 0 {
+		d.number = min(v.number("SELECT min(number) FROM edits"), 0) - 1 // it comes before the app's edits
+		d.call, d.key = d.number, copies[0].Key
+		v.insertEdit(d)
+	}
+}
+
+// groundCreates keeps a create from following a redirect if an earlier delete of its type and id has been removed.
+// The app meant a new record, and the redirect may lead to the one that it took for deleted.
+func (v *verdicts) groundCreates() {
+	deleted := map[[2]string]removal{}
+	for _, removed := range v.removed {
+		for _, e := range removed {
+			id := [2]string{e.Type, e.Id}
+			if first, found := deleted[id]; e.Op == pb.Edit_DELETE && (!found || e.number < first.number) {
+				deleted[id] = e
+			}
 		}
+	}
+	if len(deleted) == 0 {
+		return
+	}
+	const creates = "SELECT region, type, id, number, call, span, iif(hops > 0, ?, ?) FROM edits INDEXED BY edits_unanswered WHERE " + isUnsent + " AND op = ?"
+	var calls [][3]int64
+	for r := range v.rows(creates, maxHops, hopsOfGrounded, int(pb.Edit_PUT)) {
+		name := r.name(0)
+		if e, found := deleted[[2]string{name.Type, name.ID}]; found && e.Region != name.Region && e.number < r.ColumnInt64(3) {
+			calls = append(calls, [3]int64{r.ColumnInt64(4), r.ColumnInt64(5), r.ColumnInt64(6)})
+		}
+	}
+	for _, c := range calls {
+		v.setHops(c[0], c[1], c[2])
 	}
 }
 
@@ -263,10 +290,12 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 
 func (v *verdicts) remove(e *editRow, parked bool) {
 	target := v.targetOf(e)
-	v.exec("DELETE FROM edits WHERE number = ?", e.number)
-	v.unpin(e)
-	v.lateAfterRemoving(e)
+	v.doomLate(e, parked)
+	v.deleteEdit(e)
 	v.dirty[e.name()] = true
+	if e.goesTo != "" {
+		v.dirty[in(e.name(), e.goesTo)] = true
+	}
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked})
 	}
@@ -346,12 +375,18 @@ func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName) {
 	v.reject(rows, func(*editRow) *pb.Outcome { return why })
 }
 
-// finish brings the overlay up to date. A record with a long queue is worked out once for each request, not for each receipt.
+// finish brings the later edits and the overlay up to date. A record with a long queue is worked out once for each request, not for each receipt.
 func (v *verdicts) finish() {
 	const awaited = `SELECT 1 FROM edits INDEXED BY edits_by_id WHERE region = ? AND type = ? AND id = ? AND settled = 0 AND position IS NULL
 		AND upload IS NOT NULL ORDER BY number DESC`
-	v.rejectDependents()
-	v.rework()
+	for v.rejectDependents(); len(v.removed) > 0 && v.err == nil; v.rejectDependents() {
+		v.groundCreates()
+		removed := v.removed
+		v.removed = map[device.RecordName][]removal{}
+		for _, name := range slices.SortedFunc(maps.Keys(removed), func(a, b device.RecordName) int { return cmp.Compare(removed[a][0].number, removed[b][0].number) }) {
+			v.passOn(name, removed[name])
+		}
+	}
 	for name, takenBack := range v.dirty {
 		if takenBack || v.number(awaited, name) == 0 {
 			v.recompute(name)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -38,12 +37,6 @@ func decode(data []byte, into proto.Message) error {
 	return err
 }
 
-// writeTails stores the column in the rows of an earlier format, which only read as if they had it.
-func (t *tx) writeTails() {
-	t.exec("UPDATE edit_values SET tail = ?", tail)
-	t.exec("UPDATE problems SET tail = ?", tail)
-}
-
 // checkEnds looks for long rows whose last page is zeroed.
 func (s *Store) checkEnds(ctx context.Context, r *reader) error {
 	const query = `SELECT 1, '', '', '' FROM edit_values WHERE tail = 0 UNION ALL SELECT 1, '', '', '' FROM problems WHERE tail = 0
@@ -72,11 +65,11 @@ func (s *Store) checkEnds(ctx context.Context, r *reader) error {
 
 // checkRecord tells a record that is zeroed from one that ends in a zero. checked has the groups that are known to be sound.
 func (t *tx) checkRecord(name device.RecordName, checked map[device.Group]bool) {
-	shown, copies := t.current(name)
-	if laid, _, _ := t.overlay(name, copies, math.MaxInt64); len(shown.Body) == len(laid.Body) && endsInZero(shown.Body) && !endsInZero(laid.Body) {
+	shown, v := t.shown(name), t.history(name).overlay(nil).views[name.Region]
+	if laid := v.record(); len(shown.Body) == len(laid.Body) && endsInZero(shown.Body) && !endsInZero(laid.Body) {
 		t.fail(errZeroed)
 	}
-	for _, c := range copies {
+	for _, c := range v.copies {
 		if c.departed || checked[c.group] {
 			continue
 		}

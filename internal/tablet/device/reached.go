@@ -1,0 +1,141 @@
+package device
+
+import (
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A store lays an edit over its copy until the copy has reached the position in the edit's receipt. So it must not take a download that
+// holds an upload whose receipt it lacks, as when a reply was lost and another user has signed in. A request therefore asks how far the
+// store's writers have got, wherever that could be so. If a table holds such an upload, the request ends there, and the next fetches the
+// receipt with a probe, which any user may send. If it holds one that the store has never made, another copy of the store has sent it.
+
+// Add says that an author has adds or appends to a table that have no answer.
+type Add struct {
+	record.Table
+	Author string
+	Unsent bool
+}
+
+// askReached names in each of a request's tables the writers that it may hold edits of, without their receipts coming first.
+func (r *run) askReached(p *plan) (err error) {
+	p.lastEdit, err = r.device.store.LastEdit()
+	if err != nil {
+		return err
+	}
+	adds, err := r.device.store.Adds()
+	adds = append(adds, r.unasked...)
+	q, sent, asked := &r.device.queue, map[*Upload]bool{}, 0
+	for _, u := range p.uploads {
+		sent[u] = true
+	}
+	waiting := map[record.Table][]Chain{}
+	for id, pending := range q.pending {
+		for _, u := range pending {
+			for _, typ := range u.Types {
+				if table := (record.Table{Region: id.Region, Type: typ}); !sent[u] && !u.isGuard() {
+					waiting[table] = append(waiting[table], Chain{ChainID: id, Writer: u.Writer})
+				}
+			}
+		}
+	}
+	p.adds, p.writers = adds, make([][]Chain, len(p.needs))
+	for i, n := range p.needs {
+		chains, request := waiting[n.Table], p.message.Tables[i]
+		for _, add := range adds {
+			// A copy of the store may have sent it, also to a region that its record has moved to.
+			if add.Type == n.Table.Type && (add.Unsent || add.Region != n.Table.Region) {
+				chains = append(chains, q.chain(ChainID{Author: add.Author, Region: n.Table.Region}))
+			}
+		}
+		for _, c := range chains {
+			if !slices.Contains(request.Writers, c.Writer) && asked < wire.MaxWriters {
+				request.Writers, p.writers[i], asked = append(request.Writers, c.Writer), append(p.writers[i], c), asked+1
+			}
+		}
+	}
+	return err
+}
+
+// checkReached returns an error if a table must not be taken yet.
+func (x *reading) checkReached(start *pb.TableStart) error {
+	if x.forGoals {
+		return nil
+	}
+	r, chains, table := x.run, x.writers[start.Table], x.needs[start.Table].Table
+	if len(start.Reached) != len(chains) {
+		return wire.Refuse(wire.CodeUnavailable, "the node does not say which edits a table holds: the cluster has to be upgraded before its tablets")
+	}
+	if err := x.checkNewAdds(table); err != nil {
+		return err
+	}
+	for i, reached := range start.Reached {
+		if r.lacksReceipts(table, chains[i], record.Sequence(reached.Sequence)) {
+			r.progressed = true
+			return errOutdated
+		}
+		if r.device.queue.passedBy(chains[i], reached) {
+			r.device.queue.change.Contested = append(r.device.queue.change.Contested, chains[i].Author)
+		}
+	}
+	if len(r.device.queue.change.Contested) == 0 {
+		return nil
+	}
+	return r.device.saveQueue()
+}
+
+// checkNewAdds ends a request that did not ask about an add because that was made later. A copy of the open store may have sent it.
+// The run asks about such adds from then on, so that an app which keeps making them ends only one request.
+func (x *reading) checkNewAdds(table record.Table) error {
+	last, err := x.run.device.store.LastEdit()
+	if err != nil || last == x.lastEdit {
+		return err
+	}
+	adds, err := x.run.device.store.Adds()
+	for _, add := range adds {
+		if add.Unsent && add.Type == table.Type && !slices.Contains(x.adds, add) {
+			x.run.unasked, x.run.progressed = append(x.run.unasked, add), true
+			return errOutdated
+		}
+	}
+	return err
+}
+
+// lacksReceipts reports whether a chain has pending uploads up to a number that are worth a probe, and notes them for one.
+func (r *run) lacksReceipts(table record.Table, c Chain, through record.Sequence) (lacks bool) {
+	for _, u := range r.device.queue.pending[c.ChainID] {
+		// A token that may not read one of its tables would get the receipt without the conflicts there.
+		unread := func(typ string) bool {
+			return typ != table.Type && r.device.tables[record.Table{Region: u.Region, Type: typ}] == nil
+		}
+		if u.Writer == c.Writer && u.Link.Sequence <= through && r.sought[u.ID].through < through && (r.sendsFor(u.Author) || !slices.ContainsFunc(u.Types, unread)) {
+			r.sought[u.ID], lacks = sought{through: through, due: true}, true
+		}
+	}
+	return lacks
+}
+
+// sought is a run's search for the receipt of an upload that a table may hold.
+type sought struct {
+	through record.Sequence // how far its writer had got by then
+	due     bool            // the probe has had no answer
+}
+
+// passedBy reports whether a writer has got further than the last upload that the store has a receipt for.
+func (q *queue) passedBy(c Chain, reached *pb.Reached) bool {
+	last := q.chain(c.ChainID).Last
+	for _, u := range q.pending[c.ChainID] {
+		if u.Writer == c.Writer {
+			last = Link{Sequence: u.Link.Sequence - 1}
+			if u.After != nil {
+				last = *u.After
+			}
+			break
+		}
+	}
+	sequence := record.Sequence(reached.Sequence)
+	return reached.Begun != 0 || sequence > last.Sequence || sequence == last.Sequence && last.Sum != 0 && reached.Sum != uint32(last.Sum)
+}

@@ -1,0 +1,177 @@
+package sqlstore
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// The queue keeps each edit as the app made it, and what its author saw: a merge base, and the unanswered edits that lay on it.
+// What is to be sent, the edit's draft, is a function of those. A put becomes a patch of what it changes, and each edit says which
+// values it expects to replace. An edit that fails or is withdrawn is simply missing when the later drafts are worked out again.
+
+// base is what the authors of some edits saw beneath them.
+type base struct {
+	number int64
+	record.Record
+	beneath []int64 // earlier edits that lay on the record, in order. The base's own edits lie on those
+}
+
+func (b *base) includes(e *editRow) bool {
+	_, found := slices.BinarySearch(b.beneath, e.number)
+	return found || e.base == b.number && e.base != 0
+}
+
+// loadBase returns nil for a frozen edit's.
+func (t *tx) loadBase(number int64) (b *base) {
+	for r := range t.rows("SELECT beneath, key, body, tail FROM bases WHERE number = ?", number) {
+		b = &base{number: number, Record: record.Record{Key: r.key(1), Body: r.body(2)}}
+		r.checkTail(3)
+		r.json(0, &b.beneath)
+	}
+	return b
+}
+
+// saveBase returns the number of a base, which it stores if it is new. It is deleted with the last edit that has it.
+func (t *tx) saveBase(b *base) int64 {
+	if b.number == 0 {
+		t.exec("INSERT INTO bases (beneath, key, body) VALUES (?, ?, ?)", asJSON{b.beneath}, b.Key, b.Body)
+		b.number = t.conn.LastInsertRowID()
+	}
+	return b.number
+}
+
+// draft makes an edit what it has to be if its author saw this record.
+func (e *editRow) draft(seen *editing) {
+	made := e.made().Edit
+	d := &pb.Edit{
+		Op: made.Op, Type: made.Type, Id: made.Id, Place: made.Place, MovedTo: made.MovedTo,
+		Require: made.Require, RequireHash: made.RequireHash, SeenHash: made.SeenHash, Followed: e.Followed,
+	}
+	e.Edit.Edit, e.asked = d, nil
+	if made.Op == pb.Edit_PUT && made.SeenHash != nil && made.RequireHash == nil && seen.exists() {
+		e.asked, d.Op, d.SeenHash = made, pb.Edit_PATCH, nil
+		d.Fields = fieldsOf(seen.record().Body.Diff(record.MakeBody(made.Fields)))
+	} else {
+		for _, f := range made.Fields {
+			d.Fields = append(d.Fields, &pb.Field{Name: f.Name, Kind: f.Kind, Value: f.Value})
+		}
+	}
+	seen.noteSeen(d)
+	// A create stays a premise if it becomes a patch: the later calls were made for the new record, and must not land on the old one.
+	e.decides = e.decides || record.IsPremise(d)
+}
+
+// drafts is what redraft has found.
+type drafts struct {
+	needed map[int64]bool          // the edits that a draft may yet be made from, so that they must not settle
+	moved  map[int64]record.Record // by arrival, the record as the author of an unsent move saw it
+}
+
+// redraft brings the drafts of the unsent edits up to date.
+func (h *history) redraft() drafts {
+	d, last := drafts{map[int64]bool{}, map[int64]record.Record{}}, map[int64]*editRow{}
+	for _, e := range h.rows {
+		if e.base != 0 && !e.saved { // one that is sealed may yet follow its record
+			last[e.base] = e
+		}
+	}
+	// The edits beneath a base have older bases, so their drafts are ready in time.
+	for _, number := range slices.Sorted(maps.Keys(last)) {
+		b := h.loadBase(number)
+		if b == nil {
+			continue
+		}
+		seen, certain := editing{whole: b.Record}, true
+		for _, e := range h.rows {
+			if e.number > last[number].number || !b.includes(e) {
+				continue
+			}
+			own := e.base == number && e.unsent()
+			if own {
+				old, decided := e.Edit.Edit, e.decides
+				e.decides = decided || e.overwrites() && !seen.exists() && certain
+				e.draft(&seen)
+				if !proto.Equal(old, e.Edit.Edit) || e.decides != decided {
+					h.rewrite(e)
+				}
+			}
+			seen.lay(e.Edit.Edit)
+			if own && e.Op == pb.Edit_MOVE {
+				d.moved[e.number+1] = seen.record()
+			}
+			d.needed[e.number], certain = true, certain && e.saved
+		}
+	}
+	return d
+}
+
+// baseOf returns the base of an edit that is made on what a view shows.
+func (h *history) baseOf(v *view) *base {
+	// Edits that cannot fail, or cannot be drafted again, become part of the record.
+	seen, fixed := editing{whole: v.start}, 0
+	for i, e := range v.laid {
+		if e.saved || e.base == 0 || e.contested || e.heldIn != 0 {
+			fixed = i + 1
+		}
+	}
+	for _, e := range v.laid[:fixed] {
+		seen.show(e)
+	}
+	b, open := &base{Record: seen.record()}, v.laid[fixed:]
+	if len(open) == 0 {
+		return b
+	}
+	for _, e := range open {
+		b.beneath = append(b.beneath, e.number)
+	}
+	previous := h.loadBase(open[len(open)-1].base)
+	if previous == nil {
+		return b
+	}
+	before, same := editing{whole: previous.Record}, true
+	for _, e := range h.rows {
+		was, is := previous.includes(e), b.includes(e)
+		if was && !is {
+			before.lay(e.Edit.Edit)
+		}
+		same = same && was == is
+	}
+	b.Record = unseenLeftOut(b.Record, before.record(), open)
+	if same && sameRecord(b.Record, previous.Record) {
+		return previous
+	}
+	return b
+}
+
+// unseenLeftOut returns a record without the changes since an earlier state that these edits have covered. The app has never seen those,
+// so a later edit must not claim to have, even if the edit that covered them fails.
+func unseenLeftOut(now, before record.Record, edits []*editRow) record.Record {
+	covered, whole := map[string]*pb.Field{}, false
+	for _, e := range edits {
+		if e.Op == pb.Edit_DELETE || e.overwrites() && (!now.Exists() || !before.Exists()) {
+			return before
+		}
+		if e.Place != nil && now.Exists() && before.Exists() {
+			now.Key = before.Key
+		}
+		whole = whole || e.overwrites()
+		for _, f := range e.Fields {
+			if held := before.Body.Get(f.Name); !e.accumulates() {
+				covered[f.Name] = &pb.Field{Name: f.Name, Kind: held.Kind, Value: held.Value}
+			}
+		}
+	}
+	if whole {
+		now.Body = before.Body
+	} else if now.Exists() {
+		now.Body = now.Body.Patched(record.MakeBody(slices.Collect(maps.Values(covered))))
+	}
+	return now
+}
+
+func sameRecord(a, b record.Record) bool { return a.Key == b.Key && string(a.Body) == string(b.Body) }

@@ -1,0 +1,24 @@
+-- The tables that hold what the authors of unsaved edits saw.
+
+CREATE TABLE bases (
+  number INTEGER PRIMARY KEY AUTOINCREMENT,
+  beneath TEXT NOT NULL, -- the earlier edits that lay on the record, as a JSON list
+  key BLOB NOT NULL, body BLOB NOT NULL, -- an empty key stands for no record
+  tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
+);
+CREATE INDEX edits_by_base ON edits (base) WHERE base IS NOT NULL;
+CREATE INDEX edits_travelling ON edits (type, id) WHERE goes_to IS NOT NULL OR origin IS NOT NULL;
+CREATE TRIGGER bases_follow_deletes AFTER DELETE ON edits WHEN old.base IS NOT NULL
+  BEGIN DELETE FROM bases WHERE number = old.base AND NOT EXISTS (SELECT 1 FROM edits WHERE base = old.base); END;
+CREATE TRIGGER bases_follow_updates AFTER UPDATE OF base ON edits WHEN old.base IS NOT NULL
+  BEGIN DELETE FROM bases WHERE number = old.base AND NOT EXISTS (SELECT 1 FROM edits WHERE base = old.base); END;
+
+-- The patches whose values come after their calls, while other edits may bear on them. late.go explains the columns.
+CREATE TABLE late (
+  number INTEGER PRIMARY KEY AUTOINCREMENT, handle INTEGER NOT NULL, next INTEGER NOT NULL, author TEXT NOT NULL, time_ms INTEGER NOT NULL,
+  region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL, goes_to TEXT, base INTEGER, overtakers TEXT NOT NULL DEFAULT '[]',
+  complete INTEGER NOT NULL DEFAULT 0, doomed INTEGER NOT NULL DEFAULT 0, queued INTEGER NOT NULL DEFAULT 0,
+  edit BLOB NOT NULL, tail INTEGER NOT NULL DEFAULT 255
+);
+CREATE INDEX late_by_id ON late (type, id); -- also tells a repair whether a damaged page held any row
+CREATE TRIGGER bases_follow_late AFTER DELETE ON late BEGIN DELETE FROM bases WHERE number = old.base; END;

@@ -1,0 +1,143 @@
+package sqlstore
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A base holds values that others have written, so an edit loses it as it settles, and is frozen: its draft is all there is. The edits of a
+// repaired store are frozen too, and those behind a parked one. If an earlier edit fails even so, as one can after a restore, a frozen
+// edit takes over what that one was to do and claimed to have seen. That loses no value, but may leave a conflict that a base would avoid.
+
+// removal is an edit that has left the queue without being saved.
+type removal struct {
+	*editRow
+	parked bool // another copy of the store may have saved it, so the later ones go on expecting its values
+}
+
+// passOn does that for the edits which follow the removed ones of a record, unless their drafts can be worked out again.
+func (v *verdicts) passOn(name device.RecordName, removed []removal) {
+	slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.number, b.number) })
+	first := removed[0]
+	later := v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits
+	var b *base
+	undone := map[string][]removal{} // by field, the removed edits that no later one has replaced. The empty name stands for the place
+	for _, e := range later {
+		if e.base != 0 && (b == nil || b.number != e.base) {
+			b = v.loadBase(e.base)
+		}
+		redrafted := func(r removal) bool {
+			return !r.parked && e.base != 0 && e.unsent() && b != nil && b.includes(r.editRow)
+		}
+		for ; len(removed) > 0 && removed[0].number < e.number; removed = removed[1:] {
+			r := removed[0]
+			for _, field := range r.sets() {
+				undone[field] = append(undone[field], r)
+			}
+			if r.parked {
+				for _, e := range later {
+					v.freeze(e)
+				}
+			} else if r.Op == pb.Edit_DELETE && !redrafted(r) && e.createsByMerging() && v.undecided(e) {
+				v.rejectDependent(v.callRows(e.call), name) // it would keep the old record's other fields
+				return
+			}
+		}
+		if len(undone) > 0 && v.undecided(e) && e.takeOver(undone, redrafted) {
+			v.freeze(e)
+			v.rewrite(e)
+			v.dirty[e.name()] = true
+		}
+		if op := e.Op; op == pb.Edit_PUT || op == pb.Edit_DELETE || e.asked != nil {
+			maps.DeleteFunc(undone, func(field string, _ []removal) bool { return field != "" })
+		}
+		for _, field := range e.sets() {
+			if field == "" || !e.accumulates() {
+				delete(undone, field)
+			}
+		}
+	}
+}
+
+func (t *tx) undecided(e *editRow) bool {
+	return !e.saved || t.number("SELECT 1 FROM edits WHERE number = ? AND "+isUndecided, e.number) == 1
+}
+
+func (e *editRow) createsByMerging() bool {
+	return e.Op == pb.Edit_PUT && e.SeenHash != nil && !record.HasPrecondition(e.Edit.Edit)
+}
+
+// sets returns the names of the fields that an edit changes, and an empty one if it has a place.
+func (e *editRow) sets() (names []string) {
+	for _, f := range e.Fields {
+		names = append(names, f.Name)
+	}
+	if e.Place != nil {
+		names = append(names, "")
+	}
+	return names
+}
+
+// takeOver reports whether it has changed the edit.
+func (e *editRow) takeOver(undone map[string][]removal, redrafted func(removal) bool) (changed bool) {
+	for _, name := range slices.Sorted(maps.Keys(undone)) {
+		first, last := undone[name][0], undone[name][len(undone[name])-1]
+		was, f := fieldOf(first.Edit.Edit, name), fieldOf(e.Edit.Edit, name)
+		switch asked := e.askedFor(name); {
+		case !slices.ContainsFunc(undone[name], func(r removal) bool { return !redrafted(r) }):
+			continue
+		case name == "" && !last.parked && e.SeenPlace != nil && *e.SeenPlace == *last.Place && first.SeenPlace != nil:
+			e.SeenPlace = first.SeenPlace
+		case name == "", last.parked && (f != nil || last.accumulates()): // the other copy may yet send an add, on top of a put that had repeated it
+			continue
+		case f == nil && asked != nil:
+			asked.Seen = new(was.GetSeen())
+			e.Fields = append(e.Fields, asked)
+		case f != nil && e.Op == pb.Edit_PATCH && was.Seen != nil && !last.accumulates() && f.GetSeen() == fingerprintOf(fieldOf(last.Edit.Edit, name)):
+			f.Seen = was.Seen
+		case f.GetExisted() && first.Op != pb.Edit_PUT && record.SawNoField(first.Edit.Edit, was):
+			f.Existed = false
+		default:
+			continue
+		}
+		changed = true
+	}
+	return changed
+}
+
+// askedFor returns the value that a put which is sent as a patch gives a field, or nil if that is not known.
+func (e *editRow) askedFor(name string) *pb.Field {
+	if f := fieldOf(e.asked, name); f != nil {
+		return &pb.Field{Name: name, Kind: f.Kind, Value: f.Value}
+	}
+	if e.asked != nil && e.asked.Op == pb.Edit_PUT {
+		return &pb.Field{Name: name, Kind: pb.Field_ABSENT}
+	}
+	return nil
+}
+
+// leftToEarlier returns what a settled put keeps beside its patch: the fields that the store's own retained edits had set for it.
+func (t *tx) leftToEarlier(put *editRow) *pb.Edit {
+	const previous = `number = (SELECT max(number) FROM (
+		SELECT max(number) AS number FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND settled = 1 AND number < ?4
+		UNION ALL SELECT max(number) FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND id = ?3 AND number < ?4))`
+	kept := &pb.Edit{Op: pb.Edit_PATCH}
+	for e := put; e == put || e.asked == nil && e.Op != pb.Edit_PUT; { // an earlier put has kept what lies before it
+		earlier := t.edits(previous, e.name(), e.number)
+		if len(earlier) == 0 || earlier[0].Op == pb.Edit_DELETE || earlier[0].Op == pb.Edit_PUT && earlier[0].decides {
+			break
+		}
+		e = earlier[0]
+		for _, f := range slices.Concat(e.Fields, e.asked.GetFields()) {
+			if asked := put.askedFor(f.Name); asked != nil && fieldOf(put.Edit.Edit, f.Name) == nil && fieldOf(kept, f.Name) == nil {
+				kept.Fields = append(kept.Fields, asked)
+			}
+		}
+	}
+	return kept
+}

@@ -1,0 +1,79 @@
+package sqlstore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// history is the edits of one type and id in a region, and in every region that such edits have travelled from or to.
+type history struct {
+	*tx
+	name    device.RecordName
+	regions []string
+	rows    []*editRow // in order
+}
+
+// history loads the edits that are shown.
+func (t *tx) history(name device.RecordName) *history { return t.historyWhere(name, isShown) }
+
+func (t *tx) historyWhere(name device.RecordName, condition string, args ...any) *history {
+	const travelled = `SELECT region, goes_to, origin FROM edits INDEXED BY edits_travelling WHERE type = ?1 AND id = ?2 AND (goes_to IS NOT NULL OR origin IS NOT NULL)
+		UNION SELECT region, goes_to, NULL FROM late WHERE type = ?1 AND id = ?2`
+	h := &history{tx: t, name: name, regions: []string{name.Region}}
+	for r := range t.rows(travelled, name.Type, name.ID) {
+		for i := range 3 {
+			if region := r.ColumnText(i); region != "" && !slices.Contains(h.regions, region) {
+				h.regions = append(h.regions, region)
+			}
+		}
+	}
+	for _, region := range h.regions {
+		h.rows = append(h.rows, t.edits(ofRecord+" AND "+condition, append([]any{in(name, region)}, args...)...)...)
+	}
+	slices.SortFunc(h.rows, func(a, b *editRow) int { return cmp.Compare(a.number, b.number) })
+	return h
+}
+
+// in returns the same type and id in another region.
+func in(name device.RecordName, region string) device.RecordName {
+	name.Region = region
+	return name
+}
+
+// trail is the edits of one record from some moment on.
+type trail struct {
+	edits []*editRow
+	at    string // where the store's own moves leave the record. An edit that is sent there reaches it, or is told where it is
+	shown string // where it is as far as the store knows, with the moves of others
+}
+
+// trail follows a record from an edit's number on. shown is empty unless others are known to have moved it by then.
+func (h *history) trail(from int64, region, shown string) trail {
+	tr := trail{at: region, shown: cmp.Or(shown, region)}
+	for _, e := range h.rows {
+		switch n := len(tr.edits); {
+		case e.number < from:
+			continue
+		case e.Op == opArrival && e.Region == tr.at && (n == 0 || tr.edits[n-1].call != e.call):
+			return tr // another record takes its name
+		case e.Op == opArrival:
+			continue
+		case e.Op != pb.Edit_MOVE && e.goesTo == tr.shown:
+		case e.origin == tr.at:
+			tr.shown = e.Region
+		case e.Region != tr.at && e.Region != tr.shown:
+			continue
+		}
+		tr.edits = append(tr.edits, e)
+		if e.Op == pb.Edit_MOVE {
+			if e.Region == tr.at {
+				tr.at = e.MovedTo
+			}
+			tr.shown = e.MovedTo
+		}
+	}
+	return tr
+}

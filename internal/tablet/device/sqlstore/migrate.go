@@ -1,0 +1,68 @@
+package sqlstore
+
+import (
+	"fmt"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+)
+
+// migrate turns a store of an earlier format into one of today's. The tables get today's shape first, so that the mends can use today's code.
+func (t *tx) migrate(version int64) {
+	if version < 3 {
+		t.script(copyOfFormat3)
+	}
+	switch version {
+	case 1:
+		t.migrateFormat1() // it makes the queue's tables anew
+	case 2:
+		t.script(queueOfFormat3 + queueOfFormat4 + draftsSchema)
+	case 3:
+		t.script(queueOfFormat4 + draftsSchema)
+	}
+	// The mends read edits, and come before the rest of a repair.
+	repaired, _, err := dbfile.Losses(t.conn)
+	t.fail(err)
+	if repaired {
+		t.dropUndecodable("edit_values", "edit", "asked")
+	}
+	t.setting("user", &t.user)
+	var mends []func()
+	if version < 3 {
+		mends = []func(){t.mendDoubts, t.mendVacated, t.writeTails, t.reindexLongNumbers, t.mendRebuilt, t.mendUnsent, t.mendOverwrites, t.mendArrivedMoves, t.mendClaims, t.mendFollowed}
+	}
+	if version > 1 {
+		mends = append(mends, t.convertFormat3)
+	}
+	for _, mend := range append(mends, t.findBases, t.recomputeAll) {
+		t.loadOverlayState()
+		mend()
+	}
+	t.script(fmt.Sprint("PRAGMA user_version = ", format))
+}
+
+// inCopy returns a record as the copy has it.
+func (t *tx) inCopy(name device.RecordName) *editing {
+	r := new(editing)
+	if copies := t.copies(name); len(copies) > 0 {
+		r.set(copies[0].Record)
+	}
+	return r
+}
+
+// script runs any number of statements.
+func (t *tx) script(statements string) {
+	if t.err == nil {
+		t.fail(t.conn.Exec(statements))
+	}
+}
+
+// loadOverlayState is for a transaction that runs before the store has loaded its needs and groups.
+func (t *tx) loadOverlayState() {
+	held := map[record.Table]device.Groups{}
+	for _, table := range t.tables() {
+		held[table.Name] = table.Groups
+	}
+	t.overlayState = overlayState{byTable(t.loadNeeds()), func(table record.Table) device.Groups { return held[table] }}
+}

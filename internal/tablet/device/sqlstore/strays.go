@@ -1,0 +1,26 @@
+package sqlstore
+
+import (
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Strays implements device.Store.
+func (s *Store) Strays() (strays []device.RecordName, err error) {
+	const query = `SELECT DISTINCT at, type, id FROM (
+			SELECT region, coalesce(goes_to, region) AS at, type, id FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ?
+			UNION SELECT region, coalesce(goes_to, region), type, id FROM late) e
+		WHERE NOT EXISTS (SELECT 1 FROM stored INDEXED BY stored_by_id WHERE region IN (e.region, e.at) AND type = e.type AND id = e.id AND layer <= 0)
+			AND EXISTS (SELECT 1 FROM needed n CROSS JOIN stored INDEXED BY stored_by_id USING (region, type) WHERE n.type = e.type AND id = e.id AND layer = 0)`
+	err = s.read(func(t *tx) { strays = t.names(query, int(pb.Edit_MOVE)) })
+	return strays, err
+}
+
+// NoteMoved implements device.Store.
+func (s *Store) NoteMoved(name device.RecordName, target string) error {
+	return s.write(lazy, func(t *tx) {
+		t.noteMoved(name, target, 0, 0)
+		t.recompute(name)
+		t.recompute(in(name, target))
+	})
+}
