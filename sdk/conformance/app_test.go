@@ -36,6 +36,8 @@ func driverOf(language string) []string {
 		return []string{"node", root + "/sdk/typescript/dist/test/driver.js"}
 	case "typescript-blocking":
 		return append(driverOf("typescript"), "--blocking")
+	case "typescript-wine":
+		return []string{"wine", root + "/bin/node-windows/node.exe", "-r", root + "/sdk/conformance/wine-stdio.cjs", root + "/sdk/typescript/dist/test/driver.js"}
 	case "kotlin":
 		// By itself the JVM would size its heap and its collector for the test machine, and not for a tablet.
 		lib := os.Getenv("KOTLIN_HOME") + "/lib/"

@@ -159,6 +159,13 @@ static napi_value keep_alive(napi_env env, napi_callback_info info) {
 	return NULL;
 }
 
+static pthread_once_t children_once = PTHREAD_ONCE_INIT;
+static bool children_watched;
+
+#ifdef _WIN32 /* It has no signals. */
+static void protect_stacks(void) {}
+static void watch_children(void) { children_watched = true; }
+#else
 /* Go code runs on small stacks, which a signal's handler overruns unless it has SA_ONSTACK. Node installs its handlers without. */
 static void protect_stacks(void) {
 	for (int number = 1; number < 32; number++) {
@@ -168,12 +175,6 @@ static void protect_stacks(void) {
 			sigaction(number, &action, NULL);
 		}
 	}
-}
-
-static napi_value protect(napi_env env, napi_callback_info info) {
-	(void)env, (void)info;
-	protect_stacks();
-	return NULL;
 }
 
 /* From libuv's stable interface, which Node exports and the headers of Node-API leave out. */
@@ -186,14 +187,18 @@ int uv_signal_start(void *handle, void (*callback)(void *, int), int number);
 
 static void ignore(void *handle, int number) { (void)handle, (void)number; }
 
-static pthread_once_t children_once = PTHREAD_ONCE_INIT;
-static bool children_watched;
-
 /* libuv installs its handler for a signal's first watcher, which for SIGCHLD comes unannounced with a child process, on any thread.
  * So this is the first, for good, on a loop that never runs. */
 static void watch_children(void) {
 	void *loop = malloc(uv_loop_size()), *watcher = malloc(uv_handle_size(UV_SIGNAL));
 	children_watched = loop && watcher && uv_loop_init(loop) == 0 && uv_signal_init(loop, watcher) == 0 && uv_signal_start(watcher, ignore, SIGCHLD) == 0;
+}
+#endif
+
+static napi_value protect(napi_env env, napi_callback_info info) {
+	(void)env, (void)info;
+	protect_stacks();
+	return NULL;
 }
 
 /* connect(listener) returns the other functions. */

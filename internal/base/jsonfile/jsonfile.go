@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Read decodes the file into v. It refuses a file whose "format" member is not from 1 to format.
@@ -92,6 +93,9 @@ func MakeDir(path string) error {
 
 // SyncDir makes the names in a folder outlast a power cut.
 func SyncDir(path string) error {
+	if runtime.GOOS == "windows" { // it refuses to sync a folder, and journals its changes in order
+		return nil
+	}
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
 
 // KeySize is the length of File.Key.
@@ -111,10 +113,10 @@ func (f File) replace() error {
 	if err := remove(f.Path, logSuffix, "-shm", "-journal", syncedSuffix, schemaSuffix); err != nil {
 		return err
 	}
-	if err := syncFolder(dir); err != nil { // or else a power cut could leave the old log beside the new file
+	if err := jsonfile.SyncDir(dir); err != nil { // or else a power cut could leave the old log beside the new file
 		return err
 	}
-	return errors.Join(os.Rename(f.Path+builtSuffix, f.Path), syncFolder(dir))
+	return errors.Join(os.Rename(f.Path+builtSuffix, f.Path), jsonfile.SyncDir(dir))
 }
 
 // NoteDamage has the next Prepare rebuild the file.
@@ -130,7 +132,7 @@ func (f File) Remove(suffixes ...string) error {
 	// The log goes before the file, since by itself it could be taken for part of a new one, and after the note, which would miss it.
 	err := remove(f.Path, buildingSuffix, buildingSuffix+"-journal", builtSuffix, formerSuffix, formerSuffix+"-journal",
 		unreadableSuffix, unreadableSuffix+logSuffix, syncedSuffix, logSuffix, "-shm", "-journal", schemaSuffix, damagedSuffix, "")
-	return errors.Join(err, syncFolder(filepath.Dir(f.Path)))
+	return errors.Join(err, jsonfile.SyncDir(filepath.Dir(f.Path)))
 }
 
 // Exists reports whether there is a file.

@@ -12,6 +12,3 @@ func Space(dir string) (free, total int64, err error) {
 	err = windows.GetDiskFreeSpaceEx(name, &available, &size, nil)
 	return int64(available), int64(size), err
 }
-
-// syncFolder has nothing to do: Windows cannot sync a folder, and journals its changes in order.
-func syncFolder(string) error { return nil }

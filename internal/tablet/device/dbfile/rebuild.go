@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
 
 // A repair leaves a table in the file, so that its owner learns of it, and can deal with it in one transaction.
@@ -79,7 +81,7 @@ func (f File) build(conditions map[string]string) error {
 		_ = os.Rename(f.Path+logSuffix, f.Path+unreadableSuffix+logSuffix) // there may be none
 		err = os.Rename(f.Path, f.Path+unreadableSuffix)
 	}
-	return errors.Join(err, syncFolder(filepath.Dir(f.Path)))
+	return errors.Join(err, jsonfile.SyncDir(filepath.Dir(f.Path)))
 }
 
 func (f File) fill(c *copier, im *image) (err error) {
