@@ -21,6 +21,7 @@
 Two kinds of page need more. The file's copy may be torn or missing while the log has a newer one, so a bad page counts only after a complete checkpoint.
 A page of zeros passes its checksum, so the pointer map is asked: a free one is fine, one of a b-tree is damage, and one of a long value leaves the verdict to the old check of the rows, which is then repeated until it ends.
 Otherwise `quick_check` still runs, since it alone finds a sound page in the wrong place, but gets one try in each round.
+On a file of 1.1 GB with a warm cache, in one run on a busy machine, the pages took 0.56 s and `quick_check` 0.82 s; with a key, 1.2 s and 1.5 s. The pages replace the second pass over the rows, which now runs only on a doubt.
 
 The stamp is now written after each piece and each sync, not only by `Close`. So a kill no longer makes the check due: the first sync after one read 53.5 MB of a 20.8 MB store, and now under 0.1 MB.
 
