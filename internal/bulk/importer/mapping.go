@@ -32,12 +32,14 @@ type Mapping struct {
 	OneHeader    bool     // every row below a CSV file's header is data, however much it looks like another
 	Overwrite    bool     // replace records, even where another writer has changed them
 	IDs          string   // IDsUnique or IDsPerRegion; without either, a row whose id is in another region is rejected
+	Edited       []string // an export's columns whose changes are a person's, however much they look like a spreadsheet's
 
 	// bind sets these.
-	key         []string    // the id's columns, be they named or the default
-	byFeatureID bool        // the id is the feature's own
-	mayUseComma bool        // as the decimal mark
-	inexact     [][2]string // flags, and the columns of another spelling that they were taken for
+	rewritten   map[string]bool // an export's fields that have changed throughout
+	key         []string        // the id's columns, be they named or the default
+	byFeatureID bool            // the id is the feature's own
+	mayUseComma bool            // as the decimal mark
+	inexact     [][2]string     // flags, and the columns of another spelling that they were taken for
 }
 
 func (m *Mapping) check() error {
@@ -106,7 +108,7 @@ type target struct {
 
 // fill makes e the put of a row.
 func (m *Mapping) fill(e *pb.Edit, v *values) (to target, err error) {
-	e.Import.Baseline, e.Import.RegionField, e.Import.PlaceFields = nil, "", nil
+	e.Import.Reset()
 	if v.export {
 		to, err = m.fillFromExport(e, v)
 	} else {
@@ -120,8 +122,7 @@ func (m *Mapping) fill(e *pb.Edit, v *values) (to target, err error) {
 	}
 	slices.SortFunc(v.fields, func(a, b *pb.Field) int { return strings.Compare(a.Name, b.Name) })
 	e.Fields = v.fields
-	e.Import.Overwrite, e.Import.Exported, e.Import.ComposedId = m.Overwrite, v.export, ""
-	e.Import.IdsMayRepeat, e.Import.MayBeResaved = m.IDs != IDsUnique, v.export && v.columns != nil && !m.Verbatim
+	e.Import.Overwrite, e.Import.Exported, e.Import.IdsMayRepeat = m.Overwrite, v.export, m.IDs != IDsUnique
 	if to.respelt && !norm.NFC.IsNormalString(e.Id) {
 		e.Import.ComposedId = norm.NFC.String(e.Id)
 	}
@@ -136,24 +137,14 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 	if len(m.columns()) > 0 {
 		return to, usageError{errors.New("an export names its own ids, regions, places and kinds of value: of the mapping's flags, give only --region and --type")}
 	}
-	var identity [4]string
-	for i, name := range flat.Identity {
-		identity[i], err = scalar(name, v.take(name))
-		if err != nil {
-			return to, err
-		}
+	identity, stamp, err := v.openExport()
+	if err == nil {
+		err = m.checkResavedNames(identity, stamp, v)
 	}
-	cell, _ := scalar(flat.Exported, v.take(flat.Exported)) // one that is damaged counts as none
-	e.Type, e.Id, e.Place = cmp.Or(m.Type, identity[1]), identity[2], &identity[3]
-	for _, f := range v.fields {
-		if err := flat.Restore(f); err != nil {
-			return to, err
-		}
-	}
-	stamp := flat.ParseStamp(cell)
-	if err := m.checkResaved(identity, stamp, v); err != nil {
+	if err != nil {
 		return to, err
 	}
+	e.Type, e.Id, e.Place = cmp.Or(m.Type, identity[1]), identity[2], &identity[3]
 	to = target{region: cmp.Or(m.Region, identity[0]), exported: true, baseline: stamp.BaselineFor(e.Type, e.Id)}
 	if sources := stamp.SourcesOf(*e.Place); len(sources) > 0 {
 		*e.Place, e.Import.PlaceFields, err = flat.PlaceAfter(*e.Place, sources, record.MakeBody(v.fields))
@@ -168,7 +159,28 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 	if to.baseline.IsOf(to.region) || m.IDs == IDsUnique {
 		e.Import.Baseline = to.baseline
 	}
-	return to, nil
+	if v.columns == nil {
+		return to, nil
+	}
+	e.Import.MayBeResaved, e.Import.EditedFields = !m.Verbatim, m.Edited
+	return to, m.checkResavedFields(v.fields, stamp.BaselineFor(identity[1], e.Id), e.Import.Baseline == nil)
+}
+
+// openExport takes the identity and the stamp out of an export's row, and leaves the fields that the other values stand for.
+func (v *values) openExport() (identity [4]string, stamp flat.Stamp, err error) {
+	for i, name := range flat.Identity {
+		identity[i], err = scalar(name, v.take(name))
+		if err != nil {
+			return identity, stamp, err
+		}
+	}
+	cell, _ := scalar(flat.Exported, v.take(flat.Exported)) // one that is damaged counts as none
+	for _, f := range v.fields {
+		if err := flat.Restore(f); err != nil {
+			return identity, stamp, err
+		}
+	}
+	return identity, flat.ParseStamp(cell), nil
 }
 
 func (m *Mapping) fillFromColumns(e *pb.Edit, v *values) (to target, err error) {

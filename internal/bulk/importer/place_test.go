@@ -54,7 +54,7 @@ func TestACopyOfAnExportedRowIsPlacedByItsOwnCoordinates(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, copied := range []address{{at.table, "P-2"}, {record.Table{Region: "r", Type: "other"}, "P-1"}} {
-		m.load(strings.NewReplacer("P-1", copied.id, "42.3474", "41.5").Replace(file.String()), Mapping{Type: copied.table.Type})
+		m.load(strings.NewReplacer("P-1", copied.id, "42.3474", "41.5").Replace(file.String()), Mapping{Type: copied.table.Type, Edited: []string{"lat"}})
 		if r, loaded := m.records[copied]; !loaded || r.Key.Place() != geohash.EncodeWithPrecision(41.5, -71.0944, DefaultGeohash) {
 			t.Errorf("%v:\n%s", copied, m)
 		}

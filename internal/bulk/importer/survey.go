@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -13,11 +14,12 @@ type survey struct {
 	featureIDs   bool     // some feature has an id of its own
 	export       bool     // its names stand as they are
 	decimalComma bool     // it is written as where the decimal mark is a comma
+	changes      changes  // of a CSV export
 }
 
 // surveyOf reads a source of the file's head to its end.
 func surveyOf(s source) survey {
-	var found survey
+	found := survey{changes: changes{}}
 	names, v := map[string]bool{}, new(values)
 	if csv, ok := s.(*csvSource); ok {
 		found.decimalComma = csv.separator == ';'
@@ -35,6 +37,9 @@ func surveyOf(s source) survey {
 			names[f.Name] = true
 			found.decimalComma = found.decimalComma || len(f.Value) < 32 && decimalComma.Match(f.Value)
 		}
+		if v.columns != nil {
+			found.changes.count(v)
+		}
 	}
 	found.names = slices.Collect(maps.Keys(names))
 	return found
@@ -45,7 +50,10 @@ func surveyOf(s source) survey {
 func (m *Mapping) bind(s survey) (err error) {
 	m.byFeatureID, m.mayUseComma = len(m.ID) == 0 && s.featureIDs, s.decimalComma
 	m.ID, m.Numbers = slices.Clone(m.ID), slices.Clone(m.Numbers)
-	m.key = m.idColumns()
+	m.key, m.rewritten = m.idColumns(), s.changes.throughout()
+	if err := m.bindEdited(s); err != nil {
+		return err
+	}
 	flags := []*string{&m.RegionColumn, &m.PlaceColumn, &m.Latitude, &m.Longitude}
 	if m.byFeatureID {
 		m.key = nil
@@ -67,6 +75,26 @@ func (m *Mapping) bind(s survey) (err error) {
 		if *flag != given {
 			m.inexact = append(m.inexact, [2]string{given, *flag})
 		}
+	}
+	return nil
+}
+
+// bindEdited turns the columns that Edited names into fields. Either spelling will do, as height for height:json.
+func (m *Mapping) bindEdited(s survey) error {
+	fields := make([]string, len(s.names))
+	for i, column := range s.names {
+		fields[i] = flat.FieldOf(column)
+	}
+	m.Edited = slices.Clone(m.Edited)
+	for i, column := range m.Edited {
+		name, err := flat.FindName(fields, flat.FieldOf(column))
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(fields, name) {
+			return fmt.Errorf("--edited names %q, and the file has no such column", column)
+		}
+		m.Edited[i] = name
 	}
 	return nil
 }

@@ -10,9 +10,7 @@ package merge
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -139,23 +137,6 @@ func (row *merger) mayBeAnother() bool {
 	return row.Import.IdsMayRepeat && slices.ContainsFunc(row.cells, func(c cell) bool {
 		return c.verdict != cellStays && (row.Import.RegionField == "" || string(c.given.Name) != row.Import.RegionField)
 	})
-}
-
-// checkResaved rejects an exported row that a spreadsheet has edited. Only here is the exported value known, if the record still has it.
-func (row *merger) checkResaved() *pb.Error {
-	if !row.Import.MayBeResaved || row.Blind {
-		return nil
-	}
-	exported := sync.OnceValue(flat.Baseline(row.Import.Baseline).Index)
-	for _, c := range row.cells {
-		if !c.identical() && flat.Resaved(c.held, c.given) && !record.SameValue(c.given, c.held) && exported().Had(c.held) {
-			// The remedy comes first, since a receipt keeps only maxMessageBytes.
-			return &pb.Error{Code: record.CodeInvalid, Message: fmt.Sprintf(
-				"seems reformatted by a spreadsheet (open it as text, or use --verbatim): %.40q holds %s",
-				c.given.Name, c.given.Value)}
-		}
-	}
-	return nil
 }
 
 // mergeExported is mergeFiled for an export's row, which counts as a repeat if it has not been edited.

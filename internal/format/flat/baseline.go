@@ -126,12 +126,17 @@ func (b Baseline) Index() BaselineIndex {
 // Len counts the values that were exported, with the region and the place.
 func (x BaselineIndex) Len() int { return len(x.marks) }
 
+// Named reports whether a field of this name was exported.
+func (x BaselineIndex) Named(name []byte) bool {
+	_, named := slices.BinarySearch(x.names, nameMark(name))
+	return named
+}
+
 // Had reports whether the field is as it was exported. An absent field needs its name. If that shares its hash with an exported one
 // the answer is no, so the short hash can make a conflict, but replaces nothing.
 func (x BaselineIndex) Had(f record.Field) bool {
 	if f.Kind == pb.Field_ABSENT {
-		_, named := slices.BinarySearch(x.names, nameMark(f.Name))
-		return !named
+		return !x.Named(f.Name)
 	}
 	_, found := slices.BinarySearch(x.marks, Mark(f))
 	return found

@@ -116,6 +116,12 @@ func cutForm(column string) (name, form string) {
 	return column, ""
 }
 
+// FieldOf returns the name of the field that an export's column holds.
+func FieldOf(column string) string {
+	name, _ := cutForm(column)
+	return name
+}
+
 // Restore turns a member or cell of an export, given as JSON, back into the field that it stands for.
 func Restore(f *pb.Field) error {
 	name, form := cutForm(f.Name)

@@ -19,7 +19,7 @@ func FuzzCells(f *testing.F) {
 		Degrees(string(value))
 		ParseStamp(string(value)).BaselineFor("t", name).Index()
 		ParseStamp(string(value)).SourcesOf(name)
-		Reformatted(name, string(value))
+		Resaved(name, string(value))
 
 		field := &pb.Field{Name: name, Value: value}
 		if isBytes {

@@ -1,102 +1,122 @@
 package flat
 
 import (
-	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/width"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// longestNumeral is in bytes, and saves matching each note.
-const longestNumeral = 64
+// A spreadsheet reads a CSV cell as a number, a date, a time or a truth value if it can, and saves it in a notation of its own.
+// There is no end to those, so none is decoded here. A change of such a cell is a person's only if it keeps the notation and alters the value.
 
-// Resaved reports whether a field is the exported number, date or time as a spreadsheet would save it.
-// It asks more than Reformatted does, since people often mend a field's sign or decimal point.
-func Resaved(exported, now record.Field) bool {
-	a, b := numeralIn(exported), numeralIn(now)
-	if a == "" || b == "" || !Reformatted(a, b) {
-		return false
-	}
-	x, errA := parseNumber(a)
-	y, errB := parseNumber(b)
-	if errA != nil || errB != nil {
-		return isSameMoment(a, b)
-	}
-	return isRounded(a, b) || x == y || strings.Contains(b, "E+") && math.Abs(x-y) <= 0.005*math.Abs(x) // three digits, at the least
+var (
+	// numeral matches what a spreadsheet may read as a number, a date or a time.
+	numeral = regexp.MustCompile(`(?i)^[ '(+\p{Sc}\x{2212}-]*(` +
+		`[.,]?\d[\d.,:/'’ \x{a0}\x{202f}-]*(e[+-]?\d+|[ap]\.?\pZ?m\.?|[%)\p{Sc}]|t\d\d:[\d:.,+-]+z?)?` + // 007, 1.2E+11, 3-12, 10:30 AM, 2027-03-12T10:30Z
+		`|\d{1,2}[./ -]+\pL{3,9}\.?([./ -]+\d+)?` + // 12-Mar
+		`|(jan|feb|m[aä]r|apr|ma[iy]|jun|jul|aug|sep|o[ck]t|nov|de[cz])\pL{0,6}[./ -]*\d[\d,/ -]*) *$`) // Dec-03
+
+	digitRuns   = regexp.MustCompile(`\d+`)
+	oneWord     = regexp.MustCompile(`^\pL{4,10}$`)
+	words       = regexp.MustCompile(`\pL+`)
+	numbers     = regexp.MustCompile(`\d+([.,]\d{3,})*([.,]\d+)?([eE][+-]?\d+)?`)
+	digit       = regexp.MustCompile(`\d`)
+	dayAndMonth = regexp.MustCompile(`^\d\d?\.\d+$`)
+	countOfDays = regexp.MustCompile(`^\d{5,7}([.,]\d+)?$`)
+	century     = regexp.MustCompile(`\b(?:19|20)(\d\d)\b`)
+)
+
+// longestTyped is in bytes, and saves matching each note.
+const longestTyped = 64
+
+func isNumeral(text string) bool {
+	return strings.ContainsAny(text, "0123456789") && numeral.MatchString(text)
 }
 
-// numeralIn returns the text of a JSON number or string, if it is a numeral.
-func numeralIn(f record.Field) string {
-	if f.Kind != pb.Field_JSON || len(f.Value) > longestNumeral {
+// Typed reports whether a text may be a number, a date, a time or a truth value as a spreadsheet writes it, in any language.
+func Typed(text string) bool {
+	if len(text) > longestTyped {
+		return false
+	}
+	// Beyond numerals, it has several numbers, and no more words than "Freitag, 12. März 2027 um 10:30 Uhr".
+	return text == "TRUE" || text == "FALSE" || isNumeral(text) || len(digitRuns.FindAllString(text, 2)) == 2 && len(words.FindAllString(text, 5)) < 5
+}
+
+// Resaved reports whether a spreadsheet could have made one text of the other, by opening and saving the file.
+func Resaved(exported, now string) bool {
+	switch {
+	case exported == now || exported == "" || now == "":
+		return false
+	case isGarbled(exported, now):
+		return true
+	case len(exported) > longestTyped:
+		return false
+	case isTruth(exported): // as TRUE, WAHR or 1
+		return strings.EqualFold(exported, now) || now == strings.ToUpper(now) && (!isTruth(now) || exported != strings.ToUpper(exported))
+	case oneWord.MatchString(exported): // which may be "true" in the spreadsheet's language
+		return now == strings.ToUpper(exported)
+	}
+	exported = width.Fold.String(exported)
+	if !Typed(exported) || !Typed(now) || !isNumeral(exported) && !isNumeral(now) {
+		return false
+	}
+	return notation(exported) != notation(now) || mayBeSameValue(exported, now)
+}
+
+// CellText returns the text of a JSON string, or a JSON number or truth value as it is written. It returns "" for other values.
+func CellText(f record.Field) string {
+	if f.Kind != pb.Field_JSON || len(f.Value) == 0 || f.Value[0] == '[' || f.Value[0] == '{' {
 		return ""
 	}
 	text, err := jsontext.AppendUnquote(nil, f.Value)
 	if err != nil {
-		text = f.Value
-	}
-	if !isNumeral(string(text)) {
-		return ""
+		return string(f.Value)
 	}
 	return string(text)
 }
 
-var (
-	// months holds each month's English name, and those of other languages that begin like it.
-	months = [][]string{
-		{"january", "januari", "janvier", "janeiro"}, {"february", "februari", "febrero", "febbraio"}, {"march", "mars", "marts", "marzo", "março"},
-		{"april", "aprile"}, {"may", "mayo"}, {"june", "junio", "junho"}, {"july", "julio", "julho"}, {"august", "augustus", "augusti"},
-		{"september", "septembre", "septiembre"}, {"october", "octobre", "octubre"}, {"november", "novembre", "noviembre", "novembro"}, {"december"},
-	}
-	words = regexp.MustCompile(`\pL+`)
-	// moment matches a date with its year, a time, or a day with its month's name: what a spreadsheet writes.
-	moment    = regexp.MustCompile(`^\d{1,4}[-./]\d\d?[-./]\d{2,4}\b|^\d\d?:\d\d|\pL`)
-	wholeYear = regexp.MustCompile(`\b20\d\d\b`)
-)
+func isTruth(text string) bool {
+	return strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
+}
 
-// isSameMoment allows for the year that a spreadsheet adds, and the seconds that it drops.
-func isSameMoment(exported, now string) bool {
-	parts := partsOf(now)
-	if !moment.MatchString(now) || parts == nil {
+// notation is a text with one mark for each number, and one for each word.
+func notation(text string) string {
+	return words.ReplaceAllString(numbers.ReplaceAllString(strings.TrimLeft(text, "+-"), "0"), "a")
+}
+
+// mayBeSameValue compares two texts in one notation.
+func mayBeSameValue(exported, now string) bool {
+	sameWord := func(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
+	wordsOf := func(text string) []string {
+		return words.FindAllString(strings.ToLower(numbers.ReplaceAllString(text, "0")), -1)
+	}
+	otherSign := (exported[0] == '-') != (now[0] == '-') && strings.ContainsAny(now, "123456789")
+	if otherSign || !slices.EqualFunc(wordsOf(exported), wordsOf(now), sameWord) {
 		return false
 	}
-	a, b := monthIn(exported), monthIn(now)
-	if a != 0 && b != 0 && a != b {
-		return false // the day and the month may change places only as numbers
-	}
-	if strings.Count(exported, ":") == 2 && slices.Equal(partsOf(exported[:strings.LastIndex(exported, ":")]), parts) {
+	bare := notation(now) == "0"
+	if slices.EqualFunc(numbers.FindAllString(exported, -1), numbers.FindAllString(now, -1), func(a, b string) bool { return mayBeSameNumber(a, b, bare) }) {
 		return true
 	}
-	was := partsOf(exported)
-	return slices.Equal(was, parts) || len(was) == 2 && slices.Equal(was, partsOf(wholeYear.ReplaceAllString(now, "")))
-}
-
-// monthIn returns the number of the month that a text's first word names, whole or shortened, or else 0.
-func monthIn(text string) int {
-	word := strings.ToLower(words.FindString(text))
-	return 1 + slices.IndexFunc(months, func(names []string) bool {
-		return len(word) >= 3 && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, word) })
-	})
-}
-
-// partsOf returns the numbers of a date or a time, sorted and without zeros or centuries. It returns nil if there is a word of another kind.
-func partsOf(text string) (parts []int) {
-	for _, word := range words.FindAllString(strings.ToLower(text), -1) {
-		month := monthIn(word)
-		if month == 0 && word != "am" {
-			return nil
-		}
-		parts = append(parts, month)
+	if bare { // 12.5 may have been taken for 12 May
+		return dayAndMonth.MatchString(exported) && countOfDays.MatchString(now)
 	}
-	for _, digits := range digitRuns.FindAllString(century.ReplaceAllString(text, "$1"), -1) {
-		n, _ := strconv.Atoi(digits) // one that is too long is the largest, and no date has that
-		parts = append(parts, n)
+	// A date's parts may change places. If each keeps its width, a person has swapped the day and the month.
+	widths := func(text string) string { return digit.ReplaceAllString(text, "0") }
+	return slices.Equal(sortedParts(exported), sortedParts(now)) && widths(exported) != widths(now)
+}
+
+func sortedParts(text string) []string {
+	parts := digitRuns.FindAllString(century.ReplaceAllString(text, "$1"), -1)
+	for i := range parts {
+		parts[i] = strings.TrimLeft(parts[i], "0")
 	}
 	slices.Sort(parts)
-	return slices.DeleteFunc(parts, func(n int) bool { return n == 0 })
+	return parts
 }

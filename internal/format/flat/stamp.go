@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,10 +13,10 @@ import (
 )
 
 // Stamp is what the column Exported says of a row. Its cell is a letter, so that no spreadsheet takes it for a number or a formula,
-// and in base64 the baseline, the sources and a checksum. Any numerals follow a dot, in base64 too.
+// and in base64 the baseline, the sources and a checksum. Any names follow a dot, in base64 too.
 type Stamp struct {
-	// Numerals has, in the order of Identity, those of the row's names that a spreadsheet may take for numbers or dates.
-	Numerals [4]string
+	// Names has, in the order of Identity, those of the row's names that a spreadsheet may rewrite.
+	Names [4]string
 
 	marks    Baseline // with the sources
 	checksum uint64   // of those, the type and the id
@@ -34,13 +35,13 @@ func (b Baseline) checksum(typ, id string) uint64 {
 func StampCell(t record.Table, r record.Record) string {
 	marks := BaselineOf(t.Region, r).withSources(r)
 	cell := stampFormat + base64.RawStdEncoding.EncodeToString(binary.LittleEndian.AppendUint64(marks, marks.checksum(t.Type, r.Key.ID())))
-	numerals := []string{t.Region, t.Type, r.Key.ID(), r.Key.Place()}
-	for i, name := range numerals {
-		if !isNumeral(name) {
-			numerals[i] = ""
+	names := []string{t.Region, t.Type, r.Key.ID(), r.Key.Place()}
+	for i, name := range names {
+		if !isNumeral(name) && !isTruth(name) && utf8.RuneCountInString(name) == len(name) {
+			names[i] = ""
 		}
 	}
-	if joined := strings.TrimRight(strings.Join(numerals, "\x00"), "\x00"); joined != "" {
+	if joined := strings.TrimRight(strings.Join(names, "\x00"), "\x00"); joined != "" {
 		cell += "." + base64.RawStdEncoding.EncodeToString([]byte(joined))
 	}
 	return cell
@@ -52,14 +53,14 @@ func ParseStamp(cell string) (s Stamp) {
 	if !known {
 		return s
 	}
-	cell, numerals, _ := strings.Cut(cell, ".")
+	cell, names, _ := strings.Cut(cell, ".")
 	sealed, err := base64.RawStdEncoding.DecodeString(cell)
 	if end := len(sealed) - checksumSize; err == nil && end >= 0 && Baseline(sealed[:end]).Valid() {
 		s.marks, s.checksum = sealed[:end], binary.LittleEndian.Uint64(sealed[end:])
 	}
-	joined, err := base64.RawStdEncoding.DecodeString(numerals)
+	joined, err := base64.RawStdEncoding.DecodeString(names)
 	if err == nil {
-		copy(s.Numerals[:], strings.Split(string(joined), "\x00"))
+		copy(s.Names[:], strings.Split(string(joined), "\x00"))
 	}
 	return s
 }
