@@ -19,14 +19,14 @@ func exportCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "export [FILE]",
-		Short: "Write records as CSV, JSON Lines or GeoJSON",
+		Short: "Write records as CSV, XLSX, JSON Lines or GeoJSON",
 		Long: "Write the records that the token may read to FILE, or to standard output. A name that ends in .gz is gzipped.\n" +
 			"Importing the file again changes nothing. The records are first copied to the temporary folder.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	conn := connectionFlags(cmd)
 	filterFlags(cmd, &filter)
-	cmd.Flags().StringVar(&options.Format, "format", "", "csv, jsonl or geojson (default: by the file's name, else jsonl)")
+	cmd.Flags().StringVar(&options.Format, "format", "", "csv, xlsx (to edit in a spreadsheet), jsonl or geojson (default: by the file's name, else jsonl)")
 	cmd.Flags().StringVar(&options.Latitude, "lat", "", "in GeoJSON: the `field` that, with --lon, gives a point to a record without a geometry")
 	cmd.Flags().StringVar(&options.Longitude, "lon", "", "the `field` of longitudes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

@@ -1,4 +1,4 @@
-// Package exporter writes records as CSV, JSON Lines or GeoJSON, so that importing the file gives the same records, byte for byte.
+// Package exporter writes records as CSV, XLSX, JSON Lines or GeoJSON, so that importing the file gives the same records, byte for byte.
 package exporter
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/grouplog/grouplog/internal/bulk/workbook"
 	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -20,6 +21,7 @@ import (
 // The formats of an export.
 const (
 	CSV     = "csv"
+	XLSX    = "xlsx"
 	Lines   = "jsonl"
 	GeoJSON = "geojson"
 )
@@ -42,8 +44,8 @@ type Options struct {
 
 // Check refuses options that Write cannot follow.
 func (o Options) Check() error {
-	if o.Format != CSV && o.Format != Lines && o.Format != GeoJSON {
-		return fmt.Errorf("there is no format %q: --format must be %s, %s or %s", o.Format, CSV, Lines, GeoJSON)
+	if !slices.Contains([]string{CSV, XLSX, Lines, GeoJSON}, o.Format) {
+		return fmt.Errorf("there is no format %q: --format must be %s, %s, %s or %s", o.Format, CSV, XLSX, Lines, GeoJSON)
 	}
 	if (o.Latitude == "") != (o.Longitude == "") || o.Latitude != "" && o.Format != GeoJSON {
 		return fmt.Errorf("--lat and --lon go together, with --format %s", GeoJSON)
@@ -63,6 +65,11 @@ type Summary struct {
 
 // Write writes the records.
 func Write(w io.Writer, walk Walk, options Options) (summary Summary, err error) {
+	if options.Format == XLSX {
+		book := workbook.NewWriter(w)
+		summary, err = Write(book, walk, Options{Format: CSV})
+		return summary, book.Close(err)
+	}
 	out := bufio.NewWriterSize(w, 256<<10)
 	var write func(record.Table, record.Record) error
 	switch options.Format {

@@ -1,4 +1,4 @@
-// Package importer loads CSV, JSON Lines and GeoJSON files as records.
+// Package importer loads CSV, JSON Lines and GeoJSON files, and exports, as records.
 //
 // One goroutine cuts the file into rows, several turn rows into encoded puts, and one takes those in the file's order to
 // drop repeated ids and gather them by region. No two uploads hold the same record, so they may commit in any order.
@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/bulk/workbook"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -92,6 +93,9 @@ func Run(ctx context.Context, file io.Reader, options Options) (*Report, error) 
 			err = closeErr
 		}
 	}
+	if c.rejects.book != nil {
+		err = errors.Join(err, c.rejects.book.Close(nil))
+	}
 	for _, s := range c.check.searches { // left by a failure; closing the sender has ended them
 		<-s.done
 	}
@@ -102,11 +106,16 @@ func (c *collector) run(ctx context.Context, file io.Reader) (err error) {
 	if err := c.options.check(); err != nil {
 		return err
 	}
-	c.source, c.rejects.charset, err = openSource(file, c.options.Name, &c.options.Mapping)
+	in, err := openInput(file, c.options.Name, &c.options.Mapping)
+	defer in.close()
 	if err != nil {
 		return err
 	}
-	c.rejects.source = c.source
+	c.source, c.rejects.source, c.rejects.charset = in.source, in.source, in.charset
+	if in.book != nil && c.rejects.file != nil {
+		c.rejects.book = workbook.NewWriter(c.rejects.file)
+		c.rejects.file = c.rejects.book
+	}
 	ahead := semaphore.NewWeighted(aheadBytes)
 	workers := min(runtime.GOMAXPROCS(0), 8)
 	work, ordered := make(chan *chunk, 2*workers), make(chan *chunk, 4*workers)

@@ -19,8 +19,8 @@ import (
 // lenient leaves faults inside a row to the parsing of that row, so that they cost the row and not the file.
 var lenient = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
 
-// openJSON tells a FeatureCollection, an array, indented objects and JSON Lines apart by how the file starts.
-func openJSON(r io.Reader, head []byte) (source, error) {
+// openJSON tells a wrapped list, such as a FeatureCollection, an array, indented objects and JSON Lines apart by how the file starts.
+func openJSON(r io.Reader, head []byte, name string, m *Mapping) (source, error) {
 	if start := bytes.TrimSpace(head); bytes.IndexByte(start, '\r') >= 0 && bytes.IndexByte(start, '\n') < 0 {
 		r, head = returnsAsNewlines{r}, bytes.ReplaceAll(head, []byte("\r"), []byte("\n"))
 	}
@@ -31,12 +31,21 @@ func openJSON(r io.Reader, head []byte) (source, error) {
 		_, err := s.decoder.ReadToken()
 		return s, err
 	}
+	path := m.List
 	// An ordinary row may have a list of features too, and a collection's type may come after its list.
-	named := bytes.Contains(head, []byte(`"FeatureCollection"`)) || bytes.Contains(head, []byte(`"Feature"`))
-	if found, _ := enterFeatures(probe); found && named && !bytes.HasPrefix(head, []byte(`{"`+flat.Region+`"`)) {
-		s.counts = "feature"
-		_, err := enterFeatures(s.decoder)
+	if path == "" && (bytes.Contains(head, []byte(`"FeatureCollection"`)) || bytes.Contains(head, []byte(`"Feature"`))) {
+		path = "features"
+	}
+	if found, _ := enterList(probe, path); found && path != "" && path != WholeObjects && !isMarked(head) {
+		if path == "features" {
+			s.counts = "feature"
+		}
+		s.list = path[strings.LastIndexByte(path, '.')+1:]
+		_, err := enterList(s.decoder, path)
 		return s, err
+	}
+	if err := checkUnwrapped(head, name, m); err != nil {
+		return nil, err
 	}
 	first, err := jsontext.NewDecoder(bytes.NewReader(head), lenient...).ReadValue()
 	if len(head) == headSize && errors.Is(err, io.ErrUnexpectedEOF) {
@@ -50,35 +59,12 @@ func openJSON(r io.Reader, head []byte) (source, error) {
 	return &lineSource{lines: lines}, nil
 }
 
-// enterFeatures reads an object up to the first of its features, and reports whether it has a list of them.
-func enterFeatures(d *jsontext.Decoder) (found bool, unsupported error) {
-	if open, err := d.ReadToken(); err != nil || open.Kind() != '{' {
-		return false, nil
-	}
-	for d.PeekKind() == '"' {
-		quoted, _ := d.ReadValue()
-		name := string(quoted)
-		if name == `"features"` && d.PeekKind() == '[' {
-			_, err := d.ReadToken()
-			return err == nil, unsupported
-		}
-		value, err := d.ReadValue()
-		if err != nil {
-			break
-		}
-		if name == `"crs"` {
-			unsupported = checkReferenceSystem(value)
-		}
-	}
-	return false, nil
-}
-
 // inDegrees matches the names of WGS 84, and of the datums that are within metres of it: NAD83, ETRS89, GDA94 and GDA2020.
 var inDegrees = regexp.MustCompile(`(?i)CRS:?8[34]|WGS ?84"|\b(4326|4979|4269|4258|4283|7844)\b`)
 
-// checkReferenceSystem refuses the projections that older GeoJSON could name. Near their origin, they would pass for degrees.
-func checkReferenceSystem(crs []byte) error {
-	if isNull(crs) || inDegrees.Match(crs) {
+// checkReferenceSystem refuses a member that names a projection, as in older GeoJSON or Esri's JSON. Near its origin, that would pass for degrees.
+func checkReferenceSystem(member string, crs []byte) error {
+	if member != "crs" && member != "spatialReference" || isNull(crs) || inDegrees.Match(crs) {
 		return nil
 	}
 	return fmt.Errorf("its coordinates are in the system %.120s: convert them to WGS 84 degrees", bytes.Join(bytes.Fields(crs), nil))
@@ -110,6 +96,7 @@ type streamSource struct {
 	raw     *rawReader
 	decoder *jsontext.Decoder
 	counts  string
+	list    string // the name of the member that it reads, if any
 	number  int
 }
 
@@ -141,10 +128,10 @@ func (s *streamSource) finish() error {
 		switch {
 		case err != nil:
 			return err
-		case name == "features":
-			return errors.New("the collection has a second list of features: give each list a file of its own")
-		case name == "crs" && checkReferenceSystem(value) != nil:
-			return checkReferenceSystem(value)
+		case name == s.list && value.Kind() == '[':
+			return fmt.Errorf("the file has a second list of %s: give each list a file of its own", name)
+		case checkReferenceSystem(name, value) != nil:
+			return checkReferenceSystem(name, value)
 		}
 	}
 	if _, err := s.decoder.ReadToken(); err != io.EOF {
@@ -165,12 +152,19 @@ func (objects) parse(r *row, v *values) error {
 		}
 		return err
 	}
+	v.object = r.raw
 	v.take(reasonColumn)
 	v.export = v.hasIdentity()
 	if !v.export && string(v.get("type")) == `"FeatureCollection"` {
 		return errors.New("it is a whole FeatureCollection: give that a file of its own")
 	}
-	if !v.export && bytes.EqualFold(v.get("type"), []byte(`"Feature"`)) && (v.get("properties") != nil || v.get(flat.Geometry) != nil) {
+	esri := v.isEsriFeature()
+	if esri {
+		if err := v.fromEsri(); err != nil {
+			return err
+		}
+	}
+	if esri || !v.export && v.isFeature() {
 		if err := v.openFeature(); err != nil {
 			return err
 		}
@@ -190,6 +184,10 @@ func (objects) parse(r *row, v *values) error {
 
 func (v *values) hasIdentity() bool {
 	return !slices.ContainsFunc(flat.Identity, func(name string) bool { return v.get(name) == nil })
+}
+
+func (v *values) isFeature() bool {
+	return bytes.EqualFold(v.get("type"), []byte(`"Feature"`)) && (v.get("properties") != nil || v.get(flat.Geometry) != nil)
 }
 
 // openFeature replaces a feature's members by its properties, its geometry, its id and the members that GeoJSON does not define.

@@ -29,6 +29,7 @@ type Mapping struct {
 	Decimal      string   // their decimal mark; without one, a number that depends on it is rejected
 	Verbatim     bool     // keep empty cells, spaces around a cell, its line breaks, and the spelling of ids, regions and places
 	Encoding     string   // of a file without a byte order mark; default UTF-8
+	List         string   // of a JSON file that wraps its rows in an object: the path of their list, or WholeObjects
 	OneHeader    bool     // every row below a CSV file's header is data, however much it looks like another
 	Overwrite    bool     // replace records, even where another writer has changed them
 	IDs          string   // IDsUnique or IDsPerRegion; without either, a row whose id is in another region is rejected
@@ -251,7 +252,7 @@ func (m *Mapping) id(v *values) (string, error) {
 		id += part
 	}
 	if empty {
-		return "", fmt.Errorf("it has no id in %q (see --id)", strings.Join(columns, ","))
+		return "", fmt.Errorf("it has no id in %q (see --id)%s", strings.Join(columns, ","), listAdvice(v.object))
 	}
 	return id, nil
 }

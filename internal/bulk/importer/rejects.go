@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/bulk/workbook"
 )
 
 // rejects takes the rows that are bad, or that the server refuses. Its methods may be called concurrently.
@@ -18,6 +19,7 @@ type rejects struct {
 	charset charset
 	file    io.Writer           // may be nil
 	tell    func(reason string) // likewise
+	book    *workbook.Writer    // is file, if the rows come from a workbook
 
 	mu   sync.Mutex
 	rows int64

@@ -55,7 +55,7 @@ func TestImportingAnExportChangesNothing(t *testing.T) {
 			return nil
 		}
 		for _, options := range []exporter.Options{
-			{Format: exporter.CSV}, {Format: exporter.Lines}, {Format: exporter.GeoJSON}, {Format: exporter.GeoJSON, Latitude: "id", Longitude: "id"},
+			{Format: exporter.CSV}, {Format: exporter.XLSX}, {Format: exporter.Lines}, {Format: exporter.GeoJSON}, {Format: exporter.GeoJSON, Latitude: "id", Longitude: "id"},
 		} {
 			var file strings.Builder
 			summary, err := exporter.Write(&file, walk, options)

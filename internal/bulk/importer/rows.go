@@ -10,7 +10,8 @@ import (
 // Rows reads a file as an import would, but needs no id or region, and keeps empty cells. It passes each row's fields to
 // visit, which must copy what it keeps. The first bad row is an error.
 func Rows(file io.Reader, name string, visit func(fields []*pb.Field)) error {
-	s, _, err := openSource(file, name, &Mapping{ID: []string{""}, Verbatim: true}) // an id without a name fits any header
+	s, err := openInput(file, name, &Mapping{ID: []string{""}, Verbatim: true}) // an id without a name fits any header
+	defer s.close()
 	if err != nil {
 		return err
 	}

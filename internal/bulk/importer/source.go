@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/grouplog/grouplog/internal/bulk/workbook"
 	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -55,6 +56,7 @@ type values struct {
 	verbatim  bool         // Mapping.Verbatim
 	export    bool         // the row comes from an export
 	columns   flat.Columns // of an export in CSV
+	object    []byte       // the row, in JSON
 	featureID []byte
 	geometry  []byte
 	others    []member          // a feature's members that GeoJSON does not define
@@ -105,25 +107,47 @@ func (v *values) take(name string) []byte {
 	return nil
 }
 
-// openSource unzips and decodes a file, tells CSV from JSON, and binds the mapping to its columns.
-func openSource(r io.Reader, name string, m *Mapping) (source, charset, error) {
+// input is an open file.
+type input struct {
+	source
+	charset charset
+	book    *workbook.Reader // if it is one
+}
+
+// openInput unzips and decodes a file, tells its format, and binds the mapping to its columns. The caller must close it, even after a failure.
+func openInput(r io.Reader, name string, m *Mapping) (file input, err error) {
 	in := bufio.NewReaderSize(r, headSize)
 	if magic, _ := in.Peek(2); string(magic) == "\x1f\x8b" {
 		unzipped, err := gzip.NewReader(in)
 		if err != nil {
-			return nil, charset{}, err
+			return file, err
 		}
 		in = bufio.NewReaderSize(unzipped, headSize)
 	}
-	if magic, _ := in.Peek(4); string(magic) == "PK\x03\x04" || string(magic) == "\xd0\xcf\x11\xe0" {
-		return nil, charset{}, errors.New("this is a workbook or a zip archive: save the sheet as CSV, or unpack it")
+	var text io.Reader
+	switch magic, _ := in.Peek(4); string(magic) {
+	case "\xd0\xcf\x11\xe0":
+		err = errors.New("this is an old or encrypted workbook: save an export as XLSX without a password, and any other sheet as CSV")
+	case "PK\x03\x04":
+		file.book, err = workbook.Open(in)
+		text, name = file.book, ".csv"
+	default:
+		text, file.charset, err = decodeText(in, m.Encoding)
 	}
-	text, spelling, err := decodeText(in, m.Encoding)
-	if err != nil {
-		return nil, spelling, err
+	if err == nil {
+		file.source, err = openText(bufio.NewReaderSize(text, headSize), name, m)
 	}
-	s, err := openText(bufio.NewReaderSize(text, headSize), name, m)
-	return s, spelling, err
+	return file, err
+}
+
+func (file input) close() {
+	if file.book != nil {
+		_ = file.book.Close() // it was only read
+	}
+}
+
+func extensionOf(name string) string {
+	return filepath.Ext(strings.TrimSuffix(strings.ToLower(name), ".gz"))
 }
 
 func openText(in *bufio.Reader, name string, m *Mapping) (source, error) {
@@ -139,7 +163,7 @@ func openText(in *bufio.Reader, name string, m *Mapping) (source, error) {
 		return nil, errors.New("the file starts with zero bytes: if it is UTF-16, add --encoding utf-16le or utf-16be")
 	}
 	isJSON := bytes.ContainsAny(start[:1], "{[\x1e")
-	switch filepath.Ext(strings.TrimSuffix(strings.ToLower(name), ".gz")) {
+	switch extensionOf(name) {
 	case ".csv", ".tsv":
 		isJSON = false
 	case ".json", ".jsonl", ".ndjson", ".geojson":
@@ -147,7 +171,7 @@ func openText(in *bufio.Reader, name string, m *Mapping) (source, error) {
 			return nil, fmt.Errorf("JSON starts with { or [, and this file starts with %.20q", start)
 		}
 	}
-	open := func(r io.Reader) (source, error) { return openJSON(r, head) }
+	open := func(r io.Reader) (source, error) { return openJSON(r, head, name, m) }
 	if !isJSON {
 		h, err := findHeader(head, m)
 		if err != nil {
