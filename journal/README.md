@@ -88,6 +88,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [The feed](feed.md) | What makes it late, and where do previous values come from? |
 | [Import](import.md) | Which row of an id wins, and how are unsorted files loaded? |
 | [Importing again](import-again.md) | How is a changed file told from a changed record? |
+| [Exports that a spreadsheet has saved](resaved-exports.md) | How is a clerk's edit told from a spreadsheet's rewrite? |
 | [Access after a restore](access-after-a-restore.md) | How are revocations ordered without a clock? |
 
 ## Checking and measuring

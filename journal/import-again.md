@@ -56,6 +56,11 @@ What 0.3.0 remembered cannot be checked. Distrusting all of it would make every 
 it removes nothing, replaces no agreed value, and changes nothing if some of its differences lead back to an earlier row. One case remains that looks like an honest file: an overwritten export, followed by a row
 that has changed the very cell which the export corrected. Importing the last nightly file once more after the upgrade settles that.
 
+Release 0.5.0 doubts more, and lets the operator end the doubts with [a baseline](bugs/upgrade-freezes-imported-fields.md).
+
+The Bloom filter makes needless conflicts: by its formula, for one new value in 1,000 after 100 values, and one in 15 after 365. That takes a field which files change nightly, another writer has set, and the file has caught up with.
+An exact list would grow for ever and be rewritten at each change, and forgetting would let old files undo edits again. So the filter stays.
+
 An old file that was never imported, with a value that no imported row had, still cannot be told from a new one.
 
 ## Records from before the memory

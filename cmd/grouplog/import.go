@@ -46,6 +46,7 @@ func importCommand() *cobra.Command {
 	flags.StringSliceVar(&job.Numbers, "number", nil, "`columns` to store as numbers; other CSV cells are stored as text")
 	flags.StringVar(&job.Decimal, "decimal", "", "the decimal `mark` of those numbers: point (1,234.5) or comma (1.234,5)")
 	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace each record by its row, even where another writer has changed or deleted it")
+	flags.BoolVar(&job.Baseline, "baseline", false, "once after an upgrade: what releases up to 0.3.0 imported came from this file, and no older copy of it will be imported")
 	flags.StringVar(&job.IDs, "ids", "", "`unique`: a row whose id is in another region moves that record; per-region: it is another record (default: it is rejected)")
 	flags.StringSliceVar(&job.Edited, "edited", nil, "an export's `columns` whose changes are meant, though a spreadsheet could have made them")
 	flags.BoolVar(&job.Verbatim, "verbatim", false, "keep empty cells, spaces around a cell, its line breaks, and the spelling of ids, regions, places and an export's numbers")

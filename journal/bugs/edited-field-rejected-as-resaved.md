@@ -11,3 +11,5 @@
 **Cost.** A date whose month is spelt in a way that `months` lacks is taken for an edit when it comes back in another notation. Mending `2134` to `02134` still needs `--verbatim`, as the manual says.
 
 **Test.** `TestAnExportedFieldThatASpreadsheetHasReformattedRejectsItsRow` and `TestTheRejectionOfAReformattedFieldKeepsItsRemedy`. They fail without the fix.
+
+Release 0.5.0 has [replaced this decoding by a rule](../resaved-exports.md). An edit into another notation is rejected again, and `--edited` lets it in.

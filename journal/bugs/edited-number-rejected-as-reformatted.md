@@ -11,3 +11,5 @@
 **Cost.** A column that somebody has formatted to fewer decimals, so that `12.5` is saved as `13`, passes for edited.
 
 **Test.** `TestAnExportedNameThatASpreadsheetHasReformattedRejectsItsRow` has the new pairs, and fails without the fix.
+
+Release 0.5.0 has [replaced this decoding by a rule](../resaved-exports.md). An edit into another notation is rejected again, and `--edited` lets it in.

@@ -6,8 +6,8 @@
 
 **Cause.** The search reads each table at its own moment. It found the record nowhere, or twice, and the importer took both for leave to create.
 
-**Fix.** A search that misses a record has met its redirect, and now follows that. If it finds an id twice, it asks those shards for the departures since, and marks such finds as `moving`. The importer rejects the row unless two records stand still.
+**Fix.** A search that misses a record has met its redirect, and now follows that. If it finds an id twice, it asks those shards for the departures since, and marks such finds as `moving`. The importer then searches again, up to eight times, and rejects the row only if the record never stands still. Release 0.4.0 rejected it at once.
 
 **Cost.** One more read of history in the shards that hold a repeated id.
 
-**Test.** `TestAnImportDoublesNoMovingRecord`.
+**Tests.** `TestAnImportDoublesNoMovingRecord`, `TestARowWaitsForItsRecordsMoveToEnd`.

@@ -11,6 +11,8 @@ A `moved` conflict says if its edit was meant to replace the record: a plain put
 
 **Stored conflicts.** Those of 0.3.0 do not tell a row from a put, so both are applied as patches, which remove no field. They still hold the whole row, and `lost` shows it.
 
-**Not covered.** A cell that the file empties while the record is away is not in the conflict. A row has only its filled cells, and an imprint only hashes of names.
+**Emptied cells.** Release 0.4.0 left these out of a `moved` conflict, so `--keep lost` changed nothing: a row has only its filled cells, and the region that the record has left only hashes of names.
+The conflict now holds those hashes, and the office finds their names in the record when it shows or resolves the conflict. A list of conflicts reads no records, so it lacks them.
+Sending the header's names with each upload would have missed a column that the file has lost, and storing names at a move the records that had moved before.
 
-**Tests.** `TestKeepingALostRowChangesOnlyWhatTheFileChanged`, `TestALostPutReplacesItsRecordOnlyIfItWasMeantTo`.
+**Tests.** `TestKeepingALostRowChangesOnlyWhatTheFileChanged`, `TestALostPutReplacesItsRecordOnlyIfItWasMeantTo`, `TestKeepingALostRowRemovesTheFieldsThatItDropped`.

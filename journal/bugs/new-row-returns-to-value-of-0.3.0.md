@@ -6,12 +6,11 @@
 
 **Cause.** Release 0.3.0 kept hashes of whole earlier rows, and not each field's values. A row that differed from all of those passed for one whose values were all new.
 
-**Fix.** In part. Before a value replaces an agreed one, mixes of the row's values and the record's are compared with 0.3.0's rows. If one with that value matches, the file has had it, and it is a conflict. This needs the earlier row's other cells to be in the row or the record, and at most six cells to differ.
+**Fix.** In a record that 0.3.0 imported, a row replaces no other writer's value, agreed or not: the file's value becomes a conflict. [A baseline](upgrade-freezes-imported-fields.md) starts the record's history anew, and ends that.
 
-The rest is open, since a row's hash does not give its values. Such a row is none of the 32 that 0.3.0 remembered, and follows one that had the technician's value.
-Doubting every change of an agreed value would close the gap, and was not built. In each record with two rows under 0.3.0, a file that caught up with `done` could then never go on to `billed`.
-A value that 0.3.0 credits to an import is not searched for either, though an overwritten export may have brought it: files that nobody contradicts would make conflicts.
+Release 0.4.0 tried up to 63 mixes of the row and the record against 0.3.0's hashes of rows. That found the earlier value only if the rest of its row was still at hand, and is deleted.
+Exempting records with only one earlier row was considered. It is unsound where a value of that row had left both the file and the record by the upgrade.
 
-**Cost.** Up to 63 hashes of a row that would replace an agreed value, in a record that 0.3.0 imported.
+**Cost.** Until the baseline, a file that has caught up with `done` makes a conflict when it goes on to `billed`.
 
-**Tests.** `TestANewRowTakesNoAgreedValueBackToOneOfAnEarlierRelease`. The script in `internal/lab/openbugs` shows the rest, and is expected to fail.
+**Test.** `TestANewRowTakesNoAgreedValueBackToOneOfAnEarlierRelease`.

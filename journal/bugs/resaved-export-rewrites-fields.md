@@ -1,15 +1,13 @@
 # An export that a spreadsheet had saved rewrote the fields of untouched rows
 
-**Found by** a model testing this release's fixes to imports, as a lead.
+**Found by** models testing imports, in releases 0.3.0 and 0.4.0.
 
-**How it showed.** A postal code `02134` came back as `2134`, a long number as `1.23457E+11`, and a date in the spreadsheet's own notation. Each replaced the record's value as a clerk's edit, with status 0. Replacing the text stood in for the spreadsheet.
+**How it showed.** `02134` came back as `2134`, `2027-03-12 14:30:15.250` as `30:15.3`, `14:30` as `02:30:00 PM`, and money, percentages, `true` and dates likewise. Each replaced the record's value as a clerk's edit, with status 0.
 
-**Cause.** Only the id, region and place were checked. A field's fingerprint shows that it has changed, and not how.
+**Cause.** A field's fingerprint shows that it has changed, and not how. Release 0.4.0 rejected a change only if it could decode both notations and found one value, so every notation that it lacked got through.
 
-**Fix.** The server has the exported value whenever an edit would apply. Rows of a CSV export ask it (`Import.may_be_resaved`) to reject them if a field is that same number, date or time written another way, also with `--overwrite`. A changed sign or decimal point is a person's. `--verbatim` does not ask.
+**Fix.** The burden of proof is turned round: such a cell's change applies only if it keeps its notation and alters its value, or its column is named with `--edited`. A column that has changed throughout must be named too. Exports can be XLSX, whose text cells are not rewritten. [The decision](../resaved-exports.md) has the options and numbers.
 
-Carrying such values in `_exported`, as ids are, was considered. A column that is deleted before the file is passed on would then stay readable in it.
+**Cost.** An edit into another notation needs `--edited`. Values that earlier imports rewrote cannot be told from edits.
 
-**Cost.** Two bytes in each such row. A change of notation that is meant needs `--verbatim`. Not caught: a row that creates its record, a sum of money or a percentage in another notation, `TRUE` for `true`, a date saved as a count of days, and any row that a node of 0.3.0 decides. Values that were rewritten cannot be told from edits.
-
-**Test.** `TestAnExportedFieldThatASpreadsheetHasReformattedRejectsItsRow`. It fails without the fix.
+**Tests.** `TestWhatLibreOfficeRewritesIsKnown`, `TestAnExportedFieldThatASpreadsheetHasReformattedRejectsItsRow`, `TestAColumnThatHasChangedThroughoutMustBeNamed`, `TestARewrittenCellReplacesNoRecordWhoseExportedValueIsGone`.

@@ -75,8 +75,10 @@ func (s *csvSource) nameColumns() error {
 			continue
 		}
 		if name == "" {
-			unnamed++
-			name = fmt.Sprintf("unnamed_%d", unnamed)
+			for name == "" || slices.Contains(s.cells, name) { // an export may have such a field
+				unnamed++
+				name = fmt.Sprintf("unnamed_%d", unnamed)
+			}
 		} else {
 			s.needed = i + 1
 		}

@@ -32,6 +32,7 @@ type Mapping struct {
 	List         string   // of a JSON file that wraps its rows in an object: the path of their list, or WholeObjects
 	OneHeader    bool     // every row below a CSV file's header is data, however much it looks like another
 	Overwrite    bool     // replace records, even where another writer has changed them
+	Baseline     bool     // what releases up to 0.3.0 credit to imports is this file's own, and no earlier file will come again
 	IDs          string   // IDsUnique or IDsPerRegion; without either, a row whose id is in another region is rejected
 	Edited       []string // an export's columns whose changes are a person's, however much they look like a spreadsheet's
 
@@ -39,6 +40,7 @@ type Mapping struct {
 	rewritten   map[string]bool // an export's fields that have changed throughout
 	key         []string        // the id's columns, be they named or the default
 	byFeatureID bool            // the id is the feature's own
+	unstamped   bool            // if the file is an export, it is of release 0.3.0 or earlier
 	mayUseComma bool            // as the decimal mark
 	inexact     [][2]string     // flags, and the columns of another spelling that they were taken for
 }
@@ -138,6 +140,9 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 	if len(m.columns()) > 0 {
 		return to, usageError{errors.New("an export names its own ids, regions, places and kinds of value: of the mapping's flags, give only --region and --type")}
 	}
+	if m.Baseline {
+		return to, usageError{errors.New("--baseline is for the file that is imported regularly, and this is an export")}
+	}
 	identity, stamp, err := v.openExport()
 	if err == nil {
 		err = m.checkResavedNames(identity, stamp, v)
@@ -160,6 +165,7 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 	if to.baseline.IsOf(to.region) || m.IDs == IDsUnique {
 		e.Import.Baseline = to.baseline
 	}
+	e.Import.Unstamped = m.unstamped && to.region == identity[0] && e.Type == identity[1]
 	if v.columns == nil {
 		return to, nil
 	}
@@ -211,7 +217,7 @@ func (m *Mapping) fillFromColumns(e *pb.Edit, v *values) (to target, err error) 
 		}
 		to.region, to.defaulted = m.Region, m.RegionColumn != ""
 	}
-	to.respelt = !m.Verbatim
+	to.respelt, e.Import.Vouched = !m.Verbatim, m.Baseline
 	if m.IDs == "" {
 		e.Import.RegionField = m.RegionColumn
 	}

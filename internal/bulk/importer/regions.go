@@ -31,6 +31,8 @@ const (
 	// The file is read on meanwhile.
 	searchesAtOnce = 3
 	movesAtOnce    = 256
+	// A record that is found on the move is looked for this many times more.
+	searchesAgain = 8
 )
 
 // Holder is a region that knows an id. It is as the office's search gives it.
@@ -139,12 +141,7 @@ func (c *collector) checkRegions(ctx context.Context, end bool) error {
 			return fmt.Errorf("look for the rows' ids in other regions, which --ids %s leaves out: %w", IDsPerRegion, s.err)
 		}
 		for i := range s.rows {
-			w := &s.rows[i]
-			holders := s.found[typedID{w.typ, w.id}]
-			if len(holders) == 0 {
-				holders = s.found[typedID{w.typ, w.composedID()}]
-			}
-			c.sort(w, holders, s.anywhere)
+			c.sort(&s.rows[i], s.holdersOf(&s.rows[i]), s.anywhere)
 		}
 		k.searches[0] = nil
 	}
@@ -178,6 +175,13 @@ func (c *collector) startSearches(all []waiting, anywhere bool) {
 			s.err = s.run(c.options.Sender, c.regions.stored)
 		}()
 	}
+}
+
+func (s *search) holdersOf(w *waiting) []Holder {
+	if holders := s.found[typedID{w.typ, w.id}]; len(holders) > 0 {
+		return holders
+	}
+	return s.found[typedID{w.typ, w.composedID()}]
 }
 
 func (s *search) ended() bool {
@@ -277,8 +281,35 @@ func (c *collector) listsToo(w *waiting) bool {
 	return listed
 }
 
+// findMoving looks again for the records that were between two regions. One that has reached its row's own needs no move.
+func (c *collector) findMoving(rows []waiting) error {
+	for range searchesAgain {
+		s := &search{anywhere: true, found: map[typedID][]Holder{}}
+		for i := range rows {
+			if rows[i].holder.Moving && len(s.rows) < searchRows {
+				s.rows = append(s.rows, rows[i])
+			}
+		}
+		if len(s.rows) == 0 {
+			break
+		}
+		if err := s.run(c.options.Sender, c.regions.stored); err != nil {
+			return fmt.Errorf("look for records that are being moved: %w", err)
+		}
+		for i := range rows {
+			if w := &rows[i]; w.holder.Moving && len(s.holdersOf(w)) > 0 {
+				w.holder = c.formerHome(w, s.holdersOf(w))
+			}
+		}
+	}
+	return nil
+}
+
 // settle moves the rows' records to their new regions, or rejects the rows.
 func (c *collector) settle(ctx context.Context, rows []waiting) error {
+	if err := c.findMoving(rows); err != nil {
+		return err
+	}
 	refusals := make([]error, len(rows))
 	moves, ctx := errgroup.WithContext(ctx)
 	moves.SetLimit(movesAtOnce)
@@ -286,7 +317,8 @@ func (c *collector) settle(ctx context.Context, rows []waiting) error {
 		switch w := &rows[i]; {
 		case c.listsToo(w):
 		case w.holder.Moving:
-			refusals[i] = fmt.Errorf("a record with the id %q is being moved from the region %q: import the row again", w.id, w.holder.Region)
+			refusals[i] = fmt.Errorf("a record with the id %q keeps being moved, last from the region %q: import the row again", w.id, w.holder.Region)
+		case w.holder.Region == "" || w.holder.Region == w.table.Region:
 		case c.options.IDs != IDsUnique:
 			refusals[i] = fmt.Errorf("the id %q is %s the region %q: give --ids %s if the row is that record, or --ids %s if it is another",
 				w.id, map[string]string{"present": "in", "deleted": "that of a deleted record of"}[w.holder.State], w.holder.Region, IDsUnique, IDsPerRegion)

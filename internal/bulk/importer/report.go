@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -67,6 +68,9 @@ func (c *collector) report() *Report {
 	slices.Sort(r.Notes)
 	r.Notes = slices.Compact(r.Notes)
 	r.Notes = r.Notes[:min(len(r.Notes), maxNotes)]
+	if columns := slices.DeleteFunc(slices.Sorted(maps.Keys(c.options.rewritten)), c.options.meant); len(columns) > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("the columns %q have changed throughout; an export as .xlsx keeps a spreadsheet from rewriting them", columns))
+	}
 	alike := map[string]string{}
 	for _, region := range r.Regions {
 		spelling := strings.TrimLeft(strings.Join(strings.Fields(flat.Fold(region.Name)), " "), "0")

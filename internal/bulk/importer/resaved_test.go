@@ -241,3 +241,10 @@ func TestARewrittenCellReplacesNoRecordWhoseExportedValueIsGone(t *testing.T) {
 		t.Errorf("a change that is meant left %s", value)
 	}
 }
+
+func TestAnEmptyLastColumnTakesNoOtherColumnsName(t *testing.T) {
+	m := newMemory()
+	if o := m.load("id,unnamed_1,\n1,a,\n", Mapping{Type: "t", Region: "r"}); m.String() != `r/t//1 id="1" unnamed_1="a"` {
+		t.Errorf("%v %q\n%s", o.err, o.reasons, m)
+	}
+}

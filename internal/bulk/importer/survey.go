@@ -49,6 +49,7 @@ func surveyOf(s source) survey {
 // would take another column's value.
 func (m *Mapping) bind(s survey) (err error) {
 	m.byFeatureID, m.mayUseComma = len(m.ID) == 0 && s.featureIDs, s.decimalComma
+	m.unstamped = !slices.Contains(s.names, flat.Exported)
 	m.ID, m.Numbers = slices.Clone(m.ID), slices.Clone(m.Numbers)
 	m.key, m.rewritten = m.idColumns(), s.changes.throughout()
 	if err := m.bindEdited(s); err != nil {

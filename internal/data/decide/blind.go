@@ -58,7 +58,7 @@ func (u *Upload) redact(receipt *pb.Receipt, stored bool) *pb.Receipt {
 		if c == nil {
 			receipt.Changed -= min(receipt.Changed, 1+outcome.More)
 		} else if u.hides(c.Type) {
-			c.Lost, c.LostPlace, c.MovedTo = nil, nil, ""
+			c.Lost, c.Dropped, c.LostPlace, c.MovedTo = nil, nil, nil, ""
 			return c.Code == record.ConflictOverwrote
 		}
 		return false

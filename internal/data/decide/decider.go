@@ -43,6 +43,8 @@ type Leader struct {
 	Rules func(record.Table) *rules.Set
 	// AtLeast reports whether every node reads this cluster format, so that entries may use it.
 	AtLeast func(format int) bool
+	// OldDeletes reports whether the cluster has run a release whose deletes may have left no tombstone. It may be nil.
+	OldDeletes func() bool
 	// Epoch returns the cluster's epoch. It may be nil.
 	Epoch func() uint64
 	// SettingsCurrent reports whether this node's settings, such as the conflict policy, are recent enough to decide by.

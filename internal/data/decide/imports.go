@@ -103,7 +103,7 @@ func (b *Batch) importedID(table record.Table, e *pb.Edit, remembered func(id st
 func (r *run) importRow(i int, current recordState) record.Result {
 	e, prepared := r.u.edits[i], &r.u.prepared[i]
 	merged := merge.Row{
-		Edit: e, Body: prepared.body, Region: r.u.Upload.Region, Blind: r.u.blind(e.Type),
+		Edit: e, Body: prepared.body, Region: r.u.Upload.Region, Blind: r.u.blind(e.Type), OldDeletes: e.Import.Unstamped && r.leader.OldDeletes != nil && r.leader.OldDeletes(),
 		Current: current.Record, MovedTo: current.movedTo, Last: prepared.lastImport, Tombstone: prepared.tombstone,
 	}.Merge()
 	r.imported, r.held = append(r.imported, importedRow{i, merged.Imprint, merged.Kept}), r.held+len(merged.Imprint)

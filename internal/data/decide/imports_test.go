@@ -18,8 +18,8 @@ import (
 func scriptedEdit(step string) *pb.Edit {
 	words := strings.Fields(step)
 	e := &pb.Edit{Op: map[string]pb.Edit_Op{"patch": pb.Edit_PATCH, "delete": pb.Edit_DELETE}[words[0]], Type: "t", Id: "1"}
-	if words[0] == "import" || words[0] == "overwrite" || words[0] == "export" {
-		e.Import = &pb.Import{Overwrite: words[0] == "overwrite", Exported: words[0] == "export"}
+	if words[0] == "import" || words[0] == "overwrite" || words[0] == "export" || words[0] == "baseline" {
+		e.Import = &pb.Import{Vouched: words[0] == "baseline", Overwrite: words[0] == "overwrite", Exported: words[0] == "export"}
 	}
 	for _, word := range words[1:] {
 		name, value, _ := strings.Cut(word, "=")
@@ -101,6 +101,9 @@ func TestImportingAgainUndoesNoEdit(t *testing.T) {
 		"import inspected=1; patch inspected=2; import inspected=1 due=1": "@ due=1 inspected=2", // and these names 7
 		`import id="1" district="east" status="open" height="177904"; patch status="done"; import id="1" district="east" status="done" height="177904"; ` +
 			`import id="1" district="east" status="closed" height="38281"`: `@ district="east" height="38281" id="1" status="closed"`, // and these rows 32
+
+		// Only what release 0.3.0 left can be vouched for.
+		"import a=1; patch a=2; import a=2; baseline a=2; import a=1": "@ a=2 kept kept_server a",
 
 		// Exports without a baseline.
 		"import a=1; patch a=2 b=2; patch a=1 -b; export a=2 b=2": "@ a=1 kept kept_server a b",

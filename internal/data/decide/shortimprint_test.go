@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
+	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -51,7 +52,7 @@ func TestImprintsOfAnEarlierReleaseUndoNoEdit(t *testing.T) {
 }
 
 // playAfter plays a script on what release 0.3.0 left.
-func playAfter(t *testing.T, left [2]string, script, want string) {
+func playAfter(t *testing.T, left [2]string, script, want string) *decidetest.Shard {
 	t.Helper()
 	s, table := decidetest.New(t, 1, 32<<20), record.Table{Region: "r", Type: "t"}
 	stored, err := hex.DecodeString(left[1])
@@ -65,6 +66,7 @@ func playAfter(t *testing.T, left [2]string, script, want string) {
 	if got := describeImport(s, "r", "1", receipt); got != want {
 		t.Errorf("%s; %s: got %q, want %q", left[0], script, got, want)
 	}
+	return s
 }
 
 func TestARowThatMayBeOldFreezesNoField(t *testing.T) {
@@ -89,11 +91,47 @@ func TestARowThatMayBeOldFreezesNoField(t *testing.T) {
 
 func TestANewRowTakesNoAgreedValueBackToOneOfAnEarlierRelease(t *testing.T) {
 	for script, want := range map[string]string{
-		"import @p a=2; import a=1 b=5":                         "@p a=2 b=5 kept_server a",
-		"import @p a=2; patch c=1; import a=1 b=5":              "@p a=2 b=5 c=1 kept_server a",
-		"import @p a=2; import a=3 b=5":                         "@p a=3 b=5",
-		"import @p a=2; import a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1": "@p a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1",
+		"import @p a=2; import a=1 b=5":            "@p a=2 b=5 kept_server a",
+		"import @p a=2; patch c=1; import a=1 b=5": "@p a=2 b=5 c=1 kept_server a",
+		// The earlier row, a=1, cannot be made of this one and the record.
+		"import @p a=2 b=4; import a=1 b=5 c=5 d=5 e=5 f=5 g=5 h=5": "@p a=2 b=5 c=5 d=5 e=5 f=5 g=5 h=5 kept_server a",
+		// Nor is it known that files never had this value, until the operator says that their history starts anew.
+		"import @p a=2; import a=3 b=5":                                          "@p a=2 b=5 kept_server a",
+		"baseline @p a=2; import a=3 b=5":                                        "@p a=3 b=5",
+		"import @p a=2; baseline @p a=2; import a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1": "@p a=3 b=1 c=1 d=1 e=1 f=1 g=1 h=1",
+		"baseline @p a=2; import b=1":                                            "@p a=2 b=1 kept_server a",
 	} {
 		playAfter(t, caughtUp, script, want)
+	}
+}
+
+func TestABaselineEndsTheDoubtsAboutAnEarlierRelease(t *testing.T) {
+	for script, want := range map[string]string{
+		// An emptied cell, and a row from before the upgrade.
+		"baseline a=1 b=1":                     "@ a=1 b=1",
+		"baseline a=2 b=1 c=2; import a=1 b=1": "@ a=1 b=1",
+		"import a=2 b=1 c=2; baseline a=2 b=1 c=2; import a=1 b=1; import a=2 b=1": "@ a=2 b=1",
+		// Fields that have stopped following the file.
+		"import a=1 b=1; import a=3 b=1 c=3; baseline a=3 b=1 c=3": "@ a=3 b=1 c=3",
+		"import a=1 b=1; baseline a=1 b=1; import a=2 b=1 c=2":     "@ a=2 b=1 c=2",
+		"import a=2 b=1 c=2; import a=1 b=1; baseline a=1 b=1":     "@ a=1 b=1",
+		// It undoes no edit that is known to be another writer's.
+		"patch a=7; baseline a=1 b=1":                                               "@ a=7 b=1 kept_server a",
+		"import a=1 b=1; patch a=7; baseline a=1 b=1":                               "@ a=7 b=1",
+		"patch a=7; baseline a=7 b=1 c=2; import b=1 c=2":                           "@ a=7 b=1 c=2 kept kept_server a",
+		"baseline a=2 b=1 c=2; patch a=7; baseline a=7 b=1 c=2; import a=2 b=1 c=2": "@ a=7 b=1 c=2 kept kept_server a",
+	} {
+		playAfter(t, overwrittenExport, script, want)
+	}
+}
+
+// A file may take a record back to a region that it has left only if an import put it where it is.
+func TestABaselineTakesARecordsRegionForTheFilesOwn(t *testing.T) {
+	for script, want := range map[string]string{"import a=1 b=1": "agreed", "import a=1 b=1; baseline a=1 b=1; import a=1 b=1": "here"} {
+		s := playAfter(t, loaded, script, "@ a=1 b=1")
+		imprints, err := s.Replicas[0].Imprints(record.Table{Region: "r", Type: "t"}, []string{"1"})
+		if s.Check(err); merge.WhereImported(imprints["1"], "r") != want {
+			t.Errorf("%s: want %s", script, want)
+		}
 	}
 }

@@ -41,8 +41,11 @@ type column struct {
 
 	// A row that may be one of release 0.3.0's has lost to an inherited value. The rows after it have seen that value all the same.
 	doubted bool   // so it was, and no import has found the record otherwise since
-	agreed  uint64 // the value's fingerprint, if so
+	agreed  uint64 // the value's fingerprint, if so; or its unconfirmed
 }
+
+// unconfirmed stands for an inherited value that lost its credit at the first row since release 0.3.0. Only a row that is vouched for restores that.
+func unconfirmed(fingerprint uint64) uint64 { return ^fingerprint }
 
 // Stored, an imprint is a format byte, a byte of flags, region, origin, three parts with their lengths, any own place, any totals with their count, and the columns.
 const (

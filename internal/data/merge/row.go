@@ -26,6 +26,8 @@ type Row struct {
 	Region   string
 	Blind    bool // its writer may not read the table, so nothing may depend on whether the row guesses a value
 
+	OldDeletes bool // the cluster has run a release whose deletes may have left no trace
+
 	Current   record.Record
 	MovedTo   string   // if the record has left the region
 	Last      *Imprint // nil if there is none
@@ -43,8 +45,9 @@ type Outcome struct {
 type merger struct {
 	Row
 	cells    []cell
-	creates  bool // the region has never had the id
-	replaces bool // the row becomes the record
+	dropped  []uint32 // as rowMerge.dropped
+	creates  bool     // the region has never had the id
+	replaces bool     // the row becomes the record
 }
 
 // Merge changes none of the row's values.
@@ -64,6 +67,8 @@ func (r Row) Merge() (o Outcome) {
 	switch resaved := row.checkResaved(); {
 	case resaved != nil:
 		o.Result = record.Result{Record: r.Current, Rejection: resaved}
+	case row.creates && r.Import.Unstamped && r.OldDeletes && !r.Import.Overwrite:
+		o.Rejection = errMayBeDeleted
 	case row.replaces:
 		o.Result = record.EvaluatePut(r.Current, r.Edit, r.Body)
 	case r.Current.Exists() && !r.Import.Exported && last.MovedInto(r.Region) && row.mayBeAnother():
@@ -86,6 +91,10 @@ var errMovedIn = &pb.Error{
 	Code: record.CodeIDTaken, Message: "another writer has moved a record with this id to the region: give --ids unique if the row is that record",
 }
 
+var errMayBeDeleted = &pb.Error{
+	Code: record.CodeInvalid, Message: "its record may have been deleted under an earlier release: to create it, import this row with --overwrite",
+}
+
 func (r Row) fields() (fields []*pb.Field) {
 	for f := range r.Body.Fields() {
 		fields = append(fields, f.Proto())
@@ -100,8 +109,12 @@ func (row *merger) mergeFiled(last *Imprint) (_ []byte, repeats bool) {
 	if !row.replaces && !row.Current.Exists() {
 		m.blind = true // a record that is gone agrees with nothing
 	}
+	if row.Import.Vouched && row.Current.Exists() {
+		m.last = last.vouchedFor(row.cells, row.Current.Key.Place(), row.Region)
+	}
 	m.mergeInherited(row.cells, row.Current.Key.Place())
 	next := &m.next
+	row.dropped = m.dropped
 	if !row.replaces && !row.Current.Exists() {
 		swept := !last.known && len(row.Tombstone) > 0
 		if m.repeats || swept && (bytes.Equal(row.Tombstone, next.RowSum()) || bytes.Equal(row.Tombstone, shortSum(shortRow(row.cells, noPlace)))) {
@@ -110,7 +123,7 @@ func (row *merger) mergeFiled(last *Imprint) (_ []byte, repeats bool) {
 	}
 	row.notePlace(next)
 	next.region = xxhash.Sum64String(row.Region)
-	next.placed = last.placed && next.region == last.region || row.replaces && !row.Current.Exists()
+	next.placed = m.last.placed && next.region == last.region || row.replaces && !row.Current.Exists()
 	if encoded := next.Encode(); !bytes.Equal(encoded, last.Encode()) {
 		return encoded, m.repeats
 	}
@@ -118,8 +131,12 @@ func (row *merger) mergeFiled(last *Imprint) (_ []byte, repeats bool) {
 }
 
 // changesLost is the conflict of a merged row whose record has moved. Its other cells say nothing new, and would undo later edits.
+// The fields that it has dropped are known only by hashes. The office finds their names in the record.
 func (row *merger) changesLost(movedTo string) *pb.Conflict {
-	lost := &pb.Conflict{Code: record.ConflictMoved, MovedTo: movedTo}
+	lost := &pb.Conflict{Code: record.ConflictMoved, MovedTo: movedTo, Dropped: row.dropped}
+	if row.Import.Exported {
+		lost.Dropped = flat.Baseline(row.Import.Baseline).Dropped(row.Body)
+	}
 	for _, c := range row.cells {
 		switch {
 		case c.verdict == cellStays:

@@ -85,11 +85,9 @@ type rowMerge struct {
 	old      bool // the row may be one that release 0.3.0 imported
 	inherits bool // it is the first since
 
-	// hadBefore reports whether such a row is known to have had a value, which no column's past holds. It may be nil.
-	hadBefore func(record.Field) bool
-
 	next    Imprint
-	repeats bool // the row is the last one again
+	repeats bool     // the row is the last one again
+	dropped []uint32 // the flat.NameMarks of the fields that the last row had, and neither this nor the record has
 }
 
 // merge gives the cells their verdicts, and sets next and repeats.
@@ -113,6 +111,7 @@ func (m *rowMerge) merge(cells []cell) {
 		// Neither has the field. A row without a place, though, says nothing of it.
 		if c.value != 0 && c.name != placeName {
 			c, m.repeats = column{name: c.name, past: c.past.with(c.value)}, false
+			m.dropped = append(m.dropped, flat.MarkOfHash(c.name))
 		}
 		c.doubted = c.doubted && c.name == placeName
 		m.next.columns = append(m.next.columns, c)
@@ -133,14 +132,17 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 	}
 	next, next.value = last, given
 	stands, changed := held == last.value, given != last.value
-	doubts := stands && last.written && changed && last.inherited && m.old
-	own := stands && last.written && !doubts
+	credited := stands && last.written
+	doubts := credited && changed && last.inherited && m.old
+	own := credited && !doubts
 	stillAgreed := last.doubted && held == last.agreed
+	// Release 0.3.0 kept no field's past, so any value may be an earlier one.
+	agreed := stands && len(m.last.earlier) == 0 && m.last.known || stillAgreed
 	// A file that lacks a column has seen nothing of it, and a row does not show whether its file has the column.
-	seen := (stands || stillAgreed) && changed && given != 0 && m.last.known && !m.last.forgot && !last.past.has(given) && !m.old && !m.blind
-	seen = seen && (own || m.hadBefore == nil || !m.hadBefore(c.given))
-	if m.inherits && changed && (given == 0 || !last.written) {
-		own, seen = false, false // the last row may have been an export's, with values that this file has never had
+	isNew := changed && given != 0 && !last.past.has(given) && !m.last.forgot && !m.old
+	seen := agreed && isNew && !m.blind
+	if m.inherits && given == 0 {
+		own = own && !changed // the last row may have been an export's, with fields that this file has never had
 	}
 	strayed := c.isPlace() && m.last.strayed && held == m.last.ownPlace
 	c.own, own = own || strayed, own || strayed && (changed || given == held)
@@ -151,8 +153,12 @@ func (m *rowMerge) decide(c *cell, last column) (next column) {
 		c.verdict = cellLoses
 	}
 	next.written = own || c.verdict == cellApplies && given != held
+	next.doubted, next.agreed = (doubts || stillAgreed) && !m.inherits, held
 	// Before the first row since release 0.3.0, no file is known to have had the value.
-	next.doubted, next.agreed = (doubts && !m.inherits || stillAgreed) && c.verdict != cellApplies && given != held && !m.blind, held
+	if credited && m.inherits || last.doubted && last.agreed == unconfirmed(held) {
+		next.doubted, next.agreed = true, unconfirmed(held)
+	}
+	next.doubted = next.doubted && c.verdict != cellApplies && given != held && !m.blind
 	if changed {
 		m.repeats, next.inherited = false, false
 		if last.value != 0 {

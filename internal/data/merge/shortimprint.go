@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,7 +16,7 @@ import (
 // One is a format byte, a byte of flags, earlier with its length, and the entries.
 //
 // Its last row may be an export's, and it may credit an import with another writer's values. So it becomes columns only when
-// a file's row comes, which is trusted less than later ones: see rowMerge.inherits and rowMerge.old.
+// a file's row comes, which is trusted less than later ones: see rowMerge.inherits and rowMerge.old. The doubts end when the operator vouches for a file.
 
 // inheritance is the part of an imprint that such a release stored.
 type inheritance struct {
@@ -100,12 +99,6 @@ func (h inheritance) hadEarlier(cells []cell, place entry) bool {
 // takesBack reports whether some of a row's differences from its record lead to an earlier row. So it is when the last row was an export's,
 // and the file has since changed other cells than technicians have.
 func (h inheritance) takesBack(cells []cell, place entry) bool {
-	rows, tried := h.earlierMixes(cells, place)
-	return len(rows) > 0 || !tried // if there are too many ways to try, it may
-}
-
-// earlierMixes returns the earlier rows that can be made of a row's values and its record's, unless there are too many ways to try.
-func (h inheritance) earlierMixes(cells []cell, place entry) (rows [][]cell, tried bool) {
 	const mostTried = 6
 	var differing []int
 	for i := range cells {
@@ -114,14 +107,14 @@ func (h inheritance) earlierMixes(cells []cell, place entry) (rows [][]cell, tri
 		}
 	}
 	if len(h.earlier) == 0 {
-		return nil, true
+		return false
 	}
 	mixed, first := slices.Clone(cells), 1
 	if len(differing) > mostTried { // a field that the row lacks is most likely a technician's
 		differing, first = slices.DeleteFunc(differing, func(i int) bool { return cells[i].given.Kind == pb.Field_ABSENT }), 0
 	}
 	if len(differing) > mostTried {
-		return nil, false
+		return true // there are too many ways to try, and it may
 	}
 	for taken := first; taken < 1<<len(differing); taken++ {
 		for bit, i := range differing {
@@ -131,31 +124,40 @@ func (h inheritance) earlierMixes(cells []cell, place entry) (rows [][]cell, tri
 			}
 		}
 		if h.hadEarlier(mixed, place) {
-			rows = append(rows, slices.Clone(mixed))
+			return true
 		}
 	}
-	return rows, true
+	return false
 }
 
-// valuesBefore returns rowMerge.hadBefore for a row. The search is dear, and few rows need it.
-func (h inheritance) valuesBefore(cells []cell, place entry) func(record.Field) bool {
-	mixes := sync.OnceValues(func() ([][]cell, bool) { return h.earlierMixes(cells, place) })
-	return func(f record.Field) bool {
-		rows, _ := mixes()
-		return slices.ContainsFunc(slices.Concat(rows...), func(c cell) bool {
-			return bytes.Equal(c.given.Name, f.Name) && record.SameValue(c.given, f)
-		})
+// vouchedFor returns the imprint as the operator says it is, for a record at this place: what release 0.3.0 credits to imports
+// is the file's own, as is the record's region, and no file from before will come again. Other writers' values stay theirs.
+func (p Imprint) vouchedFor(cells []cell, place, region string) *Imprint {
+	if len(p.entries) == 0 && len(p.earlier) == 0 {
+		return &p
 	}
+	p.columns = slices.Clone(p.columns)
+	if len(p.entries) > 0 {
+		p.columns = p.columnsFor(cells, place)
+	}
+	for _, c := range cells {
+		at, found := slices.BinarySearchFunc(p.columns, column{name: xxhash.Sum64(c.given.Name)}, byName)
+		if !found {
+			continue
+		}
+		if last, held := &p.columns[at], c.held.Fingerprint(); last.doubted && (last.agreed == held || last.agreed == unconfirmed(held)) {
+			*last = column{name: last.name, value: held, written: true, past: last.past}
+		}
+	}
+	p.inheritance, p.placed = inheritance{}, !p.MovedInto(region)
+	return &p
 }
 
 // mergeInherited is merge for any imprint, in a record at this place.
 func (m *rowMerge) mergeInherited(cells []cell, place string) {
 	h := m.last.inheritance
 	if len(h.entries) == 0 {
-		if len(h.earlier) > 0 {
-			here := entryOf(flat.PlaceField(place))
-			m.old, m.hadBefore = h.hadEarlier(cells, here), h.valuesBefore(cells, here)
-		}
+		m.old = len(h.earlier) > 0 && h.hadEarlier(cells, entryOf(flat.PlaceField(place)))
 		m.merge(cells)
 		return
 	}

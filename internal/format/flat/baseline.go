@@ -39,12 +39,16 @@ func RegionField(region string) record.Field {
 
 const formBits = 3
 
-func nameMark(name []byte) uint32 { return uint32(xxhash.Sum64(name)) &^ formBits }
+// NameMark is a short hash of a field's name.
+func NameMark(name []byte) uint32 { return MarkOfHash(xxhash.Sum64(name)) }
 
-// columnMark is the nameMark of a column's field, with its form: one field may have a column for each.
+// MarkOfHash returns the NameMark of the name that has this XXH64.
+func MarkOfHash(hash uint64) uint32 { return uint32(hash) &^ formBits }
+
+// columnMark is the NameMark of a column's field, with its form: one field may have a column for each.
 func columnMark(column string) uint32 {
 	name, form := cutForm(column)
-	return nameMark([]byte(name)) | uint32(1+slices.Index([]string{formJSON, formBytes, formJSON64}, form))
+	return NameMark([]byte(name)) | uint32(1+slices.Index([]string{formJSON, formBytes, formJSON64}, form))
 }
 
 func fieldMark(f record.Field) uint32 {
@@ -106,6 +110,15 @@ func (b Baseline) Within(has Columns) (kept Baseline) {
 	return kept
 }
 
+// Dropped returns the NameMarks of the exported fields that a row lacks.
+func (b Baseline) Dropped(row record.Body) []uint32 {
+	has := map[uint32]bool{NameMark(RegionField("").Name): true, NameMark(PlaceField("").Name): true}
+	for f := range row.Fields() {
+		has[NameMark(f.Name)] = true
+	}
+	return slices.DeleteFunc(b.Index().names, func(name uint32) bool { return has[name] })
+}
+
 // BaselineIndex answers questions about a Baseline.
 type BaselineIndex struct {
 	names []uint32 // sorted
@@ -128,7 +141,7 @@ func (x BaselineIndex) Len() int { return len(x.marks) }
 
 // Named reports whether a field of this name was exported.
 func (x BaselineIndex) Named(name []byte) bool {
-	_, named := slices.BinarySearch(x.names, nameMark(name))
+	_, named := slices.BinarySearch(x.names, NameMark(name))
 	return named
 }
 

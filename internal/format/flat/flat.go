@@ -134,7 +134,7 @@ func Restore(f *pb.Field) error {
 			return fmt.Errorf("%q does not hold what its name says: %w", f.Name, err)
 		}
 		if form == formJSON && !json.Valid(text) {
-			return fmt.Errorf("%q holds %.40q, which is not JSON: write a number like 1200.5, and text in quotes", f.Name, text)
+			return fmt.Errorf("%q holds %.40q, which is not JSON: write a number like 1200.5, true or false in lower case, and text in quotes", f.Name, text)
 		}
 		f.Value = text
 		if form == formBytes {

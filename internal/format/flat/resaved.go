@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/width"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -23,6 +23,7 @@ var (
 		`|(jan|feb|m[aä]r|apr|ma[iy]|jun|jul|aug|sep|o[ck]t|nov|de[cz])\pL{0,6}[./ -]*\d[\d,/ -]*) *$`) // Dec-03
 
 	digitRuns   = regexp.MustCompile(`\d+`)
+	failure     = regexp.MustCompile(`^(#{3,}|#[\pL/0]{3,}[!?]|#N/A)$`) // what stands for a value that cannot be shown
 	oneWord     = regexp.MustCompile(`^\pL{4,10}$`)
 	words       = regexp.MustCompile(`\pL+`)
 	numbers     = regexp.MustCompile(`\d+([.,]\d{3,})*([.,]\d+)?([eE][+-]?\d+)?`)
@@ -53,7 +54,7 @@ func Resaved(exported, now string) bool {
 	switch {
 	case exported == now || exported == "" || now == "":
 		return false
-	case isGarbled(exported, now):
+	case isGarbled(exported, now) || failure.MatchString(now) || normal(exported) == normal(now):
 		return true
 	case len(exported) > longestTyped:
 		return false
@@ -62,7 +63,7 @@ func Resaved(exported, now string) bool {
 	case oneWord.MatchString(exported): // which may be "true" in the spreadsheet's language
 		return now == strings.ToUpper(exported)
 	}
-	exported = width.Fold.String(exported)
+	exported, now = normal(exported), normal(now)
 	if !Typed(exported) || !Typed(now) || !isNumeral(exported) && !isNumeral(now) {
 		return false
 	}
@@ -80,6 +81,9 @@ func CellText(f record.Field) string {
 	}
 	return string(text)
 }
+
+// normal leaves out outer spaces, and how accents and wide characters are encoded.
+func normal(text string) string { return norm.NFKC.String(strings.TrimSpace(text)) }
 
 func isTruth(text string) bool {
 	return strings.EqualFold(text, "true") || strings.EqualFold(text, "false")

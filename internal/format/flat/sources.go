@@ -15,7 +15,7 @@ import (
 
 // Nobody can edit a geohash by hand. So an export notes the fields that a record's place is the geohash of, and the place follows them.
 
-// Source is the nameMarks of a latitude's field and a longitude's, or twice that of Geometry.
+// Source is the NameMarks of a latitude's field and a longitude's, or twice that of Geometry.
 type Source [2]uint32
 
 const (
@@ -27,7 +27,7 @@ const (
 	sourceMark = 0
 )
 
-var geometrySource = Source{nameMark([]byte(Geometry)), nameMark([]byte(Geometry))}
+var geometrySource = Source{NameMark([]byte(Geometry)), NameMark([]byte(Geometry))}
 
 // DegreesIn reads a JSON number or string as Degrees does.
 func DegreesIn(value []byte) (float64, bool) {
@@ -59,10 +59,10 @@ func (b Baseline) withSources(r record.Record) Baseline {
 		}
 		degrees, ok := DegreesIn(f.Value)
 		if ok && cell.MinLat <= degrees && degrees <= cell.MaxLat {
-			latitudes = append(latitudes, nameMark(f.Name))
+			latitudes = append(latitudes, NameMark(f.Name))
 		}
 		if ok && cell.MinLng <= degrees && degrees <= cell.MaxLng {
-			longitudes = append(longitudes, nameMark(f.Name))
+			longitudes = append(longitudes, NameMark(f.Name))
 		}
 	}
 	if len(latitudes) == 1 && len(longitudes) == 1 && latitudes[0] != longitudes[0] {
@@ -115,7 +115,7 @@ func PlaceAfter(exported string, sources []Source, body record.Body) (place stri
 func (s Source) in(body record.Body) []record.Field {
 	fields := []record.Field{{Kind: pb.Field_ABSENT}, {Kind: pb.Field_ABSENT}}
 	for f := range body.Fields() {
-		if axis := slices.Index(s[:], nameMark(f.Name)); axis >= 0 {
+		if axis := slices.Index(s[:], NameMark(f.Name)); axis >= 0 {
 			fields[axis] = f
 		}
 	}

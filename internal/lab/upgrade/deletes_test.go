@@ -23,8 +23,8 @@ func TestAnImportRevivesNothingThatAnEarlierReleaseDeleted(t *testing.T) {
 			defer client.Close()
 			_, err := client.Find(site.Ctx, "order", map[string][]string{"": {"2"}}) // as an import does first
 			must(t, err)
-			for id, exists := range map[string]bool{"1": true, "2": false, "new": true} {
-				site.Write("north", &pb.Edit{Type: "order", Id: id, Import: &pb.Import{Exported: true}})
+			for id, exists := range map[string]bool{"1": true, "2": false, "new": true, "traceless": false} {
+				site.Write("north", &pb.Edit{Type: "order", Id: id, Import: &pb.Import{Exported: true, Unstamped: id == "traceless"}})
 				_, r, err := client.Follow(site.Ctx, record.Table{Region: "north", Type: "order"}, id)
 				if must(t, err); r.Exists() != exists {
 					t.Errorf("order %s exists: %v", id, r.Exists())

@@ -53,6 +53,7 @@ func (s *services) start(n *Node) error {
 	router := route.New(route.Config{Cluster: n.Cluster, Host: n.Host, Transport: n.Transport, Store: s.store, Leader: leader, Budgets: n.Budgets, Memory: n.replyMemory(), Metrics: n.Metrics})
 	leader.AtLeast, leader.SettingsCurrent = n.Cluster.AtLeast, n.Cluster.SettingsCurrent
 	leader.Epoch = func() uint64 { return n.Cluster.Charter().Epoch }
+	leader.OldDeletes = n.Cluster.HasOldDeletes
 	leader.Time = n.Cluster.Time
 	n.scaleCaches.Store(new(func(share float64) {
 		s.store.ScaleCaches(share)

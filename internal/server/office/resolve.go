@@ -3,8 +3,12 @@ package office
 import (
 	"cmp"
 	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/flat"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -44,7 +48,27 @@ func (s *Server) getConflict(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.sidesOf(ctx, r, name, c)
+	sides, err := s.sidesOf(ctx, r, name, c)
+	if err != nil || len(c.Dropped) == 0 {
+		return sides, err
+	}
+	c, err = nameDropped(c, sides.Current)
+	sides.Conflict = conflictOf(name.Region, c)
+	return sides, err
+}
+
+// nameDropped adds to a conflict's lost values the fields that its imported row has dropped, as far as the record, which may be nil, has them.
+// The row's region had only hashes of their names.
+func nameDropped(c *pb.Conflict, current *Record) (*pb.Conflict, error) {
+	fields, err := cmp.Or(current, &Record{}).fields()
+	c = proto.CloneOf(c)
+	for _, f := range fields {
+		if slices.Contains(c.Dropped, flat.NameMark([]byte(f.Name))) {
+			c.Lost = append(c.Lost, &pb.Field{Name: f.Name, Kind: pb.Field_ABSENT})
+		}
+	}
+	slices.SortFunc(c.Lost, func(a, b *pb.Field) int { return cmp.Compare(a.Name, b.Name) })
+	return c, err
 }
 
 // sidesOf follows the conflict's record if that has moved.
@@ -203,6 +227,15 @@ func (s *Server) resolveConflict(ctx context.Context, r *request) (any, error) {
 		}
 		if shown.CurrentRegion != "" {
 			resolution.RequireHash = new(Hash) // it is still not here
+		}
+	}
+	if resolution.Keep == KeepLost && len(c.Dropped) > 0 {
+		shown, err := s.sidesOf(ctx, r, name, c)
+		if err == nil {
+			c, err = nameDropped(c, shown.Current)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	u := upload{Region: name.Region}
