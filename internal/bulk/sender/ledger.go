@@ -12,6 +12,7 @@ import (
 type ledger struct {
 	mu      sync.Mutex
 	cluster identity
+	above   uint64 // each region's numbers start above this
 	regions map[string]*account
 }
 
@@ -31,7 +32,7 @@ func (l *ledger) number(upload *pb.Upload, sum uint64) *pb.Upload_Predecessor {
 	}
 	a := l.regions[upload.Region]
 	if a == nil {
-		a = new(account)
+		a = &account{last: l.above}
 		l.regions[upload.Region] = a
 	}
 	after := &pb.Upload_Predecessor{Sequence: a.last, Sum: a.sum}

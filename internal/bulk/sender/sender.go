@@ -33,6 +33,17 @@ type Options struct {
 	// Ordered applies a region's uploads in the order that they were handed over. A region then has one request in flight.
 	Ordered  bool
 	Patience time.Duration // how long to retry without progress; default DefaultPatience
+	// Succession, if set, continues the numbers of earlier senders. It does not go with Ordered or Unsequenced.
+	Succession *Succession
+}
+
+// Succession lets a sender shut out its predecessors, which may still be running. Once it has the receipt of one upload
+// to a region, and a second has applied there, the cluster refuses theirs.
+type Succession struct {
+	Writer uint64 // the same for them all
+	Above  uint64 // at least the highest number that they will ever use
+	// Cluster and Epoch are from a Hello. Any other cluster, or a restored one, applies nothing.
+	Cluster, Epoch uint64
 }
 
 // DefaultPatience outlasts the ordinary faults of a cluster.
@@ -93,6 +104,9 @@ func New(ctx context.Context, options Options) *Sender {
 		writer:  rand.Uint64(),
 		lanes:   make([]lane, 1),
 		room:    semaphore.NewWeighted(int64(2 * options.InFlight * requestBytes)),
+	}
+	if options.Succession != nil {
+		s.writer, s.ledger.above = options.Succession.Writer, options.Succession.Above
 	}
 	if options.Ordered {
 		s.lanes = make([]lane, options.InFlight)

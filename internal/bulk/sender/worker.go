@@ -87,7 +87,11 @@ type stopError struct{ error }
 
 // attempt sends one request, and sets the jobs that it got acknowledged to nil. If any are left, it says why.
 func (w *worker) attempt(jobs []*job) error {
-	frames, err := wire.AppendFrame(nil, wire.SyncRequest, &pb.SyncRequest{Roster: w.roster})
+	request := &pb.SyncRequest{Roster: w.roster}
+	if succession := w.options.Succession; succession != nil {
+		request.Cluster, request.Epoch = succession.Cluster, succession.Epoch
+	}
+	frames, err := wire.AppendFrame(nil, wire.SyncRequest, request)
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		frames, err = wire.AppendFrame(frames, wire.Upload, cmp.Or(jobs[i].staged, jobs[i].upload))
 	}
