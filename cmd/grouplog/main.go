@@ -76,6 +76,7 @@ func rootCommand() *cobra.Command {
 		importCommand(),
 		deviceCommand(),
 		exportCommand(),
+		postgresCommand(),
 		officeCommand(),
 		rulesCommand(),
 		groupsCommand(),

@@ -22,7 +22,10 @@ import (
 const officeDevice = "office"
 
 // officeAccess returns the way to the cluster. An operator who gives no token gets one for everything.
-func officeAccess(conn *connection) (exchange.Options, error) {
+func officeAccess(conn *connection) (exchange.Options, error) { return accessAs(conn, officeDevice) }
+
+// accessAs is officeAccess for a program with a name of its own.
+func accessAs(conn *connection, device string) (exchange.Options, error) {
 	p, err := conn.load()
 	if err != nil {
 		return exchange.Options{}, err
@@ -42,7 +45,7 @@ func officeAccess(conn *connection) (exchange.Options, error) {
 		defer mu.Unlock()
 		if token == "" || expired {
 			all := []string{auth.Everything}
-			token, err = operator.IssueToken(ctx, auth.Claims{Device: officeDevice, Read: all, Write: all, Lifetime: 12 * time.Hour})
+			token, err = operator.IssueToken(ctx, auth.Claims{Device: device, Read: all, Write: all, Lifetime: 12 * time.Hour})
 		}
 		return token, err
 	}

@@ -19,6 +19,7 @@ import (
 // Shell is a folder that is as `grouplog dev` leaves it, with that cluster running.
 type Shell struct {
 	*localcluster.Cluster
+	Env []string // further variables, each as NAME=VALUE
 	t   *testing.T
 	dir string
 }
@@ -76,6 +77,7 @@ func (s *Shell) Run(transcript string) {
 	shell.Env = []string{
 		"PATH=" + filepath.Join(s.dir, "bin") + string(os.PathListSeparator) + os.Getenv("PATH"), "HOME=" + s.dir, "URL=https://" + s.Addrs()[0],
 	}
+	shell.Env = append(shell.Env, s.Env...)
 	output, err := shell.CombinedOutput()
 	printed := strings.Split(string(output), divider)
 	if err != nil || len(printed) != len(commands)+1 {

@@ -37,7 +37,7 @@ func packages(t *testing.T) (all []goPackage) {
 
 // layers lists the top folders, with those that may import the others first. docs/architecture.md says what each is for.
 var layers = [][]string{
-	{"cmd", "examples", "sdk"}, {"internal/lab", "scenarios"}, {"internal/server"}, {"internal/data"}, {"internal/control"},
+	{"cmd", "examples", "sdk"}, {"internal/lab", "scenarios"}, {"internal/postgres"}, {"internal/server"}, {"internal/data"}, {"internal/control"},
 	{"internal/replication"}, {"internal/bulk"}, {"client", "internal/tablet"}, {"internal/format", "proto"}, {"internal/base"},
 }
 

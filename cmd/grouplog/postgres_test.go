@@ -1,0 +1,50 @@
+package main
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/grouplog/grouplog/internal/lab/doctest"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/localpostgres"
+)
+
+func TestPostgresGuide(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("psql"); err != nil {
+		t.Skip(err)
+	}
+	database := localpostgres.New(t)
+	shell := doctest.New(t, localcluster.Options{Nodes: 1})
+	shell.Env = database.Env()
+	shell.Page("../../docs/postgres.md")
+
+	metrics := localcluster.FreeAddress(t)
+	shell.Run(`$ until [ "$(psql -Atc 'SELECT active FROM pg_replication_slots')" != t ]; do sleep 0.1; done
+$ psql -qc "UPDATE work_order SET status = 'open'; INSERT INTO work_order VALUES (18, '', 'red', false, 'open')"
+$ grouplog token issue grouplog-postgres --read '*/*' --write '*/*' --out connector.json
+$ grouplog postgres check utility.toml --profile connector.json --wait 1ms; echo $?
+...grouplog: no connector is streaming, and ... of WAL wait for one: ...
+1
+$ grouplog postgres run utility.toml --profile connector.json --metrics ` + metrics + ` > connector.log 2>&1 &
+$ grouplog postgres check utility.toml --wait 2m; echo $?
+bad row  order  18  the region is empty
+Records: 2. Lagging: 0. Drifted: 0. Bad rows: 1.
+grouplog: some rows cannot be published...
+1
+$ curl -s http://` + metrics + `/metrics | grep -E '^grouplog_postgres_(active|bad_rows|lag_seconds|slot_bytes|failures_total) '
+grouplog_postgres_active 1
+grouplog_postgres_bad_rows 1
+grouplog_postgres_failures_total ...
+grouplog_postgres_lag_seconds ...
+grouplog_postgres_slot_bytes ...
+$ psql -qc "DROP PUBLICATION grouplog"; wait $!; echo $?; tail -n 1 connector.log
+1
+grouplog: ...grouplog postgres resync...
+$ grouplog postgres resync utility.toml
+...Records published: 2.
+Rows that cannot be published: 1. ...
+$ printf '[requests]\nfunction = "f"\n' >> utility.toml; grouplog postgres init utility.toml
+grouplog: utility.toml: line ...: there is no setting requests
+`)
+}

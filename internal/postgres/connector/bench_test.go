@@ -1,0 +1,231 @@
+package connector
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/bulk/sender"
+	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Each benchmark does its work once: run them with -benchtime 1x.
+var (
+	benchRows  = flag.Int("rows", 200_000, "work orders in the benchmarks")
+	benchNodes = flag.Int("nodes", 3, "nodes in the benchmarks")
+)
+
+// An order is about 250 bytes in ten fields. With contractors, a fifth of 100,000 crews are theirs.
+const (
+	benchSchema = `
+CREATE TABLE work_order (id int PRIMARY KEY, district text, crew int, contractor boolean, status text, hours numeric, address text, notes text,
+  phone text, price numeric, due timestamptz, lat float8, lon float8, priority int);
+CREATE TABLE timesheet (author text, made timestamptz, order_id int);
+CREATE FUNCTION apply(id text, author text, made timestamptz, app_version text, edits jsonb) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE work_order o SET hours = hours + (edits->0->'fields'->>'hours')::numeric WHERE o.id = (edits->0->>'id')::int;
+END $$;
+INSERT INTO work_order SELECT n, 'district-' || n %% 100000 / 2000, n %% 100000, %t AND n %% 5 = 0, 'open', 0, n %% 997 || ' ' || initcap(left(md5((n / 50)::text), 8)) || ' Street',
+  'Replace the fuse at pole ' || n * 7 %% 9973 || ', gate code ' || left(md5(n::text), 4), '555-' || 1000000 + n, n %% 500 + 0.95,
+  '2026-01-01'::timestamptz + n * interval '1 minute', round((40 + random())::numeric, 6), round((-75 + random())::numeric, 6), n %% 4 FROM generate_series(1, %d) n;
+ANALYZE`
+	benchMapping = `
+[[publish]]
+table = "work_order"
+type = "order"
+where = "NOT contractor AND status <> 'closed'"
+region = "district"
+place = "'crew-' || crew"
+columns = ["status", "hours", "address", "notes", "phone", "price", "due", "lat", "lon", "priority"]
+[[publish]]
+table = "work_order"
+type = "order"
+where = "contractor AND status <> 'closed'"
+region = "'crew-' || crew"
+columns = ["status", "hours", "address", "notes", "due", "lat", "lon", "priority"]`
+)
+
+func benchSite(b *testing.B, contractors bool) *site {
+	options := localcluster.Options{Nodes: *benchNodes, Shards: 16, Memory: "1GiB"}
+	return siteWith(b, options, fmt.Sprintf(benchSchema, contractors, *benchRows), benchMapping, "fsync=on", "shared_buffers=512MB")
+}
+
+// cpuSeconds returns the CPU time of the cluster's nodes, and of a connector's process.
+func (s *site) cpuSeconds(connector int) (nodes, own float64) {
+	spent := func(pid int) float64 {
+		p, err := procfs.NewProc(pid)
+		must(s.t, err)
+		stat, err := p.Stat()
+		must(s.t, err)
+		return stat.CPUTime()
+	}
+	for i := range s.cluster.Size() {
+		nodes += spent(s.cluster.PID(i))
+	}
+	return nodes, spent(connector)
+}
+
+// measure reports the rate of some work, what each item costs in CPU, and the connector's peak memory.
+func (s *site) measure(b *testing.B, connector, items int, work func()) {
+	nodes, own := s.cpuSeconds(connector)
+	database, began := s.db.CPU(), time.Now()
+	work()
+	b.ReportMetric(float64(items)/time.Since(began).Seconds(), "items/s")
+	nodesNow, ownNow := s.cpuSeconds(connector)
+	b.ReportMetric(1e6*(nodesNow-nodes)/float64(items), "nodes-µs/item")
+	b.ReportMetric(1e6*(ownNow-own)/float64(items), "connector-µs/item")
+	b.ReportMetric(float64((s.db.CPU()-database).Microseconds())/float64(items), "postgres-µs/item")
+	p, err := procfs.NewProc(connector)
+	must(b, err)
+	status, err := p.NewStatus()
+	must(b, err)
+	b.ReportMetric(float64(status.VmHWM>>20), "peak-MiB")
+	b.ReportMetric(0, "ns/op")
+}
+
+func (s *site) wantNoDrift() {
+	if report := s.check(); len(report.Drift)+report.Lagging+report.BadRows > 0 {
+		s.t.Fatalf("%+v", report)
+	}
+}
+
+func BenchmarkFirstCopy(b *testing.B) {
+	s := benchSite(b, false)
+	self, err := procfs.Self()
+	must(b, err)
+	s.measure(b, self.PID, *benchRows, func() { s.init() })
+	s.spawn()
+	s.wantNoDrift()
+}
+
+// One transaction changes every row. The time runs from its commit.
+func BenchmarkLargeTransaction(b *testing.B) {
+	s := benchSite(b, false).init()
+	p := s.spawn()
+	s.caughtUp()
+	s.sql("UPDATE work_order SET hours = hours + 1, status = 'onsite'")
+	s.measure(b, p.Pid, *benchRows, s.caughtUp)
+	s.wantNoDrift()
+}
+
+// A backlog of transactions, each of one random row. No row is in it twice.
+func BenchmarkSmallTransactions(b *testing.B) {
+	s := benchSite(b, false).init()
+	s.sql(fmt.Sprintf(`DO $$ DECLARE n int; BEGIN FOR n IN SELECT id FROM generate_series(1, %d) id ORDER BY random() LOOP
+  SET LOCAL synchronous_commit = off; UPDATE work_order SET hours = hours + 1 WHERE id = n; COMMIT; END LOOP; END $$`, *benchRows))
+	s.measure(b, s.spawn().Pid, *benchRows, s.caughtUp)
+	s.wantNoDrift()
+}
+
+// 90,000 orders go to other crews in 30 s. The result is how long after the last commit the cluster has them all.
+func BenchmarkReassignments(b *testing.B) {
+	s := benchSite(b, true).init()
+	p := s.spawn()
+	s.caughtUp()
+	conn := s.connect()
+	defer disconnect(conn)
+	const ticks, each = 900, 100
+	s.measure(b, p.Pid, ticks*each, func() {
+		began := time.Now()
+		for tick := range ticks {
+			time.Sleep(time.Until(began.Add(time.Duration(tick) * 30 * time.Second / ticks)))
+			_, err := conn.Exec(b.Context(), `UPDATE work_order o SET crew = c, contractor = c % 5 = 0, district = 'district-' || c / 2000
+FROM (SELECT n, (random() * 99999)::int c FROM generate_series($1::int, $2) n) r WHERE id = n`, 1+tick*each, (tick+1)*each)
+			must(b, err)
+		}
+		last := time.Now()
+		s.caughtUp()
+		b.ReportMetric(last.Sub(began).Seconds(), "s-of-commits")
+		b.ReportMetric(time.Since(last).Seconds(), "s-after-last")
+	})
+	s.wantNoDrift()
+}
+
+// A live tablet watches one order, which changes twenty times a second, while 1,000 other rows a second do.
+func BenchmarkCommitToTablet(b *testing.B) {
+	s := benchSite(b, false).init()
+	s.spawn()
+	s.caughtUp()
+	ctx, stop := context.WithCancel(b.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	tablet := s.tablet("ana", []string{auth.Everything}, nil, client.Need{Region: "district-0", Type: "order", From: "crew-1", To: "crew-1"})
+	s.held(tablet)
+	changed := tablet.Watch(ctx)
+	tasks.Go(func() { _ = tablet.Live(ctx) }) // it ends with ctx
+
+	const commits = 400
+	var sent [commits + 1]time.Time
+	arrived := make([]time.Time, 1, commits+1)
+	done := make(chan struct{})
+	tasks.Go(func() {
+		defer close(done)
+		for range changed {
+			order, err := tablet.Get(ctx, client.Ref{Region: "district-0", Type: "order", ID: "1"})
+			hours, _ := strconv.Atoi(fmt.Sprintf("%s", order.Fields["hours"]))
+			for len(arrived) <= hours {
+				arrived = append(arrived, time.Now())
+			}
+			if err != nil || hours == commits {
+				return
+			}
+		}
+	})
+	conn := s.connect()
+	defer disconnect(conn)
+	for n := 1; n <= commits; n++ {
+		time.Sleep(time.Until(sent[n-1].Add(50 * time.Millisecond)))
+		sent[n] = time.Now()
+		_, err := conn.Exec(ctx, "UPDATE work_order SET hours = hours + 1 WHERE id = ANY (1 || ARRAY(SELECT 2 + (random() * $1::int)::int FROM generate_series(1, 50)))", *benchRows)
+		must(b, err)
+	}
+	<-done
+	var waits []time.Duration
+	for n := 1; n <= commits; n++ {
+		waits = append(waits, arrived[n].Sub(sent[n]))
+	}
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[commits/2].Milliseconds()), "p50-ms")
+	b.ReportMetric(float64(waits[commits*99/100].Milliseconds()), "p99-ms")
+	b.ReportMetric(0, "ns/op")
+}
+
+// A backlog of requests from 1,000 tablets in 50 regions, each of which adds to one order. The time runs until rows and verdicts are published.
+func BenchmarkRequests(b *testing.B) {
+	const tablets, each = 1000, 50
+	s := benchSite(b, false).withRequests(time.Hour).init()
+	uploads := sender.New(b.Context(), sender.Options{Options: s.access("ana")})
+	for i := range tablets {
+		a := &technician{user: "ana", stream: fmt.Sprint(i), version: "2"}
+		var edits []*pb.Edit
+		for n := range each {
+			a.made = append(a.made, a.draft(1+(i*each+n)%*benchRows, `{"hours":1}`))
+			put := requestPut(fmt.Sprint(i, "-", n), a.made[n])
+			edit := &pb.Edit{Type: request.Type, Id: put.ID, Place: put.Place}
+			for name, value := range put.Fields {
+				edit.Fields = append(edit.Fields, &pb.Field{Name: name, Value: fmt.Appendf(nil, "%s", value)})
+			}
+			edits = append(edits, edit)
+		}
+		must(b, uploads.Send(fmt.Sprint("district-", i%50), edits, nil))
+	}
+	must(b, uploads.Close())
+	s.measure(b, s.spawn().Pid, tablets*each, func() {
+		s.awaitSQL(fmt.Sprintf("SELECT max(n_tup_ins) >= %d FROM pg_stat_user_tables WHERE relname = 'request'", tablets*each*9/10))
+		s.awaitSQL(fmt.Sprintf("SELECT count(*) = %d FROM grouplog.request", tablets*each))
+		s.caughtUp()
+	})
+	s.wantTexts("SELECT sum(hours) FROM work_order", fmt.Sprint(tablets*each))
+	s.wantNoDrift()
+}

@@ -1,0 +1,98 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/postgres/mapping"
+	"github.com/grouplog/grouplog/internal/tablet/exchange"
+)
+
+// Name is the device that the connector's token must name. Rules let only it write the published types.
+const Name = "grouplog-postgres"
+
+// Connector joins one database to one cluster.
+type Connector struct {
+	config  *mapping.Config
+	cluster exchange.Options
+	log     *slog.Logger
+	metrics *metrics
+}
+
+// New returns a connector. It does not use the network.
+func New(config *mapping.Config, cluster exchange.Options, log *slog.Logger) *Connector {
+	return &Connector{config: config, cluster: cluster, log: log, metrics: newMetrics()}
+}
+
+// stopError is a failure that only an operator can mend.
+type stopError struct{ error }
+
+func stops(err error) bool { return errors.As(err, new(stopError)) }
+
+func needsResync(format string, args ...any) error {
+	return stopError{fmt.Errorf(format+": run `grouplog postgres resync`", args...)}
+}
+
+var errReplan = errors.New("a published table has been altered")
+
+// Run publishes changes until ctx ends, or stands by while another connector does. It rides out every failure that may pass.
+func (c *Connector) Run(ctx context.Context) error {
+	agreed, reported := false, ""
+	for pause := time.Duration(0); loops.Sleep(ctx, pause); {
+		began := time.Now()
+		err := c.attempt(ctx, &agreed)
+		if stops(err) {
+			return err
+		}
+		if time.Since(began) > idleTimeout {
+			pause, reported = 0, ""
+		}
+		switch {
+		case ctx.Err() != nil:
+		case errors.Is(err, errReplan):
+			c.log.Info(err.Error())
+		default:
+			c.metrics.failures.Inc()
+			pause = min(2*pause+50*time.Millisecond, 2*time.Second)
+			if err.Error() != reported { // an outage of an hour is one line
+				reported = err.Error()
+				c.log.Warn("the connector has stopped, and keeps trying", "cause", err)
+			}
+		}
+	}
+	return nil
+}
+
+// attempt runs one session. Only the first compares the configuration with the stored one: the later ones follow a change that init has made.
+func (c *Connector) attempt(ctx context.Context, agreed *bool) error {
+	s, err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	if !*agreed {
+		if err := s.checkAgreement(ctx); err != nil {
+			return err
+		}
+		*agreed = true
+	}
+	if err := s.awaitLock(ctx); err != nil {
+		return err
+	}
+	if err := s.verify(ctx); err != nil {
+		return err
+	}
+	defer c.metrics.active.Set(0)
+	if err := s.begin(ctx); err != nil {
+		return err
+	}
+	c.metrics.active.Set(1)
+	if err := s.copyOutdated(ctx); err != nil {
+		return err
+	}
+	return s.follow(ctx)
+}

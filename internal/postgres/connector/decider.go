@@ -1,0 +1,192 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/postgres/mapping"
+)
+
+//go:embed decide.sql
+var decideSQL string
+
+// perTransaction is how many requests commit together. Each is a subtransaction, and past 64 of those every snapshot on the server gets slower.
+const perTransaction = 50
+
+// decidingSettings leave the rest as the database has them, since the customer's function runs under them.
+var decidingSettings = map[string]string{
+	"client_encoding":               "UTF8",
+	"default_transaction_isolation": "read committed",
+	"synchronous_commit":            "on",
+	"lock_timeout":                  "400ms", // it gives way before PostgreSQL looks for a deadlock, which might fail a dispatcher
+	"statement_timeout":             "30s",
+}
+
+// decider has the customer's function apply requests.
+type decider struct {
+	*Connector
+	conn  *pgx.Conn
+	types []string
+	keep  time.Duration
+}
+
+// submission is a request as decide.sql takes it. One with a code is refused without being tried.
+type submission struct {
+	VerdictID  string   `json:"verdict_id"`
+	ID         string   `json:"id"`
+	Region     string   `json:"region"`
+	Author     string   `json:"author"`
+	Sender     string   `json:"sender"`
+	Number     int64    `json:"number,omitempty"`
+	Made       string   `json:"made,omitempty"`
+	AppVersion string   `json:"app_version,omitempty"`
+	After      []string `json:"after,omitempty"`
+	Edits      string   `json:"edits,omitempty"`
+	Key        []byte   `json:"key,omitempty"`
+	Code       string   `json:"code,omitempty"`
+	Message    string   `json:"message,omitempty"`
+}
+
+// readSubmission reads a request's record. author is from the feed, or empty if only the record tells.
+func readSubmission(region, id, author string, fields []byte) submission {
+	r, err := request.Parse(fields)
+	author = cmp.Or(author, r.Author)
+	s := submission{ID: id, Region: region, Author: asText(author), Sender: request.Sender(region, author, r.Stream), Edits: string(r.Edits)}
+	s.VerdictID = request.VerdictID(s.Sender, id)
+	if len(r.Key) == request.KeySize {
+		s.Key = r.Key
+	}
+	if err != nil {
+		s.Code, s.Message = request.CodeMalformed, asText(err.Error())
+		return s
+	}
+	s.Number, s.AppVersion = r.Number, r.AppVersion
+	if year := r.Made.UTC().Year(); year > 1 && year <= 9999 { // a clock that is far off costs no work
+		s.Made = r.Made.UTC().Format(time.RFC3339Nano)
+	}
+	for _, earlier := range r.After {
+		s.After = append(s.After, request.VerdictID(s.Sender, earlier))
+	}
+	return s
+}
+
+// asText replaces the one character that PostgreSQL's text cannot hold.
+func asText(s string) string { return strings.ReplaceAll(s, "\x00", "\ufffd") }
+
+const parameters = "(text, text, timestamptz, text, jsonb)"
+
+// findFunction returns the qualified name of the customer's function.
+func findFunction(ctx context.Context, conn *pgx.Conn, name string) (qualified string, err error) {
+	if encoding := conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
+		return "", fmt.Errorf("requests need a database in UTF8, and this one is in %s", encoding)
+	}
+	const query = `SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc
+WHERE oid = to_regprocedure($1) AND prokind = 'f' AND has_function_privilege(oid, 'EXECUTE')`
+	err = conn.QueryRow(ctx, query, name+parameters).Scan(&qualified)
+	if errors.Is(err, pgx.ErrNoRows) {
+		err = fmt.Errorf("there is no function %s(id text, author text, made timestamptz, app_version text, edits jsonb) that the connector may call", name)
+	}
+	return qualified, err
+}
+
+func (c *Connector) openDecider(ctx context.Context, m *mapping.Mapping) (*decider, error) {
+	config, err := c.databaseConfig(decidingSettings)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	function, err := findFunction(ctx, conn, m.Requests.Function)
+	if err == nil {
+		signature := "'" + strings.ReplaceAll(function+parameters, "'", "''") + "'::text"
+		_, err = conn.Exec(ctx, strings.NewReplacer(":lock", fmt.Sprint(int64(decidingLock)), ":signature", signature, ":function", function).Replace(decideSQL))
+	}
+	if err != nil {
+		disconnect(conn)
+		return nil, err
+	}
+	types := slices.DeleteFunc(m.Types(), func(name string) bool { return name == request.VerdictType })
+	return &decider{Connector: c, conn: conn, types: types, keep: m.Requests.Keep}, nil
+}
+
+// decide gives requests their verdicts, in order. It stores a cursor that is not empty along with the last.
+func (d *decider) decide(ctx context.Context, submissions []submission, cursor string) error {
+	for len(submissions) > perTransaction {
+		if err := d.decideTogether(ctx, submissions[:perTransaction], ""); err != nil {
+			return err
+		}
+		submissions = submissions[perTransaction:]
+	}
+	return d.decideTogether(ctx, submissions, cursor)
+}
+
+// decideTogether falls back on one request at a time, which holds fewer locks, and shows which of them is slow.
+func (d *decider) decideTogether(ctx context.Context, submissions []submission, cursor string) error {
+	err := d.call(ctx, submissions, cursor)
+	if code := codeOf(err); !contended(code) && code != queryCanceled {
+		return err
+	}
+	for _, s := range submissions {
+		if err := d.decideAlone(ctx, s); err != nil {
+			return fmt.Errorf("request %q of %s: %w", s.ID, s.Author, err)
+		}
+	}
+	return d.call(ctx, nil, cursor)
+}
+
+func (d *decider) decideAlone(ctx context.Context, s submission) error {
+	for tries := 1; ; tries++ {
+		err := d.call(ctx, []submission{s}, "")
+		switch code := codeOf(err); {
+		case code == queryCanceled && s.Code == "" && ctx.Err() == nil:
+			s.Code, s.Message = code, "applying the request took too long"
+		case !contended(code) || !loops.Sleep(ctx, 20*time.Millisecond):
+			return err
+		case tries == 10:
+			d.log.Warn("requests are waiting for a lock", "request", s.ID, "author", s.Author, "cause", err)
+		}
+	}
+}
+
+const queryCanceled = "57014"
+
+func contended(code string) bool { return code == "55P03" || strings.HasPrefix(code, "40") }
+
+func codeOf(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+func (d *decider) call(ctx context.Context, submissions []submission, cursor string) error {
+	type verdict struct {
+		ID            string
+		Code, Message *string
+	}
+	rows, _ := d.conn.Query(ctx, "SELECT * FROM pg_temp.decide($1, $2, $3, $4)", submissions, d.types, d.keep, cursor)
+	verdicts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[verdict])
+	for _, v := range verdicts {
+		if v.Code == nil {
+			d.metrics.requests.WithLabelValues("applied").Inc()
+			continue
+		}
+		d.metrics.requests.WithLabelValues("refused").Inc()
+		s := submissions[slices.IndexFunc(submissions, func(s submission) bool { return s.VerdictID == v.ID })]
+		d.log.Info("a request has been refused", "request", s.ID, "author", s.Author, "code", *v.Code, "cause", *v.Message)
+	}
+	return err
+}

@@ -1,0 +1,58 @@
+package connector
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+type metrics struct {
+	registry                 *prometheus.Registry
+	active, badRows, heldWAL prometheus.Gauge
+	failures                 prometheus.Counter
+	records, requests        *prometheus.CounterVec
+	// oldest is the time of the oldest commit that is known to be unpublished, in Unix microseconds, or 0.
+	oldest atomic.Int64
+}
+
+func newMetrics() *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	const prefix = "grouplog_postgres_"
+	factory := promauto.With(m.registry)
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	m.active = gauge("active", "1 while this connector publishes; 0 while it stands by or cannot work.")
+	m.badRows = gauge("bad_rows", "Rows that cannot be published.")
+	m.heldWAL = gauge("slot_bytes", "WAL that PostgreSQL keeps for the replication slot.")
+	m.failures = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Times that the connector has had to start again."})
+	m.records = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "records_total", Help: "Edits that the cluster has acknowledged."}, []string{"op"})
+	m.requests = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests that have been decided."}, []string{"verdict"})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Age of the oldest commit that has been read and not yet published."}, func() float64 {
+		if oldest := m.oldest.Load(); oldest != 0 {
+			return max(time.Since(time.UnixMicro(oldest)).Seconds(), 0)
+		}
+		return 0
+	})
+	return m
+}
+
+// Metrics serves the connector's metrics to Prometheus.
+func (c *Connector) Metrics() http.Handler {
+	return promhttp.HandlerFor(c.metrics.registry, promhttp.HandlerOpts{})
+}
+
+// noteOldest takes the commit time of the oldest changes that are not published, or the zero time if there are none.
+func (m *metrics) noteOldest(commit time.Time) {
+	if commit.IsZero() {
+		m.oldest.Store(0)
+	} else {
+		m.oldest.Store(commit.UnixMicro())
+	}
+}

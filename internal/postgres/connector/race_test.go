@@ -1,0 +1,272 @@
+package connector
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of TestBothSidesRaceUnderFaults")
+	seeds     = flag.Uint64("seeds", 1, "how many seeds it plays")
+)
+
+const raceOrders = 60
+
+// race is dispatchers and technicians at work, and two connectors between them.
+type race struct {
+	*site
+	random     *rand.Rand
+	connectors [2]*process
+
+	mu    sync.Mutex
+	asked map[string][]int // by sender, the order of each request. Each adds an hour
+}
+
+// The seed fixes the work and the order of the faults, but not the scheduling.
+func TestBothSidesRaceUnderFaults(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			orders := fmt.Sprintf("INSERT INTO work_order (id, district, crew) SELECT n, 'north', 'a' FROM generate_series(1, %d) n", raceOrders)
+			s := siteWith(t, localcluster.Options{Nodes: 3}, utilitySchema+applyFunction+orders, utilityMapping, "synchronous_commit=off")
+			r := &race{site: s.withRequests(time.Hour).init(), random: rand.New(rand.NewPCG(seed, 0)), asked: map[string][]int{}}
+			r.play(seed)
+		})
+	}
+}
+
+func (r *race) play(seed uint64) {
+	r.connectors = [2]*process{r.spawn(), r.spawn()}
+	ctx, stop := context.WithCancel(r.t.Context())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stop()
+	var technicians []*technician
+	for i := range uint64(2) {
+		a := r.technician(fmt.Sprint("technician-", i), []string{"north/*", "crew-a/*"}, client.Need{Region: "north", Type: "order"}, client.Need{Region: "crew-a", Type: "order"})
+		technicians = append(technicians, a)
+		workers.Go(func() { r.dispatch(ctx, rand.New(rand.NewPCG(seed, 1+i))) })
+		workers.Go(func() { r.work(ctx, a, rand.New(rand.NewPCG(seed, 11+i))) })
+	}
+	faults := r.faults()
+	r.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	for _, f := range faults {
+		r.pause()
+		r.t.Log(f.name)
+		f.do()
+		for _, p := range r.connectors {
+			if !p.running() {
+				r.t.Fatal("a connector has stopped: ", p.output.String())
+			}
+		}
+	}
+	stop()
+	workers.Wait()
+
+	hours, total := make([]int, raceOrders), 0
+	for _, a := range technicians {
+		must(r.t, a.SyncRecords(r.t.Context())) // a restored cluster gets the last of its requests again
+		r.awaitSQL(fmt.Sprintf("SELECT count(*) >= %d FROM timesheet WHERE author = '%s'", len(a.ids), a.user))
+		a.wantCodes(strings.Repeat(",", len(a.ids)-1))
+		r.wantTexts("SELECT request FROM timesheet WHERE author = '"+a.user+"' ORDER BY n", a.ids...)
+		for _, order := range r.asked[a.sender()] {
+			hours[order-1], total = hours[order-1]+1, total+1
+		}
+	}
+	r.wantTexts("SELECT array_agg(hours ORDER BY id) FROM work_order", "{"+strings.ReplaceAll(strings.Trim(fmt.Sprint(hours), "[]"), " ", ",")+"}")
+	r.check() // it waits for the copy that a TRUNCATE starts
+	r.wantUtility()
+	if report := r.check(); len(report.Drift)+report.BadRows > 0 {
+		r.t.Errorf("%+v", report)
+	}
+	for _, p := range r.connectors {
+		p.kill()
+	}
+	if strings.Contains(r.log.String(), "DATA RACE") {
+		r.t.Error(r.log.String())
+	}
+	r.t.Logf("%d requests, %s batches", total, r.texts("SELECT batches FROM grouplog.progress"))
+}
+
+func (r *race) pause() { time.Sleep(time.Duration(r.random.IntN(1000)) * time.Millisecond) }
+
+// awaitProgress returns once more has been published.
+func (r *race) awaitProgress() {
+	r.awaitSQL("SELECT batches > 3 + " + r.texts("SELECT batches FROM grouplog.progress")[0] + " FROM grouplog.progress")
+}
+
+// active returns the index of the connector that has most lately begun to stream.
+func (r *race) active() int {
+	r.awaitProgress()
+	last := func(p *process) int {
+		return max(strings.LastIndex(r.log.String(), fmt.Sprintf("msg=streaming pid=%d ", p.Pid)), strings.LastIndex(r.log.String(), fmt.Sprintf("msg=copying pid=%d ", p.Pid)))
+	}
+	if last(r.connectors[1]) > last(r.connectors[0]) {
+		return 1
+	}
+	return 0
+}
+
+// resyncAfterStop expects both connectors to end, and to name the remedy.
+func (r *race) resyncAfterStop() {
+	for _, p := range r.connectors {
+		r.eventually("a connector to stop", func() bool { return !p.running() })
+		if !strings.HasSuffix(p.output.String(), "run `grouplog postgres resync`\n") {
+			r.t.Fatal(p.output.String())
+		}
+	}
+	r.resync()
+	r.connectors = [2]*process{r.spawn(), r.spawn()}
+}
+
+type fault struct {
+	name string
+	do   func()
+}
+
+func (r *race) faults() []fault {
+	often := []fault{
+		{"kill the connector", func() {
+			i := r.active()
+			r.connectors[i].kill()
+			r.connectors[i] = r.spawn()
+		}},
+		{"crash PostgreSQL", func() {
+			r.db.Crash()
+			r.pause()
+			r.db.Start()
+		}},
+		{"kill a node", func() {
+			i := r.random.IntN(r.cluster.Size())
+			must(r.t, r.cluster.Kill(i))
+			r.pause()
+			must(r.t, r.cluster.Start(i))
+			must(r.t, r.cluster.WaitSettled(r.t.Context()))
+		}},
+	}
+	return append(slices.Repeat(often, 3),
+		fault{"pause the connector until the other has taken over", func() {
+			p := r.connectors[r.active()]
+			must(r.t, p.Signal(syscall.SIGSTOP))
+			r.awaitProgress()
+			must(r.t, p.Signal(syscall.SIGCONT))
+		}},
+		fault{"keep PostgreSQL down", func() {
+			r.db.Stop()
+			time.Sleep(3 * time.Second)
+			r.db.Start()
+		}},
+		fault{"resync beside the connectors", r.resync},
+		fault{"lose the slot", func() {
+			r.dropSlot()
+			r.resyncAfterStop()
+		}},
+		fault{"restore PostgreSQL", func() {
+			r.snapshotDatabase()
+			r.awaitProgress()
+			r.pause()
+			r.restoreDatabase()
+			r.resyncAfterStop()
+		}},
+		fault{"restore the cluster", func() {
+			b := r.backUpCluster()
+			r.awaitProgress()
+			r.restoreCluster(b)
+			for i, p := range r.connectors { // they need the new addresses
+				p.kill()
+				r.connectors[i] = r.spawn()
+			}
+			r.resyncAfterStop()
+		}},
+	)
+}
+
+// dispatch changes rows until ctx ends. Whether a change commits does not matter, since the rows at the end are the truth.
+func (r *race) dispatch(ctx context.Context, random *rand.Rand) {
+	for loops.Sleep(ctx, 50*time.Millisecond) {
+		conn, err := r.db.Connect(ctx)
+		if err != nil {
+			continue
+		}
+		for !conn.IsClosed() && loops.Sleep(ctx, 5*time.Millisecond) {
+			var script string
+			for range 1 + random.IntN(3) {
+				change := dispatches[random.IntN(len(dispatches))]
+				if random.IntN(1000) == 0 {
+					change = "TRUNCATE photo"
+				}
+				script += strings.NewReplacer("$order", fmt.Sprint(1+random.IntN(raceOrders)), "$step", fmt.Sprint(random.IntN(100)), "$n", fmt.Sprint(random.IntN(100))).Replace(change) + ";"
+			}
+			_, _ = conn.Exec(context.WithoutCancel(ctx), script) // a cancelled one could commit after the end
+		}
+		disconnect(conn)
+	}
+}
+
+var dispatches = []string{
+	"UPDATE work_order SET crew = chr(97 + $n % 3) WHERE id = $order",
+	"UPDATE work_order SET contractor = NOT contractor WHERE id = $order",
+	"UPDATE work_order SET district = (ARRAY['north', 'north', 'south', NULL])[1 + $n % 4], phone = '$n' WHERE id = $order",
+	"UPDATE work_order SET status = (ARRAY['open', 'onsite', 'closed'])[1 + $n % 3] WHERE id BETWEEN $order AND $order + 3",
+	"INSERT INTO step VALUES ($step, $order, 'n$n') ON CONFLICT (id) DO UPDATE SET note = excluded.note",
+	"UPDATE step SET order_id = $order WHERE id = $step",
+	"UPDATE step SET id = $n WHERE id = $step AND NOT EXISTS (SELECT FROM step WHERE id = $n)",
+	"DELETE FROM step WHERE id = $step",
+	"INSERT INTO photo VALUES ($step, 'p' || $n % 3) ON CONFLICT DO NOTHING",
+	"DELETE FROM photo WHERE step_id = $step",
+}
+
+// work makes requests until ctx ends. In whatever it downloads, an order's hours must be those of the requests that its marks name.
+func (r *race) work(ctx context.Context, a *technician, random *rand.Rand) {
+	for loops.Sleep(ctx, 50*time.Millisecond) {
+		for range 1 + random.IntN(3) {
+			order := 1 + random.IntN(raceOrders)
+			r.mu.Lock()
+			r.asked[a.sender()] = append(r.asked[a.sender()], order)
+			r.mu.Unlock()
+			if err := a.queue(a.draft(order, `{"hours":1}`)); err != nil {
+				r.t.Error(err)
+				return
+			}
+		}
+		if err := a.SyncRecords(ctx); err != nil && ctx.Err() == nil {
+			r.t.Error(err)
+			return
+		}
+		for order, err := range a.Select(r.t.Context(), "type = 'order'") {
+			if got, want := fmt.Sprintf("%s", order.Fields["hours"]), r.markedHours(order); err != nil || got != want {
+				r.t.Errorf("order %s has %s hours, and marks for %s: %v", order.ID, got, want, err)
+				return
+			}
+		}
+	}
+}
+
+func (r *race) markedHours(order client.Record) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	hours := 0
+	for sender, through := range marksOf(r.t, order) {
+		for _, id := range r.asked[sender][:through] {
+			if strconv.Itoa(id) == order.ID {
+				hours++
+			}
+		}
+	}
+	return strconv.Itoa(hours)
+}

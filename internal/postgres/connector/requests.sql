@@ -1,0 +1,30 @@
+-- Every request that has been decided, refused ones too. The connector deletes none.
+CREATE TABLE grouplog.request (
+  verdict_id  text COLLATE "C" PRIMARY KEY,
+  id          text NOT NULL,
+  region      text NOT NULL,
+  author      text NOT NULL,
+  sender      text NOT NULL,
+  number      bigint,
+  made        timestamptz,
+  app_version text,
+  edits       jsonb,
+  decided     timestamptz NOT NULL,
+  code        text,         -- NULL if it was applied
+  message     text,
+  key         bytea,
+  kept_until  timestamptz   -- NULL once it and its verdict have left the cluster
+);
+CREATE INDEX ON grouplog.request (kept_until) WHERE kept_until IS NOT NULL;
+
+-- Each sender's latest request that was applied to a row, for as long as that request is kept.
+CREATE TABLE grouplog.mark (
+  id     text COLLATE "C",
+  type   text COLLATE "C",
+  sender text COLLATE "C",
+  number bigint NOT NULL,
+  PRIMARY KEY (id, type, sender)
+);
+
+CREATE TABLE grouplog.feed (cursor text NOT NULL);
+INSERT INTO grouplog.feed VALUES ('');

@@ -1,0 +1,34 @@
+CREATE SCHEMA IF NOT EXISTS grouplog;
+
+CREATE TABLE grouplog.connector (
+  format   int PRIMARY KEY,
+  writer   bigint NOT NULL,  -- the number under which all its uploads go
+  cluster  bigint NOT NULL,
+  epoch    bigint NOT NULL,
+  mapping  jsonb NOT NULL,
+  bindings jsonb NOT NULL,   -- what the mapping's names last stood for
+  copied   jsonb NOT NULL,   -- by type, the fingerprint of its tables when it was last copied whole
+  survey   boolean NOT NULL  -- grouplog.placement may lack records that the cluster has
+);
+
+-- It changes with every batch, so it is kept apart and small.
+CREATE TABLE grouplog.progress (
+  term    bigint NOT NULL,   -- rises whenever a connector takes over
+  batches bigint NOT NULL
+);
+INSERT INTO grouplog.progress VALUES (0, 0);
+
+CREATE TABLE grouplog.placement (
+  id     text COLLATE "C",
+  type   text COLLATE "C",
+  region text COLLATE "C",
+  stamp  bigint NOT NULL,    -- changes with the place that a parent row gives the record
+  PRIMARY KEY (id, type, region)
+);
+
+CREATE TABLE grouplog.bad_row (
+  type    text NOT NULL,
+  id      text NOT NULL,
+  message text NOT NULL
+);
+CREATE INDEX ON grouplog.bad_row USING hash (id); -- an id may be too long for a B-tree

@@ -1,0 +1,137 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/grouplog/grouplog/internal/postgres/source"
+	"github.com/grouplog/grouplog/internal/server/office"
+)
+
+// session is what lasts as long as one connection to PostgreSQL. Any failure ends it, and the next starts from what is stored.
+type session struct {
+	*Connector
+	conn   *pgx.Conn
+	office *office.Client
+	state  *state
+	plan   *source.Plan
+	*publisher
+}
+
+// ownSettings are for the connector's own statements, on top of source.Settings.
+var ownSettings = map[string]string{
+	"default_transaction_isolation": "read committed",
+	// Its commits also make durable all that it has read, even if that was committed asynchronously.
+	"synchronous_commit": "on",
+	"statement_timeout":  "0",
+	"lock_timeout":       "0",
+	// Its queries look up some thousand keys, often in a table whose statistics are from when it was empty.
+	"enable_seqscan":                  "off",
+	"jit":                             "off",
+	"max_parallel_workers_per_gather": "0",
+}
+
+func (c *Connector) databaseConfig(settings ...map[string]string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(c.config.Database)
+	if err != nil {
+		return nil, stopError{err}
+	}
+	if config.ConnectTimeout == 0 {
+		config.ConnectTimeout = idleTimeout
+	}
+	config.RuntimeParams["application_name"] = Name
+	for _, more := range settings {
+		maps.Copy(config.RuntimeParams, more)
+	}
+	return config, nil
+}
+
+func (c *Connector) connect(ctx context.Context) (*session, error) {
+	config, err := c.databaseConfig(source.Settings, ownSettings)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return &session{Connector: c, conn: conn, office: office.NewClient(c.cluster)}, nil
+}
+
+func (s *session) close() {
+	if s.publisher != nil {
+		s.publisher.close()
+	}
+	s.office.Close()
+	disconnect(s.conn)
+}
+
+func disconnect(conn *pgx.Conn) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = conn.Close(ctx) // it closes the socket in any case
+}
+
+// begin starts a term as the one connector that publishes. The session must hold the lock.
+func (s *session) begin(ctx context.Context) error {
+	if err := s.loadPlan(ctx); err != nil {
+		return err
+	}
+	if tables, published := s.plan.Tables(); !published { // one has been dropped and made again, or taken out
+		if err := s.setPublication(ctx, tables); err != nil {
+			return err
+		}
+		if err := s.loadPlan(ctx); err != nil {
+			return err
+		}
+	}
+	for _, note := range s.plan.Notes {
+		s.log.Warn(note)
+	}
+	s.state.Bindings = s.plan.Bindings()
+	if err := s.saveState(ctx); err != nil {
+		return err
+	}
+	// The clock keeps terms rising across a restore of PostgreSQL.
+	var term uint64
+	const nextTerm = "UPDATE grouplog.progress SET term = greatest(term + 1, (1000 * extract(epoch FROM now()))::bigint) RETURNING term"
+	if err := s.conn.QueryRow(ctx, nextTerm).Scan(&term); err != nil {
+		return err
+	}
+	s.publisher = &publisher{outlet: openOutlet(ctx, s.cluster, s.state, term)}
+	if err := s.countBadRows(ctx); err != nil {
+		return err
+	}
+	return s.keepingLock(ctx, func(context.Context) error { return s.outlet.fenceWitness() })
+}
+
+func (s *session) loadPlan(ctx context.Context) (err error) {
+	s.plan, err = source.Load(ctx, s.conn, &s.state.Mapping, s.state.Bindings)
+	return err
+}
+
+// setPublication leaves publish_via_partition_root off, since a TRUNCATE of one partition is not streamed with it.
+func (s *session) setPublication(ctx context.Context, tables []string) error {
+	_, err := s.conn.Exec(ctx, fmt.Sprintf("ALTER PUBLICATION %s SET TABLE %s", source.Publication, strings.Join(tables, ", ")))
+	return err
+}
+
+// await polls until a query gives true. If that takes over a second, it says why.
+func (s *session) await(ctx context.Context, why, query string, args ...any) error {
+	for began, pause := time.Now(), time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		var done bool
+		if err := s.conn.QueryRow(ctx, query, args...).Scan(&done); err != nil || done {
+			return err
+		}
+		if why != "" && time.Since(began) > time.Second {
+			s.log.Info(why)
+			why = ""
+		}
+		time.Sleep(pause) // the next query notices the end of ctx
+	}
+}

@@ -1,0 +1,271 @@
+package connector
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/data/rules"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/postgres/source"
+	"github.com/grouplog/grouplog/internal/postgres/stream"
+	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/internal/server/rulebook"
+)
+
+var (
+	//go:embed schema.sql
+	schemaSQL string
+	//go:embed requests.sql
+	requestsSQL string
+)
+
+// Copied says what Init or Resync has done.
+type Copied struct {
+	Records int64
+	BadRows int
+}
+
+// Init prepares the database and the cluster for the configuration, whether it is their first or a changed one, and copies the rows.
+// A connector that is running stands by meanwhile, and then goes on with this configuration.
+func (c *Connector) Init(ctx context.Context, operator *admin.Client) (Copied, error) {
+	return c.setUp(ctx, operator, false)
+}
+
+// Resync is Init that trusts nothing but the database's rows. It makes a new slot, and deletes every record of the published types that no row accounts for.
+func (c *Connector) Resync(ctx context.Context, operator *admin.Client) (Copied, error) {
+	return c.setUp(ctx, operator, true)
+}
+
+func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bool) (Copied, error) {
+	s, err := c.connect(ctx)
+	if err != nil {
+		return Copied{}, err
+	}
+	defer s.close()
+	if err := s.checkConfiguration(ctx); err != nil {
+		return Copied{}, err
+	}
+	err = operator.Call(ctx, http.MethodPost, "/admin/v1/tablets/admit", []string{Name}, nil)
+	if err != nil && wire.RefusalFor(err).Code != wire.CodeImpossible { // which says that tablets are not being held off
+		return Copied{}, err
+	}
+	if err := s.seizeLock(ctx); err != nil {
+		return Copied{}, err
+	}
+	if err := s.adopt(ctx, operator, resync); err != nil {
+		return Copied{}, err
+	}
+	retired := slices.DeleteFunc(slices.Collect(maps.Keys(s.state.Copied)), func(name string) bool { return s.plan.Type(name) != nil })
+	if err := s.begin(ctx); err != nil {
+		return Copied{}, err
+	}
+	// A restored database gets its lost requests again before it is copied, so that no tablet sees their effects undone.
+	if c.config.Requests != nil {
+		if err := s.keepingLock(ctx, s.applyWaitingRequests); err != nil {
+			return Copied{}, err
+		}
+	}
+	if err := s.copyOutdated(ctx); err != nil {
+		return Copied{}, err
+	}
+	for _, typ := range retired {
+		err := operator.Call(ctx, http.MethodPost, rulebook.RemovePath, rules.Rule{Type: typ, Name: ruleName}, nil)
+		if err != nil && wire.RefusalFor(err).Code != wire.CodeNotFound {
+			return Copied{}, err
+		}
+	}
+	return Copied{Records: s.puts, BadRows: s.badRows}, nil
+}
+
+// checkConfiguration plans the configuration before a running connector is disturbed. It makes the connector's tables if they are missing.
+func (s *session) checkConfiguration(ctx context.Context) error {
+	var version int
+	var level string
+	err := s.conn.QueryRow(ctx, "SELECT current_setting('server_version_num')::int, current_setting('wal_level')").Scan(&version, &level)
+	switch {
+	case err != nil:
+		return err
+	case version < 14_00_00:
+		return errors.New("the connector needs PostgreSQL 14 or later")
+	case level != "logical":
+		return fmt.Errorf("PostgreSQL's wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart it", level)
+	}
+	if err := s.checkReplication(ctx); err != nil {
+		return err
+	}
+	if err := s.createOnce(ctx, "grouplog.connector", schemaSQL); err != nil {
+		return err
+	}
+	if s.config.Requests != nil {
+		if err := s.createOnce(ctx, "grouplog.request", requestsSQL); err != nil {
+			return err
+		}
+		if _, err := findFunction(ctx, s.conn, s.config.Requests.Function); err != nil {
+			return err
+		}
+	}
+	s.plan, err = source.Load(ctx, s.conn, &s.config.Mapping, nil)
+	if err != nil {
+		return err
+	}
+	return s.plan.CheckExpressions(ctx, s.conn)
+}
+
+// checkReplication finds out now if the role or pg_hba.conf would keep the stream from opening.
+func (s *session) checkReplication(ctx context.Context) error {
+	conn, err := stream.Connect(ctx, &s.conn.Config().Config)
+	if err != nil {
+		return fmt.Errorf("open a replication connection: %w", err)
+	}
+	return conn.Close(ctx)
+}
+
+func (s *session) createOnce(ctx context.Context, table, script string) error {
+	found, err := s.hasTable(ctx, table)
+	if err == nil && !found {
+		_, err = s.conn.Exec(ctx, script)
+	}
+	return err
+}
+
+// adopt stores the configuration, with every type due to be copied, and makes the rules, the publication and the slot.
+func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool) error {
+	err := s.loadState(ctx)
+	first := errors.Is(err, errNoState)
+	switch {
+	case first:
+		s.state = &state{Format: format, Writer: rand.Int64(), Copied: map[string]string{}}
+	case err != nil:
+		return err
+	case !resync:
+		if err := s.verify(ctx); err != nil {
+			return err
+		}
+	}
+	var witnessed int64
+	err = s.keepingLock(ctx, func(ctx context.Context) error {
+		hello, err := s.greet(ctx)
+		if err != nil {
+			return err
+		}
+		s.state.Cluster, s.state.Epoch = int64(hello.Cluster), int64(hello.Epoch)
+		witnessed, err = s.readWitness(ctx)
+		if err == nil && !resync {
+			err = s.checkTypesAreFree(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return s.addRules(ctx, operator)
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.preparePublication(ctx); err != nil {
+		return err
+	}
+	for _, name := range s.config.Types() {
+		s.state.Copied[name] = ""
+	}
+	s.state.Mapping, s.state.Bindings, s.state.Survey = s.config.Mapping, s.plan.Bindings(), s.state.Survey || resync
+	// The state goes first. If the command ends after it, the copy is still due.
+	if err := s.saveState(ctx); err != nil {
+		return err
+	}
+	if first || resync {
+		if err := s.replaceSlot(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = s.conn.Exec(ctx, "UPDATE grouplog.progress SET batches = greatest(batches, $1)", witnessed)
+	return err
+}
+
+// checkTypesAreFree keeps a new mapping from taking over records that someone else has written, such as another database's connector.
+func (s *session) checkTypesAreFree(ctx context.Context) error {
+	for _, typ := range s.config.Types() {
+		if _, ours := s.state.Copied[typ]; ours {
+			continue
+		}
+		tables, err := s.office.Tables(ctx, office.Filter{Type: typ})
+		if err != nil {
+			return err
+		}
+		err = inParallel(ctx, len(tables), func(ctx context.Context, i int) error {
+			_, count, err := s.digest(ctx, tables[i])
+			if count > 0 {
+				return needsResync("the cluster already has records of the type %q, in the region %q. To replace them all with this database's rows", typ, tables[i].Region)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const ruleName = "postgres"
+
+func (s *session) addRules(ctx context.Context, operator *admin.Client) error {
+	isConnector := fmt.Sprintf("user == %q && device == %[1]q", Name)
+	var all []rules.Rule
+	for _, typ := range append(s.config.Types(), witnesses.Type) {
+		all = append(all, rules.Rule{Type: typ, Name: ruleName, Check: isConnector, Message: "These records come from PostgreSQL, and can be changed only there."})
+	}
+	if s.config.Requests != nil {
+		all = append(all, rules.Rule{
+			Type: request.Type, Name: ruleName, Check: isConnector + " || old == null && new.author == user",
+			Message: "A request must name its author, and cannot be changed.",
+		})
+	}
+	for _, rule := range all {
+		if err := operator.Call(ctx, http.MethodPost, rulebook.Path, rule, nil); err != nil {
+			return fmt.Errorf("make the type %q read-only: %w", rule.Type, err)
+		}
+	}
+	return nil
+}
+
+// preparePublication drops the slot along with a missing publication, since it cannot read the WAL from when there was none.
+func (s *session) preparePublication(ctx context.Context) error {
+	var exists bool
+	if err := s.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", source.Publication).Scan(&exists); err != nil {
+		return err
+	}
+	if !exists {
+		if err := s.dropSlot(ctx); err != nil {
+			return err
+		}
+		if _, err := s.conn.Exec(ctx, "CREATE PUBLICATION "+source.Publication); err != nil {
+			return err
+		}
+	}
+	tables, _ := s.plan.Tables()
+	return s.setPublication(ctx, tables)
+}
+
+func (s *session) dropSlot(ctx context.Context) error {
+	if err := s.freeSlot(ctx); err != nil {
+		return err
+	}
+	_, err := s.conn.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = "+slotName)
+	return err
+}
+
+func (s *session) replaceSlot(ctx context.Context) error {
+	if err := s.dropSlot(ctx); err != nil {
+		return err
+	}
+	s.log.Info("making the replication slot, which waits for the server's open transactions to end")
+	_, err := s.conn.Exec(ctx, "SELECT pg_create_logical_replication_slot("+slotName+"::name, 'pgoutput')")
+	return err
+}

@@ -1,0 +1,124 @@
+package connector
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/grouplog/grouplog/internal/postgres/mapping"
+	"github.com/grouplog/grouplog/internal/postgres/source"
+)
+
+// format is the version of the schema grouplog.
+const format = 1
+
+// slotName is SQL for the slot's name. Slots belong to the whole server, and each database may have a connector.
+const slotName = "(SELECT 'grouplog_' || oid FROM pg_database WHERE datname = current_database())"
+
+// state is the row of grouplog.connector, where schema.sql explains it.
+type state struct {
+	Format   int                       `json:"format"`
+	Writer   int64                     `json:"writer"`
+	Cluster  int64                     `json:"cluster"`
+	Epoch    int64                     `json:"epoch"`
+	Mapping  mapping.Mapping           `json:"mapping"`
+	Bindings map[string]source.Binding `json:"bindings"`
+	Copied   map[string]string         `json:"copied"`
+	Survey   bool                      `json:"survey"`
+}
+
+var errNoState = stopError{errors.New("this database has no connector: run `grouplog postgres init`, or `grouplog postgres resync` if it has been restored")}
+
+func (s *session) hasTable(ctx context.Context, name string) (found bool, err error) {
+	err = s.conn.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", name).Scan(&found)
+	return found, err
+}
+
+func (s *session) loadState(ctx context.Context) error {
+	found, err := s.hasTable(ctx, "grouplog.connector")
+	if err != nil {
+		return err
+	}
+	var stored int
+	var row []byte
+	if found {
+		err = s.conn.QueryRow(ctx, "SELECT format, to_jsonb(c) FROM grouplog.connector c").Scan(&stored, &row)
+	}
+	switch {
+	case !found || errors.Is(err, pgx.ErrNoRows):
+		return errNoState
+	case err != nil:
+		return err
+	case stored != format:
+		return stopError{fmt.Errorf("the schema grouplog has format %d, and this release reads format %d", stored, format)}
+	}
+	s.state = new(state)
+	return json.Unmarshal(row, s.state)
+}
+
+func (s *session) saveState(ctx context.Context) error {
+	var batch pgx.Batch
+	batch.Queue("DELETE FROM grouplog.connector")
+	batch.Queue("INSERT INTO grouplog.connector SELECT * FROM jsonb_populate_record(NULL::grouplog.connector, $1)", s.state)
+	return s.conn.SendBatch(ctx, &batch).Close()
+}
+
+// checkAgreement fails if the configuration is not the stored one. An old file could otherwise publish a withdrawn column again.
+func (s *session) checkAgreement(ctx context.Context) error {
+	if err := s.loadState(ctx); err != nil {
+		return err
+	}
+	stored, _ := json.Marshal(s.state.Mapping) // a mapping always encodes
+	if given, _ := json.Marshal(s.config.Mapping); string(given) == string(stored) {
+		return nil
+	}
+	if err := s.verify(ctx); err != nil { // a restore would explain it
+		return err
+	}
+	return stopError{errors.New("the configuration is not the one that the database has: run `grouplog postgres init` to apply it")}
+}
+
+// verify loads the state, and fails if either side has lost something that the other has seen.
+func (s *session) verify(ctx context.Context) error {
+	if err := s.loadState(ctx); err != nil {
+		return err
+	}
+	var witnessed, batches int64
+	err := s.keepingLock(ctx, func(ctx context.Context) error {
+		if err := s.checkEpoch(ctx); err != nil {
+			return err
+		}
+		hello, err := s.greet(ctx)
+		if err != nil {
+			return err
+		}
+		if int64(hello.Cluster) != s.state.Cluster {
+			return needsResync("this database has been published to another cluster. To publish it to this one")
+		}
+		witnessed, err = s.readWitness(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var standby, slot, publication bool
+	const query = `SELECT pg_is_in_recovery(), (SELECT batches FROM grouplog.progress), EXISTS (SELECT FROM pg_publication WHERE pubname = $1),
+  EXISTS (SELECT FROM pg_replication_slots WHERE wal_status IS DISTINCT FROM 'lost' AND slot_name = ` + slotName + `)`
+	err = s.conn.QueryRow(ctx, query, source.Publication).Scan(&standby, &batches, &publication, &slot)
+	switch {
+	case err != nil:
+		return err
+	case standby:
+		return errors.New("PostgreSQL is a standby, or is still recovering")
+	case batches < witnessed:
+		return needsResync("PostgreSQL has been restored, and lacks changes that tablets may have")
+	case !slot:
+		return needsResync("the replication slot is lost, as after a restore or a failover, or past max_slot_wal_keep_size")
+	case !publication:
+		return needsResync("the publication %s has been dropped", source.Publication)
+	}
+	return nil
+}

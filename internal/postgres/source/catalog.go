@@ -1,0 +1,169 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Publication is the name of the connector's publication.
+const Publication = "grouplog"
+
+// Binding is what a table's name, and those of its columns, last stood for. A name that is gone is looked for by it, so a rename changes nothing.
+type Binding struct {
+	OID     uint32           `json:"oid"`
+	Columns map[string]int16 `json:"columns"`
+}
+
+// table is what the catalog says of a table.
+type table struct {
+	OID      uint32
+	SQL      string // its present name, qualified and quoted
+	Name     string // alone, as in the mapping's expressions
+	Kind     string
+	Inherits bool
+	Columns  []column
+	Leaves   []leaf // those that hold its rows: itself, or its partitions
+
+	bound map[string]column // the columns that the mapping may use, by the name that it has for them
+}
+
+type column struct {
+	Name   string
+	Number int16
+	Type   string // for a cast: without a length or precision
+	Shape  string // changes with anything that changes how its values read
+	Key    int    // its place in the primary key, from 1, or 0
+}
+
+type leaf struct {
+	OID      uint32
+	SQL      string
+	Logged   bool
+	File     uint32   // a new one tells of a rewrite, which changes values and streams nothing
+	Member   uint32   // its entry in the publication, or 0
+	Identity []string // the columns whose old values a change shows
+}
+
+const tableQuery = `
+WITH RECURSIVE root AS (SELECT coalesce(to_regclass($1)::oid, $2::oid) AS oid),
+tree AS (SELECT oid FROM root UNION ALL SELECT i.inhrelid FROM pg_inherits i JOIN tree ON i.inhparent = tree.oid WHERE NOT i.inhdetachpending)
+SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespace::regnamespace, c.relname), 'Kind', c.relkind,
+  'Name', (SELECT names[cardinality(names)] FROM parse_ident($1) names),
+  'Inherits', c.relkind = 'r' AND (SELECT count(*) > 1 FROM tree),
+  'Columns', (SELECT json_agg(json_build_object('Name', a.attname, 'Number', a.attnum, 'Type', format_type(a.atttypid, -1),
+      'Shape', concat_ws(' ', a.attnum, a.atttypid, a.atttypmod, a.attcollation,
+        (SELECT json_agg(e.enumlabel ORDER BY e.oid) FROM pg_enum e WHERE e.enumtypid IN (t.oid, t.typelem, t.typbasetype))),
+      'Key', (SELECT array_position(k.conkey, a.attnum) FROM pg_constraint k WHERE k.conrelid = c.oid AND k.contype = 'p')) ORDER BY a.attnum)
+    FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped),
+  'Leaves', (SELECT json_agg(json_build_object('OID', l.oid::int8, 'SQL', format('%s.%I', l.relnamespace::regnamespace, l.relname),
+      'Logged', l.relkind = 'r' AND l.relpersistence = 'p', 'File', l.relfilenode::int8,
+      'Member', (SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),
+      'Identity', (SELECT json_agg(a.attname ORDER BY a.attnum) FROM pg_attribute a
+        WHERE a.attrelid = l.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' AND (l.relreplident = 'f' OR EXISTS (
+          SELECT FROM pg_index i WHERE i.indrelid = l.oid AND i.indimmediate AND a.attnum = ANY ((i.indkey::int2[])[:i.indnkeyatts - 1])
+            AND CASE l.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END)))) ORDER BY l.oid)
+    FROM tree JOIN pg_class l USING (oid) WHERE l.relkind <> 'p'))
+FROM root JOIN pg_class c USING (oid)`
+
+// loadTable reads a table from the catalog, and binds those of these names that are, or were, its columns.
+func loadTable(ctx context.Context, conn *pgx.Conn, name string, names []string, was Binding) (*table, error) {
+	t := new(table)
+	err := conn.QueryRow(ctx, tableQuery, name, was.OID, Publication).Scan(t)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return nil, errors.New("there is no such table")
+	case err != nil:
+		return nil, err
+	case t.Kind != "r" && t.Kind != "p":
+		return nil, errors.New("it is not a table, so PostgreSQL does not stream its changes")
+	case t.Inherits:
+		return nil, errors.New("other tables inherit from it, so its key is not unique: publish those under types of their own")
+	}
+	for _, l := range t.Leaves {
+		if !l.Logged {
+			return nil, fmt.Errorf("%s is unlogged or foreign, so PostgreSQL does not stream its changes", l.SQL)
+		}
+	}
+	t.bound = map[string]column{}
+	for _, name := range names {
+		at := slices.IndexFunc(t.Columns, func(c column) bool { return c.Name == name })
+		if at < 0 && was.OID == t.OID {
+			at = slices.IndexFunc(t.Columns, func(c column) bool { return c.Number == was.Columns[name] })
+		}
+		if at >= 0 {
+			t.bound[name] = t.Columns[at]
+		}
+	}
+	return t, nil
+}
+
+func (t *table) binding() Binding {
+	b := Binding{OID: t.OID, Columns: map[string]int16{}}
+	for name, c := range t.bound {
+		b.Columns[name] = c.Number
+	}
+	return b
+}
+
+func (t *table) boundNames() []string { return slices.Sorted(maps.Keys(t.bound)) }
+
+func (t *table) key() []column {
+	key := slices.DeleteFunc(slices.Clone(t.Columns), func(c column) bool { return c.Key == 0 })
+	slices.SortFunc(key, func(a, b column) int { return a.Key - b.Key })
+	return key
+}
+
+// checkIdentity fails unless every change shows the old values of these columns.
+// It also keeps a table with no replica identity out of the publication, where PostgreSQL would refuse its owner's updates.
+func (t *table) checkIdentity(columns []column) error {
+	for _, l := range t.Leaves {
+		for _, c := range columns {
+			if !slices.Contains(l.Identity, c.Name) {
+				return fmt.Errorf("a change to %s does not show what its column %s was. That takes a column which is not generated, and either "+
+					"a primary key with it that is not deferrable, or ALTER TABLE %[1]s REPLICA IDENTITY FULL", l.SQL, c.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// shape changes when the table's rows may have changed without a word in the stream.
+func (t *table) shape() string {
+	var b strings.Builder
+	fmt.Fprint(&b, t.OID)
+	for _, name := range t.boundNames() {
+		fmt.Fprintf(&b, " %q %q", name, t.bound[name].Shape)
+	}
+	for _, c := range t.key() {
+		fmt.Fprintf(&b, " %q", c.Shape)
+	}
+	for _, l := range t.Leaves {
+		fmt.Fprint(&b, " ", l.OID, l.File, l.Member)
+	}
+	return b.String()
+}
+
+var word = regexp.MustCompile(`'[^']*'|"(?:[^"]|"")+"|[\pL_][\pL\pN_$]*`)
+
+// identifiers returns the words of an SQL expression, among which are the columns that it uses.
+func identifiers(expression string) (names []string) {
+	for _, w := range word.FindAllString(expression, -1) {
+		switch w[0] {
+		case '\'':
+		case '"':
+			names = append(names, strings.ReplaceAll(w[1:len(w)-1], `""`, `"`))
+		default:
+			names = append(names, strings.ToLower(w), w) // PostgreSQL folds only ASCII letters
+		}
+	}
+	return names
+}
+
+func quote(name string) string { return pgx.Identifier{name}.Sanitize() }

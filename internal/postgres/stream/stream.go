@@ -1,0 +1,146 @@
+// Package stream follows a logical replication slot, and says which rows have changed. It gives their keys and none of their values.
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
+)
+
+// LSN is a position in PostgreSQL's write-ahead log.
+type LSN = pglogrepl.LSN
+
+// Options configure a Stream.
+type Options struct {
+	Slot, Publication string
+	Watches           []Watch
+	// Limit is the number of keys or transactions at which the stream waits for Take. The rest of a large transaction waits in PostgreSQL.
+	Limit int
+}
+
+// statusPeriod is the longest that PostgreSQL goes without word. It ends a connection that is silent for wal_sender_timeout.
+const statusPeriod = time.Second
+
+// Stream is a connection to a slot.
+type Stream struct {
+	options   Options
+	conn      *pgconn.PgConn
+	ready     chan struct{}
+	taken     chan struct{}
+	report    chan struct{}
+	confirmed atomic.Uint64
+
+	mu      sync.Mutex
+	decoder *decoder
+}
+
+// Connect opens a connection for logical replication.
+func Connect(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
+	config = config.Copy()
+	config.RuntimeParams["replication"] = "database"
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+// Open starts at the slot's confirmed position. The caller must then call Run.
+func Open(ctx context.Context, config *pgconn.Config, options Options) (*Stream, error) {
+	conn, err := Connect(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	arguments := []string{"proto_version '1'", fmt.Sprintf("publication_names '%s'", options.Publication)}
+	if err := pglogrepl.StartReplication(ctx, conn, options.Slot, 0, pglogrepl.StartReplicationOptions{PluginArgs: arguments}); err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	return &Stream{
+		options: options, conn: conn, decoder: newDecoder(options.Watches),
+		ready: make(chan struct{}, 1), taken: make(chan struct{}, 1), report: make(chan struct{}, 1),
+	}, nil
+}
+
+// Ready receives when Take may have something.
+func (s *Stream) Ready() <-chan struct{} { return s.ready }
+
+// Take returns what has changed since the last call.
+func (s *Stream) Take() *Changes {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	loops.Signal(s.taken)
+	return s.decoder.take()
+}
+
+// Confirm lets PostgreSQL forget the changes up to a Changes.Through. After a crash it may send them again all the same.
+func (s *Stream) Confirm(through LSN) {
+	if uint64(through) > s.confirmed.Load() {
+		s.confirmed.Store(uint64(through))
+		loops.Signal(s.report)
+	}
+}
+
+// Run reads until ctx ends or the connection fails, and closes it.
+func (s *Stream) Run(ctx context.Context) error {
+	// Reads and writes overlap, which a PgConn does not allow. Its two halves do.
+	link, err := s.conn.Hijack()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.receive(ctx, link.Frontend) })
+	group.Go(func() error { return s.sendStatus(ctx, link.Conn) })
+	group.Go(func() error {
+		<-ctx.Done()
+		_ = link.Conn.Close() // it only ends the other two
+		return ctx.Err()
+	})
+	return group.Wait()
+}
+
+func (s *Stream) receive(ctx context.Context, frontend *pgproto3.Frontend) error {
+	for {
+		message, err := frontend.Receive()
+		if err != nil {
+			return fmt.Errorf("read the replication stream: %w", err)
+		}
+		switch message := message.(type) {
+		case *pgproto3.ErrorResponse:
+			return pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			return errors.New("PostgreSQL has ended the replication stream")
+		case *pgproto3.CopyData:
+			if err := s.accept(ctx, message.Data); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Stream) accept(ctx context.Context, data []byte) error {
+	for {
+		s.mu.Lock()
+		if s.decoder.size() < s.options.Limit {
+			break
+		}
+		s.mu.Unlock()
+		loops.Signal(s.ready)
+		select {
+		case <-s.taken:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer s.mu.Unlock()
+	err := s.decoder.decode(data)
+	if !s.decoder.inTransaction() { // so a transaction within the limit is mostly taken whole
+		loops.Signal(s.ready)
+	}
+	return err
+}
