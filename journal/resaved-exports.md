@@ -34,15 +34,15 @@ Real exports of 7,956 work orders and 500 storm reports went through LibreOffice
 
 Three million random pairs of numerals were put to the old rule and to a draft of the new. Of those that only the old rule rejects, the ones that were read are changes that no spreadsheet makes, such as a new sign or an id going from `5` to `0.5`, but for `-0` as `0`, which is now caught.
 
-200,000 rows of 32 columns in 100 regions, into one node, on three cores of a shared machine at a load of about 30. Seconds in three alternating runs:
+200,000 rows of 32 columns in 100 regions, into one node, on three cores of a shared machine at a load of about 30. Seconds, as the median and range of six alternating runs:
 
 | | 0.4.0 | Now |
 |---|---|---|
-| First import | 5.7, 5.0, 6.3 | 5.5, 5.9, 6.4 |
-| The same file again | 5.4, 5.7, 5.9 | 6.0, 6.7, 6.0 |
-| Its CSV export | 7.0, 6.4, 6.9 | 6.8, 7.0, 6.3 |
+| First import | 5.2 (4.7 to 6.3) | 5.5 (4.8 to 6.4) |
+| The same file again | 5.6 (5.0 to 5.9) | 5.9 (5.4 to 6.7) |
+| Its CSV export | 6.8 (5.4 to 7.4) | 6.8 (6.3 to 7.0) |
 
-The second line is 5 to 10% slower in these runs, though that path has gained no work that should show; it was not traced. In one run each, the XLSX export took 35 s and 511 MB against 12 s and 232 MB for CSV, and importing its 75 MB took 34 s and 278 MB.
+The ranges overlap, so a cost of 5% is neither shown nor ruled out. In one run each, the XLSX export took 35 s and 511 MB against 12 s and 232 MB for CSV, and importing its 75 MB took 34 s and 278 MB.
 
 ## Costs
 
