@@ -1,0 +1,255 @@
+package stories
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// This file is what the app does offline.
+
+// apply makes a step's edits, and leaves out those whose record is not shown.
+func (p *player) apply(orders []order) error {
+	t := p.tablet
+	var edits []*edit
+	records := t.records
+	for _, o := range orders {
+		if o.region == anywhere {
+			o.region = t.shownIn(o.id)
+			if o.region == anywhere && o.op == "create" {
+				o.region = t.lastIn[o.id]
+				if len(edits) > 0 {
+					o.region = edits[0].region
+				}
+			}
+		}
+		if o.region == anywhere {
+			continue
+		}
+		if e := o.edit(records[o.id][o.region]); e != nil {
+			edits = append(edits, e)
+			records[o.id][o.region] = e.alone(e.seen)
+		}
+	}
+	return p.queue(edits, nil)
+}
+
+// queue gives edits to Apply, or to ResolveAll with some problems.
+func (p *player) queue(edits []*edit, resolving []*problem) error {
+	t, m := p.tablet, p.model
+	calls, refusals := p.divide(edits)
+	if len(calls) == 0 || len(m.calls)+len(calls) > maxCalls || slices.Contains(refusals, unclear) {
+		p.skip()
+		return nil
+	}
+	var made []client.Edit
+	for _, e := range edits {
+		made = append(made, p.clientEdit(e))
+	}
+	var err error
+	var retries set
+	if resolving == nil {
+		err = t.Apply(made...)
+	} else {
+		err = t.ResolveAll(problemIDs(resolving), made...)
+		retries = one(resolving[0].call) | m.calls[resolving[0].call].retries
+	}
+	got := client.Code(err)
+	if errors.Is(err, client.ErrNotFound) {
+		got = notFound
+	}
+	if (err != nil || len(refusals) > 0) && !slices.Contains(refusals, got) {
+		return failf("apply", "%v returns %v, and should return one of %q", edits, err, refusals)
+	}
+	if err != nil {
+		p.note("refused: %s", got)
+		p.count("refused by Apply")
+		return nil
+	}
+	for _, old := range resolving {
+		old.resolved = true
+	}
+	return p.enrol(calls, retries)
+}
+
+// What Apply can refuse with, besides a code.
+const (
+	notFound = "not found"
+	unclear  = "unclear" // the manual does not tell, so the story leaves the step out
+)
+
+// divide returns one call for each region, and the reasons that Apply has to refuse the edits. It notes what each edit sees.
+func (p *player) divide(edits []*edit) (calls []*call, refusals []string) {
+	t := p.tablet
+	records := t.records
+	var edited [ids]*edit
+	for _, e := range edits {
+		i := slices.IndexFunc(calls, func(c *call) bool { return c.region == e.region })
+		if i < 0 {
+			i, calls = len(calls), append(calls, &call{author: t.user, made: time.Now(), region: e.region})
+		}
+		e.call, calls[i].edits = calls[i], append(calls[i].edits, e)
+		e.seen, e.bases = records[e.id][e.region], p.model.bases(&t.view, e.ref)
+		before := edited[e.id]
+		switch {
+		case before != nil && (before.region != e.region || e.seen.exists() && !t.needs.cover(e.region, e.seen)):
+			refusals = append(refusals, unclear)
+		case len(e.call.edits) > 1 && (e.op == client.OpMove || e.call.edits[0].op == client.OpMove):
+			refusals = append(refusals, unclear)
+		case !e.seen.exists() && e.op != client.OpPut && e.op != client.OpDelete:
+			refusals = append(refusals, notFound)
+		case !e.meets(e.seen):
+			refusals = append(refusals, "precondition_failed")
+		case e.op == client.OpMove && records[e.id][e.to].exists():
+			refusals = append(refusals, unclear)
+		}
+		records[e.id][e.region], edited[e.id] = e.alone(e.seen), e
+	}
+	return calls, refusals
+}
+
+// enrol gives the model the calls that have just been queued.
+func (p *player) enrol(calls []*call, retries set) error {
+	t, m := p.tablet, p.model
+	listed, err := t.Unsaved()
+	if err != nil {
+		return err
+	}
+	listed = slices.DeleteFunc(listed, func(c client.Call) bool {
+		n, known := t.numbers[c.ID]
+		return known && t.live().has(n)
+	})
+	for _, c := range calls {
+		i := slices.IndexFunc(listed, func(l client.Call) bool { return idOf(l.Edits[0].ID) == c.edits[0].id })
+		if i < 0 || len(listed) != len(calls) {
+			return failf("unsaved-missing", "Unsaved should have %d new calls, and has %+v", len(calls), listed)
+		}
+		c.number, c.after, c.retries, c.since = len(m.calls), t.live(), retries, m.worlds[0].indexes()
+		for _, w := range m.worlds {
+			for i, index := range w.indexes() {
+				c.since[i] = min(c.since[i], index)
+			}
+		}
+		m.calls = append(m.calls, c)
+		t.numbers[listed[i].ID], t.listedIn[c.number] = c.number, c.region
+		t.unsaved |= one(c.number)
+		p.note("%v", c)
+		p.count("calls")
+	}
+	return nil
+}
+
+// withdraw takes back the nth unsaved call, counting round.
+func (p *player) withdraw(nth int) error {
+	t := p.tablet
+	calls, err := t.Unsaved()
+	if err != nil || len(calls) == 0 {
+		return err
+	}
+	c := calls[(nth+len(calls)-1)%len(calls)]
+	n := t.numbers[c.ID]
+	switch err := t.Withdraw(c.ID); {
+	case c.Sent && errors.Is(err, client.ErrSent):
+		p.note("call %d has been sent", n+1)
+	case c.Sent || err != nil:
+		return failf("withdraw", "Withdraw of %v, whose Sent is %v, returns %v", p.model.calls[n], c.Sent, err)
+	default:
+		p.note("call %d", n+1)
+		p.count("withdrawn")
+		t.withdrawn, t.unsaved = t.withdrawn|one(n), t.unsaved&^one(n)
+		if len(p.tablets) == 1 && !p.model.restored.has(n) {
+			return p.model.keep(func(w *world) *Failure {
+				if w.outcomes[n].applied() {
+					return failf("withdraw", "%v was withdrawn, though it had applied", p.model.calls[n])
+				}
+				return nil
+			})
+		}
+	}
+	return nil
+}
+
+// unresolved returns the problems of the nth call that has any of those wanted, counting round.
+func (t *tablet) unresolved(nth int, wanted func(*problem) bool) (found []*problem) {
+	var calls []int
+	for i := range t.problems {
+		if p := &t.problems[i]; !p.resolved && wanted(p) {
+			calls, found = addNew(calls, p.call), append(found, p)
+		}
+	}
+	return slices.DeleteFunc(found, func(p *problem) bool { return p.call != calls[(nth+len(calls)-1)%len(calls)] })
+}
+
+func problemIDs(problems []*problem) (ids []int64) {
+	for _, p := range problems {
+		ids = append(ids, p.ID)
+	}
+	return ids
+}
+
+// retry makes a failed call again, each edit where its record now shows, without what the rule refuses.
+func (p *player) retry(nth int) error {
+	t := p.tablet
+	problems := t.unresolved(nth, func(p *problem) bool { return !p.applies() && p.Kind != client.Parked })
+	var edits []*edit
+	for _, old := range problems {
+		e := old.edit
+		if r := t.shownIn(e.id); r != anywhere {
+			e.region = r
+		} else if e.op != client.OpPut {
+			continue
+		} else if e.values[place] == "" {
+			e.values[place] = placeNames[:1]
+		}
+		if e.values[bad] == "" && (e.op != client.OpMove || e.to != e.region) {
+			edits = append(edits, &e)
+		}
+	}
+	if len(edits) > 0 {
+		p.count("retries")
+	}
+	return p.queue(edits, problems)
+}
+
+func (p *player) dismiss(nth int) error {
+	problems := p.tablet.unresolved(nth, func(*problem) bool { return true })
+	if len(problems) == 0 {
+		return nil
+	}
+	for _, old := range problems {
+		old.resolved = true
+	}
+	return p.tablet.ResolveAll(problemIDs(problems))
+}
+
+// setNeeds takes words such as A for a whole region, B:p for a place, and C:pq for a range of them.
+func (p *player) setNeeds(words []string) error {
+	t := p.tablet
+	var needs []client.Need
+	t.needs = places{}
+	for _, word := range words {
+		name, at, narrow := strings.Cut(word, ":")
+		r := parseRegion(name)
+		if r == anywhere || !strings.Contains(placeNames, at) {
+			return errors.New("there is no such need")
+		}
+		need := client.Need{Region: p.regions[r], Type: recordType}
+		switch {
+		case !narrow:
+			at = placeNames
+		case len(at) == 1:
+			need.Under = at
+		default:
+			need.From, need.To = at[:1], at[len(at)-1:]
+		}
+		needs = append(needs, need)
+		t.needs[r] |= (one(len(at)) - 1) << strings.Index(placeNames, at)
+	}
+	for r := range t.whole {
+		t.whole[r] &= t.needs[r]
+	}
+	return t.SetNeeds(needs...)
+}

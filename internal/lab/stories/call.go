@@ -1,0 +1,116 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// maxCalls bounds a story's calls, so that a world has a fixed size.
+const maxCalls = 24
+
+// call is one Apply's edits to one region.
+type call struct {
+	number  int
+	author  string
+	made    time.Time
+	region  region
+	edits   []*edit
+	after   set      // the calls in its store, as it was made, that were not known to have failed
+	retries set      // the failed calls that it makes again
+	since   [ids]int // how many versions each id had at least, as it was made
+}
+
+// edit is an edit as the app has made it, with what its author saw.
+type edit struct {
+	call *call
+	op   client.Op
+	ref
+	values      values // for a put, all of the record, but for a place that it keeps
+	to          region
+	require     values
+	mustBeNew   bool
+	overwriting bool
+
+	seen  content
+	bases []base // the ways in which the tablet may have come to show that
+}
+
+// base is a record of the copy, and the calls that reads have laid over it.
+type base struct {
+	content content
+	holds   set // the calls that are in the content already
+	laid    set
+}
+
+func (c *call) String() string {
+	var edits []string
+	for _, e := range c.edits {
+		edits = append(edits, e.String())
+	}
+	return fmt.Sprintf("call %d (%s)", c.number+1, strings.Join(edits, "; "))
+}
+
+func (e *edit) String() string {
+	o := order{op: string(e.op), ref: e.ref, values: e.values, to: e.to, mustBeNew: e.mustBeNew, overwriting: e.overwriting}
+	for s := range e.require.each() {
+		o.require = s
+	}
+	return o.String()
+}
+
+func (c *call) touches(i id) bool {
+	return slices.ContainsFunc(c.edits, func(e *edit) bool { return e.id == i })
+}
+
+func (c *call) creates() bool { return slices.ContainsFunc(c.edits, (*edit).creates) }
+
+func (e *edit) creates() bool { return e.op == client.OpPut && !e.seen.exists() }
+
+func (e *edit) grows() bool { return e.op == client.OpAdd || e.op == client.OpAppend }
+
+// guards reports whether later calls to the record depend on the edit: it creates, moves or has a condition.
+func (e *edit) guards() bool {
+	return e.op == client.OpMove || e.creates() || e.mustBeNew || e.require != values{}
+}
+
+// sets returns the slots that the edit gives a value, whatever they held.
+func (e *edit) sets() (changed set) {
+	after := e.alone(e.seen)
+	for s := range slots {
+		if after[s] != e.seen[s] && (s == place || !e.grows()) || e.op == client.OpPatch && e.values[s] != "" {
+			changed |= one(int(s))
+		}
+	}
+	return changed
+}
+
+// meets reports whether a record meets the edit's condition.
+func (e *edit) meets(record content) bool {
+	for s, value := range e.require.each() {
+		if record[s] != stored(value) {
+			return false
+		}
+	}
+	return !e.mustBeNew || !record.exists()
+}
+
+// alone returns the record after an edit that meets no rival.
+func (e *edit) alone(record content) content {
+	switch e.op {
+	case client.OpDelete:
+		return content{}
+	case client.OpPut:
+		record = content{place: record[place]}
+	}
+	for s, value := range e.values.each() {
+		if e.grows() && s != place {
+			value = grown(s, record[s], value)
+		}
+		record[s] = stored(value)
+	}
+	return record
+}

@@ -1,0 +1,304 @@
+package stories
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// This file is the manual's table of edits: what each does "if someone else has changed the record".
+
+// fates say which of an edit's forerunners have had their effect.
+type fates struct {
+	failed set
+	unsure set // applied in part, or perhaps by another copy of the store
+}
+
+// expectation is what an edit's author may count on finding: what they saw, less the effects of their own calls that have failed.
+// There are several where the manual, or what the app can read, leaves it open.
+type expectation struct {
+	records []content
+	wished  set // the slots that failed calls have set
+}
+
+func (x expectation) some(is func(content) bool) bool { return slices.ContainsFunc(x.records, is) }
+
+func (x expectation) mayHave(s slot, value string) bool {
+	return x.some(func(c content) bool { return c[s] == value })
+}
+
+func (x expectation) mayLack(s slot, value string) bool {
+	return x.some(func(c content) bool { return c[s] != value })
+}
+
+type expectationKey struct {
+	edit *edit
+	fates
+}
+
+// expects works out an edit's expectation.
+func (m *model) expects(e *edit, f fates) expectation {
+	key := expectationKey{e, f}
+	x, known := m.expectations[key]
+	if known {
+		return x
+	}
+	for _, b := range e.bases {
+		if (b.laid|b.holds)&(f.failed|f.unsure) == 0 {
+			x.records = addNew(x.records, e.seen)
+			continue
+		}
+		x.records = thin(append(x.records, m.replay(e, b, f)...))
+		for n := range ((b.laid | b.holds) & (f.failed | f.unsure)).each() {
+			for _, failed := range m.calls[n].edits {
+				if failed.id == e.id {
+					x.wished |= failed.sets()
+				}
+			}
+		}
+	}
+	m.expectations[key] = x
+	return x
+}
+
+// thin returns few records that have among them every value of these. Fields merge one by one, so their combinations do not matter.
+func thin(records []content) (few []content) {
+	var columns [slots][]string
+	for _, record := range records {
+		for s, value := range record {
+			if record.exists() {
+				columns[s] = append(columns[s], value)
+			}
+		}
+	}
+	rows := 0
+	for s := range columns {
+		columns[s] = distinct(columns[s])
+		rows = max(rows, len(columns[s]))
+	}
+	few = make([]content, rows)
+	for row := range few {
+		for s, column := range columns {
+			few[row][s] = column[row%len(column)]
+		}
+	}
+	if slices.Contains(records, content{}) {
+		few = append(few, content{})
+	}
+	return few
+}
+
+// replay returns what the edit's author would have seen, had the failed calls never been made.
+func (m *model) replay(e *edit, b base, f fates) []content {
+	records := []content{b.content}
+	// Only a restore can undo a call that the copy held. The copy cannot tell what lay beneath.
+	for n := range (b.holds & e.call.after & f.failed).each() {
+		records = spread(records, func(record content, ch *choices) content {
+			if m.calls[n].touches(e.id) && ch.either() {
+				return m.takeBack(m.calls[n], e, record, f, ch)
+			}
+			return record
+		})
+	}
+	for n := range b.laid.each() {
+		records = spread(thin(records), func(record content, ch *choices) content {
+			if f.failed.has(n) || f.unsure.has(n) && ch.either() {
+				return m.uncover(m.calls[n], e, record, f, ch)
+			}
+			return m.lay(m.calls[n].edits, e.id, record, f, ch)
+		})
+	}
+	return spread(records, func(record content, ch *choices) content {
+		return m.lay(e.call.edits[:slices.Index(e.call.edits, e)], e.id, record, f, ch)
+	})
+}
+
+// uncover takes the place of a failed call. What a download has changed beneath that call was never shown,
+// so there later authors still expect what its own author did.
+func (m *model) uncover(c *call, later *edit, record content, f fates, ch *choices) content {
+	i := later.id
+	first := slices.IndexFunc(c.edits, func(e *edit) bool { return e.id == i })
+	x := m.expects(c.edits[first], f)
+	before := x.records[ch.among(len(x.records))]
+	for _, e := range c.edits {
+		switch {
+		case e.id != i:
+		case e.op == client.OpDelete || e.op == client.OpPut && e.overwriting:
+			if before != record && ch.allowed(true, !before.exists() || !record.exists()) {
+				return before
+			}
+		case record.exists() && before.exists():
+			for s := range e.sets().each() {
+				if record[s] != before[s] && ch.allowed(true, m.hasShown(later, slot(s), record[s])) {
+					record[s] = before[s]
+				}
+			}
+		}
+	}
+	return record
+}
+
+// sighting is a value that reads have shown.
+type sighting struct {
+	id    id
+	slot  slot
+	value string
+}
+
+// sight notes what reads show.
+func (m *model) sight(records *table) {
+	for i := range id(ids) {
+		for _, record := range records[i] {
+			for s, value := range record {
+				if _, known := m.sightings[sighting{i, slot(s), value}]; record.exists() && !known {
+					m.sightings[sighting{i, slot(s), value}] = len(m.calls)
+				}
+			}
+		}
+	}
+}
+
+// hasShown reports whether reads had shown a value at any time before an edit was made.
+func (m *model) hasShown(e *edit, s slot, value string) bool {
+	calls, known := m.sightings[sighting{e.id, s, value}]
+	return known && calls <= e.call.number
+}
+
+// takeBack is uncover for a call whose adds and appends the record holds.
+func (m *model) takeBack(c *call, later *edit, record content, f fates, ch *choices) content {
+	record = m.uncover(c, later, record, f, ch)
+	for _, e := range slices.Backward(c.edits) {
+		for s, value := range e.values.each() {
+			if e.id == later.id && e.grows() && s != place {
+				record[s] = shrunk(s, record[s], value, e.seen[s] == "")
+			}
+		}
+	}
+	return record
+}
+
+// lay returns a record as reads show it beneath these edits.
+func (m *model) lay(edits []*edit, i id, record content, f fates, ch *choices) content {
+	for _, e := range edits {
+		if e.id == i {
+			record = m.layOne(e, record, f, ch)
+		}
+	}
+	return record
+}
+
+// layOne is lay for one edit. The manual does not say whether reads show an edit that the copy tells will fail, so they may or may not.
+func (m *model) layOne(e *edit, record content, f fates, ch *choices) content {
+	x := m.expects(e, f)
+	r := merge(e, record, x, false, ch)
+	switch {
+	case r.failure == "":
+		return r.record
+	case ch.either():
+		return record
+	case e.op == client.OpDelete:
+		return content{}
+	case record.exists():
+		if e.mustBeNew && ch.either() {
+			x = expectation{records: []content{{}}}
+		}
+		unconditional := *e
+		unconditional.require, unconditional.mustBeNew = values{}, false
+		return merge(&unconditional, record, x, false, ch).record
+	case e.op == client.OpPut:
+		return e.alone(e.seen)
+	}
+	return record
+}
+
+// merged is the result of one edit.
+type merged struct {
+	record                   content
+	failure                  string // the code of the problem, if it stops its call
+	overwrote, kept, removed values // what each kind of conflict has lost
+}
+
+// merge applies an edit to a record that others may have changed. A tablet does not know the policy, and a server does.
+func merge(e *edit, record content, x expectation, onServer bool, ch *choices) merged {
+	r := merged{record: record}
+	r.failure = obstacle(e, record, x, ch)
+	if r.failure != "" {
+		return r
+	}
+	if e.op == client.OpDelete || !record.exists() || e.overwriting {
+		if !record.exists() || e.overwriting && record[place] != e.seen[place] && e.seen.exists() && ch.either() {
+			record = e.seen // for its place
+		}
+		r.record = e.alone(record)
+		return r
+	}
+	for s := range slots {
+		value := e.values[s]
+		switch {
+		case value == "" && (s == place || e.op != client.OpPut):
+		case e.grows() && s != place:
+			existed := record[s] == "" && (x.mayLack(s, "") || e.seen[s] != "" && !onServer)
+			if ch.allowed(existed, !onServer || x.mayHave(s, "") || e.seen[s] == "") {
+				r.removed[s] = value
+			} else {
+				r.record[s] = grown(s, record[s], value)
+			}
+		case record[s] == stored(value):
+		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))):
+			// A put merges as a patch of what it changes, and this it does not.
+		case !ch.allowed(x.mayLack(s, record[s]) && (onServer || s == serverWins), x.mayHave(s, record[s]) || e.seen[s] == record[s] || !onServer):
+			r.record[s] = stored(value)
+		case s == serverWins:
+			r.kept[s] = cmp.Or(value, removed)
+		default:
+			r.record[s], r.overwrote[s] = stored(value), cmp.Or(record[s], removed)
+		}
+	}
+	return r
+}
+
+// omit leaves out values that a problem has listed as not applied, which a call that is offered again after a restore must not apply.
+func (r *merged) omit(lost set, before content, e *edit, ch *choices) {
+	for s := range lost.each() {
+		if len(e.call.edits) > 1 && ch.either() {
+			continue // the problem may be another edit's
+		}
+		r.record[s] = before[s]
+		if (r.kept[s] != "" || r.removed[s] != "") && ch.either() {
+			r.kept[s], r.removed[s] = "", ""
+		}
+	}
+}
+
+// obstacle returns the code of what keeps an edit from applying, if anything does.
+func obstacle(e *edit, record content, x expectation, ch *choices) string {
+	expected, unexpected := x.some(content.exists), x.mayHave(place, "") || !e.seen.exists()
+	switch {
+	case record.exists():
+	case e.op == client.OpDelete && !e.meets(record) && ch.either():
+	case e.op == client.OpDelete:
+		// The record is gone, as its author wished. But the rest of a call may have counted on being the one to delete it.
+		if len(e.call.edits) > 1 && ch.allowed(expected || e.seen.exists(), unexpected || e.overwriting) {
+			return "deleted"
+		}
+	case e.op != client.OpPut:
+		return "deleted"
+	case !e.overwriting && ch.allowed(expected, unexpected):
+		return "deleted"
+	}
+	if e.op == client.OpDelete && record.exists() && !e.overwriting {
+		same := true
+		for s, value := range record {
+			same = same && x.mayHave(slot(s), value)
+		}
+		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists()
+		if ch.allowed(changed, same || record == e.seen || !e.meets(record)) {
+			return "changed"
+		}
+	}
+	if !e.meets(record) {
+		return "precondition_failed"
+	}
+	return ""
+}

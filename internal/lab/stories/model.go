@@ -1,0 +1,251 @@
+package stories
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// model keeps every world that the manual allows and that agrees with all that has been seen. A story fails when none is left.
+type model struct {
+	worlds          []world
+	calls           []*call
+	restored        set // the calls that are older than a restore
+	hasRestored     bool
+	setSinceRestore [ids]set // the slots that the office has set since
+
+	servers   map[server]*server
+	sightings map[sighting]int // how many calls had been made as each was first shown
+
+	versions     map[version]*version
+	outcomes     map[outcome]*outcome
+	expectations map[expectationKey]expectation
+}
+
+// Failure is a difference between the system and the manual.
+type Failure struct {
+	Kind    string // the same for failures that look alike
+	Message string
+}
+
+func (f *Failure) Error() string { return f.Kind + ": " + f.Message }
+
+func failf(kind, format string, args ...any) *Failure {
+	return &Failure{kind, fmt.Sprintf(format, args...)}
+}
+
+func newModel() *model {
+	m := &model{sightings: map[sighting]int{}, servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
+	var w world
+	for i := range ids {
+		w.now[i] = new(version)
+		for r := range regions {
+			w.copies[0][i][r] = one(0)
+		}
+	}
+	m.worlds = []world{w}
+	return m
+}
+
+// change changes every world.
+func (m *model) change(f func(*world)) {
+	for i := range m.worlds {
+		f(&m.worlds[i])
+	}
+}
+
+// keep drops the worlds to which judge objects. If that is all of them, it returns some objections.
+func (m *model) keep(judge func(*world) *Failure) error {
+	var kept []world
+	var objections []*Failure
+	for _, w := range m.worlds {
+		if f := judge(&w); f != nil {
+			objections = append(objections, f)
+		} else {
+			kept = append(kept, w)
+		}
+	}
+	if len(kept) > 0 {
+		m.worlds = distinct(kept)
+		return nil
+	}
+	return either(objections)
+}
+
+// either joins the last objections, which are to the worlds that have got furthest.
+func either(objections []*Failure) *Failure {
+	var messages []string
+	for _, f := range slices.Backward(objections) {
+		messages = addNew(messages, f.Message)
+	}
+	return &Failure{objections[len(objections)-1].Kind, strings.Join(messages[:min(2, len(messages))], "\nor else: ")}
+}
+
+// maxWorlds turns a story that would take the model hours into a failure.
+const maxWorlds = 50_000
+
+// send adds the worlds in which the server has decided more of a user's calls, between two readings of a store's queue.
+func (m *model) send(before, q *queue, user string) error {
+	known := map[world]bool{}
+	for _, w := range m.worlds {
+		known[w] = true
+	}
+	var objections []*Failure
+	for i := 0; i < len(m.worlds); i++ {
+		if len(known) > maxWorlds {
+			return failf("model", "the model allows more than %d worlds", maxWorlds)
+		}
+		w := m.worlds[i]
+		f, _ := m.fates(&w.server, before, q.parked)
+		open := before.live() &^ f.failed &^ q.parked
+		for n := range (open &^ q.unsent).each() {
+			c := m.calls[n]
+			if c.author != user || w.outcomes[n] != nil {
+				continue
+			}
+			waits := m.waits(&w.server, c, open)
+			everyWay(func(ch *choices) {
+				next := w
+				next.server = m.decide(w.server, before, c, f, ch)
+				// A call that cannot follow its record may learn so while earlier ones are still on their way to it.
+				if known[next] || waits && !strings.Contains(next.outcomes[n].failures, "moved") {
+					return
+				}
+				known[next] = true
+				if f := cmp.Or(m.judgeEndings(&next.server, before, q, one(n), 0), m.judgeConflicts(&next.server, before, q, one(n), 0)); f != nil {
+					objections = append(objections, f)
+				} else {
+					m.worlds = append(m.worlds, next)
+				}
+			})
+		}
+	}
+	err := m.keep(func(w *world) *Failure { return m.judgeEndings(&w.server, before, q, q.all(), 0) })
+	if err != nil && len(objections) > 0 {
+		return either(objections) // these say why the calls that have ended are decided in no world
+	}
+	return err
+}
+
+// waits reports whether one of some calls has to be decided first: "Calls that touch the same record keep their order".
+func (m *model) waits(s *server, c *call, among set) bool {
+	for n := range (c.after & among).each() {
+		if s.outcomes[n] == nil && s.follows(m.calls[n], c, func(*edit) bool { return true }) {
+			return true
+		}
+	}
+	return false
+}
+
+// fates returns what has become of a store's calls, whether it knows or not, and which of them may be aborted:
+// "If a call that creates, moves or has a condition on a record fails, the later calls that touch that record become problems too".
+func (m *model) fates(s *server, q *queue, parked set) (f fates, abortable set) {
+	parked |= q.parked
+	var doubtful set
+	for n := range q.all().each() {
+		c, o := m.calls[n], s.outcomes[n]
+		aborted := false
+		for earlier := range (c.after & (f.failed | doubtful)).each() {
+			if s.follows(m.calls[earlier], c, (*edit).guards) {
+				abortable |= one(n)
+				// An edit that saw no record is not surely one of a record that is elsewhere.
+				sure := s.follows(m.calls[earlier], c, func(e *edit) bool { return e.guards() && (e.seen.exists() || e.region == c.region) })
+				aborted = aborted || sure && f.failed.has(earlier)
+			}
+			if m.restored.has(earlier) && s.mayFollow(m.calls[earlier], c) {
+				abortable |= one(n)
+			}
+			// A create that has been sent cannot make up for a delete that fails only after a restore.
+			if m.restored.has(n) && s.follows(m.calls[earlier], c, func(e *edit) bool { return e.op == client.OpDelete }) && c.creates() {
+				abortable |= one(n)
+			}
+		}
+		switch {
+		case parked.has(n) || o.applied() && q.dropped().has(n):
+			f.unsure, doubtful = f.unsure|one(n), doubtful|one(n)
+		case o.applied():
+			if strings.Contains(o.conflicts, "kept_server") || strings.Contains(o.conflicts, "removed") || slices.ContainsFunc(c.edits, func(e *edit) bool { return q.lost(e) != 0 }) {
+				f.unsure |= one(n)
+			}
+		case o.failed() || aborted || q.dropped().has(n):
+			f.failed |= one(n)
+		}
+	}
+	return f, abortable
+}
+
+// download lets a store's copy be at any later version.
+func (m *model) download(store int) {
+	m.change(func(w *world) {
+		for i, v := range w.now {
+			for r := range regions {
+				at := &w.copies[store][i][r]
+				*at = (one(v.index+1) - 1) &^ (one(bits.TrailingZeros64(uint64(*at))) - 1)
+			}
+		}
+	})
+}
+
+// freshen requires a store's copy of a region to be at these versions or later.
+func (w *world) freshen(store int, r region, least [ids]int) {
+	for i := range ids {
+		w.copies[store][i][r] &^= one(least[i]) - 1
+	}
+}
+
+func (w *world) indexes() (indexes [ids]int) {
+	for i, v := range w.now {
+		indexes[i] = v.index
+	}
+	return indexes
+}
+
+// edit applies an edit of the office's, which sees the record as it is.
+func (m *model) edit(e *edit, fresh identity) {
+	for s := range slots {
+		if m.hasRestored && !e.grows() && (e.values[s] != "" || e.op == client.OpPut) {
+			m.setSinceRestore[e.id] |= one(int(s))
+		}
+	}
+	m.change(func(w *world) {
+		next := *w.now[e.id]
+		next.store(e.region, e.alone(next.cells[e.region].content), fresh)
+		if e.op == client.OpMove {
+			next.move(e.region, e.to)
+		}
+		m.advance(&w.server, e.id, next)
+	})
+}
+
+func (m *model) backUp(name int) {
+	m.change(func(w *world) { w.backups[name] = intern(m.servers, w.server) })
+}
+
+func (m *model) restore(name int) {
+	m.restored, m.hasRestored = one(len(m.calls))-1, true
+	m.change(func(w *world) {
+		w.outcomes = w.backups[name].outcomes
+		for i, v := range w.backups[name].now {
+			m.advance(&w.server, id(i), *v)
+		}
+	})
+}
+
+// judgeRecords compares the server's records.
+func (w *world) judgeRecords(records *table) *Failure {
+	for i, v := range w.now {
+		for r, c := range v.cells {
+			if got := records[i][r]; got != c.content {
+				return failf("server", "the server has %s as %v, and should have %s", got.show(), ref{region(r), id(i)}, c.content.show())
+			}
+		}
+	}
+	return nil
+}
+
+// table is the records of a story.
+type table [ids][regions]content

@@ -1,0 +1,135 @@
+package stories
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// This file is what the office must be able to see of a tablet's work, once a story has ended.
+
+type officeConflict struct {
+	Record, Code, Author string
+	Lost                 officeContent
+	LostPlace            *string `json:"lost_place"`
+}
+
+type refusedCall struct {
+	Reason struct{ Code string }
+	Author string
+	Made   time.Time
+	Edits  []struct {
+		Op client.Op
+		ID string
+		officeContent
+	}
+}
+
+func (p *player) review() error {
+	var conflicts []officeConflict
+	var refused []refusedCall
+	for _, name := range p.regions {
+		var page struct {
+			Conflicts []officeConflict
+			Refused   []refusedCall
+		}
+		for _, list := range []string{"conflicts", "refused"} {
+			if err := p.ask(http.MethodGet, list+"?region="+name, nil, &page); err != nil {
+				return err
+			}
+		}
+		conflicts, refused = append(conflicts, page.Conflicts...), append(refused, page.Refused...)
+	}
+	var lines []string
+	for _, c := range conflicts {
+		c.Lost.Place = c.LostPlace
+		lost, err := c.Lost.values()
+		if err != nil {
+			return err
+		}
+		if applies(c.Code) {
+			lines = append(lines, c.Author+" "+conflictLine(c.Code, idOf(c.Record), lost))
+		}
+	}
+	slices.Sort(lines)
+	if err := p.model.keep(func(w *world) *Failure { return p.model.judgeOfficeConflicts(w, lines) }); err != nil {
+		return err
+	}
+	return p.model.keep(func(w *world) *Failure { return p.judgeFailedCalls(w, conflicts, refused) })
+}
+
+// judgeOfficeConflicts requires the office's list to have exactly the values that have lost.
+func (m *model) judgeOfficeConflicts(w *world, listed []string) *Failure {
+	var want []string
+	for _, c := range m.calls {
+		if o := w.outcomes[c.number]; o.applied() {
+			for line := range strings.Lines(o.conflicts) {
+				want = append(want, c.author+" "+line)
+			}
+		}
+	}
+	slices.Sort(want)
+	if !slices.Equal(want, listed) {
+		return failf("office-conflicts", "the office has the conflicts %q, and should have %q", listed, want)
+	}
+	return nil
+}
+
+// judgeFailedCalls requires the office to see each call that has failed, once, and none that has applied.
+// A restore takes the office's lists back, and a tablet does not offer a failed call again, so older calls may be missing.
+func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused []refusedCall) *Failure {
+	for _, c := range p.model.calls {
+		listings := 0
+		for _, r := range refused {
+			if r.lists(c) {
+				listings++
+			}
+		}
+		if listings > 1 || listings == 1 && w.outcomes[c.number].applied() {
+			return failf("office-twice", "%v is among the refused calls %d times, and %s", c, listings, w.outcomes[c.number].describe())
+		}
+		if listings == 1 || p.model.restored.has(c.number) {
+			continue
+		}
+		for _, t := range p.tablets {
+			for _, problem := range t.problems {
+				isConflict := func(o officeConflict) bool {
+					return o.Code == problem.Code && o.Record == problem.Edit.ID && o.Author == c.author
+				}
+				switch {
+				case problem.call != c.number:
+				case problem.Code == "moved" || problem.Code == "rule":
+					return failf("office-unaware-"+problem.Code, "%v has failed as %s, and is not among the office's refused calls: %+v", c, problem.Code, refused)
+				case (problem.Code == "deleted" || problem.Code == "changed") && !slices.ContainsFunc(conflicts, isConflict):
+					return failf("office-unaware-"+problem.Code, "%v has failed as %s, and is not among the office's conflicts", c, problem.Code)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// lists reports whether this is a call, whole and under its author. A put may be there as a patch of what it changes.
+func (r *refusedCall) lists(c *call) bool {
+	if r.Author != c.author || r.Made.UnixMilli() != c.made.UnixMilli() || len(r.Edits) != len(c.edits) {
+		return false
+	}
+	for i, e := range c.edits {
+		listed := r.Edits[i]
+		got, err := listed.values()
+		if err != nil || idOf(listed.ID) != e.id || listed.Op != e.op && e.op != client.OpPut {
+			return false
+		}
+		for s, value := range e.values {
+			had := slices.ContainsFunc(e.bases, func(b base) bool { return b.content[s] == value })
+			carried := e.op == client.OpPut && got[s] == "" && (value == e.seen[s] || had) || slot(s) == place && (value == "" || value == e.seen[s])
+			if stored(got[s]) != stored(value) && !carried {
+				return false
+			}
+		}
+	}
+	return true
+}

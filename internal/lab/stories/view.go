@@ -1,0 +1,280 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// This file is what reads show: "the needed records with pending edits applied".
+
+// places holds some of the places p, q and r, in each region.
+type places [regions]set
+
+const (
+	placeNames     = "pqr"
+	everywhere set = 1<<len(placeNames) - 1
+)
+
+func (p places) cover(r region, c content) bool {
+	at := strings.Index(placeNames, c[place])
+	return c.exists() && (p[r] == everywhere || at >= 0 && p[r].has(at))
+}
+
+// view is all that the app knows of a store.
+type view struct {
+	queue
+	store     int
+	inherited set // the calls that another copy of the store may have sent
+	needs     places
+	whole     places // needed ever since a complete sync
+	records   table
+	states    [ids][regions]client.State
+}
+
+// showing is one way to show a record of the copy.
+type showing struct {
+	from    region
+	version int
+	base
+	who     identity
+	held    bool
+	region  region
+	content content
+}
+
+// showings returns the ways in which the copy's record in a region may be shown.
+func (m *model) showings(w *world, v *view, at ref) (all []showing) {
+	f := fates{failed: v.dropped(), unsure: v.parked}
+	for _, p := range v.problems {
+		if p.applies() && p.Code != "overwrote" {
+			f.unsure |= one(p.call)
+		}
+	}
+	lay := func(ways []showing, calls set) []showing {
+		for n := range calls.each() {
+			if c := m.calls[n]; c.touches(at.id) {
+				ways = spread(ways, func(s showing, ch *choices) showing { return m.show(w, v, at.id, s, c, f, ch) })
+			}
+		}
+		return ways
+	}
+	for index := range w.copies[v.store][at.id][at.region].each() {
+		source := w.now[at.id].at(index)
+		cell := source.cells[at.region]
+		ways := []showing{{at.region, index, base{content: cell.content, holds: source.holds}, cell.identity, true, at.region, cell.content}}
+		// Outside the places that have been downloaded, the store may hold no group, and so know nothing of what has applied there.
+		if !v.whole.cover(at.region, cell.content) && v.whole[at.region] != everywhere {
+			ways = append(ways, showing{from: at.region, version: index, region: at.region})
+		}
+		all = append(all, lay(ways, v.live())...)
+	}
+	// A move leaves room for another record.
+	for n := range v.live().each() {
+		if e := m.calls[n].edits[0]; e.op == client.OpMove && e.ref == at {
+			all = append(all, lay([]showing{{from: anywhere, region: at.region}}, v.live()&^(one(n+1)-1))...)
+		}
+	}
+	return all
+}
+
+// show lays a call over a record, if reads do.
+func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *choices) showing {
+	n, o := c.number, w.outcomes[c.number]
+	// A call shows where it was made, and where the tablet knows that it has followed its record. It may show wherever else that record is.
+	must := v.listedIn[n] == s.region
+	if v.saved.has(n) && o != nil {
+		must = o.region == s.region
+	}
+	may := must || c.region == s.region || m.mayConcern(w, c, i, s)
+	must = must || c.region == s.region && s.content.exists() && !v.shows(i, s.region)
+	if o.failed() || !s.content.exists() && (v.saved.has(n) && !s.held || w.now[i].leadsTo(s.region) != s.region) {
+		must = false
+	}
+	// A store cannot tell whether its copy holds a call that another copy of it has sent.
+	unaware := (v.inherited & v.unsaved).has(n)
+	if !ch.allowed(may && (!s.holds.has(n) || unaware), !must || s.holds.has(n)) {
+		return s
+	}
+	before := s
+	for _, e := range c.edits {
+		beneath := s.content
+		switch {
+		case e.id != i, e.grows() && (c.retries|one(n))&s.holds != 0:
+		case e.op == client.OpAdd && unaware && s.content[number] != e.seen[number] && ch.either():
+		case e.op != client.OpMove:
+			s.content = m.layOne(e, s.content, f, ch)
+		case s.content.exists() && (s.region == e.region || s.region == e.to):
+			s.content, s.region = m.layOne(e, s.content, f, ch), e.to
+		case s.region == e.region && ch.either():
+			// Its record has gone, and until the server has refused it, it shows what its author saw.
+			saw := append([]content{e.seen}, m.expects(e, f).records...)
+			s.content, s.region = e.alone(saw[ch.among(len(saw))]), e.to
+		}
+		for lost := range v.lost(e).each() {
+			if s.content.exists() && s.content[lost] != beneath[lost] && ch.either() {
+				s.content[lost] = beneath[lost]
+			}
+		}
+	}
+	if s.content.exists() || before.content.exists() {
+		s.laid |= one(n)
+	}
+	return s
+}
+
+// shows reports whether an id is shown in a region other than this one.
+func (v *view) shows(i id, except region) bool {
+	for r, c := range v.records[i] {
+		if region(r) != except && c.exists() {
+			return true
+		}
+	}
+	return false
+}
+
+// mayConcern reports whether a record has ever had the id in a call's region, or the one that had has come to where none is shown.
+func (m *model) mayConcern(w *world, c *call, i id, s showing) bool {
+	for v := w.now[i]; v != nil; v = v.previous {
+		if s.who != 0 && v.cells[c.region].identity == s.who || s.who == 0 && v.leadsTo(c.region) == s.region {
+			return true
+		}
+	}
+	return false
+}
+
+// judgeView checks what reads show, and narrows down the versions that the copy may be at.
+func (m *model) judgeView(w *world, v *view) *Failure {
+	for i := range id(ids) {
+		var all []showing
+		for r := range region(regions) {
+			all = append(all, m.showings(w, v, ref{r, i})...)
+		}
+		for r := range region(regions) {
+			if f := m.judgeRecord(v, ref{r, i}, all); f != nil {
+				return f
+			}
+		}
+		for r := range region(regions) {
+			var versions set
+			for _, s := range all {
+				if s.from == r && v.fits(i, s, all) {
+					versions |= one(s.version)
+				}
+			}
+			if versions == 0 {
+				return failf("view-missing", "%v is not shown, and should be %s", ref{r, i}, describe(all, func(s showing) bool { return s.from == r }))
+			}
+			w.copies[v.store][i][r] = versions
+		}
+	}
+	return nil
+}
+
+// fits reports whether a showing agrees with the reads. Of two records that come to one name, either may be shown.
+func (v *view) fits(i id, s showing, all []showing) bool {
+	shown := v.records[i][s.region]
+	if shown == s.content || !shown.exists() && !v.needs.cover(s.region, s.content) {
+		return true
+	}
+	return shown.exists() && slices.ContainsFunc(all, func(other showing) bool {
+		return other.from != s.from && other.region == s.region && other.content == shown
+	})
+}
+
+// judgeRecord checks a record that is shown, and its state.
+func (m *model) judgeRecord(v *view, at ref, all []showing) *Failure {
+	shown, state := v.records[at.id][at.region], v.states[at.id][at.region]
+	if !shown.exists() {
+		return nil
+	}
+	if !v.needs.cover(at.region, shown) && state == client.Synced {
+		return failf("view-unneeded", "%v is shown as %s, outside the needs", at, shown.show())
+	}
+	explained := false
+	for _, s := range all {
+		// A record stays in view outside the needs for as long as an edit lies over it.
+		if s.region == at.region && s.content == shown && (s.laid != 0 || v.needs.cover(at.region, shown)) {
+			explained = true
+			if m.mayBe(state, v, at, s) {
+				return nil
+			}
+		}
+	}
+	if explained {
+		return failf("state-"+string(state), "%v is shown as %s, which is right, but it cannot be %s", at, shown.show(), state)
+	}
+	return failf("view-"+string(state), "%v is shown as %s, %s, and should be %s", at, shown.show(), state, describe(all, func(s showing) bool { return s.region == at.region }))
+}
+
+// mayBe reports whether a record can have a state.
+func (m *model) mayBe(state client.State, v *view, at ref, s showing) bool {
+	var concerned, here set
+	for n := range v.live().each() {
+		if m.calls[n].touches(at.id) {
+			concerned |= one(n)
+			if v.listedIn[n] == at.region && m.calls[n].edits[0].op != client.OpMove {
+				here |= one(n)
+			}
+		}
+	}
+	changed := s.content != s.base.content || s.region != s.from
+	pending := here&v.unsaved != 0 || changed && s.laid&v.unsaved != 0
+	problemHere, problemAnywhere := false, false
+	for _, p := range v.problems {
+		problemHere = problemHere || !p.resolved && p.edit.ref == at
+		problemAnywhere = problemAnywhere || !p.resolved && p.edit.id == at.id
+	}
+	switch state {
+	case client.Pending:
+		return concerned&v.unsaved != 0
+	case client.HasProblem:
+		return problemAnywhere && !pending
+	case client.Saved:
+		return concerned&v.saved&^v.settled != 0 && !pending && !problemHere
+	}
+	return state == client.Synced && !changed && !pending && !problemHere
+}
+
+func describe(all []showing, wanted func(showing) bool) string {
+	var texts []string
+	for _, s := range all {
+		if wanted(s) {
+			text := s.content.show()
+			if s.region != s.from {
+				text += " in " + s.region.String()
+			}
+			texts = addNew(texts, text)
+		}
+	}
+	if len(texts) == 0 {
+		return "nothing"
+	}
+	return strings.Join(texts, " or ")
+}
+
+// bases returns the ways in which reads may have come to show what they do of a record.
+func (m *model) bases(v *view, at ref) (bases []base) {
+	shown := v.records[at.id][at.region]
+	for i := range m.worlds {
+		for r := range region(regions) {
+			for _, s := range m.showings(&m.worlds[i], v, ref{r, at.id}) {
+				switch {
+				case s.region != at.region:
+				case s.content == shown && (shown.exists() || s.laid != 0):
+					bases = addNew(bases, s.base)
+					if !shown.exists() && !v.needs.cover(s.region, s.base.content) {
+						bases = addNew(bases, base{})
+					}
+				case !shown.exists() && !v.needs.cover(s.region, s.content):
+					bases = addNew(bases, base{}) // "An edit has seen only what Get returns"
+				}
+			}
+		}
+	}
+	if len(bases) == 0 {
+		return []base{{}}
+	}
+	return bases
+}

@@ -1,0 +1,291 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// world is one account of all that the app and the office cannot see. Its pointers are interned, so equal worlds compare equal.
+type world struct {
+	server
+	// copies says, for each store and record, which of the id's versions the store's copy may be at.
+	copies  [maxStores][ids][regions]set
+	backups [maxBackups]*server
+	began   [ids]int // the versions as the running sync began
+}
+
+const maxStores, maxBackups = 2, 3
+
+// server is what a backup holds.
+type server struct {
+	now      [ids]*version
+	outcomes [maxCalls]*outcome // nil for a call that it has not decided
+}
+
+// version is one id in all regions, between two of its changes.
+type version struct {
+	previous *version
+	index    int
+	cells    [regions]cell
+	holds    set // the calls that have applied to it
+}
+
+// cell is one id in one region. With a record's identity and no content, it is what that record has left behind as it moved.
+type cell struct {
+	content  content
+	identity identity
+}
+
+// identity tells apart the records that have had an id. Zero is none.
+type identity int
+
+// outcome is what has become of a call on the server.
+type outcome struct {
+	failures   string        // the codes that its edits may fail with, apart from "aborted"; empty if it has applied
+	conflicts  string        // one to a line
+	region     region        // where it was decided
+	identities [ids]identity // of the records that it met
+}
+
+func (o *outcome) applied() bool { return o != nil && o.failures == "" }
+func (o *outcome) failed() bool  { return o != nil && o.failures != "" }
+
+func (v *version) at(index int) *version {
+	for v.index > index {
+		v = v.previous
+	}
+	return v
+}
+
+// find returns the region of a record, or anywhere if it has been deleted.
+func (v *version) find(who identity) region {
+	return region(slices.IndexFunc(v.cells[:], func(c cell) bool { return c.identity == who && c.content.exists() }))
+}
+
+// leadsTo returns the region in which an edit finds its record, which is its own unless a record that has left it still exists.
+func (v *version) leadsTo(r region) region {
+	if to := v.find(v.cells[r].identity); to != anywhere {
+		return to
+	}
+	return r
+}
+
+// owner returns the record that has the id in a region, also if it has moved on.
+func (v *version) owner(r region) identity {
+	if v.find(v.cells[r].identity) == anywhere {
+		return 0
+	}
+	return v.cells[r].identity
+}
+
+// store gives a region's record new content. A new record gets the identity fresh.
+func (v *version) store(r region, c content, fresh identity) {
+	switch {
+	case !c.exists():
+		v.cells[r] = cell{}
+	case !v.cells[r].content.exists():
+		v.cells[r] = cell{c, fresh}
+	default:
+		v.cells[r].content = c
+	}
+}
+
+func (v *version) move(from, to region) {
+	v.cells[to], v.cells[from].content = v.cells[from], content{}
+}
+
+// advance makes next the id's latest version.
+func (m *model) advance(s *server, i id, next version) {
+	next.previous, next.index = s.now[i], s.now[i].index+1
+	s.now[i] = intern(m.versions, next)
+}
+
+func intern[T comparable](table map[T]*T, value T) *T {
+	p := table[value]
+	if p == nil {
+		p = new(value)
+		table[value] = p
+	}
+	return p
+}
+
+// decide has the server decide a call.
+func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server {
+	o := outcome{region: s.now[c.edits[0].id].leadsTo(c.region)}
+	var failures, conflicts []string
+	for _, e := range c.edits {
+		o.identities[e.id] = s.now[e.id].owner(c.region)
+		// "If all of a call's records have moved to one region, the library sends the call there."
+		if s.now[e.id].leadsTo(c.region) != o.region || e.op == client.OpMove && o.region != e.to {
+			o.region = c.region
+		}
+	}
+	if (m.mayHaveLostTrack(s, c) || o.region != c.region && m.recreates(c, f)) && ch.either() {
+		failures = []string{"moved", "deleted"}
+	}
+	var next [ids]version
+	for i, v := range s.now {
+		next[i] = *v
+	}
+	for _, e := range c.edits {
+		v := &next[e.id]
+		if s.now[e.id].leadsTo(o.region) != o.region {
+			failures = addNew(failures, "moved")
+			continue
+		}
+		r := merge(e, v.cells[o.region].content, m.expects(e, f), true, ch)
+		// "An add or an append that Resolve makes again counts once"
+		if e.grows() && c.retries&v.holds != 0 && (r.failure == "" || ch.either()) {
+			continue
+		}
+		if r.failure == "" && e.op == client.OpMove && o.region != e.to {
+			r.failure = refusesMove(v, o.region, e.to)
+		}
+		if r.failure != "" {
+			failures = addNew(failures, r.failure)
+			continue
+		}
+		// The value that the office has set since a restore may hold an add or an append already.
+		for s, value := range e.values.each() {
+			if before := v.cells[o.region].content; e.grows() && s != place && m.setSinceRestore[e.id].has(int(s)) && before[s] != e.seen[s] && ch.either() {
+				r.record[s], r.kept[s], r.removed[s] = before[s], value, ""
+			}
+		}
+		r.omit(q.lost(e), v.cells[o.region].content, e, ch)
+		was := s.now[e.id].cells[o.region]
+		v.store(o.region, r.record, identity(c.number+1))
+		if was.content.exists() && r.record.exists() {
+			v.cells[o.region].identity = was.identity // a call counts by its net effect
+		}
+		if e.op == client.OpMove && o.region != e.to {
+			v.move(o.region, e.to)
+		}
+		for code, lost := range map[string]values{"overwrote": r.overwrote, "kept_server": r.kept, "removed": r.removed} {
+			if lost != (values{}) {
+				conflicts = append(conflicts, conflictLine(code, e.id, lost))
+			}
+		}
+	}
+	for _, e := range c.edits {
+		if record := next[e.id].cells[o.region].content; record[bad] != "" {
+			failures = addNew(failures, "rule")
+		}
+	}
+	o.failures = strings.Join(failures, " ")
+	if o.failures == "" {
+		slices.Sort(conflicts)
+		o.conflicts = strings.Join(conflicts, "")
+		for i := range id(ids) {
+			if c.touches(i) {
+				next[i].holds |= one(c.number)
+				m.advance(&s, i, next[i])
+			}
+		}
+	}
+	s.outcomes[c.number] = intern(m.outcomes, o)
+	return s
+}
+
+func conflictLine(code string, i id, lost values) string {
+	return fmt.Sprintf("%s %v {%v}\n", code, i, lost)
+}
+
+func refusesMove(v *version, from, to region) string {
+	if owner := v.owner(to); owner != 0 && owner != v.cells[from].identity {
+		return "id_taken"
+	}
+	if v.cells[from].content[pinned] != "" {
+		return "rule"
+	}
+	return ""
+}
+
+// mayHaveLostTrack reports whether a call may have been told that its record has moved, and that record no longer is where this leads.
+// Such a call fails, since "it never reaches another record that has taken the id".
+func (m *model) mayHaveLostTrack(s server, c *call) bool {
+	for _, e := range c.edits {
+		now := s.now[e.id]
+		for v := now; v != nil; v = v.previous {
+			if v.index < c.since[e.id] && e.op != client.OpMove || v.leadsTo(c.region) == c.region || v.holds.has(c.number) || m.awaitsArrival(v, e) {
+				continue
+			}
+			if now.owner(c.region) != v.owner(c.region) || m.restored.has(c.number) {
+				return v.index >= c.since[e.id]
+			}
+			// "A move does not follow a rival's move to somewhere else", even if that leads on to its target, or back.
+			if e.op == client.OpMove && (v.leadsTo(c.region) != e.to && now.leadsTo(c.region) != c.region || v.index >= c.since[e.id] && now.leadsTo(c.region) == c.region) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// recreates reports whether a call creates a record behind a delete that has failed. It has counted on the id being free, so it need not follow.
+func (m *model) recreates(c *call, f fates) bool {
+	for n := range (c.after & (f.failed | f.unsure)).each() {
+		for _, earlier := range m.calls[n].edits {
+			if earlier.op == client.OpDelete && slices.ContainsFunc(c.edits, func(e *edit) bool { return e.id == earlier.id && e.creates() }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// awaitsArrival reports whether an edit waits for an earlier move of its record into its region.
+func (m *model) awaitsArrival(v *version, e *edit) bool {
+	for n := range (e.call.after &^ v.holds).each() {
+		if move := m.calls[n].edits[0]; move.op == client.OpMove && move.id == e.id && move.to == e.region {
+			return true
+		}
+	}
+	return false
+}
+
+// sameRecord reports whether a later edit is of the record that an earlier one touches, "also if it moves".
+func (s *server) sameRecord(earlier, later *edit) bool {
+	if earlier.id != later.id {
+		return false
+	}
+	if earlier.region == later.region || earlier.op == client.OpMove && earlier.to == later.region {
+		return true
+	}
+	v := s.now[later.id]
+	who := v.owner(earlier.region)
+	if o := s.outcomes[earlier.call.number]; o != nil {
+		who = o.identities[later.id]
+	}
+	return who != 0 && who == v.owner(later.region)
+}
+
+// mayFollow reports whether a call depends on an earlier one, if a record is taken to be in every region that it has ever been in.
+func (s *server) mayFollow(earlier, later *call) bool {
+	for _, e := range earlier.edits {
+		in := map[identity]set{}
+		for v := s.now[e.id]; v != nil && e.guards() && later.touches(e.id); v = v.previous {
+			for r, c := range v.cells {
+				in[c.identity] |= one(r)
+				if c.identity != 0 && in[c.identity].has(int(earlier.region)) && in[c.identity].has(int(later.region)) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// follows reports whether a call touches the record of one of an earlier call's edits, of those that counts accepts.
+func (s *server) follows(earlier, later *call, counts func(*edit) bool) bool {
+	for _, a := range earlier.edits {
+		for _, b := range later.edits {
+			if counts(a) && s.sameRecord(a, b) {
+				return true
+			}
+		}
+	}
+	return false
+}
