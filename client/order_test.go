@@ -7,13 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -171,50 +175,108 @@ func throughFirstTable(reply []byte) []byte {
 // A node reads a reply's tables one after the other. The proxy stretches that moment, with the start of one reply and the end of a later one.
 func TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply(t *testing.T) {
 	t.Parallel()
-	for _, answered := range []bool{true, false} {
+	for _, checks := range []bool{true, false} {
 		site, ana, _ := pair(t, north, south)
 		site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "18", "p")) // so that the reply has the table
 		proxy, config := site.NewProxy(), configFor(site, "ana")
 		config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+		alter := withoutCapability
+		if checks {
+			alter = bytes.Clone
+		}
 		proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
 			before := throughFirstTable(forward())
 			officeMoves(site, "north", "south")
 			after := forward()
-			_, _ = w.Write(append(before, after[len(throughFirstTable(after)):]...))
+			_, _ = w.Write(alter(append(before, after[len(throughFirstTable(after)):]...)))
 		})
 		ana = ana.as(config).sync().apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
+		var early atomic.Bool
 		proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
 			reply := forward()
-			if !answered { // as by a node of 0.3.0
-				reply = withoutWhereabouts(reply)
-			}
-			_, _ = w.Write(reply)
+			early.CompareAndSwap(false, bytes.Contains(reply, []byte("out_of_turn")))
+			_, _ = w.Write(alter(reply))
 		})
 		ana.sync().want(inTheSouth, `synced p {"status":"open","steps":["first","second"]}`)
-	}
-}
-
-func withoutWhereabouts(reply []byte) []byte {
-	source := bytes.NewReader(reply)
-	for frames := bufio.NewReader(source); ; {
-		start := len(reply) - source.Len() - frames.Buffered()
-		switch kind, _, _ := wire.ReadFrame(frames); kind {
-		case wire.Hello, wire.Heartbeat:
-		case wire.Whereabouts:
-			return append(reply[:start], reply[len(reply)-source.Len()-frames.Buffered():]...)
-		default:
-			return reply
+		if early.Load() != checks {
+			t.Errorf("where the leaders check the order (%v), the later call went first (%v)", checks, early.Load())
 		}
 	}
 }
 
-func TestOneIDInTwoRegionsCostsOneRequest(t *testing.T) {
+// The record is in the north whenever the tablet could look or ask, and in the south just when an upload arrives.
+func TestACallWaitsThoughItsRecordMovesBackJustBeforeIt(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	ana.apply(step(seventeen, "first"))
+	officeMoves(site, "north", "south")
+	ben := ana.as(configFor(site, "ben"))
+	must(t, ben.Sync(t.Context()))
+	const size = 2000 // tells the request that has the upload
+	ben.apply(step(inTheSouth, "second"), client.Patch(inTheSouth, client.Fields{"photo": noise(size)}), client.Patch(inTheSouth, client.Fields{"photo": nil}))
+	officeMoves(site, "south", "north")
+	var moved atomic.Bool
+	proxy, config := site.NewFilter(func(r *http.Request) *wire.Refusal {
+		if r.ContentLength > size && moved.CompareAndSwap(false, true) {
+			officeMoves(site, "north", "south")
+		}
+		return nil
+	}), configFor(site, "ben")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	ben = ben.as(config)
+	if err := ben.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) || !moved.Load() {
+		t.Errorf("the sync ended with %v, and the call was sent: %v", err, moved.Load())
+	}
+	ana = ben.as(configFor(site, "ana"))
+	must(t, ana.Sync(t.Context()))
+	if got := ana.as(configFor(site, "ben")).sync().sees(inTheSouth); !strings.Contains(got, `["first","second"]`) {
+		t.Errorf("the record is %s", got)
+	}
+}
+
+func TestAnUnavailableRegionHoldsUpNoNamesakeElsewhere(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const shards = 8
+	site := devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Copies: 1, Shards: shards}))
+	status, err := site.Status(t.Context())
+	must(t, err)
+	holder := func(region string) string { return status.Shards[placement.ShardOf(region, shards)].Holders[0] }
+	regions := map[bool]string{} // by whether they share a node with the meta shard
+	for i := range 4 * shards {
+		regions[holder(fmt.Sprint(i)) == status.Shards[0].Holders[0]] = fmt.Sprint(i)
+	}
+	up, down := order(regions[true], 17), order(regions[false], 17)
+	ana := newApp(t, configFor(site, "ana"), client.Need{Region: up.Region, Type: "order"}, client.Need{Region: down.Region, Type: "order"})
+	ana.apply(client.Put(up, client.Fields{})).apply(client.Put(down, client.Fields{})).sync()
+	for i := range site.Size() {
+		if site.Name(i) == holder(down.Region) {
+			must(t, site.Kill(i))
+		}
+	}
+	defer ana.apply(step(down, "first")).apply(step(up, "second")).live()() //nolint:errcheck // it is cancelled
+	site.Eventually("the later call is saved", func() bool { return ana.status().Unsaved == 1 })
+}
+
+// withoutCapability makes a reply that of a cluster which still has nodes of 0.4.0.
+func withoutCapability(reply []byte) []byte {
+	source := bytes.NewReader(reply)
+	frames, hello := bufio.NewReader(source), new(pb.Hello)
+	if _, payload, err := wire.ReadFrame(frames); err != nil || proto.Unmarshal(payload, hello) != nil {
+		return reply
+	}
+	hello.Capability = 0
+	start, _ := wire.AppendFrame(nil, wire.Hello, hello) // it has just been decoded
+	return append(start, reply[len(reply)-source.Len()-frames.Buffered():]...)
+}
+
+func TestOneIDInTwoRegionsCostsNoRequest(t *testing.T) {
 	t.Parallel()
 	site, ana, _ := pair(t, north, south)
 	for _, size := range []int{10, 50_000} {
 		site.Write("south", devicetest.Noise("order", "17", "p", size))
 		ana.sync().apply(step(seventeen, "first")).apply(step(inTheSouth, "second"))
-		if got := ana.sync().status().Requests; got != 2 {
+		if got := ana.sync().status().Requests; got != 1 {
 			t.Errorf("after %d bytes the calls took %d requests", size, got)
 		}
 	}

@@ -140,5 +140,9 @@ func (o *officeTool) write(call office.Call) error {
 	if err := o.do(call, &receipt); err != nil {
 		return err
 	}
-	return o.show(receipt, sentence(fmt.Sprintf("saved at position %d; records changed: %d", receipt.Position, receipt.Changed)))
+	where := ""
+	if receipt.Region != "" {
+		where = " of region " + cellText(receipt.Region)
+	}
+	return o.show(receipt, sentence(fmt.Sprintf("saved at position %d%s; records changed: %d", receipt.Position, where, receipt.Changed)))
 }

@@ -8,10 +8,12 @@
 
 **Fix.** Before a sync relies on two rows being two records, it asks a node where they are, in a request that does nothing else (`SyncRequest.locate`). Unless the node finds the earlier call's record where it was, and not leaving, the later call waits until the earlier one is answered, or its table is up to date and still has the record (`device/namesakes.go`). A 0.3.0 node does not answer, so the call waits.
 
+The question has since been replaced by [a check in the leader](../moved-calls.md#order).
+
 **Failed attempts.** Always waiting is complete and simpler. But copies of a store then number their uploads differently whenever ids repeat in two regions, and park edits: `TestKilledAtEveryStorageWrite` failed. A question changes no number.
 
 The first fix trusted two rows if one reply of at most 16 KiB had brought all changes. That left a record which moved while the node prepared such a reply. The question has replaced that flag.
 
 **Cost.** A queue that edits one id in two regions takes a second request, and the later call waits while the earlier one's region is unavailable. Not timed.
 
-**Tests.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`, `TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply`, `TestOneIDInTwoRegionsCostsOneRequest`, `TestALiveSyncSavesOneIDInTwoRegionsWhileTheAppKeepsEditing`. `TestReplyCutAnywhere` edits one id in two regions, so its proxy now lets the question through before it replays and cuts the recorded reply.
+**Tests.** `TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder`, `TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply`, `TestOneIDInTwoRegionsCostsNoRequest`, `TestALiveSyncSavesOneIDInTwoRegionsWhileTheAppKeepsEditing`. `TestReplyCutAnywhere` edits one id in two regions, so its proxy now lets the question through before it replays and cuts the recorded reply.

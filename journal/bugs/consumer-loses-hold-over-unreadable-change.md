@@ -10,6 +10,7 @@
 
 **Cost.** A consumer that really has expired holds the log for its `hold_seconds`, within the log's size limit, until it is removed.
 
-**Not covered.** A list of consumers judges each by the lister's token, so the operator may be shown `expired` for one that its own reader can still use.
+**The list had the same cause.** It judged each consumer by the lister's token, so the operator was shown `expired` for one that its own reader could still use. A consumer now keeps the read scopes with which its device last used it, and is judged by those.
+Until that device has used it they are unknown, so a list that would say `behind` or `expired` says `unused`.
 
 **Test.** `TestReview/holds`.

@@ -8,6 +8,6 @@
 
 **Fix.** It queues the failed edits of one call together, also one that the office has as a conflict. Only a call whose puts, now whole, pass the limits of an upload is still divided.
 
-**Left.** A call that a rule refused is listed twice, whole each time.
+A call that the server had listed already was then listed twice, and could be applied twice. Its outcomes now say `listed`, and the tablet leaves it out. That is safe only because the list no longer drops its oldest items.
 
-**Test.** `TestEraseHandsInWhatFailedBeforeTheOrder` counts the items.
+**Tests.** `TestEraseHandsInWhatFailedBeforeTheOrder` and `TestAnEraseListsNoCallAgain` count the items.

@@ -18,8 +18,16 @@ Positions so have many gaps, and the search for a value's writer now counts call
 **Cost.** An upload with a delete takes a second commit, in the meta shard, and one with a put that may create takes a barrier there. A node's concurrent uploads share both. Both wait while the meta shard elects a leader, where they used to have five seconds' grace. Patches pay nothing. Not timed on a quiet machine.
 A position now [tells how busy other shards are](position-counts-other-shards-calls.md).
 
-**Not covered.** A create that begins before the delete has been acknowledged. The id may then be in two regions at once, and no numbering serves one row for two records: put in east, put in west, patch and delete in east leaves west's record, whose only change is the oldest but one. The manual's recipe by region, type and id serves that too.
+**A delete that was never acknowledged** left the floor behind for good, though everyone could see it: the request ended with its link, or the leader died, between the two commits. An entry with a delete now notes its position,
+and a leader's upkeep raises the floor to that after a failed request and when it takes a shard over. That takes a second or two.
+
+**What no numbering can serve.** Two live records with one id: put in east, put in west, patch and delete in east leaves west's record, whose only change is the oldest but one. One row cannot hold both.
+Refusing the second put would take a directory of all ids, and would break ids that are only unique within a region, which the manual allows. The recipe by region, type and id serves this.
+
+A create that races with the delete's own request is the same case to its sender, who cannot know that the two never overlapped. Raising the floor before the delete commits would close even that, but the delete's position is not known until then.
+Creates jump to each reservation and so overtake it, and the leader would have to hold its whole shard for a commit in the meta shard, in nearly every batch of a storm. That is from reasoning, and was not built.
+
 Revisions that 0.3.0 has given stay as they are. So do those of creates during an upgrade, and in the second or two after it, until each shard has raised the floor for its earlier deletes.
 Closing those seconds would make every create wait for every shard's leader, and leave the upgrade's own minutes as they are.
 
-**Tests.** `TestARecordOutranksTheDeleteOfItsIDInAnyRegion`, `TestDeletesCountAfterTwoUpgrades`, `TestWritersAreFoundAcrossManyGaps`, and `TestAMirrorEqualsTheServerThoughIDsAreUsedAgain` for the recipe.
+**Tests.** `TestARecordOutranksTheDeleteOfItsIDInAnyRegion`, `TestARecordOutranksADeleteThatWasNeverAcknowledged`, `TestDeletesCountAfterTwoUpgrades`, `TestWritersAreFoundAcrossManyGaps`, and `TestAMirrorEqualsTheServerThoughIDsAreUsedAgain` for the recipe.

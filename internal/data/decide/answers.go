@@ -38,7 +38,7 @@ func (b *Batch) NoteAnswer(hash string, receipt *pb.Receipt) error {
 		return nil
 	}
 	stamp := func(ms int64) string { return fmt.Sprintf("%016x", max(ms, 0)) }
-	b.Entry.SetRow(answerRows+hash, &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Changed: receipt.Changed})
+	b.Entry.SetRow(answerRows+hash, &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Changed: receipt.Changed, Region: receipt.Region})
 	b.Entry.SetRow(answerTimeRows+stamp(b.Now.UnixMilli())+hash, new(emptypb.Empty))
 	oldest, cleared := stamp(b.Earliest().Add(-KeyLifetime).UnixMilli()), 0
 	return b.Shard.Rows(answerTimeRows, "", func(name string, _ []byte) error {

@@ -164,6 +164,9 @@ func (b *Batch) finish() ([]byte, error) {
 			b.Entry.SetHead(g.table.Name, g.stored.ID, g.head, g.crossed)
 		}
 	}
+	if len(b.tombstones) > 0 {
+		b.Entry.NoteDelete()
+	}
 	if err := b.forgetArrivals(); err != nil {
 		return nil, err
 	}

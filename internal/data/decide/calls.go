@@ -35,8 +35,6 @@ var (
 	tooMuchWork = &pb.Error{
 		Code: record.CodeTooLarge, Message: "edits that commit together may compare 128 MiB of values, or take about 4 million steps of rules",
 	}
-	abortedByCall    = &pb.Error{Code: record.CodeAborted, Message: "another edit of the same call failed"}
-	abortedByEarlier = &pb.Error{Code: record.CodeAborted, Message: "an earlier create or precondition of one of the call's records failed"}
 )
 
 // editing is what a batch keeps from one upload to the next.
@@ -63,8 +61,9 @@ type run struct {
 	outcomes
 
 	failed   []uint32                 // the premises of calls that failed
-	blocked  map[recordName]*pb.Error // and their records, with the calls' rejections if the office is shown them
-	refusals []refusedCall            // for the office
+	blocked  map[recordName]*pb.Error // and their records, with the calls' reasons if the office is shown them
+	waiting  map[recordName]bool      // the records of calls that were out of turn
+	refusals []refusedCall            // for the office, in an upload without calls
 	writer   *rules.Writer
 
 	imported        []importedRow
@@ -83,6 +82,7 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 	r := run{Batch: b, u: u, failed: slices.Clone(from.GetFailed())}
 	r.outcomes = newOutcomes(from.GetReceipt())
 	r.recallBlocked()
+	r.recallWaiting()
 	b.applied = store.Applied{
 		Position: b.Entry.Position + 1, Region: u.Upload.Region, Device: u.machine(), User: u.user(),
 		Made: b.applied.Made[:0], Versions: b.applied.Versions[:0],
@@ -104,12 +104,8 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 		r.endSeries(draft)
 	}
 	for _, call := range r.refusals {
-		room, err := b.keepRefused(u, call)
-		if err != nil {
+		if _, err := b.keepRefused(u, call); err != nil {
 			return nil, err
-		}
-		if !room {
-			break
 		}
 	}
 	b.heldBytes += r.held
@@ -120,39 +116,6 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 		}
 	}
 	return r.receipt, nil
-}
-
-// recallBlocked blocks the records whose premises have failed in earlier entries, for the reasons that abort gave then.
-func (r *run) recallBlocked() {
-	calls, outcomes, first, end := r.u.calls, r.receipt.Outcomes, 0, 0
-	var reason *pb.Error
-	for _, premise := range r.failed {
-		if int(premise) >= end {
-			for ; int(premise) >= end; calls = calls[1:] {
-				first, end = end, end+int(calls[0].Edits)
-			}
-			for len(outcomes) > 0 && int(outcomes[0].Edit+outcomes[0].More) < first {
-				outcomes = outcomes[1:]
-			}
-			reason = r.reviewedFor(first, end, outcomes)
-		}
-		if r.u.edits[premise].Id != "" { // otherwise its writer has taken it out, with all that depends on it
-			put(&r.blocked, nameOf(r.u.edits[premise]), reason)
-		}
-	}
-}
-
-// reviewedFor returns the reason for which the office is shown a failed call, or nil. The outcomes start with the call's.
-func (r *run) reviewedFor(first, end int, outcomes []*pb.Outcome) *pb.Error {
-	if at := slices.IndexFunc(r.u.edits[first:end], r.isBlocked); at >= 0 {
-		return r.blocked[nameOf(r.u.edits[first+at])]
-	}
-	for i := 0; i < len(outcomes) && int(outcomes[i].Edit) < end; i++ {
-		if reviewed(outcomes[i].Rejection) {
-			return outcomes[i].Rejection
-		}
-	}
-	return nil
 }
 
 func nameOf(e *pb.Edit) recordName { return recordName{e.Type, e.Id} }
@@ -202,7 +165,7 @@ func (r *run) commit(since savepoint, call int) {
 // keeps reports whether a conflict is stored. One is not if its values wait elsewhere, from where they could be applied a second time:
 // with a call's writer, who may follow a record that has moved, or on the list of refused calls.
 func (r *run) keeps(c *pb.Conflict) bool {
-	return (c.Code != record.ConflictMoved || len(r.u.calls) == 0) && (r.u.Reviews == 0 || !record.Aborts(c.Code))
+	return (c.Code != record.ConflictMoved || len(r.u.calls) == 0) && (!r.u.Reviewed || !record.Aborts(c.Code))
 }
 
 func (r *run) sliceIsFull() bool { return r.held > sliceEffectBytes || r.work > sliceWorkBytes }
@@ -267,7 +230,7 @@ func (r *run) applyCalls(next int) (int, error) {
 			return first, nil
 		}
 		start := r.begin()
-		guilty, failure, err := r.tryCall(first, end)
+		guilty, failure, err := r.tryCall(first, end, call.HandedIn)
 		if err == errNoMemory || err == errOverLimit && first > next && r.receiptHasRoom() {
 			r.rollback(start)
 			r.Entry.Position--
@@ -278,10 +241,13 @@ func (r *run) applyCalls(next int) (int, error) {
 		}
 		if err == nil && failure.Failed() {
 			r.rollback(start)
-			err = r.abort(refusedCall{first: first, end: end, madeMS: made}, guilty, failure)
+			err = r.abort(refusedCall{first: first, end: end, madeMS: made, handedIn: call.HandedIn}, guilty, failure)
 		}
 		if err != nil {
 			return 0, err
+		}
+		if r.u.Credit != nil {
+			made = r.u.Credit.MadeMS
 		}
 		r.noteCall(first, end, failure.Failed())
 		r.commit(start, len(r.applied.Made))
@@ -291,14 +257,20 @@ func (r *run) applyCalls(next int) (int, error) {
 }
 
 // tryCall applies a call's edits up to the first that fails.
-func (r *run) tryCall(first, end int) (guilty int, failure record.Result, err error) {
-	if draft, editor := r.seriesOf(first, end); editor != nil {
-		return first, r.applyInSeries(draft, editor, first), nil
-	}
+func (r *run) tryCall(first, end int, handedIn bool) (guilty int, failure record.Result, err error) {
 	if len(r.blocked) > 0 && !r.u.Upload.Surrender {
 		if at := slices.IndexFunc(r.u.edits[first:end], r.isBlocked); at >= 0 {
 			return first + at, record.Result{Rejection: abortedByEarlier}, nil
 		}
+	}
+	if handedIn && !r.u.Upload.Surrender {
+		return first, record.Result{Rejection: givenUp}, nil
+	}
+	if waits, err := r.mustWait(first, end); waits || err != nil {
+		return first, record.Result{Rejection: outOfTurn}, err
+	}
+	if draft, editor := r.seriesOf(first, end); editor != nil {
+		return first, r.applyInSeries(draft, editor, first), nil
 	}
 	r.inCompany = end-first > 1
 	for i := first; i < end; i++ {
@@ -309,65 +281,6 @@ func (r *run) tryCall(first, end int) (guilty int, failure record.Result, err er
 	}
 	r.settleAll()
 	return r.checkCall()
-}
-
-func (r *run) isBlocked(e *pb.Edit) bool {
-	_, blocked := r.blocked[nameOf(e)]
-	return blocked
-}
-
-// abort gives a failed call's edits their outcomes. A call that met a moved record may be sent again to the new region,
-// so its writer is told of every such record, and later calls to those records do not depend on it.
-func (r *run) abort(call refusedCall, guilty int, failure record.Result) error {
-	others := record.Result{Rejection: abortedByCall}
-	if failure.Rejection == abortedByEarlier {
-		// It is reviewed with the call that it depends on.
-		others, call.reason = failure, r.blocked[nameOf(r.u.edits[guilty])]
-	} else if reviewed(failure.Rejection) {
-		call.reason = failure.Rejection
-	}
-	if call.reason != nil {
-		r.refusals = append(r.refusals, call)
-	}
-	for i := call.first; i < call.end; i++ {
-		if r.u.rejections[i] == skipped {
-			continue
-		}
-		outcome := others
-		if i == guilty {
-			outcome = failure
-		} else if hasMoved(failure) && r.u.rejections[i] == nil {
-			movedTo, err := r.movedTo(r.u.edits[i])
-			if err != nil {
-				return err
-			}
-			if origin := r.u.edits[i].Followed.GetOrigin(); origin == failure.Conflicts[0].MovedTo {
-				movedTo = origin // the call goes back whole
-			}
-			if movedTo != "" {
-				outcome = r.movedAway(r.u.edits[i], movedTo, nil)
-			}
-		}
-		r.fail(i, outcome)
-		if e := r.u.edits[i]; !hasMoved(outcome) && record.IsPremise(e) && !r.isBlocked(e) {
-			r.failed = append(r.failed, uint32(i))
-			put(&r.blocked, nameOf(e), call.reason)
-		}
-	}
-	return nil
-}
-
-func hasMoved(r record.Result) bool {
-	return len(r.Conflicts) > 0 && r.Conflicts[0].Code == record.ConflictMoved
-}
-
-func (r *run) movedTo(e *pb.Edit) (string, error) {
-	name := record.Table{Region: r.u.Upload.Region, Type: e.Type}
-	if t := r.tables[name]; t != nil && t.records[e.Id] != nil {
-		return t.records[e.Id].movedTo, nil
-	}
-	where, err := r.Shard.Locate(name, e.Id)
-	return where.MovedTo, err
 }
 
 // finishUploads writes what is written once per entry for its uploads.

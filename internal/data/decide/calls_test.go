@@ -31,7 +31,7 @@ func called(t testing.TB, region string, calls ...[]*pb.Edit) *pb.Submission {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &pb.Submission{Device: "tablet", Upload: upload, WriteScopes: []string{"*/*"}}
+	return &pb.Submission{Device: "tablet", Upload: upload, WriteScopes: []string{"*/*"}, ReadScopes: []string{"*/*"}}
 }
 
 func call(edits ...*pb.Edit) []*pb.Edit { return edits }
@@ -103,7 +103,11 @@ func TestACallAppliesWhollyOrNotAtAll(t *testing.T) {
 		"a bad edit":       {[][]*pb.Edit{call(take, edit(pb.Edit_PATCH, "order", "{"))}, "0 aborted, 1 invalid_edit", untouched, ""},
 		"moved records": {
 			[][]*pb.Edit{call(take, requiring(edit(pb.Edit_PATCH, "gone", "2"), "1"), edit(pb.Edit_PUT, "gone", "3")), call(create("gone", "4"))},
-			"0 aborted, 1 moved south, 2 moved south, 3 moved south", untouched, "",
+			"0 aborted, 1 moved south, 2 moved south, 3 aborted", untouched, "",
+		},
+		"a call that can follow its record": {
+			[][]*pb.Edit{call(requiring(edit(pb.Edit_PATCH, "gone", "2"), "1"), edit(pb.Edit_PUT, "gone", "3")), call(create("gone", "4"))},
+			"0 moved south, 1 moved south, 2 moved south", untouched, "",
 		},
 		"a create beside a moved record": {
 			[][]*pb.Edit{call(edit(pb.Edit_PATCH, "gone", "2"), create("order", "2")), call(edit(pb.Edit_PATCH, "order", "3"))},

@@ -45,6 +45,8 @@ type Leader struct {
 	AtLeast func(format int) bool
 	// OldDeletes reports whether the cluster has run a release whose deletes may have left no tombstone. It may be nil.
 	OldDeletes func() bool
+	// ArrivalsNoted reports whether every record that has come to its region by a move has a note of that. It may be nil.
+	ArrivalsNoted func() bool
 	// Epoch returns the cluster's epoch. It may be nil.
 	Epoch func() uint64
 	// SettingsCurrent reports whether this node's settings, such as the conflict policy, are recent enough to decide by.

@@ -19,10 +19,14 @@ type Upload struct {
 	Reviewed bool
 	// Reviews is the number of the refused call that the upload applies or dismisses.
 	Reviews uint64
+	// Credit is set if the history is to name another than the token's user as the call's author.
+	Credit *Credit
 	// Request is the hash for NoteAnswer, if the upload is a move that Reviews one.
 	Request string
 	// Office says that the upload came by the office interface.
 	Office bool
+	// Familiar says that the token's subject has been able to read the region, so it is no stranger to the list of refused calls.
+	Familiar bool
 	// Alone and After are the Job's, for Decider.Commit.
 	Alone bool
 	After record.Position
@@ -74,6 +78,9 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	list, err := wire.DecodeUploadWithin(s.Upload, fits)
 	if err != nil {
 		return &Upload{Submission: s, refusal: err}
+	}
+	if behind := s.Upload.Behind; !slices.IsSorted(behind) || len(behind) > 0 && (len(list.Calls) == 0 || int(behind[len(behind)-1]) >= len(list.Edits)) {
+		return &Upload{Submission: s, refusal: wire.Refuse(wire.CodeMalformed, "behind must list edits of the upload's calls, in order")}
 	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
@@ -173,7 +180,11 @@ func (u *Upload) machine() string { return cmp.Or(u.Machine, u.Device) }
 
 // user names the upload's author, or is empty if the device's name does.
 func (u *Upload) user() string {
-	if user := cmp.Or(u.User, u.Device); user != u.machine() {
+	user := cmp.Or(u.User, u.Device)
+	if u.Credit != nil {
+		user = u.Credit.User
+	}
+	if user != u.machine() {
 		return user
 	}
 	return ""

@@ -20,7 +20,8 @@ const (
 // outcomes is a receipt in the making. Neighbours with the same rejection share an outcome.
 type outcomes struct {
 	receipt      *pb.Receipt
-	outcomeBytes int // without conflicts' values
+	outcomeBytes int  // without conflicts' values
+	listed       bool // the office has been given the call whose outcomes are being added
 }
 
 func newOutcomes(soFar *pb.Receipt) outcomes {
@@ -41,12 +42,12 @@ func (o *outcomes) reject(edit int, rejection *pb.Error) {
 	}
 	if n := len(o.receipt.Outcomes); n > 0 {
 		last := o.receipt.Outcomes[n-1]
-		if last.Edit+last.More+1 == uint32(edit) && last.Rejection.GetCode() == rejection.Code && last.Rejection.Message == message {
+		if last.Edit+last.More+1 == uint32(edit) && last.Rejection.GetCode() == rejection.Code && last.Rejection.Message == message && last.Listed == o.listed {
 			last.More++
 			return
 		}
 	}
-	o.receipt.Outcomes = append(o.receipt.Outcomes, &pb.Outcome{Edit: uint32(edit), Rejection: &pb.Error{Code: rejection.Code, Message: message}})
+	o.receipt.Outcomes = append(o.receipt.Outcomes, &pb.Outcome{Edit: uint32(edit), Rejection: &pb.Error{Code: rejection.Code, Message: message}, Listed: o.listed})
 	o.outcomeBytes += 16 + len(rejection.Code) + len(message)
 }
 
@@ -63,7 +64,7 @@ func (r *run) meet(edit int, conflicts []*pb.Conflict) {
 	e := r.u.edits[edit]
 	for _, c := range conflicts {
 		r.attribute(c, e)
-		r.receipt.Outcomes = append(r.receipt.Outcomes, &pb.Outcome{Edit: uint32(edit), Conflict: c})
+		r.receipt.Outcomes = append(r.receipt.Outcomes, &pb.Outcome{Edit: uint32(edit), Conflict: c, Listed: r.listed && c.Code == record.ConflictMoved})
 		bare := 64 + len(c.Type) + len(c.Record) + len(c.Device) + len(c.User) + len(c.MovedTo)
 		r.outcomeBytes += bare
 		r.held += 2*(bare+lostBytes(c)) + len(r.u.Upload.Region) // once in its row and once in the reply

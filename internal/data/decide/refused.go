@@ -1,8 +1,8 @@
 package decide
 
 import (
+	"cmp"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,17 +14,20 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// Each shard lists the calls that a rule or a token's scopes have refused, and those of devices that were ordered to erase their copy,
-// so that the office can review them. The first two kinds stay on their tablets too, so the list may leave some out or drop them.
-// The last kind has no other copy: it is never dropped, and its upload waits if there is no room.
+// Each shard lists the calls that did not apply and whose values the office would otherwise never see. Nothing leaves the list but by a review.
+//
+//   - A call that has failed on a record that has moved or is gone is always listed, as are those that depend on it. Only a token that
+//     may write the region can add these, and it could as well store records.
+//   - The calls of a device that was ordered to erase its copy have no other copy. Their upload waits if there is no room.
+//   - Those that a rule or the token's scopes have refused stay on their tablets too. If there is no room they are only counted.
 
-// A subject's calls are listed while its share of the list is within the limit for their kind.
+// A subject's calls of the last two kinds are listed while its share of the list is within the limit for their kind.
 const (
-	strangerShare  = 32 << 10 // forbidden, in a region where the subject has never had a writer
+	strangerShare  = 32 << 10 // forbidden, in a region that the subject has had nothing to do with
 	forbiddenShare = 1 << 20
 	ruleShare      = 5 << 20
 	erasedShare    = 64 << 20
-	// maxRefusedBytes bounds the droppable items of all subjects. The oldest make way.
+	// maxRefusedBytes bounds the last kind for all subjects together.
 	maxRefusedBytes = 32 << 20
 )
 
@@ -34,8 +37,8 @@ var surrendered = &pb.Error{Code: record.CodeErased, Message: "the device was or
 type refusedDraft struct {
 	totals  *pb.RefusedTotals // nil until the batch changes the list
 	shares  map[string]uint64
-	seen    map[uint64]bool // the identities that it has listed
-	dropped uint64          // the last item that it has looked at to make room
+	seen    map[uint64]uint64             // the numbers of the items that it has listed, by their identities
+	leftOut map[leftOutName]*numberedItem // the counts that it has raised
 }
 
 func (b *Batch) refusedShare(subject string) (uint64, error) {
@@ -49,13 +52,20 @@ func (b *Batch) refusedShare(subject string) (uint64, error) {
 	return share, err
 }
 
-// countRefused adds an item to the totals and to its subject's share, or takes it out.
-func (b *Batch) countRefused(item *pb.Refused, add bool) error {
-	share, err := b.refusedShare(item.Subject)
-	if err == nil && b.refused.totals == nil {
+func (b *Batch) loadRefusedTotals() (err error) {
+	if b.refused.totals == nil {
 		b.refused.totals, err = b.Shard.RefusedTotals()
 	}
-	if err != nil {
+	return err
+}
+
+// countRefused adds an item to the totals and to its subject's share, or takes it out.
+func (b *Batch) countRefused(item *pb.Refused, add bool) error {
+	if !reviewed(item.Reason) {
+		return nil
+	}
+	share, err := b.refusedShare(item.Subject)
+	if err := cmp.Or(err, b.loadRefusedTotals()); err != nil {
 		return err
 	}
 	size := store.RefusedBytes(item)
@@ -78,73 +88,111 @@ func (b *Batch) DropRefused(number uint64, item *pb.Refused) error {
 	return b.countRefused(item, false)
 }
 
+// DropRefusedEdits takes some of an item's edits off the list, and the item with its last. Its job must be alone.
+func (b *Batch) DropRefusedEdits(number uint64, edits []uint32) error {
+	item, err := b.Shard.RefusedItem(number)
+	if err != nil {
+		return err
+	}
+	if err := b.countRefused(item, false); err != nil {
+		return err
+	}
+	for _, i := range edits {
+		e := item.Edits[i]
+		b.noteDroppedFields(record.Table{Region: item.Region, Type: e.Type}, e.Id, e.Fields)
+		item.Edits[i] = &pb.Edit{Op: pb.Edit_SKIP, Type: e.Type}
+	}
+	if !slices.ContainsFunc(item.Edits, func(e *pb.Edit) bool { return e.Op != pb.Edit_SKIP }) {
+		b.Entry.DeleteRefused(number, item)
+		return nil
+	}
+	b.Entry.SetRefused(number, item)
+	return b.countRefused(item, true)
+}
+
+// Credit names who made a call that the office applies, and when.
+type Credit struct {
+	User   string
+	MadeMS int64
+}
+
+// CreditFor returns nil for a call that its author was not allowed to make. Applying that is the office's own act.
+func CreditFor(item *pb.Refused) *Credit {
+	if reviewed(item.Reason) {
+		return nil
+	}
+	return &Credit{cmp.Or(item.User, item.Device), item.MadeMs}
+}
+
 // refusedCall is a run of an upload's edits that were refused together.
 type refusedCall struct {
 	first, end int
 	madeMS     int64
 	reason     *pb.Error
 	identity   uint64
+	followers  uint64   // how many later calls are left out with it, if it is
+	handedIn   bool     // its writer has given up on it
+	inConflict *pb.Edit // one of them that is kept as a conflict instead
 }
 
-// reviewed reports whether the office is shown the calls that are rejected like this. A failed precondition is not among them:
+// reviewed reports whether the office is shown the calls that are rejected like this, within their subject's share. A failed precondition is not among them:
 // it is an edit doing what its writer asked.
 func reviewed(rejection *pb.Error) bool {
 	code := rejection.GetCode()
 	return code == record.CodeRule || code == record.CodeForbidden || code == record.CodeErased
 }
 
-// keepRefused lists a call if its subject's share has room for it. It reports whether there was room.
-func (b *Batch) keepRefused(u *Upload, call refusedCall) (room bool, _ error) {
-	limit, err := b.shareLimit(u, call.reason)
-	if err != nil {
-		return false, err
-	}
-	share, err := b.refusedShare(u.Device)
-	if err != nil || share >= limit {
-		return false, err
+// keepRefused lists a call, and returns its number. If there is no room it counts the call as left out, and returns 0.
+func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error) {
+	if u.Reviewed {
+		return 0, nil
 	}
 	item := &pb.Refused{
 		Region: u.Upload.Region, Subject: u.Device, Device: u.machine(), User: u.user(),
-		TimeMs: b.Now.UnixMilli(), MadeMs: call.madeMS, Reason: call.reason, Identity: call.identity,
+		TimeMs: b.Now.UnixMilli(), MadeMs: call.madeMS, Reason: call.reason, Identity: call.identity, Position: uint64(b.Entry.Position),
 	}
 	for i := call.first; i < call.end; i++ {
-		// An import has its own file of rejected rows.
-		if e := u.edits[i]; e.Op != pb.Edit_SKIP && e.Import == nil {
+		if e := u.edits[i]; isWork(e) && e != call.inConflict {
 			item.Edits = append(item.Edits, u.original(i))
 		}
 	}
-	if len(item.Edits) == 0 {
-		return true, nil
-	}
-	if share+store.RefusedBytes(item) > limit {
-		return false, nil
+	if err := b.loadRefusedTotals(); err != nil || len(item.Edits) == 0 {
+		return 0, err
 	}
 	if call.identity != 0 {
-		listed, err := b.Shard.ListsRefused(item)
-		if listed || b.refused.seen[call.identity] || err != nil {
-			return true, err
+		number, err := b.Shard.RefusedNumber(item)
+		number = cmp.Or(b.refused.seen[call.identity], number)
+		if number != 0 || err != nil {
+			return number, err
 		}
-		put(&b.refused.seen, call.identity, true)
 	}
-	if err := b.countRefused(item, true); err != nil {
-		return false, err
+	if reviewed(item.Reason) && !u.Upload.Surrender { // admitSurrender has seen to its room
+		limit, limitErr := b.shareLimit(u, item.Reason)
+		share, err := b.refusedShare(u.Device)
+		if err := cmp.Or(limitErr, err); err != nil {
+			return 0, err
+		}
+		if size := store.RefusedBytes(item); share+size > limit || b.refused.totals.Bytes+size > maxRefusedBytes {
+			return 0, b.countLeftOut(item, 1+call.followers, limit == strangerShare)
+		}
 	}
 	b.refused.totals.Last++
 	b.Entry.SetRefused(b.refused.totals.Last, item)
-	return true, b.makeRoomForRefused()
+	if call.identity != 0 {
+		put(&b.refused.seen, call.identity, b.refused.totals.Last)
+	}
+	return b.refused.totals.Last, b.countRefused(item, true)
 }
 
+// isWork reports whether an edit is worth listing. An import has its own file of rejected rows.
+func isWork(e *pb.Edit) bool { return e.Op != pb.Edit_SKIP && e.Import == nil }
+
 func (b *Batch) shareLimit(u *Upload, reason *pb.Error) (uint64, error) {
-	switch {
-	case u.Reviewed:
-		return 0, nil
-	case u.Upload.Surrender:
-		return 4 * erasedShare, nil // admitSurrender has seen to its room
-	case reason.Code == record.CodeRule:
+	if reason.Code == record.CodeRule {
 		return ruleShare, nil
 	}
 	writers, err := b.writerCount(u.writer())
-	if writers == 0 && !u.hasWatermark {
+	if writers == 0 && !u.hasWatermark && !u.Familiar {
 		return strangerShare, err
 	}
 	return forbiddenShare, err
@@ -161,38 +209,30 @@ func (u *Upload) original(i int) *pb.Edit {
 	return e
 }
 
-func (b *Batch) makeRoomForRefused() error {
-	if b.refused.totals.Bytes <= maxRefusedBytes {
-		return nil
-	}
-	return b.Shard.Refused(b.refused.dropped, func(number uint64, item *pb.Refused) error {
-		if b.refused.totals.Bytes <= maxRefusedBytes-maxRefusedBytes/32 {
-			return io.EOF
-		}
-		b.refused.dropped = number
-		if item.Reason.Code == record.CodeErased {
-			return nil
-		}
-		return b.DropRefused(number, item)
-	})
-}
-
 // keepUnwritable lists an upload that is refused whole, and so gets no receipt that would keep a retry from being listed again.
-func (b *Batch) keepUnwritable(u *Upload) error {
+// It returns outcomes that say which edits are listed.
+func (b *Batch) keepUnwritable(u *Upload) ([]*pb.Outcome, error) {
 	calls := u.calls
 	if len(calls) == 0 {
 		calls = slices.Repeat([]*pb.Call{{Edits: 1}}, len(u.edits))
 	}
 	upload := xxhash.Sum64String(fmt.Sprint(u.writer(), u.Upload.Sequence, u.sum))
-	call := refusedCall{reason: errUnwritable}
-	for _, c := range calls {
+	call, told := refusedCall{reason: errUnwritable}, outcomes{receipt: new(pb.Receipt), listed: true}
+	for n, c := range calls {
 		call.first, call.end, call.madeMS = call.end, call.end+int(c.Edits), call.madeMS+c.TimeMs
-		call.identity = (upload + 2*uint64(call.first)) | 1
-		if room, err := b.keepRefused(u, call); !room {
-			return err
+		call.identity, call.followers = (upload+2*uint64(call.first))|1, uint64(len(calls)-1-n)
+		if !slices.ContainsFunc(u.edits[call.first:call.end], isWork) {
+			continue
+		}
+		number, err := b.keepRefused(u, call)
+		if number == 0 || err != nil { // a token that may write nothing must not cost a search for each of its calls
+			return told.receipt.Outcomes, err
+		}
+		for i := call.first; i < call.end && b.keepsWork(u); i++ {
+			told.reject(i, errUnwritable)
 		}
 	}
-	return nil
+	return told.receipt.Outcomes, nil
 }
 
 // admitSurrender is admit for a device that is about to erase its edits. It has to wait if it has handed in too much already.
@@ -214,6 +254,9 @@ func (b *Batch) finishRefused() {
 		return
 	}
 	b.Entry.SetRefusedTotals(b.refused.totals)
+	for _, count := range b.refused.leftOut {
+		b.Entry.SetRefused(count.number, count.Refused)
+	}
 	for subject, share := range b.refused.shares {
 		b.Entry.SetRefusedShare(subject, share)
 	}

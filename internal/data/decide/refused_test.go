@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -83,9 +84,44 @@ func TestTheListOfRefusedEditsIsCappedButKeepsWhatWasHandedIn(t *testing.T) {
 			s.Submit(&pb.Submission{Device: fmt.Sprint(device), Upload: upload})
 		}
 	}
-	got := listed(s)
-	if len(got) < 30 || len(got) > 34 || fmt.Sprint(got[:2]) != "[device_erased a device_erased handed-in]" || got[len(got)-1] != "rule 11/3" || value(s, "a") != "1" {
-		t.Errorf("the list is %q, and the sum %s", got, value(s, "a"))
+	// Each device has room for four of its seven, until the list is full.
+	got, kept := listed(s), 0
+	for _, item := range got {
+		if strings.HasPrefix(item, "rule") {
+			kept++
+		}
+	}
+	if kept != 31 || fmt.Sprint(got[:3]) != "[device_erased a device_erased handed-in rule 0/0]" || leftOut(s) != 12*7-31 || value(s, "a") != "1" {
+		t.Errorf("the list is %q with %d left out, and the sum %s", got, leftOut(s), value(s, "a"))
+	}
+}
+
+func leftOut(s *decidetest.Shard) (calls int) {
+	s.Check(s.Replicas[0].Refused(0, func(_ uint64, r *pb.Refused) error {
+		calls += int(r.LeftOut)
+		return nil
+	}))
+	return calls
+}
+
+func TestAStrangersCallsThatFindNoRoomAreCounted(t *testing.T) {
+	s := decidetest.New(t, 1, 32<<20)
+	for upload := range 3 {
+		var calls [][]*pb.Edit
+		for i := range 100 {
+			calls = append(calls, call(large(fmt.Sprint(upload, "/", i), 1000)))
+		}
+		lost := called(t, fmt.Sprint("region", upload), calls...)
+		lost.Upload.Sequence, lost.Unwritable = 1, lost.Upload.Types
+		told := 0
+		for o := range wire.EachOutcome(s.Submit(lost)[0].Outcomes) {
+			if o.Listed {
+				told++
+			}
+		}
+		if kept := len(listed(s)) - 1; kept+leftOut(s) != 100*(upload+1) || kept > 32 || upload == 0 && told != kept || upload > 0 && told != 0 {
+			t.Fatalf("of %d uploads, %d calls are listed and %d left out; the writer is told of %d", upload+1, kept, leftOut(s), told)
+		}
 	}
 }
 
@@ -94,7 +130,11 @@ func TestALostAccessIsListedOnce(t *testing.T) {
 	upload := tablet.next(s, edit(pb.Edit_PUT, "a", "1"), edit(pb.Edit_PUT, "b", "1"))
 	lost := &pb.Submission{Device: "ann", Upload: upload, Unwritable: upload.Types}
 	s.Submit(lost, lost)
-	if got := outcomes(s.Submit(lost)[0]); got != wire.CodeForbidden || fmt.Sprint(listed(s)) != "[forbidden a forbidden b]" {
+	if got := s.Submit(lost)[0].Error.GetCode(); got != wire.CodeForbidden || fmt.Sprint(listed(s)) != "[forbidden a forbidden b]" {
 		t.Errorf("got %s, and the list %q", got, listed(s))
+	}
+	alone(t, s, func(b *decide.Batch) error { return b.DropRefusedEdits(1, []uint32{0}) })
+	if s.Submit(lost); fmt.Sprint(listed(s)) != "[forbidden b]" {
+		t.Errorf("a retry after a review leaves the list as %q", listed(s))
 	}
 }

@@ -116,7 +116,10 @@ func (b *Batch) admit(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 		return b.admitSurrender(u)
 	}
 	if !u.mayWrite() {
-		return refused(wire.Refuse(record.CodeForbidden, "the token may not write these types in region %s", u.Upload.Region)), b.keepUnwritable(u)
+		refusal := refused(wire.Refuse(record.CodeForbidden, "the token may not write these types in region %s", u.Upload.Region))
+		var err error
+		refusal.Outcomes, err = b.keepUnwritable(u)
+		return refusal, err
 	}
 	if u.Expires {
 		return nil, nil

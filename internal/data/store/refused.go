@@ -12,7 +12,7 @@ import (
 const (
 	refusedRows      = "refused/"       // number: Refused
 	refusedShareRows = "refused-share/" // subject: the bytes of its items
-	refusedSeenRows  = "refused-seen/"  // subject, identity: nothing
+	refusedSeenRows  = "refused-seen/"  // subject, identity: the item's number, which formats before 5 left out
 	refusedTotalsRow = "refused-totals"
 )
 
@@ -23,27 +23,28 @@ func (s *Shard) refusedSeenKey(r *pb.Refused) key {
 	return s.rowKey(refusedSeenRows).text(r.Subject).number(r.Identity)
 }
 
-// ListsRefused reports whether the list has an item with r's subject and identity.
-func (s *Shard) ListsRefused(r *pb.Refused) (found bool, err error) {
-	err = s.seek(s.refusedSeenKey(r), func([]byte) error {
-		found = true
+// RefusedNumber returns the number under which an item with r's subject and identity has been listed, or 0.
+func (s *Shard) RefusedNumber(r *pb.Refused) (number uint64, err error) {
+	err = s.seek(s.refusedSeenKey(r), func(value []byte) error {
+		number, _ = binary.Uvarint(value)
+		number = max(number, 1)
 		return nil
 	})
-	return found, err
+	return number, err
 }
 
-// SetRefused adds an item to the list. The caller keeps the totals and the subject's share.
+// SetRefused writes an item of the list. The caller keeps the totals and the subject's share.
 func (e *Entry) SetRefused(number uint64, r *pb.Refused) {
 	e.setMessage(e.shard.rowKey(refusedRows).number(number), r)
 	if r.Identity != 0 {
-		e.set(e.shard.refusedSeenKey(r))
+		e.set(e.shard.refusedSeenKey(r), binary.AppendUvarint(nil, number))
 	}
 }
 
-// DeleteRefused undoes SetRefused.
+// DeleteRefused takes an item off the list. A call's identity stays, since a retry may come after its review.
 func (e *Entry) DeleteRefused(number uint64, r *pb.Refused) {
 	e.delete(e.shard.rowKey(refusedRows).number(number))
-	if r.Identity != 0 {
+	if r.LeftOut > 0 {
 		e.delete(e.shard.refusedSeenKey(r))
 	}
 }

@@ -33,6 +33,18 @@ func (s *Shard) End(t record.Table, id string) (uint64, error) {
 	return end.Position, err
 }
 
+const lastDeleteRow = "last-delete"
+
+// NoteDelete records that the entry has deleted a record.
+func (e *Entry) NoteDelete() { e.SetRow(lastDeleteRow, wrapperspb.UInt64(uint64(e.Position))) }
+
+// LastDelete returns the position of the last such entry, or zero.
+func (s *Shard) LastDelete() (uint64, error) {
+	var position wrapperspb.UInt64Value
+	_, err := s.Row(lastDeleteRow, &position)
+	return position.Value, err
+}
+
 // SetArrival records that a move has brought a record with the id as of the entry's position.
 func (e *Entry) SetArrival(t record.Table, id string) {
 	e.setMessage(e.shard.trailKey(arrivalRows, t, id), wrapperspb.UInt64(uint64(e.Position)))
@@ -43,6 +55,16 @@ func (s *Shard) Arrival(t record.Table, id string) (uint64, error) {
 	var position wrapperspb.UInt64Value
 	_, err := s.getMessage(s.trailKey(arrivalRows, t, id), &position)
 	return position.Value, err
+}
+
+// Arrived reports whether a move has brought a record with the id since the id was last free.
+func (s *Shard) Arrived(t record.Table, id string) (bool, error) {
+	arrival, err := s.Arrival(t, id)
+	if arrival == 0 || err != nil {
+		return false, err
+	}
+	end, err := s.End(t, id)
+	return arrival > end, err
 }
 
 // EndedSinceArrival reports whether the last record that came from a region under this id is known to have been deleted.

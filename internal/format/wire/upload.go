@@ -46,7 +46,7 @@ func EachOutcome(outcomes []*pb.Outcome) iter.Seq[*pb.Outcome] {
 	return func(yield func(*pb.Outcome) bool) {
 		for _, o := range outcomes {
 			for n := range min(o.More, MaxUploadEdits) + 1 {
-				if !yield(&pb.Outcome{Edit: o.Edit + n, Rejection: o.Rejection, Conflict: o.Conflict}) {
+				if !yield(&pb.Outcome{Edit: o.Edit + n, Rejection: o.Rejection, Conflict: o.Conflict, Listed: o.Listed}) {
 					return
 				}
 			}

@@ -90,6 +90,7 @@ func (w *Workload) readState(ctx context.Context, address string) (nodeState, er
 }
 
 // verifyConflictsAreOpen checks that the office can still see every conflict that a receipt has named, unless it has been resolved.
+// One that is listed as a refused call is left to the fitters.
 func (w *Workload) verifyConflictsAreOpen(state nodeState) {
 	h := w.history
 	h.mu.Lock()
@@ -100,7 +101,7 @@ func (w *Workload) verifyConflictsAreOpen(state nodeState) {
 			switch open, resolved := state[conflictName(u.region, id)] != "", h.resolved[conflictName(u.region, id)]; {
 			case open && resolved:
 				h.violateLocked(Resolutions, "%v met the conflict %s, which is still listed after its resolution", u, id)
-			case id != "" && !open && !resolved:
+			case id != "" && !o.Listed && !open && !resolved:
 				h.violateLocked(NothingVanishes, "%v met the conflict %s, which the office cannot see", u, id)
 			}
 		}

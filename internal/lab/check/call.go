@@ -284,6 +284,7 @@ func (c *call) check(f frame) error {
 	case *pb.TableStart:
 		c.open, c.position = c.table(m.Table), m.Position
 		c.checkStart(c.open, m)
+		c.noteReached(m)
 	case *pb.TableEnd:
 		if t := c.table(m.Table); m.Error.GetCode() == "forbidden" && !slices.Contains(c.who.regions, t.region) {
 			c.history.count("tables forbidden", 1)

@@ -29,6 +29,8 @@ const (
 	Mirror          Promise = "a mirror equals the server"
 	Resolutions     Promise = "one resolution counts, on its conflict's record"
 	Moves           Promise = "a record is in one region, whole"
+	Review          Promise = "work on a moved record applies, or reaches the office, once"
+	Reached         Promise = "a download says which uploads it holds"
 	Atomic          Promise = "a call applies whole or not at all"
 	Agree           Promise = "replicas agree"
 	Revoked         Promise = "a revoked device gets nothing"
@@ -86,6 +88,8 @@ type upload struct {
 	// edits the same number after different uploads. The server applies one, and takes the other for a retry.
 	predecessors []*pb.Upload_Predecessor
 
+	behind []uint32 // the edits that any attempt has listed so
+
 	frame    *pb.Upload  // as last sent
 	receipt  *pb.Receipt // nil until it is acknowledged
 	answered time.Time   // when it first was
@@ -102,7 +106,9 @@ func (u *upload) mayFollow(before *upload) bool {
 	})
 }
 
-func (u *upload) isMove() bool { return len(u.edits) == 1 && u.edits[0].Op == pb.Edit_MOVE }
+func (u *upload) isMove() bool {
+	return len(u.edits) == 1 && u.edits[0].Op == pb.Edit_MOVE && !slices.ContainsFunc(u.calls, (*pb.Call).GetHandedIn)
+}
 
 // brokeRule reports whether the receipt says that a rule refused one of the upload's edits.
 func (u *upload) brokeRule(edit *pb.Edit) bool {
@@ -184,6 +190,7 @@ type history struct {
 	marks       map[stream]uint64 // the highest stored_through sent
 	resolved    map[string]bool   // by conflictName
 	sightings   []sighting
+	reached     []reachedAt
 	ranges      map[groupID]span // as tablets were told them
 	updates     map[versionID][]byte
 	redownloads []redownload
@@ -241,7 +248,7 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 		u = &upload{uploadID: id, content: asked, sent: time.Now(), minPosition: h.acked[id.region]}
 		h.uploads[id] = u
 	}
-	u.frame = frame
+	u.frame, u.behind = frame, append(u.behind, frame.Behind...)
 	if u.receipt == nil && !slices.ContainsFunc(u.predecessors, func(p *pb.Upload_Predecessor) bool { return proto.Equal(p, frame.After) }) {
 		u.predecessors = append(u.predecessors, frame.After)
 	}

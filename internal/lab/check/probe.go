@@ -122,6 +122,9 @@ func (p *probe) request() *pb.SyncRequest {
 	for _, t := range p.copies {
 		request.Tables = append(request.Tables, t.request())
 	}
+	for i := 0; i < len(request.Tables) && p.sequence%3 == 1; i++ {
+		request.Tables[i].Writers = []uint64{p.writer}
+	}
 	announces := p.sequence%2 == 0 // naming the uploads' regions is optional
 	for _, u := range p.queue {
 		u.StoredThrough = p.stored[u.Region]

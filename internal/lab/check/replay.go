@@ -152,7 +152,7 @@ func (r *replayer) play(region string) {
 	}
 	var want []string
 	switch {
-	case s.isMove():
+	case s.isMove() && !s.wasOutOfTurn(0, s.edits, map[recordName]bool{}):
 		want = []string{r.depart(s.upload)}
 	case s.calls == nil:
 		want = r.applyEach(s.upload)
@@ -239,7 +239,7 @@ const aborted = "aborted"
 // applyCalls applies each call whole or not at all. A failed call also fails the later ones that depend on it.
 func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 	blocked, claims := map[recordName]bool{}, failedClaims{}
-	edits, madeMS := u.edits, int64(0)
+	edits, madeMS, waiting := u.edits, int64(0), map[recordName]bool{}
 	for i, call := range u.calls {
 		own := edits[:call.Edits]
 		edits, madeMS = edits[call.Edits:], madeMS+call.TimeMs
@@ -247,6 +247,11 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 		said, failed := slices.Repeat([]string{aborted}, len(own)), true
 		if slices.ContainsFunc(own, func(edit *pb.Edit) bool { return blocked[nameOf(edit)] }) {
 			r.count("dependent calls aborted", 1)
+		} else if call.HandedIn {
+			r.count("calls handed in", 1)
+		} else if u.wasOutOfTurn(len(outcomes), own, waiting) {
+			outcomes = append(outcomes, slices.Repeat([]string{outOfTurn}, len(own))...)
+			continue
 		} else {
 			said, failed = d.evaluateCall(own)
 		}
@@ -263,6 +268,20 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 		}
 	}
 	return outcomes
+}
+
+const outOfTurn = "out_of_turn"
+
+// wasOutOfTurn reports whether a call must have been sent back, or was and may have been. It notes the records of such a call.
+// Which attempt was decided is not known, so the fitters judge whether a call that was behind should have waited.
+func (u *upload) wasOutOfTurn(first int, edits []*pb.Edit, waiting map[recordName]bool) bool {
+	behind := slices.ContainsFunc(u.behind, func(i uint32) bool { return int(i) >= first && int(i) < first+len(edits) })
+	waits := behind && u.outcome(first).GetRejection().GetCode() == outOfTurn ||
+		slices.ContainsFunc(edits, func(edit *pb.Edit) bool { return waiting[nameOf(edit)] })
+	for _, edit := range edits {
+		waiting[nameOf(edit)] = waits
+	}
+	return waits
 }
 
 // missesRecord reports whether an edit deletes a record that was gone before its call, unknown to its writer.

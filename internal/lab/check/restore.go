@@ -163,12 +163,8 @@ func (t *technician) verifyTags(times map[string]int) {
 }
 
 // verifyOrder checks that each record has a tablet's edits in the order in which its users made them.
-// It leaves out the parcels, whose order a known bug can break: see journal/bugs/call-overtakes-as-record-moves-back.md.
 func (t *technician) verifyOrder(final map[client.Ref]contents) {
 	for ref, c := range final {
-		if ref.Type == parcelType {
-			continue
-		}
 		last := ""
 		for _, tag := range c.Trail {
 			if t.made[tag] == 0 {

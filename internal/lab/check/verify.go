@@ -16,6 +16,7 @@ func (h *history) verify(actors []actor) {
 		return cmp.Or(cmp.Compare(a.region, b.region), cmp.Compare(a.receipt.Position, b.receipt.Position), a.sent.Compare(b.sent))
 	})
 	m := h.replay(acked)
+	h.verifyReached(acked)
 	spans := h.verifySightings(m)
 	for _, view := range h.localCopies {
 		h.verifyLocalCopy(localCopy{view, m.table(view.table), spans})

@@ -21,7 +21,7 @@ type actor interface {
 }
 
 // widen adds clerks, followers of the feed, an inspector of rules, a courier of files, rival movers, recyclers of ids, a resolver of conflicts,
-// a mirror and devices to revoke. They draw from a source of their own.
+// a mirror, fitters and devices to revoke. They draw from a source of their own.
 func (w *Workload) widen(ctx context.Context) (err error) {
 	if w.Regions < 2 {
 		return errors.New("moves need two regions or more")
@@ -66,6 +66,7 @@ func (w *Workload) widen(ctx context.Context) (err error) {
 		single := clerkOf(shared...)
 		single.script = single.singleEdit
 		w.actors = append(w.actors, single, newRecycler(clerkOf(shared...), true), &resolver{clerk: clerkOf(shared...)}, &mirror{clerk: clerkOf(shared...)})
+		ready = errors.Join(ready, w.addFitters(ctx, child(random)))
 	}
 	return errors.Join(ready, err)
 }

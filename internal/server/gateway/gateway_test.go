@@ -128,6 +128,7 @@ func TestBadRequestsGetACodeAndChangeNothing(t *testing.T) {
 		{"JSON", "t", []byte(`{"tables": []}`), "400 malformed"},
 		{"a huge frame", "t", []byte{1, 0xff, 0xff, 0xff, 0x7f}, "413 too_large"},
 		{"too many needs", "t", frames(&pb.SyncRequest{Tables: []*pb.TableRequest{{Needs: slices.Repeat([]*pb.Range{{}}, wire.MaxNeeds+1)}}}), "413 too_large"},
+		{"too many writers", "t", frames(&pb.SyncRequest{Tables: []*pb.TableRequest{{Region: "north", Type: "pole", Writers: make([]uint64, wire.MaxWriters+1)}}}), "413 too_large"},
 		{"a nameless table", "t", frames(&pb.SyncRequest{Tables: []*pb.TableRequest{{Region: "north"}}}), "400 malformed"},
 		{"another epoch", "t", frames(&pb.SyncRequest{Epoch: 7}, put("a", nil)), "409 epoch_changed"},
 		{"half an upload", "t", whole[:len(whole)-3], "error malformed"},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -33,6 +34,9 @@ func (r *roster) stillHolds(c *cluster.Cluster) bool {
 func (s *session) hello() *pb.Hello {
 	view := s.cluster.View()
 	hello := &pb.Hello{Epoch: s.cluster.Charter().Epoch, Cluster: clusterSum(s.cluster), TimeS: s.cluster.Now().Unix()}
+	if s.cluster.AtLeast(5) {
+		hello.Capability = wire.Capability
+	}
 	if region := s.request.Home; len(view.Published) == 0 && (region != "" || len(s.request.Tables) > 0) {
 		if region == "" {
 			region = s.request.Tables[0].Region

@@ -121,7 +121,9 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 	if err := unmarshal(payload, &request); err != nil {
 		return nil, err
 	}
+	writers := 0
 	for _, table := range request.Tables {
+		writers += len(table.Writers)
 		if err := errors.Join(record.CheckName("region", table.Region), record.CheckName("type", table.Type)); err != nil {
 			return nil, wire.Refuse(wire.CodeMalformed, "%v", err)
 		}
@@ -134,7 +136,10 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 			return nil, wire.Refuse(wire.CodeMalformed, "%v", err)
 		}
 	}
-	return &request, nil
+	if writers > wire.MaxWriters {
+		return nil, wire.Refuse(wire.CodeTooLarge, "a request may ask about at most %d writers", wire.MaxWriters)
+	}
+	return &request, s.ticket.Add(writers * cursorBytes)
 }
 
 // clipBound matters since a need is kept by a live reply, and is sampled for regrouping.
@@ -165,5 +170,9 @@ func (s *session) readUpload() (_ *pb.Upload, size int, _ error) {
 		return nil, 0, err
 	}
 	var upload pb.Upload
-	return &upload, len(payload) + decoded, unmarshal(payload, &upload)
+	if err := unmarshal(payload, &upload); err != nil {
+		return nil, 0, err
+	}
+	behind := len(upload.Behind) * packedFactor
+	return &upload, len(payload) + decoded + behind, s.ticket.Add(behind)
 }

@@ -12,14 +12,14 @@ import (
 // locateTime is how long an unavailable region may hold up a request that asks about one of its records.
 const locateTime = time.Second
 
-// tellWhereabouts says whether the records that the request asks about are still in their regions.
+// tellWhereabouts says whether the records that the request asks about are still in their regions, and where they have gone.
 func (s *session) tellWhereabouts(ctx context.Context) error {
 	if len(s.request.Locate) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTime)
 	defer cancel()
-	answer := &pb.Whereabouts{Stays: make([]bool, len(s.request.Locate))}
+	answer := &pb.Whereabouts{Stays: make([]bool, len(s.request.Locate)), MovedTo: make([]string, len(s.request.Locate))}
 	var lookups sync.WaitGroup
 	for i, ref := range s.request.Locate {
 		if !s.grant.CanRead(ref.Region, ref.Type) {
@@ -27,8 +27,9 @@ func (s *session) tellWhereabouts(ctx context.Context) error {
 		}
 		lookups.Go(func() {
 			// The device has to do without an answer anyway, so a failure ends nothing.
-			stays, err := s.router.Stays(ctx, ref)
-			answer.Stays[i] = stays && err == nil
+			if stays, movedTo, err := s.router.Whereabouts(ctx, ref); err == nil {
+				answer.Stays[i], answer.MovedTo[i] = stays, movedTo
+			}
 		})
 	}
 	lookups.Wait()

@@ -86,7 +86,7 @@ func (s *services) start(n *Node) error {
 	attachments.Mount(n.Public)
 	attachments.MountOperator(n.Operator)
 	router.Refer, router.Staged, n.Cluster.Files = attachments.Refer, attachments.Staged, attachments.Health
-	router.Reading, n.Cluster.Trial = attachments.Reading, attachments.Trial
+	router.Reading, router.HasRead, n.Cluster.Trial = attachments.Reading, attachments.HasRead, attachments.Trial
 	attachments.Retention = func() time.Duration {
 		policy, _ := trimmer.Policy() // it is the default if the setting cannot be read
 		return policy.MaxAge

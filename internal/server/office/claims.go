@@ -14,41 +14,67 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// A conflict stays in its region when its record moves, so no one commit can edit the record and drop the conflict. The leader of the
-// conflict's shard then takes four steps:
+// A conflict or a refused call stays in its region when its record moves, so no one commit can edit the record and drop the item.
+// The leader of the item's shard then takes four steps:
 //
-//  1. It claims the conflict for one attempt. No other resolution commits while the claim stands.
+//  1. It claims the item for one attempt. No other resolution or review commits while the claim stands.
 //  2. The record's shard applies the edit, and notes that the attempt has succeeded, unless the attempt has been closed.
 //  3. The record's shard closes the attempt, and says whether it has succeeded.
-//  4. The claim is dropped, and after a success the conflict too.
+//  4. The claim is dropped, and after a success the conflict too, or the edits of the call that have been made.
 //
 // Whoever finds a claim takes steps 3 and 4 for it. So an edit that was interrupted never applies later, on another resolver's behalf.
 
-func claimRow(name conflictName) string { return "resolving/" + name.ID.String() + "/" + name.Region }
+// claimable names a conflict, or else a refused call.
+type claimable struct {
+	conflictName
+	Refused uint64 `json:",omitzero"`
+}
+
+func (c claimable) row() string {
+	if c.Refused != 0 {
+		return fmt.Sprintf("reviewing/%d", c.Refused)
+	}
+	return "resolving/" + c.ID.String() + "/" + c.Region
+}
+
+// checkUnclaimed runs on the leader, in an entry of its own.
+func (c claimable) checkUnclaimed(shard *store.Shard) error {
+	claimed, err := shard.Row(c.row(), new(pb.Claim))
+	if claimed {
+		return errClaimed
+	}
+	return err
+}
 
 // attemptRow holds whether an attempt has succeeded. It stays for good, since a claim may wait any time for its next resolver.
 func attemptRow(attempt uint64) string { return fmt.Sprintf("resolved/%016x", attempt) }
 
-// distantEdit is a resolution's edit of a record that has moved.
+// distantEdit is a resolution's edit of a record that has moved, or one region's part of a refused call.
 type distantEdit struct {
 	Submission *pb.Submission
-	Record     *pb.LocateCall
+	Record     *pb.LocateCall // of a resolution
 	Shown      *Hash
+	Edits      []uint32       `json:",omitzero"` // of a part, by their indexes in the call
+	Credit     *decide.Credit `json:",omitzero"`
 	Attempt    uint64
 	Verdict    string
 }
 
-var errClaimed = wire.Refuse(wire.CodeUnavailable, "another resolution of this conflict has not ended yet")
+var errClaimed = wire.Refuse(wire.CodeUnavailable, "another resolution or review of this item has not ended yet")
 
-func (s *Server) decideResolution(ctx context.Context, local *route.Local, w write) (*pb.Receipt, error) {
-	name := conflictName{w.Submission.Upload.Region, *w.Resolves}
+// decideVerdict carries out a resolution or a review.
+func (s *Server) decideVerdict(ctx context.Context, local *route.Local, w write) (*pb.Receipt, error) {
+	name := claimable{conflictName{Region: w.Submission.Upload.Region}, w.Reviews}
+	if w.Resolves != nil {
+		name.ID = *w.Resolves
+	}
 	end, err := s.takeTurn(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
 	left := new(pb.Claim)
-	claimed, err := local.Row(claimRow(name), left)
+	claimed, err := local.Row(name.row(), left)
 	if claimed && err == nil {
 		err = s.endClaim(ctx, name, left)
 	}
@@ -59,14 +85,11 @@ func (s *Server) decideResolution(ctx context.Context, local *route.Local, w wri
 		return s.commitHere(ctx, local, w.Submission, true, w.decide)
 	}
 
-	claim := &pb.Claim{Region: w.Distant.Record.Region, Attempt: rand.Uint64()}
+	claim := &pb.Claim{Region: w.Distant.Submission.Upload.Region, Attempt: rand.Uint64(), Edits: w.Distant.Edits}
 	err = local.Do(ctx, decide.Job{Region: name.Region, Alone: true, Decide: func(b *decide.Batch) error {
-		c, err := unclaimedConflict(b.Shard, name)
+		err := w.checkClaimable(b.Shard, name)
 		if err == nil {
-			err = checkNoStranger(b.Shard, name, c)
-		}
-		if err == nil {
-			b.Entry.SetRow(claimRow(name), claim)
+			b.Entry.SetRow(name.row(), claim)
 		}
 		return err
 	}})
@@ -81,8 +104,20 @@ func (s *Server) decideResolution(ctx context.Context, local *route.Local, w wri
 	return receipt, failure
 }
 
-// takeTurn keeps a conflict's resolvers on this node from closing each other's attempts.
-func (s *Server) takeTurn(ctx context.Context, name conflictName) (end func(), _ error) {
+func (w write) checkClaimable(shard *store.Shard, name claimable) error {
+	if w.Reviews != 0 {
+		_, err := w.itemAsPlanned(shard)
+		return err
+	}
+	c, err := unclaimedConflict(shard, name.conflictName)
+	if err != nil {
+		return err
+	}
+	return checkNoStranger(shard, name.conflictName, c)
+}
+
+// takeTurn keeps an item's resolvers on this node from closing each other's attempts.
+func (s *Server) takeTurn(ctx context.Context, name claimable) (end func(), _ error) {
 	for mine := make(chan struct{}); ; {
 		other, busy := s.resolving.LoadOrStore(name, mine)
 		if !busy {
@@ -104,11 +139,7 @@ func unclaimedConflict(shard *store.Shard, name conflictName) (*pb.Conflict, err
 	if c == nil {
 		return nil, errNoConflict
 	}
-	claimed, err := shard.Row(claimRow(name), new(pb.Claim))
-	if claimed {
-		return nil, errClaimed
-	}
-	return c, err
+	return c, claimable{conflictName: name}.checkUnclaimed(shard)
 }
 
 // decideDistantEdit is step 2.
@@ -124,23 +155,36 @@ func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 	if err != nil {
 		return nil, err
 	}
-	at, err := b.Locate(e.Record)
-	switch {
-	case err != nil:
-		return nil, err
-	case closed:
+	if closed {
 		return nil, errClaimed
-	case !at.Here:
-		return nil, errGoneMeanwhile
-	case e.Shown != nil && uint64(*e.Shown) != at.Hash:
-		return nil, errChangedSinceShown
+	}
+	if e.Record == nil {
+		u.Reviewed, u.Credit = true, e.Credit
+	} else if err := e.checkRecord(b); err != nil {
+		return nil, err
 	}
 	receipt, err := b.Upload(u)
-	if err == nil && receipt.Error == nil && len(receipt.Outcomes) == 0 {
-		b.Entry.SetRow(attemptRow(e.Attempt), wrapperspb.Bool(true))
-		err = b.NoteAnswer(e.Verdict, receipt)
+	if err != nil || receipt.Error != nil {
+		return receipt, err
 	}
-	return receipt, err
+	receipt.Region = u.Upload.Region
+	if failed(receipt) {
+		return receipt, nil
+	}
+	b.Entry.SetRow(attemptRow(e.Attempt), wrapperspb.Bool(true))
+	return receipt, b.NoteAnswer(e.Verdict, receipt)
+}
+
+func (e distantEdit) checkRecord(b *decide.Batch) error {
+	switch at, err := b.Locate(e.Record); {
+	case err != nil:
+		return err
+	case !at.Here:
+		return errGoneMeanwhile
+	case e.Shown != nil && uint64(*e.Shown) != at.Hash:
+		return errChangedSinceShown
+	}
+	return nil
 }
 
 // decideClose is step 3.
@@ -158,7 +202,7 @@ func decideClose(ctx context.Context, local *route.Local, claim *pb.Claim) (bool
 
 // endedClaim is a claim whose attempt has been closed.
 type endedClaim struct {
-	Conflict  conflictName
+	Item      claimable `json:"Conflict"`
 	Attempt   uint64
 	Succeeded bool
 }
@@ -168,15 +212,18 @@ func (s *Server) decideDrop(ctx context.Context, local *route.Local, e endedClai
 	if err := s.router.AwaitCut(ctx); err != nil {
 		return struct{}{}, err
 	}
-	name := e.Conflict
+	name := e.Item
 	return struct{}{}, local.Do(ctx, decide.Job{Region: name.Region, Alone: true, Decide: func(b *decide.Batch) error {
 		now := new(pb.Claim)
-		if claimed, err := b.Shard.Row(claimRow(name), now); !claimed || err != nil || now.Attempt != e.Attempt {
+		if claimed, err := b.Shard.Row(name.row(), now); !claimed || err != nil || now.Attempt != e.Attempt {
 			return err
 		}
-		b.Entry.DeleteRow(claimRow(name))
-		if !e.Succeeded {
+		b.Entry.DeleteRow(name.row())
+		switch {
+		case !e.Succeeded:
 			return nil
+		case name.Refused != 0:
+			return b.DropRefusedEdits(name.Refused, now.Edits)
 		}
 		return b.DropConflict(name.Region, name.ID)
 	}})
@@ -184,13 +231,13 @@ func (s *Server) decideDrop(ctx context.Context, local *route.Local, e endedClai
 
 // endClaim takes steps 3 and 4, each at whichever node leads its shard by then: the resolution as a whole cannot be sent there again.
 // The edit may have applied, so its error never says that nothing was done.
-func (s *Server) endClaim(ctx context.Context, name conflictName, claim *pb.Claim) error {
+func (s *Server) endClaim(ctx context.Context, name claimable, claim *pb.Claim) error {
 	succeeded, err := s.closeAttempt(ctx, s.router.ShardOf(claim.Region), claim)
 	if err == nil {
 		_, err = s.dropClaim(ctx, s.router.ShardOf(name.Region), endedClaim{name, claim.Attempt, succeeded})
 	}
 	if err != nil {
-		return wire.Refuse(wire.CodeUnavailable, "a resolution of this conflict has not ended yet: %v", err)
+		return wire.Refuse(wire.CodeUnavailable, "a resolution or review of this item has not ended yet: %v", err)
 	}
 	return nil
 }

@@ -33,7 +33,10 @@ type Consumer struct {
 	HoldSeconds int64     `json:"hold_seconds"`
 	Cursor      string    `json:"cursor"`
 	Committed   time.Time `json:"committed"`
-	// State is set in lists: current, behind, or expired once changes after the cursor have been trimmed.
+	// Reads is the read scopes with which its device last used it. It is stored, and not shown.
+	Reads []string `json:"reads,omitzero"`
+	// State is set in lists: current, behind, or expired once changes after the cursor have been trimmed. Only the changes that its
+	// device may read count. So until that has used it, another's list says "unused" in place of the last two.
 	State string `json:"state,omitzero"`
 }
 
@@ -74,10 +77,30 @@ func (s *Server) consumerFor(ctx context.Context, r *request, name string) (Cons
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	consumers, err := s.consumers(ctx)
-	if i := slices.IndexFunc(consumers, func(c Consumer) bool { return c.Name == name && c.usableBy(r.grant) }); i >= 0 {
+	i := slices.IndexFunc(consumers, func(c Consumer) bool { return c.Name == name && c.usableBy(r.grant) })
+	switch {
+	case i < 0:
+		return Consumer{}, cmp.Or(err, noConsumer(name))
+	case !consumers[i].noteReader(r.grant):
 		return consumers[i], nil
 	}
-	return Consumer{}, cmp.Or(err, noConsumer(name))
+	return s.updateConsumer(ctx, name, func(c *Consumer) error {
+		if c.Name == "" || !c.usableBy(r.grant) {
+			return noConsumer(name)
+		}
+		c.noteReader(r.grant)
+		return nil
+	})
+}
+
+// noteReader keeps a token's scopes if it is the consumer's own device's, and reports whether they are new.
+func (c *Consumer) noteReader(grant *auth.Grant) bool {
+	reads := append(slices.Clip(grant.ReadScopes), auth.RegionScope(record.FleetRegion))
+	if c.Device != grant.Device || slices.Equal(c.Reads, reads) {
+		return false
+	}
+	c.Reads = reads
+	return true
 }
 
 func (s *Server) listConsumers(ctx context.Context, r *request) (any, error) {
@@ -89,15 +112,17 @@ func (s *Server) listConsumers(ctx context.Context, r *request) (any, error) {
 	}
 	consumers = slices.DeleteFunc(consumers, func(c Consumer) bool { return !c.usableBy(r.grant) })
 	for i := range consumers {
-		consumers[i].State, err = s.stateOf(ctx, consumers[i], r.token)
+		consumers[i].State, err = s.stateOf(ctx, consumers[i], r)
 		if err != nil {
 			return nil, err
 		}
+		consumers[i].Reads = nil
 	}
 	return Consumers{consumers}, nil
 }
 
-func (s *Server) stateOf(ctx context.Context, c Consumer, token string) (string, error) {
+func (s *Server) stateOf(ctx context.Context, c Consumer, r *request) (string, error) {
+	c.noteReader(r.grant)
 	at, err := s.decodeCursor(c.Cursor, c.Filter)
 	if err != nil {
 		return "expired", nil // it is from before a restore
@@ -112,9 +137,12 @@ func (s *Server) stateOf(ctx context.Context, c Consumer, token string) (string,
 			continue
 		}
 		// With no room for a change, the read stops at the first.
-		found, err := s.feed(ctx, shard, feedQuery{View: tableScope{Filter: c.Filter, Token: token}, After: at.positions[i], Through: all[i].Position})
+		found, err := s.feed(ctx, shard, feedQuery{View: tableScope{Filter: c.Filter, Token: r.token, Within: c.Reads}, After: at.positions[i], Through: all[i].Position})
+		expired := err != nil && wire.RefusalFor(err).Code == wire.CodeCursorExpired
 		switch {
-		case err != nil && wire.RefusalFor(err).Code == wire.CodeCursorExpired:
+		case c.Reads == nil && (expired || found.More):
+			return "unused", nil
+		case expired:
 			return "expired", nil
 		case err != nil:
 			return "", err
@@ -156,7 +184,10 @@ func (s *Server) putConsumer(ctx context.Context, r *request) (any, error) {
 		} else if setup.Filter != (Filter{}) && setup.Filter != c.Filter {
 			return wire.Refuse(wire.CodeImpossible, "consumer %q has another region or type: remove it first", name)
 		}
-		c.Device = cmp.Or(setup.Device, c.Device)
+		if setup.Device != "" && setup.Device != c.Device {
+			c.Device, c.Reads = setup.Device, nil
+		}
+		c.noteReader(r.grant)
 		if setup.HoldSeconds != nil {
 			c.HoldSeconds = *setup.HoldSeconds
 		}
@@ -186,6 +217,7 @@ func (s *Server) commitConsumer(ctx context.Context, r *request) (any, error) {
 		if c.Name == "" || !c.usableBy(r.grant) {
 			return noConsumer(name)
 		}
+		c.noteReader(r.grant)
 		at, err := s.decodeCursor(commit.Cursor, c.Filter)
 		if err != nil {
 			return err
@@ -206,6 +238,7 @@ func (s *Server) updateConsumer(ctx context.Context, name string, edit func(*Con
 		updated = *c
 		return err
 	})
+	updated.Reads = nil
 	return updated, err
 }
 
@@ -237,7 +270,7 @@ func (s *Server) Holds(ctx context.Context, local *route.Local) (held func(posit
 		if err != nil || i < 0 {
 			continue
 		}
-		// Whether it has expired depends on its reader's scopes, which are not known here. Its limit bounds the cost if it has.
+		// Whether it has expired depends on its reader's scopes, which its next token may change. Its limit bounds the cost if it has.
 		holds = append(holds, hold{at.positions[i], time.Duration(c.HoldSeconds) * time.Second})
 	}
 	return func(position record.Position, overdue time.Duration) bool {

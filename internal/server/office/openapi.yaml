@@ -308,8 +308,10 @@ paths:
   /v1/refused/{region}/{id}/apply:
     post:
       operationId: applyRefused
-      summary: Make a refused call again under this token, and take it off the list, in one commit
-      description: Rules and the call's own conditions apply. If it fails, it stays listed. A second request gets not_found, and changes nothing.
+      summary: Make a refused call again under this token, wherever its records are now, and take it off the list
+      description: >-
+        Rules and the call's own conditions apply. If it fails, it stays listed. A second request gets not_found, and changes nothing.
+        Edits to several regions are all tried first, and then commit region by region, each once. Only those that have not applied stay listed.
       parameters: *conflict
       responses: *receipt
 
@@ -420,6 +422,7 @@ components:
       required: [position, changed, outcomes]
       properties:
         position: &position {type: integer, description: In the region's history. It grows with every commit.}
+        region: {type: string, description: Set if a resolution or a review has followed a record that has moved. The position then counts in this region.}
         target_position: {type: integer, description: After a move the position in the target region's history.}
         changed: {type: integer, description: Records changed. A token that may not read them is told how many edits were accepted.}
         outcomes:
@@ -587,7 +590,10 @@ components:
         <<: *setup
         name: {type: string}
         committed: *time
-        state: {type: string, enum: [current, behind, expired], description: Only in a list.}
+        state:
+          type: string
+          enum: [current, behind, expired, unused]
+          description: Only in a list. It goes by the changes that its device may read, so until that has used it, another's list says unused in place of behind or expired.
     Consumers:
       type: object
       additionalProperties: false
@@ -646,12 +652,13 @@ components:
           type: object
           additionalProperties: false
           required: [code, message]
-          properties: {code: {type: string, enum: [rule, forbidden, device_erased]}, message: {type: string}}
+          properties: {code: {type: string, enum: [rule, forbidden, moved, aborted, device_erased, left_out]}, message: {type: string}}
         writer: {type: string, description: The device.}
         author: {type: string}
         time: {type: string, format: date-time}
         made: {type: string, format: date-time, description: By the tablet's clock.}
         edits: {type: array, items: {$ref: "#/components/schemas/Edit"}}
+        left_out: {type: integer, description: With the reason left_out and no edits. How many calls the list had no room for.}
     Resolution:
       type: object
       description: Either `keep` or the content to patch the record with.

@@ -39,6 +39,8 @@ type operations struct {
 	refusedItem  operation[refusedName, *pb.Refused]
 	verdict      operation[string, *pb.Receipt]
 	redirect     operation[recordQuery, string]
+	departures   operation[refusedName, []string]
+	tryPart      operation[*pb.Submission, *pb.Receipt]
 	editDistant  operation[distantEdit, *pb.Receipt]
 	closeAttempt operation[*pb.Claim, bool]
 	dropClaim    operation[endedClaim, struct{}]
@@ -66,6 +68,8 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		refusedItem:     onReplica(router, "refused-item", refusedItemOn),
 		verdict:         onReplica(router, "verdict", decide.Answer),
 		redirect:        onReplica(router, "redirect", redirectOn),
+		departures:      onReplica(router, "departures", departuresOn),
+		tryPart:         callOf[*pb.Submission, *pb.Receipt](route.OnLeader(router, methodPrefix+"try-part", handlerOf(s.decideTrial))),
 		editDistant:     onceOnLeader(router, "edit-distant", s.decideDistantEdit),
 		closeAttempt:    callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"close-attempt", handlerOf(decideClose))),
 		dropClaim:       callOf[endedClaim, struct{}](route.OnLeader(router, methodPrefix+"drop-claim", handlerOf(s.decideDrop))),
@@ -128,10 +132,10 @@ func (s *Server) shardsOf(f Filter) []replica.ShardID {
 const sweepEvery = 32
 
 func (s *Server) decideWrite(ctx context.Context, local *route.Local, w write) (*pb.Receipt, error) {
-	if w.Resolves != nil {
-		return s.decideResolution(ctx, local, w)
+	if w.Resolves != nil || w.Reviews != 0 {
+		return s.decideVerdict(ctx, local, w)
 	}
-	return s.commitHere(ctx, local, w.Submission, w.Reviews != 0, w.decide)
+	return s.commitHere(ctx, local, w.Submission, false, w.decide)
 }
 
 func (s *Server) commitHere(ctx context.Context, local *route.Local, submission *pb.Submission, alone bool, decide decide.Decide) (*pb.Receipt, error) {
@@ -150,7 +154,7 @@ func (s *Server) commitHere(ctx context.Context, local *route.Local, submission 
 
 func (w write) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
 	if w.Reviews != 0 {
-		return decideReview(b, u, w.Reviews, w.Verdict)
+		return w.decideReview(b, u)
 	}
 	writer := store.Writer{Region: u.Upload.Region, Device: u.Device, Number: u.Upload.Writer}
 	if w.Resolves != nil {

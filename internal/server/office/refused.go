@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -20,7 +19,7 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// Refused is a call that a rule or a token's scopes refused, or that a device handed in before it erased its copy.
+// Refused is a call that did not apply, and awaits review. decide/refused.go says which are listed.
 type Refused struct {
 	ID     string    `json:"id"` // within its region
 	Region string    `json:"region"`
@@ -30,6 +29,8 @@ type Refused struct {
 	Time   time.Time `json:"time"`
 	Made   time.Time `json:"made,omitzero"` // by the tablet's clock
 	Edits  []Edit    `json:"edits"`
+	// LeftOut is set if the item has no edits, and stands for so many calls that the list had no room for.
+	LeftOut uint64 `json:"left_out,omitzero"`
 }
 
 // Reason says why a call was refused.
@@ -47,12 +48,13 @@ type RefusedList struct {
 func refusedOf(number uint64, item *pb.Refused) Refused {
 	r := Refused{
 		ID: strconv.FormatUint(number, 10), Region: item.Region, Reason: Reason{item.Reason.Code, item.Reason.Message},
-		Writer: item.Device, Author: cmp.Or(item.User, item.Device), Time: time.UnixMilli(item.TimeMs).UTC(),
+		Writer: item.Device, Author: cmp.Or(item.User, item.Device), Time: time.UnixMilli(item.TimeMs).UTC(), Edits: []Edit{}, LeftOut: item.LeftOut,
 	}
 	if made := time.UnixMilli(item.MadeMs).UTC(); item.MadeMs > 0 && made.Year() <= 9999 {
 		r.Made = made
 	}
-	for _, e := range item.Edits {
+	for _, i := range editsLeft(item) {
+		e := item.Edits[i]
 		shown := Edit{Op: strings.ToLower(e.Op.String()), Type: e.Type, ID: e.Id}
 		shown.Place, shown.MovedTo, shown.RequireHash, shown.Content = e.Place, e.MovedTo, (*Hash)(e.RequireHash), uncheckedContent(e.Fields)
 		if len(e.Require) > 0 {
@@ -61,6 +63,16 @@ func refusedOf(number uint64, item *pb.Refused) Refused {
 		r.Edits = append(r.Edits, shown)
 	}
 	return r
+}
+
+// editsLeft returns the indexes of the edits that still await review.
+func editsLeft(item *pb.Refused) (left []uint32) {
+	for i, e := range item.Edits {
+		if e.Op != pb.Edit_SKIP {
+			left = append(left, uint32(i))
+		}
+	}
+	return left
 }
 
 // uncheckedContent is contentOf for fields that may never have been validated. What is not JSON is shown as bytes.
@@ -156,81 +168,4 @@ func refusedItemOn(shard *store.Shard, name refusedName) (*pb.Refused, error) {
 		return nil, errNoRefused
 	}
 	return item, err
-}
-
-// applyRefused makes a refused call again, in the name of the request's token and subject to every rule. The call leaves the list if it applies.
-func (s *Server) applyRefused(ctx context.Context, r *request) (any, error) {
-	return s.review(ctx, r, true)
-}
-
-func (s *Server) dismissRefused(ctx context.Context, r *request) (any, error) {
-	return s.review(ctx, r, false)
-}
-
-func (s *Server) review(ctx context.Context, r *request, apply bool) (*Receipt, error) {
-	u := upload{Region: r.pathName("region"), Atomic: true}
-	if err := checkName("region", u.Region); err != nil {
-		return nil, err
-	}
-	number, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
-	if err != nil {
-		return nil, errNoRefused
-	}
-	item, err := s.refusedItem(ctx, s.router.ShardOf(u.Region), refusedName{u.Region, number})
-	switch {
-	case err != nil:
-		return nil, err
-	case !allEdits(item, r.grant.CanRead):
-		return nil, errNoRefused
-	case !allEdits(item, r.grant.CanWrite):
-		return nil, wire.Refuse(wire.CodeForbidden, "the token may not write every type that the call edits")
-	}
-	for i := 0; apply && i < len(item.Edits); i++ {
-		if err := u.Edits.add(item.Edits[i]); err != nil {
-			return nil, err
-		}
-	}
-	w, err := r.prepare(u, "")
-	if err != nil {
-		return nil, err
-	}
-	w.Reviews = number
-	receipt, err := s.commit(ctx, r, w)
-	if err != nil {
-		return nil, err
-	}
-	return receipt, s.reviewFailure(ctx, item, receipt)
-}
-
-// callFailure says why an upload's only call did not apply.
-func callFailure(r *Receipt) error {
-	for _, o := range r.Outcomes {
-		if o.Rejection != nil && o.Rejection.Code != record.CodeAborted {
-			return o.Rejection
-		}
-		if c := o.Conflict; c != nil && c.Code == record.ConflictChanged {
-			return wire.Refuse(record.CodePrecondition, "record %q has changed since the call's writer saw it", c.Record)
-		} else if c != nil && record.Aborts(c.Code) {
-			return wire.Refuse(wire.CodeImpossible, "%s", missing(c.Record, c.MovedTo))
-		}
-	}
-	return nil
-}
-
-// decideReview applies a refused call and takes it off the list in one commit. Of two reviews, only the first does either.
-func decideReview(b *decide.Batch, u *decide.Upload, number uint64, verdict string) (*pb.Receipt, error) {
-	item, err := refusedItemOn(b.Shard, refusedName{u.Upload.Region, number})
-	if err != nil {
-		return nil, err
-	}
-	u.Reviewed, u.Reviews, u.Request = true, number, verdict
-	receipt, err := b.Upload(u)
-	if err != nil {
-		return nil, err
-	}
-	failed := slices.ContainsFunc(receipt.Outcomes, func(o *pb.Outcome) bool { return o.Rejection != nil || record.Aborts(o.Conflict.GetCode()) })
-	if receipt.Error == nil && !failed { // a move has no receipt yet, and its end does both
-		err = cmp.Or(b.DropRefused(number, item), b.NoteAnswer(verdict, receipt))
-	}
-	return receipt, err
 }

@@ -112,8 +112,9 @@ func (f Filter) check(grant *auth.Grant) error {
 // tableScope is the tables that a request may see and has asked for. The token travels with it, so that the replica does the filtering.
 type tableScope struct {
 	Filter
-	Token string
-	Write bool // the tables that the token may write, in place of those that it may read
+	Token  string
+	Within []string `json:",omitzero"` // if set, only the tables that these scopes cover too
+	Write  bool     // the tables that the token may write, in place of those that it may read
 }
 
 func (s *Server) open(v tableScope) (shows func(region, typ string) bool, err error) {
@@ -126,5 +127,7 @@ func (s *Server) open(v tableScope) (shows func(region, typ string) bool, err er
 	if v.Write {
 		may = grant.CanWrite
 	}
-	return func(region, typ string) bool { return v.matches(region, typ) && may(region, typ) }, nil
+	return func(region, typ string) bool {
+		return v.matches(region, typ) && may(region, typ) && (v.Within == nil || auth.ScopesCover(v.Within, region, typ))
+	}, nil
 }

@@ -253,9 +253,6 @@ func TestARefusedCallWhoseFollowedRecordIsDeletedSaysSo(t *testing.T) {
 	_, _ = tablet.Do("b", []*pb.Edit{{Op: pb.Edit_DELETE, Type: "order", Id: "1", Followed: followed}}) // the list shows its refusal
 	apply := "POST /v1/refused/b/" + get[RefusedList](u, "GET /v1/refused", "").Refused[0].ID + "/apply"
 	u.ok("POST"+recordAt("b", "1")+"/move", `{"to":"a"}`)
-	if status, reply := u.call(apply, ""); status != http.StatusConflict || !strings.Contains(string(reply), "has moved") {
-		t.Errorf("after a move back: %d %s", status, reply)
-	}
 	u.ok("POST"+recordAt("a", "1")+"/move", `{"to":"b"}`)
 	u.ok("DELETE"+recordAt("b", "1"), "")
 	if status, reply := u.call(apply, ""); status != http.StatusConflict || !strings.Contains(string(reply), "has been deleted") {

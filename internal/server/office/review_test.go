@@ -140,7 +140,11 @@ func holdDespiteUnreadableChanges(u user) {
 	u.trim(time.Now().Add(2 * time.Hour))
 	u.fill("quiet", "mine", 1, `{"a":1}`)
 	u.trim(time.Now())
+	u.shows(`"state":"unused"`, "GET /v1/consumers", "")
 	worker.shows(`"a":1`, "GET /v1/feed?consumer=narrow", "")
+	u.shows(`"state":"behind"`, "GET /v1/consumers", "")
+	u.trim(time.Now().Add(2 * time.Hour))
+	u.shows(`"state":"expired"`, "GET /v1/consumers", "")
 }
 
 func refusedMoves(u user) {

@@ -16,17 +16,24 @@ var errStranger = wire.Refuse(wire.CodeImpossible, "the conflict's record has be
 // metByStranger reports whether a conflict's record has been deleted, and its id has passed to one that has moved in or on.
 // A record that has been put in the region since stands in for the deleted one: that is how the office brings it back.
 func metByStranger(shard *store.Shard, name conflictName, c *pb.Conflict) (bool, error) {
-	table := record.Table{Region: name.Region, Type: c.Type}
-	end, err := shard.End(table, c.Record)
-	if err != nil || end == 0 || end < uint64(name.ID.Position) && c.Code != record.ConflictDeleted {
+	since := uint64(name.ID.Position)
+	if c.Code == record.ConflictDeleted {
+		since = 0
+	}
+	return passedToStranger(shard, record.Table{Region: name.Region, Type: c.Type}, c.Record, since)
+}
+
+// passedToStranger is metByStranger for the record that had an id at a position.
+func passedToStranger(shard *store.Shard, table record.Table, id string, since uint64) (bool, error) {
+	end, err := shard.End(table, id)
+	if err != nil || end == 0 || end < since {
 		return false, err
 	}
-	where, err := shard.Locate(table, c.Record)
+	where, err := shard.Locate(table, id)
 	if err != nil || !where.Exists {
 		return where.MovedTo != "", err
 	}
-	arrival, err := shard.Arrival(table, c.Record)
-	return arrival > end, err
+	return shard.Arrived(table, id)
 }
 
 // checkNoStranger is for a resolution that edits the record in another region.
@@ -38,14 +45,15 @@ func checkNoStranger(shard *store.Shard, name conflictName, c *pb.Conflict) erro
 	return err
 }
 
-// reviewFailure is callFailure for a refused call. If that had followed a record that is gone, it meets "moved" to its origin, where the record is not.
-func (s *Server) reviewFailure(ctx context.Context, item *pb.Refused, receipt *Receipt) error {
+// reviewFailure is callFailure for a part of a refused call. If an edit had followed a record that is gone, it meets "moved" to its origin,
+// where the record is not.
+func (s *Server) reviewFailure(ctx context.Context, p part, receipt *Receipt) error {
 	for _, o := range receipt.Outcomes {
-		e := item.Edits[o.Edit]
+		e := p.edits[o.Edit]
 		if o.Conflict == nil || e.Followed == nil || o.Conflict.MovedTo != e.Followed.Origin {
 			continue
 		}
-		redirect, err := s.redirect(ctx, s.router.ShardOf(item.Region), recordQuery{Table: record.Table{Region: item.Region, Type: e.Type}, ID: e.Id})
+		redirect, err := s.redirect(ctx, s.router.ShardOf(p.region), recordQuery{Table: record.Table{Region: p.region, Type: e.Type}, ID: e.Id})
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,9 @@ type upload struct {
 
 // Receipt acknowledges an upload.
 type Receipt struct {
-	Position       record.Position `json:"position"`
+	Position record.Position `json:"position"`
+	// Region is set if a resolution or a review has followed a record that has moved. Position then counts in that region.
+	Region         string          `json:"region,omitzero"`
 	TargetPosition record.Position `json:"target_position,omitzero"` // after a move
 	Changed        uint32          `json:"changed"`
 	Outcomes       []Outcome       `json:"outcomes"`
@@ -124,10 +126,11 @@ type write struct {
 	Submission  *pb.Submission
 	Keyed       bool              // the upload's writer stands for an idempotency key
 	Reviews     uint64            `json:",omitzero"` // the number of a refused call to drop in the same commit
+	Left        int               `json:",omitzero"` // how many of its edits must still be listed, if it is applied
 	Resolves    *store.ConflictID // a conflict to drop in the same commit
 	Shown       *Hash             // the hash that its record must have
 	NeedsRecord bool              // and whether that must exist
-	Distant     *distantEdit      `json:",omitzero"` // the resolution's edit, if the record has moved
+	Distant     *distantEdit      `json:",omitzero"` // the edits, if their records have moved
 	Verdict     string            `json:",omitzero"` // the hash under which a resolution or review is noted
 
 	receipt *admission.Reservation // on the node that took the request; nil for a review or a resolution
@@ -159,6 +162,10 @@ func (s *Server) submit(ctx context.Context, r *request, u upload) (*Receipt, er
 	if key == "" && r.Header.Values("Idempotency-Key") != nil {
 		return nil, emptyCondition("Idempotency-Key")
 	}
+	return s.submitWithKey(ctx, r, u, key)
+}
+
+func (s *Server) submitWithKey(ctx context.Context, r *request, u upload, key string) (*Receipt, error) {
 	if u.Edits.moves && u.Edits.count > 1 {
 		return nil, wire.Refuse(wire.CodeMalformed, "a move must be its upload's only edit")
 	}
@@ -180,7 +187,10 @@ func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, err
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
-	r.writing, w.Verdict = true, r.verdict
+	r.writing = true
+	if w.Distant == nil || w.Distant.Record != nil || len(w.Distant.Edits) == w.Left { // a review is not done until its last part is
+		w.Verdict = r.verdict
+	}
 	region := w.Submission.Upload.Region
 	run := s.writeOnce
 	if w.Submission.Upload.Sequence != 0 {
@@ -207,13 +217,13 @@ func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, err
 }
 
 func receiptOf(region string, stored *pb.Receipt) *Receipt {
-	receipt := &Receipt{Position: record.Position(stored.Position), TargetPosition: record.Position(stored.TargetPosition), Changed: stored.Changed, Outcomes: []Outcome{}}
+	receipt := &Receipt{Position: record.Position(stored.Position), Region: stored.Region, TargetPosition: record.Position(stored.TargetPosition), Changed: stored.Changed, Outcomes: []Outcome{}}
 	for o := range wire.EachOutcome(stored.Outcomes) {
 		outcome := Outcome{Edit: o.Edit}
 		if o.Rejection != nil {
 			outcome.Rejection = wire.RefusalFor(wire.ErrorOf(o.Rejection))
 		} else {
-			outcome.Conflict = new(conflictOf(region, o.Conflict))
+			outcome.Conflict = new(conflictOf(cmp.Or(stored.Region, region), o.Conflict))
 		}
 		receipt.Outcomes = append(receipt.Outcomes, outcome)
 	}

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -41,10 +42,12 @@ func (s *Service) sweepIDs(ctx context.Context) {
 }
 
 func (s *Service) noteOldDeletes(ctx context.Context) {
-	s.every(ctx, reviewPeriod, "could not read the deletes from before the upgrade, and will try again", func(Policy) error {
+	s.every(ctx, reviewPeriod, "could not read the deletes and moves from before the upgrade, and will try again", func(Policy) error {
 		if !s.cluster.HasOldDeletes() {
 			return nil
 		}
-		return s.eachLed(func(_ replica.ShardID, local *route.Local) error { return s.router.NoteOldDeletes(ctx, local) })
+		return s.eachLed(func(_ replica.ShardID, local *route.Local) error {
+			return errors.Join(s.router.NoteOldDeletes(ctx, local), s.router.NoteOldArrivals(ctx, local))
+		})
 	})
 }

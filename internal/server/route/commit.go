@@ -10,13 +10,18 @@ import (
 
 // Commit is Upload for an operation that already runs on the shard's leader, and has had Leader.Decode decode the uploads.
 // A decider sees only its own shard, so the steps around it do what involves others.
-func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
+func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) (receipts []*pb.Receipt, err error) {
 	// These may wait for long, so they come before the records are read ahead and hold memory.
-	err := runSteps(ctx, local, uploads, r.checkSpace, r.holdImports, r.referFor, r.awaitBackup, r.placeAboveDeletes)
+	err = runSteps(ctx, local, uploads, r.checkSpace, r.holdImports, r.markFamiliar, r.referFor, r.awaitBackup, r.placeAboveDeletes)
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := local.CommitAfter(ctx, uploads, decide, func() error {
+	defer func() {
+		if err != nil { // it may have come after a delete
+			local.floorDue.Store(true)
+		}
+	}()
+	receipts, err = local.CommitAfter(ctx, uploads, decide, func() error {
 		return runSteps(ctx, local, uploads, r.freeIDs, r.checkFollowed)
 	})
 	if err != nil {

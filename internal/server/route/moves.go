@@ -2,6 +2,9 @@ package route
 
 import (
 	"context"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -18,9 +21,14 @@ type mover struct {
 	end       *Op[*pb.Ending, *pb.Receipt]
 	locate    *Op[*pb.LocateCall, *pb.Location]
 	redirects *Op[*pb.RedirectsCall, *pb.Redirects]
+
+	// See oldarrivals.go.
+	noteArrivals  *Op[*pb.RedirectsCall, *emptypb.Empty]
+	arrivalsNoted atomic.Bool
 }
 
 func (r *Router) registerMoves() {
+	r.moves.noteArrivals, r.leader.ArrivalsNoted = OnLeader(r, "move-note-arrivals", decideArrivalNotes), r.arrivalsNoted
 	r.moves.arrive, r.moves.locate = OnLeader(r, "move-arrive", r.decideArrival), OnLeader(r, "move-locate", decideLocation)
 	r.moves.redirects = OnReplica(r, "move-redirects", readRedirects)
 	r.moves.end = OnLeader(r, "move-end", r.decideEnding)

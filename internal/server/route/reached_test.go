@@ -21,11 +21,8 @@ type rawReply struct {
 	in *bufio.Reader
 }
 
-func (s site) post(node int, token string, request *pb.SyncRequest, uploads ...*pb.Upload) rawReply {
+func (s site) post(node int, token string, request *pb.SyncRequest) rawReply {
 	body, err := wire.AppendFrame(nil, wire.SyncRequest, request)
-	for i := 0; i < len(uploads) && err == nil; i++ {
-		body, err = wire.AppendFrame(body, wire.Upload, uploads[i])
-	}
 	must(s.t, err)
 	r, err := http.NewRequestWithContext(s.Ctx, http.MethodPost, "https://"+s.Addrs()[node]+wire.SyncPath, bytes.NewReader(body))
 	must(s.t, err)
@@ -33,6 +30,9 @@ func (s site) post(node int, token string, request *pb.SyncRequest, uploads ...*
 	r.Header.Set("Authorization", "Bearer "+token)
 	response, err := (&http.Transport{TLSClientConfig: s.TLS(), DisableKeepAlives: true}).RoundTrip(r)
 	must(s.t, err)
+	if response.StatusCode != http.StatusOK {
+		s.t.Fatal(wire.ReadRefusal(response))
+	}
 	s.t.Cleanup(func() { _ = response.Body.Close() })
 	return rawReply{s.t, bufio.NewReader(response.Body)}
 }
@@ -65,11 +65,7 @@ func TestARelayAndALiveReplyTellHowFarAWriterHasGot(t *testing.T) {
 		u, _, err := wire.SealUpload(orders.Region, 0, []*pb.Edit{devicetest.Noise(typ, "a", "", 10)})
 		must(t, err)
 		u.Writer, u.Sequence = writer, sequence
-		s.Eventually("the upload is saved", func() bool {
-			var receipt pb.Receipt
-			s.post(0, ana, new(pb.SyncRequest), u).next(wire.Receipt, &receipt)
-			return receipt.Error == nil
-		})
+		s.Upload(ana, u)
 	}
 	expect := func(reply rawReply, sequence uint64) {
 		t.Helper()

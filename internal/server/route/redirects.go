@@ -163,16 +163,25 @@ func (r *Router) SweepIDs(ctx context.Context, local *Local) error {
 	return err
 }
 
-func (r *Router) sweepTable(ctx context.Context, local *Local, table record.Table) error {
+// eachRedirectPage visits a table's redirects, by id.
+func eachRedirectPage(local *Local, table record.Table, visit func(redirects map[string]string) error) error {
 	for after, more := "", true; more; {
 		redirects, last, err := local.Redirects(table, after, idsAtOnce)
 		if err == nil {
-			err = r.forgetDeadRedirects(ctx, local, table, redirects)
+			err = visit(redirects)
 		}
 		if err != nil {
 			return err
 		}
 		after, more = last, len(redirects) == idsAtOnce
+	}
+	return nil
+}
+
+func (r *Router) sweepTable(ctx context.Context, local *Local, table record.Table) error {
+	err := eachRedirectPage(local, table, func(redirects map[string]string) error { return r.forgetDeadRedirects(ctx, local, table, redirects) })
+	if err != nil {
+		return err
 	}
 	for after := ""; ctx.Err() == nil; {
 		ids, err := local.ImportedIDs(table, after, idsAtOnce)

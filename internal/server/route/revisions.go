@@ -12,6 +12,8 @@ import (
 // A revision is a position, and each shard counts its own. A reader of the feed that keeps one row for each id needs a record's
 // revisions to be above the delete of the id's last record, in whichever region that was. So a delete is acknowledged only once
 // the cluster's floor has reached its position, and a create gets a position above the floor.
+//
+// Others can see a delete that is never acknowledged, because its link or its leader has failed. The shard's upkeep raises the floor for that.
 
 // placeAboveDeletes has the uploads decided above every acknowledged delete, if they may create a record.
 func (r *Router) placeAboveDeletes(ctx context.Context, _ *Local, uploads []*decide.Upload) error {
@@ -37,4 +39,19 @@ func (r *Router) noteDeletes(ctx context.Context, local *Local, answered []*deci
 		return wire.Refuse(wire.CodeUnavailable, "a delete has not been made known to the other shards yet: %v", err)
 	}
 	return nil
+}
+
+// catchUpFloor raises the floor past a shard's last delete, if a request may have left that undone.
+func (r *Router) catchUpFloor(ctx context.Context, local *Local) error {
+	if !local.floorDue.Swap(false) {
+		return nil
+	}
+	position, err := local.LastDelete()
+	if err == nil {
+		err = r.floor.Raise(ctx, position)
+	}
+	if err != nil {
+		local.floorDue.Store(true)
+	}
+	return err
 }

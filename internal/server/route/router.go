@@ -5,6 +5,7 @@ package route
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,6 +45,8 @@ type Router struct {
 	Refer func(context.Context, *pb.FileUses) error
 	// Reading, likewise, is told of each token that is served, since who could read a file may name it again.
 	Reading func(*auth.Grant)
+	// HasRead, likewise, reports whether one of a subject's tokens that were served could read in a region.
+	HasRead func(ctx context.Context, subject, region string) (bool, error)
 	// Staged, likewise, returns the content that a writer has sent ahead of an upload.
 	Staged func(ctx context.Context, writer, hash string, size int64) ([]byte, error)
 
@@ -70,6 +73,7 @@ type Router struct {
 type Local struct {
 	*store.Shard
 	*decide.Decider
+	floorDue atomic.Bool // see catchUpFloor
 }
 
 // New returns a router. Call it before the transport starts.
@@ -113,7 +117,7 @@ func (r *Router) Local(id replica.ShardID) (*Local, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.locals[id] = &Local{stored, r.leader.Decider(stored, func(entry []byte) (bool, error) {
+	r.locals[id] = &Local{Shard: stored, Decider: r.leader.Decider(stored, func(entry []byte) (bool, error) {
 		// The entry is a whole batch's, so no one caller's context may end it.
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		defer cancel()

@@ -21,15 +21,17 @@ const (
 )
 
 // Run does the work that no request waits for in the shards that this node leads, until ctx ends: it ends the moves that a crash,
-// a restore or an absent target has interrupted, and converts the first release's receipts.
+// a restore or an absent target has interrupted, raises the floor past deletes that were, and converts the first release's receipts.
 func (r *Router) Run(ctx context.Context) {
 	var shards sync.WaitGroup
 	defer shards.Wait()
 	var busy sync.Map
-	converted := map[*Local]bool{}
+	converted, led := map[*Local]bool{}, map[replica.ShardID]bool{}
 	loops.Every(ctx, upkeepPeriod, nil, func(ctx context.Context) {
 		for _, id := range r.Shards() {
-			if _, working := busy.Load(id); working || !r.host.Leading(id) {
+			leading := r.host.Leading(id)
+			led[id] = led[id] && leading
+			if _, working := busy.Load(id); working || !leading {
 				continue
 			}
 			local, moves, err := r.movesOf(id)
@@ -42,7 +44,11 @@ func (r *Router) Run(ctx context.Context) {
 				slog.Warn("cannot read a shard's unfinished moves, and will try again", "shard", id, "cause", err)
 				continue
 			}
-			if convert := !converted[local]; convert || len(moves) > 0 {
+			if !led[id] {
+				led[id] = true
+				local.floorDue.Store(true)
+			}
+			if convert := !converted[local]; convert || len(moves) > 0 || local.floorDue.Load() {
 				busy.Store(id, true)
 				shards.Go(func() {
 					defer busy.Delete(id)
@@ -73,6 +79,7 @@ func (r *Router) keepUp(ctx context.Context, local *Local, moves []*pb.Move, con
 			return err
 		})
 	}
+	work.Go(func() error { return r.catchUpFloor(bounded, local) })
 	if convert {
 		work.Go(func() error {
 			return local.Do(bounded, decide.Job{Alone: true, Decide: (*decide.Batch).ConvertReceipts})
@@ -80,6 +87,6 @@ func (r *Router) keepUp(ctx context.Context, local *Local, moves []*pb.Move, con
 	}
 	err := work.Wait()
 	if err != nil && ctx.Err() == nil {
-		slog.Warn("could not end a move or convert receipts, and will try again", "shard", local.ID(), "cause", err)
+		slog.Warn("could not end a move, raise the floor or convert receipts, and will try again", "shard", local.ID(), "cause", err)
 	}
 }

@@ -17,7 +17,7 @@ type Call struct {
 	Records  []Touch
 	MovesTo  []string
 	Sealed   bool
-	Requeued bool // it was first sent to a region that its records had left
+	Requeued bool // it was sent before: to a region that its records had left, or out of turn
 }
 
 // RecordName identifies a record.
@@ -29,9 +29,10 @@ type RecordName struct {
 // Touch is a record that a call edits.
 type Touch struct {
 	RecordName
-	Decides bool // if the call fails, later edits of the record must fail too
-	Frees   bool // it deletes the record, which frees its id in every region that it has moved out of
-	Takes   bool // it may give the id to another record
+	Edit    int64 // its number
+	Decides bool  // if the call fails, later edits of the record must fail too
+	Frees   bool  // it deletes the record, which frees its id in every region that it has moved out of
+	Takes   bool  // it may give the id to another record
 }
 
 // Summary is what a Call says of one edit.
@@ -53,7 +54,7 @@ func (c *Call) Add(number int64, e Summary) {
 	touch := func(region string) {
 		c.Records = append(c.Records, Touch{
 			RecordName: RecordName{record.Table{Region: region, Type: e.Type}, e.ID},
-			Decides:    e.Decides, Frees: e.Op == pb.Edit_DELETE, Takes: e.Op == pb.Edit_PUT || e.Op == pb.Edit_MOVE && region == e.GoesTo,
+			Edit:       number, Decides: e.Decides, Frees: e.Op == pb.Edit_DELETE, Takes: e.Op == pb.Edit_PUT || e.Op == pb.Edit_MOVE && region == e.GoesTo,
 		})
 	}
 	c.Edits, c.Size, c.Moves = append(c.Edits, number), c.Size+e.Size, e.Op == pb.Edit_MOVE

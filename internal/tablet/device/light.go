@@ -230,11 +230,17 @@ func (l *Light) forget(numbers []int64) {
 // OwnValues implements Store. It names none, since it keeps no records to put them in.
 func (l *Light) OwnValues(record.Table) ([]uint64, error) { return nil, nil }
 
-// Standing implements Store. No call follows its record here, so none has to wait for one that might.
-func (*Light) Standing(RecordName) (Standing, error) { return Stays, nil }
+// FollowsRecords implements Store.
+func (*Light) FollowsRecords() bool { return false }
 
 // Suspects implements Store. It has no copies.
 func (*Light) Suspects() ([]int64, error) { return nil, nil }
+
+// HandIns implements Store. It keeps no failed calls.
+func (*Light) HandIns(func(string) bool) ([]HandIn, error) { return nil, nil }
+
+// EndHandIn implements Store.
+func (*Light) EndHandIn(int64) error { return nil }
 
 // HandingIn implements Store. It keeps no failed calls.
 func (*Light) HandingIn() (bool, error) { return false, nil }

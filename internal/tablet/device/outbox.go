@@ -38,7 +38,7 @@ type outbox struct {
 	arrived    map[int64]bool  // the first edits of the sources' large uploads
 	reoffering map[string]bool // regions whose tables wait for uploads that are offered again, or probed for
 	kept       record.Sequence // see Restoring
-	unlocated  []RecordName    // the sources hold only if these are where the copy has them; see namesakes.go
+	behind     map[int64]bool  // see namesakes.go
 	unsaved    bool            // the user has edits without an answer, whether they can be sent or not
 }
 
@@ -84,20 +84,14 @@ func (r *run) outbox() (*outbox, error) {
 		return nil, err
 	}
 	reoffering := func(region string) bool { return o.reoffering[region] }
+	var outOfTurn map[int64]bool
+	o.behind, outOfTurn = r.checkOrder(calls)
 	maySend := func(c Call) bool {
 		_, suspect := slices.BinarySearch(suspects, c.Edits[0])
-		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !suspect && !reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
+		return r.sendsFor(c.Author) && !order.waiting[c.Edits[0]] && !outOfTurn[c.Edits[0]] && !suspect &&
+			!reoffering(c.Region) && !slices.ContainsFunc(c.MovesTo, reoffering)
 	}
-	standing := func(name RecordName) Standing {
-		s, failure := r.standing(o, name)
-		err = cmp.Or(err, failure)
-		return s
-	}
-	chains := readyCalls(calls, maySend, standing)
-	if err != nil {
-		return nil, err
-	}
-	for id, ready := range chains {
+	for id, ready := range readyCalls(calls, maySend) {
 		if sources[id] == nil {
 			sources[id] = &source{id: id, open: true}
 		}
@@ -109,12 +103,17 @@ func (r *run) outbox() (*outbox, error) {
 	r.transfers.keep(known, o.arrived)
 	o.unsaved = slices.ContainsFunc(calls, func(c Call) bool { return r.sendsFor(c.Author) })
 	for id, s := range sources {
-		if s.holdsMore() && (r.faults[id] < stalledAfter || !time.Now().Before(r.stalledUntil)) {
+		if s.holdsMore() && r.mayTry(id) {
 			o.sources = append(o.sources, s)
 		}
 	}
 	slices.SortFunc(o.sources, func(a, b *source) int { return cmp.Compare(a.oldest(), b.oldest()) })
-	return o, nil
+	return o, r.addHandIns(o)
+}
+
+// mayTry is false while a live sync's pause lasts for a chain that has stalled.
+func (r *run) mayTry(id ChainID) bool {
+	return r.faults[id] < stalledAfter || !time.Now().Before(r.stalledUntil)
 }
 
 func (s *source) holdsMore() bool { return len(s.pending)+len(s.large)+len(s.cutter.calls) > 0 }

@@ -29,6 +29,9 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 
 // answer acts on a receipt.
 func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
+	if u.handsIn {
+		return x.answerHandIn(u, receipt)
+	}
 	if u.inquiry {
 		return x.answerForkInquiry(u, receipt)
 	}

@@ -32,7 +32,6 @@ type reading struct {
 	*plan
 	reply      *exchange.Reply
 	answered   []bool
-	located    []bool   // for each record asked about, whether it is still there
 	owed       int      // bytes of the uploads without a receipt
 	table      *arrival // between TableStart and TableEnd
 	transient  error    // the first transient fault of an upload or table
@@ -125,10 +124,10 @@ func (x *reading) hello(h *pb.Hello) error {
 		return &wire.Refusal{Code: wire.CodeEpochChanged, Message: "the reply is from another epoch", Epoch: h.Epoch}
 	}
 	x.run.serverTime, x.run.heardAt = h.TimeS, time.Now()
-	if cluster.ID == h.Cluster && cluster.clusterEpoch() == h.Epoch && len(h.Addresses) == 0 {
+	if cluster.ID == h.Cluster && cluster.clusterEpoch() == h.Epoch && cluster.Capability == h.Capability && len(h.Addresses) == 0 {
 		return nil
 	}
-	cluster.ID, cluster.Epoch = h.Cluster, h.Epoch+cluster.Forks
+	cluster.ID, cluster.Epoch, cluster.Capability = h.Cluster, h.Epoch+cluster.Forks, h.Capability
 	if len(h.Addresses) > 0 {
 		cluster.Roster, cluster.Addresses, cluster.Home = h.Roster, h.Addresses, int(h.Home)
 		cluster.Authorities = cluster.Authorities.Follow(x.run.device.config.TLS, h.Authorities)
@@ -175,8 +174,6 @@ func (x *reading) round() error {
 		switch inside := x.table != nil; {
 		case kind == wire.Receipt && !inside:
 			err = handle(payload, x.receipt)
-		case kind == wire.Whereabouts && !inside:
-			err = handle(payload, x.whereabouts)
 		case kind == wire.TableStart && !inside:
 			err = handle(payload, x.tableStart)
 		case kind == wire.Part && inside:
@@ -219,9 +216,6 @@ func handle[M any, P interface {
 }
 
 func (x *reading) end() error {
-	if x.unlocated != nil {
-		x.noteLocated()
-	}
 	if !x.message.Live {
 		x.reply.Finish()
 	}

@@ -25,11 +25,11 @@ type plan struct {
 	backlog bool              // it is a request for uploads alone
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
-	writers   [][]Chain    // for each table, those that it is asked about; see reached.go
-	adds      []Add        // that those are for
-	lastEdit  int64        // at that time
-	forGoals  bool         // it asks for heads, to level tables
-	unlocated []RecordName // it asks about these, and does nothing else
+	writers  [][]Chain      // for each table, those that it is asked about; see reached.go
+	adds     []Add          // that those are for
+	lastEdit int64          // at that time
+	forGoals bool           // it asks for heads, to level tables
+	behind   map[int64]bool // see namesakes.go
 }
 
 // plan decides what the next request carries, and seals the edits that go in it. They are durable before any of them is sent.
@@ -51,7 +51,7 @@ func (r *run) plan() (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.planLocating(p, o) || r.planHeads(p, o) {
+	if r.planHeads(p, o) {
 		return p, nil
 	}
 	left, err := r.chooseUploads(p, o)
@@ -65,14 +65,14 @@ func (r *run) plan() (*plan, error) {
 			return nil, err
 		}
 	}
-	p.unsent = o.unsent(p.uploads)
+	p.unsent, p.behind = o.unsent(p.uploads), o.behind
 	uploading := map[string]bool{}
 	for _, u := range p.uploads {
 		if !slices.Contains(p.message.UploadsTo, u.Region) {
 			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
 		}
 		p.frames = append(p.frames, u.frame)
-		if u.inquiry { // it releases no receipt, and changes no table
+		if u.inquiry || u.handsIn { // it releases no receipt, and changes no table
 			p.oldest = append(p.oldest, 1)
 			continue
 		}
@@ -204,7 +204,7 @@ func (p *plan) encode() (request exchange.Request, err error) {
 	for i, u := range p.uploads {
 		frame := p.frames[i]
 		frame.Writer, frame.Sequence, frame.After = u.Writer, uint64(u.Link.Sequence), nil
-		frame.FirstVersion = u.Separate
+		frame.FirstVersion, frame.Behind = u.Separate, u.indexesOf(p.behind)
 		frame.Surrender = p.message.Surrender // a 0.3.0 node that has no order goes by this alone, and would otherwise apply it
 		if u.After != nil {
 			frame.After = &pb.Upload_Predecessor{Sequence: uint64(u.After.Sequence), Sum: u.After.Sum}

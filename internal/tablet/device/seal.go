@@ -18,17 +18,16 @@ const (
 // readyCalls returns, by chain, the calls that may be sent and wait for no other chain, whether they are sealed or not.
 // A call waits for the answer to every earlier one that touches one of its records, unless the two share an upload; a cutter checks that.
 // The order of a chain is not enough: a record may be away when one upload arrives, and back for the next.
-func readyCalls(calls []Call, maySend func(Call) bool, standing func(RecordName) Standing) map[ChainID][]Call {
+func readyCalls(calls []Call, maySend func(Call) bool) map[ChainID][]Call {
 	type use struct {
 		chain  ChainID
 		blocks bool
 	}
 	ready, used := map[ChainID][]Call{}, map[RecordName]use{}
-	freed, others := freedIDs{}, newNamesakes(standing)
+	freed := freedIDs{}
 	for _, c := range calls {
-		waits := !maySend(c) || freed.awaitedBy(c.Records) || !c.Sealed && others.awaitedBy(c)
+		waits := !maySend(c) || freed.awaitedBy(c.Records)
 		freed.note(c.Records)
-		others.note(c)
 		for _, t := range c.Records {
 			earlier, found := used[t.RecordName]
 			if found && (earlier.blocks || earlier.chain != c.ChainID || c.large()) {

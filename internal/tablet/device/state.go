@@ -28,6 +28,8 @@ type Cluster struct {
 	Addresses []string
 	Home      int // how many of the first addresses hold the device's home region
 
+	Capability uint32 `json:",omitempty"` // as in its last Hello
+
 	Forks uint64          `json:",omitempty"` // how many the device has met; see forks.go
 	Began record.Sequence `json:",omitempty"` // the last number given to an upload before this epoch
 	Ended uint64          `json:",omitempty"` // the cluster's epoch that the device knew before this one

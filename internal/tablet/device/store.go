@@ -42,8 +42,8 @@ type Store interface {
 	LastEdit() (int64, error)
 	// Calls returns the calls that have no answer, oldest first, up to edit number last.
 	Calls(last int64) ([]Call, error)
-	// Standing tells what is known of a record that such a call edits.
-	Standing(RecordName) (Standing, error)
+	// FollowsRecords reports whether a call is sent on when its record has moved. If not, calls in different regions need no order.
+	FollowsRecords() bool
 	// Edits returns those of an upload's edits that the store still has for it, in order. An upload without an ID is not sealed yet.
 	Edits(*Upload) ([]Queued, error)
 	// OwnValues returns the hashes of the large values in a table's sent edits that the copy does not hold yet. Commit can read a log without them.
@@ -54,6 +54,9 @@ type Store interface {
 	Restoring(outlived bool) (Restoring, error)
 	// Suspects returns the unsent calls that depend on a parked one, and are parked too if a claim is refused; see copies.go.
 	Suspects() ([]int64, error)
+	// HandIns returns the first calls that are still to be handed in, of the authors for whom by is true. EndHandIn forgets one.
+	HandIns(by func(author string) bool) ([]HandIn, error)
+	EndHandIn(call int64) error
 	// HandingIn reports whether failed calls have been queued again for an order to erase.
 	HandingIn() (bool, error)
 	// Reinstate makes problems of those again.

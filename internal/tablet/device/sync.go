@@ -141,10 +141,6 @@ type run struct {
 	wholeValues map[record.Table]bool // requests name none of the device's own values in them
 	outages     map[record.Table]outage
 
-	stays       map[RecordName]bool // records that a node has found where the copy has them; see namesakes.go
-	staysAfter  int64               // the last edit that had been made by then
-	locatedLast bool                // the latest request did only that. If a live run began again, an app that keeps editing would have it ask for ever
-
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
 }
@@ -213,13 +209,13 @@ func (r *run) loop(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.transfers.wait()
 	defer cancel()
-	for fresh := true; ; fresh = r.live && !r.locatedLast && (len(r.targets) == 0 || r.sentBacklog && r.allSettled()) {
+	for fresh := true; ; fresh = r.live && (len(r.targets) == 0 || r.sentBacklog && r.allSettled()) {
 		if fresh {
 			if err := r.begin(); err != nil {
 				return err
 			}
 		}
-		r.progressed, r.sentBacklog, r.locatedLast = false, false, false
+		r.progressed, r.sentBacklog = false, false
 		failure := r.request(ctx)
 		if r.progressed {
 			r.backoff.Reset()
@@ -430,7 +426,7 @@ func (r *run) changeEpoch(epoch, forks uint64) error {
 		return err
 	}
 	cluster := r.device.cluster
-	cluster.Ended = cluster.clusterEpoch()
+	cluster.Ended, cluster.Capability = cluster.clusterEpoch(), 0
 	cluster.Epoch, cluster.Forks, cluster.Began, cluster.Roster = epoch+forks, forks, r.device.queue.Sequence, 0
 	again, err := r.device.store.ChangeEpoch(cluster)
 	if err != nil {
@@ -444,6 +440,5 @@ func (r *run) changeEpoch(epoch, forks uint64) error {
 	r.forgetPositions()
 	clear(r.doubted)
 	clear(r.sought)
-	r.stays = nil
 	return nil
 }

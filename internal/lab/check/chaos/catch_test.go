@@ -44,7 +44,10 @@ func TestWideCheckerCatchesPlantedFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			options := Options{Seed: 3, Wide: true, Rounds: 6, Faults: []string{planted.fault}, Deadline: 30 * time.Second}
 			// A slow machine may get through the rounds before these bugs have had a chance.
-			options.Least = map[check.Promise]map[string]int{check.Resolutions: {check.DistantResolutions: 1}, check.Mirror: {check.WholeMirrors: 1}}[planted.want]
+			options.Least = map[check.Promise]map[string]int{
+				check.Resolutions: {check.DistantResolutions: 1}, check.Mirror: {check.WholeMirrors: 1},
+				check.Order: {check.CallsBehind: 4}, check.Review: {check.CallsReviewed: 4},
+			}[planted.want]
 			report := play(t, options, planted.patch)
 			if report.Broken[planted.want] == 0 {
 				t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)

@@ -62,6 +62,9 @@ var plantedFaults = map[string]plantedFault{
 		Patch{"internal/data/planner/part.go", "c != nil && !c.Repair", "c != nil && !c.Repair && c.Version%10 != 0"},
 		"kill", check.Thrift,
 	},
+	"a download that disowns an upload": {
+		Patch{"internal/data/store/reached.go", "Sequence: watermark.Last,", "Sequence: watermark.Released,"}, "kill", check.Reached,
+	},
 	"voting from an old disk": {
 		Patch{"internal/replication/replica/open.go", "s.unverified = s.unverified || !proven", "_ = proven"},
 		"old-disk-election", check.Saved,
@@ -99,6 +102,13 @@ var widePlantedFaults = map[string]plantedFault{
 	},
 	"added items without their index": {
 		Patch{"internal/server/office/changes.go", " AppendedAt: note.GetAppendedAt(),", ""}, "clock-jump", check.Mirror,
+	},
+	"a call let past an earlier one": {
+		Patch{"internal/data/decide/order.go", "behind && !waits {", "behind && false {"}, "clock-jump", check.Order,
+	},
+	"a refused call applied twice": {
+		Patch{"internal/server/office/claims.go", "case name.Refused != 0:", "case name.Refused != 0 && now.Attempt%8 != 0:\nreturn nil\ncase name.Refused != 0:"},
+		"clock-jump", check.Review,
 	},
 	"a revocation ignored": {
 		Patch{"internal/control/auth/verifier.go", "return p.Revoked != nil && ", "return false && "}, "clock-jump", check.Revoked,

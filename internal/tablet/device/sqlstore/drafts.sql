@@ -1,4 +1,4 @@
--- The tables that hold what the authors of unsaved edits saw.
+-- The tables that format 4 has added: what the authors of unsaved edits saw, and what the office is still to be given.
 
 CREATE TABLE bases (
   number INTEGER PRIMARY KEY AUTOINCREMENT,
@@ -22,3 +22,6 @@ CREATE TABLE late (
 );
 CREATE INDEX late_by_id ON late (type, id); -- also tells a repair whether a damaged page held any row
 CREATE TRIGGER bases_follow_late AFTER DELETE ON late BEGIN DELETE FROM bases WHERE number = old.base; END;
+
+-- The calls that have become problems without reaching the server, and that the office is still to be given. edits is an EditList.
+CREATE TABLE hand_ins (call INTEGER PRIMARY KEY, author TEXT NOT NULL, region TEXT NOT NULL, time_ms INTEGER NOT NULL, edits BLOB NOT NULL);

@@ -11,7 +11,7 @@ import (
 
 // unknownToOffice reports whether a problem holds work that only this device has.
 func (p Problem) unknownToOffice() bool {
-	return device.Failed(p.Outcome) && p.Outcome.Rejection.GetCode() != record.CodeErased && p.Outcome.Conflict.GetId() == "" && p.Edit.Region != "" && p.Edit.Op != opLost
+	return device.Failed(p.Outcome) && !knownToOffice(p.Outcome) && p.Outcome.Rejection.GetCode() != record.CodeErased && p.Edit.Region != "" && p.Edit.Op != opLost
 }
 
 // RequeueProblems queues again each failed call that the office has no record of, so that a device that is to be erased hands it in.
@@ -107,7 +107,7 @@ func (v *verdicts) handedIn(a *device.Answer) {
 func (s *Store) StopIfHandedIn() (bool, error) {
 	stopped := false
 	err := s.read(func(t *tx) {
-		unsent := t.number("SELECT 1 FROM edits INDEXED BY edits_unanswered WHERE position IS NULL") == 1
+		unsent := t.number("SELECT 1 FROM edits INDEXED BY edits_unanswered WHERE position IS NULL UNION ALL SELECT 1 FROM hand_ins") == 1
 		t.setting("cluster", &s.learned)
 		stopped = !unsent && !slices.ContainsFunc(t.problems(), Problem.unknownToOffice) && t.err == nil
 		s.erasing = stopped

@@ -44,7 +44,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 					v.freeze(e)
 				}
 			} else if r.Op == pb.Edit_DELETE && !redrafted(r) && e.createsByMerging() && v.undecided(e) {
-				v.rejectDependent(v.callRows(e.call), name) // it would keep the old record's other fields
+				v.rejectDependent(v.callRows(e.call), name, false) // it would keep the old record's other fields
 				return
 			}
 		}

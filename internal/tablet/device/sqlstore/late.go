@@ -185,7 +185,7 @@ func (t *tx) reviewLate(l *lateRow) *pb.Error {
 	rejection := t.queueLate(l, tr)
 	switch name := in(l.name(), tr.at); l.doom {
 	case doomAborted:
-		t.newVerdicts().rejectDependent(t.callRows(l.queued), l.name())
+		t.newVerdicts().rejectDependent(t.callRows(l.queued), l.name(), false)
 		t.recompute(name)
 	case doomParked:
 		why := &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store may have saved a later edit that replaces it"}

@@ -28,6 +28,7 @@ type verdicts struct {
 	dirty    map[device.RecordName]bool // true if an edit of the record has been taken back
 	blocked  []blocked
 	failed   map[device.RecordName]bool // a call that decides on them has failed
+	reviewed map[[2]string]bool         // by type and id: the office has such a call, and so is to have those that depend on it
 	removed  map[device.RecordName][]removal
 }
 
@@ -43,7 +44,8 @@ type blocked struct {
 func (t *tx) newVerdicts() *verdicts {
 	return &verdicts{
 		tx: t, answered: new(device.Answer),
-		dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}, removed: map[device.RecordName][]removal{},
+		dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}, reviewed: map[[2]string]bool{},
+		removed: map[device.RecordName][]removal{},
 	}
 }
 
@@ -57,7 +59,13 @@ func (v *verdicts) answer(a *device.Answer) {
 	case u.Claim && a.Refusal.GetCode() == wire.CodeSequenceReused:
 		v.parkFreshDependents(u.Covers.Last, a.Refusal)
 	case a.Refusal != nil:
-		v.reject(v.edits(inUpload, u.ID), func(*editRow) *pb.Outcome { return &pb.Outcome{Rejection: a.Refusal} })
+		listed := map[int64]bool{}
+		for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
+			if int(o.Edit) < len(u.Edits) {
+				listed[u.Edits[o.Edit]] = o.Listed
+			}
+		}
+		v.reject(v.edits(inUpload, u.ID), func(e *editRow) *pb.Outcome { return &pb.Outcome{Rejection: a.Refusal, Listed: listed[e.number]} })
 	default:
 		v.report(u, a.Receipt.Outcomes)
 		v.handedIn(a)
@@ -140,7 +148,7 @@ func (v *verdicts) takeBack(f failedCall) {
 		return
 	}
 	rows := v.callRows(f.call)
-	target := destination(rows, f.outcome)
+	target, known := destination(rows, f.outcome), slices.ContainsFunc(rows, func(e *editRow) bool { return knownToOffice(f.outcome(e)) })
 	// The server lets nothing depend on a call whose record has moved, since only the store knows whether that call follows it.
 	switch at := slices.IndexFunc(rows, func(e *editRow) bool { return v.failed[e.name()] }); {
 	case slices.ContainsFunc(rows, v.vacatedByCopy(f)):
@@ -148,10 +156,18 @@ func (v *verdicts) takeBack(f failedCall) {
 			v.noteVacated(e)
 		}
 		v.park(rows, &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store has taken the edit out of its upload, and may have saved it since"})
+	case slices.ContainsFunc(rows, func(e *editRow) bool { return f.outcome(e).Rejection.GetCode() == record.CodeOutOfTurn }):
+		v.putBack(rows)
 	case target == "" && (at < 0 || f.outcome(rows[at]).Conflict.GetCode() != record.ConflictDeleted):
+		stranded := !known && slices.ContainsFunc(rows, func(e *editRow) bool { return f.outcome(e).Conflict.GetCode() == record.ConflictMoved })
+		if stranded && v.handIn(rows) {
+			for _, o := range f.outcomes {
+				o.Listed = true
+			}
+		}
 		v.reject(rows, f.outcome)
 	case at >= 0:
-		v.rejectDependent(rows, rows[at].name())
+		v.rejectDependent(rows, rows[at].name(), known)
 	default:
 		v.requeue(rows, target)
 	}
@@ -189,6 +205,23 @@ func destination(rows []*editRow, outcome func(*editRow) *pb.Outcome) (target st
 		}
 	}
 	return target
+}
+
+// FollowsRecords implements device.Store.
+func (*Store) FollowsRecords() bool { return true }
+
+// putBack queues a call again that was out of turn. It now counts as one that has followed a record, and so waits for its namesakes.
+func (v *verdicts) putBack(rows []*editRow) {
+	for _, e := range rows {
+		v.vacate(e)
+		v.unsave(e)
+		v.dirty[e.name()] = true
+	}
+	hops := max(rows[0].hops, 1)
+	if rows[0].hops == hopsOfGrounded {
+		hops = maxHops
+	}
+	v.setHops(rows[0].call, rows[0].span, hops)
 }
 
 // requeue queues a call again for the region that its records have gone to.
@@ -272,8 +305,11 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		v.noteVacated(e)
 		v.remove(e, false)
 		o := outcome(e)
+		if e.decides && knownToOffice(o) {
+			v.reviewed[[2]string{e.Type, e.Id}] = true
+		}
 		if shutOut[e.call] {
-			o = &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictMoved, MovedTo: e.Region}}
+			o = &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictMoved, MovedTo: e.Region}, Listed: o.Listed}
 			e.Region = e.origin
 			if e.decides { // a restore may have brought the record back there
 				v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call + e.span - 1, sent: v.answered.Upload.Reoffered})
@@ -359,13 +395,15 @@ func (v *verdicts) rejectDependents() {
 		if len(calls) == 0 {
 			return
 		}
-		v.rejectDependent(v.callRows(calls[0]), causes[calls[0]])
+		v.rejectDependent(v.callRows(calls[0]), causes[calls[0]], false)
 		calls = calls[1:]
 	}
 }
 
-func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName) {
+// rejectDependent makes problems of a call. known says that the server has given it to the office.
+func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName, known bool) {
 	why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted, Message: fmt.Sprintf("it depends on an edit of %s/%s that did not apply", cause.Table, cause.ID)}}
+	why.Listed = known || v.reviewed[[2]string{cause.Type, cause.ID}] && v.handIn(rows)
 	for _, e := range rows {
 		// It was still in a region that the record has left, and the later edits there were made on top of it.
 		if e.Op != opArrival && e.Type == cause.Type && e.Id == cause.ID && e.Region != cause.Region && e.origin == "" {

@@ -1,0 +1,120 @@
+package office
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// part is those edits of a refused call whose records are now in one region.
+type part struct {
+	region     string
+	edits      []*pb.Edit
+	indexes    []uint32 // in the call
+	submission *pb.Submission
+}
+
+// partsOf divides what is left of a refused call by where its records are. The part for the call's own region comes last,
+// since its commit can also take the call off the list.
+func (s *Server) partsOf(ctx context.Context, r *request, name refusedName, item *pb.Refused) (parts []part, err error) {
+	departures := make([]string, len(item.Edits))
+	if s.cluster.AtLeast(5) {
+		departures, err = s.departures(ctx, s.router.ShardOf(name.Region), name)
+		if err != nil {
+			return nil, err
+		}
+	}
+	holders := map[[2]string]*pb.LocateCall{}
+	for _, i := range editsLeft(item) {
+		e, region := item.Edits[i], name.Region
+		if id := [2]string{e.Type, e.Id}; departures[i] != "" {
+			if holders[id] == nil {
+				holders[id], err = s.holderForReview(ctx, r, record.Table{Region: name.Region, Type: e.Type}, e.Id, departures[i])
+				if err != nil {
+					return nil, err
+				}
+			}
+			region, e.Followed = holders[id].Region, followedTo(holders[id], cmp.Or(e.Followed.GetOrigin(), name.Region))
+		}
+		at := slices.IndexFunc(parts, func(p part) bool { return p.region == region })
+		if at < 0 {
+			at, parts = len(parts), append(parts, part{region: region})
+		}
+		parts[at].edits, parts[at].indexes = append(parts[at].edits, e), append(parts[at].indexes, i)
+	}
+	for i := range parts {
+		if err := parts[i].prepare(r); err != nil {
+			return nil, err
+		}
+	}
+	if own := slices.IndexFunc(parts, func(p part) bool { return p.region == name.Region }); own >= 0 {
+		parts[own], parts[len(parts)-1] = parts[len(parts)-1], parts[own]
+	}
+	return parts, nil
+}
+
+func (p *part) prepare(r *request) error {
+	u := upload{Region: p.region, Atomic: true}
+	for _, e := range p.edits {
+		if err := u.Edits.add(e); err != nil {
+			return err
+		}
+	}
+	w, err := r.prepare(u, "")
+	p.submission = w.Submission
+	return err
+}
+
+// followedTo has the holder's leader check, as it does for a tablet, that the record is still the one that the edit was made for.
+func followedTo(holder *pb.LocateCall, origin string) *pb.Followed {
+	if holder.Region == origin {
+		return nil
+	}
+	return &pb.Followed{Origin: origin, From: holder.From, Position: math.MaxUint64} // the latest move from there
+}
+
+func (s *Server) holderForReview(ctx context.Context, r *request, left record.Table, id, movedTo string) (*pb.LocateCall, error) {
+	holder, err := s.router.Holder(ctx, left, id, movedTo)
+	switch {
+	case err != nil:
+		return nil, err
+	case holder == nil:
+		return nil, errDeletedSince(id)
+	case !r.grant.CanRead(holder.Region, left.Type) || !r.grant.CanWrite(holder.Region, left.Type):
+		return nil, wire.Refuse(wire.CodeForbidden, "record %q has moved to a region that the token may not both read and write", id)
+	}
+	return holder, nil
+}
+
+func errDeletedSince(id string) error {
+	return wire.Refuse(wire.CodeImpossible, "the call's record %q has been deleted since", id)
+}
+
+// departuresOn returns, for each edit of a refused call, the region that its record has left for, if any.
+func departuresOn(shard *store.Shard, name refusedName) ([]string, error) {
+	item, err := refusedItemOn(shard, name)
+	if err != nil {
+		return nil, err
+	}
+	departures := make([]string, len(item.Edits))
+	for _, i := range editsLeft(item) {
+		table, id := record.Table{Region: name.Region, Type: item.Edits[i].Type}, item.Edits[i].Id
+		where, locateErr := shard.Locate(table, id)
+		stranger, err := passedToStranger(shard, table, id, item.Position)
+		if err := cmp.Or(locateErr, err); err != nil {
+			return nil, err
+		}
+		// An item without a position may be younger than the id's end, and then a record that has moved in is its own.
+		if stranger && (item.Position != 0 || where.MovedTo != "") {
+			return nil, errDeletedSince(id)
+		}
+		departures[i] = where.MovedTo
+	}
+	return departures, nil
+}

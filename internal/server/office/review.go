@@ -1,0 +1,217 @@
+package office
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/route"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A review applies a refused call or dismisses it. Of two reviews, only the first does either.
+
+// openRefused returns the refused call in the path, if the token may review it.
+func (s *Server) openRefused(ctx context.Context, r *request) (refusedName, *pb.Refused, error) {
+	name := refusedName{Region: r.pathName("region")}
+	if err := checkName("region", name.Region); err != nil {
+		return name, nil, err
+	}
+	var err error
+	name.Number, err = strconv.ParseUint(r.PathValue("id"), 10, 64)
+	if err != nil {
+		return name, nil, errNoRefused
+	}
+	item, err := s.refusedItem(ctx, s.router.ShardOf(name.Region), name)
+	switch {
+	case err != nil:
+		return name, nil, err
+	case !allEdits(item, r.grant.CanRead):
+		return name, nil, errNoRefused
+	case !allEdits(item, r.grant.CanWrite):
+		return name, nil, wire.Refuse(wire.CodeForbidden, "the token may not write every type that the call edits")
+	}
+	return name, item, nil
+}
+
+func (s *Server) dismissRefused(ctx context.Context, r *request) (any, error) {
+	name, _, err := s.openRefused(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return s.dismiss(ctx, r, name)
+}
+
+func (s *Server) dismiss(ctx context.Context, r *request, name refusedName) (*Receipt, error) {
+	w, err := r.prepare(upload{Region: name.Region}, "")
+	if err != nil {
+		return nil, err
+	}
+	w.Reviews = name.Number
+	return s.commit(ctx, r, w)
+}
+
+// applyRefused makes a refused call again, with the request's token and subject to every rule. Its edits leave the list as they apply.
+//
+// A call whose records are now in several regions cannot be one commit. So the later parts are tried first, and only a change in
+// between can leave the call applied in part. The rest then stays listed.
+func (s *Server) applyRefused(ctx context.Context, r *request) (any, error) {
+	name, item, err := s.openRefused(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	if item.LeftOut > 0 {
+		return nil, wire.Refuse(wire.CodeImpossible, "this item only counts calls that were left out: they are problems on their tablets")
+	}
+	parts, err := s.partsOf(ctx, r, name, item)
+	if err != nil {
+		return nil, err
+	}
+	if p := parts[0]; p.region != name.Region && p.edits[0].Op == pb.Edit_MOVE {
+		return s.moveOn(ctx, r, name, p)
+	}
+	for _, p := range parts[1:] {
+		tried, err := s.tryPart(ctx, s.router.ShardOf(p.region), p.submission)
+		if err == nil {
+			err = s.reviewFailure(ctx, p, receiptOf(p.region, tried))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	whole, left := &Receipt{Outcomes: []Outcome{}}, len(editsLeft(item))
+	for i, p := range parts {
+		receipt, err := s.applyPart(ctx, r, name, p, left, decide.CreditFor(item))
+		if refusal := wire.RefusalFor(err); err != nil && i > 0 && refusal.Code != wire.CodeNotFound {
+			return nil, wire.Refuse(refusal.Code, "the call's edits in region %q have applied, and the rest stay listed: %s", parts[i-1].region, refusal.Message)
+		} else if err != nil {
+			return nil, err
+		}
+		for j := range receipt.Outcomes {
+			receipt.Outcomes[j].Edit = p.indexes[receipt.Outcomes[j].Edit]
+		}
+		receipt.Changed, receipt.Outcomes = whole.Changed+receipt.Changed, append(whole.Outcomes, receipt.Outcomes...)
+		whole, left = receipt, left-len(p.edits)
+	}
+	return whole, nil
+}
+
+// applyPart commits a part, if so many of the call's edits are still listed.
+func (s *Server) applyPart(ctx context.Context, r *request, name refusedName, p part, left int, credit *decide.Credit) (*Receipt, error) {
+	w := write{Submission: p.submission}
+	if p.region != name.Region {
+		var err error
+		w, err = r.prepare(upload{Region: name.Region}, "")
+		if err != nil {
+			return nil, err
+		}
+		w.Distant = &distantEdit{Submission: p.submission, Edits: p.indexes, Credit: credit}
+	}
+	w.Reviews, w.Left = name.Number, left
+	receipt, err := s.commit(ctx, r, w)
+	if err != nil {
+		return nil, err
+	}
+	return receipt, s.reviewFailure(ctx, p, receipt)
+}
+
+// moveOn applies a refused move from the region that its record is in now. Making a move twice does no harm, so it needs no claim.
+func (s *Server) moveOn(ctx context.Context, r *request, name refusedName, p part) (*Receipt, error) {
+	u, e := upload{Region: p.region, Atomic: true}, p.edits[0]
+	if e.MovedTo == p.region {
+		e.Op, e.MovedTo = pb.Edit_PATCH, ""
+	}
+	if err := u.Edits.add(e); err != nil {
+		return nil, err
+	}
+	receipt, err := s.submitWithKey(ctx, r, u, "")
+	if err == nil {
+		err = s.reviewFailure(ctx, p, receipt)
+	}
+	if err != nil {
+		return nil, err
+	}
+	receipt.Region = p.region
+	_, err = s.dismiss(ctx, r, name)
+	return receipt, err
+}
+
+// callFailure says why an upload's only call did not apply.
+func callFailure(r *Receipt) error {
+	for _, o := range r.Outcomes {
+		if o.Rejection != nil && o.Rejection.Code != record.CodeAborted {
+			return o.Rejection
+		}
+		if c := o.Conflict; c != nil && c.Code == record.ConflictChanged {
+			return wire.Refuse(record.CodePrecondition, "record %q has changed since the call's writer saw it", c.Record)
+		} else if c != nil && record.Aborts(c.Code) {
+			return wire.Refuse(wire.CodeImpossible, "%s", missing(c.Record, c.MovedTo))
+		}
+	}
+	return nil
+}
+
+func failed(r *pb.Receipt) bool {
+	return slices.ContainsFunc(r.Outcomes, func(o *pb.Outcome) bool { return o.Rejection != nil || record.Aborts(o.Conflict.GetCode()) })
+}
+
+var errReviewedMeanwhile = wire.Refuse(wire.CodeUnavailable, "another review has just applied a part of this call")
+
+// itemAsPlanned returns the call that a write reviews. It runs on the leader, in an entry of its own.
+func (w write) itemAsPlanned(shard *store.Shard) (*pb.Refused, error) {
+	item, err := refusedItemOn(shard, refusedName{w.Submission.Upload.Region, w.Reviews})
+	switch {
+	case err != nil:
+		return nil, err
+	case w.Left != 0 && w.Left != len(editsLeft(item)):
+		return nil, errReviewedMeanwhile
+	}
+	return item, claimable{Refused: w.Reviews}.checkUnclaimed(shard)
+}
+
+// decideReview applies what is left of a refused call, and takes it off the list in the same commit.
+func (w write) decideReview(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
+	item, err := w.itemAsPlanned(b.Shard)
+	if err != nil {
+		return nil, err
+	}
+	u.Reviewed, u.Reviews, u.Request, u.Credit = true, w.Reviews, w.Verdict, decide.CreditFor(item)
+	receipt, err := b.Upload(u)
+	if err != nil {
+		return nil, err
+	}
+	if receipt.Error == nil && !failed(receipt) { // a move has no receipt yet, and its end does both
+		err = cmp.Or(b.DropRefused(w.Reviews, item), b.NoteAnswer(w.Verdict, receipt))
+	}
+	return receipt, err
+}
+
+// errTried keeps a trial's entry from being proposed.
+var errTried = errors.New("the upload was only tried")
+
+// decideTrial returns the receipt that a part would get, and commits nothing.
+func (s *Server) decideTrial(ctx context.Context, local *route.Local, submission *pb.Submission) (*pb.Receipt, error) {
+	var tried *pb.Receipt
+	refusal, err := s.commitHere(ctx, local, submission, true, func(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
+		u.Reviewed = true
+		receipt, err := b.Upload(u)
+		if err != nil || receipt.Error != nil {
+			return receipt, err
+		}
+		tried = receipt
+		return nil, errTried
+	})
+	switch {
+	case tried != nil:
+		return tried, nil
+	case err != nil:
+		return nil, err
+	}
+	return nil, wire.ErrorOf(refusal.Error)
+}

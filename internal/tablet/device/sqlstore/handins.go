@@ -1,0 +1,52 @@
+package sqlstore
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// handInsAtOnce bounds the calls that are read for one request.
+const handInsAtOnce = 256
+
+// knownToOffice reports whether the office has an edit's values, or is to be given them.
+func knownToOffice(o *pb.Outcome) bool { return o.Listed || o.Conflict.GetId() != "" }
+
+// handIn keeps a call that is about to become a problem for the office, and reports whether it could. See device/handins.go.
+func (t *tx) handIn(rows []*editRow) bool {
+	first, list := rows[0], &pb.EditList{Nonce: rows[0].nonce}
+	for _, e := range rows {
+		if e.Op >= 0 {
+			list.Edits = append(list.Edits, e.made().Edit)
+		}
+	}
+	if len(list.Edits) == 0 || first.author == "" || first.author == Undecided || proto.Size(list) > wire.MaxUploadSize/2 {
+		return false
+	}
+	t.exec("REPLACE INTO hand_ins VALUES (?, ?, ?, ?, ?)", first.call, first.author, first.Region, first.time.UnixMilli(), list)
+	return true
+}
+
+// HandIns implements device.Store.
+func (s *Store) HandIns(by func(author string) bool) (handIns []device.HandIn, err error) {
+	err = s.read(func(t *tx) {
+		for r := range t.rows("SELECT call, author, region, time_ms, edits FROM hand_ins ORDER BY call") {
+			h := device.HandIn{ChainID: device.ChainID{Author: r.ColumnText(1), Region: r.ColumnText(2)}, Call: r.ColumnInt64(0), TimeMS: r.ColumnInt64(3)}
+			if by(h.Author) && len(handIns) < handInsAtOnce {
+				h.List = new(pb.EditList)
+				if decode(r.ColumnRawBlob(4), h.List) != nil {
+					h.List.Reset() // it is damaged, so the server's refusal ends it
+				}
+				handIns = append(handIns, h)
+			}
+		}
+	})
+	return handIns, err
+}
+
+// EndHandIn implements device.Store.
+func (s *Store) EndHandIn(call int64) error {
+	return s.write(lazy, func(t *tx) { t.exec("DELETE FROM hand_ins WHERE call = ?", call) })
+}
