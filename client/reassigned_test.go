@@ -120,9 +120,11 @@ func TestEveryEditOfAReassignedOrderReachesTheOffice(t *testing.T) {
 func TestAnEraseListsNoCallAgain(t *testing.T) {
 	t.Parallel()
 	site, ana, _ := pair(t, north)
-	rule := rules.Rule{Type: "order", Name: "r", Check: `new == null || !("banned" in new)`, Message: "No."}
+	rule := rules.Rule{Type: "order", Name: "r", Check: `region != "vault" && (new == null || !("banned" in new))`, Message: "No."}
 	must(t, site.Admin().Call(site.Ctx, http.MethodPost, rulebook.Path, rule, nil))
-	ana = ana.as(configFor(site, "ana", "north/*"))
+	ana = ana.as(configFor(site, "ana", "north/*", "vault/*"))
+	ana.apply(client.Put(order("north", 4), client.Fields{})).sync().apply(client.Move(order("north", 4), "vault"))
+	ana.apply(client.Patch(order("vault", 4), client.Fields{"note": "marker-dependent"}))
 	ana.apply(client.Put(order("north", 1), client.Fields{"banned": "marker-rule"}), client.Put(order("north", 2), client.Fields{"note": "marker-beside"}))
 	ana.apply(client.Put(order("west", 1), client.Fields{"note": "marker-forbidden"}))
 	ana.apply(client.Patch(seventeen, client.Fields{"note": "marker-moved"}), client.Put(order("north", 3), client.Fields{}))
@@ -132,5 +134,5 @@ func TestAnEraseListsNoCallAgain(t *testing.T) {
 	if err := ana.Sync(t.Context()); !errors.Is(err, client.ErrErased) {
 		t.Fatal(err)
 	}
-	wantListed(t, site, map[string]int{"marker-rule": 1, "marker-beside": 1, "marker-forbidden": 1, "marker-moved": 1, "device_erased": 0})
+	wantListed(t, site, map[string]int{"marker-rule": 1, "marker-beside": 1, "marker-forbidden": 1, "marker-moved": 1, "marker-dependent": 1, "device_erased": 0})
 }

@@ -46,7 +46,9 @@ func (r *run) abort(call refusedCall, guilty int, failure record.Result) error {
 		if len(failure.Conflicts) > 0 && r.keeps(failure.Conflicts[0]) {
 			call.inConflict = r.u.edits[guilty]
 		}
+		size := r.Entry.Size()
 		number, err = r.keepRefused(r.u, call)
+		r.held += r.Entry.Size() - size
 	}
 	r.listed = number != 0 && r.keepsWork(r.u)
 	for n, result := range results {

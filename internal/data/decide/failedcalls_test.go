@@ -1,6 +1,7 @@
 package decide_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,6 +67,15 @@ func TestAFailedCallIsSentOnOrListedAndNeverBoth(t *testing.T) {
 				t.Errorf("the list is %q, and the writer is told of %d edits", got, told)
 			}
 		})
+	}
+}
+
+func TestListedCallsTakeSeveralEntriesIfTheyAreLarge(t *testing.T) {
+	s := decidetest.New(t, 1, 64<<20)
+	redirect(t, s, "gone", "south")
+	calls, entries := slices.Repeat([][]*pb.Edit{call(edit(pb.Edit_PATCH, "gone", "1"), large("new", 3<<20))}, 5), countEntries(s)
+	if s.Commit(called(t, table.Region, calls...)); len(listed(s)) != 5 || entries() < 2 {
+		t.Errorf("%d calls are listed, in %d entries", len(listed(s)), entries())
 	}
 }
 

@@ -37,7 +37,8 @@ func (b *Batch) reviewMove(m *pb.Move, receipt *pb.Receipt, rejection *pb.Error)
 	case m.Reviews == 0 && reviewed(rejection) && len(m.Asked.GetRow()) == 0: // an import keeps its own rejects
 		asked := proto.CloneOf(cmp.Or(m.Asked, &pb.Edit{Op: pb.Edit_MOVE, Type: m.Type, Id: m.Id, MovedTo: m.Target, Place: &m.Place}))
 		asked.ByImport = false // it is the office that would make it again
-		_, err := b.keepRefused(newUpload(m.Submission, []*pb.Edit{asked}, nil), refusedCall{end: 1, madeMS: m.MadeMs, reason: rejection})
+		number, err := b.keepRefused(newUpload(m.Submission, []*pb.Edit{asked}, nil), refusedCall{end: 1, madeMS: m.MadeMs, reason: rejection})
+		receipt.Outcomes[0].Listed = number != 0 && b.leader.AtLeast(5)
 		return err
 	}
 	return nil

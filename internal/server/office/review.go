@@ -73,7 +73,7 @@ func (s *Server) applyRefused(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p := parts[0]; p.region != name.Region && p.edits[0].Op == pb.Edit_MOVE {
+	if p := parts[0]; len(item.Edits) == 1 && p.region != name.Region && p.edits[0].Op == pb.Edit_MOVE {
 		return s.moveOn(ctx, r, name, p)
 	}
 	for _, p := range parts[1:] {
