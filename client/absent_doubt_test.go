@@ -126,3 +126,31 @@ func TestAnAddThatWaitsForAnotherUserShowsOnceWhenItsRecordReturns(t *testing.T)
 		spare.want(seventeen, `synced p {"hours":15,"status":"open"}`)
 	}
 }
+
+func TestAnAddThatWaitsByWayOfAnotherRecordShowsOnceWhenItsRecordReturns(t *testing.T) {
+	t.Parallel()
+	site, other := siteWithHours(t), order("north", "other")
+	original := newApp(t, configFor(site, "ben"), north).apply(client.Put(other, client.Fields{})).sync().apply(client.Patch(other, client.Fields{"n": 1}))
+	original = original.as(configFor(site, "ana")).apply(client.Patch(other, client.Fields{"n": 2}), addHours(5))
+	must(t, original.SetNeeds(south))
+	original = original.returnsTo(site, "ana")
+	spare := original.clone(configFor(site, "ana"))
+	reopen(t, original.path, configFor(site, "ben")).returnsTo(site, "ben").returnsTo(site, "ana")
+	must(t, spare.SetNeeds(north))
+	spare.returnsTo(site, "ana").want(seventeen, `pending p {"hours":15}`)
+}
+
+func TestAWaitingEditShowsWhereverOthersMoveItsRecord(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	tablet := newApp(t, configFor(site, "ana"), north, east).sync().apply(addHours(5))
+	officeMoves(officeMoves(site, "north", "south"), "south", "east")
+	tablet = tablet.returnsTo(site, "ben")
+	tablet.want(seventeen, "none")
+	tablet.want(inTheEast, `pending p {"hours":15}`)
+
+	tablet = tablet.apply(client.Patch(inTheEast, client.Fields{"hours": 16})).returnsTo(officeMoves(site, "east", "north"), "ben")
+	tablet.want(seventeen, `pending p {"hours":16}`)
+	tablet.returnsTo(site, "ana").returnsTo(site, "ben").sync().wantProblems()
+	wantHours(t, site, "16")
+}

@@ -2,14 +2,20 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -113,4 +119,35 @@ func TestAddThatFollowsItsRecordDoesNotHideIt(t *testing.T) {
 	ana = ana.syncOneReply(site, "ana")
 	ana.want(inTheSouth, `pending p {"hours":15}`)
 	ana.sync().want(inTheSouth, `synced p {"hours":15}`)
+}
+
+// A node of release 0.4.0 does not know the question.
+func TestATableThatMayHoldAnAddIsNotTakenFromANodeThatDoesNotSay(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	tablet := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).loseReceipts(site, "ana")
+	proxy, config := site.NewProxy(), configFor(site, "ben")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	config.Progress = func(p client.Progress) {
+		if p.Err != nil && strings.Contains(p.Err.Error(), "upgraded") {
+			cancel()
+		}
+	}
+	proxy.Rewrite = func(body []byte) []byte {
+		payload, size := protowire.ConsumeBytes(body[1:])
+		request := new(pb.SyncRequest)
+		_ = proto.Unmarshal(payload, request)
+		for _, table := range request.Tables {
+			table.Writers = nil
+		}
+		frame, _ := wire.AppendFrame(nil, wire.SyncRequest, request)
+		return append(frame, body[1+size:]...)
+	}
+	tablet = tablet.as(config)
+	if err := tablet.Sync(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("the sync ended with %v", err)
+	}
+	tablet.want(seventeen, `pending p {"hours":15}`)
 }

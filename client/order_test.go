@@ -210,8 +210,8 @@ func TestACallWaitsThoughItsRecordMovesBackJustBeforeIt(t *testing.T) {
 	site, ana, _ := pair(t, north, south)
 	ana.apply(step(seventeen, "first"))
 	officeMoves(site, "north", "south")
-	ben := ana.as(configFor(site, "ben"))
-	must(t, ben.Sync(t.Context()))
+	// A whole sync would go on to ask where the record is, and hold his call back itself.
+	ben := ana.syncOneReply(site, "ben")
 	const size = 2000 // tells the request that has the upload
 	ben.apply(step(inTheSouth, "second"), client.Patch(inTheSouth, client.Fields{"photo": noise(size)}), client.Patch(inTheSouth, client.Fields{"photo": nil}))
 	officeMoves(site, "south", "north")

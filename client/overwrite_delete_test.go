@@ -22,3 +22,26 @@ func TestNoConflictBehindAFailedDeleteAndAFailedOverwrite(t *testing.T) {
 	}
 	a.want(meter, `problem p {"n":3}`)
 }
+
+func TestEditsOfARecordFailWithTheOverwritingPutThatCreatesIt(t *testing.T) {
+	t.Parallel()
+	site := siteWithRule(t, "new == null || !has(new.refused)", "refused", "true")
+	a := newApp(t, configFor(site, "ana"), north).sync()
+	refused := client.Put(seventeen, client.Fields{"refused": true}).Overwriting()
+	if codes := a.apply(refused).apply(addHours(1)).sync().problemCodes(); codes != "put:rule add:aborted" {
+		t.Errorf("the problems are %s", codes)
+	}
+
+	a = newApp(t, configFor(site, "ben"), north).apply(client.Put(seventeen, client.Fields{})).sync()
+	a.apply(client.Delete(seventeen)).apply(refused).apply(client.Patch(seventeen, client.Fields{"n": 1}))
+	if codes := a.sync().problemCodes(); codes != "put:rule patch:aborted" {
+		t.Errorf("behind a delete, the problems are %s", codes)
+	}
+}
+
+func TestAnOverwritingPutBringsADeletedRecordBackAtItsPlace(t *testing.T) {
+	t.Parallel()
+	_, ana, ben := pair(t, north)
+	ben.apply(client.Delete(seventeen)).sync()
+	ana.apply(client.Put(seventeen, client.Fields{"n": 1}).Overwriting()).sync().want(seventeen, `synced p {"n":1}`)
+}

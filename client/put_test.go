@@ -215,3 +215,26 @@ func TestPutKeepsItsFieldsIfAnEarlierEditFailsAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.3.0 did not say whether the delete was made before its table was dropped, and so whether its author saw the record.
+func TestPutOfFormat2FailsWithADeleteInADroppedTable(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north)
+	ana.apply(client.Delete(seventeen)).apply(client.Put(seventeen, client.Fields{"new": true}))
+	must(t, errors.Join(ana.SetNeeds(south), ana.Close()))
+	asFormat2(t, ana.path)
+	reopen(t, ana.path, configFor(site, "ana")).sync().wantProblems("conflict changed null null", `rejected aborted {"new":true} null`)
+	ben.sync().want(seventeen, `synced p {"status":"open"}`)
+}
+
+func TestPutRemovesNoFieldOfAHiddenRecordThatTheAppHasNotBeenShown(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north)
+	must(t, ana.SetNeeds(client.Need{Region: "north", Type: "order", Under: "q"}))
+	ana = ana.apply(client.Put(seventeen, client.Fields{"a": 1})).as(configFor(site, "ana"))
+	form, err := ana.Get(t.Context(), seventeen)
+	must(t, err)
+	form.Fields["b"] = 2
+	ana.apply(client.Put(seventeen, form.Fields)).sync().wantProblems()
+	ben.sync().want(seventeen, `synced p {"a":1,"b":2,"status":"open"}`)
+}

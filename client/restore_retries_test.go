@@ -67,10 +67,10 @@ func TestRetryThatACopyHadSavedIsHeldAgainstANewTotal(t *testing.T) {
 	wantHours(t, site, "15")
 }
 
-func TestRetryThatWaitsForAnotherUserCanBeWithdrawn(t *testing.T) {
+func TestRetryOfAnotherUsersAddCanBeWithdrawnAfterARestore(t *testing.T) {
 	t.Parallel()
 	site, tablet := failedBeforeRestore(t)
-	tablet = tablet.returnsTo(site, "ana").retryAdd().apply(addHours(1)).returnsTo(site, "ana")
+	tablet = tablet.returnsTo(site, "ana").retryAdd().apply(addHours(1))
 	calls, err := tablet.Unsaved()
 	must(t, err)
 	if len(calls) != 2 || calls[0].Sent {
@@ -81,6 +81,34 @@ func TestRetryThatWaitsForAnotherUserCanBeWithdrawn(t *testing.T) {
 
 	tablet.as(only(site, "ben")).sync().wantProblems()
 	wantHours(t, site, "11")
+}
+
+// The restore has also lost Ben's other calls: one before the failed one, one in its upload, and one after it.
+func TestRetryOfAnotherUsersAddDoesNotWaitForThatUserAfterARestore(t *testing.T) {
+	t.Parallel()
+	site, log := siteWithHours(t), order("north", "log")
+	tablet := newApp(t, configFor(site, "ben"), north).apply(client.Put(log, client.Fields{})).sync()
+	early := site.BackUp()
+	tablet.apply(step(log, "a")).sync().apply(addHours(5).If(client.Fields{"hours": 10})).apply(step(log, "b"))
+	officeSetsHours(site, "11")
+	tablet.sync().apply(step(log, "c")).sync()
+	late := site.BackUp()
+
+	site = early()
+	tablet = tablet.returnsTo(site, "ana").retryAdd().apply(addHours(1))
+	must(t, tablet.Sync(t.Context()))
+	wantHours(t, site, "16")
+	tablet.want(log, `pending  {"steps":["a","b","c"]}`)
+	for _, want := range []struct {
+		restore func() *devicetest.Site
+		hours   string
+	}{{func() *devicetest.Site { return site }, "16"}, {late, "17"}, {early, "16"}} {
+		site = want.restore()
+		tablet = tablet.returnsTo(site, "ben").returnsTo(site, "ana").returnsTo(site, "ben").sync()
+		tablet.wantProblems()
+		tablet.want(log, `synced  {"steps":["a","b","c"]}`)
+		wantHours(t, site, want.hours)
+	}
 }
 
 func TestRetryThatHasBeenSentCannotBeWithdrawnAfterARestore(t *testing.T) {

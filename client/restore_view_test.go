@@ -1,11 +1,17 @@
 package client_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
@@ -162,4 +168,48 @@ func TestCallsThatHaveVacatedAnUploadStayInViewWhicheverBackupIsRestored(t *test
 			}
 		})
 	}
+}
+
+func TestALostMoveShowsTheLostAddBeforeIt(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	restore := site.BackUp()
+	tablet := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).apply(client.Move(seventeen, "south")).sync()
+	tablet.returnsTo(restore(), "ben").want(inTheSouth, `pending p {"hours":15}`)
+}
+
+// The record is away when the first upload is offered again, and back by the time that a second in the same request would arrive.
+func TestCallsKeepTheirOrderWhenTheRecordMovesBackAfterARestore(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	restore := site.BackUp()
+	ana.apply(logs(seventeen, 1)).sync().apply(logs(seventeen, 2)).sync()
+	site = officeMoves(restore(), "north", "south")
+	proxy, config := site.NewProxy(), configFor(site, "ana")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var offered atomic.Bool
+	proxy.Rewrite = func(request []byte) []byte { // the link drops after the first upload
+		end := 0
+		for frames := 0; frames < 2 && end < len(request); frames++ {
+			_, size := protowire.ConsumeBytes(request[end+1:])
+			end += 1 + size
+		}
+		offered.Store(bytes.Contains(request[:end], []byte("log")))
+		return request[:end]
+	}
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		if reply := forward(); !offered.Load() {
+			_, _ = w.Write(reply)
+			return
+		}
+		cancel()
+		devicetest.Cut(w, nil)
+	})
+	ana = ana.as(config)
+	if ana.Sync(ctx) == nil {
+		t.Fatal("it synced without a reply")
+	}
+	ana.as(only(officeMoves(site, "south", "north"), "ana")).sync().want(seventeen, `synced p {"log":[1,2],"status":"open"}`)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 )
 
 // beginAttach returns once the copy is under way. The file's content is its name.
@@ -109,6 +110,14 @@ func TestASlowAttachEndsAsIfItWereAwaited(t *testing.T) {
 		"withdrawn move": {during: []step{own(move), undo(client.OpMove)}, photo: "north pole"},
 		"move and patch": {during: []step{own(move), own(set(inTheSouth, "photo", "none")), sync}, photo: "south none"},
 		"another's move": {during: []step{others(move), sync}, photo: "south pole"},
+		"retake after another's move": {
+			during: []step{others(move), sync, own(set(inTheSouth, "photo", "none")), sync}, photo: "south none",
+		},
+		"withdrawn retake after another's move": {
+			during: []step{others(move), sync, own(set(inTheSouth, "photo", "none")), undo(client.OpPatch)}, photo: "south pole",
+		},
+		"delete after another's move": {during: []step{others(move), sync, own(client.Delete(inTheSouth)), sync}},
+		"move back after another's":   {during: []step{others(move), sync, own(client.Move(inTheSouth, "north")), sync}, photo: "north pole"},
 		"two moves of others": {
 			during: []step{others(move), sync, others(client.Move(inTheSouth, "north")), sync}, photo: "north pole",
 		},
@@ -146,7 +155,7 @@ func TestASlowAttachEndsAsIfItWereAwaited(t *testing.T) {
 				must(t, finish())
 				ana = ana.as(configFor(site, "ana"))
 				play(story.during[end:])
-				if story.problems == "" && ana.photo() != story.photo && name != "another's move" && ana.status().Unsaved > 0 {
+				if story.problems == "" && ana.photo() != story.photo && ana.status().Unsaved > 0 {
 					t.Errorf("before the sync, the photo is %q", ana.photo())
 				}
 				ana.sync()
@@ -333,6 +342,54 @@ func TestASlowAttachOnAMovedRecordReachesNoOtherRecord(t *testing.T) {
 	must(t, finish())
 	if codes, got := ana.sync().problemCodes(), ben.sync().photo(); got != "south null" || codes != "patch:deleted" {
 		t.Errorf("the photo is %q, with the problems %q", got, codes)
+	}
+}
+
+func TestASlowAttachFollowsTwoMovesThatALiveSyncBrings(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, east)
+	defer ana.live()() //nolint:errcheck // it is cancelled
+	site.Eventually("the tablet is live", func() bool { return ana.status().Activity == client.UpToDate })
+	finish, before := ana.beginAttach("pole"), ana.status().Requests
+	officeMoves(officeMoves(site, "north", "south"), "south", "east")
+	site.Eventually("it has asked, and is live again", func() bool {
+		s := ana.status()
+		return ana.photo() == "east null" && s.Requests > before && s.Activity == client.UpToDate
+	})
+	must(t, finish())
+	if got := ana.photo(); got != "east pole" {
+		t.Errorf("the photo is %q", got)
+	}
+}
+
+// The link drops after the south, so the tablet shows the record in both regions, and has not asked where it is.
+func TestASlowAttachGivesWayToARetakeOnEitherRowOfAMovedRecord(t *testing.T) {
+	t.Parallel()
+	for _, ref := range []client.Ref{seventeen, inTheSouth} {
+		site, ana, ben := pair(t, south, north)
+		proxy, config := site.NewProxy(), configFor(site, "ana")
+		config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+		ana = ana.as(config)
+		finish := ana.beginAttach("pole")
+		officeMoves(site, "north", "south")
+		ctx, cancel := context.WithCancel(t.Context())
+		var requests atomic.Int32
+		proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+			if requests.Add(1) > 1 {
+				cancel()
+				devicetest.Cut(w, nil)
+			}
+			devicetest.Cut(w, throughFirstTable(forward()))
+		})
+		if err := ana.Sync(ctx); err == nil {
+			t.Fatal("the sync was not cut")
+		}
+		proxy.Pass()
+		ana.apply(client.Patch(ref, client.Fields{"photo": "none"})).sync()
+		must(t, finish())
+		if codes, got := ana.sync().problemCodes(), ben.sync().photo(); got != "south none" || codes != "" {
+			t.Errorf("after a retake in the %s the photo is %q, with the problems %q", ref.Region, got, codes)
+		}
 	}
 }
 

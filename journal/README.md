@@ -76,7 +76,8 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | Entry | Question |
 |---|---|
 | *[Engine, store and overlay](tablet.md)* | How is the library built? The next entry changes its queue |
-| [The queue](tablet-queue.md) | What does a tablet keep of its edits? |
+| *[The queue](tablet-queue.md)* | What does a tablet keep of its edits? |
+| [Redesigning the queue](queue-redesign.md) | How does an edit survive the failure of an earlier one, and what does a download hold? |
 | [Silent links](silent-links.md) | How is a dead connection told from a slow one? |
 | [Bindings](bindings.md) | What crosses from Go to other languages, and on which thread? |
 | [Attachments](attachments.md) | Where do a photo's bytes go? |

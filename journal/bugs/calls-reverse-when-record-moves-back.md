@@ -12,6 +12,6 @@
 
 **Cost.** One record's queue goes at one upload, about 16 kB compressed, per round trip. Different records are not affected. The extra request releases a receipt sooner, so a store that is restored from a device backup may park a call for which it would have got the receipt. Not timed.
 
-**Left.** Uploads that 0.3.0 has already sealed, and those offered again after a restore, still travel together.
+**After a restore** the uploads that were offered again still travelled together. Each now waits for the earlier ones that share a record with it (`TestCallsKeepTheirOrderWhenTheRecordMovesBackAfterARestore`).
 
 **Tests.** `TestCallsKeepTheirOrderWhenTheRecordMovesBack`. `TestLostAcknowledgementsAndEditsMidUpload` counted on the pipeline, and now expects two requests. `TestRestoredTabletNeitherDoublesNorLoses` has "the original went on" twice, with another record and with the same.

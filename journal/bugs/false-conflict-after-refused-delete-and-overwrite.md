@@ -10,6 +10,6 @@
 
 **Cost.** A patch behind such a put goes in a later upload.
 
-**Not covered.** If an overwriting put was a true create and fails, the finder saw later patches get `deleted` where `aborted` was due. Nothing is lost there.
+**Also.** If an overwriting put was a true create and failed, later patches got `deleted` where `aborted` was due. It now counts as a create (`TestEditsOfARecordFailWithTheOverwritingPutThatCreatesIt`).
 
 **Test.** `TestNoConflictBehindAFailedDeleteAndAFailedOverwrite`.

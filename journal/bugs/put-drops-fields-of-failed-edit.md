@@ -17,6 +17,6 @@
 
 **Cost.** A put waits one round trip behind an add, an append, a delete or an overwriting put of its record, and behind an upload in flight. Puts in one upload are larger before compression. Listing the queue reads one more row for each patch. None of this was timed; 200 saves of a form take at most 10 requests.
 
-**Left.** After a restore, a put that had already reached the copy is no longer known to be one. If an edit in an *earlier upload* then fails, only that edit is a problem.
+**Since replaced** by [merge bases](queue-kept-differences.md), which also cover a put that had reached the copy before a restore.
 
-**Tests.** `TestPutKeepsItsFieldsWhateverBecomesOfEarlierEdits`, `TestPutThatWasSentWithoutAFieldIsAProblem`, `TestUnsentEditsOfFormat2AreMended`, and the seeded `TestRecordsEndAsTheSavedCallsMakeThem`, which passed once with 300 seeds. `TestPutRepeatsNoEarlierEditThatWasSaved` and `TestManySavesOfAFormShareRequests` rule out the rejected designs.
+**Tests.** `TestPutKeepsItsFieldsWhateverBecomesOfEarlierEdits`, `TestPutKeepsItsFieldsIfAnEarlierEditFailsAfterARestore`, `TestUnsentEditsOfFormat2AreMended`, and the seeded `TestRecordsEndAsTheSavedCallsMakeThem`, which passed once with 300 seeds. `TestPutRepeatsNoEarlierEditThatWasSaved` and `TestManySavesOfAFormShareRequests` rule out the rejected designs.

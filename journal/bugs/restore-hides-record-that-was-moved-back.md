@@ -12,6 +12,6 @@ Every lost move gets an arrival. If the target has no record, it is empty, until
 
 **Cost.** Each commit of a download makes one more query, over the moves that the store retains. Not timed.
 
-**Left.** An arrival that is filled from the source lacks the lost adds that were made before the move, as does any record that arrives only after an add in doubt.
+**Since replaced.** Such an arrival lacked the lost adds before the move. [The overlay](../queue-redesign.md) now takes the record from its source each time, with them (`TestALostMoveShowsTheLostAddBeforeIt`).
 
 **Tests.** `TestALostMoveShowsItsRecordThoughTheTabletNoLongerHadIt`, `TestALoneTabletsViewOutlastsEveryRestore`.

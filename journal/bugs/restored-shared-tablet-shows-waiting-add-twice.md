@@ -8,7 +8,7 @@
 
 **Fix.** An add behind another user's unanswered edit of its record is treated as [an absent user's](absent-users-add-shows-twice.md) when the record arrives: it is left out until an inquiry finds that no other copy of the store has sent it (`sqlstore/doubt.go`).
 
-**Not covered.** An add that waits for another user only by way of a second record, as in a call that edits both, is still laid over the arriving record. That was read from the code, and not played.
+**Since replaced.** That missed an add which waited by way of a second record. Now [every download says how far the writers have got](overlay-guessed-what-a-download-held.md) (`TestAnAddThatWaitsByWayOfAnotherRecordShowsOnceWhenItsRecordReturns`).
 
 **Cost.** One more request in that sync. If a copy has gone on with the user's chain but has not sent the add, the record shows without it until it is saved.
 

@@ -9,8 +9,7 @@ and left nothing to work from when the row had to be made again.
 **Fix.** Before a download changes a record with such an add, the store keeps the record as it was, in the table `bases` (`sqlstore/doubt.go`). All that is shown is worked out in one place,
 over that base, until the receipt comes. A record that had no base is shown as the copy has it, without the adds that may be in it. A store of format 2 gets bases when it is migrated.
 
-**Limits.** Another user's record still keeps its value until that user syncs, as the protocol says. An add that was never sent from this store, to a record that was purged since,
-is laid over the record when it returns, so it shows twice until its receipt if a copy of the store has sent it.
+**Since replaced.** This kept another user's record at its old value until that user synced, which [broke Freshness](overlay-guessed-what-a-download-held.md).
 
 **Failed attempt.** Leaving out those adds too. `TestModel` then saw a tablet's own count fall short.
 

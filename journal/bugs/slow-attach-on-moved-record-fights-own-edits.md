@@ -1,6 +1,4 @@
-# After another's move, a slow attach is not shown, and conflicts with its tablet's later edits
-
-**Open**, but for the third form.
+# After another's move, a slow attach was not shown, and conflicted with its tablet's later edits
 
 **Found by** a model testing this release's fixes.
 
@@ -20,4 +18,6 @@ The old bug always leaves a conflict that has the lost value, so the change was 
 
 **Rejected.** Moving the patch when its id leaves one region and shows in another. A log does not tell a move from a delete, so this can take another record for it.
 
-**Test.** The script in `internal/lab/openbugs`, which is expected to fail.
+**Fix of 1 and 2.** The node's answer no longer moves the patch. It is still sent to the region of its call, and follows from there, so it cannot reach another record. The answer only says [which row it is shown on](waiting-add-not-shown-after-move.md), and which later edits count as its record's.
+
+**Tests.** Those that the failed attempt took with it are back: four stories of `TestASlowAttachEndsAsIfItWereAwaited`, with no exemption, `TestASlowAttachFollowsTwoMovesThatALiveSyncBrings` and `TestASlowAttachGivesWayToARetakeOnEitherRowOfAMovedRecord`.

@@ -1,6 +1,6 @@
 # Three violations that the last check of the record saw once each
 
-**Open.** **Found by** a model that recorded clients' requests under faults, in 14 runs of 100 s on ed5ff54 and ed74e7e. Ten runs held, with 4.4 million checks.
+**Found by** a model that recorded clients' requests under faults, in 14 runs of 100 s on ed5ff54 and ed74e7e. Ten runs held, with 4.4 million checks.
 
 | Run | What it showed |
 |---|---|
@@ -10,6 +10,7 @@
 
 Two more violations during upgrades look like the behaviour of the 0.3.0 nodes and tablets in those runs, which was not confirmed: an atomic upload that did not fail on the delete of an absent record, and a call that was handed in as three entries.
 
-**Attempts.** An earlier story of a clone's doubled append passes, and so does a sweep of cut syncs with one move. No cause is known, nor whether earlier code has them. Nothing was changed.
+**Causes.** A later search with random stories found a bug with the signature of each row, [all in the overlay](overlay-guessed-what-a-download-held.md): a record that `Apply` took for absent between two groups' commits; an add that followed its record on a clone; and edits that were laid only in the region that they were queued for.
+The three runs' records were not kept, so the match is by signature and not proven. The code that could have caused them has been replaced.
 
-**Test.** None shows them.
+**Tests.** The scripts of those three bugs in `internal/lab/stories/testdata`, and the random stories beside them.

@@ -1,12 +1,10 @@
-# A shared tablet shows a moved record without an absent user's edits
+# A shared tablet showed a moved record without an absent user's edits
 
 **Found by** a model that played random stories on real stores.
 
 **How it showed.** Ana's add waited on a shared tablet. The office moved the record, and Ben synced. The record showed in its new region without the add, which was only in the list of unsaved calls. It applies when Ana syncs.
 
 **Cause.** An edit is laid over the record in its own region, and learns of a move only from its receipt, which only its author can get.
-
-**Open.**
 
 **Failed attempt.** The signed-in user's sync asked where the record was (`SyncRequest.locate`), and the store queued the absent user's unsent call again for that region, as a `moved` receipt does. The script passed. But the call then skips its own region's chain, which is where a second copy of the store is found out. With two copies, an add of 5 was saved as 10, with no problem on either:
 
@@ -15,6 +13,6 @@
 
 Both stories end with 5 without the change, so it was dropped.
 
-**Not built.** The call could stay in its region, and only be shown in the new one. Then the overlay, the doubt about an add that a copy has sent, and the reworking of later puts when the call fails would all have to reach across regions. A slip there loses a put's field, where today an edit is only shown late.
+**Fix.** The call stays queued for its region, and is only shown in the new one. That was out of reach until [the overlay became one replay over all of an id's regions](../queue-redesign.md#records-that-others-move). A sync asks where the record is only if it has left the copy and its id is in another region.
 
-**Test.** The script `waiting-add-not-shown-after-move`, which is expected to fail.
+**Test.** `TestAWaitingEditShowsWhereverOthersMoveItsRecord`.

@@ -137,8 +137,10 @@ func whollyLost(code string, e *pb.Edit) *pb.Conflict {
 
 func replace(current Record, e *pb.Edit, body Body) Result {
 	next := Record{Key: current.Key, Body: body}
-	if !current.Exists() || e.Place != nil && *e.Place != current.Key.Place() {
-		next.Key = MakeKey(e.GetPlace(), e.Id)
+	if e.Place != nil && (!current.Exists() || *e.Place != current.Key.Place()) {
+		next.Key = MakeKey(*e.Place, e.Id)
+	} else if !current.Exists() { // a put that brings a deleted record back leaves it where its writer saw it
+		next.Key = MakeKey(e.GetSeenPlace(), e.Id)
 	}
 	return Policy{}.sized(current, next, nil)
 }

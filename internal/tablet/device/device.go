@@ -3,7 +3,7 @@
 // It works over a Store. Package sqlstore is the real one, behind the public client package.
 // Light, in this package, keeps no records, so that a simulator can run tens of thousands of tablets in one process.
 //
-// An edit goes through these steps:
+// DESIGN.md explains the queue. An edit goes through these steps:
 //
 //   - The store queues it as part of a call, the edits that apply together.
 //   - Once a node has been reached, run.plan takes the calls that wait for no earlier one (readyCalls), and seals them into uploads

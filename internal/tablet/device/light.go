@@ -251,6 +251,12 @@ func (*Light) Reinstate() error { return nil }
 // Adds implements Store. It shows no records, so it cannot show one twice.
 func (*Light) Adds() ([]Add, error) { return nil, nil }
 
+// Strays implements Store.
+func (*Light) Strays() ([]RecordName, error) { return nil, nil }
+
+// NoteMoved implements Store.
+func (*Light) NoteMoved(RecordName, string) error { return nil }
+
 // Restoring implements Store. Its calls stay in their uploads, which only their chains put in order.
 func (*Light) Restoring(bool) (Restoring, error) { return Restoring{}, nil }
 

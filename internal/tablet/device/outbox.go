@@ -77,6 +77,8 @@ func (r *run) outbox() (*outbox, error) {
 	for id, pending := range r.device.queue.pending {
 		if sources[id] == nil && r.sendsFor(id.Author) {
 			sources[id] = r.pendingSource(o, order, pending)
+		} else if sources[id] == nil && order.emptied[id] != nil {
+			sources[id] = r.pendingSource(o, order, order.emptied[id])
 		}
 	}
 	suspects, err := r.device.suspects()

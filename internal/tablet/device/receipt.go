@@ -81,6 +81,8 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		return nil
 	case endsRequest(wire.RefusalFor(refusal)):
 		return refusal
+	case !x.run.sendsFor(u.Author): // it was emptied, and is left to its author; see turns.go
+		x.run.barred[u.ChainID] = true
 	case u.isGuard():
 		q.answer(answer)
 		if code == wire.CodeSequenceReused || u.Claim && code != wire.CodeForbidden {

@@ -174,6 +174,8 @@ func (x *reading) round() error {
 		switch inside := x.table != nil; {
 		case kind == wire.Receipt && !inside:
 			err = handle(payload, x.receipt)
+		case kind == wire.Whereabouts && !inside:
+			err = handle(payload, x.whereabouts)
 		case kind == wire.TableStart && !inside:
 			err = handle(payload, x.tableStart)
 		case kind == wire.Part && inside:

@@ -51,6 +51,7 @@ func (r *run) plan() (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.askAfterStrays(p)
 	if r.planHeads(p, o) {
 		return p, nil
 	}

@@ -124,6 +124,7 @@ type run struct {
 	faults       map[ChainID]int            // transient faults in a row
 	sought       map[record.Sequence]sought // by upload; see reached.go
 	unasked      []Add                      // likewise
+	barred       map[ChainID]bool           // other users' chains in which the cluster has refused an upload of the run
 	stalled      exchange.Backoff           // paces a live sync's backlog
 	stalledUntil time.Time
 	transfers    transfers
@@ -140,6 +141,9 @@ type run struct {
 
 	wholeValues map[record.Table]bool // requests name none of the device's own values in them
 	outages     map[record.Table]outage
+
+	strays  []RecordName        // that the next request asks about; see strays.go
+	unmoved map[RecordName]bool // those that lead nowhere
 
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
@@ -162,7 +166,8 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	r.device, r.backoff = d, exchange.Backoff{First: 100 * time.Millisecond, Longest: 30 * time.Second, Patience: d.config.Patience, Roaming: true}
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
 	r.wholeValues, r.outages = map[record.Table]bool{}, map[record.Table]outage{}
-	r.doubted, r.sought = map[ChainID]bool{}, map[record.Sequence]sought{}
+	r.doubted, r.barred, r.sought = map[ChainID]bool{}, map[ChainID]bool{}, map[record.Sequence]sought{}
+	r.unmoved = map[RecordName]bool{}
 	err := r.loop(ctx)
 	d.report(func(s *Status) {
 		s.Phase, s.Until = Idle, time.Time{}
@@ -307,7 +312,10 @@ func (r *run) unfinished(ctx context.Context) (bool, error) {
 		return true, err
 	}
 	r.unsaved = o.unsaved
-	return !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }), nil
+	if !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }) {
+		return true, nil
+	}
+	return r.findStrays()
 }
 
 func (r *run) allSettled() bool {

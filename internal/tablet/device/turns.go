@@ -16,14 +16,18 @@ import (
 //
 // A later restore may bring back a history in which the call applied in the upload that it has vacated. So that upload keeps a
 // Void in its place, and its receipt tells the two histories apart. The call waits for that receipt, and is sent only if it failed there.
+//
+// So does a retry of that call, which may be another user's. That user cannot send the first author's edits, but can take the number of
+// the upload: all calls vacate it and the lost ones before it, which then go with nothing but Voids.
 
 // Turn is a call that the cluster may lack.
 type Turn struct {
-	Call      int64           // its first edit
+	Call      int64 // its first edit
+	Author    string
 	Upload    record.Sequence // 0 if it is in none
 	Records   []RecordName
-	Displaced bool // it has vacated an upload
-	InDoubt   bool // one of those has had no answer since the latest restore
+	Displaced bool            // it has vacated an upload
+	Awaits    record.Sequence // one of those that has had no answer since the latest restore, or 0
 }
 
 // Restoring is what a store has yet to settle with a restored cluster.
@@ -51,6 +55,7 @@ type restoreOrder struct {
 	behind   map[record.Sequence]bool // uploads
 	waiting  map[int64]bool           // calls that are in none
 	vacating []Turn
+	emptied  map[ChainID][]*Upload // other users' uploads that the run sends without their calls
 	kept     record.Sequence
 }
 
@@ -95,9 +100,10 @@ func (t *turn) restoring() bool { return t.Displaced || t.upload != nil && t.upl
 
 func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Upload) restoreOrder {
 	order := restoreOrder{behind: map[record.Sequence]bool{}, waiting: map[int64]bool{}, kept: restoring.Kept}
+	order.emptied = r.uploadsToEmpty(restoring.Turns, uploads)
 	latest, probing := map[[2]string]map[string]*turn{}, r.sharesRestore() // by type and id, and then by region
 	for _, next := range restoring.Turns {
-		t := &turn{Turn: next, upload: uploads[next.Upload], waits: next.InDoubt}
+		t := &turn{Turn: next, upload: uploads[next.Upload], waits: next.Awaits != 0}
 		blocked := false
 		for _, name := range t.Records {
 			for region, earlier := range latest[[2]string{name.Type, name.ID}] {
@@ -113,7 +119,7 @@ func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Uploa
 		switch u := t.upload; {
 		case u == nil:
 			order.waiting[t.Call] = t.waits
-		case blocked && u.Outlived() && r.sendsFor(u.Author) && !(probing && u.unprobed()):
+		case slices.Contains(order.emptied[u.ChainID], u), blocked && u.Outlived() && r.sendsFor(u.Author) && !(probing && u.unprobed()):
 			order.vacating, t.upload, t.Displaced = append(order.vacating, next), nil, true
 		case t.waits:
 			order.behind[u.ID] = true
@@ -127,6 +133,23 @@ func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Uploa
 		}
 	}
 	return order
+}
+
+// uploadsToEmpty returns, by chain, the absent users' lost uploads that the user's calls wait for, and those before them.
+func (r *run) uploadsToEmpty(turns []Turn, uploads map[record.Sequence]*Upload) map[ChainID][]*Upload {
+	emptied := map[ChainID][]*Upload{}
+	for _, t := range turns {
+		awaited := uploads[t.Awaits]
+		if awaited == nil || !r.sendsFor(t.Author) || r.sendsFor(awaited.Author) || r.barred[awaited.ChainID] {
+			continue
+		}
+		chain := slices.DeleteFunc(slices.Clone(r.device.queue.pending[awaited.ChainID]), func(u *Upload) bool { return u.isGuard() || u.ID > awaited.ID })
+		// Without a predecessor, the cluster would not take an upload for its author's.
+		if len(chain) > len(emptied[awaited.ChainID]) && !slices.ContainsFunc(chain, func(u *Upload) bool { return !u.Lost || u.After == nil }) {
+			emptied[awaited.ChainID] = chain
+		}
+	}
+	return emptied
 }
 
 // follows tells how a sealed call stands to an earlier one with the same type and id: whether its upload waits for that one's,

@@ -66,17 +66,27 @@ func (e *editRow) draft(seen *editing) {
 	e.decides = e.decides || record.IsPremise(d)
 }
 
+// expect changes only what an edit claims to have seen, and reports whether it has.
+func (e *editRow) expect(seen *editing) bool {
+	before := proto.CloneOf(e.Edit.Edit)
+	if e.Op == pb.Edit_PATCH || e.accumulates() {
+		seen.noteSeen(e.Edit.Edit)
+	}
+	return !proto.Equal(before, e.Edit.Edit)
+}
+
 // drafts is what redraft has found.
 type drafts struct {
 	needed map[int64]bool          // the edits that a draft may yet be made from, so that they must not settle
 	moved  map[int64]record.Record // by arrival, the record as the author of an unsent move saw it
 }
 
-// redraft brings the drafts of the unsent edits up to date.
-func (h *history) redraft() drafts {
+// redraft brings the drafts of the unsent edits up to date. After a failure it also corrects what the saved ones expect to replace:
+// the server has seen through a failed patch of their upload, but a restored one will not be sent that patch.
+func (h *history) redraft(afterFailure bool) drafts {
 	d, last := drafts{map[int64]bool{}, map[int64]record.Record{}}, map[int64]*editRow{}
 	for _, e := range h.rows {
-		if e.base != 0 && !e.saved { // one that is sealed may yet follow its record
+		if e.base != 0 && (!e.saved || afterFailure) { // one that is sealed may yet follow its record
 			last[e.base] = e
 		}
 	}
@@ -99,6 +109,9 @@ func (h *history) redraft() drafts {
 				if !proto.Equal(old, e.Edit.Edit) || e.decides != decided {
 					h.rewrite(e)
 				}
+			}
+			if afterFailure && e.base == number && e.saved && e.expect(&seen) {
+				h.rewrite(e)
 			}
 			seen.lay(e.Edit.Edit)
 			if own && e.Op == pb.Edit_MOVE {
@@ -151,12 +164,15 @@ func (h *history) baseOf(v *view) *base {
 // unseenLeftOut returns a record without the changes since an earlier state that these edits have covered. The app has never seen those,
 // so a later edit must not claim to have, even if the edit that covered them fails.
 func unseenLeftOut(now, before record.Record, edits []*editRow) record.Record {
+	if !now.Exists() {
+		return now
+	}
 	covered, whole := map[string]*pb.Field{}, false
 	for _, e := range edits {
-		if e.Op == pb.Edit_DELETE || e.overwrites() && (!now.Exists() || !before.Exists()) {
+		if e.Op == pb.Edit_DELETE || e.overwrites() && !before.Exists() {
 			return before
 		}
-		if e.Place != nil && now.Exists() && before.Exists() {
+		if e.Place != nil && before.Exists() {
 			now.Key = before.Key
 		}
 		whole = whole || e.overwrites()
@@ -167,11 +183,9 @@ func unseenLeftOut(now, before record.Record, edits []*editRow) record.Record {
 		}
 	}
 	if whole {
-		now.Body = before.Body
-	} else if now.Exists() {
-		now.Body = now.Body.Patched(record.MakeBody(slices.Collect(maps.Values(covered))))
+		return record.Record{Key: now.Key, Body: before.Body}
 	}
-	return now
+	return record.Record{Key: now.Key, Body: now.Body.Patched(record.MakeBody(slices.Collect(maps.Values(covered))))}
 }
 
 func sameRecord(a, b record.Record) bool { return a.Key == b.Key && string(a.Body) == string(b.Body) }

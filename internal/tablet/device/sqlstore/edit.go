@@ -233,7 +233,7 @@ func (w *writer) move(e *editRow, r *written) error {
 	}
 	rejection := w.queue(e)
 	target.set(moving)
-	target.hidden, target.base, r.base = false, r.base, 0
+	target.base, r.base = r.base, 0
 	arrival.key, arrival.moving = moving.Key, blob(moving.Body)
 	w.insert(arrival)
 	return wire.ErrorOf(rejection)
@@ -289,5 +289,8 @@ func (w *writer) flush() {
 			w.openBases[name] = r.base
 		}
 		w.show(name, r.copies, r.record(), layerPending)
+		if r.hidden { // the app now sees it, with what the edit has merged with
+			w.recompute(name)
+		}
 	}
 }

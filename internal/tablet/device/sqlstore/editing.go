@@ -55,7 +55,7 @@ func (r *editing) lay(e *pb.Edit) {
 	effect := &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Place: e.Place, Fields: e.Fields}
 	switch e.Op {
 	case pb.Edit_PUT:
-		effect.SeenHash = e.SeenHash
+		effect.SeenHash, effect.SeenPlace = e.SeenHash, e.SeenPlace
 	case pb.Edit_MOVE:
 		effect.Op = pb.Edit_PATCH
 	default:

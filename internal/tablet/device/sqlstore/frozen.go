@@ -24,6 +24,9 @@ type removal struct {
 func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.number, b.number) })
 	first := removed[0]
+	if first.upload != 0 && !first.parked {
+		v.history(name).redraft(true)
+	}
 	later := v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits
 	var b *base
 	undone := map[string][]removal{} // by field, the removed edits that no later one has replaced. The empty name stands for the place

@@ -88,7 +88,7 @@ func (a *applier) load(keys record.Range, snapshot []byte) (digest uint64, err e
 func (a *applier) insert(keys record.Range, records []record.Record) error {
 	const known = `SELECT 1 FROM stored WHERE region = ?1 AND type = ?2 AND id = ?3
 		UNION ALL SELECT 1 FROM edits WHERE region = ?1 AND type = ?2 AND id = ?3 AND settled = 0
-		UNION ALL SELECT 1 FROM edits WHERE goes_to = ?1 AND type = ?2 AND id = ?3`
+		UNION ALL SELECT 1 FROM ` + shownFromAfar + " AND id = ?3"
 	a.touch(a.table)
 	for len(records) > 0 && a.err == nil {
 		query, n := insertOne, 1

@@ -29,7 +29,7 @@ type lateRow struct {
 	time       time.Time
 	goesTo     string
 	base       int64   // its own, or 0
-	overtakers []int64 // the later edits that replace it
+	overtakers []int64 // the later edits of its type and id that replace it, if they prove to be of its record
 	queued     int64   // its number in the queue, or 0
 	doom       doom
 }
@@ -151,7 +151,7 @@ func (w *writer) overtakeLate(e Edit, shown *editing) {
 		if shown.exists() && !slices.ContainsFunc(tr.edits, l.overtakenBy) { // a put that keeps an overtaker's value does mean it
 			held = shown.fields().Get(l.field().Name)
 		}
-		if (e.Region == tr.at || e.Region == tr.shown) && l.replacedBy(e, held.Fingerprint()) {
+		if l.replacedBy(e, held.Fingerprint()) {
 			l.overtakers = append(l.overtakers, w.next)
 			w.saveLate(l)
 		}
@@ -219,7 +219,7 @@ func (t *tx) queueLate(l *lateRow, tr trail) (rejection *pb.Error) {
 		t.saveSetting("undecided", true)
 	}
 	for _, earlier := range t.latePatches("type = ? AND id = ? AND number < ?", l.Type, l.Id, l.number) {
-		if other := t.trailOf(earlier); l.doom == 0 && earlier.field().Name == l.field().Name && (other.at == tr.at || other.shown == tr.shown) {
+		if l.doom == 0 && earlier.field().Name == l.field().Name {
 			earlier.overtakers = append(earlier.overtakers, l.queued)
 			t.saveLate(earlier)
 		}

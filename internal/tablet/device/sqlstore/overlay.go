@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -22,11 +23,14 @@ const (
 
 type ids map[string]bool
 
+// shownFromAfar has the edits of type ?2 that are queued for other regions than ?1, and may be shown there.
+const shownFromAfar = "edits INDEXED BY edits_travelling WHERE (goes_to IS NOT NULL OR origin IS NOT NULL) AND type = ?2 AND ?1 IN (goes_to, origin) AND " + isUnanswered
+
 // tangled returns the ids in a range whose shown row depends on more than their one row in the copy.
 func (t *tx) tangled(table record.Table, keys record.Range) ids {
 	const bounds = "region = ?1 AND type = ?2 AND key >= ?3 AND key < ?4"
 	const query = "SELECT id FROM stored INDEXED BY stored_tangled WHERE " + bounds + " AND tangled UNION ALL SELECT id FROM edits WHERE NOT settled AND " + bounds +
-		" UNION ALL SELECT id FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND " + isUnanswered
+		" UNION ALL SELECT id FROM " + shownFromAfar
 	found := ids{}
 	for r := range t.rows(query, table, keys) {
 		found[r.ColumnText(0)] = true
@@ -79,7 +83,7 @@ func (t *tx) refresh(table record.Table, dirty ids) {
 // recompute brings a record's drafts and overlay up to date, and settles the edits that the copy has come to hold.
 func (t *tx) recompute(name device.RecordName) {
 	h := t.history(name)
-	drafts := h.redraft()
+	drafts := h.redraft(false)
 	o := h.overlay(drafts.moved)
 	for arrival, moved := range o.moved {
 		t.setMoving(arrival, moved)
@@ -133,10 +137,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 	}
 	leaving, begun := map[int64]view{}, map[*view]bool{}
 	for _, e := range h.rows {
-		v := o.views[e.Region]
-		if e.goesTo != "" && e.Op != pb.Edit_MOVE && !e.saved && !v.here {
-			v = o.views[e.goesTo]
-		}
+		v := o.viewOf(e)
 		// Without a row in the copy, all edits that follow a shown one are shown too, wherever they left the record.
 		held := len(v.copies) > 0 && e.heldBy(v.copies[0].group) || len(v.copies) == 0 && !begun[v] && h.heldWithoutRow(e)
 		if held && e.saved {
@@ -165,6 +166,19 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 		}
 	}
 	return o
+}
+
+// viewOf returns the view that has an edit's record. Others may have moved that on, or back, since the edit was queued for its region.
+func (o overlay) viewOf(e *editRow) *view {
+	if e.saved || e.Op == pb.Edit_MOVE {
+		return o.views[e.Region]
+	}
+	for _, region := range []string{e.Region, e.goesTo, e.origin} {
+		if region != "" && o.views[region].here {
+			return o.views[region]
+		}
+	}
+	return o.views[cmp.Or(e.goesTo, e.Region)]
 }
 
 // arrive shows the record of a move in its target: as the source has it, or else as well as it is known. It returns that record if it is news.

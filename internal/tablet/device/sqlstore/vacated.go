@@ -19,8 +19,8 @@ const (
 	vacatedUploads = "SELECT v.upload FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = edits.number"
 	// appliedElsewhere is true of an edit that the cluster holds from an upload that it has vacated. A restore ends that.
 	appliedElsewhere = "EXISTS (" + vacatedUploads + " AND applied AND retained)"
-	// mayHaveApplied is true of an edit until that is known.
-	mayHaveApplied = "EXISTS (" + vacatedUploads + " AND NOT retained)"
+	// mayHaveAppliedIn is an upload that an edit has vacated, until it is known whether the edit has applied there.
+	mayHaveAppliedIn = "(" + vacatedUploads + " AND NOT retained)"
 	// inUpload selects the edits that stand or fall with an upload.
 	inUpload = "upload = ? AND NOT " + appliedElsewhere
 )
@@ -38,14 +38,14 @@ func (s *Store) Restoring(outlived bool) (restoring device.Restoring, err error)
 }
 
 func (t *tx) turns() (turns []device.Turn) {
-	const query = `SELECT region, type, id, goes_to, call, upload, EXISTS (` + vacatedUploads + `), ` + mayHaveApplied + ` FROM edits
+	const query = `SELECT region, type, id, goes_to, call, upload, EXISTS (` + vacatedUploads + `), ` + mayHaveAppliedIn + `, author FROM edits
 		WHERE number IN (SELECT number FROM edits INDEXED BY edits_unanswered WHERE position IS NULL
 			UNION SELECT e.number FROM uploads u CROSS JOIN edits e ON e.upload = u.number WHERE retained = 0
 			UNION SELECT v.number FROM uploads u CROSS JOIN vacated v ON v.upload = u.number WHERE retained = 0)
 		AND op >= 0 AND NOT ` + appliedElsewhere + " ORDER BY number"
 	for r := range t.rows(query) {
 		if n, call := len(turns), r.ColumnInt64(4); n == 0 || turns[n-1].Call != call {
-			turns = append(turns, device.Turn{Call: call, Upload: record.Sequence(r.unsigned(5)), Displaced: r.ColumnBool(6), InDoubt: r.ColumnBool(7)})
+			turns = append(turns, device.Turn{Call: call, Author: r.ColumnText(8), Upload: record.Sequence(r.unsigned(5)), Displaced: r.ColumnBool(6), Awaits: record.Sequence(r.unsigned(7))})
 		}
 		turn, name := &turns[len(turns)-1], r.name(0)
 		turn.Records = append(turn.Records, name)
@@ -68,12 +68,8 @@ func (t *tx) noteVacated(e *editRow) {
 // vacateFailed is for the retained uploads when an epoch ends. A call that failed in an upload's first receipt, or followed its record
 // from there, has applied there in no backup. But another copy of the store may send it to the restored cluster in that upload, and succeed.
 func (t *tx) vacateFailed(uploads []*device.Upload) {
-	failed := map[int64]bool{}
-	for _, p := range t.problems() {
-		failed[p.Call] = failed[p.Call] || device.Failed(p.Outcome)
-	}
-	const left = `SELECT named.value, coalesce(e.call, named.value), e.number IS NOT NULL
-		FROM json_each(?2) named LEFT JOIN edits e ON e.number = named.value WHERE e.upload IS NOT ?1`
+	// The call of an edit that has failed is not known any more, so each counts as its own. That of a problem is its first edit's.
+	const left = `SELECT named.value, coalesce(e.call, named.value) FROM json_each(?2) named LEFT JOIN edits e ON e.number = named.value WHERE e.upload IS NOT ?1`
 	for _, u := range uploads {
 		// Once a copy has saved a call, a backup or a total may have it.
 		u.FailedFirst = slices.DeleteFunc(u.FailedFirst, func(call int64) bool {
@@ -83,10 +79,8 @@ func (t *tx) vacateFailed(uploads []*device.Upload) {
 			continue
 		}
 		for r := range t.rows(left, u.ID, asJSON{u.Edits}) {
-			if call, followed := r.ColumnInt64(1), r.ColumnBool(2); followed || failed[call] {
-				t.exec("INSERT OR IGNORE INTO vacated (number, upload, call) VALUES (?, ?, ?)", r.ColumnInt64(0), u.ID, call)
-				u.FailedFirst = append(u.FailedFirst, call)
-			}
+			t.exec("INSERT OR IGNORE INTO vacated (number, upload, call) VALUES (?, ?, ?)", r.ColumnInt64(0), u.ID, r.ColumnInt64(1))
+			u.FailedFirst = append(u.FailedFirst, r.ColumnInt64(1))
 		}
 	}
 }

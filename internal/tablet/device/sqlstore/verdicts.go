@@ -303,8 +303,11 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 	}
 	for _, e := range rows {
 		v.noteVacated(e)
-		v.remove(e, false)
 		o := outcome(e)
+		v.remove(e, false)
+		if to := o.Conflict.GetMovedTo(); to != "" && e.decides && e.SeenPlace != nil { // later calls may have been made on the record there
+			v.blocked = append(v.blocked, blocked{RecordName: in(e.name(), to), after: e.call + e.span - 1})
+		}
 		if e.decides && knownToOffice(o) {
 			v.reviewed[[2]string{e.Type, e.Id}] = true
 		}
@@ -325,7 +328,6 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 }
 
 func (v *verdicts) remove(e *editRow, parked bool) {
-	target := v.targetOf(e)
 	v.doomLate(e, parked)
 	v.deleteEdit(e)
 	v.dirty[e.name()] = true
@@ -343,27 +345,15 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
-	if target != "" {
-		b.Region = target
+	if e.goesTo != "" {
+		b.Region = e.goesTo
 		v.blocked = append(v.blocked, b)
-	} else if e.hops == hopsOfArrivedMove && !parked {
+	}
+	if e.hops == hopsOfArrivedMove && !parked {
 		// It still stands for both ends of the move. Only after a restore have the source's uploads waited for it.
 		b.Region, b.sent = e.origin, reoffered
 		v.blocked = append(v.blocked, b)
 	}
-}
-
-// targetOf returns the region that a move takes its record to, also if the move has lost its values. Other edits have none.
-func (t *tx) targetOf(e *editRow) string {
-	if e.Op == opLost {
-		for r := range t.rows("SELECT goes_to FROM edits WHERE number = ? AND op = ?", e.number, int(pb.Edit_MOVE)) {
-			return r.ColumnText(0)
-		}
-	}
-	if e.Op == pb.Edit_MOVE {
-		return e.MovedTo
-	}
-	return ""
 }
 
 // rejectDependents makes problems of the calls that edit a record whose creation, move or precondition has failed, and so on.
