@@ -198,8 +198,9 @@ type FileUses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uses          []*FileUse             `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
 	Writer        string                 `protobuf:"bytes,2,opt,name=writer,proto3" json:"writer,omitempty"`
-	Reads         []string               `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`    // the writer's scopes
-	Search        bool                   `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"` // for a hashed id, look through its table for a record that has it
+	Reads         []string               `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`                 // the writer's scopes
+	Search        bool                   `protobuf:"varint,4,opt,name=search,proto3" json:"search,omitempty"`              // for a hashed id, look through its table for a record that has it
+	UserId        string                 `protobuf:"bytes,5,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"` // the lasting id of the writer, if that is not its subject. An upload under either counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *FileUses) GetSearch() bool {
 		return x.Search
 	}
 	return false
+}
+
+func (x *FileUses) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
 }
 
 // FileTime is the row of a reference, with when it was first found gone, that of an uploader, and that of a shard's last collection.
@@ -1076,12 +1084,13 @@ const file_files_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"z\n" +
+	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"\x93\x01\n" +
 	"\bFileUses\x12(\n" +
 	"\x04uses\x18\x01 \x03(\v2\x14.grouplog.v1.FileUseR\x04uses\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05reads\x18\x03 \x03(\tR\x05reads\x12\x16\n" +
-	"\x06search\x18\x04 \x01(\bR\x06search\"\xba\x01\n" +
+	"\x06search\x18\x04 \x01(\bR\x06search\x12\x17\n" +
+	"\auser_id\x18\x05 \x01(\tR\x06userId\"\xba\x01\n" +
 	"\bFileTime\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\bsponsors\x18\x02 \x03(\tR\bsponsors\x12(\n" +
