@@ -17,3 +17,10 @@ A refused call that is a move has [its own entry](repeated-review-of-move-not-fo
 **That test's own fault.** Such runs showed one other failure. The test searches one node for its planted values before it deletes them, and that node could be behind when it was stopped. The test now reads through it first. What it asserts is unchanged.
 
 The simulator's office met the same answer once, in `TestAgingPlaysHotWeeksAndLateTablets` at a load average of 300. It sent no key, and now does.
+
+**What that left.** A key that was used again for another resolution, review or edit went unnoticed, and a repeated review had no outcomes, so its client never heard of the conflicts that it had made.
+- An upload without edits now uses up the key first, with the request's hash as its content, and so shares the edits' own check. Checking in the verdict's commit would save a commit, but that may be in another shard than the key's region.
+- The note keeps each conflict's id and code, and a repeat reads the values from the conflict while that is open. Storing them would keep deleted values.
+- A call that is applied in several regions is noted with its last part only.
+
+`TestAKeyServesOneRequestOfAnyKind` and `TestARepeatedReviewGetsItsFirstOutcomes` fail without this. The further commit was not timed.

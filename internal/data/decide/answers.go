@@ -32,13 +32,17 @@ func Answer(shard *store.Shard, hash string) (*pb.Receipt, error) {
 	return receipt, nil
 }
 
-// NoteAnswer keeps a request's receipt, unless the hash is empty. It keeps no outcomes, whose values would outlast their deletion.
+// NoteAnswer keeps a request's receipt, unless the hash is empty. Of its conflicts it keeps only ids and codes, since their values would outlast their deletion.
 func (b *Batch) NoteAnswer(hash string, receipt *pb.Receipt) error {
 	if hash == "" {
 		return nil
 	}
 	stamp := func(ms int64) string { return fmt.Sprintf("%016x", max(ms, 0)) }
-	b.Entry.SetRow(answerRows+hash, &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Changed: receipt.Changed, Region: receipt.Region})
+	noted := &pb.Receipt{Position: receipt.Position, TargetPosition: receipt.TargetPosition, Changed: receipt.Changed, Region: receipt.Region}
+	for _, o := range receipt.Outcomes { // it has applied, so all are conflicts
+		noted.Outcomes = append(noted.Outcomes, &pb.Outcome{Edit: o.Edit, Conflict: &pb.Conflict{Id: o.Conflict.GetId(), Code: o.Conflict.GetCode()}})
+	}
+	b.Entry.SetRow(answerRows+hash, noted)
 	b.Entry.SetRow(answerTimeRows+stamp(b.Now.UnixMilli())+hash, new(emptypb.Empty))
 	oldest, cleared := stamp(b.Earliest().Add(-KeyLifetime).UnixMilli()), 0
 	return b.Shard.Rows(answerTimeRows, "", func(name string, _ []byte) error {

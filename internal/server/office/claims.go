@@ -172,7 +172,7 @@ func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 		return receipt, nil
 	}
 	b.Entry.SetRow(attemptRow(e.Attempt), wrapperspb.Bool(true))
-	return receipt, b.NoteAnswer(e.Verdict, receipt)
+	return receipt, b.NoteAnswer(e.Verdict, renumbered(receipt, e.Edits))
 }
 
 func (e distantEdit) checkRecord(b *decide.Batch) error {

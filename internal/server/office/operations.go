@@ -135,7 +135,7 @@ func (s *Server) decideWrite(ctx context.Context, local *route.Local, w write) (
 	if w.Resolves != nil || w.Reviews != 0 {
 		return s.decideVerdict(ctx, local, w)
 	}
-	return s.commitHere(ctx, local, w.Submission, false, w.decide)
+	return s.commitHere(ctx, local, w.Submission, w.Alone, w.decide)
 }
 
 func (s *Server) commitHere(ctx context.Context, local *route.Local, submission *pb.Submission, alone bool, decide decide.Decide) (*pb.Receipt, error) {

@@ -67,7 +67,7 @@ func appliesOnceInEachRegion(u user) {
 		var won atomic.Int32
 		for node := range 3 {
 			reviewers.Go(func() {
-				rival, key := u, fmt.Sprint(node)
+				rival, key := u, fmt.Sprint(round, node)
 				rival.node = node
 				if status, _ := rival.call(apply, "", "Idempotency-Key", key); status == http.StatusOK {
 					won.Add(1)

@@ -113,7 +113,7 @@ func (s *Server) applyPart(ctx context.Context, r *request, name refusedName, p 
 		}
 		w.Distant = &distantEdit{Submission: p.submission, Edits: p.indexes, Credit: credit}
 	}
-	w.Reviews, w.Left = name.Number, left
+	w.Reviews, w.Left, w.Edits = name.Number, left, p.indexes
 	receipt, err := s.commit(ctx, r, w)
 	if err != nil {
 		return nil, err
@@ -187,7 +187,7 @@ func (w write) decideReview(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 		return nil, err
 	}
 	if receipt.Error == nil && !failed(receipt) { // a move has no receipt yet, and its end does both
-		err = cmp.Or(b.DropRefused(w.Reviews, item), b.NoteAnswer(w.Verdict, receipt))
+		err = cmp.Or(b.DropRefused(w.Reviews, item), b.NoteAnswer(w.Verdict, renumbered(receipt, w.Edits)))
 	}
 	return receipt, err
 }

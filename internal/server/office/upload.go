@@ -127,6 +127,8 @@ type write struct {
 	Keyed       bool              // the upload's writer stands for an idempotency key
 	Reviews     uint64            `json:",omitzero"` // the number of a refused call to drop in the same commit
 	Left        int               `json:",omitzero"` // how many of its edits must still be listed, if it is applied
+	Edits       []uint32          `json:",omitzero"` // and which of them these are
+	Alone       bool              `json:",omitzero"` // it belongs to a verdict, which may free space and so needs none
 	Resolves    *store.ConflictID // a conflict to drop in the same commit
 	Shown       *Hash             // the hash that its record must have
 	NeedsRecord bool              // and whether that must exist
@@ -186,6 +188,11 @@ var errKeyReused error = wire.Refuse(wire.CodeSequenceReused, "this Idempotency-
 func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, error) {
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
+	}
+	if r.verdict != "" && !r.writing && !w.Keyed {
+		if err := s.useKey(ctx, r); err != nil {
+			return nil, err
+		}
 	}
 	r.writing = true
 	if w.Distant == nil || w.Distant.Record != nil || len(w.Distant.Edits) == w.Left { // a review is not done until its last part is

@@ -1,19 +1,24 @@
 package office
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // A verdict resolves a conflict or reviews a refused call, and drops it. Its edits cannot be made up again after that, so a repeat
 // cannot be recognised as other keyed writes are. The commit that carries it out notes its receipt under a hash of the request.
+// Before that, an upload without edits uses up its key, so that any other request with the key is refused.
 
 // repeatable answers a verdict that is sent again with its idempotency key as it was answered before.
 func (s *Server) repeatable(serve func(context.Context, *request) (any, error)) func(context.Context, *request) (any, error) {
@@ -33,14 +38,58 @@ func (s *Server) repeatable(serve func(context.Context, *request) (any, error)) 
 			return reply, err
 		}
 		first, failure := s.findVerdict(ctx, r.verdict)
-		if first != nil {
-			return receiptOf(r.pathName("region"), first), nil
-		}
-		if failure != nil {
+		switch {
+		case first != nil:
+			return s.repeatedReceipt(ctx, r, first)
+		case failure != nil:
 			return nil, failure
+		case s.useKey(ctx, r) == errKeyReused:
+			return nil, errKeyReused
 		}
 		return nil, err
 	}
+}
+
+// useKey binds a verdict's idempotency key to its request, or fails with errKeyReused.
+func (s *Server) useKey(ctx context.Context, r *request) error {
+	content, err := proto.Marshal(&pb.EditList{Nonce: xxhash.Sum64String(r.verdict)})
+	if err != nil {
+		return err
+	}
+	w, err := r.prepare(upload{Region: r.pathName("region"), Edits: edits{encoded: content}}, r.Header.Get("Idempotency-Key"))
+	if err != nil {
+		return err
+	}
+	w.Alone = true
+	_, err = s.commit(ctx, r, w)
+	return err
+}
+
+// repeatedReceipt gives a noted receipt's conflicts their values back, while they are unresolved and the token may read them.
+func (s *Server) repeatedReceipt(ctx context.Context, r *request, noted *pb.Receipt) (*Receipt, error) {
+	region := cmp.Or(noted.Region, r.pathName("region"))
+	for _, o := range noted.Outcomes {
+		id, _ := store.ParseConflictID(o.Conflict.GetId()) // any other id is not found
+		whole, err := s.conflict(ctx, s.router.ShardOf(region), conflictName{region, id})
+		if err != nil {
+			return nil, err
+		}
+		if whole != nil && r.grant.CanRead(region, whole.Type) {
+			o.Conflict = whole
+		}
+	}
+	return receiptOf(region, noted), nil
+}
+
+// renumbered returns a part's receipt with its edits numbered as in the whole call.
+func renumbered(receipt *pb.Receipt, indexes []uint32) *pb.Receipt {
+	if indexes != nil {
+		receipt = proto.CloneOf(receipt)
+		for _, o := range receipt.Outcomes {
+			o.Edit = indexes[o.Edit]
+		}
+	}
+	return receipt
 }
 
 // findVerdict asks every shard, since a resolution is carried out wherever its record has moved.
