@@ -99,7 +99,7 @@ func TestOwnMoveWaitsForACallThatFollowsTheRecord(t *testing.T) {
 
 func TestMoveDoesNotFollowARivalOnFromItsTarget(t *testing.T) {
 	t.Parallel()
-	_, ana, office := pair(t, north, south, east)
+	site, ana, office := pair(t, north, south, east)
 	must(t, ana.Move(seventeen, "east", "q"))
 	ana.apply(step(inTheEast, "after"))
 	office.apply(client.Move(seventeen, "east")).apply(client.Move(inTheEast, "south")).sync()
@@ -108,6 +108,7 @@ func TestMoveDoesNotFollowARivalOnFromItsTarget(t *testing.T) {
 		t.Errorf("%+v", lost)
 	}
 	ana.want(inTheSouth, `synced p {"status":"open"}`)
+	wantListed(t, site, map[string]int{`"op":"move"`: 1, `"moved_to":"east"`: 1, `"region":"north"`: 1, `"op":"patch"`: 0, `"steps":"after"`: 1})
 }
 
 func TestCallsOnBothRowsOfAMovedRecordKeepTheirOrder(t *testing.T) {

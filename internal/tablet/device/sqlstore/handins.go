@@ -22,10 +22,16 @@ func (t *tx) handIn(rows []*editRow) bool {
 			list.Edits = append(list.Edits, e.made().Edit)
 		}
 	}
+	region := first.Region
+	if first.hops == hopsOfArrivedMove { // the office is given the move that the app made
+		move := proto.CloneOf(first.Edit.Edit)
+		move.Op, move.MovedTo, move.Followed = pb.Edit_MOVE, first.Region, nil
+		region, list.Edits = first.origin, []*pb.Edit{move}
+	}
 	if len(list.Edits) == 0 || first.author == "" || first.author == Undecided || proto.Size(list) > wire.MaxUploadSize/2 {
 		return false
 	}
-	t.exec("REPLACE INTO hand_ins VALUES (?, ?, ?, ?, ?)", first.call, first.author, first.Region, first.time.UnixMilli(), list)
+	t.exec("REPLACE INTO hand_ins VALUES (?, ?, ?, ?, ?)", first.call, first.author, region, first.time.UnixMilli(), list)
 	return true
 }
 
