@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -150,4 +151,26 @@ func TestATableThatMayHoldAnAddIsNotTakenFromANodeThatDoesNotSay(t *testing.T) {
 		t.Errorf("the sync ended with %v", err)
 	}
 	tablet.want(seventeen, `pending p {"hours":15}`)
+}
+
+func TestATableIsTakenThoughTheClusterRefusesTheProbeForAReceipt(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	tablet := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).loseReceipts(site, "ana")
+	officeAdds(site, "100")
+	proxy, config := site.NewProxy(), configFor(site, "ben")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		reply := forward()
+		_, hello := protowire.ConsumeBytes(reply[1:])
+		if rest := reply[1+hello:]; wire.Kind(rest[0]) == wire.Receipt {
+			_, size := protowire.ConsumeBytes(rest[1:])
+			refused, _ := wire.AppendFrame(nil, wire.Receipt, &pb.Receipt{Error: &pb.Error{Code: wire.CodeUnavailable}})
+			reply = slices.Concat(reply[:1+hello], refused, rest[1+size:])
+		}
+		_, _ = w.Write(reply)
+	})
+	tablet = tablet.as(config)
+	must(t, tablet.Sync(t.Context()))
+	tablet.want(seventeen, `pending p {"hours":115}`)
 }

@@ -160,7 +160,7 @@ func (r *run) pendingSource(o *outbox, order restoreOrder, pending []*Upload) *s
 			u.frame = arrived.frame
 		}
 		s.pending = append(s.pending, u)
-		if u.Reoffered && u.Decides || u.After == nil {
+		if u.After == nil {
 			return s
 		}
 	}

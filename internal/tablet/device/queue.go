@@ -59,7 +59,6 @@ type Upload struct {
 	Size        int      // of the content as sent
 	Large       bool     `json:",omitempty"` // its content travels ahead of it; see large.go
 	MovesTo     []string `json:",omitempty"` // the regions that it takes records to
-	Decides     bool     `json:",omitempty"` // later edits may depend on its outcome
 	Requeued    bool     `json:",omitempty"` // it has a call that was first sent to another region
 	Separate    bool     `json:",omitempty"` // it has no calls: each edit applies or fails by itself
 	Claim       bool     `json:",omitempty"` // of a guard; see copies.go

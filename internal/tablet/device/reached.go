@@ -124,6 +124,13 @@ type sought struct {
 	due     bool            // the probe has had no answer
 }
 
+// stopSeeking lets the tables come. If the upload still has no receipt, its edits count as those of another copy.
+func (r *run) stopSeeking(u *Upload) {
+	if s := r.sought[u.ID]; s.due {
+		r.sought[u.ID] = sought{through: s.through}
+	}
+}
+
 // passedBy reports whether a writer has got further than the last upload that the store has a receipt for.
 func (q *queue) passedBy(c Chain, reached *pb.Reached) bool {
 	last := q.chain(c.ChainID).Last

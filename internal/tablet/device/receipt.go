@@ -74,6 +74,9 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		if first {
 			x.run.faults[u.ChainID]++
 		}
+		if x.run.faults[u.ChainID] > 2*stalledAfter { // a cluster that takes no uploads must still be read
+			x.run.stopSeeking(u)
+		}
 		if u.Large {
 			u.frame = nil // the cluster may no longer have the content
 		}
@@ -117,9 +120,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		return err
 	}
 	x.run.progressed = true
-	if s := x.run.sought[u.ID]; s.due {
-		x.run.sought[u.ID] = sought{through: s.through}
-	}
+	x.run.stopSeeking(u)
 	delete(x.run.faults, u.ChainID)
 	x.run.device.report(func(s *Status) {
 		for _, a := range answers {

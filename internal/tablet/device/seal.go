@@ -169,7 +169,6 @@ func (d *Device) gather(calls []Call) (*Upload, []Queued, error) {
 	for _, call := range calls {
 		u.Edits, u.MovesTo = append(u.Edits, call.Edits...), append(u.MovesTo, call.MovesTo...)
 		u.Requeued = u.Requeued || call.Requeued
-		u.Decides = u.Decides || slices.ContainsFunc(call.Records, func(t Touch) bool { return t.Decides })
 	}
 	queued, err := d.store.Edits(u)
 	return u, queued, err

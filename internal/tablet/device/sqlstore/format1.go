@@ -92,7 +92,6 @@ func (t *tx) migrateUploads() {
 		u.Nonce, u.Separate, u.Large = list.GetNonce(), true, proto.Size(list) > device.LargeCall
 		failed := failedEdits(reported)
 		for i, edit := range list.GetEdits() {
-			u.Decides = u.Decides || device.Summarize(edit).Decides
 			if number := u.Edits[i]; saved && !failed[i] && t.number("SELECT 1 FROM edits WHERE number = ?", number) == 0 {
 				e := &editRow{number: number, call: number, span: 1, Edit: Edit{u.Region, edit}, time: time.UnixMilli(0), upload: u.ID, saved: true}
 				t.insertEdit(e)
