@@ -143,3 +143,15 @@ func TestReleasedUploadIsHeldThoughItsFirstReceiptWasLost(t *testing.T) {
 	}
 	wantHours(t, site, "15")
 }
+
+func TestCloneSavesANewEditThatFollowsItsRecord(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	config := configFor(site, "ana")
+	original := newApp(t, config, north, south).sync()
+	clone := original.clone(config).apply(addHours(5))
+	officeMoves(site, "north", "south")
+	reopen(t, original.path, config).sync().apply(client.Add(inTheSouth, client.Fields{"hours": 100})).sync()
+	clone.sync().wantProblems()
+	clone.want(inTheSouth, `synced p {"hours":115}`)
+}

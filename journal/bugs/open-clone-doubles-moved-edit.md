@@ -6,8 +6,10 @@
 
 **Cause.** The copy sends no guard in the region that a call follows its record to. The original changed its writer there, and sent the call again under the new one.
 
-**Fix.** A chain notes the last edit at its change of writer (`Chain.SharedRequeued`), and parks calls up to that number which follow their records into it.
+**First fix.** A chain that had changed its writer parked every call that followed a record into it. That included calls made since the store was opened, which the manual says are saved.
 
-**Cost.** Such a call is parked even if no other copy had it.
+**Fix.** The copy sends its guard in that region too (`guardFollowers`), so the original's claim there settles it.
 
-**Test.** `TestCopyOfAnOpenStoreDoublesNoEditThatFollowsItsRecord`.
+**Cost.** One more empty upload, if the app was killed with an edit unsent and its record has moved.
+
+**Tests.** `TestCloneSavesANewEditThatFollowsItsRecord` and `TestCopyOfAnOpenStoreDoublesNoEditThatFollowsItsRecord`.

@@ -18,6 +18,7 @@ type Call struct {
 	MovesTo  []string
 	Sealed   bool
 	Requeued bool // it was sent before: to a region that its records had left, or out of turn
+	Late     bool // the store has queued it by itself, so any copy of the store may have it under another number
 }
 
 // RecordName identifies a record.

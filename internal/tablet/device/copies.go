@@ -16,7 +16,7 @@ import (
 // since no backup has those. That is untrue of a copy that was made while the store was open, such as a clone of the whole disk.
 //
 // The two settle it with a guard: an empty upload whose number follows from the session, one opening of the store, which such a copy
-// knows too. Whoever opens a store whose last session never ended sends that session's guard before anything else. The original sends
+// knows too. Whoever opens a store whose last session never ended sends that session's guard in each chain ahead of its edits. The original sends
 // its own, as a claim, before it uses a new writer. If the claim is refused, a copy was first, and the original parks its edits.
 //
 // If a guard is refused, the original was first, and the copy parks them. Both kinds are retained, and go to a restored cluster
@@ -49,6 +49,31 @@ func (q Queue) Guard(session uint64, chain Chain, types []string, covers Cover) 
 	return u
 }
 
+// Unended is an opening of the store that never closed it.
+type Unended struct {
+	Session     uint64
+	First, Last int64 // the edits that it left unanswered lie between these
+}
+
+// guardFollowers queues guards ahead of the calls of such sessions that have followed their records into a chain, and reports whether it has.
+func (d *Device) guardFollowers(calls []Call) (added bool) {
+	for _, c := range calls {
+		for _, s := range d.unended {
+			if key := (guarded{s.Session, c.ChainID}); c.Requeued && !c.Sealed && s.First <= c.Edits[0] && c.Edits[0] <= s.Last && !d.queue.guarded[key] {
+				chain := d.queue.chain(c.ChainID)
+				d.queue.add(d.queue.Guard(s.Session, chain, []string{c.Records[0].Type}, Cover{chain.Writer, c.Edits[0], s.Last}))
+				d.queue.guarded[key], added = true, true
+			}
+		}
+	}
+	return added
+}
+
+type guarded struct {
+	session uint64
+	chain   ChainID
+}
+
 func (u *Upload) isGuard() bool { return len(u.Edits) == 0 }
 
 // Reoffer marks a retained upload that is pending again after a restore. A guard is simply sent as it was the first time.
@@ -73,7 +98,7 @@ func (u *Upload) heldDespite(refusal *pb.Error) bool {
 }
 
 // fresh reports whether no backup of the store can have sent these edits.
-func (d *Device) fresh(edits []int64, requeued bool) bool { return edits[0] > d.inherited && !requeued }
+func (d *Device) fresh(edits []int64, late bool) bool { return edits[0] > d.inherited && !late }
 
 // fork deals with an upload whose chain another copy of the store has continued. It parks the upload unless its edits are fresh.
 // The chain keeps its writer only while later uploads may still get the other copy's receipts.
@@ -82,7 +107,7 @@ func (d *Device) fork(a *Answer) error {
 	q, u := &d.queue, a.Upload
 	chain := q.chain(u.ChainID)
 	q.change.Contested = append(q.change.Contested, u.Author)
-	if u.Reoffered || !d.fresh(u.Edits, u.Requeued) {
+	if u.Reoffered || !d.fresh(u.Edits, u.Late) {
 		a.Parked = true
 		q.answer(a)
 		if chain.Writer != u.Writer {
@@ -103,12 +128,12 @@ func (d *Device) changeWriter(chain Chain, a *Answer) error {
 	last, err := d.store.LastEdit()
 	writer := NewWriter()
 	claim := q.Guard(d.session, chain, u.Types, Cover{Writer: writer, Last: last})
-	q.setChain(Chain{ChainID: u.ChainID, Writer: writer, Shared: max(chain.Shared, d.inherited), SharedRequeued: last})
+	q.setChain(Chain{ChainID: u.ChainID, Writer: writer, Shared: max(chain.Shared, d.inherited), SharedLate: last})
 	for at := 0; at < len(q.pending[u.ChainID]); {
 		switch next := q.pending[u.ChainID][at]; {
 		case next.Writer != u.Writer:
 			at++
-		case d.fresh(next.Edits, next.Requeued):
+		case d.fresh(next.Edits, next.Late):
 			q.renumber(u.ChainID, at, q.number)
 			at++
 		default: // it had waited for a receipt, and so came after fresh edits

@@ -208,7 +208,6 @@ func parkFirstOfTwo(t *testing.T, require []*pb.Field) {
 	restored.wantTally(orders, 111)
 }
 
-// The copy sends no guard in the region that the edit follows its record to.
 func TestCopyOfAnOpenStoreDoublesNoEditThatFollowsItsRecord(t *testing.T) {
 	t.Parallel()
 	site := siteWithTally(t, 1)

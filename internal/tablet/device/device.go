@@ -86,6 +86,7 @@ type Device struct {
 	queue     queue
 	session   uint64
 	inherited int64
+	unended   []Unended
 	client    *exchange.Client
 	running   *run
 	handingIn bool // see awaitsOrder
@@ -111,7 +112,7 @@ func New(store Store, config Config) (*Device, error) {
 	}
 	d := &Device{
 		config: config, store: store, syncing: make(chan struct{}, 1), linkUp: make(chan struct{}, 1),
-		edited: make(chan struct{}, 1), inherited: state.Inherited,
+		edited: make(chan struct{}, 1), inherited: state.Inherited, unended: state.Unended,
 		cluster: state.Cluster, queue: newQueue(state.Queue), session: cmp.Or(state.Session, NewWriter()), needs: state.Needs, tables: make(map[record.Table]*Table, len(state.Tables)),
 	}
 	for _, t := range state.Tables {

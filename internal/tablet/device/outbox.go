@@ -70,6 +70,11 @@ func (r *run) outbox() (*outbox, error) {
 	if awaits, err := r.awaitsOrder(); awaits || err != nil {
 		return new(outbox), err
 	}
+	if r.device.guardFollowers(calls) {
+		if err := r.device.saveQueue(); err != nil {
+			return nil, err
+		}
+	}
 	o, sources := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}, kept: order.kept}, map[ChainID]*source{}
 	if err := r.probe(o, sources); err != nil {
 		return nil, err

@@ -30,17 +30,16 @@ type ChainID struct {
 // Chain is where a chain's next upload attaches.
 type Chain struct {
 	ChainID
-	Writer uint64
-	Last   Link
-	Forked bool  // another copy of this store has used the chain
-	Shared int64 // edits up to this number may have been sent by another copy, under a writer that the chain has left
-	// So may those up to this number that follow their records into the chain, since that copy sent no guard for them here.
-	SharedRequeued int64 `json:",omitempty"`
+	Writer     uint64
+	Last       Link
+	Forked     bool  // another copy of this store has used the chain
+	Shared     int64 // edits up to this number may have been sent by another copy, under a writer that the chain has left
+	SharedLate int64 `json:",omitempty"` // so may the late calls up to this number
 }
 
 // shares reports whether another copy of the store may have sent a call under a writer that the chain has left.
 func (c Chain) shares(call Call) bool {
-	return call.Edits[0] <= c.Shared || call.Requeued && call.Edits[0] <= c.SharedRequeued
+	return call.Edits[0] <= c.Shared || call.Late && call.Edits[0] <= c.SharedLate
 }
 
 // Link names an upload within its chain.
@@ -59,7 +58,7 @@ type Upload struct {
 	Size        int      // of the content as sent
 	Large       bool     `json:",omitempty"` // its content travels ahead of it; see large.go
 	MovesTo     []string `json:",omitempty"` // the regions that it takes records to
-	Requeued    bool     `json:",omitempty"` // it has a call that was first sent to another region
+	Late        bool     `json:",omitempty"` // it has such a call
 	Separate    bool     `json:",omitempty"` // it has no calls: each edit applies or fails by itself
 	Claim       bool     `json:",omitempty"` // of a guard; see copies.go
 	Covers      Cover    `json:",omitzero"`  // of a guard
@@ -107,12 +106,14 @@ type queue struct {
 	Queue   // without its lists
 	chains  map[ChainID]Chain
 	pending map[ChainID][]*Upload // oldest first, and never empty
+	guarded map[guarded]bool      // since it was loaded. To send a guard again does no harm
 	change  QueueChange           // what is still to be saved
 	stale   bool
 }
 
 func newQueue(stored Queue) queue {
 	q := queue{Queue: Queue{Writer: cmp.Or(stored.Writer, NewWriter()), Sequence: stored.Sequence}, chains: map[ChainID]Chain{}, pending: map[ChainID][]*Upload{}}
+	q.guarded = map[guarded]bool{}
 	for _, c := range stored.Chains {
 		q.chains[c.ChainID] = c
 	}

@@ -146,7 +146,7 @@ func (c *cutter) take(early map[int64]bool) (taken []Call, passed map[RecordName
 		}
 		edits += len(call.Edits)
 		full := raw+call.Size > c.budget || edits > wire.MaxUploadEdits || len(types) > wire.MaxUploadTypes
-		if len(taken) > 0 && (full || call.Moves || c.device.fresh(call.Edits, call.Requeued) != c.device.fresh(taken[0].Edits, taken[0].Requeued)) {
+		if len(taken) > 0 && (full || call.Moves || c.device.fresh(call.Edits, call.Late) != c.device.fresh(taken[0].Edits, taken[0].Late)) {
 			break
 		}
 		taken, raw = append(taken, call), raw+call.Size
@@ -168,7 +168,7 @@ func (d *Device) gather(calls []Call) (*Upload, []Queued, error) {
 	u := &Upload{ChainID: calls[0].ChainID, Large: calls[0].large()}
 	for _, call := range calls {
 		u.Edits, u.MovesTo = append(u.Edits, call.Edits...), append(u.MovesTo, call.MovesTo...)
-		u.Requeued = u.Requeued || call.Requeued
+		u.Late = u.Late || call.Late
 	}
 	queued, err := d.store.Edits(u)
 	return u, queued, err

@@ -18,6 +18,7 @@ type State struct {
 	Session uint64 // random, and known to any copy that is made while the store is open; 0 if the store cannot be copied
 	// Inherited is the last edit that was in the store when it was opened, and so may be in a backup or a clone too.
 	Inherited int64
+	Unended   []Unended
 }
 
 // Cluster is what the device has learned from replies.

@@ -128,7 +128,7 @@ func (h *history) baseOf(v *view) *base {
 	// Edits that cannot fail, or cannot be drafted again, become part of the record.
 	seen, fixed := editing{whole: v.start}, 0
 	for i, e := range v.laid {
-		if e.saved || e.base == 0 || e.contested || e.heldIn != 0 {
+		if e.saved || e.base == 0 || e.contested && e.accumulates() || e.heldIn != 0 {
 			fixed = i + 1
 		}
 	}

@@ -68,7 +68,7 @@ func (r *editing) lay(e *pb.Edit) {
 // show is lay for the overlay. If another copy of the store may have saved an add, nothing tells whether it has until its author syncs.
 // So that it never shows twice, it is then laid only over the value that its author saw, or over a list that lacks its item.
 func (r *editing) show(e *editRow) {
-	if !e.contested || e.saved || !r.exists() {
+	if !e.contested || !e.accumulates() || e.saved || !r.exists() {
 		r.lay(e.Edit.Edit)
 		return
 	}

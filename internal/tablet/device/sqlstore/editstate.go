@@ -162,6 +162,11 @@ func (t *tx) contest(author string) {
 		author, Undecided, int(pb.Edit_ADD), int(pb.Edit_APPEND))
 }
 
+// noteLate marks a patch that the store has queued by itself. It belongs to the running sync, and another copy of the store may have it too.
+func (t *tx) noteLate(number int64) {
+	t.exec("UPDATE edits SET hops = 1, contested = 1 WHERE number = ?", number)
+}
+
 // noteHeld is for the end of an epoch. It marks the settled edits, and these others, as held by that epoch's copy.
 func (t *tx) noteHeld(epoch uint64, others []int64) {
 	t.exec("UPDATE edits SET held_in = ? WHERE settled OR number IN (SELECT value FROM json_each(?))", epoch, asJSON{others})

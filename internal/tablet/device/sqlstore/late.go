@@ -165,7 +165,7 @@ func (t *tx) reviewAllLate() {
 		for _, l := range t.latePatches("number = ?", listed.number) { // those before it may have changed it
 			t.reviewLate(l) // its call has returned, so a rejection is left to the server
 		}
-		t.setHops(first, 1, 1) // it belongs to the running sync, and another copy of the store may have it too
+		t.noteLate(first)
 	}
 }
 

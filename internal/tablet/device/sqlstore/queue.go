@@ -27,7 +27,8 @@ func (s *Store) Calls(last int64) (calls []device.Call, err error) {
 }
 
 func (t *tx) calls(last int64) (calls []device.Call) {
-	const unanswered = "SELECT number, call, region, type, id, op, size, decides, goes_to, author, upload, hops > 0 FROM edits INDEXED BY edits_unanswered WHERE " +
+	const unanswered = "SELECT number, call, region, type, id, op, size, decides, goes_to, author, upload, hops > 0, contested" +
+		" FROM edits INDEXED BY edits_unanswered WHERE " +
 		isUnanswered + " AND " + isMade + " AND (call <= ? OR hops > 0) ORDER BY number"
 	var open int64
 	for r := range t.rows(unanswered, last) {
@@ -35,6 +36,7 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 			open = call
 			calls = append(calls, device.Call{
 				ChainID: device.ChainID{Author: r.ColumnText(9), Region: r.ColumnText(2)}, Sealed: !r.null(10), Requeued: r.ColumnBool(11),
+				Late: r.ColumnBool(12) && pb.Edit_Op(r.ColumnInt(5)) == pb.Edit_PATCH,
 			})
 		}
 		calls[len(calls)-1].Add(r.ColumnInt64(0), device.Summary{

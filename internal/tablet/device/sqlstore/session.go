@@ -21,9 +21,15 @@ func (s *Store) beginSession() error {
 		t.setting("user", &t.user)
 		t.saveSetting("session", session{id})
 		s.inherited = t.lastEdit()
-		if last.ID != 0 {
+		var unended []device.Unended
+		t.setting("unended", &unended)
+		if first := t.number("SELECT min(number) FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered); last.ID != 0 && first != 0 {
 			t.guard(last.ID)
+			unended = append(unended, device.Unended{Session: last.ID, First: first, Last: s.inherited})
 		}
+		t.saveSetting("unended", slices.DeleteFunc(unended, func(u device.Unended) bool {
+			return t.number("SELECT 1 FROM edits WHERE number BETWEEN ? AND ?", u.First, u.Last) == 0
+		}))
 	})
 	if err == nil {
 		s.session = id

@@ -13,6 +13,7 @@ func (s *Store) Load() (*device.State, error) {
 	state := &device.State{Session: s.session}
 	err := s.read(func(t *tx) {
 		t.setting("cluster", &state.Cluster)
+		t.setting("unended", &state.Unended)
 		state.Inherited, state.Queue, state.Needs, state.Tables = s.inherited, t.loadQueue(), t.loadNeeds(), t.tables()
 		s.committed = func() {
 			s.needs = byTable(state.Needs)
