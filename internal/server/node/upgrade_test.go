@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/server/backup"
 )
 
 // mixed is a cluster whose nodes may each run another release.
@@ -198,5 +201,26 @@ func TestATabletOfTheFirstReleaseKeepsItsQueueUntilItsAppIsUpgraded(t *testing.T
 	}
 	if problems := tablet(localcluster.Binary(t), "problems"); strings.Count(problems, "\n") != 2 || !strings.Contains(problems, "id_taken") {
 		t.Errorf("the problems are %s", problems)
+	}
+}
+
+func TestABackupIsNotRestoredOntoAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	released := localcluster.ReleasedBinary(t, "0.4.0")
+	c := localcluster.ForTest(t, localcluster.Options{Nodes: 1})
+	authority, err := pki.LoadAuthority(c.Dir())
+	must(t, err)
+	dir := filepath.Join(t.TempDir(), "backup")
+	b, err := backup.Take(within(t), c.Admin(), dir, backup.Options{Authority: authority})
+	must(t, err)
+	if output, err := exec.CommandContext(within(t), released, "backup", "verify", dir).CombinedOutput(); err == nil || !strings.Contains(string(output), "has format 3") {
+		t.Errorf("the earlier command gives %v: %s", err, output)
+	}
+	restored, err := localcluster.Start(within(t), localcluster.Options{Nodes: 1, Backup: b, Binary: released, Dir: t.TempDir(), Memory: "256MiB"})
+	if err == nil {
+		must(t, restored.Close())
+	}
+	if err == nil || !strings.Contains(err.Error(), "too old for this backup") {
+		t.Errorf("a restore onto its node gives %v", err)
 	}
 }
