@@ -140,3 +140,21 @@ func TestRetryOfAnotherUsersAddIsNotDoubledByACopyThatComesLater(t *testing.T) {
 	clone.returnsTo(site, "ana").returnsTo(site, "ben")
 	newApp(t, configFor(site, "cy"), north).sync().want(seventeen, `synced p {"hours":15,"job":1}`)
 }
+
+func TestRetryCountsOnceIfARestoreHasAlreadyBroughtTheFirstBack(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	early := site.BackUp()
+	ana := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5).If(client.Fields{"hours": 10})).sync()
+	late := site.BackUp()
+	site = early()
+	officeSetsHours(site, "11")
+	ana = ana.returnsTo(site, "ana").returnsTo(late(), "ana")
+	must(t, ana.Resolve(ana.wantProblems(`parked sequence_reused {"hours":5} null`)[0].ID, addHours(5)))
+	ana.want(seventeen, `synced p {"hours":15}`)
+	for _, restore := range []func() *devicetest.Site{late, early, late} {
+		site = restore()
+		ana = ana.returnsTo(site, "ana")
+		wantHours(t, site, "15")
+	}
+}

@@ -49,3 +49,11 @@ A waiting edit used to be laid only in the region that it was queued for. An ear
 
 - A restored cluster gets an upload only after the receipts of those that share a record with it: a round trip for each, where only creates, moves and conditions waited before.
 - A request names writers when it has adds that it does not send, or has tables of their type in other regions. Such a table is not served from a node's cache of replies.
+
+## What the model test found in the new code
+
+An independent model played the new library within minutes of its landing. Three of its finds lost data, and two of those were in `frozen.go`, the one place that still repairs.
+
+- It passed a failed edit's fields on to every later edit of the record, also to one whose author had never seen it, on the row in another region. A base now says which edits were seen. Where it could not, the new edit is frozen from the start.
+- Freezing an edit took it out of its base, so that the later edits on that base were drafted as if it had never been made. They are now frozen with it.
+- A put of a hidden record showed only its own fields, while the next edit's base had the merged ones. The overlay must be the same function on every path, the quick one in `Apply` included.

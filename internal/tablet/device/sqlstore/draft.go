@@ -36,8 +36,11 @@ func (t *tx) loadBase(number int64) (b *base) {
 	return b
 }
 
-// saveBase returns the number of a base, which it stores if it is new. It is deleted with the last edit that has it.
+// saveBase returns the number of a base, or 0 for none, which it stores if it is new. It is deleted with the last edit that has it.
 func (t *tx) saveBase(b *base) int64 {
+	if b == nil {
+		return 0
+	}
 	if b.number == 0 {
 		t.exec("INSERT INTO bases (beneath, key, body) VALUES (?, ?, ?)", asJSON{b.beneath}, b.Key, b.Body)
 		b.number = t.conn.LastInsertRowID()
@@ -81,12 +84,13 @@ type drafts struct {
 	moved  map[int64]record.Record // by arrival, the record as the author of an unsent move saw it
 }
 
-// redraft brings the drafts of the unsent edits up to date. After a failure it also corrects what the saved ones expect to replace:
-// the server has seen through a failed patch of their upload, but a restored one will not be sent that patch.
-func (h *history) redraft(afterFailure bool) drafts {
+// redraft brings the drafts of the unsent edits up to date. Given an upload in which an edit has failed, it also corrects what the saved
+// ones there expect to replace: the server has seen through the failure, but a restored one will not be sent that edit.
+func (h *history) redraft(failedIn record.Sequence) drafts {
+	behindFailure := func(e *editRow) bool { return e.saved && e.upload == failedIn && failedIn != 0 }
 	d, last := drafts{map[int64]bool{}, map[int64]record.Record{}}, map[int64]*editRow{}
 	for _, e := range h.rows {
-		if e.base != 0 && (!e.saved || afterFailure) { // one that is sealed may yet follow its record
+		if e.base != 0 && (!e.saved || behindFailure(e)) { // one that is sealed may yet follow its record
 			last[e.base] = e
 		}
 	}
@@ -110,7 +114,7 @@ func (h *history) redraft(afterFailure bool) drafts {
 					h.rewrite(e)
 				}
 			}
-			if afterFailure && e.base == number && e.saved && e.expect(&seen) {
+			if e.base == number && behindFailure(e) && e.expect(&seen) {
 				h.rewrite(e)
 			}
 			seen.lay(e.Edit.Edit)
@@ -123,7 +127,8 @@ func (h *history) redraft(afterFailure bool) drafts {
 	return d
 }
 
-// baseOf returns the base of an edit that is made on what a view shows.
+// baseOf returns the base of an edit that is made on what a view shows. It returns nil, so that the edit is frozen, if the record
+// cannot be told apart from edits that may yet fail.
 func (h *history) baseOf(v *view) *base {
 	// Edits that cannot fail, or cannot be drafted again, become part of the record.
 	seen, fixed := editing{whole: v.start}, 0
@@ -134,6 +139,9 @@ func (h *history) baseOf(v *view) *base {
 	}
 	for _, e := range v.laid[:fixed] {
 		seen.show(e)
+	}
+	if v.blurred || slices.ContainsFunc(v.laid[:fixed], func(e *editRow) bool { return !e.saved && e.base != 0 && e.heldIn == 0 }) {
+		return nil
 	}
 	b, open := &base{Record: seen.record()}, v.laid[fixed:]
 	if len(open) == 0 {

@@ -66,6 +66,7 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 		}
 		w := t.newWriter(user)
 		w.forApp = true
+		var applied []*editRow
 		for len(edits) > 0 && t.err == nil {
 			end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
 			if end < 0 {
@@ -74,11 +75,14 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 			retried := takeRetried(edits[:end], &retriable)
 			w.applyCall(edits[:end])
 			if retried != 0 {
-				w.noteRetry(retried)
+				applied = append(applied, w.noteRetry(retried)...)
 			}
 			edits = edits[end:]
 		}
 		w.flush()
+		for _, e := range applied {
+			t.recompute(e.name())
+		}
 	})
 }
 
@@ -116,7 +120,8 @@ type writer struct {
 type written struct {
 	editing
 	hidden bool  // the store holds it, but the app cannot read it
-	base   int64 // of its next edit, once that is known
+	based  bool  // base is known
+	base   int64 // of its next edit
 }
 
 func (t *tx) newWriter(user string) *writer {
@@ -186,8 +191,8 @@ func (w *writer) apply(e *editRow) error {
 	if !r.exists() && e.Op != pb.Edit_PUT && e.Op != pb.Edit_DELETE {
 		return ErrNotFound
 	}
-	if r.base == 0 {
-		r.base = w.saveBase(w.seen(e.name()))
+	if !r.based {
+		r.base, r.based = w.saveBase(w.seen(e.name())), true
 	}
 	e.base, e.decides = r.base, e.overwrites() && !r.exists() && !w.hasEdits(e.name())
 	w.overtakeLate(e.Edit, &r.editing)
@@ -233,7 +238,7 @@ func (w *writer) move(e *editRow, r *written) error {
 	}
 	rejection := w.queue(e)
 	target.set(moving)
-	target.base, r.base = r.base, 0
+	target.base, target.based, r.based = r.base, true, false
 	arrival.key, arrival.moving = moving.Key, blob(moving.Body)
 	w.insert(arrival)
 	return wire.ErrorOf(rejection)
@@ -249,9 +254,10 @@ func fieldsOf(body record.Body) (fields []*pb.Field) {
 func (w *writer) record(name device.RecordName) *written {
 	r := w.records[name]
 	if r == nil {
-		r = &written{editing: editing{whole: w.shown(name), copies: w.copies(name)}, base: w.openBases[name]}
+		r = &written{editing: editing{whole: w.shown(name), copies: w.copies(name)}}
+		r.base, r.based = w.openBases[name]
 		if w.forApp && r.exists() && w.hides(name, r.key()) {
-			r.whole, r.hidden, r.base = record.Record{}, true, 0
+			r.whole, r.hidden, r.based = record.Record{}, true, false
 		}
 		w.records[name] = r
 	}
@@ -285,7 +291,7 @@ func (w *writer) insert(e *editRow) {
 func (w *writer) flush() {
 	for name, r := range w.records {
 		delete(w.openBases, name)
-		if r.base != 0 {
+		if r.based && w.forApp {
 			w.openBases[name] = r.base
 		}
 		w.show(name, r.copies, r.record(), layerPending)

@@ -120,8 +120,10 @@ func (t *tx) rewrite(e *editRow) {
 	t.exec("UPDATE edits SET size = ?1, decides = ?2, op = iif(?3 < 0, op, ?3) WHERE number = ?4", proto.Size(e.Edit.Edit), e.decides, int(e.Op), e.number)
 }
 
-// freeze keeps an edit's draft as it is from now on; see frozen.go.
-func (t *tx) freeze(e *editRow) { t.setBase(e, 0) }
+// freeze keeps an edit's draft as it is from now on; see frozen.go. So it does for the later edits on its base, which would miss it there.
+func (t *tx) freeze(e *editRow) {
+	t.exec("UPDATE edits SET base = NULL WHERE base = ? AND number >= ?", e.base, e.number)
+}
 
 func (t *tx) setBase(e *editRow, base int64) {
 	e.base = base

@@ -17,36 +17,39 @@ import (
 // removal is an edit that has left the queue without being saved.
 type removal struct {
 	*editRow
-	parked bool // another copy of the store may have saved it, so the later ones go on expecting its values
+	parked   bool // another copy of the store may have saved it, so the later ones go on expecting its values
+	outlived bool // it had been sent before a restore
 }
 
-// passOn does that for the edits which follow the removed ones of a record, unless their drafts can be worked out again.
+// passOn does that for the edits which follow the removed ones of a record, as far as their drafts cannot be worked out again.
 func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.number, b.number) })
 	first := removed[0]
-	if first.upload != 0 && !first.parked {
-		v.history(name).redraft(true)
+	trail := func() []*editRow {
+		return v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits
 	}
-	later := v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits
+	if slices.ContainsFunc(removed, func(r removal) bool { return r.parked }) {
+		for _, e := range trail() {
+			v.freeze(e)
+		}
+	}
+	v.history(name).redraft(first.upload)
 	var b *base
 	undone := map[string][]removal{} // by field, the removed edits that no later one has replaced. The empty name stands for the place
-	for _, e := range later {
+	for _, e := range trail() {
 		if e.base != 0 && (b == nil || b.number != e.base) {
 			b = v.loadBase(e.base)
 		}
+		// A base lists the edits that its authors saw, but for those that were frozen or saved.
 		redrafted := func(r removal) bool {
-			return !r.parked && e.base != 0 && e.unsent() && b != nil && b.includes(r.editRow)
+			return e.base != 0 && b != nil && (b.includes(r.editRow) && e.unsent() || !b.includes(r.editRow) && r.base != 0 && !r.outlived)
 		}
 		for ; len(removed) > 0 && removed[0].number < e.number; removed = removed[1:] {
 			r := removed[0]
 			for _, field := range r.sets() {
 				undone[field] = append(undone[field], r)
 			}
-			if r.parked {
-				for _, e := range later {
-					v.freeze(e)
-				}
-			} else if r.Op == pb.Edit_DELETE && !redrafted(r) && e.createsByMerging() && v.undecided(e) {
+			if r.Op == pb.Edit_DELETE && !r.parked && !redrafted(r) && e.createsByMerging() && v.undecided(e) {
 				v.rejectDependent(v.callRows(e.call), name, false) // it would keep the old record's other fields
 				return
 			}
@@ -98,7 +101,7 @@ func (e *editRow) takeOver(undone map[string][]removal, redrafted func(removal) 
 			e.SeenPlace = first.SeenPlace
 		case name == "", last.parked && (f != nil || last.accumulates()): // the other copy may yet send an add, on top of a put that had repeated it
 			continue
-		case f == nil && asked != nil:
+		case f == nil && asked != nil && last.mayHaveLeft(asked):
 			asked.Seen = new(was.GetSeen())
 			e.Fields = append(e.Fields, asked)
 		case f != nil && e.Op == pb.Edit_PATCH && was.Seen != nil && !last.accumulates() && f.GetSeen() == fingerprintOf(fieldOf(last.Edit.Edit, name)):
@@ -111,6 +114,15 @@ func (e *editRow) takeOver(undone map[string][]removal, redrafted func(removal) 
 		changed = true
 	}
 	return changed
+}
+
+// mayHaveLeft reports whether an edit can have given a field this value. A put that asks for another, and does not set it, never saw the edit.
+func (e *editRow) mayHaveLeft(value *pb.Field) bool {
+	f := fieldOf(e.Edit.Edit, value.Name)
+	if e.accumulates() {
+		return value.Kind != pb.Field_ABSENT && f.GetSeen() != fingerprintOf(value)
+	}
+	return fingerprintOf(f) == fingerprintOf(value)
 }
 
 // askedFor returns the value that a put which is sent as a patch gives a field, or nil if that is not known.

@@ -94,7 +94,9 @@ func (s *Store) BeginLate(user string, name device.RecordName, field string) (La
 		t.fail(validate(Edit{name.Region, e}))
 		r.noteSeen(e)
 		b := w.seen(name)
-		b = b.beneathAlso(t.edits("base = ?", b.number))
+		if b != nil {
+			b = b.beneathAlso(t.edits("base = ?", b.number))
+		}
 		t.exec("INSERT INTO late (handle, next, author, time_ms, region, type, id, base, edit) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
 			int64(patch), w.next, w.author, w.now.UnixMilli(), name, t.saveBase(b), e)
 	})

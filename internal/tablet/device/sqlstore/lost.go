@@ -11,14 +11,20 @@ import (
 // A restore takes receipts away while the copy is still that of before, and holds the edits. That must not change what the app sees.
 // So as an epoch ends, each edit that its copy holds is marked as such, and is laid only over the copy of a later one.
 
-func (t *tx) endEpoch(epoch uint64) {
+func (t *tx) epoch() uint64 {
+	var cluster device.Cluster
+	t.setting("cluster", &cluster)
+	return cluster.Epoch
+}
+
+func (t *tx) endEpoch() {
 	held := []int64{}
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE NOT settled AND NOT " + isUnanswered) {
 		for _, e := range t.history(name).overlay(nil).held {
 			held = append(held, e.number)
 		}
 	}
-	t.noteHeld(epoch, held)
+	t.noteHeld(t.epoch(), held)
 }
 
 // lostWith returns the saved edits that a cluster lacks if it lacks an upload: its own, and those that had applied in it and are in no other.
@@ -50,11 +56,9 @@ func (t *tx) restoreArrival(move *editRow) *editRow {
 	if kept := t.edits("number = ?", move.number+1); len(kept) > 0 {
 		return kept[0]
 	}
-	var cluster device.Cluster
-	t.setting("cluster", &cluster)
 	arrival := &editRow{
 		Edit: Edit{move.MovedTo, &pb.Edit{Op: opArrival, Type: move.Type, Id: move.Id}}, number: move.number + 1, call: move.call, span: move.span,
-		key: move.key, author: move.author, time: move.time, upload: move.upload, heldIn: cluster.Epoch - 1,
+		key: move.key, author: move.author, time: move.time, upload: move.upload, heldIn: t.epoch() - 1,
 	}
 	if copies := t.copies(arrival.name()); len(copies) > 0 {
 		arrival.key, arrival.moving = copies[0].Key, blob(copies[0].Body)

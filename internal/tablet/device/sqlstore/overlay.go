@@ -83,7 +83,7 @@ func (t *tx) refresh(table record.Table, dirty ids) {
 // recompute brings a record's drafts and overlay up to date, and settles the edits that the copy has come to hold.
 func (t *tx) recompute(name device.RecordName) {
 	h := t.history(name)
-	drafts := h.redraft(false)
+	drafts := h.redraft(0)
 	o := h.overlay(drafts.moved)
 	for arrival, moved := range o.moved {
 		t.setMoving(arrival, moved)
@@ -109,13 +109,14 @@ type view struct {
 	start   record.Record // what the edits in laid lie on
 	laid    []*editRow
 	through int64 // start has the edits up to this one in it
+	blurred bool  // start has unanswered edits in it
 	here    bool  // the record has not left the region, as far as the store knows
 }
 
 // restart has the view show another record, or none.
 func (v *view) restart(r record.Record, through int64) {
 	v.set(r)
-	v.start, v.laid, v.through, v.here = r, nil, through, r.Exists()
+	v.start, v.laid, v.through, v.here, v.blurred = r, nil, through, r.Exists(), false
 }
 
 // overlay is what a history makes of the copy.
@@ -186,14 +187,16 @@ func (v *view) arrive(arrival *editRow, source view, seen record.Record) record.
 	switch {
 	case source.exists():
 		v.restart(source.record(), source.through)
-		v.start, v.laid = source.start, source.laid
+		v.start, v.laid, v.blurred = source.start, source.laid, source.blurred
 		return v.whole
 	case !arrival.saved && v.exists(): // it has left the source for here already
 	case seen.Exists():
 		v.restart(seen, 0)
+		v.blurred = true
 		return seen
 	case arrival.moving != nil:
 		v.restart(record.Record{Key: arrival.key, Body: arrival.moving}, arrival.movingThrough)
+		v.blurred = !arrival.saved
 	}
 	return record.Record{}
 }

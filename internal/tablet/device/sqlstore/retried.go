@@ -21,7 +21,7 @@ func (t *tx) retriable(numbers []int64) []Problem {
 	})
 }
 
-const vacatedBy = "(vacated.call = ?1 OR vacated.number = ?1) AND NOT applied"
+const vacatedBy = "(vacated.call = ?1 OR vacated.number = ?1)"
 
 // takeRetried returns the failed call that these edits repeat, or 0, and takes their problems off the list.
 // The rest of that call may be repeated in another region.
@@ -52,7 +52,13 @@ func (e Edit) sameEffect(o Edit) bool {
 }
 
 // noteRetry links the call that has just been queued to the uploads that a failed one has left.
-func (w *writer) noteRetry(failed int64) {
-	w.exec(`INSERT OR IGNORE INTO vacated (number, upload, call) SELECT edits.number, vacated.upload, vacated.call FROM vacated, edits
+// If the cluster is known to hold that one, the new call is saved with it, and noteRetry returns its edits.
+func (w *writer) noteRetry(failed int64) []*editRow {
+	w.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, applied) SELECT edits.number, vacated.upload, vacated.call, applied FROM vacated, edits
 		WHERE edits.number >= ?2 AND `+vacatedBy, failed, w.call)
+	applied := w.edits("number >= ? AND "+appliedElsewhere, w.call)
+	for _, e := range applied {
+		w.acknowledgeElsewhere(e, w.epoch(), 0)
+	}
+	return applied
 }

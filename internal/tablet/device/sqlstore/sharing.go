@@ -18,10 +18,11 @@ const mostCarried = 1 << 20
 
 // unsure is what an upload's earlier calls do to a record, and may fail to do.
 type unsure struct {
-	premise  bool               // one that is sent as a patch, so that only the store knows of it
-	replaced bool               // by a delete or an overwriting put
-	computed map[string]bool    // the fields that they add or append to
-	made     map[string]bool    // those that they set where their writer saw none
+	premise  bool            // one that is sent as a patch, so that only the store knows of it
+	replaced bool            // by a delete or an overwriting put
+	computed map[string]bool // the fields that they add or append to
+	made     map[string]bool // those that they set where their writer saw none
+	removed  map[string]bool
 	patched  map[string]*uint64 // what each field holds if the last patch of it fails
 }
 
@@ -33,7 +34,7 @@ func share(upload []*editRow) (changed []*editRow, early map[int64]bool) {
 		for ; upload[noted].call != e.call; noted++ {
 			if earlier := upload[noted]; !record.IsPremise(earlier.Edit.Edit) || records[earlier.name()] != nil {
 				if records[earlier.name()] == nil {
-					records[earlier.name()] = &unsure{computed: map[string]bool{}, made: map[string]bool{}, patched: map[string]*uint64{}}
+					records[earlier.name()] = &unsure{computed: map[string]bool{}, made: map[string]bool{}, removed: map[string]bool{}, patched: map[string]*uint64{}}
 				}
 				records[earlier.name()].note(earlier)
 			}
@@ -63,6 +64,7 @@ func (u *unsure) note(e *editRow) {
 		if e.Op == pb.Edit_PATCH && !premise {
 			u.patched[f.Name] = f.Seen
 		}
+		u.removed[f.Name] = u.removed[f.Name] || !premise && f.Kind == pb.Field_ABSENT
 		u.made[f.Name] = u.made[f.Name] || !premise && e.Op != pb.Edit_PUT && record.SawNoField(e.Edit.Edit, f)
 	}
 	if !premise {
@@ -100,7 +102,9 @@ func (u *unsure) holdsUp(e *editRow) bool {
 	case e.Op == pb.Edit_DELETE:
 		return e.GetSeenHash() != 0
 	}
-	claims := func(f *pb.Field) bool { return e.Op == pb.Edit_PATCH && f.Seen != nil && u.computed[f.Name] }
+	claims := func(f *pb.Field) bool {
+		return e.accumulates() && u.removed[f.Name] || e.Op == pb.Edit_PATCH && f.Seen != nil && u.computed[f.Name]
+	}
 	return u.replaced && e.SeenPlace != nil || slices.ContainsFunc(e.Fields, claims)
 }
 

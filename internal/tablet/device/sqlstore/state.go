@@ -101,9 +101,7 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 	defer s.staging.Unlock()
 	s.dropBuffer()
 	err = s.write(durable, func(t *tx) {
-		var ended device.Cluster
-		t.setting("cluster", &ended)
-		t.endEpoch(ended.Epoch)
+		t.endEpoch()
 		t.saveSetting("cluster", cluster)
 		t.exec("DELETE FROM dictionaries")
 		t.exec("DELETE FROM stages")

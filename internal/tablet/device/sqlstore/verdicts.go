@@ -335,7 +335,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		v.dirty[in(e.name(), e.goesTo)] = true
 	}
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
-		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked})
+		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked, v.number("SELECT 1 FROM vacated WHERE number = ?", e.number) == 1})
 	}
 	if !e.decides {
 		return
