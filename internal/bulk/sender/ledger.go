@@ -36,6 +36,9 @@ func (l *ledger) number(upload *pb.Upload, sum uint64) *pb.Upload_Predecessor {
 		l.regions[upload.Region] = a
 	}
 	after := &pb.Upload_Predecessor{Sequence: a.last, Sum: a.sum}
+	if a.last == l.above && l.above > 0 {
+		after = nil // it follows whatever an earlier sender has sent
+	}
 	a.last, a.sum = a.last+1, sum
 	a.open, a.types = append(a.open, a.last), upload.Types
 	upload.Sequence, upload.StoredThrough = a.last, a.open[0]-1

@@ -33,12 +33,13 @@ type Options struct {
 	// Ordered applies a region's uploads in the order that they were handed over. A region then has one request in flight.
 	Ordered  bool
 	Patience time.Duration // how long to retry without progress; default DefaultPatience
-	// Succession, if set, continues the numbers of earlier senders. It does not go with Ordered or Unsequenced.
+	// Succession, if set, continues the numbers of earlier senders.
 	Succession *Succession
 }
 
-// Succession lets a sender shut out its predecessors, which may still be running. Once it has the receipt of one upload
-// to a region, and a second has applied there, the cluster refuses theirs.
+// Succession lets a sender shut out its predecessors, which may still be running. The cluster refuses their uploads to a region
+// once it has applied one of this sender's that was sent after the receipt of another there. If all are Ordered, this sender's
+// first upload is enough, and only each one's first gets through: so that one should be empty.
 type Succession struct {
 	Writer uint64 // the same for them all
 	Above  uint64 // at least the highest number that they will ever use

@@ -7,6 +7,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/server/office"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -45,10 +46,11 @@ func (s *session) greet(ctx context.Context) (*pb.Hello, error) {
 }
 
 // witnesses has a record for each database that the cluster is published from, with the number of its latest batch.
-var witnesses = record.Table{Region: "_postgres", Type: "_postgres"}
+var witnesses = record.Table{Region: source.OwnRegion, Type: "_postgres"}
 
-func witnessEdit(writer, batches int64) *pb.Edit {
-	return &pb.Edit{Op: pb.Edit_PUT, Type: witnesses.Type, Id: fmt.Sprint(writer), Fields: []*pb.Field{{Name: "batches", Value: fmt.Append(nil, batches)}}}
+// witnessEdit gives each batch in flight a field of its own, since they may arrive in any order. The highest field counts.
+func witnessEdit(op pb.Edit_Op, writer, batch int64) *pb.Edit {
+	return &pb.Edit{Op: op, Type: witnesses.Type, Id: fmt.Sprint(writer), Fields: []*pb.Field{{Name: fmt.Sprint(batch % maxFlights), Value: fmt.Append(nil, batch)}}}
 }
 
 func (s *session) readWitness(ctx context.Context) (batches int64, err error) {
@@ -56,9 +58,12 @@ func (s *session) readWitness(ctx context.Context) (batches int64, err error) {
 	if found == nil {
 		return 0, err
 	}
-	var fields struct{ Batches int64 }
+	var fields map[string]int64
 	err = json.Unmarshal(found.Fields, &fields)
-	return fields.Batches, err
+	for _, batch := range fields {
+		batches = max(batches, batch)
+	}
+	return batches, err
 }
 
 func tablePath(t record.Table, more ...string) []string {

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -194,13 +195,22 @@ func TestAnEarlierTermsUploadIsRefusedOnceALaterOneHasWrittenTheRegion(t *testin
 	put := func(v int) []edit {
 		return []edit{{Edit: &pb.Edit{Type: "t", Id: "1", Fields: []*pb.Field{{Name: "v", Value: fmt.Append(nil, v)}}}, region: "r"}}
 	}
-	earlier := term()
-	_, err := earlier.send(0, put(1)) // the batches are not counted in PostgreSQL, so the witness must stay at 0
-	must(t, err)
-	_, err = term().send(0, put(2))
-	must(t, err)
-	if _, err := earlier.deliver(put(3)); wire.RefusalFor(err).Code != wire.CodeBelowWatermark {
-		t.Error("the late upload got ", err)
+	ship := func(o *outlet, v int) {
+		s := o.ship(0, put(v)) // the batches are not counted in PostgreSQL, so the witness must stay at 0
+		<-s.done
+		must(t, s.err)
+	}
+	begun := term()
+	ship(begun, 1)
+	newToTheRegion := term()
+	ship(term(), 2)
+	for _, earlier := range []*outlet{begun, newToTheRegion} {
+		// It had told the witness in time, and the rest of its batch comes late.
+		err := earlier.open("r")
+		answered, uploads, queueErr := earlier.queue(new(shipment), put(3))
+		if err := cmp.Or(err, queueErr, earlier.await(answered, uploads)); err == nil || wire.RefusalFor(err).Retryable() {
+			t.Error("the late upload got ", err)
+		}
 	}
 	s.wantLines(s.records(), []string{`r/t/1  {"v":2}`})
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/grouplog/grouplog/internal/postgres/stream"
 )
 
+// batchSpacing lets commits that come close together share a batch.
+const batchSpacing = 20 * time.Millisecond
+
 // epochPeriod is how soon an idle connector notices that the cluster has been restored.
 const epochPeriod = 2 * time.Second
 
@@ -40,7 +43,7 @@ func (s *session) follow(ctx context.Context) error {
 	}
 	s.log.Info("streaming", "slot", options.Slot)
 	group, ctx := errgroup.WithContext(ctx)
-	defer context.AfterFunc(ctx, s.outlet.stop)()
+	defer context.AfterFunc(ctx, func() { s.outlet.stop(nil) })()
 	group.Go(func() error { return changes.Run(ctx) })
 	group.Go(func() error { return s.consume(ctx, changes, takeover) })
 	group.Go(func() error { return s.watchEpoch(ctx) })
@@ -64,9 +67,15 @@ func (s *session) consume(ctx context.Context, changes *stream.Stream, takeover 
 	upkeep := time.NewTicker(pingPeriod)
 	defer upkeep.Stop()
 	unpublished := 0 // how many of the changes that have been taken
+	ready, spacing := changes.Ready(), time.NewTimer(batchSpacing)
+	defer spacing.Stop()
 	for err == nil {
 		select {
-		case <-changes.Ready():
+		case <-spacing.C:
+			ready = changes.Ready()
+		case <-ready:
+			ready = nil
+			spacing.Reset(batchSpacing)
 			taken := changes.Take()
 			unpublished++
 			if unpublished == 1 || s.metrics.oldest.Load() == 0 {
@@ -74,7 +83,7 @@ func (s *session) consume(ctx context.Context, changes *stream.Stream, takeover 
 			}
 			err = s.publishChanges(ctx, taken, taken.First <= takeover)
 			if err == nil {
-				s.afterFlight(func() {
+				s.afterFlights(func() {
 					changes.Confirm(taken.Through)
 					unpublished--
 					if unpublished == 0 {

@@ -60,7 +60,7 @@ func (s *session) keepingLock(ctx context.Context, work func(context.Context) er
 		if err := s.conn.Ping(ctx); err != nil {
 			cancel()
 			if s.publisher != nil {
-				s.outlet.stop()
+				s.outlet.stop(err)
 			}
 			return cmp.Or(err, <-done)
 		}

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -18,14 +20,20 @@ const (
 	termShift = 22
 	// uploadBytes is where an upload ends, by source.Record.Size.
 	uploadBytes = 2 << 20
+	// lanes is the number of requests in flight. Each region keeps to one lane.
+	lanes = 16
 )
 
-// outlet sends one term's batches to the cluster, one at a time.
+// outlet sends one term's batches to the cluster. A busy cluster takes over 0.1 s for each write, so several batches are under way at once.
 type outlet struct {
-	sender *sender.Sender
-	stop   context.CancelFunc
-	writer int64
-	opened map[string]bool // the regions that have acknowledged an upload of this term
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// rows keeps each region's uploads in order. The witness has a sender of its own, so that it never waits behind them.
+	rows, witness *sender.Sender
+	writer        int64
+	last          *shipment
+	shipping      sync.WaitGroup
+	opened        map[string]bool // the regions that have had this term's first upload. Shipments use it in turn
 }
 
 // edit is an edit and its region.
@@ -37,107 +45,167 @@ type edit struct {
 
 // rejection is an edit that the cluster would not apply.
 type rejection struct {
-	edit
-	message string
+	source.Ref
+	region, message string
+	op              pb.Edit_Op
+}
+
+// shipment is a batch on its way. If one fails, so do all that follow.
+type shipment struct {
+	queued chan struct{} // closed when its rows have their places in the regions' order
+	done   chan struct{} // closed when it and all before it have been acknowledged, or err is set
+
+	mu       sync.Mutex // guards rejected until then
+	rejected []rejection
+	err      error
 }
 
 func openOutlet(ctx context.Context, cluster exchange.Options, s *state, term uint64) *outlet {
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	succession := &sender.Succession{Writer: uint64(s.Writer), Above: term << termShift, Cluster: uint64(s.Cluster), Epoch: uint64(s.Epoch)}
-	return &outlet{sender: sender.New(ctx, sender.Options{Options: cluster, Succession: succession}), stop: stop, writer: s.Writer, opened: map[string]bool{}}
+	o := &outlet{ctx: ctx, stop: stop, writer: s.Writer, opened: map[string]bool{}, last: &shipment{queued: make(chan struct{}), done: make(chan struct{})}}
+	o.rows = sender.New(ctx, sender.Options{Options: cluster, Succession: succession, Ordered: true, InFlight: lanes})
+	o.witness = sender.New(ctx, sender.Options{Options: cluster, Succession: succession})
+	for _, each := range []*sender.Sender{o.rows, o.witness} {
+		context.AfterFunc(each.Context(), func() { stop(context.Cause(each.Context())) })
+	}
+	close(o.last.queued)
+	close(o.last.done)
+	return o
 }
 
-// close must not overlap a send.
 func (o *outlet) close() {
-	o.stop()
-	_ = o.sender.Close() // what it had in flight is published again
+	o.stop(nil)
+	o.shipping.Wait()
+	_, _ = o.rows.Close(), o.witness.Close() // what they had in flight is published again
 }
 
-func (o *outlet) fenceWitness() error {
-	o.opened[witnesses.Region] = true
-	_, err := o.sender.Do(witnesses.Region, nil)
+// resetWitness shuts earlier terms out of the witness, and sets it to a count that PostgreSQL has.
+func (o *outlet) resetWitness(batches int64) error {
+	if _, err := o.witness.Do(witnesses.Region, nil); err != nil {
+		return err
+	}
+	return o.tellWitness(pb.Edit_PUT, batches)
+}
+
+func (o *outlet) tellWitness(op pb.Edit_Op, batch int64) error {
+	receipt, err := o.witness.Do(witnesses.Region, []*pb.Edit{witnessEdit(op, o.writer, batch)})
+	if err == nil && len(receipt.Outcomes) > 0 {
+		err = fmt.Errorf("the cluster refuses the connector's writes, whose token must be issued to %s: %v", Name, receipt.Outcomes[0])
+	}
 	return err
 }
 
-// send returns when the cluster has acknowledged a batch. A record whose put is rejected is deleted, so that no tablet shows it out of date.
-func (o *outlet) send(number int64, edits []edit) (rejected []rejection, err error) {
-	// An upload shuts earlier terms out of a region only if it is this term's second there, so an empty one goes first.
-	first := []edit{{Edit: witnessEdit(o.writer, number), region: witnesses.Region}}
+// ship starts to send the batch with this number. At most maxFlights may be under way.
+func (o *outlet) ship(number int64, edits []edit) *shipment {
+	s, before := &shipment{queued: make(chan struct{}), done: make(chan struct{})}, o.last
+	o.last = s
+	o.shipping.Go(func() {
+		defer close(s.done)
+		s.err = o.send(s, before, number, edits)
+		if s.err != nil {
+			o.stop(s.err)
+			s.err = context.Cause(o.ctx)
+		}
+	})
+	return s
+}
+
+func (o *outlet) send(s, before *shipment, number int64, edits []edit) error {
 	var rows, verdicts []edit
 	for _, e := range edits {
-		if !o.opened[e.region] {
-			o.opened[e.region], first = true, append(first, edit{region: e.region})
-		}
 		if e.Type == request.VerdictType {
 			verdicts = append(verdicts, e)
 		} else {
 			rows = append(rows, e)
 		}
 	}
-	rejected, err = o.deliver(first)
-	if len(rejected) > 0 {
-		return nil, fmt.Errorf("the cluster refuses the connector's writes, whose token must be issued to %s: %s", Name, rejected[0].message)
-	}
-	if err == nil {
-		rejected, err = o.deliver(rows)
-	}
-	if err != nil {
-		return nil, err
-	}
-	// Verdicts go last, so that a tablet which has one can get the rows that its request has changed.
-	last := verdicts
-	for _, r := range rejected {
-		if r.Op == pb.Edit_PUT {
-			last = append(last, deletion(r.Type, r.Id, r.region))
+	if len(edits) > 0 {
+		if err := o.tellWitness(pb.Edit_PATCH, number); err != nil {
+			return err
 		}
 	}
-	more, err := o.deliver(last)
-	return append(rejected, more...), err
+	if err := o.await(before.queued, 1); err != nil {
+		return err
+	}
+	for _, e := range edits {
+		if err := o.open(e.region); err != nil {
+			return err
+		}
+	}
+	answered, uploads, err := o.queue(s, rows)
+	if err != nil {
+		return err
+	}
+	close(s.queued)
+	if err := cmp.Or(o.await(answered, uploads), o.await(before.done, 1)); err != nil {
+		return err
+	}
+	if before.err != nil {
+		return before.err
+	}
+	// Verdicts go last, so that a tablet which has one can get the rows that its request has changed.
+	answered, uploads, err = o.queue(s, verdicts)
+	if err != nil {
+		return err
+	}
+	return o.await(answered, uploads)
+}
+
+// open sends the empty upload with which a term starts in a region. See sender.Succession.
+func (o *outlet) open(region string) error {
+	if o.opened[region] {
+		return nil
+	}
+	o.opened[region] = true
+	return o.rows.Send(region, nil, nil)
+}
+
+// await receives n times, unless the outlet stops.
+func (o *outlet) await(signal <-chan struct{}, n int) error {
+	for range n {
+		select {
+		case <-signal:
+		case <-o.ctx.Done():
+			return context.Cause(o.ctx)
+		}
+	}
+	return nil
 }
 
 func deletion(typ, id, region string) edit {
 	return edit{Edit: &pb.Edit{Op: pb.Edit_DELETE, Type: typ, Id: id}, region: region, size: 100 + len(id)}
 }
 
-// deliver sends edits of distinct records side by side, and waits for them all.
-func (o *outlet) deliver(edits []edit) ([]rejection, error) {
+// queue hands edits to the sender. The channel receives once for each upload that is acknowledged.
+func (o *outlet) queue(s *shipment, edits []edit) (_ <-chan struct{}, count int, _ error) {
 	uploads := divide(edits)
-	var mu sync.Mutex
-	var rejected []rejection
 	answered := make(chan struct{}, len(uploads))
 	for _, upload := range uploads {
-		var content []*pb.Edit
-		for _, e := range upload {
-			if e.Edit != nil {
-				content = append(content, e.Edit)
-			}
+		content, names := make([]*pb.Edit, len(upload)), make([]rejection, len(upload)) // only the names stay in memory
+		for i, e := range upload {
+			content[i], names[i] = e.Edit, rejection{Ref: source.Ref{Type: e.Type, ID: e.Id}, region: e.region, op: e.Op}
 		}
-		err := o.sender.Send(upload[0].region, content, func(receipt *pb.Receipt) error {
-			mu.Lock()
-			defer mu.Unlock()
+		err := o.rows.Send(upload[0].region, content, func(receipt *pb.Receipt) error {
+			s.mu.Lock()
+			defer s.mu.Unlock()
 			for outcome := range wire.EachOutcome(receipt.Outcomes) {
 				if outcome.Rejection.GetCode() == record.CodeForbidden { // the token's fault, and not the row's
 					return wire.ErrorOf(outcome.Rejection)
 				}
-				if outcome.Rejection != nil {
-					rejected = append(rejected, rejection{upload[outcome.Edit], outcome.Rejection.Message})
+				if r := names[outcome.Edit]; outcome.Rejection != nil {
+					r.message = outcome.Rejection.Message
+					s.rejected = append(s.rejected, r)
 				}
 			}
 			answered <- struct{}{}
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	for range uploads {
-		select {
-		case <-answered:
-		case <-o.sender.Context().Done():
-			return nil, context.Cause(o.sender.Context())
-		}
-	}
-	return rejected, nil
+	return answered, len(uploads), nil
 }
 
 // divide makes uploads of edits: one for each region, unless that would be large.

@@ -10,27 +10,31 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// publisher reads one batch of rows while the one before is in flight.
+const (
+	maxFlights = 16
+	// maxUnpacked bounds the batches that wait for the sender, by source.Record.Size. The sender packs them, and has a bound of its own.
+	maxUnpacked = 24 << 20
+)
+
+// publisher reads rows in batches, while earlier ones are in flight.
 type publisher struct {
 	outlet  *outlet
 	waiting []source.Ref
 	listed  map[source.Ref]bool // those of waiting
-	flight  *flight             // or nil
+	flights []*flight           // oldest first
 	badRows int
 	puts    int64
 }
 
-// flight is a batch that has been sent, or is being sent, and has not been settled in PostgreSQL.
+// flight is a batch that has been shipped, and has not been settled in PostgreSQL.
 type flight struct {
+	*shipment
 	rows     []source.Ref
 	problems map[source.Ref]string
 	// leaving is the placements that are to go. Until then, grouplog.placement does not tell whether they hold records.
-	leaving map[source.Ref][]placement
-	then    []func() // called once it is settled
-
-	done     chan struct{} // closed when these are set
-	rejected []rejection
-	err      error
+	leaving             map[source.Ref][]placement
+	puts, deletes, size int
+	then                []func() // called once it is settled
 }
 
 // publish has rows published as they are now or later. They may wait for flush.
@@ -81,28 +85,45 @@ func placedAs(placements []placement, records []source.Record) bool {
 }
 
 func (p *publisher) isLeaving(ref source.Ref) bool {
-	return p.flight != nil && p.flight.leaving[ref] != nil
+	return slices.ContainsFunc(p.flights, func(f *flight) bool { return f.leaving[ref] != nil })
 }
 
 // flush puts the waiting rows in flight.
 func (s *session) flush(ctx context.Context) error {
 	refs := s.waiting
 	s.waiting, s.listed = nil, nil
-	if slices.ContainsFunc(refs, s.isLeaving) {
+	return s.plan.Read(ctx, s.conn, refs, true, func(rows []source.Row) error { return s.launch(ctx, rows) })
+}
+
+// launch waits until there is room for another batch, and ships these rows.
+func (s *session) launch(ctx context.Context, rows []source.Row) error {
+	for s.full() {
 		if err := s.settle(ctx); err != nil {
 			return err
 		}
 	}
-	return s.plan.Read(ctx, s.conn, refs, true, func(rows []source.Row) error { return s.launch(ctx, rows) })
+	return s.ship(ctx, rows)
 }
 
-// launch notes where rows are going, waits for the batch before, and starts to send them.
-func (s *session) launch(ctx context.Context, rows []source.Row) error {
+func (p *publisher) full() bool {
+	size := 0
+	for _, f := range p.flights {
+		select {
+		case <-f.queued:
+		default:
+			size += f.size
+		}
+	}
+	return len(p.flights) >= maxFlights || size > maxUnpacked
+}
+
+// ship notes where rows are going, and starts to send them.
+func (s *session) ship(ctx context.Context, rows []source.Row) error {
 	placements, err := s.placementsOf(ctx, rows)
 	if err != nil {
 		return err
 	}
-	f := &flight{problems: map[source.Ref]string{}, leaving: map[source.Ref][]placement{}, done: make(chan struct{})}
+	f := &flight{problems: map[source.Ref]string{}, leaving: map[source.Ref][]placement{}}
 	var edits []edit
 	var added, restamped placementList
 	for i := range rows {
@@ -111,9 +132,13 @@ func (s *session) launch(ctx context.Context, rows []source.Row) error {
 		if row.Problem != "" {
 			f.problems[row.Ref] = row.Problem
 		}
+		for _, earlier := range s.flights {
+			delete(earlier.leaving, row.Ref) // the row may have come back, so this batch decides
+		}
 		for j := range row.Records {
 			r := &row.Records[j]
-			edits = append(edits, edit{Edit: row.Put(r), region: r.Region, size: r.Size()})
+			put := edit{Edit: row.Put(r), region: r.Region, size: r.Size()}
+			edits, f.puts, f.size = append(edits, put), f.puts+1, f.size+put.size
 			at := slices.IndexFunc(had, func(p placement) bool { return p.region == r.Region })
 			if at < 0 {
 				added.add(row.Ref, placement{r.Region, r.Stamp})
@@ -125,7 +150,7 @@ func (s *session) launch(ctx context.Context, rows []source.Row) error {
 			had = slices.Delete(had, at, at+1)
 		}
 		for _, p := range had {
-			edits, f.leaving[row.Ref] = append(edits, deletion(row.Type, row.ID, p.region)), had
+			edits, f.deletes, f.leaving[row.Ref] = append(edits, deletion(row.Type, row.ID, p.region)), f.deletes+1, had
 		}
 	}
 	var number int64
@@ -138,68 +163,36 @@ func (s *session) launch(ctx context.Context, rows []source.Row) error {
 			return err
 		}
 	}
-	if err := s.settle(ctx); err != nil {
-		return err
-	}
-	s.flight = f
-	go func() {
-		defer close(f.done)
-		if len(edits) > 0 {
-			f.rejected, f.err = s.outlet.send(number, edits)
-		}
-		if f.err == nil {
-			s.countSent(edits)
-		}
-	}()
+	f.shipment, s.flights = s.outlet.ship(number, edits), append(s.flights, f)
 	return nil
 }
 
-func (s *session) countSent(edits []edit) {
-	puts := 0
-	for _, e := range edits {
-		if e.Op == pb.Edit_PUT {
-			puts++
-		}
-	}
-	s.puts += int64(puts)
-	s.metrics.records.WithLabelValues("put").Add(float64(puts))
-	s.metrics.records.WithLabelValues("delete").Add(float64(len(edits) - puts))
-}
-
-// afterFlight calls then once all that has been flushed is settled.
-func (p *publisher) afterFlight(then func()) {
-	if p.flight == nil {
+// afterFlights calls then once all that has been flushed is settled.
+func (p *publisher) afterFlights(then func()) {
+	if len(p.flights) == 0 {
 		then()
-	} else {
-		p.flight.then = append(p.flight.then, then)
+		return
 	}
+	last := p.flights[len(p.flights)-1]
+	last.then = append(last.then, then)
 }
 
 // landed returns a channel that is closed when settle need not wait, or nil if there is nothing to settle.
 func (p *publisher) landed() <-chan struct{} {
-	if p.flight == nil {
+	if len(p.flights) == 0 {
 		return nil
 	}
-	return p.flight.done
+	return p.flights[0].done
 }
 
-// settle waits for the batch in flight, and notes its outcome.
+// settle waits for the oldest batch in flight, and notes its outcome.
 func (s *session) settle(ctx context.Context) error {
-	f := s.flight
-	if f == nil {
-		return nil
-	}
+	f := s.flights[0]
 	if err := s.keepingLock(ctx, func(context.Context) error { <-f.done; return f.err }); err != nil {
 		return err
 	}
-	s.flight = nil
-	for _, r := range f.rejected {
-		ref := source.Ref{Type: r.Type, ID: r.Id}
-		f.problems[ref] = r.message
-		if r.Op == pb.Edit_DELETE {
-			f.leaving[ref] = slices.DeleteFunc(f.leaving[ref], func(p placement) bool { return p.region == r.region })
-		}
-	}
+	s.flights = slices.Delete(s.flights, 0, 1)
+	withdrawn := s.noteRejections(f)
 	var batch pgx.Batch
 	var left placementList
 	for ref, placements := range f.leaving {
@@ -214,25 +207,55 @@ func (s *session) settle(ctx context.Context) error {
 			return err
 		}
 	}
+	s.puts += int64(f.puts - len(withdrawn))
 	s.metrics.badRows.Set(float64(s.badRows))
+	s.metrics.records.WithLabelValues("put").Add(float64(f.puts))
+	s.metrics.records.WithLabelValues("delete").Add(float64(f.deletes))
+	if len(withdrawn) > 0 {
+		// The slot must not move on before they are gone, whichever batch was to move it.
+		for _, later := range s.flights {
+			f.then, later.then = append(f.then, later.then...), nil
+		}
+		err := s.ship(ctx, withdrawn)
+		if err == nil {
+			s.flights[len(s.flights)-1].then = f.then
+		}
+		return err
+	}
 	for _, then := range f.then {
 		then()
 	}
 	return nil
 }
 
-// drain returns when every row that has been given to publish is settled.
-func (s *session) drain(ctx context.Context) error {
-	if err := s.flush(ctx); err != nil {
-		return err
+// noteRejections takes account of the edits that the cluster has refused. It returns the rows whose records must be deleted, so that no tablet
+// shows them out of date. A later batch that has the row will see to that itself.
+func (s *session) noteRejections(f *flight) (withdrawn []source.Row) {
+	if len(f.rejected) == 0 {
+		return nil
 	}
-	return s.settle(ctx)
+	handled := map[source.Ref]bool{}
+	for _, later := range s.flights {
+		for _, ref := range later.rows {
+			handled[ref] = true
+		}
+	}
+	for _, r := range f.rejected {
+		if r.op == pb.Edit_DELETE {
+			f.problems[r.Ref] = r.message
+			f.leaving[r.Ref] = slices.DeleteFunc(f.leaving[r.Ref], func(p placement) bool { return p.region == r.region })
+		} else if !handled[r.Ref] {
+			handled[r.Ref], withdrawn = true, append(withdrawn, source.Row{Ref: r.Ref, Problem: r.message})
+		}
+	}
+	return withdrawn
 }
 
-func (p *publisher) close() {
-	p.outlet.stop()
-	if p.flight != nil {
-		<-p.flight.done
+// drain returns when every row that has been given to publish is settled.
+func (s *session) drain(ctx context.Context) error {
+	err := s.flush(ctx)
+	for err == nil && len(s.flights) > 0 {
+		err = s.settle(ctx)
 	}
-	p.outlet.close()
+	return err
 }

@@ -65,7 +65,7 @@ func (c *Connector) connect(ctx context.Context) (*session, error) {
 
 func (s *session) close() {
 	if s.publisher != nil {
-		s.publisher.close()
+		s.outlet.close()
 	}
 	s.office.Close()
 	disconnect(s.conn)
@@ -99,15 +99,16 @@ func (s *session) begin(ctx context.Context) error {
 	}
 	// The clock keeps terms rising across a restore of PostgreSQL.
 	var term uint64
-	const nextTerm = "UPDATE grouplog.progress SET term = greatest(term + 1, (1000 * extract(epoch FROM now()))::bigint) RETURNING term"
-	if err := s.conn.QueryRow(ctx, nextTerm).Scan(&term); err != nil {
+	var batches int64
+	const nextTerm = "UPDATE grouplog.progress SET term = greatest(term + 1, (1000 * extract(epoch FROM now()))::bigint) RETURNING term, batches"
+	if err := s.conn.QueryRow(ctx, nextTerm).Scan(&term, &batches); err != nil {
 		return err
 	}
 	s.publisher = &publisher{outlet: openOutlet(ctx, s.cluster, s.state, term)}
 	if err := s.countBadRows(ctx); err != nil {
 		return err
 	}
-	return s.keepingLock(ctx, func(context.Context) error { return s.outlet.fenceWitness() })
+	return s.keepingLock(ctx, func(context.Context) error { return s.outlet.resetWitness(batches) })
 }
 
 func (s *session) loadPlan(ctx context.Context) (err error) {
