@@ -58,13 +58,15 @@ func VerdictID(sender, id string) string {
 
 // Parse reads a request from its record's fields, as a JSON object. With an error it returns what it could read, which may do to address a refusal.
 func Parse(fields []byte) (r Request, err error) {
-	// A member that does not fit can end the decoding, so those that a refusal needs are read by themselves.
-	var address struct {
-		Author, Stream string
-		Key            []byte
+	err = json.Unmarshal(fields, &r)
+	if err != nil { // a member that does not fit can end the decoding
+		var address struct {
+			Author, Stream string
+			Key            []byte
+		}
+		_ = json.Unmarshal(fields, &address) // it reads each member that fits
+		r.Author, r.Stream, r.Key = address.Author, address.Stream, address.Key
 	}
-	err = errors.Join(json.Unmarshal(fields, &address), json.Unmarshal(fields, &r))
-	r.Author, r.Stream, r.Key = address.Author, address.Stream, address.Key
 	if r.Format > Format {
 		return r, fmt.Errorf("the request has format %d, and this connector reads format %d", r.Format, Format)
 	}

@@ -130,6 +130,9 @@ func (d *decider) decide(ctx context.Context, submissions []submission, cursor s
 		}
 		submissions = submissions[perTransaction:]
 	}
+	if len(submissions) == 0 && cursor == "" {
+		return nil
+	}
 	return d.decideTogether(ctx, submissions, cursor)
 }
 

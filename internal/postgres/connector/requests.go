@@ -1,61 +1,32 @@
 package connector
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/loops"
-	"github.com/grouplog/grouplog/internal/bulk/sender"
 	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/office"
-	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// inbox reads tablets' requests from the cluster, and has PostgreSQL decide them. It has a connection of its own.
-type inbox struct {
-	*Connector
-	session *session // only for its client of the cluster
-	decider *decider
-	cursor  string // of the feed: every request before it has been decided
-}
+// expiryPeriod is how often old requests are looked for.
+const expiryPeriod = time.Minute
 
-func (s *session) openInbox(ctx context.Context) (*inbox, error) {
-	d, err := s.openDecider(ctx, &s.state.Mapping)
-	if err != nil {
-		return nil, err
-	}
-	in := &inbox{Connector: s.Connector, session: s, decider: d}
-	if err := d.conn.QueryRow(ctx, "SELECT cursor FROM grouplog.feed").Scan(&in.cursor); err != nil {
-		disconnect(d.conn)
-		return nil, err
-	}
-	return in, nil
-}
-
-// applyWaitingRequests decides the requests that the cluster has now.
-func (s *session) applyWaitingRequests(ctx context.Context) error {
-	in, err := s.openInbox(ctx)
-	if err != nil {
-		return err
-	}
-	defer disconnect(in.decider.conn)
-	for more := true; more && err == nil; {
-		more, err = in.takePage(ctx, 0)
-	}
-	return err
+// page is some requests, and a cursor of the feed before which there are no others to decide. That may be empty.
+type page struct {
+	submissions []submission
+	cursor      string
 }
 
 // applyRequests decides requests as they come, and expires old ones, until ctx ends. Its failures do not hold up the rows.
 func (s *session) applyRequests(ctx context.Context) error {
 	for reported := ""; ; {
-		err := s.serveInbox(ctx)
+		err := s.decideRequests(ctx, true)
 		if !loops.Sleep(ctx, time.Second) {
 			return ctx.Err()
 		}
@@ -67,108 +38,109 @@ func (s *session) applyRequests(ctx context.Context) error {
 	}
 }
 
-func (s *session) serveInbox(ctx context.Context) error {
-	in, err := s.openInbox(ctx)
+// decideRequests decides the requests that the cluster has, and with follow those that come later. It reads one page ahead,
+// and has a connection to PostgreSQL of its own.
+func (s *session) decideRequests(ctx context.Context, follow bool) error {
+	d, err := s.openDecider(ctx, &s.state.Mapping)
 	if err != nil {
 		return err
 	}
-	defer disconnect(in.decider.conn)
-	for expired := (time.Time{}); err == nil; {
-		_, err = in.takePage(ctx, 1)
-		if err == nil && time.Since(expired) > min(time.Minute, in.decider.keep) {
-			var more bool
-			more, err = in.expire(ctx)
-			if !more {
-				expired = time.Now()
+	defer disconnect(d.conn)
+	var cursor string
+	if err := d.conn.QueryRow(ctx, "SELECT cursor FROM grouplog.feed").Scan(&cursor); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	pages := make(chan page)
+	group.Go(func() error {
+		defer close(pages)
+		return s.readRequests(ctx, cursor, follow, func(p page) error {
+			select {
+			case pages <- p:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	})
+	group.Go(func() error {
+		var expired time.Time
+		for p := range pages {
+			if err := d.decide(ctx, p.submissions, p.cursor); err != nil {
+				return err
+			}
+			if follow && time.Since(expired) > expiryPeriod {
+				if more, err := d.expire(ctx); err != nil {
+					return err
+				} else if !more {
+					expired = time.Now()
+				}
 			}
 		}
-	}
-	return err
+		return nil
+	})
+	return group.Wait()
 }
 
-// takePage decides a page of the feed, for which it waits so many seconds.
-func (in *inbox) takePage(ctx context.Context, wait int) (more bool, err error) {
-	if in.cursor == "" {
-		return true, in.takeRecords(ctx)
-	}
-	page, err := in.readFeed(ctx, in.cursor, wait)
-	lost := []string{wire.CodeCursorExpired, wire.CodeEpochChanged, wire.CodeCursorAhead, wire.CodeMalformed} // the last is another cluster's
-	if err != nil && slices.Contains(lost, wire.RefusalFor(err).Code) {
-		return true, in.takeRecords(ctx)
-	}
-	if err != nil {
-		return false, err
-	}
-	var submissions []submission
-	for _, c := range page.Changes {
-		if c.Op == "put" {
-			submissions = append(submissions, readSubmission(c.Region, c.ID, c.Author, c.Fields))
+// lostCursor is the refusals of a cursor that leads nowhere. Another cluster's is malformed.
+var lostCursor = []string{wire.CodeCursorExpired, wire.CodeEpochChanged, wire.CodeCursorAhead, wire.CodeMalformed}
+
+// readRequests visits the requests after a cursor. With follow it never runs out, and visits a page about each second at least.
+func (s *session) readRequests(ctx context.Context, cursor string, follow bool, visit func(page) error) (err error) {
+	for more := true; more || follow; {
+		var feed office.Feed
+		if cursor != "" {
+			feed, err = s.readFeed(ctx, cursor, follow)
 		}
-	}
-	if len(submissions) > 0 { // an idle connector writes nothing, and a stored cursor that is old only repeats some reading
-		if err := in.decider.decide(ctx, submissions, page.Cursor); err != nil {
-			return false, err
+		if cursor == "" || err != nil && slices.Contains(lostCursor, wire.RefusalFor(err).Code) {
+			feed.Cursor, err = s.listRequests(ctx, visit)
+			feed.More = true
 		}
+		if err != nil {
+			return err
+		}
+		var p page
+		for _, c := range feed.Changes {
+			if c.Op == "put" {
+				p.submissions = append(p.submissions, readSubmission(c.Region, c.ID, c.Author, c.Fields))
+			}
+		}
+		if len(feed.Changes) > 0 || feed.More { // an idle connector writes nothing, and a stored cursor that is old only repeats some reading
+			p.cursor = feed.Cursor
+		}
+		if err := visit(p); err != nil {
+			return err
+		}
+		cursor, more = feed.Cursor, feed.More
 	}
-	in.cursor = page.Cursor
-	return page.More, nil
+	return nil
 }
 
-func (in *inbox) readFeed(ctx context.Context, cursor string, wait int) (page office.Feed, err error) {
-	query := map[string]string{"type": request.Type, "cursor": cursor, "wait": fmt.Sprint(wait), "limit": "3000"}
-	err = in.session.office.Do(ctx, office.Call{Path: []string{"feed"}, Query: query}, &page)
-	return page, err
+func (s *session) readFeed(ctx context.Context, cursor string, wait bool) (feed office.Feed, err error) {
+	query := map[string]string{"type": request.Type, "cursor": cursor, "limit": fmt.Sprint(40 * perTransaction)}
+	if wait {
+		query["wait"] = "1"
+	}
+	err = s.office.Do(ctx, office.Call{Path: []string{"feed"}, Query: query}, &feed)
+	return feed, err
 }
 
-// takeRecords decides every request that the cluster keeps, for when the feed cannot say which are new.
-// A table lists each stream's in order, and the feed then repeats those that come meanwhile.
-func (in *inbox) takeRecords(ctx context.Context) error {
-	now, err := in.readFeed(ctx, office.FromNow, 0)
+// listRequests visits every request that the cluster keeps, for when the feed cannot say which are new. A table lists each stream's in order.
+// From the cursor that it returns, the feed repeats those that have come meanwhile.
+func (s *session) listRequests(ctx context.Context, visit func(page) error) (cursor string, err error) {
+	now, err := s.readFeed(ctx, office.FromNow, false)
 	if err != nil {
-		return err
+		return "", err
 	}
-	tables, err := in.session.office.Tables(ctx, office.Filter{Type: request.Type})
+	tables, err := s.office.Tables(ctx, office.Filter{Type: request.Type})
 	for i := 0; i < len(tables) && err == nil; i++ {
-		err = in.session.eachPage(ctx, tables[i], func(records []office.Record) error {
-			submissions := make([]submission, len(records))
-			for j, r := range records {
-				submissions[j] = readSubmission(tables[i].Region, r.ID, "", r.Fields)
+		err = s.eachPage(ctx, tables[i], func(records []office.Record) error {
+			var p page
+			for _, r := range records {
+				p.submissions = append(p.submissions, readSubmission(tables[i].Region, r.ID, "", r.Fields))
 			}
-			return in.decider.decide(ctx, submissions, "")
+			return visit(p)
 		})
 	}
-	if err != nil {
-		return err
-	}
-	in.cursor = now.Cursor
-	return in.decider.decide(ctx, nil, in.cursor)
-}
-
-// expire takes a batch of old requests out of the cluster. Their verdicts and marks then leave as any rows do.
-func (in *inbox) expire(ctx context.Context) (more bool, err error) {
-	const batch = 2000
-	type old struct{ VerdictID, Region, ID string }
-	rows, _ := in.decider.conn.Query(ctx, "SELECT verdict_id, region, id FROM grouplog.request WHERE kept_until < now() ORDER BY kept_until LIMIT $1", batch)
-	expired, err := pgx.CollectRows(rows, pgx.RowToStructByPos[old])
-	if err != nil || len(expired) == 0 {
-		return false, err
-	}
-	var names []string
-	byRegion := map[string][]*pb.Edit{}
-	for _, r := range expired {
-		names, byRegion[r.Region] = append(names, r.VerdictID), append(byRegion[r.Region], deletion(request.Type, r.ID, r.Region).Edit)
-	}
-	deleter := sender.New(ctx, sender.Options{Options: in.cluster, Unsequenced: true})
-	for region, edits := range byRegion {
-		err = cmp.Or(err, deleter.Send(region, edits, nil))
-	}
-	if err := errors.Join(err, deleter.Close()); err != nil {
-		return false, err
-	}
-	const forget = `
-WITH gone AS (UPDATE grouplog.request SET kept_until = NULL WHERE verdict_id = ANY ($1) RETURNING sender, number, edits, code)
-DELETE FROM grouplog.mark m USING gone, jsonb_array_elements(CASE WHEN gone.code IS NULL THEN gone.edits END) e
-WHERE (m.id, m.type, m.sender, m.number) = (e->>'id', e->>'type', gone.sender, gone.number)`
-	_, err = in.decider.conn.Exec(ctx, forget, names)
-	return len(expired) == batch, err
+	return now.Cursor, err
 }

@@ -69,7 +69,7 @@ func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bo
 	}
 	// A restored database gets its lost requests again before it is copied, so that no tablet sees their effects undone.
 	if c.config.Requests != nil {
-		if err := s.keepingLock(ctx, s.applyWaitingRequests); err != nil {
+		if err := s.keepingLock(ctx, func(ctx context.Context) error { return s.decideRequests(ctx, false) }); err != nil {
 			return Copied{}, err
 		}
 	}
