@@ -31,9 +31,10 @@ const (
 	benchSchema = `
 CREATE TABLE work_order (id int PRIMARY KEY, district text, crew int, contractor boolean, status text, hours numeric, address text, notes text,
   phone text, price numeric, due timestamptz, lat float8, lon float8, priority int);
-CREATE TABLE timesheet (author text, made timestamptz, order_id int);
+CREATE TABLE timesheet (n serial, author text, made timestamptz, order_id int);
 CREATE FUNCTION apply(id text, author text, made timestamptz, app_version text, edits jsonb) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
   UPDATE work_order o SET hours = hours + (edits->0->'fields'->>'hours')::numeric WHERE o.id = (edits->0->>'id')::int;
+  INSERT INTO timesheet (author, made, order_id) VALUES (author, made, (edits->0->>'id')::int);
 END $$;
 INSERT INTO work_order SELECT n, 'district-' || n %% 100000 / 2000, n %% 100000, %t AND n %% 5 = 0, 'open', 0, n %% 997 || ' ' || initcap(left(md5((n / 50)::text), 8)) || ' Street',
   'Replace the fuse at pole ' || n * 7 %% 9973 || ', gate code ' || left(md5(n::text), 4), '555-' || 1000000 + n, n %% 500 + 0.95,
@@ -201,7 +202,7 @@ func BenchmarkCommitToTablet(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 }
 
-// A backlog of requests from 1,000 tablets in 50 regions, each of which adds to one order. The time runs until rows and verdicts are published.
+// A backlog of requests from 1,000 tablets in 50 regions, each of which adds to one order and files a timesheet. The time runs until rows and verdicts are published.
 func BenchmarkRequests(b *testing.B) {
 	const tablets, each = 1000, 50
 	s := benchSite(b, false).withRequests(time.Hour).init()
@@ -222,7 +223,7 @@ func BenchmarkRequests(b *testing.B) {
 	}
 	must(b, uploads.Close())
 	s.measure(b, s.spawn().Pid, tablets*each, func() {
-		s.awaitSQL(fmt.Sprintf("SELECT max(n_tup_ins) >= %d FROM pg_stat_user_tables WHERE relname = 'request'", tablets*each*9/10))
+		s.awaitSQL(fmt.Sprintf("SELECT last_value >= %d FROM timesheet_n_seq", tablets*each))
 		s.awaitSQL(fmt.Sprintf("SELECT count(*) = %d FROM grouplog.request", tablets*each))
 		s.caughtUp()
 	})
