@@ -50,27 +50,32 @@ type rejection struct {
 	op              pb.Edit_Op
 }
 
-// shipment is a batch on its way. If one fails, so do all that follow.
+// shipment is a batch on its way. It takes its first two steps after the shipment before it.
 type shipment struct {
-	queued chan struct{} // closed when its rows have their places in the regions' order
-	done   chan struct{} // closed when it and all before it have been acknowledged, or err is set
+	queued chan struct{} // its rows have their places in the regions' order
+	saved  chan struct{} // they have been acknowledged, and its verdicts have their places
+	done   chan struct{} // all has been acknowledged, or else err is set and the outlet has stopped
 
 	mu       sync.Mutex // guards rejected until then
 	rejected []rejection
 	err      error
 }
 
+func newShipment() *shipment {
+	return &shipment{queued: make(chan struct{}), saved: make(chan struct{}), done: make(chan struct{})}
+}
+
 func openOutlet(ctx context.Context, cluster exchange.Options, s *state, term uint64) *outlet {
 	ctx, stop := context.WithCancelCause(ctx)
 	succession := &sender.Succession{Writer: uint64(s.Writer), Above: term << termShift, Cluster: uint64(s.Cluster), Epoch: uint64(s.Epoch)}
-	o := &outlet{ctx: ctx, stop: stop, writer: s.Writer, opened: map[string]bool{}, last: &shipment{queued: make(chan struct{}), done: make(chan struct{})}}
+	o := &outlet{ctx: ctx, stop: stop, writer: s.Writer, opened: map[string]bool{}, last: newShipment()}
 	o.rows = sender.New(ctx, sender.Options{Options: cluster, Succession: succession, Ordered: true, InFlight: lanes})
 	o.witness = sender.New(ctx, sender.Options{Options: cluster, Succession: succession})
 	for _, each := range []*sender.Sender{o.rows, o.witness} {
 		context.AfterFunc(each.Context(), func() { stop(context.Cause(each.Context())) })
 	}
 	close(o.last.queued)
-	close(o.last.done)
+	close(o.last.saved)
 	return o
 }
 
@@ -98,7 +103,7 @@ func (o *outlet) tellWitness(op pb.Edit_Op, batch int64) error {
 
 // ship starts to send the batch with this number. At most maxFlights may be under way.
 func (o *outlet) ship(number int64, edits []edit) *shipment {
-	s, before := &shipment{queued: make(chan struct{}), done: make(chan struct{})}, o.last
+	s, before := newShipment(), o.last
 	o.last = s
 	o.shipping.Go(func() {
 		defer close(s.done)
@@ -138,17 +143,15 @@ func (o *outlet) send(s, before *shipment, number int64, edits []edit) error {
 		return err
 	}
 	close(s.queued)
-	if err := cmp.Or(o.await(answered, uploads), o.await(before.done, 1)); err != nil {
+	if err := cmp.Or(o.await(answered, uploads), o.await(before.saved, 1)); err != nil {
 		return err
-	}
-	if before.err != nil {
-		return before.err
 	}
 	// Verdicts go last, so that a tablet which has one can get the rows that its request has changed.
 	answered, uploads, err = o.queue(s, verdicts)
 	if err != nil {
 		return err
 	}
+	close(s.saved)
 	return o.await(answered, uploads)
 }
 
