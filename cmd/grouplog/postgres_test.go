@@ -9,14 +9,19 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/localpostgres"
 )
 
-func TestPostgresGuide(t *testing.T) {
-	t.Parallel()
+func postgresShell(t *testing.T) *doctest.Shell {
 	if _, err := exec.LookPath("psql"); err != nil {
 		t.Skip(err)
 	}
 	database := localpostgres.New(t)
 	shell := doctest.New(t, localcluster.Options{Nodes: 1})
 	shell.Env = database.Env()
+	return shell
+}
+
+func TestPostgresGuide(t *testing.T) {
+	t.Parallel()
+	shell := postgresShell(t)
 	shell.Page("../../docs/postgres.md")
 
 	metrics := localcluster.FreeAddress(t)
@@ -46,5 +51,31 @@ $ grouplog postgres resync utility.toml
 Rows that cannot be published: 1. ...
 $ printf '[requests]\nfunction = "f"\n' >> utility.toml; grouplog postgres init utility.toml
 grouplog: utility.toml: line ...: there is no setting requests
+`)
+}
+
+func TestResyncWorksWhileARestoredClusterHoldsTabletsOff(t *testing.T) {
+	t.Parallel()
+	shell := postgresShell(t)
+	shell.Run(`$ psql -qc 'CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)'
+$ printf '[[publish]]\ntable = "t"\ntype = "t"\nregion = "v"\ncolumns = ["v"]\n' > t.toml; grouplog postgres init t.toml && grouplog backup monday
+...Records published: 1.
+Wrote backup ...
+$ psql -qc 'UPDATE t SET v = 2'
+`)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
+	old := shell.Member(0)
+	restore := "$ grouplog restore monday " + old.Address + "/" + old.PeerAddress + " --dir restored --hold-tablets"
+	shell.Run(restore + " --keys-only\n...Restoring backup ...\n")
+	serveIn(t, shell, "restored/nodes/n1.json", "new")
+	shell.Run(restore + `
+...Tablets are held off. ...
+$ export GROUPLOG_PROFILE=restored/operator.json; grouplog postgres run t.toml
+...grouplog: the cluster has been restored from a backup: run ...grouplog postgres resync...
+$ grouplog postgres resync t.toml && grouplog office list 1 t && grouplog office list 2 t
+...Records published: 1.
+1...{"v":2}
 `)
 }

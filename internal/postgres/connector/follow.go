@@ -2,10 +2,12 @@ package connector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/loops"
@@ -114,8 +116,10 @@ func (s *session) lookAround(ctx context.Context) error {
 		return errReplan
 	}
 	var held float64
-	const query = "SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots WHERE slot_name = " + slotName
-	if err := s.conn.QueryRow(ctx, query).Scan(&held); err != nil {
+	const query = "SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE active AND slot_name = " + slotName
+	if err := s.conn.QueryRow(ctx, query).Scan(&held); errors.Is(err, pgx.ErrNoRows) {
+		return errors.New("PostgreSQL has ended the replication stream") // a link that has died says nothing
+	} else if err != nil {
 		return err
 	}
 	s.metrics.heldWAL.Set(held)

@@ -91,6 +91,9 @@ func (p *publisher) isLeaving(ref source.Ref) bool {
 // flush puts the waiting rows in flight.
 func (s *session) flush(ctx context.Context) error {
 	refs := s.waiting
+	if len(refs) == 0 {
+		return nil
+	}
 	s.waiting, s.listed = nil, nil
 	return s.plan.Read(ctx, s.conn, refs, true, func(rows []source.Row) error { return s.launch(ctx, rows) })
 }

@@ -308,3 +308,30 @@ func TestOldRequestsLeaveWithTheirVerdictsAndMarks(t *testing.T) {
 	}
 	s.wantTexts("SELECT sum(hours) FROM work_order", "2")
 }
+
+func TestAPhotoThatARequestNamesReachesTheNextCrew(t *testing.T) {
+	s := newSite(t, `CREATE TABLE t (id int PRIMARY KEY, crew text, photo jsonb); INSERT INTO t VALUES (1, 'x');
+CREATE FUNCTION apply(text, text, timestamptz, text, edits jsonb) RETURNS void LANGUAGE sql AS $$ UPDATE t SET photo = edits->0->'fields'->'photo' $$`,
+		strings.Replace(plain("photo"), `"'r'"`, "'crew'", 1))
+	s.withRequests(time.Hour).init().run()
+	ana := s.technician("ana", nil)
+	file, err := ana.AddFile("pole.jpg", strings.NewReader("a leaning pole"))
+	must(t, err)
+	reference, _ := json.Marshal(file)
+	ana.ask(1, fmt.Sprintf(`{"photo":%s}`, reference))
+	must(t, ana.Sync(t.Context()))
+	ana.wantCodes("")
+	s.sql("UPDATE t SET crew = 'y'")
+	s.caughtUp()
+	ben := s.tablet("ben", []string{"y/*"}, nil, client.Need{Region: "y", Type: "t"})
+	s.held(ben)
+	s.eventually("the photo", func() bool {
+		content, err := ben.Fetch(t.Context(), client.Ref{Region: "y", Type: "t", ID: "1"}, file)
+		if client.Code(err) == "not_uploaded" { // the servers note references in the background
+			return false
+		}
+		must(t, err)
+		defer content.Close()
+		return content.Size() == file.Size
+	})
+}

@@ -16,10 +16,11 @@ import (
 // session is what lasts as long as one connection to PostgreSQL. Any failure ends it, and the next starts from what is stored.
 type session struct {
 	*Connector
-	conn   *pgx.Conn
-	office *office.Client
-	state  *state
-	plan   *source.Plan
+	conn    *pgx.Conn
+	version int // PostgreSQL's, for init and resync
+	office  *office.Client
+	state   *state
+	plan    *source.Plan
 	*publisher
 }
 

@@ -87,13 +87,12 @@ func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bo
 
 // checkConfiguration plans the configuration before a running connector is disturbed. It makes the connector's tables if they are missing.
 func (s *session) checkConfiguration(ctx context.Context) error {
-	var version int
 	var level string
-	err := s.conn.QueryRow(ctx, "SELECT current_setting('server_version_num')::int, current_setting('wal_level')").Scan(&version, &level)
+	err := s.conn.QueryRow(ctx, "SELECT current_setting('server_version_num')::int, current_setting('wal_level')").Scan(&s.version, &level)
 	switch {
 	case err != nil:
 		return err
-	case version < 14_00_00:
+	case s.version < 14_00_00:
 		return errors.New("the connector needs PostgreSQL 14 or later")
 	case level != "logical":
 		return fmt.Errorf("PostgreSQL's wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart it", level)
@@ -246,6 +245,12 @@ func (s *session) preparePublication(ctx context.Context) error {
 			return err
 		}
 		if _, err := s.conn.Exec(ctx, "CREATE PUBLICATION "+source.Publication); err != nil {
+			return err
+		}
+	}
+	// From version 18, PostgreSQL refuses to update a table whose replica identity has a generated column that is not published.
+	if s.version >= 18_00_00 {
+		if _, err := s.conn.Exec(ctx, "ALTER PUBLICATION "+source.Publication+" SET (publish_generated_columns = stored)"); err != nil {
 			return err
 		}
 	}

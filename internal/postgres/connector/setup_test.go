@@ -130,3 +130,17 @@ func TestAnotherDevicesTokenPublishesNothing(t *testing.T) {
 	s.run()
 	s.want(`r/t/1  {"v":2}`)
 }
+
+func TestPublishingNeverMakesPostgreSQLRefuseUpdates(t *testing.T) {
+	s := newSite(t, `CREATE TABLE t (id int PRIMARY KEY, v int, twice int GENERATED ALWAYS AS (2 * v) STORED); ALTER TABLE t REPLICA IDENTITY FULL;
+INSERT INTO t VALUES (1, 1)`, plain("twice"))
+	s.init().run()
+	s.sql("UPDATE t SET v = 2")
+	s.want(`r/t/1  {"twice":4}`)
+	if s.texts("SELECT current_setting('server_version_num')::int >= 180000")[0] == "true" {
+		s.sql("CREATE TABLE u (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) VIRTUAL); ALTER TABLE u REPLICA IDENTITY FULL")
+		s.configure(strings.ReplaceAll(plain("twice"), "'t'", "'u'"))
+		wantError(t, s.tryInit(), "virtual")
+		s.sql("DELETE FROM u")
+	}
+}

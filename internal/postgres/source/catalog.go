@@ -48,6 +48,7 @@ type leaf struct {
 	Logged   bool
 	File     uint32   // a new one tells of a rewrite, which changes values and streams nothing
 	Member   uint32   // its entry in the publication, or 0
+	Virtual  bool     // its replica identity has a virtual generated column
 	Identity []string // the columns whose old values a change shows
 }
 
@@ -64,6 +65,7 @@ SELECT json_build_object('OID', c.oid::int8, 'SQL', format('%s.%I', c.relnamespa
     FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped),
   'Leaves', (SELECT json_agg(json_build_object('OID', l.oid::int8, 'SQL', format('%s.%I', l.relnamespace::regnamespace, l.relname),
       'Logged', l.relkind = 'r' AND l.relpersistence = 'p', 'File', l.relfilenode::int8,
+      'Virtual', l.relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute a WHERE a.attrelid = l.oid AND a.attgenerated = 'v'),
       'Member', (SELECT r.oid::int8 FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid WHERE p.pubname = $3 AND r.prrelid = c.oid),
       'Identity', (SELECT json_agg(a.attname ORDER BY a.attnum) FROM pg_attribute a
         WHERE a.attrelid = l.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' AND (l.relreplident = 'f' OR EXISTS (
@@ -89,6 +91,9 @@ func loadTable(ctx context.Context, conn *pgx.Conn, name string, names []string,
 	for _, l := range t.Leaves {
 		if !l.Logged {
 			return nil, fmt.Errorf("%s is unlogged or foreign, so PostgreSQL does not stream its changes", l.SQL)
+		}
+		if l.Virtual {
+			return nil, fmt.Errorf("%s has REPLICA IDENTITY FULL and a virtual generated column, so PostgreSQL would refuse its updates if it were published", l.SQL)
 		}
 	}
 	t.bound = map[string]column{}
