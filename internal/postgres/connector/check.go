@@ -184,7 +184,7 @@ func (k *checking) listExpected(ctx context.Context, typ string) (map[string]uin
 		return nil, errors.New("the configuration has been changed during the check")
 	}
 	return sums, t.EachRow(ctx, k.conn, func(refs []source.Ref) error {
-		return k.plan.Read(ctx, k.conn, refs, true, func(rows []source.Row) error {
+		return k.plan.Read(ctx, k.conn, refs, source.Values, func(rows []source.Row) error {
 			var records []listedRecord
 			for _, row := range rows {
 				for _, r := range row.Records {
@@ -205,7 +205,7 @@ func (k *checking) store(ctx context.Context, table string, records []listedReco
 	return err
 }
 
-// looks is how often a record must be found wrong to count as drift. Once would mistake a row that has changed and changed back.
+// looks is how often a record must be found wrong to count as drift. Once would mistake a row that has come and gone, which leaves no version.
 const looks = 3
 
 // lookAgain tells lag from drift. A record has drifted if it differs from a row that stays the same while the connector catches up.
@@ -251,8 +251,8 @@ func (k *checking) lookAgain(ctx context.Context, refs []source.Ref) error {
 		var still []listedRecord
 		drift = nil
 		for i, r := range suspects {
-			if before[i] == after[i] && found[i] != after[i] && (look == 0 || found[i] == r.hash) {
-				still, drift = append(still, listedRecord{r.region, r.id, found[i]}), append(drift, Difference{typ, r.region, r.id, kindOf(after[i], found[i])})
+			if before[i] == after[i] && found[i] != after[i].hash && (look == 0 || found[i] == r.hash) {
+				still, drift = append(still, listedRecord{r.region, r.id, found[i]}), append(drift, Difference{typ, r.region, r.id, kindOf(after[i].hash, found[i])})
 			}
 		}
 		suspects = still
@@ -274,8 +274,10 @@ func kindOf(expected, found uint64) string {
 	return "different"
 }
 
-// expect returns the hash that each of these records should have now, or 0 if it should not exist.
-func (k *checking) expect(ctx context.Context, typ string, records []listedRecord) ([]uint64, error) {
+// expectation is the hash that a record should have, or 0 if it should not exist, and its row's version.
+type expectation struct{ hash, version uint64 }
+
+func (k *checking) expect(ctx context.Context, typ string, records []listedRecord) ([]expectation, error) {
 	byID := map[string][]int{}
 	var refs []source.Ref
 	for i, r := range records {
@@ -284,12 +286,13 @@ func (k *checking) expect(ctx context.Context, typ string, records []listedRecor
 		}
 		byID[r.id] = append(byID[r.id], i)
 	}
-	hashes := make([]uint64, len(records))
-	return hashes, k.plan.Read(ctx, k.conn, refs, true, func(rows []source.Row) error {
+	expected := make([]expectation, len(records))
+	return expected, k.plan.Read(ctx, k.conn, refs, source.Versions, func(rows []source.Row) error {
 		for _, row := range rows {
 			for _, i := range byID[row.ID] {
+				expected[i].version = row.Version
 				if at := slices.IndexFunc(row.Records, func(r source.Record) bool { return r.Region == records[i].region }); at >= 0 {
-					hashes[i] = hashOf(&row, &row.Records[at])
+					expected[i].hash = hashOf(&row, &row.Records[at])
 				}
 			}
 		}

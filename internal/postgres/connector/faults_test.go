@@ -216,11 +216,11 @@ func TestAnEarlierTermsUploadIsRefusedOnceALaterOneHasWrittenTheRegion(t *testin
 }
 
 func TestCheckTellsLagFromDrift(t *testing.T) {
-	s := newSite(t, utilitySchema+someOrders, utilityMapping).init()
+	s := newSite(t, utilitySchema+someOrders+"INSERT INTO work_order (id, district, crew) SELECT n, 'north', 'a' FROM generate_series(5, 500) n", utilityMapping).init()
 	s.sql("UPDATE work_order SET hours = 1 WHERE id < 3")
 	report, err := s.connector().Check(t.Context(), time.Millisecond)
 	must(t, err)
-	if !report.Behind || report.Running || report.Lagging != 2 || len(report.Drift) > 0 || report.Records != 8 {
+	if !report.Behind || report.Running || report.Lagging != 2 || len(report.Drift) > 0 || report.Records != 504 {
 		t.Errorf("without a connector: %+v", report)
 	}
 
@@ -246,8 +246,9 @@ func TestCheckTellsLagFromDrift(t *testing.T) {
 		select {
 		case <-checked:
 			busy = false
-		default:
-			_, err := conn.Exec(t.Context(), "UPDATE work_order SET hours = hours + 1, contractor = NOT contractor WHERE id > 2")
+		case <-time.After(5 * time.Millisecond):
+			// Rows that go back and forth often look the same before and after a wrong record is read.
+			_, err := conn.Exec(t.Context(), "UPDATE work_order SET contractor = NOT contractor WHERE id > 2 AND random() < 0.3")
 			must(t, err)
 		}
 	}

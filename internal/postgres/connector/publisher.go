@@ -63,7 +63,7 @@ func (s *session) publishMoved(ctx context.Context, refs []source.Ref) error {
 		return repeated
 	})
 	var moved []source.Ref
-	err := s.plan.Read(ctx, s.conn, refs, false, func(rows []source.Row) error {
+	err := s.plan.Read(ctx, s.conn, refs, source.Places, func(rows []source.Row) error {
 		placements, err := s.placementsOf(ctx, rows)
 		for _, row := range rows {
 			if row.Problem != "" || s.badRows > 0 && len(row.Records) == 0 || s.isLeaving(row.Ref) || !placedAs(placements[row.Ref], row.Records) {
@@ -95,7 +95,7 @@ func (s *session) flush(ctx context.Context) error {
 		return nil
 	}
 	s.waiting, s.listed = nil, nil
-	return s.plan.Read(ctx, s.conn, refs, true, func(rows []source.Row) error { return s.launch(ctx, rows) })
+	return s.plan.Read(ctx, s.conn, refs, source.Values, func(rows []source.Row) error { return s.launch(ctx, rows) })
 }
 
 // launch waits until there is room for another batch, and ships these rows.

@@ -179,6 +179,7 @@ func (r *race) faults() []fault {
 		fault{"restore PostgreSQL", func() {
 			r.snapshotDatabase()
 			r.awaitProgress()
+			r.caughtUp() // a restore that loses nothing that was published is none to the connector
 			r.pause()
 			r.restoreDatabase()
 			r.resyncAfterStop()

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/control/auth"
 )
@@ -298,7 +300,7 @@ func TestAnIdleSlotHoldsNoWAL(t *testing.T) {
 
 // PostgreSQL streams a commit once it is flushed, but shows it only when the synchronous standby has answered.
 func TestACommitThatIsStreamedBeforeItIsVisible(t *testing.T) {
-	s := newSite(t, "CREATE TABLE t (id int PRIMARY KEY, v int)", plain("v"), "synchronous_commit=local").init()
+	s := newSite(t, "CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE other (v int)", plain("v"), "synchronous_commit=local").init()
 	s.run()
 	s.caughtUp()
 	standbys := func(names string) {
@@ -306,29 +308,33 @@ func TestACommitThatIsStreamedBeforeItIsVisible(t *testing.T) {
 		s.sql("SELECT pg_reload_conf()")
 	}
 	standbys("absent")
-	conn := s.connect()
-	defer disconnect(conn)
-	done := make(chan error, 1)
-	rows := 0
-	s.eventually("a commit to wait", func() bool { // the setting takes a moment to be in force
-		rows++
-		go func() {
-			_, err := conn.Exec(t.Context(), fmt.Sprintf("SET synchronous_commit = on; INSERT INTO t VALUES (%d, 1)", rows))
-			done <- err
-		}()
-		s.eventually("the commit", func() bool {
-			return len(done) > 0 || len(s.texts("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = ''")) > 0
+	var writers errgroup.Group
+	commit := func(statement string) (waits bool) {
+		conn, done := s.connect(), make(chan struct{})
+		waiting := fmt.Sprintf("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = %d", conn.PgConn().PID())
+		writers.Go(func() error {
+			defer close(done)
+			defer disconnect(conn)
+			_, err := conn.Exec(t.Context(), "SET synchronous_commit = on; "+statement)
+			return err
 		})
-		if len(done) == 0 {
-			return true
-		}
-		must(t, <-done)
-		return false
-	})
+		s.eventually("the commit", func() bool {
+			select {
+			case <-done:
+				return true
+			default:
+				waits = len(s.texts(waiting)) > 0
+				return waits
+			}
+		})
+		return waits
+	}
+	s.eventually("the setting to be in force", func() bool { return commit("INSERT INTO other VALUES (1)") })
+	commit("INSERT INTO t VALUES (1, 1)")
 	s.awaitLog("waiting for a commit to become visible")
 	standbys("")
-	must(t, <-done)
-	s.want(s.texts(`SELECT format('r/t/%s  {"v":1}', id) FROM t`)...)
+	must(t, writers.Wait())
+	s.want(`r/t/1  {"v":1}`)
 }
 
 func TestWideRowsAreReadInParts(t *testing.T) {

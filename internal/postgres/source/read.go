@@ -21,7 +21,19 @@ type Row struct {
 	Ref
 	Records []Record // one for each region
 	Problem string
+	// Version changes whenever the row or one of its parents is written, even back to how it was. It is read only on request.
+	Version uint64
 }
+
+// Detail is how much of a row is read. Each includes the one before.
+type Detail int
+
+// The levels of detail.
+const (
+	Places Detail = iota // the records have no fields
+	Values
+	Versions
+)
 
 // Record is a row as one audience sees it.
 type Record struct {
@@ -53,14 +65,14 @@ const OwnRegion = "_postgres"
 // readBytes bounds the records that are read at once, unless they are one row's.
 const readBytes = 16 << 20
 
-// Read visits what these distinct rows publish now, in order and in parts that fit in memory. Without values, the records have no fields.
+// Read visits what these distinct rows publish now, in order and in parts that fit in memory.
 // Rows that fit in one part, and have no problem, are read in one snapshot.
-func (p *Plan) Read(ctx context.Context, conn *pgx.Conn, refs []Ref, values bool, visit func([]Row) error) error {
+func (p *Plan) Read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Detail, visit func([]Row) error) error {
 	var part []Row
 	held := 0
 	for todo := [][]Ref{refs}; len(todo) > 0; {
 		refs, todo = todo[0], todo[1:]
-		rows, size, err := p.read(ctx, conn, refs, values)
+		rows, size, err := p.read(ctx, conn, refs, detail)
 		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == lockNotAvailable {
 			todo = slices.Insert(todo, 0, refs)
 			continue
@@ -118,7 +130,7 @@ type query struct {
 }
 
 // read returns the rows and their size. If that is over readBytes, and there are several, the rows are not whole.
-func (p *Plan) read(ctx context.Context, conn *pgx.Conn, refs []Ref, values bool) ([]Row, int, error) {
+func (p *Plan) read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Detail) ([]Row, int, error) {
 	r := &reading{rows: make([]Row, len(refs)), index: make(map[Ref]*Row, len(refs))}
 	ids := map[string][]string{}
 	for i, ref := range refs {
@@ -130,8 +142,8 @@ func (p *Plan) read(ctx context.Context, conn *pgx.Conn, refs []Ref, values bool
 		if len(ids[t.Name]) == 0 {
 			continue
 		}
-		tables = append(tables, r.askForRecords(conn, t, ids[t.Name], values)...)
-		if p.marks && values && t.Name != request.VerdictType {
+		tables = append(tables, r.askForRecords(conn, t, ids[t.Name], detail)...)
+		if p.marks && detail >= Values && t.Name != request.VerdictType {
 			r.askForMarks(conn, t, ids[t.Name])
 		}
 	}
@@ -176,7 +188,7 @@ func (r *reading) run(ctx context.Context, conn *pgx.Conn, tables []string) erro
 }
 
 // askForRecords returns the tables that its queries read.
-func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, withValues bool) (tables []string) {
+func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, detail Detail) (tables []string) {
 	columns := len(t.table.key())
 	keys := make(given, columns)
 	for _, id := range ids {
@@ -185,7 +197,7 @@ func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, withValue
 	encoded := keys.encode(conn)
 	for _, n := range t.nodes {
 		q := query{sql: n.placesSQL, values: encoded, formats: make([]int16, columns+2)}
-		if withValues {
+		if detail >= Values {
 			q.sql = n.recordsSQL
 			q.formats = append(q.formats, slices.Repeat(binary, len(n.fields))...) // in which bytes are not spelled out, and text is as ever
 		}
@@ -196,6 +208,13 @@ func (r *reading) askForRecords(conn *pgx.Conn, t *Type, ids []string, withValue
 			}
 		}
 		r.queries = append(r.queries, q)
+		if detail >= Versions {
+			r.queries = append(r.queries, query{sql: n.versionsSQL(), values: encoded, take: func(values [][]byte) {
+				if row := r.index[Ref{t.Name, ID(values[:columns])}]; row != nil {
+					row.Version += xxhash.Sum64(values[columns])
+				}
+			}})
+		}
 		for _, link := range n.chain() {
 			tables = append(tables, link.table.SQL)
 		}

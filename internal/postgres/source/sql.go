@@ -91,6 +91,17 @@ func (n *node) selectSQL(fields []field) string {
 		strings.Join(found, ", "), from, strings.Join(scopes, ", "), strings.Join(conditions, " AND "))
 }
 
+// versionsSQL gives the keys of the rows with the given keys, and the transactions that wrote each and its parents.
+func (n *node) versionsSQL() string {
+	key, chain := n.table.key(), n.chain()
+	from := joinedSQL(n, key, key)
+	for _, link := range chain[:len(chain)-1] {
+		from += fmt.Sprintf(" LEFT JOIN %s t%d ON %s", link.parent.table.SQL, link.parent.number, link.onSQL())
+	}
+	writers := list(chain, ", ", func(_ int, link *node) string { return fmt.Sprintf("t%d.xmin", link.number) })
+	return fmt.Sprintf("SELECT %s, concat_ws(' ', %s) FROM %s", n.keySQL(), writers, from)
+}
+
 // followersSQL gives the keys of the follower's rows that lie below given values of the columns by which child joins its parent.
 // It applies no filter, and does not read the parent, which may be gone.
 func followersSQL(child, follower *node) string {
