@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 )
 
@@ -16,10 +17,10 @@ type signingIn struct {
 	o *opening
 }
 
-func (s signingIn) SignIn(user string) (bool, error) {
+func (s signingIn) SignIn(user device.User) (bool, error) {
 	adopted, err := s.Store.SignIn(user)
 	if err == nil {
-		_ = s.o.attributeFiles(user) // records do not wait for files, and the next sync tries again
+		_ = s.o.attributeFiles(user.ID) // records do not wait for files, and the next sync tries again
 		s.o.files.Wake()
 	}
 	return adopted, err
@@ -102,7 +103,7 @@ func (o *opening) oweHandedIn() error {
 	uses, err := o.store.FileUses()
 	for i := 0; i < len(uses) && err == nil; i++ {
 		if !uses[i].Saved {
-			err = o.files.Owe(uses[i].Hash, o.device.User())
+			err = o.files.Owe(uses[i].Hash, o.device.User().ID)
 		}
 	}
 	return err

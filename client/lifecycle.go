@@ -189,6 +189,7 @@ func (c *Client) awaitOpened(ctx context.Context) (*opening, error) {
 // Suspend closes the store's files and lets go of their locks, as iOS requires of an app that is about to be suspended.
 // Until Resume, syncs pause, open rows fail, and other calls return ErrSuspended. Another process may use the store meanwhile.
 func (c *Client) Suspend() error {
+	c.awaitAuthors()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open.Err() != nil {
@@ -220,6 +221,7 @@ func (c *Client) Resume() error {
 
 // Close ends any sync and releases the store. Queued edits and partial downloads wait in it.
 func (c *Client) Close() error {
+	c.awaitAuthors()
 	c.close(ErrClosed)
 	c.syncs.Lock()
 	defer c.syncs.Unlock()

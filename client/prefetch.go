@@ -119,8 +119,11 @@ func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening, held []transf
 func (c *Client) syncFiles(ctx context.Context, o *opening, live bool, skip func(hash string) bool) (missed []string, err error) {
 	session := o.files.Session()
 	defer session.Close()
-	if err := o.files.Renew(o.device.User()); err != nil {
-		return nil, err
+	user := o.device.User()
+	for _, author := range slices.Compact([]string{user.ID, user.Subject}) {
+		if err := o.files.Renew(author); err != nil {
+			return nil, err
+		}
 	}
 	held, err := o.files.Evictable()
 	if err != nil {

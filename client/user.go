@@ -18,6 +18,8 @@ const (
 	authorTimeout = 250 * time.Millisecond
 	// lateAuthorTimeout ends that call.
 	lateAuthorTimeout = 2 * time.Minute
+	// partingTimeout is how long Close and Suspend wait for it. A phone gives an app about five seconds to leave the screen.
+	partingTimeout = 2 * time.Second
 )
 
 // users knows who is signed in.
@@ -30,8 +32,8 @@ type users struct {
 	saving  sync.RWMutex           // read-locked by each edit, so that a late answer comes after those that have gone without it
 }
 
-// UserOf returns the user that a token names, which is its subject.
-func UserOf(token string) string { return device.UserOf(token) }
+// UserOf returns the lasting id of the user that a token names. That is its subject, but for Okta, whose subject is a login that can change.
+func UserOf(token string) string { return device.UserOf(token).ID }
 
 // SetUser says who has signed in, as UserOf gives it for their token. Later edits are theirs. See Config.User.
 func (c *Client) SetUser(user string) {
@@ -94,7 +96,7 @@ func (c *Client) attribute(user string) {
 	}
 	defer c.users.saving.Unlock()
 	defer c.users.answers.Add(1)
-	c.users.overdue.Add(-1)
+	defer c.users.overdue.Add(-1)
 	_ = c.use(func(o *opening) error { // after a failure, their author is unknown
 		defer o.device.Edited()
 		if err := o.store.Decide(user); err != nil || user == "" {
@@ -102,6 +104,14 @@ func (c *Client) attribute(user string) {
 		}
 		return o.attributeFiles(user)
 	})
+}
+
+// awaitAuthors gives an answer that is due the time to be stored, since afterwards nobody can tell whose its edits are.
+func (c *Client) awaitAuthors() {
+	ctx, cancel := context.WithTimeout(c.open, partingTimeout)
+	defer cancel()
+	for c.users.overdue.Load() > 0 && loops.Sleep(ctx, 10*time.Millisecond) {
+	}
 }
 
 // keepAsking signs the user in once the app can say who that is, which settles the edits that have no author.
@@ -145,8 +155,8 @@ func (c *Client) checkUser(o *opening) error {
 	if err == nil && summary.Unsaved[sqlstore.Undecided] > 0 {
 		return fmt.Errorf("%w: Config.Token has yet to say who made them", ErrEditsWait)
 	}
-	if err == nil && named != "" && summary.Unsaved[named] > 0 && o.device.User() != named {
-		return fmt.Errorf("%w: the user is %q, and the token names %q", ErrEditsWait, named, o.device.User())
+	if err == nil && named != "" && summary.Unsaved[named] > 0 && !o.device.User().Is(named) {
+		return fmt.Errorf("%w: the user is %q, and the token names %q", ErrEditsWait, named, o.device.User().ID)
 	}
 	return err
 }

@@ -91,6 +91,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Import](import.md) | Which row of an id wins, and how are unsorted files loaded? |
 | [Importing again](import-again.md) | How is a changed file told from a changed record? |
 | [Exports that a spreadsheet has saved](resaved-exports.md) | How is a clerk's edit told from a spreadsheet's rewrite? |
+| [Renamed users](renamed-users.md) | How do revocations and unsent edits follow a user whose name changes? |
 | [Access after a restore](access-after-a-restore.md) | How are revocations ordered without a clock? |
 
 ## Checking and measuring

@@ -47,6 +47,10 @@ func backupCommand() *cobra.Command {
 				return fmt.Errorf("%w; name it with --dir, or keep it safe yourself and pass --without-ca", err)
 			}
 		}
+		// A restore refuses a backup whose folder has no log, so that needs no more than the warning below.
+		if err := log.ListOthers(cmd.Context(), client); err != nil && !errors.Is(err, backup.ErrLogUnwritten) {
+			return err
+		}
 		began := time.Now()
 		b, err := backup.Take(cmd.Context(), client, args[0], options)
 		if err == nil {
@@ -61,7 +65,7 @@ func backupCommand() *cobra.Command {
 	flags.BoolVar(&withoutCA, "without-ca", false, "leave out the CA's key and the operator credential; a restore then needs the cluster's folder")
 	flags.StringVar(&since, "since", "", "an earlier `backup` whose attachments need not be copied again (default: any beside FOLDER)")
 	flags.IntVar(&mebibytes, "rate", backup.DefaultRate>>20, "most `MiB` a second to read from each node")
-	cmd.AddCommand(verifyBackupCommand())
+	cmd.AddCommand(verifyBackupCommand(), backupFoldersCommand(conn))
 	return cmd
 }
 

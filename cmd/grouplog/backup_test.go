@@ -31,13 +31,16 @@ $ mv grouplog-cluster away && grouplog restore first ` + node + ` --dir refused 
 grouplog: the new cluster could accept ...nothing tells which devices were revoked...
 $ grouplog restore first ` + node + ` --dir accepted --keys-only --accept-outdated-access
 Restoring backup ...
-$ grouplog restore first ` + node + ` --dir restored --old-dir away --keys-only
+$ grouplog restore first ` + node + ` --dir refused --old-dir away --keys-only
+grouplog: the new cluster could accept ...access was also managed from .../other...
+$ grouplog restore first ` + node + ` --dir restored --old-dir away --old-dir other --keys-only
 Token keys and revocations are the backup's, with the later changes in away/access.log...
 `)
 	serveIn(t, shell, "restored/nodes/n1.json", "new")
 	shell.Run(`$ grouplog restore first --dir restored
 ...Formed cluster ...
 $ grouplog device revoked --profile restored/operator.json && grouplog device erased --profile restored/operator.json
+elsewhere
 stolen
 lost
 $ grouplog device --profile ana.json sync north/orders

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -103,18 +102,6 @@ func (c *connection) accessLog() backup.AccessLog {
 // nameFolder has the cluster note that access is managed from the profile's folder, so that a restore asks for its log.
 func (c *connection) nameFolder(client *admin.Client) {
 	client.Folder, _ = c.accessLog().NoteFolder() // a restore refuses a log that lacks the name
-}
-
-// changeAccess makes a call that a restore must not undo, and logs it beside the profile.
-func (c *connection) changeAccess(cmd *cobra.Command, client *admin.Client, route string, in any) error {
-	path := "/admin/v1/" + route
-	c.nameFolder(client)
-	err, unlogged := c.accessLog().Call(path, in, func() (at admin.Position, err error) {
-		err = client.Call(cmd.Context(), http.MethodPost, path, in, &at)
-		return at, err
-	})
-	warnUnlogged(cmd, unlogged)
-	return err
 }
 
 // warnUnlogged reports a failure to write the access log. The command has still done its work.

@@ -120,15 +120,20 @@ $ echo "$old" > retired
 		t.Fatal(err)
 	}
 	restoreOnto(t, shell, "monday --audit grouplog-cluster/n1/data --revoked list", "...status 0")
-	shell.Run("$ mv restored first && mv new first-data && rm -r mark\n")
-	restoreOnto(t, shell, "monday --old-dir first", "...status 0")
+	shell.Run(`$ mv restored first && mv new first-data && rm -r mark
+$ grouplog restore monday a.example --dir refused --keys-only --old-dir first
+grouplog: the new cluster could accept what the old one had stopped accepting:
+  access was also managed from .../night, and may have been withdrawn there since the backup: name those folders with --old-dir, or the old nodes' with --audit
+Pass --accept-outdated-access to go on all the same
+`)
+	restoreOnto(t, shell, "monday --old-dir first --accept-outdated-access", "...status 0")
 	shell.Run(`$ export GROUPLOG_PROFILE=restored/operator.json
 $ grouplog device revoked && grouplog device erased && grouplog token keys | grep -cFf retired
 listed
 stolen
 lost
 0
-$ rm first/access.log && grouplog restore monday a.example --dir third --keys-only --old-dir first --old-dir restored
+$ rm first/access.log && grouplog restore monday a.example --dir third --keys-only --old-dir night --old-dir first --old-dir restored
 ...Restoring backup ...
 $ rm restored/access.log && grouplog restore monday a.example --dir fourth --keys-only --old-dir first --old-dir restored
 grouplog: the new cluster could accept ...restored is of a later restore, and does not say whom that refused...

@@ -157,6 +157,9 @@ func verdict(status *cluster.Status) string {
 	if status.TabletsHeld {
 		text += "\nTABLETS ARE HELD OFF until `grouplog tablets release`."
 	}
+	for _, gap := range status.FolderGaps {
+		text += "\nA RESTORE COULD BRING BACK WITHDRAWN ACCESS: " + describeGap(gap)
+	}
 	if len(status.Published) > 0 {
 		text += "\nTablets are told to use " + strings.Join(status.Published, ", ") + "."
 	}

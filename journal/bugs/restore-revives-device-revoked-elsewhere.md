@@ -1,22 +1,32 @@
 # A restore lets in a device that was revoked from another folder
 
-**Open.**
-
 **Found by** a model trying the admitted limits of release 0.3.0.
 
-**How it shows.** A second operator revokes a device with a copy of the profile. Every node's disk is lost, and the first operator's restore accepts the device.
+**How it showed.** A second operator revoked a device with a copy of the profile. Every node's disk was lost, and the first operator's restore accepted the device.
 
-**Cause.** No file that the restore is given tells of the revocation, or of the second folder.
+**Cause.** No file that the restore was given told of the revocation, or of the second folder. Release 0.4.0 had a backup list the folders in use, which left out one that was first used later.
 
-**What was done.** `--old-dir` may be repeated, so the second folder's log can be given, and the restore says so. It refuses if any known revocation is in none of the logs.
+**The wrong turn.** Two readings had found it unfixable: the backup and the first folder are the same bytes with and without the revocation, so a restore must refuse both histories or neither.
+That is true of the restore, but the *revocation* can make them differ before it reports success.
 
-**What was weighed.** To a restore, this history looks exactly like one with a single operator. So the only fix on that side is to refuse every restore that has no nodes' files, which would make `--accept-outdated-access` a habit.
-Refusing a revocation from a second folder would leave a stolen tablet in. Writing to the first folder's log by its path helps only on one machine. A real fix needs a store outside the cluster that every node can write to.
+| Option | Why not |
+|---|---|
+| Refuse every restore that has no nodes' files | It would make `--accept-outdated-access` a habit |
+| Take withdrawals only from one registered folder | A stolen tablet would stay in meanwhile |
+| Copy each withdrawal to the backups' folders | From another machine, every one would need a second command |
+| Write each one to a store outside the cluster | Most clusters have none |
 
-**A second reading,** by another model, agrees for a folder that is first used after the backup. Take two histories that differ only in that revocation: the backup and the first folder are the same bytes in both, and every node is lost, so a restore must refuse both or neither.
-The argument does not cover a folder that was in use before. The commands that issue tokens or change access now name their folder (host and path) to the cluster, which notes it, and write that name in `access.log`, so the folder may move. Without enough nodes' files, a restore refuses until it has each folder that the backup lists.
-That leaves a folder which was first used after the backup, or only by 0.3.0, and calls to the routes that no command makes.
+**Fix.** The cluster knows the folders that backups are taken from, and which other folders each one's log lists. A withdrawal from an unlisted folder is in force at once. Its command then adds the folder to those logs if it can reach them, and otherwise fails with the command to run; `status` repeats that.
+This happens once for each pair of folders. A restore asks for each folder that a log lists in its backup's epoch or later. A restored cluster's folder counts as one that backups are taken from, since the old logs refer to it.
 
-**Cost.** One write to the meta shard for each new folder. A folder that is gone, or read-only, [stays listed](restore-forgets-operators-folders.md), so a restore then needs the nodes' files or `--accept-outdated-access`.
+A folder's name was its host and path, which changes with each run of a container, so every withdrawal there would have failed. An id in the log would have been copied with the folder, which is the bug again. The name is now tied to the inodes of the log and its folder.
 
-**Tests.** `TestARestoreTakesAnOldNodesFilesAndTheOperatorsLogTogether` shows the second folder being given. `TestARestoreAsksForEachFolderThatHasManagedAccess` fails without the list.
+**Cost.** Three small calls in each backup. A folder that is gone [stays listed](restore-forgets-operators-folders.md), so a restore then needs the nodes' files or `--accept-outdated-access`.
+
+**Left.** None of these is covered:
+- a withdrawal whose command failed, or that a program made by itself, if every node is lost while `status` still warns;
+- a restore that is given an old copy of a folder;
+- backups from a folder that has taken none with this release, or that 100 later folders have pushed off the list;
+- a rotation of the CA or the operator credential from a copy of the cluster's folder.
+
+**Tests.** `TestARestoreAsksForAFolderThatWasFirstUsedAfterTheBackup` and `TestAWithdrawalIsNotConfirmedWhileARestoreWouldMissIt`. Both fail without the fix.

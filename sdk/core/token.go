@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device"
 )
 
 // tokens holds the app's token, so that the engine's frequent calls for it never leave Go. Only a refresh reaches the app.
@@ -102,7 +103,7 @@ func (t *tablet) setUser(user string) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.named = user
-	if client.UserOf(k.current) != user {
+	if !device.UserOf(k.current).Is(user) {
 		k.current = ""
 		k.settleLocked("", noToken("the user changed while the token was being refreshed"))
 	}
@@ -141,7 +142,7 @@ func (t *tablet) answerToken(_ context.Context, answer tokenAnswer) Reply {
 		k.settleLocked("", noToken(answer.Error))
 	case answer.Token == "":
 		k.settleLocked("", noToken("the refresh gave no token"))
-	case k.named != "" && client.UserOf(answer.Token) != k.named:
+	case k.named != "" && !device.UserOf(answer.Token).Is(k.named):
 		k.settleLocked("", noToken(fmt.Sprintf("the user is %q, and the refreshed token names %q", k.named, client.UserOf(answer.Token))))
 	default:
 		t.takeTokenLocked(answer.Token)

@@ -21,15 +21,18 @@ func (p Position) Compare(q Position) int {
 	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Index, q.Index))
 }
 
+// At returns p. A type that embeds a Position can so be the result of Ordered.
+func (p Position) At() Position { return p }
+
 // Ordered is JSON for a change of access, whose position goes both to the caller and into the audit log.
-func Ordered[In any](act func(ctx context.Context, in In) (Position, error)) http.Handler {
+func Ordered[In any, Out interface{ At() Position }](act func(ctx context.Context, in In) (Out, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		JSON(func(ctx context.Context, in In) (Position, error) {
-			at, err := act(ctx, in)
+		JSON(func(ctx context.Context, in In) (Out, error) {
+			out, err := act(ctx, in)
 			if recorder, ok := w.(*recorder); ok && err == nil {
-				recorder.position = at
+				recorder.position = out.At()
 			}
-			return at, err
+			return out, err
 		}).ServeHTTP(w, r)
 	})
 }

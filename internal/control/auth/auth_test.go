@@ -74,7 +74,7 @@ func TestScopes(t *testing.T) {
 func TestVerdicts(t *testing.T) {
 	key := NewKey()
 	v := NewVerifier()
-	v.SetPolicy(&Policy{Keys: []Key{key}, Revoked: func(device string) bool { return device == "lost" }})
+	v.SetPolicy(&Policy{Keys: []Key{key}, Revoked: NewBars("lost")})
 	unsigned, _ := jwt.NewWithClaims(jwt.SigningMethodNone, jwt.MapClaims{"sub": "d", "exp": 1 << 40}).SignedString(jwt.UnsafeAllowNoneSignatureType)
 	eternal := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "d"})
 	eternal.Header["kid"] = key.ID
@@ -129,7 +129,7 @@ func TestRevocationEndsOnlyThatDevicesStreams(t *testing.T) {
 	defer stopLost()
 	kept, stopKept := v.Watch(t.Context(), &Grant{Device: "kept"})
 	defer stopKept()
-	v.SetPolicy(&Policy{Revoked: func(device string) bool { return device == "lost" }})
+	v.SetPolicy(&Policy{Revoked: NewBars("lost")})
 	if context.Cause(lost) != ErrRevoked || kept.Err() != nil {
 		t.Fatalf("lost: %v, kept: %v", context.Cause(lost), kept.Err())
 	}

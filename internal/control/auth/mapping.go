@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // Mapping says where an identity provider's tokens keep what grouplog needs. Claim names are matched exactly, and a dot
@@ -79,7 +81,7 @@ func (m *Mapping) grant(body map[string]any) (*Grant, error) {
 			}
 		}
 	}
-	g := &Grant{Subject: subject, User: user, Device: device, Claims: body, ReadScopes: read, WriteScopes: write}
+	g := &Grant{Subject: subject, UserID: wire.UserID(body), User: user, Device: device, Claims: body, ReadScopes: read, WriteScopes: write}
 	g.read, readErr = parseScopes(read)
 	g.write, writeErr = parseScopes(write)
 	encoded, err := json.Marshal(body)

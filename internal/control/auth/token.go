@@ -81,6 +81,8 @@ func (k Key) IssueAt(now time.Time, c Claims) (string, error) {
 type Grant struct {
 	// Subject is the token's "sub". No setting changes it, so receipts go by it.
 	Subject string
+	// UserID is the user's lasting id, which is nearly always the subject. See wire.UserID.
+	UserID string
 	// User is the author of the token's edits, as people know them.
 	User string
 	// Device is the machine that the token was issued to. If the token names none, it is the subject.

@@ -37,12 +37,10 @@ const (
 // Policy says which tokens are accepted. It must not change once it is handed to a Verifier.
 type Policy struct {
 	Keys         []Key
-	Revoked      func(name string) bool   // asked about a token's device, user and subject; nil if none is
-	EraseOrdered func(device string) bool // nil if none is
-	Provider     *Provider                // nil if only the cluster's own tokens count
+	Revoked      Bars
+	EraseOrdered Bars
+	Provider     *Provider // nil if only the cluster's own tokens count
 }
-
-func (p *Policy) revokes(name string) bool { return p.Revoked != nil && p.Revoked(name) }
 
 func (p *Policy) key(id any) *Key {
 	if at := slices.IndexFunc(p.Keys, func(key Key) bool { return id == key.ID }); at >= 0 {
@@ -79,6 +77,8 @@ func (p *Policy) trusts(s signer) error {
 type Verifier struct {
 	// Time bounds the present, by which tokens expire. It may be replaced before the first use.
 	Time Bounds
+	// Directory, if set before the first use, notes the names in tokens while there is a provider, which may rename its users.
+	Directory *Directory
 
 	policy    atomic.Pointer[Policy]
 	until     atomic.Pointer[time.Time] // nil: the policy never goes stale
@@ -142,13 +142,10 @@ func (v *Verifier) Current() bool {
 }
 
 // Revokes reports whether a device or user is revoked, as far as this node has heard.
-func (v *Verifier) Revokes(name string) bool { return v.policy.Load().revokes(name) }
+func (v *Verifier) Revokes(name string) bool { return v.policy.Load().Revoked.Has(name) }
 
 // OrdersErase reports whether a device is ordered to erase its copy, as far as this node has heard.
-func (v *Verifier) OrdersErase(device string) bool {
-	ordered := v.policy.Load().EraseOrdered
-	return ordered != nil && ordered(device)
-}
+func (v *Verifier) OrdersErase(device string) bool { return v.policy.Load().EraseOrdered.Has(device) }
 
 // ProviderFailure is Provider.Failure of the policy's provider, if it has one.
 func (v *Verifier) ProviderFailure() error {
@@ -167,13 +164,13 @@ func (v *Verifier) checkStillAllowed(g *Grant) error {
 	}
 	policy := v.policy.Load()
 	// An erase order is checked before a revocation, so that a lost tablet which has both still gets the order.
-	switch ordered := policy.EraseOrdered != nil && policy.EraseOrdered(g.Device); {
+	switch ordered := policy.ordersErase(g); {
 	case ordered && g.Surrender:
 		return policy.trusts(g.signer)
 	case ordered:
 		return ErrEraseOrdered
 	}
-	if policy.revokes(g.Subject) || g.Device != g.Subject && policy.revokes(g.Device) || g.User != g.Subject && policy.revokes(g.User) {
+	if policy.revokes(g) {
 		return ErrRevoked
 	}
 	return policy.trusts(g.signer)
@@ -212,6 +209,9 @@ func (v *Verifier) VerifyOrSurrender(token string) (*Grant, error) {
 		return nil, fmt.Errorf("%w: the token's key could not be looked up", ErrUnavailable)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %v", ErrInvalid, err)
+	}
+	if v.Directory != nil && v.policy.Load().Provider != nil {
+		v.Directory.note(grant)
 	}
 	err = v.checkStillAllowed(grant)
 	if err == ErrEraseOrdered {

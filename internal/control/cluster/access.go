@@ -89,13 +89,7 @@ func (c *Cluster) adoptAccess(ctx context.Context) {
 	if err != nil {
 		slog.Error("cannot use the access settings", "error", err)
 	}
-	marked := func(prefix string) func(string) bool {
-		return func(name string) bool {
-			_, ok := c.Get(prefix + name)
-			return ok
-		}
-	}
-	c.verifier.SetPolicy(&auth.Policy{Keys: settings.Keys, Provider: c.access.provider, Revoked: marked(revokedPrefix), EraseOrdered: marked(erasePrefix)})
+	c.verifier.SetPolicy(&auth.Policy{Keys: settings.Keys, Provider: c.access.provider, Revoked: c.bars(revokedPrefix), EraseOrdered: c.bars(erasePrefix)})
 }
 
 func (c *Cluster) latestAccess(ctx context.Context) (accessSettings, error) {

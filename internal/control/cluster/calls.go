@@ -19,6 +19,7 @@ const (
 	methodPull      = "cluster.pull"
 	methodPropose   = "cluster.propose"
 	methodReport    = "cluster.report"
+	methodSightings = "cluster.sightings"
 )
 
 // checksummed is the meta shard's own encoding, which its calls use too.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -83,6 +84,7 @@ type Cluster struct {
 
 	access        access
 	accessChanges atomic.Uint64 // counts the pulls that changed who has access
+	askSightings  func(context.Context, []string) (map[string][]auth.Sighting, map[string]error)
 }
 
 // Open reads what this node last knew.
@@ -102,6 +104,10 @@ func Open(config Config) (*Cluster, error) {
 	c.machine = &machine{path: filepath.Join(config.Dir, "meta"), applied: c.pullSoon}
 	c.mirror.changed = make(chan struct{})
 	var err error
+	c.verifier.Directory, err = auth.OpenDirectory(filepath.Join(config.Dir, "users.jsonl"))
+	if err != nil {
+		slog.Warn("cannot read the names that this node has seen, so it learns them anew", "error", err)
+	}
 	c.machine.table, err = readTable(c.machine.path)
 	if err != nil {
 		return nil, err
@@ -122,6 +128,7 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	c.transport, c.host = transport, host
 	transport.HandleMessage(methodBusy, c.receiveBusy)
 	transport.HandleMessage(methodCondition, c.hearCondition)
+	c.askSightings = Broadcast(c, methodSightings, checksummed, c.serveSightings)
 	handle(c, methodClock, serveClock)
 	handle(c, methodPull, c.servePull)
 	handle(c, methodPropose, c.servePropose)
@@ -138,6 +145,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group.Go(func() error { c.completeUpgrade(ctx); return nil })
 	group.Go(func() error { c.announceMove(ctx); return nil })
 	group.Go(func() error { c.saveAccess(ctx); return nil })
+	group.Go(func() error { c.keepDirectory(ctx); return nil })
 	group.Go(func() error { c.shareTrust(ctx); return nil })
 	group.Go(func() error { c.watchClocks(ctx); return nil })
 	group.Go(func() error { c.watchDisk(ctx); return nil })

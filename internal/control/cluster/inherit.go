@@ -50,6 +50,7 @@ func (g *Genesis) ReplaceAccess(state *AccessState) {
 func (g *Genesis) ForgetAccess() {
 	g.ReplaceAccess(&AccessState{})
 	g.SetOperatorFolders(nil, time.Time{})
+	g.ForgetBackupFolders(func(string) bool { return true })
 	g.View.Published = nil
 }
 
@@ -68,7 +69,7 @@ func (g *Genesis) setRevocation(key string, at time.Time) {
 // KeepTimesOfRevocations gives the revocations and erase orders that earlier settings had too the times that they had there.
 func (g *Genesis) KeepTimesOfRevocations(earlier map[string][]byte) {
 	for key, value := range earlier {
-		if key != accessKey && governsAccess(key) && g.Settings[key] != nil {
+		if (strings.HasPrefix(key, revokedPrefix) || strings.HasPrefix(key, erasePrefix)) && g.Settings[key] != nil {
 			g.Settings[key] = value
 		}
 	}
@@ -95,6 +96,7 @@ func namesUnder(settings map[string][]byte, prefixes ...string) (names []string)
 type AccessSummary struct {
 	Revoked  []string `json:"revoked,omitempty"`
 	Erased   []string `json:"erased,omitempty"`
+	Holders  Holders  `json:"holders,omitempty"`
 	Keys     []string `json:"keys,omitempty"` // ids, as are the retired ones
 	Retired  []string `json:"retired,omitempty"`
 	Provider string   `json:"provider"` // as the operator's command sends it, which is "null" for none
@@ -110,6 +112,7 @@ func SummarizeAccess(settings map[string][]byte) (AccessSummary, error) {
 	}
 	provider, err := json.Marshal(access.Provider)
 	summary := AccessSummary{Revoked: namesUnder(settings, revokedPrefix), Erased: namesUnder(settings, erasePrefix), Retired: access.Retired, Provider: string(provider)}
+	summary.Holders = holdersIn(settings)
 	for _, key := range access.Keys {
 		summary.Keys = append(summary.Keys, key.ID)
 	}
@@ -125,9 +128,10 @@ func CountChangedDevices(a, b map[string][]byte) int {
 }
 
 // Reinstate undoes Revoke and OrderErase.
-func (g *Genesis) Reinstate(name string) {
-	delete(g.Settings, revokedPrefix+name)
-	delete(g.Settings, erasePrefix+name)
+func (g *Genesis) Reinstate(names ...string) {
+	for _, key := range keysThatBar(g.Settings, names) {
+		delete(g.Settings, key)
+	}
 }
 
 // RetireKey drops a token key. If that was the one that signs, a new key takes its place.

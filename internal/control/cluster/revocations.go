@@ -17,6 +17,8 @@ import (
 type Revocation struct {
 	Device string `json:"device"`
 	Time   string `json:"time"`
+	// IDs are the lasting ids of the users who had the name, and are refused under any other too.
+	IDs []string `json:"ids,omitempty"`
 }
 
 func revocationValue(at time.Time) []byte { return []byte(at.UTC().Format(time.RFC3339)) }
@@ -28,43 +30,113 @@ func (c *Cluster) position() admin.Position {
 	return admin.Position{Epoch: c.Charter().Epoch, Index: c.mirror.table.Index}
 }
 
+// AccessChange answers a change of access.
+type AccessChange struct {
+	admin.Position
+	// Holders has the lasting ids that are refused together with each name, which is folded.
+	Holders Holders `json:"holders,omitempty"`
+	// Unseen are the names that no node has seen in a token, and Silent the nodes that could not be asked.
+	// Nodes note names only while there is an identity provider.
+	Unseen []string `json:"unseen,omitempty"`
+	Silent []string `json:"silent,omitempty"`
+	// StillBarred has, for a name that was reinstated, the other names under which its user stays refused.
+	StillBarred map[string][]string `json:"still_barred,omitempty"`
+	// Gaps are the folders whose backups a restore would take without asking for this withdrawal.
+	Gaps []FolderGap `json:"gaps,omitempty"`
+}
+
 // withdrawal serves a change that may take access away, and gives it a position at or after its commit. Others' changes may
-// come between the two, and a restore must not take it to be earlier than it was.
-func withdrawal[In any](c *Cluster, change func(context.Context, In) error) http.Handler {
-	return admin.Ordered(func(ctx context.Context, in In) (admin.Position, error) {
-		err := change(ctx, in)
-		return c.position(), err
+// come between the two, and a restore must not take it to be earlier than it was. then, if set, completes the change.
+func withdrawal[In any](c *Cluster, change func(context.Context, In) error, then func(context.Context, In) (AccessChange, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		admin.Ordered(func(ctx context.Context, in In) (done AccessChange, err error) {
+			folder, err := c.noteWithdrawer(ctx, folderOf(r))
+			if err != nil {
+				return done, err
+			}
+			if err := change(ctx, in); err != nil {
+				return done, err
+			}
+			at := c.position()
+			if then != nil {
+				done, err = then(ctx, in)
+			}
+			done.Position, done.Gaps = at, c.folderGaps(folder)
+			return done, err
+		}).ServeHTTP(w, r)
 	})
 }
 
 func (c *Cluster) revoke(ctx context.Context, names []string) error {
-	return c.setRevocation(ctx, names, revocationValue(c.Now()), revokedPrefix)
+	return c.bar(ctx, revokedPrefix, names)
 }
 
 func (c *Cluster) orderErase(ctx context.Context, devices []string) error {
-	return c.setRevocation(ctx, devices, revocationValue(c.Now()), erasePrefix)
+	return c.bar(ctx, erasePrefix, devices)
+}
+
+func (c *Cluster) bar(ctx context.Context, prefix string, names []string) error {
+	if err := checkNames(names); err != nil {
+		return err
+	}
+	writes, now := map[string][]byte{}, revocationValue(c.Now())
+	for _, name := range names {
+		writes[prefix+name] = now
+	}
+	return c.SetAll(ctx, writes)
 }
 
 // reinstate returns a position before its commit, since a restore must not take it to be later than it was.
-func (c *Cluster) reinstate(ctx context.Context, names []string) (before admin.Position, _ error) {
-	if _, err := c.latestAccess(ctx); err != nil {
-		return before, err
+func (c *Cluster) reinstate(ctx context.Context, names []string) (done AccessChange, err error) {
+	if err := checkNames(names); err != nil {
+		return done, err
 	}
-	before = c.position()
-	return before, c.setRevocation(ctx, names, nil, revokedPrefix, erasePrefix)
+	if _, err := c.latestAccess(ctx); err != nil {
+		return done, err
+	}
+	done.Position = c.position()
+	err = c.transact(ctx, func() (map[string][]byte, error) {
+		writes := map[string][]byte{}
+		for _, key := range keysThatBar(c.List(OwnPrefix), names) {
+			writes[key] = nil
+		}
+		return writes, nil
+	})
+	if err == nil {
+		done.StillBarred = c.stillBarred(ctx, names)
+	}
+	return done, err
 }
 
-func (c *Cluster) setRevocation(ctx context.Context, names []string, value []byte, prefixes ...string) error {
-	writes := map[string][]byte{}
-	for _, name := range names {
-		if name == "" || len(name) > auth.MaxDeviceBytes {
-			return wire.Refuse(wire.CodeMalformed, "a device's or user's name must be 1 to %d bytes", auth.MaxDeviceBytes)
-		}
-		for _, prefix := range prefixes {
-			writes[prefix+name] = value
+// keysThatBar lists the settings that go when these names are reinstated.
+func keysThatBar(settings map[string][]byte, names []string) (keys []string) {
+	wanted := auth.NewBars(names...)
+	for key := range settings {
+		for _, prefix := range []string{revokedPrefix, erasePrefix, holderPrefix} {
+			if name, found := strings.CutPrefix(key, prefix); found && wanted.Has(name) {
+				keys = append(keys, key)
+			}
 		}
 	}
-	return c.SetAll(ctx, writes)
+	return keys
+}
+
+func checkNames(names []string) error {
+	if slices.ContainsFunc(names, func(name string) bool { return name == "" || len(name) > auth.MaxDeviceBytes }) {
+		return wire.Refuse(wire.CodeMalformed, "a device's or user's name must be 1 to %d bytes", auth.MaxDeviceBytes)
+	}
+	return nil
+}
+
+// bars returns the names under a prefix, and the lasting ids of their holders.
+func (c *Cluster) bars(prefix string) auth.Bars {
+	var names []string
+	holders := holdersIn(c.List(holderPrefix))
+	for key := range c.List(prefix) {
+		name := key[len(prefix):]
+		names = append(append(names, name), holders[auth.Fold(name)]...)
+	}
+	return auth.NewBars(names...)
 }
 
 func (c *Cluster) listRevocations(prefix string) func(context.Context, struct{}) ([]Revocation, error) {
@@ -72,10 +144,11 @@ func (c *Cluster) listRevocations(prefix string) func(context.Context, struct{})
 		if _, err := c.latestAccess(ctx); err != nil {
 			return nil, err
 		}
-		revoked := c.List(prefix)
+		revoked, holders := c.List(prefix), holdersIn(c.List(holderPrefix))
 		list := make([]Revocation, 0, len(revoked))
 		for _, key := range slices.Sorted(maps.Keys(revoked)) {
-			list = append(list, Revocation{strings.TrimPrefix(key, prefix), string(revoked[key])})
+			name := strings.TrimPrefix(key, prefix)
+			list = append(list, Revocation{name, string(revoked[key]), holders[auth.Fold(name)]})
 		}
 		return list, nil
 	}

@@ -34,6 +34,8 @@ type Status struct {
 	// TabletsHeld means that syncs wait for `grouplog tablets release`.
 	TabletsHeld bool     `json:"tablets_held"`
 	Published   []string `json:"published,omitempty"` // see View
+	// FolderGaps are the folders whose backups would, if restored, bring back access that has been withdrawn.
+	FolderGaps []FolderGap `json:"folder_gaps,omitempty"`
 	// LeadersAway counts the shards that are led by another node than usual, which tablets reach through one more hop.
 	LeadersAway int           `json:"leaders_away"`
 	Nodes       []NodeStatus  `json:"nodes"`
@@ -110,6 +112,7 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 	status := summarize(view, c.gather(ctx, view))
 	status.Cluster, status.SeenFrom = c.Charter(), c.Self().Name
 	status.TabletsHeld, status.Published = c.TabletsHeld(), view.Published
+	status.FolderGaps = c.folderGaps(c.withdrawers()...)
 	return status, nil
 }
 

@@ -26,6 +26,8 @@ const (
 	clusterRestored = "backup/restored"  // the new cluster's folder; the position has its epoch
 	accessInherited = "backup/inherited" // the standing that a restored cluster began with
 	folderNamed     = "backup/folder"    // what the cluster is told that this folder is called
+	othersListed    = "backup/others"    // a cluster.BackupFolder; the position has its epoch
+	holdersFound    = "backup/holders"   // cluster.Holders, of a withdrawal at the same position
 	keysRotated     = "backup/rotated"   // the generation of the keys
 )
 
@@ -50,29 +52,51 @@ func (l AccessLog) note(action, request string) error {
 
 // Call records a POST to an operator's route before call makes it, and then how it ended. A log that cannot be written
 // does not stop the call.
-func (l AccessLog) Call(path string, in any, call func() (admin.Position, error)) (outcome, unlogged error) {
+func (l AccessLog) Call(path string, in any, call func() (cluster.AccessChange, error)) (outcome, unlogged error) {
 	request, err := json.Marshal(in)
 	if err != nil {
 		return err, nil
 	}
 	unlogged = l.add("POST "+path, string(request), statusAsked, admin.Position{})
-	at, outcome := call()
+	done, outcome := call()
 	status := http.StatusOK
 	if outcome != nil {
 		status = admin.Status(outcome)
 	}
-	if err := l.add("POST "+path, string(request), status, at); err == nil || unlogged == nil {
-		return outcome, nil // either entry tells a restore enough
+	if err := l.add("POST "+path, string(request), status, done.Position); err == nil {
+		unlogged = nil // either entry tells a restore enough
+	}
+	if len(done.Holders) > 0 {
+		holders, _ := json.Marshal(done.Holders) // strings always encode
+		unlogged = errors.Join(unlogged, l.add(holdersFound, string(holders), http.StatusOK, done.Position))
 	}
 	return outcome, unlogged
 }
 
-// name is what the log's folder is called where it now is.
+// name is what the log's folder is called: its machine and path when it was first named. It keeps that if it is moved, or mounted
+// in a container with another host name. A copy gets a name of its own, since the two logs part.
 func (l AccessLog) name() (string, error) {
+	entries, _ := l.file.Last(math.MaxInt) // whoever needs the log reports this
+	identity := identityOf(l.file.Path)
+	for _, e := range entries {
+		if e.From == identity && identity != "" {
+			return e.Node, nil
+		}
+	}
 	host, err := os.Hostname()
 	dir, unknown := filepath.Abs(filepath.Dir(l.file.Path))
 	name := host + ":" + dir
 	return strings.ToValidUTF8(name[:min(len(name), admin.MaxFolderBytes)], ""), errors.Join(err, unknown)
+}
+
+// addNamed is for an entry that gives out the folder's name, which it ties to this very file.
+func (l AccessLog) addNamed(name, action, request string, at admin.Position) error {
+	file, err := os.OpenFile(l.file.Path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	entry := admin.AuditEntry{Time: clock.Now().UTC(), Node: name, From: identityOf(l.file.Path), Action: action, Request: request, Status: http.StatusOK, Position: at}
+	return errors.Join(file.Close(), l.file.Append(entry))
 }
 
 // NoteFolder returns the folder's name for admin.Client.Folder. The log keeps each, so that a restore knows it wherever it is by then.
@@ -86,7 +110,7 @@ func (l AccessLog) NoteFolder() (string, error) {
 	if err != nil || (&witness{log: entries}).find(folderNamed, name) >= 0 {
 		return name, err
 	}
-	return name, l.note(folderNamed, name)
+	return name, l.addNamed(name, folderNamed, name, admin.Position{})
 }
 
 // NoteBeginning records that an attempt at a backup begins, which will so hold all that the log has by now.
@@ -106,11 +130,15 @@ func (l AccessLog) NoteInherited(genesis *cluster.Genesis, carried Carried) erro
 	if err != nil {
 		return err
 	}
+	name, err := l.name()
+	if err != nil {
+		return err
+	}
 	request, err := json.Marshal(standing{
 		AccessSummary: summary, Merged: carried.merged, DroppedProvider: carried.droppedProvider, Replayed: carried.replayed,
 		Folders: cluster.OperatorFolders(genesis.Settings),
 	})
-	return errors.Join(err, l.add(accessInherited, string(request), http.StatusOK, admin.Position{Epoch: genesis.Cluster.Epoch}))
+	return errors.Join(err, l.addNamed(name, accessInherited, string(request), admin.Position{Epoch: genesis.Cluster.Epoch}))
 }
 
 // NoteRestore records that later changes are made in another folder, under a new epoch. It starts no log.

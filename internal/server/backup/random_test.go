@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
@@ -23,7 +22,7 @@ func TestARestoreWithEveryNodesFilesRefusesExactlyWhomTheClusterDid(t *testing.T
 		for range steps {
 			verb, name := []string{"revoke", "erase", "reinstate", "reinstate"}[random.IntN(4)], fmt.Sprint("d", random.IntN(12))
 			path, node := "/admin/v1/devices/"+verb, site.Admin().At(site.Member(random.IntN(3)).AdminAddress())
-			must(t, errors.Join(log.Call(path, []string{name}, func() (at admin.Position, err error) {
+			must(t, errors.Join(log.Call(path, []string{name}, func() (at cluster.AccessChange, err error) {
 				err = node.Call(site.Ctx, http.MethodPost, path, []string{name}, &at)
 				return at, err
 			})))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 )
@@ -76,23 +77,25 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 		}
 	}
 	carried.merged = standings.positions()
-	given, absent := remains.sortFolders(slices.Concat(cluster.OperatorFolders(saved.Values), standings.folders()))
+	given, absent := remains.sortFolders(slices.Concat(cluster.OperatorFolders(saved.Values), standings.folders(), remains.othersSince(b)))
 	carried.Doubts = remains.doubts(b, authority, saved, latest, carried.merged, absent)
 	// The folders' profiles work on the new cluster too. One drops out only if the operator goes on although told that it is missing.
 	if slices.Contains(carried.Doubts, lackOfFolders(absent)) {
 		absent = nil
 	}
 	genesis.SetOperatorFolders(slices.Concat(given, absent), b.Time)
+	if err := remains.carryBackupFolders(genesis, b, authority.Dir()); err != nil {
+		return carried, err
+	}
 	actions := remains.actions(b, backedUp.Position(), latest.Position(), standings)
 	carried.replayed = skipReplayed(actions, standings.replayed())
 	before := maps.Clone(genesis.Settings)
 	if standings.succeeded(latest.Position()) {
 		// That restore's standing refuses the same devices, in the epoch that may have reinstated them.
-		for _, name := range cluster.Barred(before) {
-			genesis.Reinstate(name)
-		}
+		genesis.Reinstate(cluster.Barred(before)...)
 	}
 	carried.replayDevices(genesis, actions)
+	genesis.AddHolders(holdersToCarry(standings, actions))
 	genesis.KeepTimesOfRevocations(before)
 	carried.Devices = cluster.CountChangedDevices(before, genesis.Settings)
 	carried.Others = unappliedReinstatements(genesis, actions, b.Time)
@@ -226,19 +229,21 @@ func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {
 			}
 		case a.route == "devices/reinstate" && a.done():
 			for _, name := range names {
-				reinstatements[name] = append(reinstatements[name], a)
+				reinstatements[auth.Fold(name)] = append(reinstatements[auth.Fold(name)], a)
 			}
 		}
 	}
+	var reinstated []string
 	for name, list := range reinstatements {
 		if slices.ContainsFunc(list, func(a *action) bool { return a.later }) {
-			genesis.Reinstate(name)
+			reinstated = append(reinstated, name)
 		}
 	}
+	genesis.Reinstate(reinstated...)
 	for name, list := range withdrawals {
 		for _, a := range list {
 			switch {
-			case slices.ContainsFunc(reinstatements[name], func(r *action) bool { return r.undoes(a) }):
+			case slices.ContainsFunc(reinstatements[auth.Fold(name)], func(r *action) bool { return r.undoes(a) }):
 			case a.route == "devices/revoke":
 				genesis.Revoke(name, a.Time)
 			default:
@@ -248,6 +253,33 @@ func (c *Carried) replayDevices(genesis *cluster.Genesis, actions []*action) {
 	}
 }
 
+// holdersToCarry returns the users who may still be meant by each name. They are refused only if the name is.
+func holdersToCarry(standings standings, actions []*action) cluster.Holders {
+	all := cluster.Holders{}
+	for _, s := range standings {
+		if !standings.outdated(s) {
+			all.Add(s.Holders)
+		}
+	}
+	for _, a := range actions {
+		// The ids are stored just after their withdrawal's position, so a state that has the withdrawal may lack them.
+		var logged cluster.Holders
+		if a.route != holdersFound || json.Unmarshal([]byte(a.Request), &logged) != nil {
+			continue
+		}
+		for _, r := range actions {
+			if r.route == "devices/reinstate" && r.done() && r.undoes(a) {
+				names, _ := r.devices()
+				for _, name := range names {
+					delete(logged, auth.Fold(name))
+				}
+			}
+		}
+		all.Add(logged)
+	}
+	return all
+}
+
 // unappliedReinstatements returns those that seem to be the last word on a device which stays refused. Clocks only choose what is listed.
 func unappliedReinstatements(genesis *cluster.Genesis, actions []*action, backedUp time.Time) (entries []admin.AuditEntry) {
 	withdrawn := map[string]time.Time{}
@@ -255,21 +287,20 @@ func unappliedReinstatements(genesis *cluster.Genesis, actions []*action, backed
 		if a.withdrawsDevices() && a.wanted() && !a.implied {
 			names, _ := a.devices()
 			for _, name := range names {
-				if a.Time.After(withdrawn[name]) {
-					withdrawn[name] = a.Time
+				if a.Time.After(withdrawn[auth.Fold(name)]) {
+					withdrawn[auth.Fold(name)] = a.Time
 				}
 			}
 		}
 	}
-	barred := cluster.Barred(genesis.Settings)
+	barred := auth.NewBars(cluster.Barred(genesis.Settings)...)
 	for _, a := range actions {
 		if a.route != "devices/reinstate" || !a.done() || !a.Time.After(backedUp) {
 			continue
 		}
 		names, _ := a.devices()
 		names = slices.DeleteFunc(names, func(name string) bool {
-			_, refused := slices.BinarySearch(barred, name)
-			return !refused || !a.Time.After(withdrawn[name])
+			return !barred.Has(name) || !a.Time.After(withdrawn[auth.Fold(name)])
 		})
 		if len(names) > 0 {
 			entry := a.AuditEntry

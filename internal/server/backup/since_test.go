@@ -93,7 +93,7 @@ func TestAProviderIsDroppedOnlyIfItMayHaveBeenReplaced(t *testing.T) {
 	}{{[]string{same}, true}, {[]string{other, same}, true}, {[]string{same, other}, false}, {[]string{"null"}, false}} {
 		dir := t.TempDir()
 		for _, request := range c.requests {
-			outcome, unlogged := backup.AccessLogIn(dir).Call("/admin/v1/provider", json.RawMessage(request), func() (at admin.Position, _ error) { return at, nil })
+			outcome, unlogged := backup.AccessLogIn(dir).Call("/admin/v1/provider", json.RawMessage(request), func() (at cluster.AccessChange, _ error) { return at, nil })
 			must(t, errors.Join(outcome, unlogged))
 		}
 		var remains backup.Remains
@@ -128,7 +128,7 @@ func TestTheAccessLogHasACallWhoseCommandDied(t *testing.T) {
 	b, _ := take(t, site, backup.Options{})
 	log := backup.AccessLogIn(dir)
 	must(t, log.NoteBackup(b))
-	refusal, unlogged := log.Call("/admin/v1/keys/retire", key.ID, func() (at admin.Position, _ error) {
+	refusal, unlogged := log.Call("/admin/v1/keys/retire", key.ID, func() (at cluster.AccessChange, _ error) {
 		must(t, os.CopyFS(died, os.DirFS(dir)))
 		return at, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/keys/retire", key.ID, nil)
 	})

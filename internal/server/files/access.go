@@ -96,6 +96,7 @@ type accessCheck struct {
 	*inquiry
 	*pb.FileClaim
 	writer, claim string // its keys
+	userID        string // the key of the writer's lasting id, if that is another. The writer may upload under a later subject, or have done so under an earlier one
 }
 
 func newAccessCheck(q *inquiry, claim *pb.FileClaim) *accessCheck {
@@ -192,6 +193,10 @@ func (c *accessCheck) earned(rows *store.Shard, hash string) (s entitlement, err
 	}
 	s.sponsors, s.claims = []string{c.writer}, []string{c.claim}
 	s.counts, err = hasRow(rows, uploaderRows+hash+c.writer)
+	if c.userID != "" && !s.counts && err == nil {
+		s.sponsors = append(s.sponsors, c.userID)
+		s.counts, err = hasRow(rows, uploaderRows+hash+c.userID)
+	}
 	if s.counts || err != nil {
 		return s, err
 	}

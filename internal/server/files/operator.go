@@ -75,7 +75,7 @@ func (s *Service) MountOperator(mux *http.ServeMux) {
 	mux.Handle("POST "+MendPath, admin.Action(s.mend))
 	mux.Handle("GET "+ContentPath+"{hash}", asOperator(s.serveContent))
 	mux.Handle("PUT "+ContentPath+"{hash}", admin.Secret(asOperator(func(w http.ResponseWriter, r *http.Request) error {
-		return s.servePut(w, r, operator, "")
+		return s.servePut(w, r, operator, "", "")
 	})))
 }
 

@@ -30,10 +30,10 @@ func (s *Service) serveUpload(w http.ResponseWriter, r *http.Request, grant *aut
 	if len(grant.WriteScopes) == 0 && !grant.Surrender {
 		return wire.Refuse(wire.CodeForbidden, "the token may not write anything")
 	}
-	return s.servePut(w, r, grant.Subject, author)
+	return s.servePut(w, r, grant.Subject, grant.UserID, author)
 }
 
-func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, author string) error {
+func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, userID, author string) error {
 	u, err := parseUpload(r, uploader)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request, uploader, aut
 	} else {
 		_ = control.SetReadDeadline(time.Time{})
 	}
-	u.arrived, u.author = arrived.Store, author
+	u.arrived, u.userID, u.author = arrived.Store, userID, author
 	lines := json.NewEncoder(w)
 	answer := func(progress wire.FileProgress) {
 		_ = control.SetWriteDeadline(clock.Now().Add(stallLimit))

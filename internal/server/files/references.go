@@ -20,7 +20,7 @@ import (
 func (s *Service) Refer(ctx context.Context, uses *pb.FileUses) error {
 	shardOf := func(use *pb.FileUse) replica.ShardID { return s.shardOf(use.Hash) }
 	return byShard(ctx, uses.Uses, shardOf, func(ctx context.Context, id replica.ShardID, page []*pb.FileUse) error {
-		_, err := s.catalog.refer.Call(ctx, id, &pb.FileUses{Uses: page, Writer: uses.Writer, Reads: uses.Reads})
+		_, err := s.catalog.refer.Call(ctx, id, &pb.FileUses{Uses: page, Writer: uses.Writer, UserId: uses.UserId, Reads: uses.Reads})
 		return err
 	})
 }
@@ -33,6 +33,9 @@ func (s *Service) noteReferences(ctx context.Context, local *route.Local, uses *
 	}
 	defer unlock()
 	c := newAccessCheck(newInquiry(), &pb.FileClaim{Writer: uses.Writer, Reads: uses.Reads})
+	if uses.UserId != "" {
+		c.userID = writerKey(uses.UserId)
+	}
 	return new(emptypb.Empty), s.inquire(ctx, c.inquiry, func() error {
 		return local.Do(ctx, decide.Job{Decide: func(b *decide.Batch) error { return c.decide(b, uses.Uses) }})
 	})

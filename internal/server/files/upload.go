@@ -22,6 +22,7 @@ type upload struct {
 	body           *body
 	staged         bool   // it is the content of a sync's upload, and is never stored as a file
 	author         string // set if a device that is to be erased hands the file in for another of its users
+	userID         string // the uploader's lasting id
 	arrived        func(length int64)
 }
 
@@ -29,9 +30,12 @@ type upload struct {
 func (s *Service) receive(ctx context.Context, u upload) (progress wire.FileProgress, err error) {
 	length := s.disk.received(u.FilePart)
 	if u.length == 0 || u.offset > length {
-		if !u.staged && (u.author == "" || u.author == u.Uploader) {
+		if !u.staged && (u.author == "" || u.author == u.Uploader || u.author == u.userID) {
 			if stored, err := s.acknowledged(ctx, u.FilePart); stored || err != nil {
-				return wire.FileProgress{Offset: u.Size, Stored: stored}, asRetryable(err)
+				if stored {
+					err = s.creditOthers(ctx, u)
+				}
+				return wire.FileProgress{Offset: u.Size, Stored: stored && err == nil}, asRetryable(err)
 			}
 		}
 		length = s.gather(ctx, u.FilePart)
@@ -47,9 +51,8 @@ func (s *Service) receive(ctx context.Context, u upload) (progress wire.FileProg
 		return progress, nil
 	}
 	err = s.finish(ctx, u.FilePart)
-	if err == nil && u.author != "" && u.author != u.Uploader {
-		// The author's saved edits wait for the author's upload, and those that are handed in for the token's.
-		err = s.change(ctx, &pb.FileChange{Hash: u.Hash, Uploader: u.author})
+	if err == nil {
+		err = s.creditOthers(ctx, u)
 	}
 	err = asRetryable(err)
 	progress.Stored = err == nil
@@ -57,6 +60,17 @@ func (s *Service) receive(ctx context.Context, u upload) (progress wire.FileProg
 		s.dropOnAllNodes(ctx, u.FilePart)
 	}
 	return progress, err
+}
+
+// creditOthers records a stored upload under the other names whose references may wait for it. The author's saved edits wait for
+// the author's upload, and those that are handed in for the token's. Those from across a rename wait for the user's id.
+func (s *Service) creditOthers(ctx context.Context, u upload) (err error) {
+	for _, name := range []string{u.author, u.userID} {
+		if name != "" && name != u.Uploader && err == nil {
+			err = s.change(ctx, &pb.FileChange{Hash: u.Hash, Uploader: name})
+		}
+	}
+	return err
 }
 
 // asRetryable turns a lost race for a file's row into a reason to try again.

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
@@ -19,14 +20,25 @@ func (r *Router) referFor(ctx context.Context, _ *Local, uploads []*decide.Uploa
 		if len(uses) == 0 {
 			continue
 		}
+		id := userID(u.Submission)
 		// One call's uploads nearly always come from one request.
-		if last := len(all) - 1; last >= 0 && all[last].Writer == u.Device && slices.Equal(all[last].Reads, u.ReadScopes) {
+		if last := len(all) - 1; last >= 0 && all[last].Writer == u.Device && all[last].UserId == id && slices.Equal(all[last].Reads, u.ReadScopes) {
 			all[last].Uses = append(all[last].Uses, uses...)
 		} else {
-			all = append(all, &pb.FileUses{Uses: uses, Writer: u.Device, Reads: u.ReadScopes})
+			all = append(all, &pb.FileUses{Uses: uses, Writer: u.Device, UserId: id, Reads: u.ReadScopes})
 		}
 	}
 	return r.refer(ctx, all...)
+}
+
+// userID returns the lasting id of a submission's user, unless that is its subject.
+func userID(s *pb.Submission) string {
+	var claims map[string]any
+	_ = json.Unmarshal(s.Claims, &claims) // the operator's own have none
+	if id := wire.UserID(claims); id != s.Device {
+		return id
+	}
+	return ""
 }
 
 // awaitBackup keeps uploads that name files waiting while a backup makes its cut. That may have copied the catalog before it had

@@ -101,7 +101,7 @@ type Device struct {
 	waiting   int                     // urgent syncs that want to run
 	preempt   context.CancelCauseFunc // ends the latest wait that another sync may cut short
 	status    Status
-	user      string // of the token presented last
+	user      User // of the token presented last
 }
 
 // New returns the engine for a store.
@@ -250,7 +250,7 @@ func (d *Device) Withdraw(withdraw func() error) error {
 }
 
 // User returns the user of the token that the device presented last.
-func (d *Device) User() string {
+func (d *Device) User() User {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.user

@@ -148,10 +148,10 @@ func (l *Light) Commit(c *Commit) error {
 }
 
 // SignIn implements Store. A light store has one user.
-func (l *Light) SignIn(user string) (bool, error) {
+func (l *Light) SignIn(user User) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.user = user
+	l.user = user.ID
 	return false, nil
 }
 

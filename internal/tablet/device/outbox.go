@@ -51,12 +51,12 @@ func (o *outbox) noteReoffering(u *Upload) {
 }
 
 // sendsFor reports whether the run may send an author's edits. Those that are surrendered apply under nobody's name.
-func (r *run) sendsFor(author string) bool { return author == r.device.user || r.surrender }
+func (r *run) sendsFor(author string) bool { return r.device.user.Is(author) || r.surrender }
 
 // outbox looks through the queue.
 func (r *run) outbox() (*outbox, error) {
 	known := r.transfers.known()
-	if r.device.user == "" {
+	if r.device.user.ID == "" {
 		return new(outbox), nil
 	}
 	order, err := r.restoreOrder()

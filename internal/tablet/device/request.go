@@ -138,7 +138,7 @@ func (r *run) home() (home string) {
 	var latest record.Sequence
 	for _, n := range r.wanted {
 		region := n.Table.Region
-		if sequence := r.device.queue.chains[ChainID{Author: r.device.user, Region: region}].Last.Sequence; sequence > latest || home == "" && region != record.FleetRegion {
+		if sequence := r.device.queue.chains[ChainID{Author: r.device.user.ID, Region: region}].Last.Sequence; sequence > latest || home == "" && region != record.FleetRegion {
 			home, latest = region, sequence
 		}
 	}

@@ -37,7 +37,7 @@ type Store interface {
 
 	// SignIn names the user whose token the engine presents. Edits and uploads that have no author become that user's.
 	// It reports whether there were any, in which case the engine loads its queue again.
-	SignIn(user string) (bool, error)
+	SignIn(user User) (bool, error)
 	// LastEdit is the number of the newest edit ever queued.
 	LastEdit() (int64, error)
 	// Calls returns the calls that have no answer, oldest first, up to edit number last.

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // claimsOf reads a token without verifying it, which is the server's job. It leaves out the claims that change when it is renewed.
@@ -19,11 +21,22 @@ func claimsOf(token string) jwt.MapClaims {
 	return claims
 }
 
-// UserOf returns the user that a token names, or "" if it is no token. An edit is sent only under a token of its author.
-func UserOf(token string) string {
-	user, _ := claimsOf(token)["sub"].(string)
-	return user
+// User is whom a token names. An edit is sent only under a token of its author.
+type User struct {
+	ID string // which outlasts a rename; see wire.UserID
+	// Subject differs from it only where the provider has a login there. An app may name its user so, as releases up to 0.4.0 did.
+	Subject string
 }
+
+// UserOf returns the user that a token names, who has no names if it is no token.
+func UserOf(token string) User {
+	claims := claimsOf(token)
+	subject, _ := claims["sub"].(string)
+	return User{wire.UserID(claims), subject}
+}
+
+// Is reports whether an author is this user.
+func (u User) Is(author string) bool { return author == u.ID || author == u.Subject }
 
 // tokens is what a run knows of the app's tokens.
 type tokens struct {

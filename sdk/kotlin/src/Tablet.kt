@@ -22,7 +22,7 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
         public suspend fun open(path: String, config: Config = Config()): Tablet =
             Tablet(await(LIBRARY, "open", config.encode(path)).handle).apply { config.refreshToken?.let(::serveTokens) }
 
-        /** The user that a token names, which is its subject. */
+        /** The lasting id of the user that a token names. */
         public fun userOf(token: String): String = invokeBlocking(LIBRARY, "userOf", token).value as String
     }
 

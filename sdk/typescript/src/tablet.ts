@@ -31,7 +31,7 @@ import type {
   Table,
 } from "./types.js";
 
-/** The user that a token names, which is its subject. */
+/** The lasting id of the user that a token names. */
 export function userOf(token: string): string {
   return invokeSync<string>(library, "userOf", token).value;
 }

@@ -48,7 +48,7 @@ func (s *Session) presentToken(ctx context.Context, expired bool) (string, error
 		return "", errors.New("no token is configured")
 	}
 	token, err := s.cache.config.Token(ctx, expired)
-	if err == nil && s.token != "" && device.UserOf(token) != device.UserOf(s.token) {
+	if err == nil && s.token != "" && device.UserOf(token).ID != device.UserOf(s.token).ID {
 		s.token = ""
 		return "", errInterrupted // the file was chosen for the last user
 	}
@@ -115,7 +115,7 @@ func (s *Session) send(ctx context.Context, all bool) error {
 		}
 		user := device.UserOf(s.token)
 		sendable := func(o owed) bool {
-			return !failed[o.Hash] && (all || (o.author == "" || o.author == user) && !c.deferred(o.Size))
+			return !failed[o.Hash] && (all || (o.author == "" || user.Is(o.author)) && !c.deferred(o.Size))
 		}
 		// inLine puts last the files that have given way most often.
 		inLine := func(due []owed) []owed {

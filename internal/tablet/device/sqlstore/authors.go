@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -33,6 +34,27 @@ func (s *Store) Decide(user string) error {
 	})
 }
 
+// noteToken remembers whose subject is not their id, since edits may have either as their author.
+func (t *tx) noteToken(user device.User) {
+	var last device.User
+	t.setting("token user", &last)
+	if user != last && (user.ID != user.Subject || last.Is(user.ID)) {
+		t.saveSetting("token user", user)
+	}
+}
+
+// lastingIDs returns a function that gives an author's id, as far as the store knows it.
+func (t *tx) lastingIDs() func(author string) string {
+	var last device.User
+	t.setting("token user", &last)
+	return func(author string) string {
+		if last.Is(author) {
+			return last.ID
+		}
+		return author
+	}
+}
+
 // settleUndecided deals with the edits whose author the app never named, once a user signs in. If that is the only user
 // whom the store has had, they are that user's. Otherwise nobody can tell, and the app is asked.
 // Those whose answer is still to come wait for it.
@@ -40,15 +62,20 @@ func (t *tx) settleUndecided(user string) {
 	var undecided, shared bool
 	t.setting("shared", &shared)
 	if t.user != "" && user != t.user && !shared {
-		shared = true
-		t.saveSetting("shared", true)
+		if idOf := t.lastingIDs(); idOf(user) != idOf(t.user) {
+			shared = true
+			t.saveSetting("shared", true)
+		}
 	}
 	t.setting("undecided", &undecided)
 	if !undecided {
 		return
 	}
 	// Stores of format 2 did not note it.
-	shared = shared || t.number("SELECT 1 FROM chains WHERE author NOT IN ('', ?, ?)", user, Undecided) == 1
+	idOf := t.lastingIDs()
+	for r := range t.rows("SELECT DISTINCT author FROM chains WHERE author NOT IN ('', ?)", Undecided) {
+		shared = shared || idOf(r.ColumnText(0)) != idOf(user)
+	}
 	end := cmp.Or(t.awaited, math.MaxInt64)
 	t.saveSetting("undecided", t.awaited > 0)
 	if !shared {

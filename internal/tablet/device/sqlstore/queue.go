@@ -153,12 +153,13 @@ func (t *tx) saveUpload(u *device.Upload) {
 }
 
 // SignIn implements device.Store.
-func (s *Store) SignIn(user string) (adopted bool, err error) {
-	if user == "" {
+func (s *Store) SignIn(user device.User) (adopted bool, err error) {
+	if user.ID == "" {
 		return false, nil
 	}
 	err = s.write(lazy, func(t *tx) {
-		t.signIn(user)
+		t.noteToken(user)
+		t.signIn(user.ID)
 		adopted, s.adopted = s.adopted, false
 	})
 	return adopted, err
@@ -239,10 +240,11 @@ type Summary struct {
 func (s *Store) Summary() (summary Summary, err error) {
 	summary.Unsaved = map[string]int{}
 	err = s.read(func(t *tx) {
+		idOf := t.lastingIDs()
 		for r := range t.rows("SELECT author, count(*) FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered + " AND " + isMade + " GROUP BY author") {
-			summary.Unsaved[r.ColumnText(0)] = r.ColumnInt(1)
+			summary.Unsaved[idOf(r.ColumnText(0))] += r.ColumnInt(1)
 		}
-		summary.Problems, summary.User = int(t.number("SELECT count(*) FROM problems")), t.user
+		summary.Problems, summary.User = int(t.number("SELECT count(*) FROM problems")), idOf(t.user)
 		t.setting("synced", &summary.Synced)
 	})
 	return summary, err

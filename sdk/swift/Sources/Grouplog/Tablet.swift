@@ -39,7 +39,7 @@ public final class Tablet: Sendable {
     try await handle.write("resume", .null, isolation)
   }
 
-  /// The user that a token names, which is its subject.
+  /// The lasting id of the user that a token names.
   public static func user(of token: String) throws -> String { try Handle.library.callBlocking("userOf", .string(token)).value().string! }
 
   /// Replaces the token. Later edits belong to its user.

@@ -1,0 +1,127 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+)
+
+// oktaUser has a token in Okta's shape, with the login as its subject. It names no user to the library.
+func oktaUser(t *testing.T, site *devicetest.Site, uid, login string) client.Config {
+	key, err := site.Admin().SigningKey(site.Ctx)
+	must(t, err)
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": login, "uid": uid, "exp": time.Now().Add(time.Hour).Unix(), "read": "*/*", "write": "*/*"})
+	token.Header["kid"] = key.ID
+	signed, err := token.SignedString(key.Secret)
+	must(t, err)
+	return client.Config{Servers: site.Addrs(), TLS: site.TLS(), Token: client.FixedToken(signed)}
+}
+
+func TestEditsFollowTheirAuthorThroughARenameAndApplyOnce(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	a := newApp(t, oktaUser(t, site, "00u1", "lopez"), north).sync().apply(addHours(1))
+
+	// The first add is saved under the old name, and its receipt is lost.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	proxy, cut := site.NewProxy(), oktaUser(t, site, "00u1", "lopez")
+	cut.Dial, cut.TLS = proxy.Dial, proxy.TLS()
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		forward()
+		cancel()
+		devicetest.Cut(w, nil)
+	})
+	a = a.as(cut)
+	if a.Sync(ctx) == nil {
+		t.Fatal("it synced without a reply")
+	}
+	a.apply(addHours(10))
+	heir := a.clone(oktaUser(t, site, "00u2", "lopez"))
+	must(t, heir.Sync(t.Context()))
+	if s := heir.status(); s.Waiting["00u1"] != 1 {
+		t.Errorf("after a sync by the next to have her name: %+v", s)
+	}
+
+	a.as(oktaUser(t, site, "00u1", "diaz")).sync().wantProblems()
+	feed := site.Office("/v1/feed?cursor=oldest")
+	if strings.Count(feed, `"author":"lopez"`) != 1 || strings.Count(feed, `"author":"diaz"`) != 1 {
+		t.Errorf("the feed has %s", feed)
+	}
+	if record := site.Office("/v1/tables/north/order/records/17"); !strings.Contains(record, `"hours":21`) {
+		t.Errorf("the server has %s", record)
+	}
+}
+
+// Stores of earlier releases have such edits too.
+func TestEditsUnderALoginGoWithThoseUnderItsID(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	byID := oktaUser(t, site, "00u1", "lopez")
+	byLogin := byID
+	byLogin.User = "lopez"
+	a := newApp(t, byLogin, north).sync()
+	for i, config := range []client.Config{byLogin, byID, byLogin, byID, byLogin} {
+		a = a.as(config).apply(client.Append(seventeen, client.Fields{"log": i}))
+	}
+	if s := a.status(); s.Unsaved != 5 || len(s.Waiting) > 0 {
+		t.Errorf("%+v", s)
+	}
+	a.sync().want(seventeen, `synced p {"hours":10,"log":[0,1,2,3,4]}`)
+	// The store has still had only one user, whose edits are those without an author.
+	failing := client.Config{Token: func(context.Context, bool) (string, error) { return "", errNoSignal }}
+	a.as(failing).apply(addHours(1)).as(byID).sync().wantProblems()
+}
+
+func TestAFileAndItsRecordMayGoUpOnEitherSideOfARename(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	before, after := oktaUser(t, site, "00u1", "lopez"), oktaUser(t, site, "00u1", "diaz")
+	van, early, late := newCamera(t, before), noise(1000), noise(2000)
+	uploaded, err := van.AddFile("early.jpg", strings.NewReader(string(early)))
+	must(t, err)
+	must(t, van.Sync(site.Ctx))
+	van.wantStates([]client.File{uploaded}, client.FileCached)
+
+	van.config.Files.MeteredBytes = 1
+	van.restart()
+	waiting := van.take("late", late)
+	van.SetMetered(true)
+	must(t, van.Sync(site.Ctx))
+	van.wantStates([]client.File{waiting}, client.FileWaitsForWiFi)
+
+	van.config = after
+	van.restart()
+	must(t, van.Apply(client.Put(photoRef("early"), client.Fields{"image": uploaded})))
+	must(t, van.Sync(site.Ctx))
+	officeSees(t, site, "early", early)
+	officeSees(t, site, "late", late)
+}
+
+func TestClosingWaitsForTheAuthorOfAnEdit(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	for name, leave := range map[string]func(*client.Client) error{"close": (*client.Client).Close, "suspend": (*client.Client).Suspend} {
+		answer, ben := make(chan struct{}), site.Token("ben")
+		slow := client.Config{Token: func(ctx context.Context, _ bool) (string, error) {
+			<-answer
+			time.Sleep(50 * time.Millisecond)
+			return ben, ctx.Err()
+		}}
+		a := newApp(t, configFor(site, "ana"), north).sync().as(slow).apply(client.Put(order("north", name), client.Fields{}))
+		close(answer)
+		must(t, leave(a.Client))
+		a = a.as(configFor(site, "ana"))
+		must(t, a.Sync(t.Context()))
+		if s := a.status(); s.Waiting["ben"] != 1 {
+			t.Errorf("%s: after the sync of the only other user: %+v", name, s)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package auth
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// Fold returns the form in which names are compared. Identity providers ignore letter case, and so do those who type a name.
+func Fold(name string) string { return strings.ToLower(norm.NFC.String(name)) }
+
+// Bars is a set of names that are revoked, or ordered erased, and of the lasting ids of the users who had them.
+type Bars map[string]struct{}
+
+// NewBars returns a set of these names and ids.
+func NewBars(names ...string) Bars {
+	bars := make(Bars, len(names))
+	for _, name := range names {
+		bars[Fold(name)] = struct{}{}
+	}
+	return bars
+}
+
+// Has reports whether any of the names is in the set.
+func (b Bars) Has(names ...string) bool {
+	return len(b) > 0 && slices.ContainsFunc(names, func(name string) bool {
+		_, barred := b[Fold(name)]
+		return barred
+	})
+}
+
+// userNames returns all that an operator may call the token's user. Entra ID's portal shows "oid", and never "sub".
+func (g *Grant) userNames() []string {
+	oid, _ := g.Claims["oid"].(string)
+	return slices.Compact([]string{g.UserID, g.Subject, g.User, cmp.Or(oid, g.User)})
+}
+
+func (p *Policy) revokes(g *Grant) bool {
+	return len(p.Revoked) > 0 && (p.Revoked.Has(g.Device) || p.Revoked.Has(g.userNames()...))
+}
+
+// ordersErase goes by the user if the token names no device.
+func (p *Policy) ordersErase(g *Grant) bool {
+	return len(p.EraseOrdered) > 0 && (p.EraseOrdered.Has(g.Device) || g.Device == g.Subject && p.EraseOrdered.Has(g.userNames()...))
+}
