@@ -121,7 +121,7 @@ func (a *aging) prepare(ctx context.Context) (err error) {
 	if err := a.storm(ctx, p.tablets, nil); err != nil {
 		return err
 	}
-	a.office, err = p.newBackOffice(ctx, p.shareOf(preparationRequests), p.routes.Dial)
+	a.office, err = p.newBackOffice(ctx, officeOptions{inFlight: p.shareOf(preparationRequests), ordered: true})
 	return err
 }
 
@@ -193,7 +193,7 @@ func (a *aging) writeBackground(ctx context.Context, end time.Duration, hot bool
 			kept := max(0, len(writes)-t.EditCount)
 			writes, edits[t.Index] = writes[:kept], writes[kept:]
 		}
-		return a.office.sendInOrder(ctx, writes, single)
+		return a.office.send(ctx, single(writes), nil)
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 // playDay sends the part's writes of that stretch, each as an upload.
 func (p *part) playDay(ctx context.Context, start time.Time) error {
 	p.logf("playing %v of an ordinary day's writes", p.w.DayStretch())
-	office, err := p.newBackOffice(ctx, p.shareOf(windowRequests), p.routes.Dial)
+	office, err := p.newBackOffice(ctx, officeOptions{inFlight: p.shareOf(windowRequests)})
 	if err != nil {
 		return err
 	}

@@ -160,7 +160,7 @@ func (h history) advance(ctx context.Context, feeds map[int]*workload.Feed, mome
 			if trimmed {
 				writes = lastOfEach(writes)
 			}
-			return h.office.sendInOrder(ctx, writes, cut)
+			return h.office.send(ctx, cut(writes), nil)
 		})
 	})
 }

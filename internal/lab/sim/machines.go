@@ -119,7 +119,7 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 	defer func() { steps.close(err) }()
 
 	p := newPart(r, workload.Part{Index: o.Number, Count: o.Parts}, operator, dir)
-	p.meet = steps.meetings(partsMet, o.Parts, p.leads())
+	p.meet = steps.meetings(partsMet, o.Parts)
 	go p.schedule() // while the servers are busy with the load; it ends by itself
 	var w *window
 	var start time.Time
@@ -153,7 +153,7 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 func (o *MachineOptions) loadCluster(ctx context.Context, p *part, steps *rendezvous) error {
 	if o.Number < o.Loaders {
 		loader := newPart(p.run, workload.Part{Index: o.Number, Count: o.Loaders}, p.operator, p.dir)
-		loader.meet = steps.meetings(loadersMet, o.Loaders, loader.leads())
+		loader.meet = steps.meetings(loadersMet, o.Loaders)
 		if err := loader.loadCluster(ctx); err != nil {
 			return err
 		}

@@ -21,23 +21,30 @@ type backOffice struct {
 	saved atomic.Int64 // writes
 }
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+// officeOptions say how a back office sends.
+type officeOptions struct {
+	inFlight int                                                                  // requests
+	ordered  bool                                                                 // each region's uploads apply in the order given
+	dial     func(ctx context.Context, network, address string) (net.Conn, error) // default: over no link
+}
 
-// newBackOffice starts a sender with so many requests in flight.
-func (p *part) newBackOffice(ctx context.Context, inFlight int, dial dialFunc) (*backOffice, error) {
+func (p *part) newBackOffice(ctx context.Context, o officeOptions) (*backOffice, error) {
 	profile, err := p.operator.officeProfile(fmt.Sprint("office", p.share.Index))
 	if err != nil {
 		return nil, err
 	}
 	options := sender.For(profile)
-	options.Dial = dial
+	options.Dial, options.Ordered = p.routes.Dial, o.ordered
+	if o.dial != nil {
+		options.Dial = o.dial
+	}
 	const fewest = 16 // however small the cluster
-	options.InFlight = max(inFlight, fewest/p.share.Count)
+	options.InFlight = max(o.inFlight, fewest/p.share.Count)
 	options.Patience = 2*time.Minute + p.w.Window // a scenario may keep most servers down for a long time
 	return &backOffice{Sender: sender.New(ctx, options), w: p.w}, nil
 }
 
-// send sends each run of writes as one upload, in no order, and waits until all are acknowledged. acknowledged may be
+// send sends each run of writes as one upload, and waits until all are acknowledged. acknowledged may be
 // nil, and is called from other goroutines.
 func (b *backOffice) send(ctx context.Context, uploads [][]workload.Write, acknowledged func([]workload.Write, audit.Receipt)) error {
 	if len(uploads) == 0 {
@@ -100,25 +107,4 @@ func single(writes []workload.Write) [][]workload.Write {
 		uploads[i] = writes[i : i+1]
 	}
 	return uploads
-}
-
-// sendInOrder sends one region's writes so that those to the same record apply in the order given. cut makes the uploads.
-func (b *backOffice) sendInOrder(ctx context.Context, writes []workload.Write, cut func([]workload.Write) [][]workload.Write) error {
-	// Wave n holds each record's n-th write, so the uploads of a wave may commit in any order.
-	var waves [][]workload.Write
-	earlier := map[workload.Key]int{}
-	for _, write := range writes {
-		n := earlier[write.Key]
-		earlier[write.Key]++
-		if n == len(waves) {
-			waves = append(waves, nil)
-		}
-		waves[n] = append(waves[n], write)
-	}
-	for _, wave := range waves {
-		if err := b.send(ctx, cut(wave), nil); err != nil {
-			return err
-		}
-	}
-	return nil
 }

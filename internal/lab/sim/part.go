@@ -17,6 +17,7 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/tablet"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
+	"github.com/grouplog/grouplog/internal/tablet/exchange"
 )
 
 // part prepares and plays a share of the regions and tablets.
@@ -28,7 +29,8 @@ type part struct {
 	tablets  []*workload.Tablet
 	operator *operator
 	routes   tablet.Routes
-	dir      string // holds the SQLite stores
+	pool     exchange.Pool // the connections that syncs outside the window share. None stays open after its step
+	dir      string        // holds the SQLite stores
 	// schedule generates the window, once.
 	schedule func() *play.Window
 	// meet returns when every part has called it as often.
@@ -107,7 +109,7 @@ func (p *part) forget(t *workload.Tablet) {
 }
 
 // syncsAtOnce is how many syncs outside the window a part runs together.
-func (p *part) syncsAtOnce() int { return min(16*runtime.GOMAXPROCS(0), p.shareOf(preparationSyncs)) }
+func (p *part) syncsAtOnce() int { return min(32*runtime.GOMAXPROCS(0), p.shareOf(preparationSyncs)) }
 
 // shareOf is this part's share of an allowance that grows with the cluster.
 func (p *part) shareOf(perServer int) int {
@@ -120,11 +122,12 @@ func (p *part) survey(ctx context.Context) ([]audit.Copy, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer p.pool.Close()
 	var mu sync.Mutex
 	var copies []audit.Copy
 	err = forEach(ctx, p.syncsAtOnce(), p.regions, func(ctx context.Context, region int) error {
 		surveyor := tablet.Tablet{Profile: profile, Routes: p.routes, Needs: mapping.Whole(p.w, region)}
-		held, err := surveyor.Sync(ctx)
+		held, err := surveyor.Sync(ctx, &p.pool)
 		if err != nil {
 			return fmt.Errorf("survey %s: %w", mapping.Region(region), err)
 		}

@@ -14,7 +14,7 @@ import (
 const (
 	// These are for each server, from all parts together.
 	preparationRequests = 13 // in flight
-	preparationSyncs    = 64
+	preparationSyncs    = 128
 	regionsAtOnce       = 1024
 	largeRegionsAtOnce  = 32 // each holds a large upload, which takes over 10 MB until it is encoded
 )
@@ -22,7 +22,7 @@ const (
 // loadCluster is the first half of preparation: the starting records, in the groups that the servers choose. It leaves
 // nothing on the part's machine, so other parts can do the second half.
 func (p *part) loadCluster(ctx context.Context) error {
-	return p.withOffice(ctx, func(h history) error { return p.inStep(ctx, h.loadRecords, p.showNeeds, p.applyAdvice) })
+	return p.withOffice(ctx, false, func(h history) error { return p.inStep(ctx, h.loadRecords, p.showNeeds, p.applyAdvice) })
 }
 
 // reachTimeZero is the second half: it brings a loaded cluster and the part's tablets to time 0.
@@ -30,11 +30,12 @@ func (p *part) reachTimeZero(ctx context.Context) error {
 	if err := os.MkdirAll(p.dir, 0o700); err != nil {
 		return err
 	}
-	return p.withOffice(ctx, func(h history) error { return p.inStep(ctx, h.play, p.regroupEarly) })
+	return p.withOffice(ctx, true, func(h history) error { return p.inStep(ctx, h.play, p.regroupEarly) })
 }
 
-func (p *part) withOffice(ctx context.Context, write func(history) error) error {
-	office, err := p.newBackOffice(ctx, p.shareOf(preparationRequests), p.routes.Dial)
+func (p *part) withOffice(ctx context.Context, ordered bool, write func(history) error) error {
+	defer p.pool.Close()
+	office, err := p.newBackOffice(ctx, officeOptions{inFlight: p.shareOf(preparationRequests), ordered: ordered})
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func (p *part) showNeeds(ctx context.Context) error {
 		asker, err := p.load(t, t.Held)
 		if err == nil {
 			asker.File = ""
-			_, err = asker.Sync(ctx)
+			_, err = asker.Sync(ctx, &p.pool)
 		}
 		return err
 	})
@@ -85,7 +86,7 @@ func (p *part) leave(ctx context.Context, tablets []*workload.Tablet, atOnce int
 	return forEach(ctx, atOnce, tablets, func(ctx context.Context, t *workload.Tablet) error {
 		leaver, err := p.load(t, t.Held)
 		if err == nil {
-			_, err = leaver.Sync(ctx)
+			_, err = leaver.Sync(ctx, &p.pool)
 		}
 		if err != nil {
 			return fmt.Errorf("tablet %d's last sync before the window: %w", t.Index, err)

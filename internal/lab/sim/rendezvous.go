@@ -16,15 +16,14 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// The machines of a run keep in step through counters in two ordinary records of the cluster under test. They exchange
+// The machines of a run keep in step through counters in ordinary records of the cluster under test. They exchange
 // nothing else.
 const (
 	stepRegion, stepType, stepRecord = "sim", "step", "counters"
-	// Arrivals at meetings are counted in a table that only one machine reads, since a read costs as much as the
-	// table's log is long.
-	arrivalType = "arrival"
+	// Meetings take turns among so many further tables, since a read costs as much as its table's log is long.
+	meetingTables = 64
 
-	loadersMet       = "loaded" // the loaders' meetings so far, or the arrivals at them
+	loadersMet       = "loaded" // arrivals at the loaders' meetings
 	partsMet         = "met"    // the same of all parts
 	partsPrepared    = "prepared"
 	serversRestarted = "restarted"
@@ -74,12 +73,15 @@ func join(ctx context.Context, o *operator, name string, run uint32, machines in
 		poll: max(shortestPoll, time.Duration(machines)*time.Second/pollsPerSecond),
 	}
 	described := []*pb.Field{{Name: runName, Value: fmt.Append(nil, run)}}
-	receipt, err := r.sender.Do(stepRegion, []*pb.Edit{
+	edits := []*pb.Edit{
 		{Type: stepType, Id: stepRecord, Fields: described, RequireHash: new(uint64)}, // only the first to join gets this
 		{Type: stepType, Id: stepRecord, Op: pb.Edit_PATCH, Fields: described, Require: described},
 		{Type: stepType, Id: name, Fields: described, RequireHash: new(uint64)},
-		{Type: arrivalType, Id: stepRecord, Fields: described, RequireHash: new(uint64)},
-	})
+	}
+	for meeting := range meetingTables {
+		edits = append(edits, &pb.Edit{Type: meetingTable(meeting), Id: stepRecord, Fields: described, RequireHash: new(uint64)})
+	}
+	receipt, err := r.sender.Do(stepRegion, edits)
 	for _, outcome := range receipt.GetOutcomes() {
 		switch outcome.Edit {
 		case 1:
@@ -100,17 +102,26 @@ func (r *rendezvous) close(failure error) {
 	defer r.giveUp()
 	defer time.AfterFunc(farewell, r.giveUp).Stop()
 	if failure != nil && !errors.Is(failure, errOtherFailed) {
-		_ = errors.Join(r.add(failures, 1), r.addIn(arrivalType, failures, 1)) // the failure itself is the news
+		tables := []string{stepType}
+		for meeting := range meetingTables {
+			tables = append(tables, meetingTable(meeting))
+		}
+		_ = r.addIn(tables, failures, 1) // the failure itself is the news
 	}
 	_ = r.sender.Close() // every upload has been waited for
 	r.reader.Close()
 }
 
-func (r *rendezvous) add(counter string, n int64) error { return r.addIn(stepType, counter, n) }
+func (r *rendezvous) add(counter string, n int64) error {
+	return r.addIn([]string{stepType}, counter, n)
+}
 
-func (r *rendezvous) addIn(table, counter string, n int64) error {
-	field := &pb.Field{Name: counter, Value: strconv.AppendInt(nil, n, 10)}
-	receipt, err := r.sender.Do(stepRegion, []*pb.Edit{{Type: table, Id: stepRecord, Op: pb.Edit_ADD, Fields: []*pb.Field{field}}})
+func (r *rendezvous) addIn(tables []string, counter string, n int64) error {
+	var edits []*pb.Edit
+	for _, table := range tables {
+		edits = append(edits, &pb.Edit{Type: table, Id: stepRecord, Op: pb.Edit_ADD, Fields: []*pb.Field{{Name: counter, Value: strconv.AppendInt(nil, n, 10)}}})
+	}
+	receipt, err := r.sender.Do(stepRegion, edits)
 	if err == nil && len(receipt.Outcomes) > 0 {
 		err = wire.ErrorOf(receipt.Outcomes[0].Rejection)
 	}
@@ -119,10 +130,10 @@ func (r *rendezvous) addIn(table, counter string, n int64) error {
 
 // await waits for a counter to reach a value, and returns it.
 func (r *rendezvous) await(ctx context.Context, counter string, atLeast int) (int64, error) {
-	return r.awaitIn(ctx, stepType, counter, atLeast, r.poll)
+	return r.awaitIn(ctx, stepType, counter, atLeast)
 }
 
-func (r *rendezvous) awaitIn(ctx context.Context, table, counter string, atLeast int, poll time.Duration) (int64, error) {
+func (r *rendezvous) awaitIn(ctx context.Context, table, counter string, atLeast int) (int64, error) {
 	backoff := exchange.Backoff{Patience: absence}
 	for began := time.Now(); ; {
 		counters, err := r.read(ctx, table)
@@ -138,7 +149,7 @@ func (r *rendezvous) awaitIn(ctx context.Context, table, counter string, atLeast
 			return counters[counter], nil
 		}
 		backoff.Reset()
-		if !link.SleepUntil(ctx, time.Now().Add(min(max(poll, time.Since(began)/8), longestPoll))) {
+		if !link.SleepUntil(ctx, time.Now().Add(min(max(r.poll, time.Since(began)/8), longestPoll))) {
 			return 0, ctx.Err()
 		}
 	}
@@ -153,23 +164,19 @@ func (r *rendezvous) meet(ctx context.Context, counter string, atLeast int) erro
 	return err
 }
 
-// meetings returns a function that returns when each of so many machines has called its own as often. One of them
-// must be the chair, who counts the arrivals and ends each meeting.
-func (r *rendezvous) meetings(counter string, machines int, chair bool) func(context.Context) error {
+func meetingTable(meeting int) string { return fmt.Sprint("meeting", meeting%meetingTables) }
+
+// meetings returns a function that returns when each of so many machines has called its own as often.
+func (r *rendezvous) meetings(counter string, machines int) func(context.Context) error {
 	held := 0
 	return func(ctx context.Context) error {
+		table, visits := meetingTable(held), 1+held/meetingTables
 		held++
-		if err := r.addIn(arrivalType, counter, 1); err != nil {
+		if err := r.addIn([]string{table}, counter, 1); err != nil {
 			return err
 		}
-		if !chair {
-			_, err := r.await(ctx, counter, held)
-			return err
-		}
-		if _, err := r.awaitIn(ctx, arrivalType, counter, held*machines, shortestPoll); err != nil {
-			return err
-		}
-		return r.add(counter, 1)
+		_, err := r.awaitIn(ctx, table, counter, visits*machines)
+		return err
 	}
 }
 

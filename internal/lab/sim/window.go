@@ -128,19 +128,19 @@ func (w *window) play(ctx context.Context, start time.Time) error {
 
 // playSchedule plays the reconnects and the back office.
 func (w *window) playSchedule(ctx context.Context) (err error) {
-	inFlight, dial := w.shareOf(windowRequests), w.routes.Dial
+	o := officeOptions{inFlight: w.shareOf(windowRequests)}
 	if w.w.HasLive() { // its writes are timed then, so few should wait for a request that a fault holds up
-		inFlight = max(inFlight, min(int(w.schedule.OfficeRate()*officeHeadroom.Seconds()), mostOfficeRequests))
+		o.inFlight = max(o.inFlight, min(int(w.schedule.OfficeRate()*officeHeadroom.Seconds()), mostOfficeRequests))
 	}
 	if slices.ContainsFunc(w.w.Events, func(e scenario.Event) bool { return e.Kind == scenario.DarkSite }) {
 		const unlimited = 1e12
 		officeLink := link.New(link.Profile{DownRate: unlimited, UpRate: unlimited, Paths: w.pathsFrom("")}, w.start)
 		defer officeLink.Close()
-		dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		o.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			return officeLink.Dial(ctx, network, w.routes.To(address))
 		}
 	}
-	w.office, err = w.newBackOffice(ctx, inFlight, dial)
+	w.office, err = w.newBackOffice(ctx, o)
 	if err != nil {
 		return err
 	}

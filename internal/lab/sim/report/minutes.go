@@ -89,25 +89,31 @@ func (r *Report) timeMinutes() {
 	}
 	for cohort, c := range w.Cohorts {
 		for _, kind := range []WaitKind{ForReconnect, ForChange, ForCall} {
-			samples := make([]int, len(r.Minutes))
-			for minute := range samples {
-				samples[minute] = len(r.Waits[series{cohort, kind, minute}])
-			}
-			first := 0
-			for _, end := range joinMinutes(samples) {
-				joined := r.Minutes[first:end]
-				wait := p99Of(r.Waits.pick(kind, func(s series) bool { return s.cohort == cohort && first <= s.minute && s.minute < end }))
+			r.eachRun(cohort, kind, false, func(joined []Minute, wait float64) {
 				for i := range joined {
 					joined[i].raise(kind, wait)
 					joined[i].Cohorts[c.Name].raise(kind, wait)
 				}
 				r.WorstMinuteWaitP99S = max(r.WorstMinuteWaitP99S, wait)
-				if !slices.ContainsFunc(joined, func(m Minute) bool { return !m.Calm }) {
-					r.WorstCalmMinuteWaitP99S = max(r.WorstCalmMinuteWaitP99S, wait)
-				}
-				first = end
-			}
+			})
+			r.eachRun(cohort, kind, true, func(_ []Minute, wait float64) { r.WorstCalmMinuteWaitP99S = max(r.WorstCalmMinuteWaitP99S, wait) })
 		}
+	}
+}
+
+// eachRun visits each run of joined minutes with its p99. With onlyCalm, the other minutes' waits are left out.
+func (r *Report) eachRun(cohort int, kind WaitKind, onlyCalm bool, visit func(joined []Minute, wait float64)) {
+	waits, samples := make([][]float32, len(r.Minutes)), make([]int, len(r.Minutes))
+	for minute, m := range r.Minutes {
+		if m.Calm || !onlyCalm {
+			waits[minute] = r.Waits[series{cohort, kind, minute}]
+			samples[minute] = len(waits[minute])
+		}
+	}
+	first := 0
+	for _, end := range joinMinutes(samples) {
+		visit(r.Minutes[first:end], p99Of(slices.Concat(waits[first:end]...)))
+		first = end
 	}
 }
 
@@ -134,9 +140,8 @@ func (r *Report) timeLive() {
 	if r.Live == nil {
 		return
 	}
-	all := func(series) bool { return true }
-	changes, calls := r.Waits.pick(ForChange, all), r.Waits.pick(ForCall, all)
+	changes, calls := r.Waits.pick(ForChange), r.Waits.pick(ForCall)
 	r.Live.Changes, r.Live.Calls = len(changes), len(calls)
-	r.Live.ChangeWaitP99S, r.Live.CallWaitP99S, r.Live.NoticeWaitP99S = p99Of(changes), p99Of(calls), p99Of(r.Waits.pick(ForNotice, all))
+	r.Live.ChangeWaitP99S, r.Live.CallWaitP99S, r.Live.NoticeWaitP99S = p99Of(changes), p99Of(calls), p99Of(r.Waits.pick(ForNotice))
 	r.Live.ChangeWaitP50S = float64(nearestRank(changes, 0.5))
 }

@@ -122,10 +122,10 @@ func (w Waits) Join(others Waits) {
 	}
 }
 
-// pick returns the waits of one kind in the series that match.
-func (w Waits) pick(kind WaitKind, matches func(series) bool) (picked []float32) {
+// pick returns the waits of one kind.
+func (w Waits) pick(kind WaitKind) (picked []float32) {
 	for s, waits := range w {
-		if s.kind == kind && matches(s) {
+		if s.kind == kind {
 			picked = append(picked, waits...)
 		}
 	}

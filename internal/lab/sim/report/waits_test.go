@@ -107,10 +107,9 @@ func TestTheWorstMinuteIsThatOfTheWorstCohortAndKind(t *testing.T) {
 		}
 	}
 
-	// A lone call joins all the minutes up to its own, and not all of those are calm.
-	r = finish(func(w Waits) { w.Add(live, ForCall, 3, 12*time.Second) })
-	if r.WorstMinuteWaitP99S != 12 || r.WorstCalmMinuteWaitP99S != 1.5 || r.Live.CallWaitP99S != 12 {
-		t.Errorf("with a slow call: %v, %v and %+v", r.WorstMinuteWaitP99S, r.WorstCalmMinuteWaitP99S, r.Live)
+	r = finish(func(w Waits) { w.Add(live, ForCall, 2, 12*time.Second); w.Add(live, ForCall, 3, 2*time.Second) })
+	if r.WorstMinuteWaitP99S != 12 || r.WorstCalmMinuteWaitP99S != 2 || r.Live.CallWaitP99S != 12 {
+		t.Errorf("with two calls, whose minutes are joined: %v, %v and %+v", r.WorstMinuteWaitP99S, r.WorstCalmMinuteWaitP99S, r.Live)
 	}
 	r = finish(func(w Waits) { w.Add(live, ForChange, 0, Never); w.Add(away, ForNotice, 0, time.Second) })
 	if r.WorstCalmMinuteWaitP99S != 1e9 || r.Live.ChangeWaitP99S != 1e9 || r.Live.NoticeWaitP99S != 1 {

@@ -69,14 +69,14 @@ func (t *Tablet) engine(s store, config device.Config) (*device.Device, error) {
 }
 
 // Sync brings the tablet up to date over an unlimited link, and returns its groups. A light tablet fetches heads only.
-func (t *Tablet) Sync(ctx context.Context) (held map[record.Table]device.Groups, err error) {
+func (t *Tablet) Sync(ctx context.Context, pool *exchange.Pool) (held map[record.Table]device.Groups, err error) {
 	s, err := t.open()
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	dial := func(ctx context.Context, address string) (net.Conn, error) { return t.Routes.Dial(ctx, "tcp", address) }
-	d, err := t.engine(s, device.Config{Patience: syncTimeout, Dial: dial})
+	d, err := t.engine(s, device.Config{Patience: syncTimeout, Dial: dial, Pool: pool})
 	if err != nil {
 		return nil, err
 	}
