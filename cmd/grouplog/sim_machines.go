@@ -45,7 +45,7 @@ func simServeCommand() *cobra.Command {
 	}
 	load := machineFlags(cmd, &o.MachineOptions, "node", &o.Servers, "parts", &o.Parts)
 	pageCacheFlag(cmd, &o.Options)
-	cmd.Flags().StringVar(&o.Data, "data", "", "the server's data `folder`; a wipe event empties it")
+	cmd.Flags().StringVar(&o.Data, "data", "", "the server's data `folder`; a wipe event empties it, and a saved preparation replaces it")
 	cmd.Flags().StringVar(&o.Device, "network-device", "", "without --networks: play partitions, cuts and slow links with tc on this `device`, which leads to the other servers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if o.Data == "" {
@@ -92,6 +92,7 @@ func machineFlags(cmd *cobra.Command, o *sim.MachineOptions, kind string, ofKind
 	cmd.Flags().IntVar(ofOthers, others, 0, "how many "+others+" the run has")
 	cmd.Flags().IntVar(&o.Loaders, "loaders", 0, "how many of the parts load the starting records; the others may start later (default: all)")
 	cmd.Flags().StringSliceVar(&o.Networks, "networks", nil, "the `addresses` of the machines that run \"sim network\", as host:first-port")
+	cmd.Flags().StringVar(&o.Prepared, "prepared", "", "start from this machine's preparation in this `folder`; if it is empty, only save one there")
 	cmd.Flags().StringVar(&o.Out, "out", ".", "write this machine's record in this `folder`")
 	return func(path string) (err error) {
 		share, err := parseShare(kind, *place)

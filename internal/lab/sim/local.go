@@ -34,7 +34,6 @@ type LocalOptions struct {
 	ServerCPUs   []int        // the cores that the servers share; default: all
 	Clients      int          // see play.Window
 	Keep         string       // run in this new folder and leave it; default: a temporary one
-	Prepared     string       // reuse the preparation in this folder, or save it there
 	Profiles     string       // write CPU profiles of the window to this folder
 	Rules        []rules.Rule // in force in the window; every write must pass them
 }
@@ -204,9 +203,11 @@ func (l *local) prepare(ctx context.Context) error {
 	if err := l.part.checkOpenFiles(); err != nil {
 		return err
 	}
-	reused, err := l.reusePreparation()
-	if err != nil {
-		return err
+	reused, layout := l.hasPreparation(), fmt.Sprintf("%d servers, %d shards and full copies %g", l.options.Servers, l.options.Shards, l.FullCopies)
+	if reused {
+		if err := l.part.reusePreparation(layout, l.dir); err != nil {
+			return err
+		}
 	}
 	l.logf("starting %d servers", l.options.Servers)
 	if err := l.startCluster(ctx, reused); err != nil {
@@ -223,13 +224,13 @@ func (l *local) prepare(ctx context.Context) error {
 		return err
 	}
 	l.part.left.HistoryCPU += l.serverCPU() - before
-	if l.options.Prepared == "" {
+	if l.Prepared == "" {
 		return nil
 	}
-	if err := cmp.Or(l.eachKeeper(ctx, stopServer), l.closeCluster(), l.savePreparation()); err != nil {
+	if err := cmp.Or(l.eachKeeper(ctx, stopServer), l.closeCluster(), l.savePreparation(layout, l.dir, l.part.left)); err != nil {
 		return err
 	}
-	_, err = l.costOf(ctx, func() error { return l.startCluster(ctx, true) })
+	_, err := l.costOf(ctx, func() error { return l.startCluster(ctx, true) })
 	return err
 }
 

@@ -34,7 +34,9 @@ func requirePassed(t *testing.T, r *report.Report, err error, reconnects, faults
 
 func TestRunPlaysEveryKindOfEventAndReusesItsPreparation(t *testing.T) {
 	t.Parallel()
-	o := LocalOptions{Options: testOptions(t, scenario.Options{}), Servers: 3, Shards: 4, Memory: "256MiB", Prepared: filepath.Join(t.TempDir(), "saved")}
+	o := LocalOptions{Options: testOptions(t, scenario.Options{}), Servers: 3, Shards: 4, Memory: "256MiB"}
+	saved := filepath.Join(t.TempDir(), "saved")
+	o.Prepared = saved
 	r, err := Run(t.Context(), o)
 	requirePassed(t, r, err, 300, 6)
 
@@ -44,6 +46,7 @@ func TestRunPlaysEveryKindOfEventAndReusesItsPreparation(t *testing.T) {
 				t.Parallel()
 				o := o
 				o.Options = testOptions(t, scenario.Options{NoFaults: true, Window: 2 * time.Second})
+				o.Prepared = saved
 				o.Scenario.Cohorts[0].Edits, o.Scenario.Cohorts[0].RTTMillis = edits, 0
 				r, err := Run(t.Context(), o)
 				requirePassed(t, r, err, 300, 0)

@@ -34,6 +34,8 @@ type MachineOptions struct {
 	// Networks are the machines that carry the links between servers, as host:port. Each listens on up to Servers² ports from that one.
 	Networks []string
 	Out      string // the folder for this machine's record
+
+	saves bool // the run only saves a preparation
 }
 
 const (
@@ -46,7 +48,7 @@ func (o *MachineOptions) check(among int) error {
 	if o.Parts < 1 || o.Servers < 1 || o.Number < 0 || o.Number >= among {
 		return fmt.Errorf("there is no number %d among %d; a run needs at least one part and one server", o.Number, among)
 	}
-	o.Loaders = cmp.Or(o.Loaders, o.Parts)
+	o.Loaders, o.saves = cmp.Or(o.Loaders, o.Parts), o.Prepared != "" && !o.hasPreparation()
 	if o.Loaders < 1 || o.Loaders > o.Parts {
 		return fmt.Errorf("%d of %d parts cannot be loaders", o.Loaders, o.Parts)
 	}
@@ -70,7 +72,11 @@ func (o *MachineOptions) join(ctx context.Context, name string) (*operator, *ren
 		return nil, nil, err
 	}
 	run := crc32.ChecksumIEEE(fmt.Append(nil, fingerprint(o.Scenario), o.Parts, o.Servers, o.Loaders, o.Networks))
-	steps, err := join(ctx, operator, name, run, o.Parts+o.Servers+len(o.Networks))
+	region := stepRegion
+	if o.saves {
+		region = savingRegion
+	}
+	steps, err := join(ctx, operator, region, name, run, o.Parts+o.Servers+len(o.Networks))
 	return operator, steps, err
 }
 
@@ -120,6 +126,22 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 
 	p := newPart(r, workload.Part{Index: o.Number, Count: o.Parts}, operator, dir)
 	p.meet = steps.meetings(partsMet, o.Parts)
+	layout := fmt.Sprintf("part %d of %d, %d servers and full copies %g", o.Number, o.Parts, o.Servers, o.FullCopies)
+	prepare := func() error {
+		if o.hasPreparation() {
+			return p.reusePreparation(layout, dir)
+		}
+		return inOrder(func() error { return o.loadCluster(ctx, p, steps) }, func() error { return p.reachTimeZero(ctx) })
+	}
+	if o.saves {
+		return inOrder(
+			prepare,
+			func() error { return r.savePreparation(layout, dir, p.left) },
+			func() error { return steps.add(partsPrepared, 1) },
+			func() error { _, err := steps.await(ctx, serversQuiet, o.Servers); return err },
+			func() error { return p.thenAnnounce(ctx, steps, serversStop) },
+		)
+	}
 	go p.schedule() // while the servers are busy with the load; it ends by itself
 	var w *window
 	var start time.Time
@@ -131,8 +153,7 @@ func RunPart(ctx context.Context, o MachineOptions) (err error) {
 	}()
 	return inOrder(
 		p.checkOpenFiles,
-		func() error { return o.loadCluster(ctx, p, steps) },
-		func() error { return p.reachTimeZero(ctx) },
+		prepare,
 		func() (err error) { w, err = p.newWindow(ctx); return err },
 		func() error { r.logf("waiting for the servers to restart"); return steps.add(partsPrepared, 1) },
 		func() error { return w.announceStart(ctx, steps, o.Servers) },

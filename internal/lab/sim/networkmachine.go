@@ -2,8 +2,11 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -48,6 +51,9 @@ func RunNetwork(ctx context.Context, o MachineOptions) (err error) {
 	r, err := newRun(o.Options)
 	if err != nil {
 		return err
+	}
+	if o.saves { // a preparation does not pass through here. The file tells the next run from this one
+		return errors.Join(os.MkdirAll(o.Prepared, 0o700), writeFile(filepath.Join(o.Prepared, preparationFile), savedPreparation{}))
 	}
 	operator, steps, err := o.join(ctx, fmt.Sprint("network", o.Number))
 	if err != nil {

@@ -14,50 +14,60 @@ import (
 
 const preparationFile = "preparation.bin"
 
-// savedPreparation lies beside a copy of the run's folder at time 0.
+// savedPreparation lies beside a copy of a folder at time 0: a run's on one machine, or a part's or a server's on many.
 type savedPreparation struct {
 	Setup string
 	Left  preparation
 }
 
 // setup names all that a preparation depends on. The window's length, its events and writes, and all links are not part of that.
-func (l *local) setup() string {
-	s := *l.Scenario
+// layout is the rest: what the caller is.
+func (r *run) setup(layout string) string {
+	s := *r.Scenario
 	s.Window, s.Cohorts, s.Photos = 0, nil, scenario.Photos{}
 	s.Sites, s.Dispatch, s.Notices = scenario.Sites{Zones: s.Sites.Zones}, scenario.Dispatch{}, nil
-	for _, c := range l.Scenario.Cohorts {
+	for _, c := range r.Scenario.Cohorts {
 		s.Cohorts = append(s.Cohorts, scenario.Cohort{Name: c.Name, Tablets: c.Tablets, OfflineHours: c.OfflineHours, Need: c.Need, Moved: c.Moved})
 	}
 	s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(e scenario.Event) bool { return e.Kind.IsFault() || !e.BeforeWindow() })
-	return fmt.Sprintf("scenario %x at scale %g with %d readers, %d servers, %d shards and full copies %g",
-		fingerprint(&s), s.Scale, s.Readers, l.options.Servers, l.options.Shards, l.FullCopies)
+	return fmt.Sprintf("scenario %x at scale %g with %d readers, %s", fingerprint(&s), s.Scale, s.Readers, layout)
 }
 
-// reusePreparation copies a saved preparation into the run's folder, and reports whether there was one.
-func (l *local) reusePreparation() (bool, error) {
-	from := l.options.Prepared
-	if entries, _ := os.ReadDir(from); len(entries) == 0 {
-		return false, nil
-	}
+// hasPreparation reports whether there is one to start from.
+func (o *Options) hasPreparation() bool {
+	entries, _ := os.ReadDir(o.Prepared)
+	return len(entries) > 0
+}
+
+// readPreparation requires the saved preparation to suit the run.
+func (r *run) readPreparation(layout string) (preparation, error) {
 	var saved savedPreparation
-	if err := readFile(filepath.Join(from, preparationFile), &saved); err != nil {
-		return false, fmt.Errorf("%s is neither empty nor a whole preparation: %w", from, err)
+	if err := readFile(filepath.Join(r.Prepared, preparationFile), &saved); err != nil {
+		return saved.Left, fmt.Errorf("%s is neither empty nor a whole preparation: %w", r.Prepared, err)
 	}
-	if saved.Setup != l.setup() {
-		return false, fmt.Errorf("%s was prepared for %s, but this run is %s", from, saved.Setup, l.setup())
+	if saved.Setup != r.setup(layout) {
+		return saved.Left, fmt.Errorf("%s was prepared for %s, but this run is %s", r.Prepared, saved.Setup, r.setup(layout))
 	}
-	l.logf("reusing the preparation in %s", from)
-	l.part.left = saved.Left
-	return true, copyTree(from, l.dir)
+	r.logf("reusing the preparation in %s", r.Prepared)
+	return saved.Left, nil
 }
 
-// savePreparation needs the servers to be stopped.
-func (l *local) savePreparation() error {
-	l.logf("saving the preparation in %s", l.options.Prepared)
-	if err := copyTree(l.dir, l.options.Prepared); err != nil {
+// reusePreparation copies the saved preparation into a folder.
+func (p *part) reusePreparation(layout, dir string) (err error) {
+	p.left, err = p.readPreparation(layout)
+	if err != nil {
 		return err
 	}
-	return writeFile(filepath.Join(l.options.Prepared, preparationFile), savedPreparation{l.setup(), l.part.left})
+	return copyTree(p.Prepared, dir)
+}
+
+// savePreparation copies a folder, in which no server may be running.
+func (r *run) savePreparation(layout, dir string, left preparation) error {
+	r.logf("saving the preparation in %s", r.Prepared)
+	if err := copyTree(dir, r.Prepared); err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(r.Prepared, preparationFile), savedPreparation{r.setup(layout), left})
 }
 
 // copyTree copies a folder. The store's tables and segments never change after a stop, so they are linked where that is possible.
@@ -69,7 +79,7 @@ func copyTree(from, to string) error {
 		relative, err := filepath.Rel(from, source)
 		target, extension := filepath.Join(to, relative), filepath.Ext(source)
 		switch {
-		case err != nil:
+		case err != nil || relative == preparationFile:
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(target, 0o700)

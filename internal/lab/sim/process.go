@@ -64,7 +64,9 @@ func (s *serverProcess) end(signal os.Signal) error {
 	if err := errors.Join(s.signal(signal), s.Resume()); err != nil {
 		return err
 	}
-	<-s.gone
+	if s.gone != nil { // or else it has never run
+		<-s.gone
+	}
 	return nil
 }
 

@@ -20,6 +20,8 @@ import (
 // nothing else.
 const (
 	stepRegion, stepType, stepRecord = "sim", "step", "counters"
+	// A saved preparation holds the counters of the run that made it, so that run has a region of its own.
+	savingRegion = "sim-saving"
 	// Meetings take turns among so many further tables, since a read costs as much as its table's log is long.
 	meetingTables = 64
 
@@ -32,7 +34,8 @@ const (
 	partsPlayed      = "played"
 	faultsOver       = "kept" // by the servers and the network machines
 	networksReady    = "carrying"
-	dayStart         = "day" // like timeZero
+	dayStart         = "day"  // like timeZero
+	serversStop      = "stop" // likewise, to save a preparation
 	dayMeasured      = "measured"
 	failures         = "failed"
 	runName          = "run"
@@ -52,14 +55,16 @@ var errOtherFailed = errors.New("another machine of the run has failed; see its 
 
 // rendezvous is one machine's view of the counters.
 type rendezvous struct {
+	region string
 	sender *sender.Sender
 	reader *office.Client
 	poll   time.Duration
+	closed bool
 	giveUp context.CancelFunc // stops the sender
 }
 
 // join enters a run under a name that nobody has used on this cluster. All who join must describe the run alike.
-func join(ctx context.Context, o *operator, name string, run uint32, machines int) (*rendezvous, error) {
+func join(ctx context.Context, o *operator, region, name string, run uint32, machines int) (*rendezvous, error) {
 	profile, err := o.officeProfile(name)
 	if err != nil {
 		return nil, err
@@ -68,7 +73,7 @@ func join(ctx context.Context, o *operator, name string, run uint32, machines in
 	options.InFlight, options.Patience, options.Stall = 1, absence, exchange.DefaultStall
 	ctx, giveUp := context.WithCancel(ctx)
 	r := &rendezvous{
-		giveUp: giveUp,
+		region: region, giveUp: giveUp,
 		sender: sender.New(ctx, options), reader: office.NewClient(options.Options),
 		poll: max(shortestPoll, time.Duration(machines)*time.Second/pollsPerSecond),
 	}
@@ -81,7 +86,7 @@ func join(ctx context.Context, o *operator, name string, run uint32, machines in
 	for meeting := range meetingTables {
 		edits = append(edits, &pb.Edit{Type: meetingTable(meeting), Id: stepRecord, Fields: described, RequireHash: new(uint64)})
 	}
-	receipt, err := r.sender.Do(stepRegion, edits)
+	receipt, err := r.sender.Do(r.region, edits)
 	for _, outcome := range receipt.GetOutcomes() {
 		switch outcome.Edit {
 		case 1:
@@ -98,7 +103,12 @@ func join(ctx context.Context, o *operator, name string, run uint32, machines in
 }
 
 // close tells the others if this machine has failed, so that they do not wait for it.
+// Further calls do nothing.
 func (r *rendezvous) close(failure error) {
+	if r.closed {
+		return
+	}
+	r.closed = true
 	defer r.giveUp()
 	defer time.AfterFunc(farewell, r.giveUp).Stop()
 	if failure != nil && !errors.Is(failure, errOtherFailed) {
@@ -121,7 +131,7 @@ func (r *rendezvous) addIn(tables []string, counter string, n int64) error {
 	for _, table := range tables {
 		edits = append(edits, &pb.Edit{Type: table, Id: stepRecord, Op: pb.Edit_ADD, Fields: []*pb.Field{{Name: counter, Value: strconv.AppendInt(nil, n, 10)}}})
 	}
-	receipt, err := r.sender.Do(stepRegion, edits)
+	receipt, err := r.sender.Do(r.region, edits)
 	if err == nil && len(receipt.Outcomes) > 0 {
 		err = wire.ErrorOf(receipt.Outcomes[0].Rejection)
 	}
@@ -202,6 +212,6 @@ func (r *rendezvous) read(ctx context.Context, table string) (map[string]int64, 
 	var record struct {
 		Counters map[string]int64 `json:"fields"`
 	}
-	err := r.reader.Do(ctx, office.Call{Path: []string{"tables", stepRegion, table, "records", stepRecord}}, &record)
+	err := r.reader.Do(ctx, office.Call{Path: []string{"tables", r.region, table, "records", stepRecord}}, &record)
 	return record.Counters, err
 }

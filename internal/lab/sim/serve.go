@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/usage"
 )
@@ -64,6 +65,10 @@ func RunServer(ctx context.Context, o ServerOptions) (err error) {
 		m.process.via = saved.Via
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
+	case o.hasPreparation():
+		if err := m.restore(); err != nil {
+			return err
+		}
 	}
 	if err := m.Start(); err != nil {
 		return err
@@ -75,6 +80,9 @@ func RunServer(ctx context.Context, o ServerOptions) (err error) {
 	}
 	defer func() { steps.close(err) }()
 	m.steps, m.admin = steps, operator.admin.At(o.Profile.Addresses[o.Number])
+	if m.options.saves {
+		return m.saveWhenPrepared(ctx)
+	}
 	if !resuming {
 		saved.Start, err = m.reachTimeZero(ctx, operator)
 	}
@@ -133,6 +141,34 @@ func (m *serverMachine) resume(saved *progress) {
 		Kind: "outage", Target: fmt.Sprint("server ", m.number), AtS: lost.Seconds(), UntilS: m.resumedAt.Seconds(),
 	})
 	m.logf("going on after an outage from %.1f to %.1f s", lost.Seconds(), m.resumedAt.Seconds())
+}
+
+func (m *serverMachine) layout() string {
+	return fmt.Sprintf("server %d of %d and %d parts", m.number, m.servers, m.options.Parts)
+}
+
+// saveWhenPrepared stops the server at the moment at which all do, so that their copies belong together.
+func (m *serverMachine) saveWhenPrepared(ctx context.Context) error {
+	var stop time.Time
+	return inOrder(
+		func() error { _, err := m.steps.await(ctx, partsPrepared, m.options.Parts); return err },
+		func() error { return m.awaitQuiet(ctx) },
+		func() error { return m.steps.add(serversQuiet, 1) },
+		func() (err error) { stop, err = m.steps.awaitStart(ctx, serversStop); return err },
+		func() error { m.steps.close(nil); link.SleepUntil(ctx, stop); return ctx.Err() },
+		m.Stop,
+		func() error { return m.savePreparation(m.layout(), m.Dir(), preparation{}) },
+	)
+}
+
+// restore replaces the server's data by the saved preparation.
+func (m *serverMachine) restore() error {
+	return inOrder(
+		func() error { _, err := m.readPreparation(m.layout()); return err },
+		func() error { return os.MkdirAll(m.Dir(), 0o700) },
+		m.Wipe,
+		func() error { return copyTree(m.Prepared, m.Dir()) },
+	)
 }
 
 // reachTimeZero restarts the server once the parts have prepared, and returns time 0.

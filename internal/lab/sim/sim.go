@@ -38,8 +38,11 @@ type Options struct {
 	Through []string
 	// DropPageCache, if set, is how often the servers' files are put out of memory during the window.
 	DropPageCache time.Duration
-	Binary        string    // the grouplog executable; default: this one
-	Log           io.Writer // gets a line for each step; default: none
+	// Prepared is a folder with a preparation to start from. If it is empty, the run saves one there. On many machines each
+	// has its own, and a run that saves one ends with that.
+	Prepared string
+	Binary   string    // the grouplog executable; default: this one
+	Log      io.Writer // gets a line for each step; default: none
 }
 
 // run is what the pieces of a run share.

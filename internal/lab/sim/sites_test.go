@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -87,7 +88,7 @@ func freePorts(t *testing.T, count int) string {
 	}
 }
 
-func TestManyMachinesPlaySitesAndLiveTablets(t *testing.T) {
+func TestManyMachinesPlaySitesAndLiveTabletsFromASavedPreparation(t *testing.T) {
 	t.Parallel()
 	const parts, servers = 2, 3
 	options, out := sitesOptions(t, scenario.Options{Window: 12 * time.Second}), t.TempDir()
@@ -98,12 +99,26 @@ func TestManyMachinesPlaySitesAndLiveTablets(t *testing.T) {
 	machine := func(number int) MachineOptions {
 		return MachineOptions{Options: options, Profile: formed.Profile(), Number: number, Parts: parts, Servers: servers, Networks: networks, Out: out}
 	}
-	serving, machines := takeOver(t, formed, machine)
-	for i := range networks {
-		machines.Go(func() error { return RunNetwork(serving, machine(i)) })
+	saved := t.TempDir()
+	with := func(role string) func(int) MachineOptions {
+		return func(number int) MachineOptions {
+			o := machine(number)
+			o.Prepared = filepath.Join(saved, fmt.Sprint(role, number))
+			return o
+		}
 	}
-	if err := forEach(t.Context(), -1, numbers(parts, 1), func(ctx context.Context, i int) error { return RunPart(ctx, machine(i)) }); err != nil {
-		t.Fatal(err)
+	for _, onlySaves := range []bool{true, false} {
+		serving, machines := takeOver(t, formed, with("server"))
+		for i := range networks {
+			machines.Go(func() error { return RunNetwork(serving, with("network")(i)) })
+		}
+		err := forEach(t.Context(), -1, numbers(parts, 1), func(ctx context.Context, i int) error { return RunPart(ctx, with("part")(i)) })
+		if err == nil && onlySaves {
+			err = machines.Wait()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 	r, err := Merge(workload.Part{}, out)
 	requireLivePassed(t, r, err, 5)
