@@ -31,7 +31,9 @@ type Options struct {
 	// Unsequenced keeps no receipts on the server. An upload that is retried may then apply twice, even much later.
 	Unsequenced bool
 	// Ordered applies a region's uploads in the order that they were handed over. A region then has one request in flight.
-	Ordered  bool
+	Ordered bool
+	// Gather is how long a request waits for more uploads after its first. It suits a caller that hands them over in bursts.
+	Gather   time.Duration
 	Patience time.Duration // how long to retry without progress; default DefaultPatience
 	// Succession, if set, continues the numbers of earlier senders.
 	Succession *Succession

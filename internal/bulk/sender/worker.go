@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,6 +43,7 @@ func (w *worker) take() []*job {
 		if len(jobs) == 0 {
 			select {
 			case j = <-w.queue:
+				time.Sleep(w.options.Gather)
 			case <-w.ctx.Done():
 			}
 		} else {

@@ -21,6 +21,9 @@ type backOffice struct {
 	saved atomic.Int64 // writes
 }
 
+// burstTime is about how long a part takes to make a minute of the history's uploads.
+const burstTime = 20 * time.Millisecond
+
 // officeOptions say how a back office sends.
 type officeOptions struct {
 	inFlight int                                                                  // requests
@@ -35,6 +38,9 @@ func (p *part) newBackOffice(ctx context.Context, o officeOptions) (*backOffice,
 	}
 	options := sender.For(profile)
 	options.Dial, options.Ordered = p.routes.Dial, o.ordered
+	if o.ordered { // or else the rest of a burst would wait for the commit of its first upload
+		options.Gather = burstTime
+	}
 	if o.dial != nil {
 		options.Dial = o.dial
 	}
