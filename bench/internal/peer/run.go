@@ -228,9 +228,9 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	start := time.Now().Add(play.Lead)
 	var tablets []report.Tablet
 	var cpu []time.Duration
-	var ownCPU time.Duration
+	var own usage.Usage
 	group, live := errgroup.WithContext(ctx)
-	group.Go(func() (err error) { cpu, ownCPU, err = r.meter(live, start); return err })
+	group.Go(func() (err error) { cpu, own, err = r.meter(live, start); return err })
 	group.Go(func() (err error) { tablets, err = window.Play(live, r, start); return err })
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -250,7 +250,8 @@ func (r *run) play(ctx context.Context) (*report.Report, error) {
 	if err := r.addDeferred(ctx, result, process.Total(before)+process.Total(cpu)); err != nil {
 		return nil, err
 	}
-	result.Servers.WrittenBytes, result.Simulator.CPUS = window.WrittenBytes(), ownCPU.Seconds()
+	result.Servers.WrittenBytes, result.Simulator.CPUS = window.WrittenBytes(), own.CPU.Seconds()
+	result.Simulator.PeakRSSBytes = own.PeakRSS
 	for _, t := range r.tablets {
 		for _, e := range t.unanswered {
 			r.model.unknown[e.Group] = true
@@ -303,25 +304,25 @@ func (r *run) addDeferred(ctx context.Context, result *report.Report, counted ti
 	return err
 }
 
-// meter returns the CPU time of each server, and of this process, from time 0 until the last tablet has finished, as
+// meter returns the CPU time of each server, and what this process has used, from time 0 until the last tablet has finished, as
 // grouplog's is counted. At saturation the back office's writes can go on long after that.
-func (r *run) meter(ctx context.Context, start time.Time) (servers []time.Duration, own time.Duration, err error) {
+func (r *run) meter(ctx context.Context, start time.Time) (servers []time.Duration, own usage.Usage, err error) {
 	link.SleepUntil(ctx, start.Add(-play.MeterLead))
 	self := usage.NewMeter(os.Getpid)
 	before, err := r.servers.CPU()
 	if err != nil {
-		return nil, 0, err
+		return nil, own, err
 	}
 	for range r.tablets {
 		select {
 		case <-r.finished:
 		case <-ctx.Done():
-			return nil, 0, ctx.Err()
+			return nil, own, ctx.Err()
 		}
 	}
 	servers, err = r.servers.CPU()
 	for i := range servers {
 		servers[i] -= before[i]
 	}
-	return servers, self.Sample().CPU, err
+	return servers, self.Sample(), err
 }
