@@ -220,24 +220,3 @@ func plantErrors(t *testing.T, samples *records.Samples) {
 		}
 	}
 }
-
-func TestOnlyAFullCopysEditThatAwaitsItsRecordsReceiptMayBeOvertaken(t *testing.T) {
-	s, err := scenario.Parse([]byte(testScenario), scenario.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	a, b := workload.Write{Key: workload.Key{Number: 1}}, workload.Write{Key: workload.Key{Number: 2}}
-	for _, c := range []struct {
-		positions      map[int]uint64 // of writes to a, a and b
-		fullCopy, want bool
-	}{
-		{map[int]uint64{0: 1, 1: 2, 2: 1}, true, true},
-		{map[int]uint64{0: 1, 1: 2, 2: 1}, false, false},
-		{map[int]uint64{0: 2, 1: 2, 2: 1}, true, false},
-		{map[int]uint64{0: 2, 1: 1, 2: 2}, true, false},
-	} {
-		if got := inOrder(workload.New(s), &workload.Tablet{EditCount: 3}, []workload.Write{a, a, b}, c.positions, c.fullCopy); got != c.want {
-			t.Errorf("%+v: in order is %v", c, got)
-		}
-	}
-}

@@ -27,7 +27,7 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 	deal := func(tablet int, writes []workload.Write, receipts []Receipt) bool {
 		positions := map[int]uint64{}
 		for _, r := range receipts {
-			u := upload{Receipt: r, tablet: tablet, restates: e.Tablets[tablet].hasFullCopy()}
+			u := upload{Receipt: r, tablet: tablet, restates: e.Tablets[tablet] != nil && e.Tablets[tablet].TablesRead > 0}
 			for _, edit := range r.Edits {
 				if _, twice := positions[edit]; twice || edit < 0 || edit >= len(writes) {
 					return false
@@ -36,7 +36,7 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 			}
 			uploads = append(uploads, u)
 		}
-		if tablet != nobody && len(positions) == len(writes) && !inOrder(w, &w.Tablets[tablet], writes, positions, e.Tablets[tablet].hasFullCopy()) {
+		if tablet != nobody && len(positions) == len(writes) && !inOrder(w, &w.Tablets[tablet], writes, positions) {
 			found.add("tablet %d: its edits were applied out of order", tablet)
 		}
 		return len(positions) == len(writes)
@@ -69,8 +69,6 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 	return uploads, known
 }
 
-func (t *Trace) hasFullCopy() bool { return t != nil && t.TablesRead > 0 }
-
 // largeEdit is a size that a call must have for the library to send it apart from the others. It allows for the encoding.
 const largeEdit = 60 << 10
 
@@ -86,9 +84,8 @@ func isLarge(w *workload.Workload, call []workload.Write) bool {
 }
 
 // inOrder reports whether a tablet's writes applied in the order in which it made them. Others may overtake only a write
-// that the library holds back: those of a large call, and those after them on their records. A full copy also holds back
-// a call that depends on the outcome of an earlier one to its record. Nothing overtakes a write to the same record.
-func inOrder(w *workload.Workload, t *workload.Tablet, writes []workload.Write, positions map[int]uint64, fullCopy bool) bool {
+// that the library holds back: those of a large call, and those after them on their records. Nothing overtakes a write to the same record.
+func inOrder(w *workload.Workload, t *workload.Tablet, writes []workload.Write, positions map[int]uint64) bool {
 	var reached uint64 // by the writes that none may overtake
 	last, heldBack := map[workload.Key]uint64{}, map[workload.Key]bool{}
 	for i, write := range writes {
@@ -96,9 +93,7 @@ func inOrder(w *workload.Workload, t *workload.Tablet, writes []workload.Write, 
 			return false
 		}
 		first, end := t.CallOf(i)
-		waits := isLarge(w, writes[first:end]) || slices.ContainsFunc(writes[first:end], func(other workload.Write) bool {
-			return heldBack[other.Key] || fullCopy && last[other.Key] != 0 && last[other.Key] < positions[i]
-		})
+		waits := isLarge(w, writes[first:end]) || slices.ContainsFunc(writes[first:end], func(other workload.Write) bool { return heldBack[other.Key] })
 		last[write.Key], heldBack[write.Key] = positions[i], waits
 		if !heldBack[write.Key] {
 			reached = positions[i]
