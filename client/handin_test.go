@@ -73,8 +73,8 @@ func TestATabletThatIsReinstatedAsItHandsInKeepsItsStoreAndAppliesNoFailedCall(t
 		listed   int
 	}{
 		"before its edits arrive": {2, nil, []string{`rejected precondition_failed {"note":"failed"} null`}, `synced  {"note":"other"}`, 0},
-		"after they have":         {3, nil, []string{`parked device_erased {"note":"other"} null`, `parked device_erased {"note":"failed"} null`}, "none", 1},
-		"on a 0.3.0 node":         {2, withoutSurrender, []string{`rejected forbidden {"note":"other"} null`, `rejected forbidden {"note":"failed"} null`}, "none", 1},
+		"after they have":         {3, nil, []string{`parked device_erased {"note":"failed"} null`, `parked device_erased {"note":"other"} null`}, "none", 1},
+		"on a 0.3.0 node":         {2, withoutSurrender, []string{`rejected precondition_failed {"note":"failed"} null`, `rejected forbidden {"note":"other"} null`}, "none", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,6 +94,26 @@ func TestATabletThatIsReinstatedAsItHandsInKeepsItsStoreAndAppliesNoFailedCall(t
 			}
 		})
 	}
+}
+
+func TestALargeFailedCallIsHandedInOverALinkThatNeverCarriesItWhole(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north)
+	ana.apply(client.Patch(seventeen, client.Fields{"sketch": noise(400_000)}).If(client.Fields{"status": "open"}))
+	ben.apply(client.Patch(seventeen, client.Fields{"status": "held"})).sync()
+	ana.sync()
+	command(t, site, "erase", "ana")
+	proxy, config := site.NewFilter(func(r *http.Request) *wire.Refusal {
+		if r.URL.Path == wire.SyncPath && r.ContentLength > 100_000 {
+			t.Errorf("a request of %d bytes would start afresh after every drop", r.ContentLength)
+		}
+		return nil
+	}), configFor(site, "ana")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	if err := ana.as(config).Sync(t.Context()); !errors.Is(err, client.ErrErased) {
+		t.Fatal(err)
+	}
+	wantListed(t, site, map[string]int{"sketch": 1})
 }
 
 func TestAnotherUsersFileIsNotHandedInWithoutAnOrder(t *testing.T) {

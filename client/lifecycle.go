@@ -235,7 +235,7 @@ func (c *Client) erase(ctx context.Context, o *opening) error {
 	// Edits can be parked on the way, or be made meanwhile.
 	const rounds = 4
 	for range rounds {
-		if err := errors.Join(o.store.RequeueProblems(), o.oweHandedIn()); err != nil {
+		if err := o.oweHandedIn(); err != nil {
 			return err
 		}
 		if err := o.device.Surrender(ctx); err != nil {

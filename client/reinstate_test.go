@@ -56,3 +56,15 @@ func TestFailedCallsStayProblemsIfTheOrderToEraseIsWithdrawn(t *testing.T) {
 		})
 	}
 }
+
+// Release 0.4.0 made the fixture in the story above, where nothing has arrived. It had queued the failed call again, and sealed it.
+func TestAFailedCallThatAnEarlierReleaseWasHandingInNeverApplies(t *testing.T) {
+	t.Parallel()
+	site, path := restoredFor(t, "testdata/format-3-handing-in.db.gz")
+	const failed = `rejected precondition_failed {"note":"mine"} null`
+	ana := reopen(t, path, only(site, "ana"))
+	ana.wantProblems(failed)
+	ana.want(seventeen, `problem p {"status":"open"}`)
+	ana.sync().wantProblems(failed)
+	ana.want(seventeen, `problem p {"status":"open"}`)
+}

@@ -12,4 +12,6 @@
 
 **Left.** Those that 0.3.0 has queued again cannot be told from other edits.
 
+Since 0.5.0 such calls are [handed in outside the queue](../moved-calls.md#calls-that-are-not-sent-on), and stay problems meanwhile, so that table and its wait are gone.
+
 **Test.** `TestFailedCallsStayProblemsIfTheOrderToEraseIsWithdrawn`, with and without a receipt before the cut.

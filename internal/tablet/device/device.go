@@ -89,8 +89,8 @@ type Device struct {
 	unended   []Unended
 	client    *exchange.Client
 	running   *run
-	handingIn bool // see awaitsOrder
-	cutModels int  // how often in a row a TableStart has been cut short
+
+	cutModels int // how often in a row a TableStart has been cut short
 
 	mu        sync.Mutex
 	tables    map[record.Table]*Table // the running sync alone changes it and its tables' Groups, so it reads them unlocked

@@ -169,7 +169,9 @@ func (r *run) transfer(ctx context.Context, large []largeUpload) {
 }
 
 func (r *run) transferOne(ctx context.Context, large largeUpload) (u *Upload, err error) {
-	if f := large.sealed; f != nil {
+	if f := large.sealed; f != nil && f.handIn != nil {
+		u = &Upload{ChainID: f.ChainID, Size: len(f.frame.Content), frame: f.frame}
+	} else if f != nil {
 		u = &Upload{ChainID: f.ChainID, Edits: f.Edits, Size: f.Size}
 		u.frame, err = r.content(f)
 	} else {

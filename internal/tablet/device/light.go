@@ -237,16 +237,10 @@ func (*Light) FollowsRecords() bool { return false }
 func (*Light) Suspects() ([]int64, error) { return nil, nil }
 
 // HandIns implements Store. It keeps no failed calls.
-func (*Light) HandIns(func(string) bool) ([]HandIn, error) { return nil, nil }
+func (*Light) HandIns(bool, func(HandIn) bool) ([]HandIn, error) { return nil, nil }
 
 // EndHandIn implements Store.
-func (*Light) EndHandIn(int64) error { return nil }
-
-// HandingIn implements Store. It keeps no failed calls.
-func (*Light) HandingIn() (bool, error) { return false, nil }
-
-// Reinstate implements Store.
-func (*Light) Reinstate() error { return nil }
+func (*Light) EndHandIn(HandIn) error { return nil }
 
 // Adds implements Store. It shows no records, so it cannot show one twice.
 func (*Light) Adds() ([]Add, error) { return nil, nil }

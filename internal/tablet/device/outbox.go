@@ -67,9 +67,6 @@ func (r *run) outbox() (*outbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	if awaits, err := r.awaitsOrder(); awaits || err != nil {
-		return new(outbox), err
-	}
 	if r.device.guardFollowers(calls) {
 		if err := r.device.saveQueue(); err != nil {
 			return nil, err
@@ -104,7 +101,7 @@ func (r *run) outbox() (*outbox, error) {
 		}
 		r.addCalls(o, sources[id], ready)
 	}
-	if err := r.inquireAfterForks(sources); err != nil {
+	if err := cmp.Or(r.inquireAfterForks(sources), r.addHandIns(o)); err != nil {
 		return nil, err
 	}
 	r.transfers.keep(known, o.arrived)
@@ -115,7 +112,7 @@ func (r *run) outbox() (*outbox, error) {
 		}
 	}
 	slices.SortFunc(o.sources, func(a, b *source) int { return cmp.Compare(a.oldest(), b.oldest()) })
-	return o, r.addHandIns(o)
+	return o, nil
 }
 
 // mayTry is false while a live sync's pause lasts for a chain that has stalled.

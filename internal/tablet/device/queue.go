@@ -76,7 +76,7 @@ type Upload struct {
 	frame   *pb.Upload // the content, while the upload is on its way
 	probes  *Upload    // set if it is only a probe for that one
 	inquiry bool       // see forks.go
-	handsIn bool       // see handins.go
+	handIn  *HandIn    // see handins.go
 }
 
 // regions returns the upload's region, and those that it takes records to.

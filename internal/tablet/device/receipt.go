@@ -29,7 +29,7 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 
 // answer acts on a receipt.
 func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
-	if u.handsIn {
+	if u.handIn != nil {
 		return x.answerHandIn(u, receipt)
 	}
 	if u.inquiry {

@@ -67,9 +67,6 @@ func (r *run) request(ctx context.Context) (err error) {
 	if r.confirming {
 		return wire.ErrNotOrdered
 	}
-	if r.device.handingIn {
-		return r.device.reinstate()
-	}
 	err = x.round()
 	for err == nil && x.message.Live {
 		err = x.watch(ctx, cancel)

@@ -73,7 +73,7 @@ func (r *run) plan() (*plan, error) {
 			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
 		}
 		p.frames = append(p.frames, u.frame)
-		if u.inquiry || u.handsIn { // it releases no receipt, and changes no table
+		if u.inquiry || u.handIn != nil { // it releases no receipt, and changes no table
 			p.oldest = append(p.oldest, 1)
 			continue
 		}

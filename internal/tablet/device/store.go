@@ -58,13 +58,9 @@ type Store interface {
 	Restoring(outlived bool) (Restoring, error)
 	// Suspects returns the unsent calls that depend on a parked one, and are parked too if a claim is refused; see copies.go.
 	Suspects() ([]int64, error)
-	// HandIns returns the first calls that are still to be handed in, of the authors for whom by is true. EndHandIn forgets one.
-	HandIns(by func(author string) bool) ([]HandIn, error)
-	EndHandIn(call int64) error
-	// HandingIn reports whether failed calls have been queued again for an order to erase.
-	HandingIn() (bool, error)
-	// Reinstate makes problems of those again.
-	Reinstate() error
+	// HandIns returns the first wanted calls that are still to be handed in. EndHandIn is for one that has been.
+	HandIns(erasing bool, wanted func(HandIn) bool) ([]HandIn, error)
+	EndHandIn(HandIn) error
 	// SaveQueue is durable when it returns if the change says Sending.
 	SaveQueue(*QueueChange) error
 	// Expire drops the uploads that have been retained for this long by both clocks. serverTime is zero if the node gave none.

@@ -125,6 +125,7 @@ type run struct {
 	sought       map[record.Sequence]sought // by upload; see reached.go
 	unasked      []Add                      // likewise
 	barred       map[ChainID]bool           // other users' chains in which the cluster has refused an upload of the run
+	declined     map[int64]bool             // calls that the cluster has refused to take before an erase
 	stalled      exchange.Backoff           // paces a live sync's backlog
 	stalledUntil time.Time
 	transfers    transfers
@@ -165,7 +166,7 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	d.report(func(s *Status) { s.Result = Result{} })
 	r.device, r.backoff = d, exchange.Backoff{First: 100 * time.Millisecond, Longest: 30 * time.Second, Patience: d.config.Patience, Roaming: true}
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
-	r.wholeValues, r.outages = map[record.Table]bool{}, map[record.Table]outage{}
+	r.wholeValues, r.outages, r.declined = map[record.Table]bool{}, map[record.Table]outage{}, map[int64]bool{}
 	r.doubted, r.barred, r.sought = map[ChainID]bool{}, map[ChainID]bool{}, map[record.Sequence]sought{}
 	r.unmoved = map[RecordName]bool{}
 	err := r.loop(ctx)

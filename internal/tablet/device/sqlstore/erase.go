@@ -14,33 +14,25 @@ func (p Problem) unknownToOffice() bool {
 	return device.Failed(p.Outcome) && !knownToOffice(p.Outcome) && p.Outcome.Rejection.GetCode() != record.CodeErased && p.Edit.Region != "" && p.Edit.Op != opLost
 }
 
-// RequeueProblems queues again each failed call that the office has no record of, so that a device that is to be erased hands it in.
-// The table "handing_in" keeps their outcomes, in case the order is withdrawn.
-func (s *Store) RequeueProblems() error {
-	return s.write(durable, func(t *tx) {
-		w := t.newWriter("")
-		for _, call := range failedCalls(t.problems()) {
-			if !slices.ContainsFunc(call, Problem.unknownToOffice) {
-				continue
-			}
-			w.author = call[0].Author
-			w.beginCall()
-			var size callSize
-			for _, p := range call {
-				if size.add(p.Edit) != nil { // its puts were first sent as patches, and are too large whole
-					w.endCall()
-					w.beginCall()
-					size = callSize{}
-					_ = size.add(p.Edit) // one edit always fits
-				}
-				t.dismiss(p.Number)
-				t.exec("INSERT INTO handing_in VALUES (?, ?, ?)", w.next, p.Parked, p.Outcome)
-				w.queue(&editRow{Edit: p.Edit})
-			}
-			w.endCall()
+// erasedWork returns each failed call that the office has no record of, as a device that is to be erased hands it in.
+func (t *tx) erasedWork() (handIns []device.HandIn) {
+	for _, call := range failedCalls(t.problems()) {
+		if !slices.ContainsFunc(call, Problem.unknownToOffice) {
+			continue
 		}
-		w.flush()
-	})
+		var size callSize
+		for i, p := range call {
+			if size.add(p.Edit) != nil || i == 0 { // its puts were first sent as patches, and may be too large whole
+				size = callSize{}
+				_ = size.add(p.Edit) // one edit always fits
+				chain := device.ChainID{Author: p.Author, Region: p.Edit.Region}
+				handIns = append(handIns, device.HandIn{ChainID: chain, Call: p.Call, TimeMS: p.Time.UnixMilli(), List: &pb.EditList{Nonce: uint64(p.Number)}})
+			}
+			h := &handIns[len(handIns)-1]
+			h.List.Edits, h.Problems = append(h.List.Edits, p.Edit.Edit), append(h.Problems, p.Number)
+		}
+	}
+	return handIns
 }
 
 // failedCalls returns the problems whose edits did not apply, by call.
@@ -64,30 +56,7 @@ func failedCalls(problems []Problem) (calls [][]Problem) {
 	return calls
 }
 
-// HandingIn implements device.Store.
-func (s *Store) HandingIn() (handingIn bool, err error) {
-	err = s.read(func(t *tx) { handingIn = t.number("SELECT 1 FROM handing_in") == 1 })
-	return handingIn, err
-}
-
-// Reinstate implements device.Store.
-func (s *Store) Reinstate() error {
-	return s.write(durable, func(t *tx) {
-		v := t.newVerdicts()
-		for _, e := range t.edits("number IN (SELECT number FROM handing_in)") {
-			outcome, parked := new(pb.Outcome), false
-			for r := range t.rows("SELECT parked, outcome FROM handing_in WHERE number = ?", e.number) {
-				parked = r.ColumnBool(0)
-				r.message(1, outcome)
-			}
-			e.decides = false // the calls that depended on it failed when it first did
-			v.remove(e, parked)
-			v.addProblem(e, outcome, parked)
-		}
-		t.exec("DELETE FROM handing_in")
-		v.finish()
-	})
-}
+var takenForErase = &pb.Outcome{Rejection: &pb.Error{Code: record.CodeErased, Message: "the device was to be erased, so the office has the edit for review"}}
 
 // handedIn makes problems of the edits that the office has taken for review, which the app sees if the order to erase is withdrawn.
 // Those that depend on them stay in the queue, to follow them.
@@ -95,11 +64,10 @@ func (v *verdicts) handedIn(a *device.Answer) {
 	if len(a.HandedIn) == 0 {
 		return
 	}
-	why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeErased, Message: "the device was to be erased, so the office has the edit for review"}}
 	for _, e := range v.edits("upload = ? AND number >= ?", a.Upload.ID, a.HandedIn[0]) {
 		e.decides = false
 		v.remove(e, false)
-		v.addProblem(e, why, true)
+		v.addProblem(e, takenForErase, true)
 	}
 }
 

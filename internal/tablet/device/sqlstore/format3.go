@@ -46,6 +46,23 @@ func (t *tx) convertFormat3() {
 	}
 }
 
+// unqueueProblems makes problems again of the failed calls that format 3 had queued to hand them in for an erase. They must never apply.
+func (t *tx) unqueueProblems() {
+	v := t.newVerdicts()
+	for _, e := range t.edits("number IN (SELECT number FROM handing_in)") {
+		outcome, parked := new(pb.Outcome), false
+		for r := range t.rows("SELECT parked, outcome FROM handing_in WHERE number = ?", e.number) {
+			parked = r.ColumnBool(0)
+			r.message(1, outcome)
+		}
+		e.decides = false // the calls that depended on it failed when it first did
+		v.remove(e, parked)
+		v.addProblem(e, outcome, parked)
+	}
+	v.finish()
+	t.script("DROP TABLE handing_in")
+}
+
 // contestSent is for a record whose copy may hold those of its adds that have left the store, and have no receipt.
 func (t *tx) contestSent(name device.RecordName) {
 	t.exec("UPDATE edits SET contested = 1 WHERE "+ofRecord+" AND "+isUnanswered+" AND held_in = 0 AND op IN (?, ?) AND (upload IS NOT NULL OR number IN (SELECT number FROM vacated))",

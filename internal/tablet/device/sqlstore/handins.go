@@ -1,6 +1,8 @@
 package sqlstore
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -36,11 +38,11 @@ func (t *tx) handIn(rows []*editRow) bool {
 }
 
 // HandIns implements device.Store.
-func (s *Store) HandIns(by func(author string) bool) (handIns []device.HandIn, err error) {
+func (s *Store) HandIns(erasing bool, wanted func(device.HandIn) bool) (handIns []device.HandIn, err error) {
 	err = s.read(func(t *tx) {
 		for r := range t.rows("SELECT call, author, region, time_ms, edits FROM hand_ins ORDER BY call") {
 			h := device.HandIn{ChainID: device.ChainID{Author: r.ColumnText(1), Region: r.ColumnText(2)}, Call: r.ColumnInt64(0), TimeMS: r.ColumnInt64(3)}
-			if by(h.Author) && len(handIns) < handInsAtOnce {
+			if wanted(h) && len(handIns) < handInsAtOnce {
 				h.List = new(pb.EditList)
 				if decode(r.ColumnRawBlob(4), h.List) != nil {
 					h.List.Reset() // it is damaged, so the server's refusal ends it
@@ -48,11 +50,23 @@ func (s *Store) HandIns(by func(author string) bool) (handIns []device.HandIn, e
 				handIns = append(handIns, h)
 			}
 		}
+		if erasing {
+			handIns = append(handIns, slices.DeleteFunc(t.erasedWork(), func(h device.HandIn) bool { return !wanted(h) })...)
+		}
 	})
 	return handIns, err
 }
 
 // EndHandIn implements device.Store.
-func (s *Store) EndHandIn(call int64) error {
-	return s.write(lazy, func(t *tx) { t.exec("DELETE FROM hand_ins WHERE call = ?", call) })
+func (s *Store) EndHandIn(h device.HandIn) error {
+	return s.write(lazy, func(t *tx) {
+		if h.Problems == nil {
+			t.exec("DELETE FROM hand_ins WHERE call = ?", h.Call)
+		}
+		for _, number := range h.Problems {
+			for r := range t.rows("UPDATE problems SET parked = 1, outcome = ? WHERE number = ? RETURNING region, type", takenForErase, number) {
+				t.touch(r.table(0))
+			}
+		}
+	})
 }

@@ -33,9 +33,11 @@ func (t *tx) migrate(version int64) {
 		mends = []func(){t.mendDoubts, t.mendVacated, t.writeTails, t.reindexLongNumbers, t.mendRebuilt, t.mendUnsent, t.mendOverwrites, t.mendArrivedMoves, t.mendClaims, t.mendFollowed}
 	}
 	if version > 1 {
-		mends = append(mends, t.convertFormat3)
+		mends = append(mends, t.convertFormat3, t.findBases, t.unqueueProblems)
+	} else {
+		mends = append(mends, t.findBases)
 	}
-	for _, mend := range append(mends, t.findBases, t.recomputeAll) {
+	for _, mend := range append(mends, t.recomputeAll) {
 		t.loadOverlayState()
 		mend()
 	}

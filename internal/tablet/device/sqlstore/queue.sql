@@ -56,9 +56,6 @@ CREATE TABLE vacated (
 ) WITHOUT ROWID;
 CREATE INDEX vacated_by_upload ON vacated (upload);
 
--- The edits that were problems, and are queued only to be handed in for an order to erase.
-CREATE TABLE handing_in (number INTEGER PRIMARY KEY, parked INTEGER NOT NULL, outcome BLOB NOT NULL);
-
 CREATE TABLE problems (
   number INTEGER PRIMARY KEY AUTOINCREMENT, region TEXT NOT NULL, type TEXT NOT NULL, id TEXT NOT NULL,
   call INTEGER NOT NULL, author TEXT NOT NULL,
