@@ -154,3 +154,12 @@ func TestAWaitingEditShowsWhereverOthersMoveItsRecord(t *testing.T) {
 	tablet.returnsTo(site, "ana").returnsTo(site, "ben").sync().wantProblems()
 	wantHours(t, site, "16")
 }
+
+// The add waits for the receipt of the call before it, which is to another record.
+func TestACutSyncShowsAWaitingEditOnItsMovedRecord(t *testing.T) {
+	t.Parallel()
+	site, other := siteWithHours(t), order("north", "other")
+	tablet := newApp(t, configFor(site, "ana"), north, south).apply(client.Put(other, client.Fields{})).sync()
+	tablet.apply(client.Patch(other, client.Fields{"n": 1})).apply(client.Delete(other), addHours(5))
+	tablet.syncOneReply(officeMoves(site, "north", "south"), "ana").want(inTheSouth, `pending p {"hours":15}`)
+}

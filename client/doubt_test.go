@@ -122,6 +122,18 @@ func TestAddThatFollowsItsRecordDoesNotHideIt(t *testing.T) {
 	ana.sync().want(inTheSouth, `synced p {"hours":15}`)
 }
 
+// rewriteRequest returns a Proxy.Rewrite that changes a request's first frame.
+func rewriteRequest(change func(*pb.SyncRequest)) func([]byte) []byte {
+	return func(body []byte) []byte {
+		payload, size := protowire.ConsumeBytes(body[1:])
+		request := new(pb.SyncRequest)
+		_ = proto.Unmarshal(payload, request)
+		change(request)
+		frame, _ := wire.AppendFrame(nil, wire.SyncRequest, request)
+		return append(frame, body[1+size:]...)
+	}
+}
+
 // A node of release 0.4.0 does not know the question.
 func TestATableThatMayHoldAnAddIsNotTakenFromANodeThatDoesNotSay(t *testing.T) {
 	t.Parallel()
@@ -136,16 +148,11 @@ func TestATableThatMayHoldAnAddIsNotTakenFromANodeThatDoesNotSay(t *testing.T) {
 			cancel()
 		}
 	}
-	proxy.Rewrite = func(body []byte) []byte {
-		payload, size := protowire.ConsumeBytes(body[1:])
-		request := new(pb.SyncRequest)
-		_ = proto.Unmarshal(payload, request)
+	proxy.Rewrite = rewriteRequest(func(request *pb.SyncRequest) {
 		for _, table := range request.Tables {
 			table.Writers = nil
 		}
-		frame, _ := wire.AppendFrame(nil, wire.SyncRequest, request)
-		return append(frame, body[1+size:]...)
-	}
+	})
 	tablet = tablet.as(config)
 	if err := tablet.Sync(ctx); !errors.Is(err, context.Canceled) {
 		t.Errorf("the sync ended with %v", err)

@@ -211,9 +211,8 @@ func TestACallWaitsThoughItsRecordMovesBackJustBeforeIt(t *testing.T) {
 	site, ana, _ := pair(t, north, south)
 	ana.apply(step(seventeen, "first"))
 	officeMoves(site, "north", "south")
-	// A whole sync would go on to ask where the record is, and hold his call back itself.
-	ben := ana.syncOneReply(site, "ben")
-	const size = 2000 // tells the request that has the upload
+	ben := ana.syncUntold(site, "ben") // if it were told where the record is, it would hold his call back itself
+	const size = 2000                  // tells the request that has the upload
 	ben.apply(step(inTheSouth, "second"), client.Patch(inTheSouth, client.Fields{"photo": noise(size)}), client.Patch(inTheSouth, client.Fields{"photo": nil}))
 	officeMoves(site, "south", "north")
 	var moved atomic.Bool
@@ -233,6 +232,20 @@ func TestACallWaitsThoughItsRecordMovesBackJustBeforeIt(t *testing.T) {
 	if got := ana.as(configFor(site, "ben")).sync().sees(inTheSouth); !strings.Contains(got, `["first","second"]`) {
 		t.Errorf("the record is %s", got)
 	}
+}
+
+// syncUntold syncs with a node that does not say where records have gone.
+func (a *app) syncUntold(site *devicetest.Site, name string) *app {
+	proxy, config := site.NewProxy(), configFor(site, name)
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	proxy.Rewrite = rewriteRequest(func(request *pb.SyncRequest) {
+		for _, ref := range request.Locate {
+			ref.Id = "unknown"
+		}
+	})
+	a = a.as(config)
+	must(a.t, a.Sync(a.t.Context()))
+	return a
 }
 
 func TestAnUnavailableRegionHoldsUpNoNamesakeElsewhere(t *testing.T) {

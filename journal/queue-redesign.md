@@ -49,6 +49,7 @@ A waiting edit used to be laid only in the region that it was queued for. An ear
 
 - A restored cluster gets an upload only after the receipts of those that share a record with it: a round trip for each, where only creates, moves and conditions waited before.
 - A request names writers when it has adds that it does not send, or has tables of their type in other regions. Such a table is not served from a node's cache of replies.
+- A sync's first request asks after up to 64 records whose edits it leaves out, if their type is needed in several regions. A reconnect that sends all its edits asks nothing.
 
 ## What the model test found in the new code
 

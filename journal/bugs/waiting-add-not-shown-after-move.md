@@ -13,6 +13,6 @@
 
 Both stories end with 5 without the change, so it was dropped.
 
-**Fix.** The call stays queued for its region, and is only shown in the new one. That was out of reach until [the overlay became one replay over all of an id's regions](../queue-redesign.md#records-that-others-move). A sync asks where the record is only if it has left the copy and its id is in another region.
+**Fix.** The call stays queued for its region, and is only shown in the new one. That was out of reach until [the overlay became one replay over all of an id's regions](../queue-redesign.md#records-that-others-move). A sync asks with its first request, if the record's type is needed in another region, and again if the record has left the copy. Asking only at the end left the edit hidden after a cut.
 
 **Test.** `TestAWaitingEditShowsWhereverOthersMoveItsRecord`.

@@ -246,7 +246,7 @@ func (*Light) EndHandIn(HandIn) error { return nil }
 func (*Light) Adds() ([]Add, error) { return nil, nil }
 
 // Strays implements Store.
-func (*Light) Strays() ([]RecordName, error) { return nil, nil }
+func (*Light) Strays(bool) ([]RecordName, error) { return nil, nil }
 
 // NoteMoved implements Store.
 func (*Light) NoteMoved(RecordName, string) error { return nil }

@@ -51,7 +51,6 @@ func (r *run) plan() (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.askAfterStrays(p)
 	if r.planHeads(p, o) {
 		return p, nil
 	}
@@ -105,7 +104,7 @@ func (r *run) plan() (*plan, error) {
 		p.message.Tables = append(p.message.Tables, table)
 	}
 	r.nameHome(p)
-	return p, r.askReached(p)
+	return p, cmp.Or(r.askReached(p), r.askAfterStrays(p))
 }
 
 func (r *run) nameHome(p *plan) {

@@ -51,7 +51,8 @@ type Store interface {
 	// Adds lists the tables that have adds or appends without an answer, by author.
 	Adds() ([]Add, error)
 	// Strays lists where the records were last known to be that have unanswered edits and have left the copy, if their ids are in other regions.
-	Strays() ([]RecordName, error)
+	// With ahead it lists those that a download could make so: their edits are not being sent, and their type is needed elsewhere.
+	Strays(ahead bool) ([]RecordName, error)
 	// NoteMoved says where such a record has gone.
 	NoteMoved(name RecordName, target string) error
 	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.

@@ -144,6 +144,7 @@ type run struct {
 	outages     map[record.Table]outage
 
 	strays  []RecordName        // that the next request asks about; see strays.go
+	ahead   bool                // they may still be in the copy
 	unmoved map[RecordName]bool // those that lead nowhere
 
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
@@ -316,7 +317,7 @@ func (r *run) unfinished(ctx context.Context) (bool, error) {
 	if !o.empty() || slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }) {
 		return true, nil
 	}
-	return r.findStrays()
+	return r.findStrays(false)
 }
 
 func (r *run) allSettled() bool {

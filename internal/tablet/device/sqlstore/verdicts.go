@@ -305,8 +305,11 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		v.noteVacated(e)
 		o := outcome(e)
 		v.remove(e, false)
-		if to := o.Conflict.GetMovedTo(); to != "" && e.decides && e.SeenPlace != nil { // later calls may have been made on the record there
-			v.blocked = append(v.blocked, blocked{RecordName: in(e.name(), to), after: e.call + e.span - 1})
+		if to := o.Conflict.GetMovedTo(); to != "" && e.SeenPlace != nil {
+			v.noteMoved(e.name(), to, e.number, e.upload)
+			if e.decides { // later calls may have been made on the record there
+				v.blocked = append(v.blocked, blocked{RecordName: in(e.name(), to), after: e.call + e.span - 1})
+			}
 		}
 		if e.decides && knownToOffice(o) {
 			v.reviewed[[2]string{e.Type, e.Id}] = true
