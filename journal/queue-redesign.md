@@ -47,6 +47,8 @@ A waiting edit used to be laid only in the region that it was queued for. An ear
 
 ## Costs
 
+- Requests per reconnect, for each of the 45 pairs of offline edits to one record (patch, put, overwriting put, add to an old and to a new field, removal, delete): 15 pairs took two requests in 0.4.0, and 16 do now. The new one is an overwriting put behind a delete, which waits to learn whether it is a create.
+  For a while edits that the simulator queues raw also waited behind its puts and deletes, which its audit of order caught.
 - A restored cluster gets an upload only after the receipts of those that share a record with it: a round trip for each, where only creates, moves and conditions waited before.
 - A request names writers when it has adds that it does not send, or has tables of their type in other regions. Such a table is not served from a node's cache of replies.
 - A sync's first request asks after up to 64 records whose edits it leaves out, if their type is needed in several regions. A reconnect that sends all its edits asks nothing.

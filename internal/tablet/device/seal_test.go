@@ -70,3 +70,16 @@ func TestCallsThatWaitForTheirOwnRecordsShareOneRoundTrip(t *testing.T) {
 	}
 	tab.sameAsFresh(site, orders)
 }
+
+func TestEditsThatAreQueuedRawWaitForNoPutOrDelete(t *testing.T) {
+	t.Parallel()
+	site := siteWithTally(t, 1)
+	tab := newTablet(t, site.Config("ana"), orders)
+	put, patch := edit(pb.Edit_PUT, orders.Type, "a", "p", "n", "1"), edit(pb.Edit_PATCH, orders.Type, "a", "", "n", "2")
+	patch.SeenPlace = put.Place
+	_, err := tab.store.Enqueue(orders.Region, put, patch, edit(pb.Edit_DELETE, orders.Type, "a", ""), put, patch)
+	must(t, err)
+	if n := tab.sync(site.Ctx).Uploads; n != 1 {
+		t.Errorf("they took %d uploads", n)
+	}
+}

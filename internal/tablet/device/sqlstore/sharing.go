@@ -18,8 +18,9 @@ const mostCarried = 1 << 20
 
 // unsure is what an upload's earlier calls do to a record, and may fail to do.
 type unsure struct {
-	premise  bool            // one that is sent as a patch, so that only the store knows of it
-	replaced bool            // by a delete or an overwriting put
+	premise  bool // one that is sent as a patch, so that only the store knows of it
+	replaced bool // by an overwriting put whose author saw the record
+	deleted  bool
 	computed map[string]bool // the fields that they add or append to
 	made     map[string]bool // those that they set where their writer saw none
 	removed  map[string]bool
@@ -43,9 +44,10 @@ func share(upload []*editRow) (changed []*editRow, early map[int64]bool) {
 		if u == nil {
 			continue
 		}
+		waits := u.holdsUp(e)
 		size, fitted := u.fit(e)
 		carried += size
-		if u.holdsUp(e) || size > 0 && carried > mostCarried || len(e.Fields) > record.MaxFields {
+		if waits || size > 0 && carried > mostCarried || len(e.Fields) > record.MaxFields {
 			early[e.number] = true
 		}
 		if fitted {
@@ -69,7 +71,7 @@ func (u *unsure) note(e *editRow) {
 	}
 	if !premise {
 		u.premise = u.premise || e.decides && e.Op != pb.Edit_PUT
-		u.replaced = u.replaced || e.Op == pb.Edit_DELETE || e.Op == pb.Edit_PUT && !e.decides
+		u.replaced, u.deleted = u.replaced || e.overwrites() && !e.decides && e.base != 0, u.deleted || e.Op == pb.Edit_DELETE
 		u.noteComputed(e)
 	}
 }
@@ -96,16 +98,16 @@ func (u *unsure) holdsUp(e *editRow) bool {
 	case u.premise:
 		return true
 	case e.asked != nil, e.Op == pb.Edit_PUT && e.decides:
-		return u.replaced || len(u.computed) > 0
+		return u.replaced || u.deleted || len(u.computed) > 0
 	case e.Op == pb.Edit_PUT: // whether it creates its record is not known yet
-		return u.replaced && e.base != 0 && e.SeenPlace == nil
+		return u.deleted && e.base != 0
 	case e.Op == pb.Edit_DELETE:
 		return e.GetSeenHash() != 0
 	}
 	claims := func(f *pb.Field) bool {
-		return e.accumulates() && u.removed[f.Name] || e.Op == pb.Edit_PATCH && f.Seen != nil && u.computed[f.Name]
+		return f.Existed && (u.replaced || u.removed[f.Name]) || e.Op == pb.Edit_PATCH && f.Seen != nil && u.computed[f.Name]
 	}
-	return u.replaced && e.SeenPlace != nil || slices.ContainsFunc(e.Fields, claims)
+	return u.replaced && (e.Op == pb.Edit_PATCH || e.Place != nil) || slices.ContainsFunc(e.Fields, claims)
 }
 
 // fit makes an edit right whether or not the patches before it apply. It returns the bytes added.
