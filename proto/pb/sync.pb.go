@@ -322,7 +322,7 @@ type Edit struct {
 	Type        string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Id          string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	Place       *string                `protobuf:"bytes,4,opt,name=place,proto3,oneof" json:"place,omitempty"`                          // the new place; unset keeps the present one
-	SeenPlace   *string                `protobuf:"bytes,5,opt,name=seen_place,json=seenPlace,proto3,oneof" json:"seen_place,omitempty"` // where the writer saw the record; it only saves the server a lookup
+	SeenPlace   *string                `protobuf:"bytes,5,opt,name=seen_place,json=seenPlace,proto3,oneof" json:"seen_place,omitempty"` // where the writer saw the record. Outside a call it only saves the server a lookup
 	Fields      []*Field               `protobuf:"bytes,6,rep,name=fields,proto3" json:"fields,omitempty"`
 	Require     []*Field               `protobuf:"bytes,7,rep,name=require,proto3" json:"require,omitempty"`                                    // values that the record must hold
 	RequireHash *uint64                `protobuf:"fixed64,8,opt,name=require_hash,json=requireHash,proto3,oneof" json:"require_hash,omitempty"` // the hash that the record must have; 0 requires that there is no record

@@ -58,7 +58,7 @@ func TestRepliesHoldWhileGroupsAreCompactedAndRegrouped(t *testing.T) {
 		var edits []*pb.Edit
 		for range 20 {
 			e := randomEdit(rng, 200, 500)
-			edits, model[e.Id] = append(edits, e), record.Evaluate(model[e.Id], e, nil).Record
+			edits, model[e.Id] = append(edits, e), edited(model[e.Id], e)
 		}
 		s.Edit(table.Region, edits...)
 		if boundary := []record.Key{record.Key(place(rng.IntN(10)))}; round%2 == 0 {

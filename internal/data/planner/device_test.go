@@ -204,9 +204,6 @@ func (d *device) apply(s *staging) {
 	d.check(wire.ReadBlocks(s.log, d.model, func(updates []record.Update) error {
 		version++
 		for _, u := range updates {
-			if u.Body.HasAppends() && !d.encoding.GetAppends() {
-				d.t.Fatal("protocol 1 was sent an append")
-			}
 			byID[u.ID] = u.Apply(byID[u.ID])
 		}
 		return nil

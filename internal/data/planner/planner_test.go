@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
 	"github.com/grouplog/grouplog/internal/data/planner"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -71,6 +73,13 @@ func randomEdit(rng *rand.Rand, ids, size int) *pb.Edit {
 	return e
 }
 
+// edited is what an edit makes of a record in an upload without calls, where the place that its writer saw must change nothing.
+func edited(current record.Record, e *pb.Edit) record.Record {
+	e = proto.CloneOf(e)
+	e.SeenPlace = nil
+	return record.Evaluate(current, e, nil).Record
+}
+
 func randomNeeds(rng *rand.Rand) (needs []record.Range) {
 	for range rng.IntN(3) {
 		first := rng.IntN(10)
@@ -111,7 +120,7 @@ func playHistory(t *testing.T, rng *rand.Rand) {
 				var edits []*pb.Edit
 				for range 1 + rng.IntN([]int{3, 3, 60}[rng.IntN(3)]) {
 					e := randomEdit(rng, ids, size)
-					edits, model[e.Id] = append(edits, e), record.Evaluate(model[e.Id], e, nil).Record
+					edits, model[e.Id] = append(edits, e), edited(model[e.Id], e)
 				}
 				upload, _ := s.Seal(table.Region, edits...)
 				submissions = append(submissions, &pb.Submission{Upload: upload})
