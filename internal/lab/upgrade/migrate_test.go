@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // The power fails before each write, sync, rename and removal that the migration of the first release's store makes,
@@ -117,7 +119,11 @@ func contents(t *testing.T, db *store.Store, released map[string]string) (text [
 		must(t, errors.Join(err, snapshot.Close()))
 		s := record.NewScanner(sent.Bytes()[1:])
 		for k := s.Bytes(); len(k) > 0; k = s.Bytes() {
-			rows[string(k)] = string(s.Bytes())
+			value := s.Bytes()
+			rows[string(k)] = string(value)
+			if k[0] == 'd' && released["e"+string(k[1:])] != "" {
+				rows["e"+string(k[1:])] = indexOf(t, value)
+			}
 		}
 		names, err := shard.Tables()
 		must(t, err)
@@ -144,4 +150,18 @@ func contents(t *testing.T, db *store.Store, released map[string]string) (text [
 		}
 	}
 	return text
+}
+
+// indexOf returns the row that the first release kept beside a chunk. It follows from the chunk, so no later release stores it.
+func indexOf(t *testing.T, chunk []byte) string {
+	var index []byte
+	must(t, wire.ReadChunks(chunk, nil, func(records []record.Record) error {
+		var previous record.Key
+		for _, r := range records {
+			index = binary.LittleEndian.AppendUint64(record.AppendKey(index, previous, r.Key), r.Hash())
+			index, previous = binary.AppendUvarint(index, uint64(r.Size())), r.Key
+		}
+		return nil
+	}))
+	return string(index)
 }
