@@ -6,4 +6,6 @@
 //	go test ./internal/lab/upgrade -add v1.2.3
 //
 // To write one again, delete it first. Never do that once its release has shipped.
+//
+// Other tests have the released library itself, in testdata/app, leave a tablet's queue in each state that it can be in.
 package upgrade

@@ -105,8 +105,11 @@ func Cut(w http.ResponseWriter, start []byte) {
 
 // Dial is a tablet's dial hook. It reaches the proxy whatever the address.
 func (p *Proxy) Dial(ctx context.Context, _ string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", p.server.Listener.Addr().String())
+	return new(net.Dialer).DialContext(ctx, "tcp", p.Addr())
 }
+
+// Addr is where the proxy listens.
+func (p *Proxy) Addr() string { return p.server.Listener.Addr().String() }
 
 // TLS trusts the proxy.
 func (p *Proxy) TLS() *tls.Config {

@@ -13,7 +13,7 @@ import (
 // What format 3 added to the tables of format 2.
 const (
 	copyOfFormat3  = `CREATE TABLE departed (region TEXT, type TEXT, id TEXT, epoch INTEGER NOT NULL, position INTEGER NOT NULL, PRIMARY KEY (region, type, id)) WITHOUT ROWID`
-	queueOfFormat3 = `CREATE TABLE bases (region TEXT, type TEXT, id TEXT, epoch INTEGER, includes INTEGER);
+	queueOfFormat3 = `CREATE TABLE bases (region TEXT, type TEXT, id TEXT, key, body, includes, doubted);
 CREATE TABLE vacated (
   number INTEGER, upload INTEGER, call INTEGER NOT NULL, applied INTEGER NOT NULL DEFAULT 0, inherited INTEGER NOT NULL DEFAULT 0, PRIMARY KEY (number, upload)
 ) WITHOUT ROWID;
@@ -89,7 +89,7 @@ func claimNothing(e *pb.Edit) {
 func (t *tx) mendDoubts() {
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE "+isUnanswered+" AND op IN (?, ?)", int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
 		if laid := t.history(name).overlay(nil).views[name.Region].record(); !sameRecord(t.shown(name), laid) {
-			t.contestSent(name)
+			t.contestDoubted(name, math.MaxInt64)
 		}
 	}
 }

@@ -5,12 +5,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// Format 3 kept only the drafts of edits, and not what their authors saw. Its "bases" were something else: a record as it was before
-// a download or a restore, shown for as long as an add was in doubt.
+// Format 3 kept only the drafts of edits, and not what their authors saw. Its "bases" were something else, here called pins:
+// a record as it was before a download or a restore, shown for as long as an add was in doubt.
 
 // queueOfFormat4 leaves the old tables under other names, for convertFormat3. The column "overwritten" is read once more by findBases.
 const queueOfFormat4 = `ALTER TABLE edits ADD base INTEGER;
@@ -18,26 +19,95 @@ ALTER TABLE edits ADD held_in INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edits ADD contested INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edit_values RENAME overwritten TO moving_through;
 DROP INDEX problems_moving; ALTER TABLE problems DROP moving;
-DROP INDEX late_by_id; ALTER TABLE late RENAME TO late_3; ALTER TABLE bases RENAME TO bases_3;
+DROP INDEX late_by_id; ALTER TABLE late RENAME TO late_3; ALTER TABLE bases RENAME TO pins;
 `
 
-func (t *tx) convertFormat3() {
-	t.script(`UPDATE edits SET held_in = coalesce((SELECT b.epoch FROM bases_3 b WHERE (b.region, b.type, b.id) = (edits.region, edits.type, edits.id)
-			AND edits.number <= b.includes AND b.epoch < (SELECT value ->> 'Epoch' FROM settings WHERE name = 'cluster')), 0) WHERE NOT settled;
-		UPDATE edits SET held_in = (SELECT value ->> 'Epoch' - 1 FROM settings WHERE name = 'cluster') WHERE settled;
-		UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number NOT IN (SELECT number FROM edits WHERE op = -1 AND length(key) > 0);
-		INSERT INTO late (number, handle, next, author, time_ms, region, type, id, complete, doomed, queued, edit, tail)
-			SELECT number, handle, next, author, time_ms, region, type, id, complete, doomed, queued, edit, tail FROM late_3 WHERE NOT ended`)
-	for _, name := range t.names("SELECT region, type, id FROM bases_3") {
-		t.contestSent(name)
+// convertFormat3 returns the pins that have none of the queue's edits in them.
+func (t *tx) convertFormat3() map[device.RecordName]record.Record {
+	t.exec("UPDATE edits SET goes_to = NULL WHERE op = ?", int(opArrival)) // an arrival was taken for an edit that follows its record
+	t.exec("UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number NOT IN (SELECT number FROM edits WHERE op = ? AND length(key) > 0)", int(opArrival))
+	t.endEpoch() // for the epoch before this one, since a restore may be under way
+	t.exec("UPDATE edits SET held_in = held_in - 1 WHERE held_in != 0")
+	pins := map[device.RecordName]record.Record{}
+	for r := range t.rows("SELECT region, type, id, key, body, includes, doubted FROM pins") {
+		name, includes, doubted := r.name(0), r.ColumnInt64(5), r.ColumnInt64(6)
+		if includes == 0 {
+			pins[name] = record.Record{Key: r.key(3), Body: r.body(4)}
+		}
+		t.findHeld(name, includes, doubted)
+		t.contestDoubted(name, doubted)
 	}
-	t.script("DROP TABLE late_3; DROP TABLE bases_3")
+	t.convertLate()
+	t.script("DROP TABLE late_3; DROP TABLE pins")
+	return pins
+}
+
+// findHeld marks those of a pinned record's edits that a copy of before a restore holds. Their receipts of that epoch are gone, so it goes by
+// what the app sees: the copy lacks the last few if laying them over it shows the same. Failing that, it holds all that it may.
+func (t *tx) findHeld(name device.RecordName, includes, doubted int64) {
+	const mostLacked = 100 // each try lays them all
+	edits, shown := t.edits(ofRecord+" AND "+isShown, name), t.shown(name)
+	var group device.Group
+	if copies := t.copies(name); len(copies) > 0 {
+		group = copies[0].group
+	} else if len(edits) > 0 {
+		group, _ = t.overlayState.groups(name.Table).Covering(edits[0].key)
+	}
+	if group.Epoch == 0 || group.Epoch == t.epoch() {
+		return
+	}
+	most := 0
+	for i, e := range edits {
+		if e.number <= includes || e.number <= doubted && e.saved {
+			most = i + 1
+		}
+	}
+	held := most
+	for try := most; try >= max(most-mostLacked, 0); try-- {
+		laid := t.inCopy(name)
+		for _, e := range edits[try:] {
+			laid.layIn(e)
+		}
+		if sameRecord(laid.record(), shown) {
+			held = try
+			break
+		}
+	}
+	for _, e := range edits[:held] {
+		t.exec("UPDATE edits SET held_in = ? WHERE number = ?", group.Epoch, e.number)
+	}
+}
+
+// layIn is lay for the record in the edit's own region.
+func (r *editing) layIn(e *editRow) {
+	if e.Op == opArrival || e.Op == pb.Edit_MOVE {
+		r.set(record.Record{})
+	}
+	if e.Op == opArrival && e.moving != nil {
+		r.set(record.Record{Key: e.key, Body: e.moving})
+	} else {
+		r.lay(e.Edit.Edit)
+	}
+}
+
+// contestDoubted is for a record whose copy may hold its adds up to a number, though they have no receipt. The user's own that have not
+// left the store are shown, rather than left out for fear of a copy of it.
+func (t *tx) contestDoubted(name device.RecordName, through int64) {
+	t.exec("UPDATE edits SET contested = 1 WHERE "+ofRecord+" AND "+isUnanswered+" AND number <= ? AND held_in = 0 AND op IN (?, ?)"+
+		" AND (upload IS NOT NULL OR author != ? OR number IN (SELECT number FROM vacated))", name, through, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user)
+}
+
+// convertLate finds the edits that replace each late patch. Those of the late patches before it came first, wherever they are in the queue.
+func (t *tx) convertLate() {
+	t.exec(`INSERT INTO late (number, handle, next, author, time_ms, region, type, id, complete, doomed, queued, edit, tail)
+		SELECT number, handle, next, author, time_ms, region, type, id, complete, doomed, queued, edit, tail FROM late_3 WHERE NOT ended`)
 	t.dropUndecodable("late", "edit")
 	for _, l := range t.latePatches("1") {
-		carried := l.Require // the numbers of the puts that only wrote the field's value back
 		for _, e := range t.trailOf(l).edits {
-			unseen := !slices.ContainsFunc(carried, func(c *pb.Field) bool { return c.GetSeen() == uint64(e.number) })
-			if !e.saved && e.number != l.queued && l.replacedBy(e.made(), l.field().GetSeen()) && unseen {
+			// Require has the numbers of the puts that only wrote the field's value back.
+			carried := slices.ContainsFunc(l.Require, func(c *pb.Field) bool { return c.GetSeen() == uint64(e.number) })
+			earlier := t.number("SELECT 1 FROM late_3 WHERE queued = ? AND number <= ?", e.number, l.number) == 1
+			if !e.saved && !carried && !earlier && l.replacedBy(e.made(), l.field().GetSeen()) {
 				l.overtakers = append(l.overtakers, e.number)
 			}
 		}
@@ -63,34 +133,25 @@ func (t *tx) unqueueProblems() {
 	t.script("DROP TABLE handing_in")
 }
 
-// contestSent is for a record whose copy may hold those of its adds that have left the store, and have no receipt.
-func (t *tx) contestSent(name device.RecordName) {
-	t.exec("UPDATE edits SET contested = 1 WHERE "+ofRecord+" AND "+isUnanswered+" AND held_in = 0 AND op IN (?, ?) AND (upload IS NOT NULL OR number IN (SELECT number FROM vacated))",
-		name, int(pb.Edit_ADD), int(pb.Edit_APPEND))
-}
-
-// findBases gives a record's unanswered edits the copy for their base, if that makes the drafts which they have. Otherwise they stay frozen.
-func (t *tx) findBases() {
-	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE " + isUnanswered + " AND " + isMade) {
-		h := t.history(name)
-		v := h.overlay(nil).views[name.Region]
-		b, seen := &base{Record: v.start}, editing{whole: v.start}
-		var open []*editRow
-		for _, e := range v.laid {
-			if e.saved && len(open) == 0 {
-				seen.lay(e.Edit.Edit)
-				b.Record = seen.record()
-				continue
+// findBases gives each unanswered edit the record beneath it for its base, if that makes the draft which it has. The others stay frozen.
+func (t *tx) findBases(pins map[device.RecordName]record.Record) {
+	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE " + isUnanswered) {
+		v := t.history(name).overlay(nil).views[name.Region]
+		var b *base
+		seen := editing{whole: v.start}
+		for i, e := range v.laid {
+			if pinned, found := pins[e.name()]; found && i == 0 && !e.draftedFrom(&seen) {
+				seen.set(pinned)
 			}
-			if e.saved || e.heldIn != 0 || e.contested || !e.draftedFrom(&seen) {
-				open = nil
-				break
+			if e.saved || e.heldIn != 0 || !e.draftedFrom(&seen) {
+				b = nil
+			} else {
+				if b == nil {
+					b = &base{Record: seen.record()}
+				}
+				t.setBase(e, t.saveBase(b))
 			}
-			open = append(open, e)
 			seen.lay(e.Edit.Edit)
-		}
-		for _, e := range open {
-			t.setBase(e, t.saveBase(b))
 		}
 	}
 	t.exec("UPDATE edit_values SET moving_through = NULL WHERE moving_through != 0")

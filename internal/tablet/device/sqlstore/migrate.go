@@ -32,10 +32,12 @@ func (t *tx) migrate(version int64) {
 	if version < 3 {
 		mends = []func(){t.mendDoubts, t.mendVacated, t.writeTails, t.reindexLongNumbers, t.mendRebuilt, t.mendUnsent, t.mendOverwrites, t.mendArrivedMoves, t.mendClaims, t.mendFollowed}
 	}
+	var pins map[device.RecordName]record.Record
+	findBases := func() { t.findBases(pins) }
 	if version > 1 {
-		mends = append(mends, t.convertFormat3, t.findBases, t.unqueueProblems)
+		mends = append(mends, func() { pins = t.convertFormat3() }, findBases, t.unqueueProblems)
 	} else {
-		mends = append(mends, t.findBases)
+		mends = append(mends, findBases)
 	}
 	for _, mend := range append(mends, t.recomputeAll) {
 		t.loadOverlayState()

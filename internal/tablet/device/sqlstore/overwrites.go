@@ -22,11 +22,7 @@ func (t *tx) mendOverwrites() {
 			if overwrites && e.upload == 0 && !e.saved && e.time.UnixMilli() == 0 {
 				t.claimSeen(e, shown)
 			}
-			if e.Op == opArrival {
-				shown.set(record.Record{Key: e.key, Body: e.moving})
-			} else {
-				shown.lay(e.Edit.Edit)
-			}
+			shown.layIn(e)
 		}
 	}
 }
