@@ -258,14 +258,7 @@ func TestReplyCutAnywhere(t *testing.T) {
 	// Every copy sends the same uploads, so one recorded reply answers them all.
 	var reply []byte
 	var recorded sync.Once
-	// They edit one id in two regions, so each first asks where those records are.
-	afterLocating := func(handle func(http.ResponseWriter, func() []byte)) {
-		proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
-			proxy.Handle(handle)
-			_, _ = w.Write(forward())
-		})
-	}
-	afterLocating(func(w http.ResponseWriter, forward func() []byte) {
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
 		recorded.Do(func() { reply = forward() })
 		_, _ = w.Write(reply)
 	})
@@ -279,7 +272,7 @@ func TestReplyCutAnywhere(t *testing.T) {
 	t.Logf("%d cuts in %d bytes", len(points), len(reply))
 
 	for _, point := range points {
-		afterLocating(func(w http.ResponseWriter, _ func() []byte) { devicetest.Cut(w, reply[:point]) })
+		proxy.Handle(func(w http.ResponseWriter, _ func() []byte) { devicetest.Cut(w, reply[:point]) })
 		tab := open(t, copyOfTablet(), config)
 		complete := stop.attempt(site.Ctx, tab)
 		current := maps.EqualFunc(tab.Tables(), whole.Tables(), slices.Equal)
