@@ -16,7 +16,7 @@ import (
 
 // These count what the fitters' part of a run is worth.
 const (
-	CallsBehind   = "calls behind another user's, on a record that had moved"
+	CallsBehind   = "calls behind another user's, on a record that had moved unseen"
 	CallsReviewed = "refused calls applied"
 )
 
@@ -80,6 +80,19 @@ func (f *fitters) reassign(ctx context.Context, id string) {
 	}
 }
 
+// noteUnseen has a user append to a parcel in its new region, before the tablet has heard of the move. It reports whether it could.
+// Only that region's leader can then tell that the call must wait. After a sync the library knows that by itself.
+func (f *fitters) noteUnseen(app *client.Client, user int, id string) (bool, error) {
+	f.signIn(app, user)
+	ref := client.Ref{Region: f.region[id], Type: parcelType, ID: id}
+	shown, err := f.read(app)
+	if _, seen := shown[ref]; seen || err != nil {
+		return false, err
+	}
+	tag := f.nextTag(parcelTag)
+	return true, f.apply(app, tag, client.Put(ref, client.Fields{}), client.Append(ref, client.Fields{trailField: tag})) // such a put merges
+}
+
 // shift has one user edit a parcel, the office move it, and the other user edit it there and sync first.
 func (f *fitters) shift(ctx context.Context, app *client.Client) error {
 	id, first := parcelName(f.random.IntN(len(f.region))), f.random.IntN(2)
@@ -92,12 +105,19 @@ func (f *fitters) shift(ctx context.Context, app *client.Client) error {
 	}
 	before, err := f.note(app, first, id)
 	f.reassign(ctx, id)
-	syncAs(1 - first)
-	after, secondErr := f.note(app, 1-first, id)
+	var unseen bool
+	var secondErr error
+	if f.random.IntN(2) == 0 {
+		unseen, secondErr = f.noteUnseen(app, 1-first, id)
+	} else {
+		syncAs(1 - first)
+		_, secondErr = f.note(app, 1-first, id)
+	}
 	if f.random.IntN(3) == 0 {
 		f.reassign(ctx, id)
+		unseen = false
 	}
-	if syncAs(1-first) && before != "" && before != after && after == f.region[id] {
+	if syncAs(1-first) && before != "" && unseen {
 		f.Count(CallsBehind)
 	}
 	syncAs(first)
