@@ -47,6 +47,7 @@ A waiting edit used to be laid only in the region that it was queued for. An ear
 
 ## Costs
 
+- One run each, side by side on a busy machine, with the store in memory: 2,000 single edits take 0.5 s to apply in 0.4.0 and 0.6 to 0.7 s now. Syncing 2,000 appends to a record that the office has moved took 42 s and 2,227 requests, and takes 1.3 s and 8.
 - Requests per reconnect, for each of the 45 pairs of offline edits to one record (patch, put, overwriting put, add to an old and to a new field, removal, delete): 15 pairs took two requests in 0.4.0, and 16 do now. The new one is an overwriting put behind a delete, which waits to learn whether it is a create.
   For a while edits that the simulator queues raw also waited behind its puts and deletes, which its audit of order caught.
 - A restored cluster gets an upload only after the receipts of those that share a record with it: a round trip for each, where only creates, moves and conditions waited before.
@@ -60,3 +61,5 @@ An independent model played the new library within minutes of its landing. Three
 - It passed a failed edit's fields on to every later edit of the record, also to one whose author had never seen it, on the row in another region. A base now says which edits were seen. Where it could not, the new edit is frozen from the start.
 - Freezing an edit took it out of its base, so that the later edits on that base were drafted as if it had never been made. They are now frozen with it.
 - A put of a hidden record showed only its own fields, while the next edit's base had the merged ones. The overlay must be the same function on every path, the quick one in `Apply` included.
+- A base may list edits of another region, which were found through the move or the redirect that linked the two. When that edit ended, they went missing. An edit that is made on a travelling record now keeps the link itself.
+- Parking an edit froze all later ones, so that a second failure was repaired badly. A parked edit now becomes part of their bases.

@@ -55,6 +55,9 @@ func (e *editRow) draft(seen *editing) {
 		Op: made.Op, Type: made.Type, Id: made.Id, Place: made.Place, MovedTo: made.MovedTo,
 		Require: made.Require, RequireHash: made.RequireHash, SeenHash: made.SeenHash, Followed: e.Followed,
 	}
+	if e.asked != nil && d.Place == nil && !seen.exists() { // it now creates the record, which its author saw at that place
+		d.Place = e.SeenPlace
+	}
 	e.Edit.Edit, e.asked = d, nil
 	if made.Op == pb.Edit_PUT && made.SeenHash != nil && made.RequireHash == nil && seen.exists() {
 		e.asked, d.Op, d.SeenHash = made, pb.Edit_PATCH, nil

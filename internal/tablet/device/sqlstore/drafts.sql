@@ -7,6 +7,7 @@ CREATE TABLE bases (
   tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );
 CREATE INDEX edits_by_base ON edits (base) WHERE base IS NOT NULL;
+CREATE INDEX edits_drafted ON edits (type, id, region) WHERE base IS NOT NULL;
 CREATE INDEX edits_travelling ON edits (type, id) WHERE goes_to IS NOT NULL OR origin IS NOT NULL;
 CREATE TRIGGER bases_follow_deletes AFTER DELETE ON edits WHEN old.base IS NOT NULL
   BEGIN DELETE FROM bases WHERE number = old.base AND NOT EXISTS (SELECT 1 FROM edits WHERE base = old.base); END;

@@ -278,6 +278,10 @@ func (w *writer) queue(e *editRow) (rejection *pb.Error) {
 		rejection = r.apply(e.Edit.Edit)
 	}
 	e.key, r.base = cmp.Or(r.key(), before, record.MakeKey(e.GetSeenPlace(), e.Id)), e.base
+	const travels = "SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ?2 AND id = ?3 AND (region, goes_to, origin) IS NOT (?1, ?1, NULL)"
+	if e.base != 0 && e.goesTo == "" && w.number(travels, e.name()) == 1 {
+		e.goesTo = e.Region // its base may have edits of the other regions, whatever becomes of those that link them now
+	}
 	w.insert(e)
 	return rejection
 }

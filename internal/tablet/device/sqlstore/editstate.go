@@ -31,8 +31,12 @@ const (
 	isUnsent     = "upload IS NULL AND " + isUnanswered
 	isShown      = "settled = 0"
 	isMade       = "op >= 0" // by the app, unlike an arrival or a departure
+	isTravelling = "(goes_to IS NOT NULL OR origin IS NOT NULL)"
 	// isUndecided is also true of an edit whose upload is being offered to a restored cluster.
 	isUndecided = "(" + isUnanswered + " OR EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))"
+	// amongUndecided is the same, for a query that has no other use for an index.
+	amongUndecided = "number IN (SELECT number FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered +
+		" UNION ALL SELECT e.number FROM uploads u CROSS JOIN edits e ON e.upload = u.number WHERE retained = 0)"
 )
 
 func (e *editRow) unsent() bool { return e.upload == 0 && !e.saved }
@@ -97,8 +101,8 @@ func (t *tx) dropUpload(id record.Sequence) {
 // follow queues an edit again for the region that it now names. It keeps its place among the others.
 func (t *tx) follow(e *editRow) {
 	t.rewrite(e)
-	t.exec(`UPDATE edits SET origin = coalesce(origin, region), region = ?, op = ?, span = ?, hops = ?, goes_to = NULL,
-		upload = NULL, epoch = NULL, position = NULL, settled = 0 WHERE number = ?`, e.Region, int(e.Op), e.span, e.hops, e.number)
+	t.exec(`UPDATE edits SET origin = coalesce(origin, region), region = ?, op = ?, span = ?, hops = ?, goes_to = nullif(?, ''),
+		upload = NULL, epoch = NULL, position = NULL, settled = 0 WHERE number = ?`, e.Region, int(e.Op), e.span, e.hops, e.goesTo, e.number)
 }
 
 // vacate takes an edit out of an upload that a restored cluster may hold.
@@ -147,7 +151,7 @@ func (t *tx) void(e *editRow) {
 // It leaves out one upload, whose receipt speaks for each of its edits.
 func (t *tx) noteMoved(name device.RecordName, target string, after int64, except record.Sequence) {
 	const later = " AND type = ?3 AND id = ?4 AND op >= 0 AND op != ?7 AND number > ?5"
-	t.exec(`UPDATE edits SET goes_to = nullif(?1, region) WHERE number IN (SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ?2`+later+`
+	t.exec(`UPDATE edits SET goes_to = ?1 WHERE number IN (SELECT number FROM edits INDEXED BY edits_by_id WHERE region = ?2`+later+`
 		UNION ALL SELECT number FROM edits INDEXED BY edits_going WHERE goes_to = ?2`+later+`) AND upload IS NOT ?6 AND `+isUndecided,
 		target, name, after, except, int(pb.Edit_MOVE))
 	t.exec("UPDATE late SET goes_to = nullif(?1, region) WHERE ?2 IN (region, goes_to) AND type = ?3 AND id = ?4", target, name)
@@ -160,7 +164,7 @@ func (t *tx) setHops(call, span, hops int64) {
 
 // contest notes that another copy of the store has sent edits of this author, so that a download may hold any of the unanswered ones.
 func (t *tx) contest(author string) {
-	t.exec("UPDATE edits INDEXED BY edits_unanswered SET contested = 1 WHERE "+isUnanswered+" AND NOT contested AND author IN (?, ?) AND op IN (?, ?)",
+	t.exec("UPDATE edits SET contested = 1 WHERE "+amongUndecided+" AND NOT contested AND author IN (?, ?) AND op IN (?, ?)",
 		author, Undecided, int(pb.Edit_ADD), int(pb.Edit_APPEND))
 }
 

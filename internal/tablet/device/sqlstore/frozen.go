@@ -11,7 +11,7 @@ import (
 )
 
 // A base holds values that others have written, so an edit loses it as it settles, and is frozen: its draft is all there is. The edits of a
-// repaired store are frozen too, and those behind a parked one. If an earlier edit fails even so, as one can after a restore, a frozen
+// repaired store are frozen too. If an earlier edit fails even so, as one can after a restore, a frozen
 // edit takes over what that one was to do and claimed to have seen. That loses no value, but may leave a conflict that a base would avoid.
 
 // removal is an edit that has left the queue without being saved.
@@ -25,24 +25,19 @@ type removal struct {
 func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.number, b.number) })
 	first := removed[0]
-	trail := func() []*editRow {
-		return v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits
-	}
-	if slices.ContainsFunc(removed, func(r removal) bool { return r.parked }) {
-		for _, e := range trail() {
-			v.freeze(e)
-		}
+	if parked := slices.DeleteFunc(slices.Clone(removed), func(r removal) bool { return !r.parked }); len(parked) > 0 {
+		v.history(name).assume(parked)
 	}
 	v.history(name).redraft(first.upload)
 	var b *base
 	undone := map[string][]removal{} // by field, the removed edits that no later one has replaced. The empty name stands for the place
-	for _, e := range trail() {
+	for _, e := range v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits {
 		if e.base != 0 && (b == nil || b.number != e.base) {
 			b = v.loadBase(e.base)
 		}
 		// A base lists the edits that its authors saw, but for those that were frozen or saved.
 		redrafted := func(r removal) bool {
-			return e.base != 0 && b != nil && (b.includes(r.editRow) && e.unsent() || !b.includes(r.editRow) && r.base != 0 && !r.outlived)
+			return !r.parked && e.base != 0 && b != nil && (b.includes(r.editRow) && e.unsent() || !b.includes(r.editRow) && r.base != 0 && !r.outlived)
 		}
 		for ; len(removed) > 0 && removed[0].number < e.number; removed = removed[1:] {
 			r := removed[0]
@@ -67,6 +62,36 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 				delete(undone, field)
 			}
 		}
+	}
+}
+
+// assume makes parked edits part of the bases that they lay on, with the saved ones before them.
+func (h *history) assume(parked []removal) {
+	rows, last, rebased := slices.Clone(h.rows), parked[len(parked)-1].number, map[int64]int64{}
+	for _, r := range parked {
+		rows = append(rows, r.editRow)
+	}
+	slices.SortFunc(rows, func(a, b *editRow) int { return cmp.Compare(a.number, b.number) })
+	later := slices.DeleteFunc(slices.Clone(h.rows), func(e *editRow) bool { return e.number < last || e.base == 0 })
+	for _, e := range later {
+		if _, done := rebased[e.base]; done {
+			continue
+		}
+		b := cmp.Or(h.loadBase(e.base), new(base))
+		seen, sure := editing{whole: b.Record}, b.number != 0
+		for _, earlier := range rows {
+			if earlier.number <= last && b.includes(earlier) {
+				seen.lay(earlier.Edit.Edit)
+				sure = sure && (earlier.saved || !slices.Contains(h.rows, earlier))
+			}
+		}
+		rebased[e.base] = 0
+		if sure {
+			rebased[e.base] = h.saveBase(&base{Record: seen.record(), beneath: slices.DeleteFunc(b.beneath, func(n int64) bool { return n <= last })})
+		}
+	}
+	for _, e := range later {
+		h.setBase(e, rebased[e.base])
 	}
 }
 
@@ -102,7 +127,7 @@ func (e *editRow) takeOver(undone map[string][]removal, redrafted func(removal) 
 		case name == "", last.parked && (f != nil || last.accumulates()): // the other copy may yet send an add, on top of a put that had repeated it
 			continue
 		case f == nil && asked != nil && last.mayHaveLeft(asked):
-			asked.Seen = new(was.GetSeen())
+			asked.Seen = cmp.Or(was.Seen, new(fingerprintOf(asked)))
 			e.Fields = append(e.Fields, asked)
 		case f != nil && e.Op == pb.Edit_PATCH && was.Seen != nil && !last.accumulates() && f.GetSeen() == fingerprintOf(fieldOf(last.Edit.Edit, name)):
 			f.Seen = was.Seen

@@ -8,7 +8,7 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// history is the edits of one type and id in a region, and in every region that such edits have travelled from or to.
+// history is the edits of one type and id in a region, and in every other region that may bear on them once a record of that id has moved.
 type history struct {
 	*tx
 	name    device.RecordName
@@ -20,21 +20,34 @@ type history struct {
 func (t *tx) history(name device.RecordName) *history { return t.historyWhere(name, isShown) }
 
 func (t *tx) historyWhere(name device.RecordName, condition string, args ...any) *history {
-	const travelled = `SELECT region, goes_to, origin FROM edits INDEXED BY edits_travelling WHERE type = ?1 AND id = ?2 AND (goes_to IS NOT NULL OR origin IS NOT NULL)
-		UNION SELECT region, goes_to, NULL FROM late WHERE type = ?1 AND id = ?2`
-	h := &history{tx: t, name: name, regions: []string{name.Region}}
-	for r := range t.rows(travelled, name.Type, name.ID) {
-		for i := range 3 {
-			if region := r.ColumnText(i); region != "" && !slices.Contains(h.regions, region) {
-				h.regions = append(h.regions, region)
-			}
-		}
-	}
+	h := &history{tx: t, name: name, regions: t.regionsOf(name)}
 	for _, region := range h.regions {
 		h.rows = append(h.rows, t.edits(ofRecord+" AND "+condition, append([]any{in(name, region)}, args...)...)...)
 	}
 	slices.SortFunc(h.rows, func(a, b *editRow) int { return cmp.Compare(a.number, b.number) })
 	return h
+}
+
+// regionsOf returns a record's region, and then the others of its history.
+func (t *tx) regionsOf(name device.RecordName) []string {
+	const travelled = "SELECT region, goes_to, origin FROM edits INDEXED BY edits_travelling WHERE type = ?1 AND id = ?2 AND " + isTravelling +
+		" UNION SELECT region, goes_to, NULL FROM late WHERE type = ?1 AND id = ?2"
+	regions := []string{name.Region}
+	add := func(query string) (found bool) {
+		for r := range t.rows(query, name.Type, name.ID) {
+			for i := range r.ColumnCount() {
+				if region := r.ColumnText(i); region != "" && !slices.Contains(regions, region) {
+					regions = append(regions, region)
+				}
+			}
+			found = true
+		}
+		return found
+	}
+	if add(travelled) { // an edit may have been shown in any region, and be part of a base there
+		add("SELECT DISTINCT region FROM edits INDEXED BY edits_drafted WHERE type = ? AND id = ? AND base IS NOT NULL")
+	}
+	return regions
 }
 
 // in returns the same type and id in another region.

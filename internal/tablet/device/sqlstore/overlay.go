@@ -24,7 +24,7 @@ const (
 type ids map[string]bool
 
 // shownFromAfar has the edits of type ?2 that are queued for other regions than ?1, and may be shown there.
-const shownFromAfar = "edits INDEXED BY edits_travelling WHERE (goes_to IS NOT NULL OR origin IS NOT NULL) AND type = ?2 AND ?1 IN (goes_to, origin) AND " + isUnanswered
+const shownFromAfar = "edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ?2 AND ?1 IN (goes_to, origin) AND " + isUnanswered
 
 // tangled returns the ids in a range whose shown row depends on more than their one row in the copy.
 func (t *tx) tangled(table record.Table, keys record.Range) ids {

@@ -27,7 +27,7 @@ func (s *Store) Calls(last int64) (calls []device.Call, err error) {
 }
 
 func (t *tx) calls(last int64) (calls []device.Call) {
-	const unanswered = "SELECT number, call, region, type, id, op, size, decides, goes_to, author, upload, hops > 0, contested" +
+	const unanswered = "SELECT number, call, region, type, id, op, size, decides, nullif(goes_to, region), author, upload, hops > 0, contested" +
 		" FROM edits INDEXED BY edits_unanswered WHERE " +
 		isUnanswered + " AND " + isMade + " AND (call <= ? OR hops > 0) ORDER BY number"
 	var open int64
@@ -69,7 +69,7 @@ func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 
 // Adds implements device.Store.
 func (s *Store) Adds() (adds []device.Add, err error) {
-	const query = "SELECT DISTINCT region, type, iif(author = ?, ?, author), upload IS NULL FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered + " AND op IN (?, ?)"
+	const query = "SELECT DISTINCT region, type, iif(author = ?, ?, author), upload IS NULL FROM edits WHERE " + amongUndecided + " AND op IN (?, ?)"
 	err = s.read(func(t *tx) {
 		for r := range t.rows(query, Undecided, t.user, int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
 			adds = append(adds, device.Add{Table: r.table(0), Author: r.ColumnText(2), Unsent: r.ColumnBool(3)})

@@ -8,7 +8,7 @@ CREATE TABLE edits (
   key BLOB NOT NULL, -- where the edit left the record, as far as the device knew
   op INTEGER NOT NULL, -- below 0 in rows that are shown but never sent
   size INTEGER NOT NULL, decides INTEGER NOT NULL,
-  goes_to TEXT, -- the region that the record is moving to, or is known to have moved to
+  goes_to TEXT, -- the region that the record is moving to, or is known to have moved to, which may be its own again
   author TEXT NOT NULL, time_ms INTEGER NOT NULL, nonce INTEGER NOT NULL,
   origin TEXT, hops INTEGER NOT NULL DEFAULT 0, -- the region that it was made for, and how often it has followed its record since
   upload INTEGER,

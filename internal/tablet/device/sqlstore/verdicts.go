@@ -24,8 +24,9 @@ const hopsOfGrounded = -1
 // verdicts takes edits out of the queue within one transaction: as saved, as problems, or to follow their records.
 type verdicts struct {
 	*tx
-	answered *device.Answer             // the one being stored
-	dirty    map[device.RecordName]bool // true if an edit of the record has been taken back
+	answered *device.Answer               // the one being stored
+	dirty    map[device.RecordName]bool   // true if an edit of the record has been taken back
+	told     map[device.RecordName]string // where that answer says that records have gone
 	blocked  []blocked
 	failed   map[device.RecordName]bool // a call that decides on them has failed
 	reviewed map[[2]string]bool         // by type and id: the office has such a call, and so is to have those that depend on it
@@ -50,7 +51,7 @@ func (t *tx) newVerdicts() *verdicts {
 }
 
 func (v *verdicts) answer(a *device.Answer) {
-	v.answered = a
+	v.answered, v.told = a, map[device.RecordName]string{}
 	u := a.Upload
 	v.settleVacated(a)
 	switch {
@@ -234,7 +235,7 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 		}
 		v.noteVacated(e)
 		// Later edits of the record will follow it too, and edits made in its new region must not overtake them.
-		v.noteMoved(e.name(), target, e.number, e.upload)
+		e.goesTo = v.learnMoved(e, target)
 		e.hops++
 		if e.Op == pb.Edit_MOVE { // somebody else has taken the record there, and only its place is left to set
 			e.Op, e.MovedTo, e.span, e.hops = pb.Edit_PATCH, "", 1, hopsOfArrivedMove
@@ -250,6 +251,22 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 		v.follow(e)
 		v.dirty[e.name()] = true
 	}
+}
+
+// learnMoved tells a record's later edits what an edit's receipt says of it, and returns the region. A receipt names only the next one,
+// so what a sync has found further on holds for as long as the copy has the record there.
+func (v *verdicts) learnMoved(e *editRow, target string) string {
+	if e.Op != pb.Edit_MOVE && e.goesTo != e.Region && len(v.copies(in(e.name(), e.goesTo))) > 0 {
+		target = e.goesTo
+	}
+	if v.told[e.name()] != target { // an earlier edit of the upload has told them all
+		v.told[e.name()] = target
+		for _, region := range v.regionsOf(e.name()) {
+			v.dirty[in(e.name(), region)] = true
+		}
+		v.noteMoved(e.name(), target, e.number, e.upload)
+	}
+	return target
 }
 
 // noteDeparture hides the row of a record that the receipt says has moved away. It would show without the edits that have followed it.
@@ -306,7 +323,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		o := outcome(e)
 		v.remove(e, false)
 		if to := o.Conflict.GetMovedTo(); to != "" && e.SeenPlace != nil {
-			v.noteMoved(e.name(), to, e.number, e.upload)
+			v.learnMoved(e, to)
 			if e.decides { // later calls may have been made on the record there
 				v.blocked = append(v.blocked, blocked{RecordName: in(e.name(), to), after: e.call + e.span - 1})
 			}
@@ -333,9 +350,8 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 func (v *verdicts) remove(e *editRow, parked bool) {
 	v.doomLate(e, parked)
 	v.deleteEdit(e)
-	v.dirty[e.name()] = true
-	if e.goesTo != "" {
-		v.dirty[in(e.name(), e.goesTo)] = true
+	for _, region := range []string{e.Region, cmp.Or(e.goesTo, e.Region), cmp.Or(e.origin, e.Region)} {
+		v.dirty[in(e.name(), region)] = true
 	}
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked, v.number("SELECT 1 FROM vacated WHERE number = ?", e.number) == 1})
@@ -364,7 +380,7 @@ func (v *verdicts) rejectDependents() {
 	const waiting = `type = ?2 AND id = ?3 AND number > ?4
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND ` + waiting +
+		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND ` + waiting +
 		// Before a restore, they may have followed the record elsewhere.
 		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
 	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
