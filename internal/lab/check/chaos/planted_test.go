@@ -111,7 +111,7 @@ var widePlantedFaults = map[string]plantedFault{
 		"clock-jump", check.Review,
 	},
 	"a revocation ignored": {
-		Patch{"internal/control/auth/verifier.go", "return p.Revoked != nil && ", "return false && "}, "clock-jump", check.Revoked,
+		Patch{"internal/control/auth/verifier.go", "if policy.revokes(g) {", "if false {"}, "clock-jump", check.Revoked,
 	},
 }
 
