@@ -92,7 +92,7 @@ So you must say that no disk was restored. The absent node may come back at any 
 
 Use it only when status shows the node waiting for peers that will never return, does not suggest
 declare-absent, and you know that its disk is not an older copy. If it is one,
-acknowledged uploads can be lost.`,
+acknowledged uploads can be lost. It is also the last step in repairing a fork.`,
 		RunE: run(func(m *membership, args []string) error {
 			member, err := m.member(args[0])
 			if err != nil {

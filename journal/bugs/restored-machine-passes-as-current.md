@@ -20,10 +20,10 @@
 - A random name for each leader's term. A restored leader goes on under the same name.
 - Asking after the last upload in every sync. That takes every idle tablet to a leader.
 
-**Still open.** `internal/lab/openbugs/testdata/restored-machine-passes-as-current` shows that the office's acknowledged write is lost.
-- No rule can prevent the fork. The restored node and the one that is behind hold the very bytes, in memory and on disk, that they would if the first had only been paused at the snapshot and the third had died then. In that case they are a majority with every write, and must go on. Only the third node knows better, and it is away. When it returns it keeps the lost writes, and `status` says `FORKED`.
+**Still open.** `internal/lab/openbugs/testdata/restored-machine-passes-as-current` shows that the office's acknowledged write is lost, and that nobody may be told.
+- No rule can prevent the fork. The restored node and the one that is behind hold the very bytes, in memory and on disk, that they would if the first had only been paused at the snapshot and the third had died then. In that case they are a majority with every write, and must go on. Only the third node knows better, and it is away. When it returns, the fork is [often found, but not always](fork-within-one-term.md).
 - A lost edit waits for its tablet's next upload to the region if no sign shows it: the tablet does not need the table, the other history has overwritten the same values, or the app is killed between the snapshot and the question. The copy is right meanwhile.
-- Tablets on 0.3.0 and earlier, and readers of the feed, are not told.
+- Tablets on 0.3.0 and earlier are not told.
 
 **Cost.** Five bytes in a table's reply if some group is unchanged, and a sum over its groups. One more round trip after a snapshot has replaced a group, if the tablet has written to the region before and not in that request. Not timed. A store that has been through a restore under an earlier release may offer its edits once more without need. The store's cluster setting has two more members.
 

@@ -10,7 +10,7 @@
 
 Rebuilding the replica by itself was rejected: both histories hold acknowledged writes, and which to give up is the operator's choice. So a shard that needs the forked replica for its majority waits for the repair in the manual.
 
-**Not covered.** Two histories whose leaders had the same term look alike until their lengths or terms differ. A tablet that has seen both is not told.
+**Not covered.** Two histories whose leaders had the same term look alike to this check. [Their content now tells them apart](fork-within-one-term.md).
 
 **Cost.** No byte for a term under 128, and one look-up for each acknowledgement at each end. Not timed.
 

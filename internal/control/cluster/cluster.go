@@ -149,6 +149,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group.Go(func() error { c.shareTrust(ctx); return nil })
 	group.Go(func() error { c.watchClocks(ctx); return nil })
 	group.Go(func() error { c.watchDisk(ctx); return nil })
+	group.Go(func() error { c.reportForks(ctx); return nil })
 	group.Go(func() error { c.repeatCondition(ctx); return nil })
 	if c.config.Busy != nil {
 		group.Go(func() error { c.announceBusy(ctx); return nil })

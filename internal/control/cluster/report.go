@@ -91,8 +91,8 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	}
 	forked := placement.Count(status.Shards, func(s replica.ShardStatus) bool { return s.State == replica.StateForked })
 	if forked > 0 {
-		h.Warnings = append(h.Warnings, fmt.Sprintf("FORKED: holds acknowledged writes that the other nodes lack, in %d shards, and takes no part in those; "+
-			"to go on without those writes, move its data folder aside and start it again", forked))
+		h.Warnings = append(h.Warnings, fmt.Sprintf("FORKED: holds acknowledged writes that its leader lacked, in %d shards, and takes no part in those; "+
+			"read about forks in docs/replication.md before you empty any node", forked))
 	}
 	if status.Slow != "" {
 		h.Warnings = append(h.Warnings, "leads a shard only if no better node can: "+status.Slow)

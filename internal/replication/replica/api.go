@@ -158,9 +158,17 @@ type Status struct {
 const (
 	// StateWaiting is the state of a replica that is not known to be current.
 	StateWaiting = "waiting"
-	// StateForked is that of one that holds committed entries which its leader lacks, and so takes no part in its shard.
+	// StateForked is that of one that holds entries which its leader lacks, and so takes no part in its shard.
 	StateForked = "forked"
 )
+
+// Fork names a replica that was set aside with another history than its leader's.
+type Fork struct {
+	Shard ShardID
+	Node  NodeID
+	// Last is where its log ends.
+	Last uint64
+}
 
 // ShardStatus describes one replica.
 type ShardStatus struct {

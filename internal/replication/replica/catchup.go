@@ -27,7 +27,7 @@ func (g *raftGroup) receiveAck(m *pb.Message) {
 		g.step(m)
 		return
 	}
-	if g.showsFork(m) {
+	if g.ackShowsFork(m) {
 		g.refuseFork(from)
 		return
 	}

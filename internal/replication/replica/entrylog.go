@@ -57,11 +57,27 @@ type entryLog struct {
 	slots   []*slot
 	evicted int   // slots before this one hold no entry in memory
 	cached  int64 // bytes of the entries in memory
+	// before is the fingerprint at the entry before the first.
+	before uint32
 }
 
 func (l *entryLog) next() uint64 { return l.first + uint64(len(l.slots)) }
 
 func (l *entryLog) slot(index uint64) *slot { return l.slots[index-l.first] }
+
+// fingerprint tells logs apart that have the same term at index. It is the checksum of the last proposal up to there, since
+// Raft's own entries can be alike in two histories. It is zero if that is not written yet, or was gone before this run.
+func (l *entryLog) fingerprint(index uint64) uint32 {
+	if index >= l.next() {
+		return 0
+	}
+	for _, s := range slices.Backward(l.slots[:index+1-l.first]) {
+		if s.kind == pb.EntryNormal && s.size > 0 {
+			return s.sum
+		}
+	}
+	return l.before
+}
 
 // put replaces everything from index on with slots. If that leaves a gap, the older entries go too.
 func (l *entryLog) put(index uint64, slots []*slot) {
@@ -96,6 +112,7 @@ func (l *entryLog) dropThrough(index uint64) {
 	}
 	n := int(min(index+1, l.next()) - l.first)
 	l.uncache(l.slots[:n])
+	l.before = l.fingerprint(index)
 	l.first, l.slots, l.evicted = index+1, slices.Clone(l.slots[n:]), max(l.evicted-n, 0)
 }
 

@@ -65,6 +65,7 @@ const (
 	// noteWake asks the leader to send again what the sender had to drop.
 	noteWake
 	// noteLost says that the sender does not have the replica. If that is the receiver's, the sender leads, and has another history.
+	// A replica that has been set aside gives the end of its log in last.
 	noteLost
 )
 

@@ -76,6 +76,7 @@ type Host struct {
 	inquiring       bool
 	absent          []NodeID // as the operator has declared
 	reportedWaiting []NodeID // as last logged
+	forks           []Fork
 }
 
 // Close stops the host at once. Call HandOver first for a graceful stop. Afterwards no state machine is in use.

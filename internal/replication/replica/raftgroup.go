@@ -59,7 +59,7 @@ type raftGroup struct {
 	replacing bool
 	// dropping is set once the replica is known to have been removed.
 	dropping bool
-	// forked is set once the replica's committed entries are known to differ from its leader's.
+	// forked is set once the replica's history is known to differ from its leader's.
 	forked bool
 	// overrun is set while so much log waits to be applied that no more is taken.
 	overrun         bool
@@ -167,7 +167,9 @@ func (g *raftGroup) receive(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp:
 		g.addressed = g.h.now
-		if !g.overrun && !g.h.overflowing() {
+		if g.appendShowsFork(m) {
+			g.setAside(replicaID(m.GetFrom()).node())
+		} else if !g.overrun && !g.h.overflowing() {
 			g.step(m)
 		}
 	case pb.MsgAppResp:
@@ -284,7 +286,6 @@ func (g *raftGroup) respond(responses []*pb.Message) {
 		if replicaID(m.GetTo()) == g.id {
 			g.step(m)
 		} else {
-			g.stampAck(m)
 			g.post(m)
 		}
 	}

@@ -77,6 +77,7 @@ func (g *raftGroup) post(m *pb.Message) {
 	if r == nil {
 		return
 	}
+	g.stamp(m)
 	out := shardMessage{shard: g.shard, Message: m}
 	for _, e := range m.GetEntries() {
 		r.bytes += len(e.GetData())
@@ -336,6 +337,9 @@ func (h *Host) onNote(r *remote, n note) {
 		g.peerBack(r.node)
 	case n.kind == noteLost && n.replica.node() == r.node:
 		g.onLost(n.replica)
+		if n.last.index != 0 {
+			h.recordFork(Fork{n.shard, r.node, n.last.index})
+		}
 	case n.kind == noteLost && n.replica == g.id:
 		g.setAside(r.node)
 	}

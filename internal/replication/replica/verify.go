@@ -51,7 +51,8 @@ func (g *raftGroup) checkVerified() {
 }
 
 // TrustDisk is the operator's override for a node that waits for peers that will not return. If the disk is
-// in fact an old copy, acknowledged writes may be lost.
+// in fact an old copy, acknowledged writes may be lost. A replica that was set aside takes part again, until it next meets
+// a leader of another history.
 func (h *Host) TrustDisk() {
 	_ = h.locked(func() { // a stopped host waits for nobody
 		h.logger.Warn("trusting this disk on the operator's word")
@@ -60,8 +61,8 @@ func (h *Host) TrustDisk() {
 			if stranded {
 				g.id = g.formerID
 			}
-			if stranded || g.unverified {
-				g.unverified, g.verification = false, verification{}
+			if stranded || g.unverified || g.forked {
+				g.unverified, g.forked, g.verification = false, false, verification{}
 				g.restart()
 			}
 		}

@@ -1,6 +1,7 @@
 package office
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 
@@ -61,4 +62,16 @@ func (s *Server) decodeCursor(text string, f Filter) (c cursor, err error) {
 	}
 	c.first = int(first)
 	return c, nil
+}
+
+// acceptCursor is decodeCursor for a caller's cursor, which may come from a node that has heard of a fork before this one.
+func (s *Server) acceptCursor(ctx context.Context, text string, f Filter) (cursor, error) {
+	c, err := s.decodeCursor(text, f)
+	if c.epoch <= s.epoch() {
+		return c, err
+	}
+	if err := s.cluster.Refresh(ctx); err != nil {
+		return c, err
+	}
+	return s.decodeCursor(text, f)
 }

@@ -117,7 +117,7 @@ func (s *Server) startAt(ctx context.Context, from string, f Filter) (cursor, er
 		return at, nil
 	}
 	if from != FromNow && from != FromOldest {
-		return s.decodeCursor(from, f)
+		return s.acceptCursor(ctx, from, f)
 	}
 	counters, err := s.allCounters(ctx, f)
 	for i, c := range counters {

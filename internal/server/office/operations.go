@@ -119,7 +119,8 @@ func onceOnLeader[In, Out any](router *route.Router, name string, run route.Hand
 	return callOf[In, Out](op)
 }
 
-func (s *Server) epoch() uint64 { return s.cluster.Charter().Epoch }
+// epoch names the history that the office reads. A fork sets it back as a restore does, so each begins a new one.
+func (s *Server) epoch() uint64 { return s.cluster.Charter().Epoch + s.cluster.Forks() }
 
 func (s *Server) shardsOf(f Filter) []replica.ShardID {
 	if f.Region != "" {
