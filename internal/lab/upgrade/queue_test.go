@@ -128,6 +128,11 @@ var storiesOf040 = map[string]func(a *app){
 		a.officeSets("pump", "hours", "15").as("ben").sync().upgrade("bases")
 		a.officeSets("pump", "hours", "10").as("ana").ends("north/pump problem hours=20 power=off; " + shutValve + "; add pump is aborted; " + valveRefusal)
 	},
+	"such a put behind an edit of a value that has changed since": func(a *app) {
+		a.apply(powerOn, ifOpen).apply(client.Patch(pump, client.Fields{"hours": 20})).as("ben").apply(client.Put(pump, client.Fields{"hours": 20, "power": "on"}))
+		a.officeShutsValve().officeSets("pump", "hours", "15").sync().upgrade("edit_values WHERE asked IS NOT NULL")
+		a.as("ana").sync().as("ben").ends("north/pump problem hours=20 power=on; " + shutValve + "; patch pump is aborted; " + valveRefusal + "; patch pump is overwrote")
+	},
 	"new edits behind such a call": func(a *app) {
 		a.apply(powerOn, ifOpen).officeShutsValve().officeSets("pump", "power", `"standby"`).as("ben").sync().upgrade("edits WHERE upload IS NULL")
 		a.apply(client.Patch(pump, client.Fields{"hours": 20, "power": "high"})).apply(client.Put(pump, client.Fields{"hours": 10, "power": "high"}))

@@ -133,25 +133,26 @@ func (t *tx) unqueueProblems() {
 	t.script("DROP TABLE handing_in")
 }
 
-// findBases gives each unanswered edit the record beneath it for its base, if that makes the draft which it has. The others stay frozen.
+// findBases gives a record's last edits what lies beneath them for their base, as far back as that makes the drafts which they have.
+// All before those stay frozen, since an edit that has a base counts as unseen by a later one whose base does not list it.
 func (t *tx) findBases(pins map[device.RecordName]record.Record) {
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE " + isUnanswered) {
 		v := t.history(name).overlay(nil).views[name.Region]
-		var b *base
-		seen := editing{whole: v.start}
+		b, open, seen := new(base), v.laid, editing{whole: v.start}
 		for i, e := range v.laid {
 			if pinned, found := pins[e.name()]; found && i == 0 && !e.draftedFrom(&seen) {
 				seen.set(pinned)
 			}
+			if e == open[0] {
+				b.Record = seen.record()
+			}
 			if e.saved || e.heldIn != 0 || !e.draftedFrom(&seen) {
-				b = nil
-			} else {
-				if b == nil {
-					b = &base{Record: seen.record()}
-				}
-				t.setBase(e, t.saveBase(b))
+				open = v.laid[i+1:]
 			}
 			seen.lay(e.Edit.Edit)
+		}
+		for _, e := range open {
+			t.setBase(e, t.saveBase(b))
 		}
 	}
 	t.exec("UPDATE edit_values SET moving_through = NULL WHERE moving_through != 0")
