@@ -8,7 +8,7 @@ import (
 
 // The server gives the office the calls that fail on a record that has moved or is gone, and those that depend on them. It never sees
 // a dependent that was still unsent, nor that a call has stopped following its record. So the store hands those in, and before an erase
-// every failed call that the office lacks. They are problems already, and nothing waits for them. Each is an upload, numbered by its content.
+// every failed call that the office lacks. They are problems already, and nothing waits for them. Each is an upload of its own.
 
 // HandIn is such a call.
 type HandIn struct {
@@ -30,8 +30,13 @@ func (r *run) addHandIns(o *outbox) error {
 		if err != nil {
 			return err
 		}
+		// Copies of a store may draft a call differently, but share its random nonce. A problem has kept none.
+		number := h.List.Nonce
+		if h.Problems != nil {
+			number = sum
+		}
 		u := &Upload{
-			ChainID: h.ChainID, ID: record.Sequence(sum>>2 | 1), Writer: r.device.queue.writerFor(h.Author, "hand-ins"),
+			ChainID: h.ChainID, ID: record.Sequence(number>>2 | 1), Writer: r.device.queue.writerFor(h.Author, "hand-ins"),
 			Edits: []int64{h.Call}, Large: len(frame.Content) > LargeCall, frame: frame, handIn: &h,
 		}
 		u.Link = Link{u.ID, sum}
@@ -51,7 +56,7 @@ func (r *run) addHandIns(o *outbox) error {
 // answerHandIn takes any answer as the last, but for a transient fault. Before an erase, only a receipt lets the call go.
 func (x *reading) answerHandIn(u *Upload, receipt *pb.Receipt) error {
 	switch refusal := wire.ErrorOf(receipt.Error); {
-	case refusal == nil:
+	case refusal == nil, receipt.Error.Code == wire.CodeSequenceReused: // another copy has handed it in
 	case wire.RefusalFor(refusal).Retryable():
 		x.run.faults[u.ChainID]++
 		x.run.transfers.keep([]int64{largeUpload{sealed: u}.key()}, nil) // the cluster may no longer have the content
