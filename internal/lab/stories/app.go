@@ -47,6 +47,9 @@ func (p *player) queue(edits []*edit, resolving []*problem) error {
 	}
 	var made []client.Edit
 	for _, e := range edits {
+		if err := p.get(e.ref); err != nil {
+			return err
+		}
 		made = append(made, p.clientEdit(e))
 	}
 	var err error
@@ -124,7 +127,7 @@ func (p *player) enrol(calls []*call, retries set) error {
 	})
 	for _, c := range calls {
 		i := slices.IndexFunc(listed, func(l client.Call) bool { return idOf(l.Edits[0].ID) == c.edits[0].id })
-		if i < 0 || len(listed) != len(calls) {
+		if i < 0 && retries == 0 || len(listed) > len(calls) {
 			return failf("unsaved-missing", "Unsaved should have %d new calls, and has %+v", len(calls), listed)
 		}
 		c.number, c.after, c.retries, c.since = len(m.calls), t.live(), retries, m.worlds[0].indexes()
@@ -134,12 +137,23 @@ func (p *player) enrol(calls []*call, retries set) error {
 			}
 		}
 		m.calls = append(m.calls, c)
-		t.numbers[listed[i].ID], t.listedIn[c.number] = c.number, c.region
-		t.unsaved |= one(c.number)
+		t.listedIn[c.number] = c.region
+		if i < 0 {
+			t.saved, t.unlisted = t.saved|one(c.number), t.unlisted|one(c.number)
+		} else {
+			t.numbers[listed[i].ID], t.unsaved = c.number, t.unsaved|one(c.number)
+		}
 		p.note("%v", c)
 		p.count("calls")
 	}
-	return nil
+	return m.keep(func(w *world) *Failure {
+		for _, c := range calls {
+			if t.unlisted.has(c.number) && !hasEverApplied(&w.server, c.retries) {
+				return failf("unsaved-missing", "%v is not among the unsaved calls", c)
+			}
+		}
+		return nil
+	})
 }
 
 // withdraw takes back the nth unsaved call, counting round.
@@ -229,7 +243,7 @@ func (p *player) dismiss(nth int) error {
 func (p *player) setNeeds(words []string) error {
 	t := p.tablet
 	var needs []client.Need
-	t.needs = places{}
+	t.needs, t.watched = places{}, false
 	for _, word := range words {
 		name, at, narrow := strings.Cut(word, ":")
 		r := parseRegion(name)

@@ -66,9 +66,26 @@ func (c *call) touches(i id) bool {
 	return slices.ContainsFunc(c.edits, func(e *edit) bool { return e.id == i })
 }
 
-func (c *call) creates() bool { return slices.ContainsFunc(c.edits, (*edit).creates) }
+// recreates reports whether the call would take an id that an earlier one frees.
+func (c *call) recreates(earlier *call) bool {
+	return slices.ContainsFunc(earlier.edits, func(d *edit) bool {
+		return d.op == client.OpDelete && slices.ContainsFunc(c.edits, func(e *edit) bool {
+			return e.id == d.id && (e.creates() || e.op == client.OpPut && e.overwriting || e.op == client.OpMove && e.to == d.region)
+		})
+	})
+}
 
 func (e *edit) creates() bool { return e.op == client.OpPut && !e.seen.exists() }
+
+// mayCreate reports whether the edit is a put of a record that the copy may have lacked, though reads showed it.
+func (e *edit) mayCreate() bool {
+	return e.op == client.OpPut && slices.ContainsFunc(e.bases, func(b base) bool { return !b.content.exists() })
+}
+
+// sharesID reports whether the call has the id of one of an earlier call's edits, of those that counts accepts.
+func (c *call) sharesID(earlier *call, counts func(*edit) bool) bool {
+	return slices.ContainsFunc(earlier.edits, func(e *edit) bool { return counts(e) && c.touches(e.id) })
+}
 
 func (e *edit) grows() bool { return e.op == client.OpAdd || e.op == client.OpAppend }
 
@@ -81,7 +98,7 @@ func (e *edit) guards() bool {
 func (e *edit) sets() (changed set) {
 	after := e.alone(e.seen)
 	for s := range slots {
-		if after[s] != e.seen[s] && (s == place || !e.grows()) || e.op == client.OpPatch && e.values[s] != "" {
+		if after[s] != e.seen[s] && (s == place || !e.grows()) || e.op == client.OpPatch && e.values[s] != "" || e.overwriting {
 			changed |= one(int(s))
 		}
 	}

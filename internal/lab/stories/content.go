@@ -1,13 +1,16 @@
 package stories
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"iter"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // A story has three regions and three ids, of one type.
@@ -139,6 +142,8 @@ func encode(s slot, value string, item bool) any {
 		return json.Number(value)
 	case s == list && !item:
 		return strings.Split(value, ",")
+	case strings.HasPrefix(value, large):
+		return value + padding()
 	}
 	return value
 }
@@ -149,9 +154,18 @@ func (v *values) decode(name string, value []byte) error {
 	if s <= 0 {
 		return fmt.Errorf("no story has the field %q", name)
 	}
-	v[s] = punctuation.Replace(string(value))
+	v[s] = strings.Replace(punctuation.Replace(string(value)), padding(), "", 1)
 	return nil
 }
+
+// A text that begins with large is padded, so that its call is one of those that resume at the byte.
+const large = "large"
+
+var padding = sync.OnceValue(func() string {
+	noise := make([]byte, 70_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+	return hex.EncodeToString(noise)
+})
 
 var punctuation = strings.NewReplacer(`"`, "", "[", "", "]", "")
 

@@ -41,9 +41,13 @@ func (o order) edit(seen content) *edit {
 	return e
 }
 
+func (p *player) clientRef(at ref) client.Ref {
+	return client.Ref{Region: p.regions[at.region], Type: recordType, ID: at.id.String()}
+}
+
 func (p *player) clientEdit(e *edit) client.Edit {
 	made := client.Edit{
-		Op: e.op, Ref: client.Ref{Region: p.regions[e.region], Type: recordType, ID: e.id.String()},
+		Op: e.op, Ref: p.clientRef(e.ref),
 		MustBeNew: e.mustBeNew, Overwrite: e.overwriting,
 	}
 	if e.op == client.OpMove {

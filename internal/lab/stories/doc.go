@@ -18,7 +18,8 @@
 //
 // There are the regions A, B and C, the ids x, y and z, the places p, q and r, and the users ana and ben. A story begins with x and y in A,
 // each as @p a=0 b=0 n=10 log=0, on ana's tablet, which needs every region and has synced. The fields a and b are texts, n is a number
-// and log a list. For s the server wins. A rule refuses a record with the field bad, and the move of one with pin.
+// and log a list. For s the server wins. A text that begins with "large" is padded to 140 kB.
+// A rule refuses a record with the field bad, and the move of one with pin.
 //
 //	patch x a=1 -b @q           sets a field, removes one and changes the place. x is wherever it is shown, and B/x is in B
 //	add x n=5; append y log=v   one Apply. An edit of a record that is not shown is left out, unless it names its region
@@ -36,4 +37,5 @@
 //	clone                       copies the closed store. "swap" changes to the other copy
 //	split A                     gives each place a group. "merge A q" joins one to its neighbour
 //	backup 1                    of the cluster, as 1 or 2. "restore 1" restores it
+//	trim                        trims the cluster's log, so that tablets get snapshots
 package stories

@@ -18,7 +18,11 @@ var Ingredients = []string{
 	"needs", "groups",
 	"cut", "meanwhile", // syncs that are cut, and steps while a sync is held
 	"users", "reopen", "kill", "clone", "restore",
+	"large", "trim",
 }
+
+// staples are what any story can have. Their weights vary too, so that some stories are all adds, and some nearly all offline.
+var staples = []string{"patch", "add", "append", "sync"}
 
 // plans are the backups and restores that stories with restores have. One number is one backup.
 var plans = [][]string{
@@ -50,10 +54,20 @@ func Generate(seed uint64, allowed []string) Story {
 			g.weights[name] = weight
 		}
 	}
+	for _, name := range staples {
+		g.weights[name] = pick(g, 0, 1, 2, 2, 4)
+	}
+	g.weights["sync"]++
+	if !g.has("patch") && !g.has("append") && !g.has("put") {
+		g.weights["add"]++
+	}
 	g.focus = pick(g, 5, 7, 9)
 	var plan []string
-	if turn := int(seed / seedsPerPlan); turn%3 == 2 && slices.Contains(allowed, "restore") {
+	switch turn := int(seed / seedsPerPlan); {
+	case turn%3 == 2 && slices.Contains(allowed, "restore"):
 		plan = plans[turn/3%len(plans)]
+	case turn%6 == 1 && slices.Contains(allowed, "trim"):
+		plan = []string{"trim", "trim"}
 	}
 	if g.has("groups") {
 		g.add("split A")
@@ -63,10 +77,14 @@ func Generate(seed uint64, allowed []string) Story {
 		for end := len(g.story) + 1 + g.IntN(2*length/(len(plan)+1)); len(g.story) < min(end, 36); {
 			g.step()
 		}
-		if strings.HasPrefix(act, "restore") || len(g.story) > 2 && act != "" {
-			g.sometimes(2, "sync") // so that there is something to lose
+		if act != "" && act != "trim" && g.IntN(3) > 0 {
+			g.sync() // so that there is something to lose
 		}
 		g.add(act)
+		if strings.HasPrefix(act, "restore") && g.IntN(2) == 0 {
+			g.choose(g.others()...) // so that some of it fails as it is offered again
+			g.sync()
+		}
 	}
 	return g.story
 }
@@ -86,12 +104,6 @@ func (g *generator) add(script string) {
 		panic(err)
 	}
 	g.story = append(g.story, steps...)
-}
-
-func (g *generator) sometimes(times int, line string) {
-	if g.IntN(times) == 0 {
-		g.add(line)
-	}
 }
 
 // option is something that a story with an ingredient can do, and how often.
@@ -118,10 +130,10 @@ func (g *generator) choose(options ...option) {
 
 func (g *generator) step() {
 	g.choose(append(g.offline(),
-		option{"", 5, func() { g.add("sync") }},
-		option{"cut", 7, func() { g.hold(); g.add(pick(g, "cut", "cut", "cut", "drop\nsync")) }},
+		option{"sync", 2, g.sync},
+		option{"cut", 7, g.cut},
 		option{"meanwhile", 4, g.meanwhile},
-		option{"users", 4, func() { g.user = 1 - g.user; g.add("user " + users[g.user]) }},
+		option{"users", 3, g.changeUser},
 		option{"reopen", 1, func() { g.add("reopen") }},
 		option{"kill", 1, func() {
 			if g.with("cut", 2) {
@@ -140,10 +152,13 @@ func (g *generator) step() {
 }
 
 // offline returns what can be done while a sync is held.
-func (g *generator) offline() []option {
+func (g *generator) offline() []option { return append(g.others(), option{"", 19, g.call}) }
+
+// others is offline with few calls.
+func (g *generator) others() []option {
 	office := func(edit func() string) func() { return func() { g.add("office " + edit()) } }
 	return []option{
-		{"", 20, g.call},
+		{"", 1, g.call},
 		{"rival", 4, office(g.rivalEdit)},
 		{"office-move", 5, office(func() string { return "move " + g.id() + " " + g.region() })},
 		{"office-delete", 1, office(func() string { return "delete " + g.id() })},
@@ -152,6 +167,30 @@ func (g *generator) offline() []option {
 		{"groups", 1, func() { g.add(pick(g, "split "+g.region(), "merge A "+g.place())) }},
 		{"withdraw", 1, func() { g.add("withdraw " + pick(g, "1", "2", "3")) }},
 		{"retry", 3, func() { g.add(pick(g, "retry 1", "retry 1", "retry 2", "dismiss 1")) }},
+	}
+}
+
+// sync is often followed by what a user does about its problems, or by the end of the shift.
+func (g *generator) sync() {
+	g.add("sync")
+	if g.with("retry", 2) {
+		g.add("retry 1")
+	}
+	if g.with("users", 4) {
+		g.changeUser()
+	}
+}
+
+func (g *generator) changeUser() {
+	g.user = 1 - g.user
+	g.add("user " + users[g.user])
+}
+
+func (g *generator) cut() {
+	g.hold()
+	g.add(pick(g, "cut", "cut", "cut", "drop\nsync"))
+	if g.with("users", 3) {
+		g.changeUser()
 	}
 }
 
@@ -187,8 +226,11 @@ func (g *generator) needs() {
 
 func (g *generator) call() {
 	edits := []string{g.edit(true)}
-	for !strings.HasPrefix(edits[0], "move") && len(edits) < 3 && g.with("multi", 3) {
+	for !strings.HasPrefix(edits[0], "move") && len(edits) < 3 && g.with("multi", 2+len(edits)*len(edits)/2) {
+		focus := g.focus
+		g.focus = 3 // a call of two records fails when they part
 		edits = append(edits, g.edit(false))
+		g.focus = focus
 	}
 	if !strings.HasPrefix(edits[0], "move") && g.with("refused", 5) {
 		edits = append(edits, pick(g, "create z bad=1", "create z bad=1", "patch "+g.id()+" bad=1"))
@@ -199,10 +241,10 @@ func (g *generator) call() {
 func (g *generator) edit(first bool) (line string) {
 	is := func(edit func() string) func() { return func() { line = edit() } }
 	options := []option{
-		{"", 4, is(func() string { return "patch " + g.id() + g.changes("v") })},
-		{"", 2, is(func() string { return "add " + g.id() + " n=" + g.amount() })},
-		{"", 2, is(func() string { return "append " + g.id() + " log=" + g.value("v") })},
-		{"put", 5, is(func() string { return "put " + g.id() + g.changes("v") + " -bad" + g.overwriting() })},
+		{"patch", 3, is(func() string { return "patch " + g.id() + g.changes("v") })},
+		{"add", 2, is(func() string { return "add " + g.id() + " n=" + g.amount() })},
+		{"append", 2, is(func() string { return "append " + g.id() + " log=" + g.value("v") })},
+		{"put", 6, is(func() string { return "put " + g.id() + g.changes("v") + " -bad" + g.overwriting() })},
 		{"delete", 1, is(func() string { return "delete " + g.target() + g.overwriting() })},
 		{"delete", 2, is(func() string {
 			line := "create " + g.target() + " a=" + g.value("v")
@@ -251,6 +293,8 @@ func (g *generator) changes(prefix string) (words string) {
 			words += " " + field + "=0"
 		case roll < 8 && g.has("refused") && g.has("move"):
 			words += pick(g, " pin=1", " pin=1", " -pin")
+		case field == "b" && g.with("large", 3):
+			words += " b=" + g.value(large)
 		default:
 			words += " " + field + "=" + g.value(prefix)
 		}

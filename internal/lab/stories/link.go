@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -161,7 +162,7 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	response, answer := l.forward(r, body)
 	pass(reply)
-	w.Header().Set("Content-Type", response.Header.Get("Content-Type"))
+	maps.Copy(w.Header(), response.Header)
 	w.WriteHeader(response.StatusCode)
 	pieces := []frame{{bytes: answer}}
 	if response.Header.Get("Content-Type") == wire.ContentType {
@@ -179,7 +180,7 @@ func (l *link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // forward waits for the whole answer, so that the server is at rest whenever the sync is held.
 func (l *link) forward(r *http.Request, body []byte) (*http.Response, []byte) {
 	l.mu.Lock()
-	l.uploaded = l.uploaded || len(frames(body)) > 1
+	l.uploaded = l.uploaded || r.URL.Path == wire.SyncPath && len(frames(body)) > 1
 	l.mu.Unlock()
 	header := r.Header.Clone()
 	header.Del("Connection")

@@ -12,6 +12,7 @@ import (
 // fates say which of an edit's forerunners have had their effect.
 type fates struct {
 	failed set
+	undone set // those of the failed that had applied before a restore: "a later edit that had seen it may meet a conflict"
 	unsure set // applied in part, or perhaps by another copy of the store
 }
 
@@ -93,7 +94,7 @@ func thin(records []content) (few []content) {
 func (m *model) replay(e *edit, b base, f fates) []content {
 	records := []content{b.content}
 	// Only a restore can undo a call that the copy held. The copy cannot tell what lay beneath.
-	for n := range (b.holds & e.call.after & f.failed).each() {
+	for n := range (b.holds & e.call.after & (f.failed | f.unsure)).each() {
 		records = spread(records, func(record content, ch *choices) content {
 			if m.calls[n].touches(e.id) && ch.either() {
 				return m.takeBack(m.calls[n], e, record, f, ch)
@@ -103,7 +104,7 @@ func (m *model) replay(e *edit, b base, f fates) []content {
 	}
 	for n := range b.laid.each() {
 		records = spread(thin(records), func(record content, ch *choices) content {
-			if f.failed.has(n) || f.unsure.has(n) && ch.either() {
+			if (f.failed &^ f.undone).has(n) || (f.unsure|f.undone).has(n) && ch.either() {
 				return m.uncover(m.calls[n], e, record, f, ch)
 			}
 			return m.lay(m.calls[n].edits, e.id, record, f, ch)
@@ -129,8 +130,9 @@ func (m *model) uncover(c *call, later *edit, record content, f fates, ch *choic
 				return before
 			}
 		case record.exists() && before.exists():
-			for s := range e.sets().each() {
-				if record[s] != before[s] && ch.allowed(true, m.hasShown(later, slot(s), record[s])) {
+			for s := range slots {
+				covers := e.sets().has(int(s)) || e.op == client.OpPut && s != place && e.values[s] != before[s]
+				if covers && record[s] != before[s] && ch.allowed(true, m.hasShown(later, s, record[s])) {
 					record[s] = before[s]
 				}
 			}
@@ -228,7 +230,10 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 	}
 	if e.op == client.OpDelete || !record.exists() || e.overwriting {
 		if !record.exists() || e.overwriting && record[place] != e.seen[place] && e.seen.exists() && ch.either() {
-			record = e.seen // for its place
+			record = content{place: e.seen[place]}
+			if other := x.records[ch.among(len(x.records))]; other.exists() && ch.either() {
+				record[place] = other[place]
+			}
 		}
 		r.record = e.alone(record)
 		return r
@@ -279,7 +284,7 @@ func obstacle(e *edit, record content, x expectation, ch *choices) string {
 	case e.op == client.OpDelete && !e.meets(record) && ch.either():
 	case e.op == client.OpDelete:
 		// The record is gone, as its author wished. But the rest of a call may have counted on being the one to delete it.
-		if len(e.call.edits) > 1 && ch.allowed(expected || e.seen.exists(), unexpected || e.overwriting) {
+		if len(e.call.edits) > 1 && ch.allowed(expected || e.seen.exists() || e.overwriting, unexpected || e.overwriting) {
 			return "deleted"
 		}
 	case e.op != client.OpPut:

@@ -19,6 +19,7 @@ type model struct {
 	setSinceRestore [ids]set // the slots that the office has set since
 
 	servers   map[server]*server
+	senders   map[string]set   // the stores from which each user has sent calls since there have been several
 	sightings map[sighting]int // how many calls had been made as each was first shown
 
 	versions     map[version]*version
@@ -39,7 +40,7 @@ func failf(kind, format string, args ...any) *Failure {
 }
 
 func newModel() *model {
-	m := &model{sightings: map[sighting]int{}, servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
+	m := &model{senders: map[string]set{}, sightings: map[sighting]int{}, servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
 	var w world
 	for i := range ids {
 		w.now[i] = new(version)
@@ -49,6 +50,28 @@ func newModel() *model {
 	}
 	m.worlds = []world{w}
 	return m
+}
+
+// touching returns those of some calls that touch an id.
+func (m *model) touching(calls set, i id) (touching set) {
+	for n := range calls.each() {
+		if m.calls[n].touches(i) {
+			touching |= one(n)
+		}
+	}
+	return touching
+}
+
+// hasEverApplied reports whether one of some calls has applied, if only before a restore.
+func hasEverApplied(s *server, calls set) bool {
+	for _, v := range s.now {
+		for ; v != nil; v = v.previous {
+			if v.holds&calls != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // change changes every world.
@@ -86,13 +109,20 @@ func either(objections []*Failure) *Failure {
 }
 
 // maxWorlds turns a story that would take the model hours into a failure.
-const maxWorlds = 50_000
+const maxWorlds = 300_000
 
 // send adds the worlds in which the server has decided more of a user's calls, between two readings of a store's queue.
 func (m *model) send(before, q *queue, user string) error {
-	known := map[world]bool{}
-	for _, w := range m.worlds {
-		known[w] = true
+	// Calls to different records commute, so of their orders, which would be too many, one is kept.
+	type reached struct {
+		from     int
+		cells    [ids][regions]cell
+		outcomes [maxCalls]*outcome
+	}
+	known := map[reached]bool{}
+	var origins []int
+	for i := range m.worlds {
+		origins = append(origins, i)
 	}
 	var objections []*Failure
 	for i := 0; i < len(m.worlds); i++ {
@@ -100,7 +130,7 @@ func (m *model) send(before, q *queue, user string) error {
 			return failf("model", "the model allows more than %d worlds", maxWorlds)
 		}
 		w := m.worlds[i]
-		f, _ := m.fates(&w.server, before, q.parked)
+		f, _ := m.fates(&w.server, before, q)
 		open := before.live() &^ f.failed &^ q.parked
 		for n := range (open &^ q.unsent).each() {
 			c := m.calls[n]
@@ -112,14 +142,20 @@ func (m *model) send(before, q *queue, user string) error {
 				next := w
 				next.server = m.decide(w.server, before, c, f, ch)
 				// A call that cannot follow its record may learn so while earlier ones are still on their way to it.
-				if known[next] || waits && !strings.Contains(next.outcomes[n].failures, "moved") {
+				outOfTurn := waits && !strings.Contains(next.outcomes[n].failures, "moved")
+				m.narrow(&next.server, c, q)
+				key := reached{from: origins[i], outcomes: next.outcomes}
+				for i, v := range next.now {
+					key.cells[i] = v.cells
+				}
+				if known[key] || outOfTurn {
 					return
 				}
-				known[next] = true
+				known[key] = true
 				if f := cmp.Or(m.judgeEndings(&next.server, before, q, one(n), 0), m.judgeConflicts(&next.server, before, q, one(n), 0)); f != nil {
 					objections = append(objections, f)
 				} else {
-					m.worlds = append(m.worlds, next)
+					m.worlds, origins = append(m.worlds, next), append(origins, origins[i])
 				}
 			})
 		}
@@ -131,51 +167,92 @@ func (m *model) send(before, q *queue, user string) error {
 	return err
 }
 
+// narrow keeps of the codes that a call may fail with those that it has, so that worlds which differ in no more become one.
+func (m *model) narrow(s *server, c *call, q *queue) {
+	o := *s.outcomes[c.number]
+	var codes []string
+	for _, p := range q.problems {
+		if p.call == c.number && slices.Contains(strings.Fields(o.failures), p.Code) {
+			codes = addNew(codes, p.Code)
+		}
+	}
+	if codes != nil {
+		o.failures, o.region = strings.Join(codes, " "), c.region
+		for _, e := range c.edits {
+			o.identities[e.id] = s.now[e.id].owner(c.region)
+		}
+		s.outcomes[c.number] = intern(m.outcomes, o)
+	}
+}
+
 // waits reports whether one of some calls has to be decided first: "Calls that touch the same record keep their order".
 func (m *model) waits(s *server, c *call, among set) bool {
 	for n := range (c.after & among).each() {
-		if s.outcomes[n] == nil && s.follows(m.calls[n], c, func(*edit) bool { return true }) {
+		if s.outcomes[n] == nil && !s.repeats(m.calls[n]) && s.follows(m.calls[n], c, func(*edit) bool { return true }) {
 			return true
 		}
 	}
 	return false
 }
 
-// fates returns what has become of a store's calls, whether it knows or not, and which of them may be aborted:
+// fates returns what has become of a store's calls, whether it knows or not, and which of them may be aborted, given a later reading of its queue:
 // "If a call that creates, moves or has a condition on a record fails, the later calls that touch that record become problems too".
-func (m *model) fates(s *server, q *queue, parked set) (f fates, abortable set) {
-	parked |= q.parked
+func (m *model) fates(s *server, q, later *queue) (f fates, abortable set) {
 	var doubtful set
 	for n := range q.all().each() {
 		c, o := m.calls[n], s.outcomes[n]
 		aborted := false
 		for earlier := range (c.after & (f.failed | doubtful)).each() {
-			if s.follows(m.calls[earlier], c, (*edit).guards) {
-				abortable |= one(n)
-				// An edit that saw no record is not surely one of a record that is elsewhere.
-				sure := s.follows(m.calls[earlier], c, func(e *edit) bool { return e.guards() && (e.seen.exists() || e.region == c.region) })
-				aborted = aborted || sure && f.failed.has(earlier)
-			}
-			if m.restored.has(earlier) && s.mayFollow(m.calls[earlier], c) {
+			may, must := m.depends(s, m.calls[earlier], c, doubtful.has(earlier))
+			if may {
 				abortable |= one(n)
 			}
-			// A create that has been sent cannot make up for a delete that fails only after a restore.
-			if m.restored.has(n) && s.follows(m.calls[earlier], c, func(e *edit) bool { return e.op == client.OpDelete }) && c.creates() {
-				abortable |= one(n)
-			}
+			aborted = aborted || must
 		}
 		switch {
-		case parked.has(n) || o.applied() && q.dropped().has(n):
+		case later.parked.has(n) || o.applied() && q.dropped().has(n):
 			f.unsure, doubtful = f.unsure|one(n), doubtful|one(n)
 		case o.applied():
 			if strings.Contains(o.conflicts, "kept_server") || strings.Contains(o.conflicts, "removed") || slices.ContainsFunc(c.edits, func(e *edit) bool { return q.lost(e) != 0 }) {
 				f.unsure |= one(n)
 			}
-		case o.failed() || aborted || q.dropped().has(n):
+		case o.failed() || aborted || (q.dropped() | abortable&later.failed).has(n):
 			f.failed |= one(n)
+			if m.restored.has(n) && hasEverApplied(s, one(n)) {
+				f.undone |= one(n)
+			}
 		}
 	}
 	return f, abortable
+}
+
+// depends reports whether a call may be aborted, and whether it must be, once an earlier one has failed, or is only in doubt.
+func (m *model) depends(s *server, earlier, c *call, inDoubt bool) (may, must bool) {
+	for _, guard := range earlier.edits {
+		for _, e := range c.edits {
+			if guard.guards() && s.sameRecord(guard, e) {
+				may, must = true, must || !inDoubt && m.surelyGuards(s, guard, e)
+			}
+		}
+	}
+	// A call that would take an id cannot make up for its delete in another region, nor after a restore, when it has been sent already.
+	needsID := c.recreates(earlier) && (m.restored.has(earlier.number) || earlier.region != c.region || s.mayHaveFollowed(c))
+	return may || needsID || s.mayFollow(earlier, c) || s.follows(earlier, c, (*edit).mayCreate) || inDoubt && c.sharesID(earlier, (*edit).guards), must
+}
+
+// surelyGuards reports whether a later edit depends on a guard by any reading of the manual.
+func (m *model) surelyGuards(s *server, guard, later *edit) bool {
+	switch {
+	case guard.creates() && guard.overwriting && !guard.mustBeNew:
+		return false // it asks nothing of the record
+	case guard.op == client.OpMove && m.restored.has(guard.call.number) && m.mayHaveLostTrack(*s, guard.call):
+		return false // a rival had made the same move, so this one has moved nothing
+	case guard.region == later.region, guard.op == client.OpMove && guard.to == later.region:
+		return true
+	}
+	// In different regions, both authors must have seen the record.
+	blind := func(b base) bool { return !b.content.exists() }
+	return !slices.ContainsFunc(guard.bases, blind) && !slices.ContainsFunc(later.bases, blind)
 }
 
 // download lets a store's copy be at any later version.

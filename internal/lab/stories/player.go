@@ -59,7 +59,7 @@ func (p *player) count(what string) {
 	}
 }
 
-// playAct plays up to the next backup or restore, which the stage then makes, or else to the end.
+// playAct plays up to the next shared step, which the stage then makes, or else to the end.
 func (p *player) playAct() {
 	if p.done {
 		return
@@ -94,7 +94,7 @@ func (p *player) playSteps() (paused bool, err error) {
 		}
 		err := p.play(s, "")
 		p.next++
-		if err != nil || s.verb == "backup" || s.verb == "restore" {
+		if err != nil || s.shared() {
 			return true, err
 		}
 	}
@@ -134,7 +134,7 @@ func (p *player) close() (err error) {
 func (p *player) play(s step, prefix string) error {
 	p.notes = nil
 	err := p.do(s)
-	if err == nil && (p.syncing != nil || !slices.Contains([]string{"sync", "cut", "office", "split", "merge", "backup", "restore"}, s.verb)) {
+	if err == nil && (p.syncing != nil || !slices.Contains([]string{"sync", "cut", "office", "split", "merge"}, s.verb) && !s.shared()) {
 		err = p.check(nil)
 	}
 	if p.next >= 0 || err != nil {
@@ -148,7 +148,7 @@ func (p *player) play(s step, prefix string) error {
 }
 
 func (p *player) do(s step) error {
-	if slices.Contains([]string{"cut", "user", "reopen", "clone", "swap", "backup", "restore"}, s.verb) {
+	if slices.Contains([]string{"cut", "user", "reopen", "clone", "swap"}, s.verb) || s.shared() {
 		if err := p.cut(); err != nil {
 			return err
 		}
@@ -199,6 +199,9 @@ func (p *player) do(s step) error {
 		p.model.backUp(s.number())
 	case "restore":
 		p.model.restore(s.number())
+		for _, t := range p.tablets {
+			t.settled = 0
+		}
 		p.unchecked = true
 		p.count("restores")
 	}

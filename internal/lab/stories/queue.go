@@ -54,11 +54,11 @@ func (q *queue) lost(e *edit) (lost set) {
 // judgeEndings checks those among some calls that have been saved or have failed between two readings of a queue. Those in due must be on the server.
 func (m *model) judgeEndings(s *server, before, q *queue, among, due set) *Failure {
 	for n := range (among & q.saved & (due | ^before.saved)).each() {
-		if o := s.outcomes[n]; !o.applied() {
+		if o := s.outcomes[n]; !o.applied() && !s.repeats(m.calls[n]) {
 			return failf("saved", "%v counts as saved, but %s", m.calls[n], o.describe())
 		}
 	}
-	_, abortable := m.fates(s, q, 0)
+	_, abortable := m.fates(s, q, q)
 	for n := range (among & q.failed &^ before.failed &^ abortable).each() {
 		o, explained := s.outcomes[n], false
 		for _, p := range q.problems[len(before.problems):] {
@@ -85,6 +85,9 @@ func (m *model) judgeConflicts(s *server, before, q *queue, among, due set) *Fai
 		}
 	}
 	for n := range (among & q.saved & (due | ^before.saved)).each() {
+		if s.outcomes[n] == nil {
+			continue
+		}
 		for line := range strings.Lines(s.outcomes[n].conflicts) {
 			if !slices.ContainsFunc(q.problems, func(p problem) bool { return p.call == n && p.line() == line }) {
 				return failf("no-conflict", "%v should have the conflict %s", m.calls[n], strings.TrimSpace(line))

@@ -112,7 +112,7 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 	return nil
 }
 
-// lists reports whether this is a call, whole and under its author. A put may be there as a patch of what it changes.
+// lists reports whether this is a call, whole and under its author. A put, or a move that a rival has made too, may be there as a patch of what it changes.
 func (r *refusedCall) lists(c *call) bool {
 	if r.Author != c.author || r.Made.UnixMilli() != c.made.UnixMilli() || len(r.Edits) != len(c.edits) {
 		return false
@@ -120,7 +120,7 @@ func (r *refusedCall) lists(c *call) bool {
 	for i, e := range c.edits {
 		listed := r.Edits[i]
 		got, err := listed.values()
-		if err != nil || idOf(listed.ID) != e.id || listed.Op != e.op && e.op != client.OpPut {
+		if err != nil || idOf(listed.ID) != e.id || listed.Op != e.op && e.op != client.OpPut && e.op != client.OpMove {
 			return false
 		}
 		for s, value := range e.values {

@@ -33,7 +33,7 @@ var (
 	// The other verbs, and how many words may follow each.
 	verbs = map[string][]int{
 		"sync": {0, 3}, "cut": {0}, "drop": {0}, "needs": {0, 1, 2, 3}, "user": {1}, "withdraw": {1}, "retry": {1}, "dismiss": {1},
-		"reopen": {0}, "kill": {0}, "clone": {0}, "swap": {0}, "split": {1}, "merge": {2}, "backup": {1}, "restore": {1},
+		"reopen": {0}, "kill": {0}, "clone": {0}, "swap": {0}, "split": {1}, "merge": {2}, "trim": {0}, "backup": {1}, "restore": {1},
 	}
 )
 
@@ -167,7 +167,10 @@ func parseOrder(words []string) (o order, err error) {
 
 func parseRegion(word string) region { return region(slices.Index([]string{"A", "B", "C"}, word)) }
 
-// plan returns the story's backups and restores. Stories with the same plan can share a cluster.
+// shared reports whether the step is one of the whole cluster's.
+func (s step) shared() bool { return s.verb == "backup" || s.verb == "restore" || s.verb == "trim" }
+
+// plan returns the story's shared steps. Stories with the same plan can share a cluster.
 func (s Story) plan() string {
-	return slices.DeleteFunc(slices.Clone(s), func(s step) bool { return s.verb != "backup" && s.verb != "restore" }).String()
+	return slices.DeleteFunc(slices.Clone(s), func(s step) bool { return !s.shared() }).String()
 }

@@ -8,7 +8,7 @@ import (
 // Shrink returns the result of a shortest and plainest story that it can find which still fails in the same way.
 func Shrink(t *testing.T, failed Result) Result {
 	t.Helper()
-	const batch = 12 // a cluster takes as long to start as a few stories to play
+	const batch = 8 // a cluster takes as long to start as a few stories to play
 	for next, tried := 0, 0; ; {
 		candidates := simpler(failed.Story[:min(failed.steps, len(failed.Story))])
 		if tried >= len(candidates) {

@@ -87,7 +87,7 @@ func Play(t *testing.T, stories []Story) []Result {
 	return results
 }
 
-// play runs each story up to its next backup or restore, does that once for all of them, and goes on.
+// play runs each story up to its next shared step, does that once for all of them, and goes on.
 func (s *stage) play(ctx context.Context, batch []*Result) (err error) {
 	if err := s.start(ctx, nil); err != nil {
 		return err
@@ -115,6 +115,8 @@ func (s *stage) play(ctx context.Context, batch []*Result) (err error) {
 		switch step.verb {
 		case "backup":
 			err = s.backUp(ctx, step.number())
+		case "trim":
+			err = s.operator.Call(ctx, http.MethodPost, "/admin/v1/trim", map[string]time.Time{"before": time.Now()}, nil)
 		case "restore":
 			err = errors.Join(s.stop(), s.start(ctx, s.backups[step.number()]))
 		}

@@ -11,14 +11,11 @@ import (
 	"testing"
 )
 
-// failing are the ingredients that meet open bugs.
-const failing = "overwriting,office-move,namesake,clone,restore"
-
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed of TestRandomStories")
 	seedCount = flag.Uint64("seeds", 60, "how many seeds it plays")
 	with      = flag.String("with", strings.Join(Ingredients, ","), "the ingredients that its stories may have")
-	without   = flag.String("without", failing, "those that they may not")
+	without   = flag.String("without", "", "those that they may not")
 	shrinks   = flag.Int("shrink", 1, "how many failures of each kind it shrinks and shows")
 	script    = flag.String("script", "testdata/*.story", "the files that TestScripts plays")
 )
@@ -39,9 +36,11 @@ func TestRandomStories(t *testing.T) {
 				counts["stories passed"]++
 				continue
 			}
-			t.Fail()
+			t.Errorf("seed %d: %v", first+uint64(i), result.Failure)
 			if failures[result.Failure.Kind]++; failures[result.Failure.Kind] <= *shrinks {
 				fmt.Printf("# seed %d\n%s\n", first+uint64(i), Shrink(t, result).Transcript)
+			} else if *seedCount == 1 {
+				fmt.Print(result.Transcript)
 			}
 		}
 	}

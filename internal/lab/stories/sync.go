@@ -125,6 +125,9 @@ func (p *player) check(complete *syncing) error {
 	}
 	if p.syncing != nil {
 		if records != nil {
+			if p.copied {
+				m.senders[t.user] |= one(t.store)
+			}
 			if err := m.send(&before, &t.queue, t.user); err != nil {
 				return err
 			}
@@ -176,10 +179,14 @@ func (p *player) complete(s *syncing) {
 	}
 }
 
-// judgeParked checks that only calls "that the other copy may have sent" are parked, or whose numbers it may have taken after a restore.
+// judgeParked checks that only those calls are parked that another copy of the store may have sent, "as may be a saved one after a restore".
 func (p *player) judgeParked(parked set) error {
 	for n := range parked.each() {
-		if !p.copied || !(p.tablet.inherited | p.model.restored).has(n) {
+		dependent := false // on a call that is parked, with which it has been sent
+		for earlier := range (p.model.calls[n].after & parked).each() {
+			dependent = dependent || p.model.calls[n].sharesID(p.model.calls[earlier], (*edit).guards)
+		}
+		if !p.copied || !(p.tablet.inherited|p.model.restored).has(n) && !dependent {
 			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", p.model.calls[n])
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/grouplog/grouplog/client"
 )
@@ -15,10 +16,13 @@ import (
 type tablet struct {
 	*client.Client
 	view
-	path    string
-	user    string
-	numbers map[int64]int // the model's numbers of the library's calls
-	lastIn  [ids]region   // where each id was last shown
+	path     string
+	user     string
+	numbers  map[int64]int // the model's numbers of the library's calls
+	changes  <-chan []client.Table
+	watched  bool        // Watch has been listening since the last reading, with the same needs
+	unlisted set         // retries that have needed no sending, so that the app has not learned their numbers
+	lastIn   [ids]region // where each id was last shown
 }
 
 func (p *player) open(t *tablet) (err error) {
@@ -29,6 +33,9 @@ func (p *player) open(t *tablet) (err error) {
 		Servers: []string{linkAddress}, TLS: p.stage.tabletTLS, Dial: p.link.dial, User: t.user,
 		Token: func(context.Context, bool) (string, error) { return p.stage.tokens[t.user], nil },
 	})
+	if err == nil {
+		t.changes, t.watched = t.Watch(context.Background()), false
+	}
 	return err
 }
 
@@ -55,11 +62,70 @@ func (p *player) read(t *tablet) error {
 	if err := errors.Join(p.readRecords(t), p.readProblems(t)); err != nil {
 		return err
 	}
-	return p.readUnsaved(t)
+	if err := p.readUnsaved(t); err != nil {
+		return err
+	}
+	return p.readStatus(t)
+}
+
+// readStatus compares the counts, and holds the tablet to the needs that it calls ready.
+func (p *player) readStatus(t *tablet) error {
+	status, err := t.Status()
+	if err != nil {
+		return err
+	}
+	edits, problems := 0, 0
+	for n := range t.unsaved.each() {
+		edits += len(p.model.calls[n].edits)
+	}
+	for _, problem := range t.problems {
+		if !problem.resolved {
+			problems++
+		}
+	}
+	if status.Unsaved != edits || status.Problems != problems || status.Repairs > 0 {
+		return failf("status", "the status is %+v, and should have %d unsaved edits, %d problems and no repair", status, edits, problems)
+	}
+	for _, need := range status.Needs {
+		if r := p.regionOf(need.Region); need.Ready {
+			t.whole[r] |= t.needs[r]
+		}
+	}
+	return nil
+}
+
+// get requires Get to agree with Select.
+func (p *player) get(at ref) error {
+	var got content
+	record, err := p.tablet.Get(context.Background(), p.clientRef(at))
+	if err == nil {
+		got, err = valuesOf(record.Fields, &record.Place)
+	}
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	if want := p.tablet.records[at.id][at.region]; got != want {
+		return failf("get", "Get has %s as %v, and Select has %s", got.show(), at, want.show())
+	}
+	return nil
+}
+
+// announced returns the regions that Watch has named since it was last asked.
+func (p *player) announced(t *tablet) (named set) {
+	for {
+		select {
+		case tables := <-t.changes:
+			for _, table := range tables {
+				named |= one(int(p.regionOf(table.Region)))
+			}
+		case <-time.After(time.Microsecond):
+			return named
+		}
+	}
 }
 
 func (p *player) readRecords(t *tablet) error {
-	records, states := t.records, t.states
+	records, states, announced := t.records, t.states, p.announced(t)
 	t.records, t.states = table{}, [ids][regions]client.State{}
 	for record, err := range t.Select(context.Background(), "true") {
 		if err != nil {
@@ -80,14 +146,21 @@ func (p *player) readRecords(t *tablet) error {
 	}
 	for i := range id(ids) {
 		for r := range region(regions) {
-			if p.syncing != nil && (t.records[i][r] != records[i][r] || t.states[i][r] != states[i][r]) {
+			if t.records[i][r] == records[i][r] && t.states[i][r] == states[i][r] {
+				continue
+			}
+			if p.syncing != nil {
 				p.note("%v shows %s %s", ref{r, i}, t.records[i][r].show(), t.states[i][r])
+			}
+			if t.watched && !announced.has(int(r)) {
+				return failf("watch", "%v has changed from %s %s, and Watch has not said so", ref{r, i}, records[i][r].show(), states[i][r])
 			}
 		}
 		if r := t.shownIn(i); r != anywhere {
 			t.lastIn[i] = r
 		}
 	}
+	t.watched = true
 	return nil
 }
 
@@ -97,6 +170,17 @@ func (t *tablet) shownIn(i id) region {
 		return t.lastIn[i]
 	}
 	return region(slices.IndexFunc(t.records[i][:], content.exists))
+}
+
+// numberOf returns the model's number of a call, given the library's and one of its edits.
+func (p *player) numberOf(t *tablet, call int64, e client.Edit) (int, bool) {
+	for n := range p.model.touching(t.unlisted, idOf(e.ID)).each() {
+		if _, known := t.numbers[call]; !known {
+			t.numbers[call], t.unlisted = n, t.unlisted&^one(n)
+		}
+	}
+	n, known := t.numbers[call]
+	return n, known
 }
 
 func (p *player) readProblems(t *tablet) error {
@@ -115,7 +199,7 @@ func (p *player) readProblems(t *tablet) error {
 		}
 	}
 	for _, found := range listed {
-		n, known := t.numbers[found.Call]
+		n, known := p.numberOf(t, found.Call, found.Edit)
 		if !known {
 			return failf("problem-unknown", "a problem names no call that was made: %+v", found)
 		}
@@ -149,7 +233,7 @@ func (p *player) readUnsaved(t *tablet) error {
 	live := t.live()
 	t.unsaved, t.unsent = 0, 0
 	for _, c := range calls {
-		n, known := t.numbers[c.ID]
+		n, known := p.numberOf(t, c.ID, c.Edits[0])
 		if !known || !live.has(n) || (t.failed | t.parked | t.withdrawn).has(n) {
 			return failf("unsaved-unknown", "Unsaved lists a call that was not made, or has ended: %+v", c)
 		}

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -47,16 +48,19 @@ type showing struct {
 // showings returns the ways in which the copy's record in a region may be shown.
 func (m *model) showings(w *world, v *view, at ref) (all []showing) {
 	f := fates{failed: v.dropped(), unsure: v.parked}
+	for n := range (f.failed & m.restored).each() {
+		if hasEverApplied(&w.server, one(n)) {
+			f.undone |= one(n)
+		}
+	}
 	for _, p := range v.problems {
 		if p.applies() && p.Code != "overwrote" {
 			f.unsure |= one(p.call)
 		}
 	}
 	lay := func(ways []showing, calls set) []showing {
-		for n := range calls.each() {
-			if c := m.calls[n]; c.touches(at.id) {
-				ways = spread(ways, func(s showing, ch *choices) showing { return m.show(w, v, at.id, s, c, f, ch) })
-			}
+		for n := range m.touching(calls, at.id).each() {
+			ways = spread(ways, func(s showing, ch *choices) showing { return m.show(w, v, at.id, s, m.calls[n], f, ch) })
 		}
 		return ways
 	}
@@ -87,9 +91,11 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	if v.saved.has(n) && o != nil {
 		must = o.region == s.region
 	}
-	may := must || c.region == s.region || m.mayConcern(w, c, i, s)
+	may := must || c.region == s.region || slices.Contains(m.startsIn(&w.server, c), s.region) || m.mayConcern(w, c, i, s)
 	must = must || c.region == s.region && s.content.exists() && !v.shows(i, s.region)
-	if o.failed() || !s.content.exists() && (v.saved.has(n) && !s.held || w.now[i].leadsTo(s.region) != s.region) {
+	// A move that a rival has made too has no more to do.
+	needless := c.edits[0].op == client.OpMove && v.listedIn[n] == c.edits[0].to && s.region != c.edits[0].to
+	if o.failed() || needless || c.retries&s.holds != 0 || !s.content.exists() && (v.saved.has(n) && !s.held || w.now[i].leadsTo(s.region) != s.region || v.shows(i, s.region) && (w.hasLeft(c, i) || len(m.startsIn(&w.server, c)) > 1 || m.restored.has(n))) {
 		must = false
 	}
 	// A store cannot tell whether its copy holds a call that another copy of it has sent.
@@ -101,16 +107,25 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	for _, e := range c.edits {
 		beneath := s.content
 		switch {
-		case e.id != i, e.grows() && (c.retries|one(n))&s.holds != 0:
-		case e.op == client.OpAdd && unaware && s.content[number] != e.seen[number] && ch.either():
+		case e.id != i:
+		case e.grows() && m.leavesOut(v, e, s, ch):
+			if s.content.exists() && ch.either() {
+				s.content[place] = cmp.Or(e.values[place], s.content[place])
+			}
 		case e.op != client.OpMove:
 			s.content = m.layOne(e, s.content, f, ch)
 		case s.content.exists() && (s.region == e.region || s.region == e.to):
 			s.content, s.region = m.layOne(e, s.content, f, ch), e.to
 		case s.region == e.region && ch.either():
-			// Its record has gone, and until the server has refused it, it shows what its author saw.
+			// Its record has gone, and until the server has refused it, it shows that as it was.
 			saw := append([]content{e.seen}, m.expects(e, f).records...)
+			for past := w.now[i]; past != nil; past = past.previous {
+				if past.cells[e.region].content.exists() {
+					saw = addNew(saw, past.cells[e.region].content)
+				}
+			}
 			s.content, s.region = e.alone(saw[ch.among(len(saw))]), e.to
+			s.base = base{content: s.content}
 		}
 		for lost := range v.lost(e).each() {
 			if s.content.exists() && s.content[lost] != beneath[lost] && ch.either() {
@@ -118,10 +133,32 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 			}
 		}
 	}
-	if s.content.exists() || before.content.exists() {
+	// A call that may or may not be laid, and changes nothing, would only double the ways.
+	if changed := s != before; !s.holds.has(n) && (changed || must && s.content.exists()) {
 		s.laid |= one(n)
 	}
 	return s
+}
+
+// leavesOut reports whether reads leave out an add or an append, since the record beneath has it or may have it.
+func (m *model) leavesOut(v *view, e *edit, s showing, ch *choices) bool {
+	c := e.call
+	// "Once that copy has sent edits of a user, their add shows only over the value that they saw"
+	contested := v.unsaved.has(c.number) && m.twinHasSent(v, c.author)
+	switch {
+	case s.holds&c.retries != 0:
+		return true
+	case e.op == client.OpAdd && s.holds.has(c.number):
+		return s.content[number] != e.seen[number] || ch.either()
+	case e.op == client.OpAdd:
+		return contested && s.content[number] != e.seen[number] && ch.either()
+	}
+	return s.holds.has(c.number) && (slices.Contains(strings.Split(s.content[list], ","), e.values[list]) || ch.either())
+}
+
+// twinHasSent reports whether another copy of the store has synced for a user.
+func (m *model) twinHasSent(v *view, user string) bool {
+	return m.senders[user]&^one(v.store) != 0
 }
 
 // shows reports whether an id is shown in a region other than this one.
@@ -137,7 +174,7 @@ func (v *view) shows(i id, except region) bool {
 // mayConcern reports whether a record has ever had the id in a call's region, or the one that had has come to where none is shown.
 func (m *model) mayConcern(w *world, c *call, i id, s showing) bool {
 	for v := w.now[i]; v != nil; v = v.previous {
-		if s.who != 0 && v.cells[c.region].identity == s.who || s.who == 0 && v.leadsTo(c.region) == s.region {
+		if s.who != 0 && v.cells[c.region].identity == s.who || (s.who == 0 || s.holds.has(c.number)) && v.leadsTo(c.region) == s.region {
 			return true
 		}
 	}
@@ -156,10 +193,16 @@ func (m *model) judgeView(w *world, v *view) *Failure {
 				return f
 			}
 		}
+		var sources [regions][]region // of what is shown in each region
+		for _, s := range all {
+			if s.content.exists() && s.content == v.records[i][s.region] {
+				sources[s.region] = addNew(sources[s.region], s.from)
+			}
+		}
 		for r := range region(regions) {
 			var versions set
 			for _, s := range all {
-				if s.from == r && v.fits(i, s, all) {
+				if s.from == r && v.fits(i, s, sources[s.region]) {
 					versions |= one(s.version)
 				}
 			}
@@ -173,14 +216,12 @@ func (m *model) judgeView(w *world, v *view) *Failure {
 }
 
 // fits reports whether a showing agrees with the reads. Of two records that come to one name, either may be shown.
-func (v *view) fits(i id, s showing, all []showing) bool {
+func (v *view) fits(i id, s showing, sources []region) bool {
 	shown := v.records[i][s.region]
 	if shown == s.content || !shown.exists() && !v.needs.cover(s.region, s.content) {
 		return true
 	}
-	return shown.exists() && slices.ContainsFunc(all, func(other showing) bool {
-		return other.from != s.from && other.region == s.region && other.content == shown
-	})
+	return slices.ContainsFunc(sources, func(from region) bool { return from != s.from })
 }
 
 // judgeRecord checks a record that is shown, and its state.
@@ -189,13 +230,13 @@ func (m *model) judgeRecord(v *view, at ref, all []showing) *Failure {
 	if !shown.exists() {
 		return nil
 	}
-	if !v.needs.cover(at.region, shown) && state == client.Synced {
+	// "A record with an unsaved edit is shown even outside the needs", and stays until the download with that edit.
+	if !v.needs.cover(at.region, shown) && m.touching(v.live()&^v.settled, at.id) == 0 {
 		return failf("view-unneeded", "%v is shown as %s, outside the needs", at, shown.show())
 	}
 	explained := false
 	for _, s := range all {
-		// A record stays in view outside the needs for as long as an edit lies over it.
-		if s.region == at.region && s.content == shown && (s.laid != 0 || v.needs.cover(at.region, shown)) {
+		if s.region == at.region && s.content == shown {
 			explained = true
 			if m.mayBe(state, v, at, s) {
 				return nil
@@ -210,13 +251,11 @@ func (m *model) judgeRecord(v *view, at ref, all []showing) *Failure {
 
 // mayBe reports whether a record can have a state.
 func (m *model) mayBe(state client.State, v *view, at ref, s showing) bool {
-	var concerned, here set
-	for n := range v.live().each() {
-		if m.calls[n].touches(at.id) {
-			concerned |= one(n)
-			if v.listedIn[n] == at.region && m.calls[n].edits[0].op != client.OpMove {
-				here |= one(n)
-			}
+	var here set
+	concerned := m.touching(v.live(), at.id)
+	for n := range concerned.each() {
+		if v.listedIn[n] == at.region && m.calls[n].edits[0].op != client.OpMove {
+			here |= one(n)
 		}
 	}
 	changed := s.content != s.base.content || s.region != s.from

@@ -114,16 +114,18 @@ func intern[T comparable](table map[T]*T, value T) *T {
 
 // decide has the server decide a call.
 func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server {
-	o := outcome{region: s.now[c.edits[0].id].leadsTo(c.region)}
+	starts := m.startsIn(&s, c)
+	from := starts[ch.among(len(starts))]
+	o := outcome{region: s.now[c.edits[0].id].leadsTo(from)}
 	var failures, conflicts []string
 	for _, e := range c.edits {
-		o.identities[e.id] = s.now[e.id].owner(c.region)
-		// "If all of a call's records have moved to one region, the library sends the call there."
-		if s.now[e.id].leadsTo(c.region) != o.region || e.op == client.OpMove && o.region != e.to {
-			o.region = c.region
+		o.identities[e.id] = s.now[e.id].owner(from)
+		// "If others have moved all of a call's records to one region, the library sends the call there."
+		if s.now[e.id].leadsTo(from) != o.region || e.op == client.OpMove && o.region != e.to {
+			o.region = from
 		}
 	}
-	if (m.mayHaveLostTrack(s, c) || o.region != c.region && m.recreates(c, f)) && ch.either() {
+	if (m.mayHaveLostTrack(s, c) || o.region != from && (m.recreates(c, f) || s.mayHaveParted(c, o.region))) && ch.either() {
 		failures = []string{"moved", "deleted"}
 	}
 	var next [ids]version
@@ -189,6 +191,28 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 	return s
 }
 
+// startsIn returns the regions in which a call may look for its records. If its own has no trace of them, since they have been deleted
+// or a restore has undone their move, it may go with the earlier calls that its author saw: "a sync takes the edit along".
+func (m *model) startsIn(s *server, c *call) []region {
+	starts := []region{c.region}
+	for _, e := range c.edits {
+		if s.now[e.id].owner(c.region) != 0 {
+			continue
+		}
+		for _, b := range e.bases {
+			for n := range m.touching((b.laid|b.holds)&c.after, e.id).each() {
+				if earlier := m.calls[n]; s.mayHaveFollowed(earlier) && e.seen.exists() {
+					starts = addNew(starts, earlier.region)
+					if o := s.outcomes[n]; o != nil {
+						starts = addNew(starts, o.region)
+					}
+				}
+			}
+		}
+	}
+	return starts
+}
+
 func conflictLine(code string, i id, lost values) string {
 	return fmt.Sprintf("%s %v {%v}\n", code, i, lost)
 }
@@ -224,13 +248,23 @@ func (m *model) mayHaveLostTrack(s server, c *call) bool {
 	return false
 }
 
+// mayHaveParted reports whether a call's records may have come to a region by different routes.
+func (s *server) mayHaveParted(c *call, to region) bool {
+	for _, e := range c.edits {
+		for v := s.now[e.id]; v != nil && slices.ContainsFunc(c.edits, func(other *edit) bool { return other.id != e.id }); v = v.previous {
+			if at := v.leadsTo(c.region); at != c.region && at != to {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // recreates reports whether a call creates a record behind a delete that has failed. It has counted on the id being free, so it need not follow.
 func (m *model) recreates(c *call, f fates) bool {
 	for n := range (c.after & (f.failed | f.unsure)).each() {
-		for _, earlier := range m.calls[n].edits {
-			if earlier.op == client.OpDelete && slices.ContainsFunc(c.edits, func(e *edit) bool { return e.id == earlier.id && e.creates() }) {
-				return true
-			}
+		if c.recreates(m.calls[n]) {
+			return true
 		}
 	}
 	return false
@@ -260,6 +294,31 @@ func (s *server) sameRecord(earlier, later *edit) bool {
 		who = o.identities[later.id]
 	}
 	return who != 0 && who == v.owner(later.region)
+}
+
+// repeats reports whether a call makes one again that has applied after all.
+func (s *server) repeats(c *call) bool {
+	for n := range c.retries.each() {
+		if s.outcomes[n].applied() {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLeft reports whether a record with an id has been away from a call's region at any time since the call was made.
+func (s *server) hasLeft(c *call, i id) bool {
+	for v := s.now[i]; v != nil && v.index >= c.since[i]; v = v.previous {
+		if v.leadsTo(c.region) != c.region {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveFollowed is hasLeft for any of a call's records.
+func (s *server) mayHaveFollowed(c *call) bool {
+	return slices.ContainsFunc(c.edits, func(e *edit) bool { return s.hasLeft(c, e.id) })
 }
 
 // mayFollow reports whether a call depends on an earlier one, if a record is taken to be in every region that it has ever been in.
