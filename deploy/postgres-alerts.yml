@@ -11,7 +11,7 @@ groups:
         expr: grouplog_postgres_lag_seconds > 60 and grouplog_postgres_active == 1
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Tablets are {{ $value | humanizeDuration }} behind PostgreSQL. Is the cluster well, or is a large table being copied?"}
+        annotations: {summary: "Tablets are {{ $value | humanizeDuration }} behind PostgreSQL. Is the cluster well, or has a very large transaction committed?"}
       - alert: GrouplogPostgresRestarting
         expr: increase(grouplog_postgres_failures_total[10m]) > 10
         labels: {severity: warning}

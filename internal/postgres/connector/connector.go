@@ -91,8 +91,5 @@ func (c *Connector) attempt(ctx context.Context, agreed *bool) error {
 		return err
 	}
 	c.metrics.active.Set(1)
-	if err := s.copyOutdated(ctx); err != nil {
-		return err
-	}
-	return s.follow(ctx)
+	return s.follow(ctx, (*follower).serve)
 }

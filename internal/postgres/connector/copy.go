@@ -27,39 +27,49 @@ func (s *session) outdated() (types []string) {
 	return types
 }
 
-// copyOutdated copies those types whole. The slot keeps whatever changes meanwhile, and those rows are published again.
-func (s *session) copyOutdated(ctx context.Context) error {
-	types := s.outdated()
+// markOutdated stores that these types must be copied, even if their tables go back to how they were.
+func (f *follower) markOutdated(ctx context.Context, types []string) error {
 	if len(types) == 0 {
 		return nil
 	}
 	for _, name := range types {
-		s.state.Copied[name] = "" // the tables may go back to how they were, after a copy that did not end
+		f.state.Copied[name], f.recopy[name] = "", true
 	}
-	if err := s.saveState(ctx); err != nil {
+	return f.saveState(ctx)
+}
+
+// copyOutdated copies the outdated types whole. A row that changes meanwhile is published again, from the stream.
+func (f *follower) copyOutdated(ctx context.Context) error {
+	types := f.outdated()
+	if len(types) == 0 {
+		return nil
+	}
+	if err := f.markOutdated(ctx, types); err != nil {
 		return err
 	}
-	if err := s.awaitWriters(ctx); err != nil {
+	if err := f.awaitWriters(ctx); err != nil {
 		return err
 	}
-	if s.state.Survey {
+	if f.state.Survey {
 		for _, name := range types {
-			if err := s.survey(ctx, name); err != nil {
+			if err := f.survey(ctx, name); err != nil {
 				return err
 			}
 		}
-		s.state.Survey = false
+		f.state.Survey = false
 	}
 	for _, name := range types {
-		s.log.Info("copying", "type", name)
-		if err := s.copyType(ctx, name); err != nil {
+		f.log.Info("copying", "type", name)
+		delete(f.recopy, name)
+		if err := f.copyType(ctx, name); err != nil {
 			return err
 		}
-		delete(s.state.Copied, name)
-		if t := s.plan.Type(name); t != nil {
-			s.state.Copied[name] = t.Fingerprint()
+		if t := f.plan.Type(name); t == nil {
+			delete(f.state.Copied, name)
+		} else if !f.recopy[name] {
+			f.state.Copied[name] = t.Fingerprint()
 		}
-		if err := s.saveState(ctx); err != nil {
+		if err := f.saveState(ctx); err != nil {
 			return err
 		}
 	}
@@ -67,39 +77,47 @@ func (s *session) copyOutdated(ctx context.Context) error {
 }
 
 // awaitWriters waits for the transactions that are writing to the tables. What they wrote before a table joined the publication is not streamed.
-func (s *session) awaitWriters(ctx context.Context) error {
-	const writers = ` FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY ($1)
-  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
-	var transactions []string
-	if err := s.conn.QueryRow(ctx, "SELECT array_agg(virtualtransaction)"+writers, s.plan.Relations()).Scan(&transactions); err != nil {
-		return err
-	}
-	return s.await(ctx, "waiting for open transactions on the published tables to end",
-		"SELECT count(*) = 0"+writers+" AND virtualtransaction = ANY ($2)", s.plan.Relations(), transactions)
+func (f *follower) awaitWriters(ctx context.Context) error {
+	const query = `SELECT array_agg(virtualtransaction) FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted AND relation = ANY ($1)
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND coalesce(virtualtransaction = ANY ($2), true)`
+	var open []string // at first, any
+	return f.poll(ctx, "waiting for open transactions on the published tables to end", func() (bool, error) {
+		if err := f.conn.QueryRow(ctx, query, f.plan.Relations(), open).Scan(&open); err != nil {
+			return false, err
+		}
+		return len(open) == 0, f.keepUp(ctx)
+	})
 }
 
 // copyType publishes every row of a type, and takes away the records of those that are gone.
-func (s *session) copyType(ctx context.Context, name string) error {
+func (f *follower) copyType(ctx context.Context, name string) error {
 	var placed bool
-	if err := s.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM grouplog.placement WHERE type = $1)", name).Scan(&placed); err != nil {
+	if err := f.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM grouplog.placement WHERE type = $1)", name).Scan(&placed); err != nil {
 		return err
 	}
-	publish := func(refs []source.Ref) error { return s.publish(ctx, refs) }
-	if err := s.eachBadRow(ctx, name, publish); err != nil {
+	paged := func(publish func(context.Context, []source.Ref) error) func([]source.Ref) error {
+		return func(refs []source.Ref) error {
+			if err := publish(ctx, refs); err != nil {
+				return err
+			}
+			return f.keepUp(ctx)
+		}
+	}
+	if err := f.eachBadRow(ctx, name, paged(f.publish)); err != nil {
 		return err
 	}
-	if t := s.plan.Type(name); t != nil {
-		if err := t.EachRow(ctx, s.conn, publish); err != nil {
+	if t := f.plan.Type(name); t != nil {
+		if err := t.EachRow(ctx, f.conn, paged(f.publish)); err != nil {
 			return err
 		}
 	}
-	if err := s.drain(ctx); err != nil || !placed {
+	if err := f.drain(ctx); err != nil || !placed {
 		return err
 	}
-	if err := s.eachPlaced(ctx, name, func(refs []source.Ref) error { return s.publishMoved(ctx, refs) }); err != nil {
+	if err := f.eachPlaced(ctx, name, paged(f.publishMoved)); err != nil {
 		return err
 	}
-	return s.drain(ctx)
+	return f.drain(ctx)
 }
 
 // survey notes a placement for each record that the cluster has of a type.

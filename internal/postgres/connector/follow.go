@@ -1,10 +1,11 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -22,8 +23,18 @@ const batchSpacing = 20 * time.Millisecond
 // epochPeriod is how soon an idle connector notices that the cluster has been restored.
 const epochPeriod = 2 * time.Second
 
-// follow publishes what the stream tells of, and applies requests, until something fails.
-func (s *session) follow(ctx context.Context) error {
+// follower is a session with its stream. One goroutine at a time uses it, and with it the session's connection.
+type follower struct {
+	*session
+	changes *stream.Stream
+	// takeover is the WAL's end when the stream was opened. An earlier term may have begun on the changes before it.
+	takeover    stream.LSN
+	unpublished int             // of the Changes that have been taken
+	recopy      map[string]bool // the types whose copy must start afresh
+}
+
+// follow opens the stream for as long as work takes, and ends the work if the stream fails or the cluster is restored.
+func (s *session) follow(ctx context.Context, work func(*follower, context.Context) error) error {
 	if err := s.freeSlot(ctx); err != nil {
 		return err
 	}
@@ -31,28 +42,28 @@ func (s *session) follow(ctx context.Context) error {
 	for _, w := range s.plan.Watches {
 		options.Watches = append(options.Watches, w.Watch)
 	}
-	var takeover stream.LSN
-	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", pg_current_wal_insert_lsn()::text").Scan(&options.Slot, &takeover); err != nil {
+	f := &follower{session: s, recopy: map[string]bool{}}
+	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", pg_current_wal_insert_lsn()::text").Scan(&options.Slot, &f.takeover); err != nil {
 		return err
 	}
 	config, err := s.databaseConfig(source.Settings)
 	if err != nil {
 		return err
 	}
-	changes, err := stream.Open(ctx, &config.Config, options)
+	f.changes, err = stream.Open(ctx, &config.Config, options)
 	if err != nil {
 		return fmt.Errorf("open the replication stream: %w", err)
 	}
-	s.log.Info("streaming", "slot", options.Slot)
+	done := errors.New("the work is done")
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { s.outlet.stop(nil) })()
-	group.Go(func() error { return changes.Run(ctx) })
-	group.Go(func() error { return s.consume(ctx, changes, takeover) })
+	group.Go(func() error { return f.changes.Run(ctx) })
 	group.Go(func() error { return s.watchEpoch(ctx) })
-	if s.state.Mapping.Requests != nil {
-		group.Go(func() error { return s.applyRequests(ctx) })
+	group.Go(func() error { return cmp.Or(work(f, ctx), done) })
+	if err := group.Wait(); !errors.Is(err, done) {
+		return err
 	}
-	return group.Wait()
+	return nil
 }
 
 func (s *session) watchEpoch(ctx context.Context) error {
@@ -64,46 +75,77 @@ func (s *session) watchEpoch(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// consume is the only user of the session's connection. An earlier term may have begun on the changes before takeover.
-func (s *session) consume(ctx context.Context, changes *stream.Stream, takeover stream.LSN) (err error) {
-	upkeep := time.NewTicker(pingPeriod)
+// serve publishes rows and applies requests until something fails.
+func (f *follower) serve(ctx context.Context) (err error) {
+	f.log.Info("streaming")
+	if f.state.Mapping.Requests != nil {
+		applying, stop := context.WithCancel(ctx)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		defer stop()
+		requests.Go(func() { f.applyRequests(applying) })
+	}
+	upkeep, spacing := time.NewTicker(pingPeriod), time.NewTimer(0)
 	defer upkeep.Stop()
-	unpublished := 0 // how many of the changes that have been taken
-	ready, spacing := changes.Ready(), time.NewTimer(batchSpacing)
 	defer spacing.Stop()
-	for err == nil {
+	var ready <-chan struct{}
+	for err = f.copyOutdated(ctx); err == nil; {
 		select {
 		case <-spacing.C:
-			ready = changes.Ready()
+			ready = f.changes.Ready()
 		case <-ready:
 			ready = nil
 			spacing.Reset(batchSpacing)
-			taken := changes.Take()
-			unpublished++
-			if unpublished == 1 || s.metrics.oldest.Load() == 0 {
-				s.metrics.noteOldest(taken.Oldest)
-			}
-			err = s.publishChanges(ctx, taken, taken.First <= takeover)
-			if err == nil {
-				s.afterFlights(func() {
-					changes.Confirm(taken.Through)
-					unpublished--
-					if unpublished == 0 {
-						s.metrics.noteOldest(time.Time{})
-					} else if !taken.Oldest.IsZero() {
-						s.metrics.noteOldest(taken.Oldest)
-					}
-				})
-			}
-		case <-s.landed():
-			err = s.settle(ctx)
+			err = f.take(ctx)
+		case <-f.landed():
+			err = f.settle(ctx)
 		case <-upkeep.C:
-			err = s.lookAround(ctx)
+			err = f.lookAround(ctx)
+			if err == nil && len(f.recopy) > 0 {
+				err = f.copyOutdated(ctx)
+			}
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	}
 	return err
+}
+
+// keepUp does what is due for the stream, without waiting. A copy calls it between pages, so that it holds up no urgent change.
+func (f *follower) keepUp(ctx context.Context) error {
+	for {
+		select {
+		case <-f.landed():
+			if err := f.settle(ctx); err != nil {
+				return err
+			}
+		default:
+			return f.take(ctx)
+		}
+	}
+}
+
+// take publishes what the stream has told of, and confirms it once that is settled.
+func (f *follower) take(ctx context.Context) error {
+	taken := f.changes.Take()
+	f.unpublished++
+	if f.unpublished == 1 || f.metrics.oldest.Load() == 0 {
+		f.metrics.noteOldest(taken.Oldest)
+	}
+	if err := f.publishChanges(ctx, taken); err != nil {
+		return err
+	}
+	through, oldest := taken.Through, taken.Oldest
+	f.afterFlights(func() {
+		f.changes.Confirm(through)
+		f.unpublished--
+		if f.unpublished == 0 {
+			f.metrics.noteOldest(time.Time{})
+		} else if !oldest.IsZero() {
+			f.metrics.noteOldest(oldest)
+		}
+	})
+	return nil
 }
 
 // lookAround reads the catalog, since the stream does not tell of changes to it.
@@ -132,37 +174,37 @@ const visible = `
 SELECT bool_and(pg_visible_in_snapshot((next + ((id - next + 2147483648) & 4294967295) - 2147483648)::text::xid8, snapshot))
 FROM pg_current_snapshot() snapshot, LATERAL (SELECT pg_snapshot_xmax(snapshot)::text::int8) n(next), unnest($1::int8[]) id`
 
-// publishChanges flushes every row that the changes may have touched. With replayed, placements may stand for puts that were never sent.
-func (s *session) publishChanges(ctx context.Context, changes *stream.Changes, replayed bool) error {
+// publishChanges flushes every row that the changes may have touched. Types that may have changed whole are only noted.
+func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes) error {
 	if len(changes.Transactions) == 0 {
 		return nil
 	}
-	if err := s.await(ctx, "waiting for a commit to become visible, as it does for a synchronous standby", visible, changes.Transactions); err != nil {
+	if err := f.await(ctx, "waiting for a commit to become visible, as it does for a synchronous standby", visible, changes.Transactions); err != nil {
 		return err
 	}
 	var rows, verdicts []source.Ref
 	var whole []string
-	for i, watch := range s.plan.Watches {
+	for i, watch := range f.plan.Watches {
 		touched := changes.Touched[i]
 		switch {
 		case touched.All:
-			whole = append(whole, watch.Types(s.plan)...)
+			whole = append(whole, watch.Types(f.plan)...)
 		case watch.Type != nil && watch.Type.Name == request.VerdictType:
 			verdicts = watch.Refs(touched.Keys)
 		default:
 			rows = append(rows, watch.Refs(touched.Keys)...)
 		}
 	}
-	if err := s.publish(ctx, rows); err != nil {
+	if err := f.publish(ctx, rows); err != nil {
 		return err
 	}
-	follow := s.publishMoved
-	if replayed {
-		follow = s.publish
+	follow := f.publishMoved
+	if changes.First <= f.takeover { // placements may stand for puts that were never sent
+		follow = f.publish
 	}
-	for i, watch := range s.plan.Watches {
+	for i, watch := range f.plan.Watches {
 		for _, followers := range watch.Followers {
-			found, err := followers.Each(ctx, s.conn, changes.Touched[i].Keys, func(refs []source.Ref) error { return follow(ctx, refs) })
+			found, err := followers.Each(ctx, f.conn, changes.Touched[i].Keys, func(refs []source.Ref) error { return follow(ctx, refs) })
 			if err != nil {
 				return err
 			}
@@ -171,15 +213,11 @@ func (s *session) publishChanges(ctx context.Context, changes *stream.Changes, r
 			}
 		}
 	}
-	for _, t := range s.plan.Types {
-		if slices.Contains(whole, t.Name) {
-			if err := s.copyType(ctx, t.Name); err != nil {
-				return err
-			}
-		}
-	}
-	if err := s.publish(ctx, verdicts); err != nil {
+	if err := f.markOutdated(ctx, whole); err != nil {
 		return err
 	}
-	return s.flush(ctx)
+	if err := f.publish(ctx, verdicts); err != nil {
+		return err
+	}
+	return f.flush(ctx)
 }

@@ -378,7 +378,7 @@ func (s *site) want(lines ...string) {
 	s.wantLines(s.records(), lines)
 }
 
-// wantSoon is want after a change that the stream does not tell of.
+// wantSoon is want after a change that may start a copy.
 func (s *site) wantSoon(lines ...string) {
 	s.t.Helper()
 	s.check()

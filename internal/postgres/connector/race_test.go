@@ -114,7 +114,7 @@ func (r *race) awaitProgress() {
 func (r *race) active() int {
 	r.awaitProgress()
 	last := func(p *process) int {
-		return max(strings.LastIndex(r.log.String(), fmt.Sprintf("msg=streaming pid=%d ", p.Pid)), strings.LastIndex(r.log.String(), fmt.Sprintf("msg=copying pid=%d ", p.Pid)))
+		return strings.LastIndex(r.log.String(), fmt.Sprintf("msg=streaming pid=%d\n", p.Pid))
 	}
 	if last(r.connectors[1]) > last(r.connectors[0]) {
 		return 1

@@ -24,11 +24,11 @@ type page struct {
 }
 
 // applyRequests decides requests as they come, and expires old ones, until ctx ends. Its failures do not hold up the rows.
-func (s *session) applyRequests(ctx context.Context) error {
+func (s *session) applyRequests(ctx context.Context) {
 	for reported := ""; ; {
 		err := s.decideRequests(ctx, true)
 		if !loops.Sleep(ctx, time.Second) {
-			return ctx.Err()
+			return
 		}
 		s.metrics.failures.Inc()
 		if err.Error() != reported {

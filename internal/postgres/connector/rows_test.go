@@ -49,7 +49,7 @@ INSERT INTO photo VALUES (10, 'hole')`, utilityMapping).init()
 	} {
 		t.Log(change)
 		s.sql(change)
-		s.wantUtility()
+		s.wantSoon(s.texts(utilityRecords)...)
 	}
 	s.wantTexts("SELECT count(*) FROM grouplog.placement", "3")
 }
@@ -360,4 +360,25 @@ func TestRowsThatAreReadDuringARewriteStayPublished(t *testing.T) {
 	if deletes := r.metric(`records_total{op="delete"}`); deletes != "0" {
 		t.Error("records deleted: ", deletes)
 	}
+}
+
+func TestACopyHoldsUpNoOtherChange(t *testing.T) {
+	// The copy of the long table stops at its first and at its last row, for as long as the test holds their locks.
+	s := newSite(t, `CREATE TABLE t (id int PRIMARY KEY, v int); CREATE TABLE long (id int PRIMARY KEY, v int); INSERT INTO long SELECT generate_series(1, 10001);
+CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT pg_advisory_xact_lock_shared(id) IS NULL WHERE id IN (1, 10001)'`,
+		plain("v")+strings.ReplaceAll(plain("v"), "'t'", "'long'")+"where = 'gate(id)'").init()
+	s.run()
+	s.caughtUp()
+	gates := s.connect()
+	defer disconnect(gates)
+	_, err := gates.Exec(t.Context(), "SELECT pg_advisory_lock(1), pg_advisory_lock(10001)")
+	must(t, err)
+	s.sql("VACUUM FULL long")
+	s.awaitSQL("SELECT count(*) > 0 FROM pg_locks WHERE objid = 1 AND NOT granted")
+	s.sql("INSERT INTO t VALUES (1, 1)")
+	s.awaitSQL("SELECT sent_lsn >= '" + s.texts("SELECT pg_current_wal_flush_lsn()")[0] + "' AND reply_time > '" +
+		s.texts("SELECT now() + '1s'")[0] + "' FROM pg_stat_replication") // it has had time to read that
+	_, err = gates.Exec(t.Context(), "SELECT pg_advisory_unlock(1)")
+	must(t, err)
+	s.eventually("the urgent row", func() bool { return len(s.records()) == 1 })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/server/office"
 )
@@ -123,17 +124,27 @@ func (s *session) setPublication(ctx context.Context, tables []string) error {
 	return err
 }
 
-// await polls until a query gives true. If that takes over a second, it says why.
+// await polls until a query gives true.
 func (s *session) await(ctx context.Context, why, query string, args ...any) error {
-	for began, pause := time.Now(), time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
-		var done bool
-		if err := s.conn.QueryRow(ctx, query, args...).Scan(&done); err != nil || done {
+	return s.poll(ctx, why, func() (done bool, err error) {
+		err = s.conn.QueryRow(ctx, query, args...).Scan(&done)
+		return done, err
+	})
+}
+
+// poll asks until the answer is true. If that takes over a second, it says why.
+func (s *session) poll(ctx context.Context, why string, ask func() (bool, error)) error {
+	began := time.Now()
+	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		if done, err := ask(); err != nil || done {
 			return err
 		}
 		if why != "" && time.Since(began) > time.Second {
 			s.log.Info(why)
 			why = ""
 		}
-		time.Sleep(pause) // the next query notices the end of ctx
+		if !loops.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
 	}
 }

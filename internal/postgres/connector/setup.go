@@ -73,7 +73,7 @@ func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bo
 			return Copied{}, err
 		}
 	}
-	if err := s.copyOutdated(ctx); err != nil {
+	if err := s.follow(ctx, (*follower).copyOutdated); err != nil {
 		return Copied{}, err
 	}
 	for _, typ := range retired {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -128,14 +129,15 @@ func EachID(ctx context.Context, conn *pgx.Conn, typ, query string, visit func([
 const PageRows = 5000
 
 // eachPage visits the keys that a query gives. They wait in PostgreSQL, in a cursor that holds no lock and no snapshot,
-// so visit may use the connection, though not for another cursor.
+// so visit may use the connection.
 func eachPage(ctx context.Context, conn *pgx.Conn, typ, query string, values given, visit func([]Ref) error) (err error) {
-	if err := conn.PgConn().ExecParams(ctx, "DECLARE ids NO SCROLL CURSOR WITH HOLD FOR "+query, values.encode(conn), nil, binary, nil).Read().Err; err != nil {
+	cursor := fmt.Sprint("ids_", rand.Uint64()) // visit may open another
+	if err := conn.PgConn().ExecParams(ctx, "DECLARE "+cursor+" NO SCROLL CURSOR WITH HOLD FOR "+query, values.encode(conn), nil, binary, nil).Read().Err; err != nil {
 		return err
 	}
 	for more := true; more && err == nil; {
 		var refs []Ref
-		rows := conn.PgConn().ExecParams(ctx, fmt.Sprintf("FETCH %d FROM ids", PageRows), nil, nil, nil, nil)
+		rows := conn.PgConn().ExecParams(ctx, fmt.Sprintf("FETCH %d FROM %s", PageRows, cursor), nil, nil, nil, nil)
 		for rows.NextRow() {
 			refs = append(refs, Ref{typ, ID(rows.Values())})
 		}
@@ -148,7 +150,7 @@ func eachPage(ctx context.Context, conn *pgx.Conn, typ, query string, values giv
 	if err != nil {
 		return err
 	}
-	return conn.PgConn().Exec(ctx, "CLOSE ids").Close()
+	return conn.PgConn().Exec(ctx, "CLOSE "+cursor).Close()
 }
 
 // CausedByData reports whether a statement failed on some value, so that it may succeed for other rows.
