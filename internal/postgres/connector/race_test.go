@@ -31,6 +31,7 @@ type race struct {
 	*site
 	random     *rand.Rand
 	connectors [2]*process
+	working    sync.RWMutex // read-locked for each piece of work, so that all of it can be held off
 
 	mu    sync.Mutex
 	asked map[string][]int // by sender, the order of each request. Each adds an hour
@@ -74,18 +75,32 @@ func (r *race) play(seed uint64) {
 				r.t.Fatal("a connector has stopped: ", p.output.String())
 			}
 		}
+		r.verify(technicians)
 	}
 	stop()
 	workers.Wait()
+	r.verify(technicians)
+	for _, p := range r.connectors {
+		p.kill()
+	}
+	if strings.Contains(r.log.String(), "DATA RACE") {
+		r.t.Error(r.log.String())
+	}
+	r.t.Logf("%s requests, %s batches", r.texts("SELECT count(*) FROM timesheet"), r.texts("SELECT batches FROM grouplog.progress"))
+}
 
-	hours, total := make([]int, raceOrders), 0
+// verify holds off the work right after a fault, since a row's next change, or the next resync, would mend what the fault has left wrong.
+func (r *race) verify(technicians []*technician) {
+	r.working.Lock()
+	defer r.working.Unlock()
+	hours := make([]int, raceOrders)
 	for _, a := range technicians {
 		must(r.t, a.SyncRecords(r.t.Context())) // a restored cluster gets the last of its requests again
 		r.awaitSQL(fmt.Sprintf("SELECT count(*) >= %d FROM timesheet WHERE author = '%s'", len(a.ids), a.user))
-		a.wantCodes(strings.Repeat(",", len(a.ids)-1))
+		a.wantCodes(strings.Repeat(",", max(len(a.ids)-1, 0)))
 		r.wantTexts("SELECT request FROM timesheet WHERE author = '"+a.user+"' ORDER BY n", a.ids...)
 		for _, order := range r.asked[a.sender()] {
-			hours[order-1], total = hours[order-1]+1, total+1
+			hours[order-1]++
 		}
 	}
 	r.wantTexts("SELECT array_agg(hours ORDER BY id) FROM work_order", "{"+strings.ReplaceAll(strings.Trim(fmt.Sprint(hours), "[]"), " ", ",")+"}")
@@ -94,13 +109,6 @@ func (r *race) play(seed uint64) {
 	if report := r.check(); len(report.Drift)+report.BadRows > 0 {
 		r.t.Errorf("%+v", report)
 	}
-	for _, p := range r.connectors {
-		p.kill()
-	}
-	if strings.Contains(r.log.String(), "DATA RACE") {
-		r.t.Error(r.log.String())
-	}
-	r.t.Logf("%d requests, %s batches", total, r.texts("SELECT batches FROM grouplog.progress"))
 }
 
 func (r *race) pause() { time.Sleep(time.Duration(r.random.IntN(1000)) * time.Millisecond) }
@@ -213,7 +221,9 @@ func (r *race) dispatch(ctx context.Context, random *rand.Rand) {
 				}
 				script += strings.NewReplacer("$order", fmt.Sprint(1+random.IntN(raceOrders)), "$step", fmt.Sprint(random.IntN(100)), "$n", fmt.Sprint(random.IntN(100))).Replace(change) + ";"
 			}
+			r.working.RLock()
 			_, _ = conn.Exec(context.WithoutCancel(ctx), script) // a cancelled one could commit after the end
+			r.working.RUnlock()
 		}
 		disconnect(conn)
 	}
@@ -232,30 +242,37 @@ var dispatches = []string{
 	"DELETE FROM photo WHERE step_id = $step",
 }
 
-// work makes requests until ctx ends. In whatever it downloads, an order's hours must be those of the requests that its marks name.
 func (r *race) work(ctx context.Context, a *technician, random *rand.Rand) {
 	for loops.Sleep(ctx, 50*time.Millisecond) {
-		for range 1 + random.IntN(3) {
-			order := 1 + random.IntN(raceOrders)
-			r.mu.Lock()
-			r.asked[a.sender()] = append(r.asked[a.sender()], order)
-			r.mu.Unlock()
-			if err := a.queue(a.draft(order, `{"hours":1}`)); err != nil {
-				r.t.Error(err)
-				return
-			}
-		}
-		if err := a.SyncRecords(ctx); err != nil && ctx.Err() == nil {
+		if err := r.askAndSync(ctx, a, random); err != nil && ctx.Err() == nil {
 			r.t.Error(err)
 			return
 		}
-		for order, err := range a.Select(r.t.Context(), "type = 'order'") {
-			if got, want := fmt.Sprintf("%s", order.Fields["hours"]), r.markedHours(order); err != nil || got != want {
-				r.t.Errorf("order %s has %s hours, and marks for %s: %v", order.ID, got, want, err)
-				return
-			}
+	}
+}
+
+// askAndSync makes some requests. In whatever it downloads, an order's hours must be those of the requests that its marks name.
+func (r *race) askAndSync(ctx context.Context, a *technician, random *rand.Rand) error {
+	r.working.RLock()
+	defer r.working.RUnlock()
+	for range 1 + random.IntN(3) {
+		order := 1 + random.IntN(raceOrders)
+		r.mu.Lock()
+		r.asked[a.sender()] = append(r.asked[a.sender()], order)
+		r.mu.Unlock()
+		if err := a.queue(a.draft(order, `{"hours":1}`)); err != nil {
+			return err
 		}
 	}
+	if err := a.SyncRecords(ctx); err != nil {
+		return err
+	}
+	for order, err := range a.Select(r.t.Context(), "type = 'order'") {
+		if got, want := fmt.Sprintf("%s", order.Fields["hours"]), r.markedHours(order); err != nil || got != want {
+			r.t.Errorf("order %s has %s hours, and marks for %s: %v", order.ID, got, want, err)
+		}
+	}
+	return nil
 }
 
 func (r *race) markedHours(order client.Record) string {

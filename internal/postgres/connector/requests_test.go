@@ -335,3 +335,25 @@ CREATE FUNCTION apply(text, text, timestamptz, text, edits jsonb) RETURNS void L
 		return content.Size() == file.Size
 	})
 }
+
+func TestARowsMarksAreReadAtTheSameMomentAsItsValues(t *testing.T) {
+	s := newSite(t, applyFunction[strings.Index(applyFunction, "CREATE FUNCTION"):]+`CREATE TABLE t (id int PRIMARY KEY, v int, hours int); INSERT INTO t VALUES (1, 0, 0);
+CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT pg_advisory_xact_lock_shared(id) IS NOT NULL'`, plain("v", "hours")+"where = 'gate(id)'")
+	s.withRequests(time.Hour).init().run()
+	s.caughtUp()
+	gate := s.connect()
+	defer disconnect(gate)
+	_, err := gate.Exec(t.Context(), "SELECT pg_advisory_lock(1); UPDATE t SET v = 1")
+	must(t, err)
+	s.awaitSQL("SELECT count(*) > 0 FROM pg_locks WHERE objid = 1 AND NOT granted")
+	_, err = gate.Exec(t.Context(), "BEGIN; UPDATE t SET hours = 2; INSERT INTO grouplog.mark VALUES ('1', 't', 'sender', 1); COMMIT; SELECT pg_advisory_unlock(1)")
+	must(t, err)
+	s.want(`r/t/1  {"hours":2,"v":1}`)
+	var feed office.Feed
+	must(t, s.office().Do(t.Context(), office.Call{Path: []string{"feed"}, Query: map[string]string{"type": "t"}}, &feed))
+	for _, change := range feed.Changes {
+		if fields := string(change.Fields); strings.Contains(fields, "sender") != strings.Contains(fields, `"hours":2`) {
+			t.Error("one change has ", fields)
+		}
+	}
+}
