@@ -30,6 +30,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	}
 	v.history(name).redraft(first.upload)
 	var b *base
+	summed := map[string]bool{}      // the fields that later edits have added or appended to
 	undone := map[string][]removal{} // by field, the removed edits that no later one has replaced. The empty name stands for the place
 	for _, e := range v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits {
 		if e.base != 0 && (b == nil || b.number != e.base) {
@@ -49,7 +50,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 				return
 			}
 		}
-		if len(undone) > 0 && v.undecided(e) && e.takeOver(undone, redrafted) {
+		if len(undone) > 0 && v.undecided(e) && e.takeOver(undone, summed, redrafted) {
 			v.freeze(e)
 			v.rewrite(e)
 			v.dirty[e.name()] = true
@@ -61,6 +62,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 			if field == "" || !e.accumulates() {
 				delete(undone, field)
 			}
+			summed[field] = len(undone[field]) > 0
 		}
 	}
 }
@@ -115,7 +117,7 @@ func (e *editRow) sets() (names []string) {
 }
 
 // takeOver reports whether it has changed the edit.
-func (e *editRow) takeOver(undone map[string][]removal, redrafted func(removal) bool) (changed bool) {
+func (e *editRow) takeOver(undone map[string][]removal, summed map[string]bool, redrafted func(removal) bool) (changed bool) {
 	for _, name := range slices.Sorted(maps.Keys(undone)) {
 		first, last := undone[name][0], undone[name][len(undone[name])-1]
 		was, f := fieldOf(first.Edit.Edit, name), fieldOf(e.Edit.Edit, name)
@@ -126,7 +128,7 @@ func (e *editRow) takeOver(undone map[string][]removal, redrafted func(removal) 
 			e.SeenPlace = first.SeenPlace
 		case name == "", last.parked && (f != nil || last.accumulates()): // the other copy may yet send an add, on top of a put that had repeated it
 			continue
-		case f == nil && asked != nil && last.mayHaveLeft(asked):
+		case f == nil && asked != nil && (summed[name] || last.mayHaveLeft(asked)):
 			asked.Seen = cmp.Or(was.Seen, new(fingerprintOf(asked)))
 			e.Fields = append(e.Fields, asked)
 		case f != nil && e.Op == pb.Edit_PATCH && was.Seen != nil && !last.accumulates() && f.GetSeen() == fingerprintOf(fieldOf(last.Edit.Edit, name)):

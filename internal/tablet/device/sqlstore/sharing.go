@@ -24,7 +24,7 @@ type unsure struct {
 	computed map[string]bool // the fields that they add or append to
 	made     map[string]bool // those that they set where their writer saw none
 	removed  map[string]bool
-	patched  map[string]*uint64 // what each field holds if the last patch of it fails
+	patched  map[string]*pb.Field // each field as its last patch has it
 }
 
 // share fits the edits of a new upload to each other. It returns those that it has changed, and the numbers of those that have to wait.
@@ -35,7 +35,7 @@ func share(upload []*editRow) (changed []*editRow, early map[int64]bool) {
 		for ; upload[noted].call != e.call; noted++ {
 			if earlier := upload[noted]; !record.IsPremise(earlier.Edit.Edit) || records[earlier.name()] != nil {
 				if records[earlier.name()] == nil {
-					records[earlier.name()] = &unsure{computed: map[string]bool{}, made: map[string]bool{}, removed: map[string]bool{}, patched: map[string]*uint64{}}
+					records[earlier.name()] = &unsure{computed: map[string]bool{}, made: map[string]bool{}, removed: map[string]bool{}, patched: map[string]*pb.Field{}}
 				}
 				records[earlier.name()].note(earlier)
 			}
@@ -64,7 +64,7 @@ func (u *unsure) note(e *editRow) {
 	u.supersede(e)
 	for _, f := range e.Fields {
 		if e.Op == pb.Edit_PATCH && !premise {
-			u.patched[f.Name] = f.Seen
+			u.patched[f.Name] = f
 		}
 		u.removed[f.Name] = u.removed[f.Name] || !premise && f.Kind == pb.Field_ABSENT
 		u.made[f.Name] = u.made[f.Name] || !premise && e.Op != pb.Edit_PUT && record.SawNoField(e.Edit.Edit, f)
@@ -122,8 +122,9 @@ func (u *unsure) fit(e *editRow) (size int, changed bool) {
 	}
 	u.supersede(e)
 	for _, name := range slices.Sorted(maps.Keys(u.patched)) {
-		if f := e.askedFor(name); f != nil { // setting it again changes nothing if the patch has applied
-			f.Seen = u.patched[name]
+		// Setting it again changes nothing if the patch has applied. A put that asks for another value never saw the patch.
+		if f := e.askedFor(name); f != nil && fingerprintOf(f) == fingerprintOf(u.patched[name]) {
+			f.Seen = u.patched[name].Seen
 			e.Fields, size, changed = append(e.Fields, f), size+len(name)+len(f.Value), true
 		}
 	}
