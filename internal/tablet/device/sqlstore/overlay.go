@@ -1,7 +1,6 @@
 package sqlstore
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -171,15 +170,12 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 
 // viewOf returns the view that has an edit's record. Others may have moved that on, or back, since the edit was queued for its region.
 func (o overlay) viewOf(e *editRow) *view {
-	if e.saved || e.Op == pb.Edit_MOVE {
-		return o.views[e.Region]
-	}
 	for _, region := range []string{e.Region, e.goesTo, e.origin} {
-		if region != "" && o.views[region].here {
-			return o.views[region]
+		if v := o.views[region]; v != nil && (v.here || v.exists()) && !e.saved && e.Op != pb.Edit_MOVE {
+			return v
 		}
 	}
-	return o.views[cmp.Or(e.goesTo, e.Region)]
+	return o.views[e.Region]
 }
 
 // arrive shows the record of a move in its target: as the source has it, or else as well as it is known. It returns that record if it is news.
