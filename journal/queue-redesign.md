@@ -63,3 +63,14 @@ An independent model played the new library within minutes of its landing. Three
 - A put of a hidden record showed only its own fields, while the next edit's base had the merged ones. The overlay must be the same function on every path, the quick one in `Apply` included.
 - A base may list edits of another region, which were found through the move or the redirect that linked the two. When that edit ended, they went missing. An edit that is made on a travelling record now keeps the link itself.
 - Parking an edit froze all later ones, so that a second failure was repaired badly. A parked edit now becomes part of their bases.
+
+## It did not end shorter
+
+The aim was fewer lines than before. `device` and `sqlstore` had 11,601, with their SQL and without tests. The redesign's first commit took 156 off: it deleted the repair of differences, the frozen records and the inquiries, and added bases, drafts, watermarks and a migration.
+They ended at about 11,700. The rest came from what the old design had left open: showing edits on records that others move, the retry that waited, guards for calls that follow, handing calls in to the office, renamed users, converting 0.4.0's stores, and the finds above.
+
+What could go next:
+
+- The inquiry after a fork (`forks.go`) asks what a watermark now says. About 25 lines.
+- `frozen.go` exists because a settled edit may not keep others' values. It is also where needless conflicts remain: behind an edit that fails after a restore, or behind a parked patch that a put has taken over. They are listed, and lose nothing.
+- Restores and copies of a store are the largest part, and would shrink only if the server knew calls, not uploads. That costs it a row for each call.
