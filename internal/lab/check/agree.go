@@ -14,7 +14,7 @@ import (
 // nodeState is all that one node tells of the run's regions, as JSON texts by what they are of.
 type nodeState map[string]string
 
-// compareNodes has each node tell its groups, with their versions and digests, and its open conflicts. A node answers
+// compareNodes has each node tell its groups, with their versions and digests, its open conflicts and its refused calls. A node answers
 // from its own replica where it has one, so replicas that have diverged differ here even if no client has noticed.
 // The server may still regroup a table meanwhile, so only a difference that lasts counts.
 func (w *Workload) compareNodes(ctx context.Context, addresses []string) error {
@@ -67,22 +67,25 @@ func (w *Workload) readState(ctx context.Context, address string) (nodeState, er
 			}
 			state[fmt.Sprint("the groups of ", table{region, typ})] = fmt.Sprintf("%+v", list.Groups)
 		}
-		for query := (url.Values{"region": {region}, "limit": {"1000"}}); ; {
-			var page struct {
-				Conflicts []json.RawMessage
-				Next      string
-			}
-			if err := get("conflicts?"+query.Encode(), &page); err != nil {
-				return nil, err
-			}
-			for _, text := range page.Conflicts {
-				var conflict struct{ ID string }
-				_ = json.Unmarshal(text, &conflict) // without an id it matches no receipt
-				state[conflictName(region, conflict.ID)] = strings.TrimSpace(string(text))
-			}
-			query.Set("after", page.Next)
-			if page.Next == "" {
-				break
+		// A receipt names a refused call by its id with a prefix.
+		for path, prefix := range map[string]string{"conflicts": "", "refused": "refused-"} {
+			for query := (url.Values{"region": {region}, "limit": {"1000"}}); ; {
+				var page struct {
+					Conflicts, Refused []json.RawMessage
+					Next               string
+				}
+				if err := get(path+"?"+query.Encode(), &page); err != nil {
+					return nil, err
+				}
+				for _, text := range append(page.Conflicts, page.Refused...) {
+					var item struct{ ID string }
+					_ = json.Unmarshal(text, &item) // without an id it matches no receipt
+					state[conflictName(region, prefix+item.ID)] = strings.TrimSpace(string(text))
+				}
+				query.Set("after", page.Next)
+				if page.Next == "" {
+					break
+				}
 			}
 		}
 	}
@@ -90,7 +93,7 @@ func (w *Workload) readState(ctx context.Context, address string) (nodeState, er
 }
 
 // verifyConflictsAreOpen checks that the office can still see every conflict that a receipt has named, unless it has been resolved.
-// One that is listed as a refused call is left to the fitters.
+// So it must a refused call, but in the fitters' regions, whose calls are reviewed and then judged by where they have ended.
 func (w *Workload) verifyConflictsAreOpen(state nodeState) {
 	h := w.history
 	h.mu.Lock()
@@ -101,7 +104,7 @@ func (w *Workload) verifyConflictsAreOpen(state nodeState) {
 			switch open, resolved := state[conflictName(u.region, id)] != "", h.resolved[conflictName(u.region, id)]; {
 			case open && resolved:
 				h.violateLocked(Resolutions, "%v met the conflict %s, which is still listed after its resolution", u, id)
-			case id != "" && !o.Listed && !open && !resolved:
+			case id != "" && !open && !resolved && (!o.Listed || slices.Contains(w.allRegions, u.region)):
 				h.violateLocked(NothingVanishes, "%v met the conflict %s, which the office cannot see", u, id)
 			}
 		}
