@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/server/backup"
 )
 
@@ -36,15 +38,36 @@ func (c *connection) changeAccess(cmd *cobra.Command, client *admin.Client, rout
 	} else {
 		warnUnlogged(cmd, unlogged) // a restore refuses a log that lacks the folder's name
 	}
-	for _, gap := range done.Gaps {
-		if log, found := backup.LogOfBackups(gap.Folder); !found || log.ListOthers(cmd.Context(), client) != nil {
-			risks = append(risks, describeGap(gap))
-		}
-	}
+	risks = append(risks, closeGaps(cmd.Context(), client, done.Gaps)...)
 	if len(risks) > 0 {
 		return errors.New("this is in force, but a restore could undo it:\n  " + strings.Join(risks, "\n  "))
 	}
 	return nil
+}
+
+// announceRotation has every restore ask for the folder in which keys are about to be rotated, and fails if some would not.
+// Unlike a revocation, the step is then not taken, since running the command again would take the next one.
+func announceRotation(ctx context.Context, client *admin.Client, log backup.AccessLog) error {
+	client.Folder, _ = log.NoteFolder() // a restore refuses a log that lacks the name
+	var done cluster.AccessChange
+	err := client.Call(ctx, http.MethodPost, cluster.FoldersPath+"/rotation", struct{}{}, &done)
+	if err != nil && admin.Code(err) != wire.CodeNotFound { // from a node of 0.4.0, in an upgrade
+		return err
+	}
+	if risks := closeGaps(ctx, client, done.Gaps); len(risks) > 0 {
+		return errors.New("no step was taken, since a restore could undo it:\n  " + strings.Join(risks, "\n  "))
+	}
+	return nil
+}
+
+// closeGaps updates the logs that are on this machine, and describes the other gaps.
+func closeGaps(ctx context.Context, client *admin.Client, gaps []cluster.FolderGap) (left []string) {
+	for _, gap := range gaps {
+		if log, found := backup.LogOfBackups(gap.Folder); !found || log.ListOthers(ctx, client) != nil {
+			left = append(left, describeGap(gap))
+		}
+	}
+	return left
 }
 
 func sayOfNames(cmd *cobra.Command, done cluster.AccessChange) {

@@ -175,3 +175,33 @@ $ rm -r backups && grouplog backup folders --forget "$(grouplog backup folders |
 $ grouplog device revoke fourth
 `)
 }
+
+func TestARestoreAsksForAFolderInWhichKeysWereRotated(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2}).Run(`$ mkdir backups && cp grouplog-cluster/operator.json backups && cp -a grouplog-cluster copy
+$ grouplog backup monday --dir grouplog-cluster --profile backups/operator.json > /dev/null && mv backups away
+$ grouplog certs rotate-operator --dir copy; diff -r copy/nodes grouplog-cluster/nodes
+grouplog: no step was taken, since a restore could undo it:
+  the backups taken from .../backups do not know that access was withdrawn from .../copy. Run ...
+$ mv away backups && grouplog certs rotate-operator --dir copy
+Step 1 of 3...
+$ grouplog restore monday a.example --dir blind --keys-only --old-dir backups --old-dir grouplog-cluster
+grouplog: the new cluster could accept ...access was also managed from .../copy, and...
+`)
+}
+
+func TestABackupFolderThatIsCrowdedOutStillHoldsUpAWithdrawal(t *testing.T) {
+	t.Parallel()
+	// Of folders that were noted in one second, the first by name is the oldest, and a tilde sorts after any host's name.
+	doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2}).Run(`$ mkdir night && cp grouplog-cluster/operator.json night && grouplog backup monday > /dev/null
+$ secret=$(grep -o '"operator": *"[^"]*' night/operator.json | cut -d'"' -f4)
+$ send() { curl -s --cacert grouplog-cluster/ca.pem -u ":$secret" $URL/admin/v1/backup/folders/$1 -d "$2" > /dev/null; }
+$ for n in $(seq 101); do send note '{"name": "~job:/'$n'"}'; done
+$ grouplog backup folders $(seq -f --forget=~job:/%g 101) | grep taken
+backups are taken from folders that the list has no room for
+$ grouplog device revoke stolen --profile night/operator.json
+grouplog: this is in force, but a restore could undo it:
+  the backups taken from folders that the list has no room for do not know ...
+$ grouplog backup folders --update --forget 'folders that the list has no room for' > /dev/null && grouplog device revoke stolen --profile night/operator.json
+`)
+}

@@ -72,6 +72,7 @@ func (m *membership) hasKeys(status *cluster.Status) string {
 // rotate refuses a step until every node has taken the one before, since nodes two steps apart shut each other out.
 // If the last step failed part-way, it finishes that and takes no other.
 func (m *membership) rotate(advance func() (int, error), outcomes ...string) error {
+	log := backup.AccessLogIn(m.authority.Dir())
 	err := m.changeKeys(func() (string, error) {
 		if m.authority.HalfSaved() {
 			return finishedSaving, nil
@@ -83,6 +84,9 @@ func (m *membership) rotate(advance func() (int, error), outcomes ...string) err
 		if pending := m.hasKeys(status); pending != "" {
 			return "", fmt.Errorf("%s: finish the last step first", pending)
 		}
+		if err := announceRotation(m.cmd.Context(), m.client, log); err != nil {
+			return "", err
+		}
 		step, err := advance()
 		if err != nil {
 			return "", err
@@ -90,7 +94,7 @@ func (m *membership) rotate(advance func() (int, error), outcomes ...string) err
 		return fmt.Sprintf("Step %d of 3: %s", step, outcomes[step-1]), nil
 	})
 	if err == nil {
-		warnUnlogged(m.cmd, backup.AccessLogIn(m.authority.Dir()).NoteRotation(m.authority.Generation))
+		warnUnlogged(m.cmd, log.NoteRotation(m.authority.Generation))
 	}
 	return err
 }

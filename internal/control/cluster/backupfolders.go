@@ -15,10 +15,14 @@ import (
 // lists. So a withdrawal of access is safe from a restore once its own folder is listed in every such log.
 
 // FoldersPath is the operator's route for Folders. Under it, "note" takes a BackupFolder and "forget" the name of one.
+// "rotation" announces a withdrawal that is made in the nodes' identity files, and is answered like any other.
 const FoldersPath = "/admin/v1/backup/folders"
 
 // backupFolderPrefix is followed by the name of a folder from which backups are taken. The value is a BackupFolder.
 const backupFolderPrefix = OwnPrefix + "backup-folder/"
+
+// crowdedOut stands for the backup folders that have made room for others. It lists only what all of them did.
+const crowdedOut = "folders that the list has no room for"
 
 // BackupFolder is an operator's folder whose log a restore will ask for.
 type BackupFolder struct {
@@ -75,13 +79,22 @@ func (c *Cluster) noteBackupFolder(ctx context.Context, folder BackupFolder) err
 		if at := slices.IndexFunc(known, func(f BackupFolder) bool { return f.Name == folder.Name }); at >= 0 {
 			folder.Others = append(folder.Others, known[at].Others...)
 		} else if len(known) >= mostFolders {
-			oldest := slices.MinFunc(known, func(a, b BackupFolder) int { return strings.Compare(a.Time, b.Time) })
-			writes[backupFolderPrefix+oldest.Name] = nil
+			crowdOut(known, writes)
 		}
 		folder.Time = string(revocationValue(c.Now()))
 		writes[backupFolderPrefix+folder.Name] = folder.setting()
 		return writes, nil
 	})
+}
+
+// crowdOut adds the writes that put the oldest folder under crowdedOut. Its backups can still be restored, so it must leave gaps until it is forgotten.
+func crowdOut(known []BackupFolder, writes map[string][]byte) {
+	at := slices.IndexFunc(known, func(f BackupFolder) bool { return f.Name == crowdedOut })
+	named := slices.DeleteFunc(slices.Clone(known), func(f BackupFolder) bool { return f.Name == crowdedOut })
+	oldest := slices.MinFunc(named, func(a, b BackupFolder) int { return strings.Compare(a.Time, b.Time) })
+	listed := slices.DeleteFunc(append(oldest.Others, oldest.Name), func(name string) bool { return at >= 0 && !slices.Contains(known[at].Others, name) })
+	writes[backupFolderPrefix+oldest.Name] = nil
+	writes[backupFolderPrefix+crowdedOut] = BackupFolder{Name: crowdedOut, Others: listed}.setting()
 }
 
 func (f BackupFolder) setting() []byte {

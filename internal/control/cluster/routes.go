@@ -65,6 +65,7 @@ func (c *Cluster) Mount(operator *http.ServeMux) {
 	operator.Handle("GET "+FoldersPath, admin.JSON(c.describeFolders))
 	operator.Handle("POST "+FoldersPath+"/note", admin.Action(c.noteBackupFolder))
 	operator.Handle("POST "+FoldersPath+"/forget", admin.Action(c.forgetBackupFolder))
+	operator.Handle("POST "+FoldersPath+"/rotation", withdrawal(c, func(context.Context, struct{}) error { return nil }, nil))
 
 	operator.Handle("POST /admin/v1/tablets/publish", admin.Action(c.publish))
 	operator.Handle("POST /admin/v1/tablets/admit", admin.Action(c.admitThroughHold))
