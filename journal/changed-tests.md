@@ -62,3 +62,27 @@ A further model read the tests that changed with the question of where a record 
 |---|---|
 | f57e417, `TestReplyCutAnywhere` | As strict. It cuts the same reply at the same points, with the same assertions. The reply to the question, which now comes first, is never cut. |
 | 818a9a4, `TestOneIDInTwoRegionsCostsOneRequest` | As exact, but it accepts a higher cost: two requests after a short reply, where it demanded one. That is [the fix's cost](bugs/calls-on-both-rows-reverse.md). |
+
+## Release 0.5.0
+
+A model that wrote none of them read the diffs of the checker, the audit and the existing tests since 0.4.0. These verdicts come from reading, unless they say otherwise.
+
+| Change | Verdict |
+|---|---|
+| The three tests that the audit of 0.4.0 found looser | Restored: `verifyOrder` has the parcels, the lost file has its three nodes, and the slow attach has its four stories and two tests, with no exemption. |
+| The checker's `verifyConflictsAreOpen` | **Looser,** and mended. It passed any outcome marked `listed`, though only the fitters' calls were looked for in the office's list. Every other client's must now be there, and the nodes' lists must agree. |
+| The checker's `out_of_turn`, `handed_in` and probes | New cases. The replay takes the receipt's word for `out_of_turn` only if the call was sent as behind; the fitters judge the order, and a planted bug tests them. |
+| The checker's excuses for earlier releases, and the tests of `/v1/sync`, two-step moves and nodes before 0.4.0 | Obsolete. What remains is as strict or stricter. |
+| The audit's `aborted`, `doubtful` and `inOrder` | As strict for calls of one edit, which are all that older scenarios have. A looser `inOrder` was landed and taken back. |
+| The queue's tests of adds in doubt, puts after a restore, retries and lagging records | As exact. They expect fresher values or fewer waits, and the same final records. |
+| `TestHalfDoneMovesOfFormat1AreFinishedOrListed`, `TestAFrozenDeleteOfFormat1DestroysNothingUnseen` | As exact, for the behaviour that the upgrade's first step describes. |
+| `TestACallAppliesWhollyOrNotAtAll`, the capped list, keys of resolutions | As strict or stricter. |
+| `TestARefusedCallWhoseFollowedRecordIsDeletedSaysSo` | Its refusal after a move back is obsolete: the call now follows. |
+| The planner's model | It drops an edit's seen place, as the server does without calls. **Narrower:** it no longer starts in store format 1, which nothing can write. Only 0.1.0's stored data tests reading that. |
+| `TestNoBackupLosesAMovingRecord` | The same assertions, with `MOVE`. Not shown again to fail without its fix. |
+| The importer's re-saved cells, and imprints of 0.3.0 | As exact. More is rejected or made a conflict, and `--edited` or `--baseline` must let it in. |
+| The deleted scripts of `edit-before-dropped-need-false-conflict` and three import bugs | They still fail as written. Each now ends in a listed conflict or rejection, concerns only what 0.3.0 stored, and has an upgrade step. |
+| The restores' folders | Stricter. |
+
+That model also read the manual against 0.4.0's promises. Freshness has no exception: on a clone, the record is fresh, and only an add that the other copy may have saved is left off a changed value.
+Three narrower promises lacked a row in the changelog, and have one now: following by the same route, deleted values in unsaved edits, and resolving in two commits.

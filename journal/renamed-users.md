@@ -38,3 +38,4 @@ The ids are kept beside the name, and not as revocations of their own. So reinst
 A node that was down, or that first sees the name later, adds the id by itself. It does so only for a name that has none, or an heir would stay barred after being given another name.
 
 **Left.** If no remaining disk has seen the user, and the rename comes before their next request, only the id revokes them, as the command says. An id that a node added by itself is in no operator's log, and a `--revoked` list has only names.
+A second model confirmed these. Nothing then links the name to the id, the command has asked for the id, and refusing a name that nobody has seen would prevent revoking a user before their first sync.

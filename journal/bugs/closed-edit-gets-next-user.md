@@ -15,3 +15,5 @@
 **Left.** If the app names no user, and its callback never once answers for a second user, the store has seen only one user, who gets the edit.
 To the library that history is the same, call for call, as the common one in which the only user works offline while the callback cannot renew her token. So it must treat both alike.
 Parking both would turn a day's offline work into problems on every such tablet, and refusing the `Apply` would stop offline work. An app that names its user meets neither.
+
+**Confirmed by a second model.** The one refusal left, to demand `Config.User` of every app, would stop the apps that follow the manual and have a single user. It is in the README's limits.

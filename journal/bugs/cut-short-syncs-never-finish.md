@@ -15,6 +15,8 @@
 - Keeping the log for such a tablet needs a cursor for each device on the server, which the brief rules out, and would undo the trim.
 - Comparing a group record by record, by hashes, would do. It is a new protocol, and costs the server work for each device.
 
-So no fix is possible within today's protocol. With the default retention it takes a week between syncs, or a log at its size limit. One `Sync` call that is left to retry does finish.
+So a fix takes a new protocol. With the default retention it takes a week between syncs, or a log at its size limit. One `Sync` call that is left to retry does finish.
+
+**A second model did not confirm that no fix is possible.** The last option is one, and a tablet would need it only after a snapshot has been outdated, so the server's work stays rare. Nothing is lost or wrong meanwhile, since no sync claims to have completed.
 
 **Test.** The script in `internal/lab/openbugs`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Fix of the mixed record.** A put that cannot be drafted again now fails with the delete before it. What is left is a refusal: each such edit is listed with its content. The changelog says to sync before the upgrade.
 
 **Test.** `TestPutOfFormat2FailsWithADeleteInADroppedTable`.
+
+**Confirmed by a second model.** The `needs` table of 0.3.0 has no time and no history, so an edit's time cannot be set against the drop's. It concerns only stores of 0.3.0, and stays an upgrade step.

@@ -24,7 +24,11 @@ and a leader's upkeep raises the floor to that after a failed request and when i
 **What no numbering can serve.** Two live records with one id: put in east, put in west, patch and delete in east leaves west's record, whose only change is the oldest but one. One row cannot hold both.
 Refusing the second put would take a directory of all ids, and would break ids that are only unique within a region, which the manual allows. The recipe by region, type and id serves this.
 
-A create that races with the delete's own request is the same case to its sender, who cannot know that the two never overlapped. Raising the floor before the delete commits would close even that, but the delete's position is not known until then.
+A second model confirmed that.
+
+**Still open.** That model refuted our claim that a create which races with the delete's request is the same case. A sender who has *read* the delete knows that the two records never overlapped, and can still get the lower revision.
+`internal/lab/openbugs/testdata/id-reused-elsewhere-revision-falls` shows it on one node, about once in 200 tries. A fix that was not built: every read of a shard waits until the floor has passed the shard's last delete, at the cost of a meta commit for readers after each delete.
+Raising the floor before the delete commits would close it too, but the delete's position is not known until then.
 Creates jump to each reservation and so overtake it, and the leader would have to hold its whole shard for a commit in the meta shard, in nearly every batch of a storm. That is from reasoning, and was not built.
 
 Revisions that 0.3.0 has given stay as they are. So do those of creates during an upgrade, and in the second or two after it, until each shard has raised the floor for its earlier deletes.

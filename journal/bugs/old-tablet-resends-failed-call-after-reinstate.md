@@ -13,4 +13,6 @@
 - Calls that are dated between the order and the reinstatement could go to the office for review. But a tablet that was thought lost, and was only offline, has made all its sound edits in that time. Tablets of 0.3.0 and 0.4.0 send no version, so this would divert 0.4.0's too, and by the tablet's own clock.
 - The server keeps nothing of a call that failed by its condition, so it cannot recognise it.
 
+**Confirmed by a second model,** with one more option: `device reinstate` could refuse a device that has heard its order and sent no capability. That would refuse 0.4.0's sound tablets too, and store each hearing only for old programs. The fix is the newer library, so it stays an upgrade step.
+
 **Test.** `TestATabletThatIsReinstatedAsItHandsInKeepsItsStoreAndAppliesNoFailedCall`, for today's library. The script that showed the bug needed 0.3.0's source, and is gone.

@@ -1,6 +1,6 @@
 # An import revives a record whose delete under 0.2.0 has left the log
 
-**Refused for exports, and open for other files.** Found by the model that fixed [the rest](import-revives-record-deleted-under-0.2.0.md). Another model checked the argument below against 0.2.0's source.
+**Refused for exports. For other files it is an upgrade step.** Found by the model that fixed [the rest](import-revives-record-deleted-under-0.2.0.md). Another model checked the argument below against 0.2.0's source.
 
 **How it shows.** A record is exported and deleted under 0.2.0, and the log is trimmed. After the upgrade, importing the export, or any file with a row for it, brought it back.
 
@@ -13,7 +13,9 @@
 **A safe refusal for exports.** An export's row says that its record has existed, and an export without `_exported` is from 0.3.0 or earlier. In a cluster that has run such a release, that row now creates no record: it is rejected, and `--overwrite` on the rejects creates those that are wanted.
 A program that writes this format adds an empty `_exported`. `TestAnOldExportCreatesNoRecordThatMayHaveBeenDeleted` shows it.
 
-**None for other files.** What remains takes a row that no import since 0.2.0 has had, for an id that was deleted under 0.2.0 or earlier and trimmed. `internal/lab/openbugs/testdata/trimmed-delete-of-0.2.0-revived` shows it. That row differs in nothing from any other new row.
+**None for other files.** What remains takes a row that no import since 0.2.0 has had, for an id that was deleted under 0.2.0 or earlier and trimmed. That row differs in nothing from any other new row.
 - The only refusal that covers it is of every new row of every file, for good. Ending it with a baseline would cover only the rows of that one file, and the operator has no list of those deletes either.
 - It could not be kept to the clusters at risk. One that has come through 0.4.0 records only that it was upgraded, not from what, so all that began on 0.3.0 would be refused too.
 - Refusing only a table's first import does not hold: its own first upload leaves imprints, and the rest would pass.
+
+**Confirmed by a second model,** from this argument. It also weighed refusing a plain file's new rows only in tables that are older than the upgrade: those are the tables that nightly files add to.

@@ -1,6 +1,6 @@
 # Past failures of fault tests with no proven cause
 
-**Open** for three of six. **Found by** a model that read the project's journal and notes.
+**Unproven** for three of six. **Found by** a model that read the project's journal and notes.
 
 | Failure | What a replay showed |
 |---|---|
@@ -14,3 +14,5 @@
 A seed fixes the faults but not the scheduling, and today's checker draws more kinds of fault, so a replay that passes proves little.
 
 **Test.** None shows the last three, since they do not recur.
+
+**A second model confirmed** that they point to nothing to fix, which does not show that there is no bug. Seed 20322 cost a file's upload again, and the disk test's failure is unknown. They are in the README's limits.

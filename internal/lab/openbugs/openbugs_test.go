@@ -61,9 +61,6 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 	must(t, err)
 	binary := localcluster.Binary(t)
 	env := append(os.Environ(), "GROUPLOG_SOURCE="+source, "PYTHONDONTWRITEBYTECODE=1")
-	for _, release := range []string{"0.2.0", "0.3.0"} {
-		env = append(env, "GROUPLOG_"+strings.ReplaceAll(release, ".", "")+"="+localcluster.ReleasedBinary(t, release))
-	}
 	for i, name := range bugs(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
