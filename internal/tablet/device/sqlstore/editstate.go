@@ -174,8 +174,11 @@ func (t *tx) noteLate(number int64) {
 }
 
 // noteHeld is for the end of an epoch. It marks the settled edits, and these others, as held by that epoch's copy.
+// A saved edit may be sent again now, and those that lay beneath it may have settled. So it is frozen, with the others on its base.
 func (t *tx) noteHeld(epoch uint64, others []int64) {
 	t.exec("UPDATE edits SET held_in = ? WHERE settled OR number IN (SELECT value FROM json_each(?))", epoch, asJSON{others})
+	t.exec("UPDATE edits SET base = NULL WHERE base IN (SELECT base FROM edits WHERE base IS NOT NULL AND NOT " + isUnanswered + ")")
+	clear(t.openBases)
 }
 
 // setAuthor replaces the author of the edits in a range of numbers, and of the late patches that were begun among them.

@@ -17,8 +17,7 @@ import (
 // removal is an edit that has left the queue without being saved.
 type removal struct {
 	*editRow
-	parked   bool // another copy of the store may have saved it, so the later ones go on expecting its values
-	outlived bool // it had been sent before a restore
+	parked bool // another copy of the store may have saved it, so the later ones go on expecting its values
 }
 
 // passOn does that for the edits which follow the removed ones of a record, as far as their drafts cannot be worked out again.
@@ -36,9 +35,9 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 		if e.base != 0 && (b == nil || b.number != e.base) {
 			b = v.loadBase(e.base)
 		}
-		// A base lists the edits that its authors saw, but for those that were frozen or saved.
+		// A base lists the edits that its authors saw, but for those that were frozen, or have been since.
 		redrafted := func(r removal) bool {
-			return !r.parked && e.base != 0 && b != nil && (b.includes(r.editRow) && e.unsent() || !b.includes(r.editRow) && r.base != 0 && !r.outlived)
+			return !r.parked && e.base != 0 && b != nil && (b.includes(r.editRow) && e.unsent() || !b.includes(r.editRow) && r.base != 0)
 		}
 		for ; len(removed) > 0 && removed[0].number < e.number; removed = removed[1:] {
 			r := removed[0]

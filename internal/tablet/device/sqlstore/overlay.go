@@ -107,9 +107,10 @@ type view struct {
 	layer   int
 	start   record.Record // what the edits in laid lie on
 	laid    []*editRow
-	through int64 // start has the edits up to this one in it
-	blurred bool  // start has unanswered edits in it
-	here    bool  // the record has not left the region, as far as the store knows
+	through int64        // start has the edits up to this one in it
+	left    device.Group // a receipt has said that the record had left by then
+	blurred bool         // start has unanswered edits in it
+	here    bool         // the record has not left the region, as far as the store knows
 }
 
 // restart has the view show another record, or none.
@@ -156,6 +157,8 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 			}
 		case e.Op == opDeparture:
 			v.restart(record.Record{}, 0)
+			v.left = device.Group{Epoch: e.epoch, Position: max(e.position, v.left.Position)}
+		case e.saved && v.left.Holds(e.epoch, e.position): // it has left with the record
 		default:
 			v.show(e)
 			v.laid = append(v.laid, e)

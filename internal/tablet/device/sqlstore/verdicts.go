@@ -276,9 +276,14 @@ func (v *verdicts) noteDeparture(name device.RecordName) {
 		saved: true, epoch: v.answered.Epoch, position: record.Position(v.answered.Receipt.GetPosition()),
 	}
 	const noted = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND settled = 0 AND number < 0 AND position = ?"
-	if copies := v.copies(name); len(copies) > 0 && !d.heldBy(copies[0].group) && v.number(noted, name, d.position) == 0 {
+	d.key = v.shown(name).Key // the row may be of a saved create
+	copies := v.copies(name)
+	if len(copies) > 0 {
+		d.key = copies[0].Key
+	}
+	if d.key != "" && (len(copies) == 0 || !d.heldBy(copies[0].group)) && v.number(noted, name, d.position) == 0 {
 		d.number = min(v.number("SELECT min(number) FROM edits"), 0) - 1 // it comes before the app's edits
-		d.call, d.key = d.number, copies[0].Key
+		d.call = d.number
 		v.insertEdit(d)
 	}
 }
@@ -354,7 +359,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		v.dirty[in(e.name(), region)] = true
 	}
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
-		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked, v.number("SELECT 1 FROM vacated WHERE number = ?", e.number) == 1})
+		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked})
 	}
 	if !e.decides {
 		return
