@@ -83,6 +83,8 @@ A model that wrote none of them read the diffs of the checker, the audit and the
 | The importer's re-saved cells, and imprints of 0.3.0 | As exact. More is rejected or made a conflict, and `--edited` or `--baseline` must let it in. |
 | The deleted scripts of `edit-before-dropped-need-false-conflict` and three import bugs | They still fail as written. Each now ends in a listed conflict or rejection, concerns only what 0.3.0 stored, and has an upgrade step. |
 | The restores' folders | Stricter. |
+| The fitters' unseen moves, `TestReplyCutAnywhere`, the migration's chunk index | As strict. The index is worked out from the chunk, and still compared. |
+| The script of `restored-machine-passes-as-current` | **Looser,** and it still fails. It would now pass if the write is lost and the fork is found. Nobody has shown that the loss cannot be prevented: a resumed machine might be told by its generation id or a gap in its clock, and treated as rebooted. |
 
-That model also read the manual against 0.4.0's promises. Freshness has no exception: on a clone, the record is fresh, and only an add that the other copy may have saved is left off a changed value.
+That model also read the manual against 0.4.0's promises. Freshness has no exception. But a clone leaves an add that the other copy may have saved off a changed value, which is a wrong view if it has not. That is not confirmed to have no fix: parking the add at once would be safe.
 Three narrower promises lacked a row in the changelog, and have one now: following by the same route, deleted values in unsaved edits, and resolving in two commits.
