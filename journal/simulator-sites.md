@@ -41,6 +41,48 @@ The preparation bypasses them. The proxies end TCP, so a server never sees a los
 
 **Silent drops were too kind and too harsh.** The simulator's kernel went on acknowledging the server's heartbeats, so no server could ever have noticed one. A socket filter now discards them. The servers set no TCP timeout, so they should keep such a live reply until the kernel gives up, which by default is after about 15 minutes. `connected-day` leaves 120,000 of them.
 
+## Planted delays
+
+Three servers had one second of sleep planted, under 300 live tablets and 250 reconnects on good links. These are p99 waits in seconds.
+
+| Sleep | Reconnect | Receipt | Change | Notice | Call |
+|---|--:|--:|--:|--:|--:|
+| None | 0.04 | 0.16 | 0.68 | 0.32 | 0.55 |
+| Before each live round | 0.11 | 0.22 | **1.58** | **1.19** | 0.59 |
+| Before each receipt | **1.05** | **1.16** | 1.56 | 0.70 | **2.45** |
+
+A late receipt delays changes too, since a tablet that uploads has no live reply meanwhile. A call presumably waits two seconds when it is saved while the one before is under way. The tests freeze the only server instead, and set only lower bounds.
+
+**A live tablet's call opens a new connection.** That is two round trips, which no allowance covers: 0.34 s on a good link and 0.6 s on a weak one. Meanwhile it gets no changes.
+
+## The simulator's own cost
+
+A shaped connection had five goroutines, a pipe and two queues of 14 kB. It now has one goroutine, and the tablet's reads wait on one timer. These are single runs on a busy machine.
+
+| | CPU | Resident memory |
+|---|--:|--:|
+| A reconnect with small answers, at 250 a second | 3.7 ms | |
+| A reconnect of `shift-change`, with 1% of SQLite copies | 6.3 to 10.4 ms; 8.2 to 8.7 before (three runs each, on a quiet machine) | |
+| A live tablet that gets nothing, from 2,000 against 10,000 | 19 µs a second | 100 kB |
+| A live tablet over all of `connected-day` | 14 ms when the window is 15 s. 88 ms when it is 600 s, and the parts are mostly idle | About 550 kB, with its list of commits and the collector's slack |
+| A part without tablets | 3 s to start | 700 MB |
+| The network process, at 1.4 MB a second | 0.4 cores | 200 MB |
+
+So `worst-minute`'s peak of 2,400 reconnects a second needs about 20 cores. `connected-day` needs 4 to 22 on average, and about 80 GB. Sixteen 4-core parts leave room for 60,000 handshakes at once. How much one network machine can carry has not been measured.
+
+## Against PostgreSQL
+
+`bench/compare --scale 0.03` with slow start, on a quiet machine, alternating with release 0.4.0. Only the first run of each build prepared afresh. The host was contended in this build's first and third runs.
+
+| Run | CPU-ms a reconnect: 0.4.0, this build, PostgreSQL | p99 wait on servers, s | CPU-ms a write of the day: this build, PostgreSQL |
+|---|---|---|---|
+| 1 | 6.03, 6.66, 15.09 | 0.30, 0.43, 0.29 | 3.63, 3.27 |
+| 2 | 5.45, 5.49, 9.98 | 0.30, 0.30, 0.07 | 2.79, 2.91 |
+| 3 | 5.22, 4.27, 12.92 | 0.30, 0.29, 0.19 | 2.84, 4.10 |
+
+The fixes since 0.4.0 cost nothing that these runs can show. The manual's old "33 against 56 over the day" came from a history that is written flat out, and 0.4.0's simulator still prints 32 where the real rate gives 175.
+Earlier runs on a busy machine, against PostgreSQL 15, had a write at 3.0 to 3.9 against 2.6 to 2.8. Neither series shows a lead for grouplog that outlasts the noise.
+
 ## First baseline
 
 One machine, with ten servers and the simulator on four cores, while others used the rest. The window has its full length, so the rates are a fiftieth of the target's: these runs show latency and failover, and no queue. They are single runs, with public records, and no promise broke.
@@ -51,7 +93,7 @@ One machine, with ten servers and the simulator on four cores, while others used
 | | `worst-minute` | `connected-day` |
 |---|--:|--:|
 | Reconnects, and live tablets | 4,800 | 1,200 and 3,000 |
-| Worst minute, s | 4.1 | 7.8 or 9.0 (see below) |
+| Worst minute, s | 4.1 | 9.0 |
 | Worst calm minute, s | 2.5 | 1.5 |
 | p99 wait for a receipt, s | 0.59 | 0.60 |
 | Changes: p50 and p99, s | | 0.70 and 5.9 |
@@ -62,9 +104,9 @@ One machine, with ten servers and the simulator on four cores, while others used
 | A write at the day's rate, CPU-ms | 3.7 | 3.7 |
 
 - `worst-minute`'s figure is that of `long_queue`, whose 120 tablets all count as one minute. The other cohorts had 0.7 to 0.8 s.
-- `connected-day`'s minutes had 1.3, 1.3, 1.5, **7.8**, 2.0, 2.0, 9.0, 6.9, 1.5 and 1.5 s for changes. Tests at a low priority shared its cores from about the seventh minute, and its p99 lateness was 345 ms, so distrust the 9.0 and the 6.9.
+- `connected-day`'s minutes had 1.3, 1.3, 1.5, 7.8, 2.0, 2.0, 9.0, 6.9, 1.5 and 1.5 s for changes. Builds and tests at a low priority shared its cores for most of the run, and its p99 lateness was 345 ms, so these err high.
 - The site's *return* brought 5,600 new connections from 3,000 tablets, against 2,200 when it went dark, and more elections than its loss. A run at the full rate in 15 s showed the same: 80 elections against 33, and nine in ten live replies lost.
-- Its servers used 1.9 cores throughout, which is 640 CPU-µs a second for each live tablet. At that cost scale 1 would need over 90 cores.
+- Its servers used 1.9 cores throughout, which is 640 CPU-µs a second for each live tablet. That includes their idling, but even half of it would take more than their forty cores at scale 1.
 
 ## Preparation
 
@@ -82,9 +124,10 @@ Fifty times that is 12,500 CPU-s, or 5.2 minutes of forty cores. The stops do no
 
 | Change | Gain |
 |---|---|
-| The scrub sleeps only while it is ahead of its rate | Not timed by itself. Each restart waits for the scrub, which took a millisecond for every page |
+| The scrub sleeps only while it is ahead of its rate | Starting from a saved preparation at scale 0.03, which is mostly two starts: 19.6 s to 10.1 and 11.6. The old scrub took a millisecond for every page, so the gain grows with the data |
 | A meeting is one commit, in one of 64 tables, and each region's writes go in order in place of waves | 94 s of stops to 75, with two parts at scale 0.005. On one machine at 0.02, which has no meetings: 69 to 71 |
-| Syncs outside the window share connections | Showing the needs: 15 s to 6 |
+| A request waits 20 ms for the rest of its minute's writes | Not timed by itself. Scale 0.03 on five servers, with all of these: 153 s to 141, in one run on a contended host |
+| Syncs outside the window share connections, and twice as many run at once | Showing the needs: 15 s to 6 |
 | Many machines can save a preparation, and start from it | 169 s to 15, until time 0 is announced |
 
 **Scale 1 has not been run.** The estimate is 8 to 9 minutes on ten 4-core servers as fast as these, and more on slower ones or if large stores compact more.

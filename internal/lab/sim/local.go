@@ -102,6 +102,9 @@ func Run(ctx context.Context, o LocalOptions) (_ *report.Report, err error) {
 }
 
 func (l *local) playDay(ctx context.Context) error {
+	if !l.part.w.HasDay() {
+		return nil
+	}
 	start := time.Now().Add(cpuInterval)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return l.part.playDay(ctx, start) })

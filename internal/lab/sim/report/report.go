@@ -283,12 +283,12 @@ func (r *Report) SetHistory(cpu float64, writes int64) {
 // that was measured: each of the day's writes leaves as much behind as one of the window's.
 func (r *Report) SetDay(cpu float64) {
 	s, w, reconnects := &r.Servers, r.workload, float64(max(r.Reconnects, 1))
-	if w.DayWriteCount() == 0 && w.Writes.HistoryPerDay > 0 {
-		return // the stretch was too short to tell
+	if !w.HasDay() && w.Writes.HistoryPerDay > 0 {
+		return
 	}
 	deferred := *cmp.Or(s.DeferredCPUMsPerReconnect, new(0.0))
 	s.DayCPUMsPerReconnect = new(s.CPUMsPerReconnect + deferred)
-	if w.DayWriteCount() > 0 {
+	if w.HasDay() {
 		s.DayCPUMsPerWrite = new(cpu*1000/float64(w.DayWriteCount()) + deferred*reconnects/float64(max(r.Writes, 1)))
 		*s.DayCPUMsPerReconnect += *s.DayCPUMsPerWrite * w.Writes.HistoryPerDay * float64(w.Fleet.Tablets) / reconnects
 	}

@@ -32,8 +32,11 @@ func (r *Report) Print(to io.Writer) error {
 			return err
 		}
 	}
-	fmt.Fprintf(&text, "\nwait       p99 of the worst cohort: %s in the worst minute, and %s in the worst calm one\n",
-		secondsText(r.WorstMinuteWaitP99S), secondsText(r.WorstCalmMinuteWaitP99S))
+	fmt.Fprintf(&text, "\nwait       p99 of the worst cohort: %s in the worst minute", secondsText(r.WorstMinuteWaitP99S))
+	if slices.ContainsFunc(r.Minutes, func(m Minute) bool { return m.Calm }) {
+		fmt.Fprintf(&text, ", and %s in the worst calm one", secondsText(r.WorstCalmMinuteWaitP99S))
+	}
+	text.WriteByte('\n')
 	if l := r.Live; l != nil {
 		fmt.Fprintf(&text, "live       %d tablets at %d kB each; p99 wait %s for %d changes (p50 %s), %s for notices, %s for %d calls\n", l.Tablets, l.BytesPerConnection/1000,
 			secondsText(l.ChangeWaitP99S), l.Changes, secondsText(l.ChangeWaitP50S), secondsText(l.NoticeWaitP99S), secondsText(l.CallWaitP99S), l.Calls)

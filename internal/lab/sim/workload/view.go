@@ -66,6 +66,9 @@ func (w *Workload) DayWriteCount() (total int) {
 	return total
 }
 
+// HasDay reports whether they are enough to tell what one costs. A small fleet's are not.
+func (w *Workload) HasDay() bool { return w.DayWriteCount() >= 20 }
+
 // ByTime compares when two writes are sent.
 func ByTime(a, b Write) int { return cmp.Compare(a.At, b.At) }
 
