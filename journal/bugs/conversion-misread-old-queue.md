@@ -9,6 +9,8 @@
 | In the middle of a restore an add showed twice, or a saved add not at all | A pinned record was taken to say which edits the old copy holds. It only said which it might | Find the edits that, laid over the copy, show what the app saw |
 | An absent user's add that a clone had sent showed twice | Only adds that this store had sent stayed in doubt | Other users' do too |
 | A patch met `overwrote` against its own tablet's failed add | No edit got a merge base if its record had a queued move, an add in doubt, or one edit that failed the check | The edits after the last that fails the check get one |
+| An add brought back a field that the office had removed | 0.4.0 let an add claim its field only at an earlier edit's receipt, which nothing does now | Claim it in the conversion |
+| A put left fields on the server that it did not have | Not the conversion: a frozen overwriting put that failed passed on only the fields that it named, and none to a put in its own upload | It passes on those that it removed too, and the put waits for its receipt |
 | A put made after the upgrade lost a field | Not the conversion: an edit that froze left the base that later edits shared, and they were drafted without it | They freeze with it |
 
 **A wrong fix.** At first every edit that passed the check got a base. But an edit with a base counts as unseen by a later one whose base does not list it, so a put behind a frozen edit lost the fields that it shared with a failed call before that.
@@ -16,3 +18,15 @@
 The earlier tests had made their old stores by taking columns out of new ones, so these rows were never in them.
 
 **Test.** `TestQueueOf040GoesOnFromEveryState`, in which the released library writes the stores.
+
+**The random stories.** The packages of 0.2.0 to 0.4.0 were copied under other import paths into the model test, which got a step that changes the tablet's library and one that changes the node. A failure counted only if today's library passed the same story alone.
+That harness is not in the repository. Give each copy its own name for the SQLite file system.
+
+**What is left.** None of it lost or doubled an edit in those stories.
+
+- An edit whose draft no longer fits the copy stays frozen. If an earlier one fails, it can meet a needless conflict, or be aborted. Adds and overwriting puts of 0.3.0 and before are always frozen.
+- An add that was in doubt is left out of view until its author syncs, if others have changed its field too.
+- A failed call whose hand-in for an erase had lost its reply just before the upgrade is listed twice for the office.
+- A call that had failed as `moved` before the upgrade stays a problem on the tablet, and is not handed in.
+- A call of 0.3.0 that followed its record before a restore is parked by the next restore, though it has applied. 0.4.0 did the same.
+- If 0.1.0 had sent a move's put and lost the reply, the move fails as `id_taken`, and edits of the same upload are listed as aborted though they have applied.

@@ -133,6 +133,17 @@ var storiesOf040 = map[string]func(a *app){
 		a.officeShutsValve().officeSets("pump", "hours", "15").sync().upgrade("edit_values WHERE asked IS NOT NULL")
 		a.as("ana").sync().as("ben").ends("north/pump problem hours=20 power=on; " + shutValve + "; patch pump is aborted; " + valveRefusal + "; patch pump is overwrote")
 	},
+	"a put behind an overwriting one that fails": func(a *app) {
+		a.apply(client.Put(pump, client.Fields{"power": "on"}).Overwriting(), ifOpen).apply(client.Put(pump, client.Fields{"power": "on"}))
+		a.officeShutsValve().officeSets("pump", "hours", "15").as("ben").sync().upgrade("edit_values WHERE overwritten")
+		a.as("ana").ends("north/pump problem power=on; " + shutValve + "; put pump is aborted; " + valveRefusal + "; put pump is overwrote")
+	},
+	"an add to a field that is removed after an unsaved edit has made it": func(a *app) {
+		a.apply(client.Patch(pump, client.Fields{"visits": 1})).as("ben").apply(client.Add(pump, client.Fields{"visits": 1}), powerOn)
+		a.officeSets("pump", "power", `"on"`).sync().upgrade("edits WHERE upload IS NULL").as("ana").sync()
+		a.site.Write("north", &pb.Edit{Op: pb.Edit_PATCH, Type: "order", Id: "pump", Fields: []*pb.Field{{Name: "visits", Kind: pb.Field_ABSENT}}})
+		a.as("ben").ends("north/pump problem hours=10 power=on; " + openValve + "; add pump is removed")
+	},
 	"new edits behind such a call": func(a *app) {
 		a.apply(powerOn, ifOpen).officeShutsValve().officeSets("pump", "power", `"standby"`).as("ben").sync().upgrade("edits WHERE upload IS NULL")
 		a.apply(client.Patch(pump, client.Fields{"hours": 20, "power": "high"})).apply(client.Put(pump, client.Fields{"hours": 10, "power": "high"}))

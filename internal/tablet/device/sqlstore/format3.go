@@ -37,6 +37,7 @@ func (t *tx) convertFormat3() map[device.RecordName]record.Record {
 		t.findHeld(name, includes, doubted)
 		t.contestDoubted(name, doubted)
 	}
+	t.claimSeenFields()
 	t.convertLate()
 	t.script("DROP TABLE late_3; DROP TABLE pins")
 	return pins
@@ -93,8 +94,21 @@ func (r *editing) layIn(e *editRow) {
 // contestDoubted is for a record whose copy may hold its adds up to a number, though they have no receipt. The user's own that have not
 // left the store are shown, rather than left out for fear of a copy of it.
 func (t *tx) contestDoubted(name device.RecordName, through int64) {
+	if sameRecord(t.shown(name), t.history(name).overlay(nil).views[name.Region].record()) {
+		return // the copy has not changed beneath them
+	}
 	t.exec("UPDATE edits SET contested = 1 WHERE "+ofRecord+" AND "+isUnanswered+" AND number <= ? AND held_in = 0 AND op IN (?, ?)"+
 		" AND (upload IS NOT NULL OR author != ? OR number IN (SELECT number FROM vacated))", name, through, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user)
+}
+
+// claimSeenFields has each unsent add say that its fields existed, if its author saw them. Format 3 put that off until they were saved.
+func (t *tx) claimSeenFields() {
+	for _, e := range t.edits(isUnsent+" AND op IN (?, ?)", int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
+		for _, f := range e.Fields {
+			f.Existed = f.Existed || f.Seen != nil && *f.Seen != record.NoField.Fingerprint()
+		}
+		t.rewrite(e)
+	}
 }
 
 // convertLate finds the edits that replace each late patch. Those of the late patches before it came first, wherever they are in the queue.

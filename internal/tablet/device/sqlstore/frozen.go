@@ -41,6 +41,10 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 		}
 		for ; len(removed) > 0 && removed[0].number < e.number; removed = removed[1:] {
 			r := removed[0]
+			if r.overwrites() { // it was to remove the fields that it does not name
+				removals := fieldsOf(v.inCopy(name).record().Body.Diff(record.MakeBody(r.Fields)))
+				r.Fields = slices.Concat(r.Fields, slices.DeleteFunc(removals, func(f *pb.Field) bool { return f.Kind != pb.Field_ABSENT }))
+			}
 			for _, field := range r.sets() {
 				undone[field] = append(undone[field], r)
 			}
