@@ -9,6 +9,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/postgres/mapping"
+	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 )
 
@@ -37,8 +38,6 @@ func needsResync(format string, args ...any) error {
 	return stopError{fmt.Errorf(format+": run `grouplog postgres resync`", args...)}
 }
 
-var errReplan = errors.New("a published table has been altered")
-
 // Run publishes changes until ctx ends, or stands by while another connector does. It rides out every failure that may pass.
 func (c *Connector) Run(ctx context.Context) error {
 	agreed, reported := false, ""
@@ -53,7 +52,7 @@ func (c *Connector) Run(ctx context.Context) error {
 		}
 		switch {
 		case ctx.Err() != nil:
-		case errors.Is(err, errReplan):
+		case errors.Is(err, source.ErrOutdated):
 			c.log.Info(err.Error())
 		default:
 			c.metrics.failures.Inc()

@@ -117,6 +117,13 @@ func (f *follower) copyType(ctx context.Context, name string) error {
 	if err := f.eachPlaced(ctx, name, paged(f.publishMoved)); err != nil {
 		return err
 	}
+	if err := f.drain(ctx); err != nil {
+		return err
+	}
+	// A record that another writer had moved keeps its id from its old region, until it has been deleted as above.
+	if err := f.eachBadRow(ctx, name, paged(f.publish)); err != nil {
+		return err
+	}
 	return f.drain(ctx)
 }
 

@@ -88,9 +88,6 @@ const parameters = "(text, text, timestamptz, text, jsonb)"
 
 // findFunction returns the qualified name of the customer's function.
 func findFunction(ctx context.Context, conn *pgx.Conn, name string) (qualified string, err error) {
-	if encoding := conn.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" {
-		return "", fmt.Errorf("requests need a database in UTF8, and this one is in %s", encoding)
-	}
 	const query = `SELECT format('%s.%I', pronamespace::regnamespace, proname) FROM pg_proc
 WHERE oid = to_regprocedure($1) AND prokind = 'f' AND has_function_privilege(oid, 'EXECUTE')`
 	err = conn.QueryRow(ctx, query, name+parameters).Scan(&qualified)

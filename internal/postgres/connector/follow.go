@@ -155,7 +155,7 @@ func (s *session) lookAround(ctx context.Context) error {
 		return err
 	}
 	if outdated {
-		return errReplan
+		return source.ErrOutdated
 	}
 	var held float64
 	const query = "SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE active AND slot_name = " + slotName

@@ -196,8 +196,11 @@ func (o *outlet) queue(s *shipment, edits []edit) (_ <-chan struct{}, count int,
 				if outcome.Rejection.GetCode() == record.CodeForbidden { // the token's fault, and not the row's
 					return wire.ErrorOf(outcome.Rejection)
 				}
-				if r := names[outcome.Edit]; outcome.Rejection != nil {
-					r.message = outcome.Rejection.Message
+				if r := names[outcome.Edit]; outcome.Rejection != nil || r.op == pb.Edit_PUT {
+					r.message = outcome.Rejection.GetMessage()
+					if outcome.Conflict != nil {
+						r.message = fmt.Sprintf("its put to the region %q met the conflict %s %s", r.region, outcome.Conflict.Code, outcome.Conflict.MovedTo)
+					}
 					s.rejected = append(s.rejected, r)
 				}
 			}

@@ -27,4 +27,5 @@ CREATE TABLE grouplog.mark (
 );
 
 CREATE TABLE grouplog.feed (cursor text NOT NULL);
+ALTER TABLE grouplog.feed REPLICA IDENTITY FULL;
 INSERT INTO grouplog.feed VALUES ('');

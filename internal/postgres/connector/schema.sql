@@ -5,6 +5,8 @@ CREATE TABLE grouplog.connector (
   writer   bigint NOT NULL,  -- the number under which all its uploads go
   cluster  bigint NOT NULL,
   epoch    bigint NOT NULL,
+  publication bigint NOT NULL, -- its OID. The slot cannot read the WAL from before one that has been made again
+  retired  jsonb,            -- the types that were once published, which a restored cluster may have
   mapping  jsonb NOT NULL,
   bindings jsonb NOT NULL,   -- what the mapping's names last stood for
   copied   jsonb NOT NULL,   -- by type, the fingerprint of its tables when it was last copied whole
@@ -32,3 +34,7 @@ CREATE TABLE grouplog.bad_row (
   message text NOT NULL
 );
 CREATE INDEX ON grouplog.bad_row USING hash (id); -- an id may be too long for a B-tree
+
+-- Under a publication FOR ALL TABLES, a table without a replica identity cannot be changed.
+ALTER TABLE grouplog.progress REPLICA IDENTITY FULL;
+ALTER TABLE grouplog.bad_row REPLICA IDENTITY FULL;

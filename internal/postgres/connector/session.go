@@ -48,7 +48,10 @@ func (c *Connector) databaseConfig(settings ...map[string]string) (*pgx.ConnConf
 	}
 	config.RuntimeParams["application_name"] = Name
 	for _, more := range settings {
-		maps.Copy(config.RuntimeParams, more)
+		for name, value := range more { // PostgreSQL ignores a name's case, and PGTZ gives one in another
+			maps.DeleteFunc(config.RuntimeParams, func(given, _ string) bool { return strings.EqualFold(given, name) })
+			config.RuntimeParams[name] = value
+		}
 	}
 	return config, nil
 }
@@ -60,6 +63,13 @@ func (c *Connector) connect(ctx context.Context) (*session, error) {
 	}
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
+		return nil, err
+	}
+	// For a role named grouplog, "$user" would put the connector's own tables before the customer's.
+	const path = `SELECT set_config('search_path', coalesce(string_agg(quote_ident(s), ',' ORDER BY n), ''), false)
+FROM unnest(current_schemas(false)) WITH ORDINALITY u(s, n) WHERE s <> 'grouplog'`
+	if _, err := conn.Exec(ctx, path); err != nil {
+		disconnect(conn)
 		return nil, err
 	}
 	return &session{Connector: c, conn: conn, office: office.NewClient(c.cluster)}, nil

@@ -64,6 +64,7 @@ func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bo
 		return Copied{}, err
 	}
 	retired := slices.DeleteFunc(slices.Collect(maps.Keys(s.state.Copied)), func(name string) bool { return s.plan.Type(name) != nil })
+	s.state.Retired = slices.Compact(slices.Sorted(slices.Values(append(s.state.Retired, retired...))))
 	if err := s.begin(ctx); err != nil {
 		return Copied{}, err
 	}
@@ -94,6 +95,8 @@ func (s *session) checkConfiguration(ctx context.Context) error {
 		return err
 	case s.version < 14_00_00:
 		return errors.New("the connector needs PostgreSQL 14 or later")
+	case s.conn.PgConn().ParameterStatus("server_encoding") != "UTF8":
+		return errors.New("the database must be in UTF8: in another encoding, one byte that does not convert stops the replication stream for good")
 	case level != "logical":
 		return fmt.Errorf("PostgreSQL's wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart it", level)
 	}
@@ -160,6 +163,9 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 		if err == nil && !resync {
 			err = s.checkTypesAreFree(ctx)
 		}
+		if err == nil && resync {
+			err = s.findRetired(ctx, operator)
+		}
 		if err != nil {
 			return err
 		}
@@ -168,7 +174,7 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 	if err != nil {
 		return err
 	}
-	if err := s.preparePublication(ctx); err != nil {
+	if err := s.preparePublication(ctx, resync); err != nil {
 		return err
 	}
 	for _, name := range s.config.Types() {
@@ -212,6 +218,18 @@ func (s *session) checkTypesAreFree(ctx context.Context) error {
 	return nil
 }
 
+// findRetired has the withdrawn types emptied again if the cluster is from before that, which their rules tell.
+func (s *session) findRetired(ctx context.Context, operator *admin.Client) error {
+	var all []rules.Rule
+	err := operator.Call(ctx, http.MethodGet, rulebook.Path, nil, &all)
+	for _, rule := range all {
+		if rule.Name == ruleName && slices.Contains(s.state.Retired, rule.Type) {
+			s.state.Copied[rule.Type] = ""
+		}
+	}
+	return err
+}
+
 const ruleName = "postgres"
 
 func (s *session) addRules(ctx context.Context, operator *admin.Client) error {
@@ -234,16 +252,18 @@ func (s *session) addRules(ctx context.Context, operator *admin.Client) error {
 	return nil
 }
 
-// preparePublication drops the slot along with a missing publication, since it cannot read the WAL from when there was none.
-func (s *session) preparePublication(ctx context.Context) error {
+// preparePublication drops the slot before it accepts a new publication, since that cannot read the WAL from when there was none.
+func (s *session) preparePublication(ctx context.Context, resync bool) error {
 	var exists bool
 	if err := s.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", source.Publication).Scan(&exists); err != nil {
 		return err
 	}
-	if !exists {
+	if resync || !exists {
 		if err := s.dropSlot(ctx); err != nil {
 			return err
 		}
+	}
+	if !exists {
 		if _, err := s.conn.Exec(ctx, "CREATE PUBLICATION "+source.Publication); err != nil {
 			return err
 		}
@@ -253,6 +273,9 @@ func (s *session) preparePublication(ctx context.Context) error {
 		if _, err := s.conn.Exec(ctx, "ALTER PUBLICATION "+source.Publication+" SET (publish_generated_columns = stored)"); err != nil {
 			return err
 		}
+	}
+	if err := s.conn.QueryRow(ctx, "SELECT oid FROM pg_publication WHERE pubname = $1", source.Publication).Scan(&s.state.Publication); err != nil {
+		return err
 	}
 	tables, _ := s.plan.Tables()
 	return s.setPublication(ctx, tables)

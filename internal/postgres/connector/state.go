@@ -20,14 +20,16 @@ const slotName = "(SELECT 'grouplog_' || oid FROM pg_database WHERE datname = cu
 
 // state is the row of grouplog.connector, where schema.sql explains it.
 type state struct {
-	Format   int                       `json:"format"`
-	Writer   int64                     `json:"writer"`
-	Cluster  int64                     `json:"cluster"`
-	Epoch    int64                     `json:"epoch"`
-	Mapping  mapping.Mapping           `json:"mapping"`
-	Bindings map[string]source.Binding `json:"bindings"`
-	Copied   map[string]string         `json:"copied"`
-	Survey   bool                      `json:"survey"`
+	Format      int                       `json:"format"`
+	Writer      int64                     `json:"writer"`
+	Cluster     int64                     `json:"cluster"`
+	Epoch       int64                     `json:"epoch"`
+	Publication uint32                    `json:"publication"`
+	Retired     []string                  `json:"retired"`
+	Mapping     mapping.Mapping           `json:"mapping"`
+	Bindings    map[string]source.Binding `json:"bindings"`
+	Copied      map[string]string         `json:"copied"`
+	Survey      bool                      `json:"survey"`
 }
 
 var errNoState = stopError{errors.New("this database has no connector: run `grouplog postgres init`, or `grouplog postgres resync` if it has been restored")}
@@ -105,9 +107,9 @@ func (s *session) verify(ctx context.Context) error {
 		return err
 	}
 	var standby, slot, publication bool
-	const query = `SELECT pg_is_in_recovery(), (SELECT batches FROM grouplog.progress), EXISTS (SELECT FROM pg_publication WHERE pubname = $1),
+	const query = `SELECT pg_is_in_recovery(), (SELECT batches FROM grouplog.progress), EXISTS (SELECT FROM pg_publication WHERE pubname = $1 AND oid = $2),
   EXISTS (SELECT FROM pg_replication_slots WHERE wal_status IS DISTINCT FROM 'lost' AND slot_name = ` + slotName + `)`
-	err = s.conn.QueryRow(ctx, query, source.Publication).Scan(&standby, &batches, &publication, &slot)
+	err = s.conn.QueryRow(ctx, query, source.Publication, s.state.Publication).Scan(&standby, &batches, &publication, &slot)
 	switch {
 	case err != nil:
 		return err
@@ -118,7 +120,7 @@ func (s *session) verify(ctx context.Context) error {
 	case !slot:
 		return needsResync("the replication slot is lost, as after a restore or a failover, or past max_slot_wal_keep_size")
 	case !publication:
-		return needsResync("the publication %s has been dropped", source.Publication)
+		return needsResync("the publication %s has been dropped, as by a restore from a dump", source.Publication)
 	}
 	return nil
 }

@@ -160,7 +160,7 @@ func CausedByData(err error) bool {
 		return false
 	}
 	switch failure.Code[:2] {
-	case "22", "23", "54", "P0": // data exceptions, a domain's constraints, limits, and PL/pgSQL's RAISE
+	case "20", "21", "22", "23", "2F", "38", "39", "54", "P0": // data exceptions, constraints, limits, and what functions raise
 		return true
 	}
 	return failure.Code == "XX000" // which is all that PostGIS says

@@ -120,6 +120,8 @@ type reading struct {
 	index   map[Ref]*Row
 	size    int
 	queries []query
+	// outdated is set if a name in the queries has come to mean another table or column.
+	outdated bool
 }
 
 type query struct {
@@ -150,7 +152,16 @@ func (p *Plan) read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Deta
 	if len(tables) == 0 {
 		return r.rows, 0, nil
 	}
-	if err := r.run(ctx, conn, tables); err != nil {
+	for _, t := range p.tables {
+		if slices.Contains(tables, t.SQL) {
+			r.askAboutNames(conn, t)
+		}
+	}
+	err := r.run(ctx, conn, tables)
+	if r.outdated {
+		err = ErrOutdated
+	}
+	if err != nil {
 		return nil, 0, err
 	}
 	for i := range r.rows {
@@ -159,6 +170,22 @@ func (p *Plan) read(ctx context.Context, conn *pgx.Conn, refs []Ref, detail Deta
 		}
 	}
 	return r.rows, r.size, nil
+}
+
+// ErrOutdated says that the plan must be made again.
+var ErrOutdated = errors.New("a published table has been altered")
+
+// askAboutNames checks first, under the queries' own lock, that their names mean what they did. A filter could otherwise read another column.
+func (r *reading) askAboutNames(conn *pgx.Conn, t *table) {
+	var columns []string
+	for _, c := range t.bound {
+		columns = append(columns, fmt.Sprintf("%d %d %s", t.OID, c.Number, c.Name))
+	}
+	r.queries = slices.Insert(r.queries, 0, query{
+		sql:    "SELECT unnest($2::text[]) EXCEPT SELECT concat_ws(' ', attrelid, attnum, attname) FROM pg_attribute WHERE attrelid = to_regclass(($1::text[])[1])",
+		values: given{{t.SQL}, columns}.encode(conn),
+		take:   func([][]byte) { r.outdated = true },
+	})
 }
 
 // run locks the tables before it takes its snapshot, in which a table that was rewritten meanwhile would look empty.
