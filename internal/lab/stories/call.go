@@ -69,7 +69,7 @@ func (c *call) touches(i id) bool {
 // recreates reports whether the call would take an id that an earlier one frees.
 func (c *call) recreates(earlier *call) bool {
 	return slices.ContainsFunc(earlier.edits, func(d *edit) bool {
-		return d.op == client.OpDelete && slices.ContainsFunc(c.edits, func(e *edit) bool {
+		return (d.op == client.OpDelete || d.op == client.OpMove && c.edits[0].op == client.OpMove) && slices.ContainsFunc(c.edits, func(e *edit) bool {
 			return e.id == d.id && (e.creates() || e.op == client.OpPut && e.overwriting || e.op == client.OpMove && e.to == d.region)
 		})
 	})

@@ -12,7 +12,6 @@ import (
 // fates say which of an edit's forerunners have had their effect.
 type fates struct {
 	failed set
-	undone set // those of the failed that had applied before a restore: "a later edit that had seen it may meet a conflict"
 	unsure set // applied in part, or perhaps by another copy of the store
 }
 
@@ -104,7 +103,7 @@ func (m *model) replay(e *edit, b base, f fates) []content {
 	}
 	for n := range b.laid.each() {
 		records = spread(thin(records), func(record content, ch *choices) content {
-			if (f.failed &^ f.undone).has(n) || (f.unsure|f.undone).has(n) && ch.either() {
+			if f.failed.has(n) || f.unsure.has(n) && ch.either() {
 				return m.uncover(m.calls[n], e, record, f, ch)
 			}
 			return m.lay(m.calls[n].edits, e.id, record, f, ch)

@@ -20,6 +20,7 @@ type model struct {
 
 	servers   map[server]*server
 	senders   map[string]set   // the stores from which each user has sent calls since there have been several
+	tolerant  bool             // of hiddenAdd
 	sightings map[sighting]int // how many calls had been made as each was first shown
 
 	versions     map[version]*version
@@ -218,9 +219,6 @@ func (m *model) fates(s *server, q, later *queue) (f fates, abortable set) {
 			}
 		case o.failed() || aborted || (q.dropped() | abortable&later.failed).has(n):
 			f.failed |= one(n)
-			if m.restored.has(n) && hasEverApplied(s, one(n)) {
-				f.undone |= one(n)
-			}
 		}
 	}
 	return f, abortable

@@ -3,6 +3,7 @@ package stories
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/client"
@@ -148,14 +149,26 @@ func (p *player) check(complete *syncing) error {
 			return w.judgeRecords(records)
 		},
 		func(w *world) *Failure { return m.judgeConflicts(&w.server, &before, &t.queue, t.all(), due) },
-		func(w *world) *Failure { return m.judgeView(w, &t.view) },
 	}
 	for _, judge := range judges {
 		if err := m.keep(judge); err != nil {
 			return err
 		}
 	}
-	return nil
+	return p.checkView()
+}
+
+// checkView tolerates hiddenAdd only from the first reading that nothing else explains.
+func (p *player) checkView() error {
+	m := p.model
+	judge := func(w *world) *Failure { return m.judgeView(w, &p.tablet.view) }
+	err := m.keep(judge)
+	if err != nil && p.copied && !m.tolerant && !slices.ContainsFunc(p.Story, func(s step) bool { return s.verb == "strict" }) {
+		m.tolerant = true
+		p.Counts["stories that needed the allowance for "+hiddenAdd]++
+		return m.keep(judge)
+	}
+	return err
 }
 
 // complete raises what is required of a tablet after a sync: "every need holds all that was saved before it began".

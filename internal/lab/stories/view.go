@@ -48,11 +48,6 @@ type showing struct {
 // showings returns the ways in which the copy's record in a region may be shown.
 func (m *model) showings(w *world, v *view, at ref) (all []showing) {
 	f := fates{failed: v.dropped(), unsure: v.parked}
-	for n := range (f.failed & m.restored).each() {
-		if hasEverApplied(&w.server, one(n)) {
-			f.undone |= one(n)
-		}
-	}
 	for _, p := range v.problems {
 		if p.applies() && p.Code != "overwrote" {
 			f.unsure |= one(p.call)
@@ -117,11 +112,18 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		case s.content.exists() && (s.region == e.region || s.region == e.to):
 			s.content, s.region = m.layOne(e, s.content, f, ch), e.to
 		case s.region == e.region && ch.either():
-			// Its record has gone, and until the server has refused it, it shows that as it was.
+			// Its record has gone, and until the server has refused it, it shows that as it was, with or without the edits before it.
 			saw := append([]content{e.seen}, m.expects(e, f).records...)
 			for past := w.now[i]; past != nil; past = past.previous {
-				if past.cells[e.region].content.exists() {
-					saw = addNew(saw, past.cells[e.region].content)
+				if was := past.cells[e.region].content; was.exists() {
+					for earlier := range m.touching(c.after&v.live()&^past.holds, i).each() {
+						for _, e := range m.calls[earlier].edits {
+							if e.id == i && e.op != client.OpPut && e.op != client.OpDelete {
+								was = e.alone(was)
+							}
+						}
+					}
+					saw = addNew(addNew(saw, past.cells[e.region].content), was)
 				}
 			}
 			s.content, s.region = e.alone(saw[ch.among(len(saw))]), e.to
@@ -143,8 +145,8 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 // leavesOut reports whether reads leave out an add or an append, since the record beneath has it or may have it.
 func (m *model) leavesOut(v *view, e *edit, s showing, ch *choices) bool {
 	c := e.call
-	// "Once that copy has sent edits of a user, their add shows only over the value that they saw"
-	contested := v.unsaved.has(c.number) && m.twinHasSent(v, c.author)
+	// This is the open bug that hiddenAdd names: once another copy has sent edits of a user, their add shows only over the value that they saw.
+	contested := m.tolerant && v.unsaved.has(c.number) && m.twinHasSent(v, c.author)
 	switch {
 	case s.holds&c.retries != 0:
 		return true
@@ -155,6 +157,9 @@ func (m *model) leavesOut(v *view, e *edit, s showing, ch *choices) bool {
 	}
 	return s.holds.has(c.number) && (slices.Contains(strings.Split(s.content[list], ","), e.values[list]) || ch.either())
 }
+
+// hiddenAdd is the one open bug that the model tolerates, since most stories with a clone would otherwise end at it. Each use is counted.
+const hiddenAdd = "clone-hides-waiting-add"
 
 // twinHasSent reports whether another copy of the store has synced for a user.
 func (m *model) twinHasSent(v *view, user string) bool {

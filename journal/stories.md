@@ -1,0 +1,84 @@
+# Stories against a model of the manual
+
+## The problem
+
+Release 0.4.0's checker judges servers well, and the tablet's queue badly: its apps keep their needs, change users only in runs with restores, and are judged by their end.
+An hour of rough random stories found eight bugs that it had passed. That tool's model was "apply the calls that did not fail", so it disagreed with 53 of 197 stories, and each had to be read to tell a bug from a fault of the model.
+We wanted a model that is exact enough for a disagreement to mean something, written from [the manual](../docs/client.md), and fast enough for 100,000 stories.
+
+## Options
+
+| Design | Why not, or why |
+|---|---|
+| Predict one outcome | After a lost reply the server may or may not have decided a call, and a cut sync leaves each group at one of several versions. One prediction needs excuses, and the eight bugs lived in those |
+| Learn the truth from the wire, as the checker's tap does | Exact, but it needs a decoder of uploads, probes and vacated calls, which were being redesigned that day. It would also share the library's idea of what a call is |
+| Learn it from the change feed | A call that fails or changes nothing leaves no change. A marker edit would change which calls can follow their record |
+| **Keep every world that the manual allows** | Chosen. It reads only what an app and the office can. It ran unchanged on 0.4.0 and on the redesign |
+
+Only the last was built. A world is a comparable struct of interned pointers: each id's versions, each call's outcome, and the versions that each copy may be at. A sync adds the worlds in which more calls are decided, and each reading drops some.
+Functions that have a choice ask a `choices` for it, and are run once for each combination, so the rules read like the manual's table of edits.
+
+Three decisions mattered as much as the model:
+
+- **The link ends TLS, and holds a sync between frames.** A cut by bytes cannot fall between two frames of one TLS record, and means something else after each change of the library. "Until receipt 1" stays true, and other steps can go on while the sync is held.
+- **Scripts are relative.** `patch x` means wherever x is shown, and `put x a=1` the form as shown. So a seed is a story before it is played, and taking out a move does not make the later steps void. Stories of 30 steps shrink to 3 to 10.
+- **Each story has a random subset of the ingredients,** with random weights. Stories that share their backups and restores share a cluster, a hundred at a time.
+
+## Speed
+
+One node in virtual time, stores on tmpfs, one process for each core. The first version played 20.7 stories a second on one core (200 stories in 9.65 s): SQLite's writes took 36%, the node 10%, TLS handshakes 8%, and the model under 5%.
+With stores on the disk it played 9. The final one checks more and has longer stories, and played 10 to 11 a second on a core of a busy machine. That misses the aim of 20.
+
+The model blew up five times, each time as a product that needed to be a sum:
+
+| What multiplied | Cure |
+|---|---|
+| Choices along a chain of calls | Drop equal results after each call |
+| Combinations of fields that an author may expect | Fields merge one by one, so keep each field's values only |
+| Orders of calls to different records with one id | Keep one order for each end state |
+| Codes that a failed call might have had | Keep the one that it has |
+| Optional calls in the view that change nothing | Do not note them |
+
+A story that still passes 300,000 worlds fails as `model`. It is undecided, not passed.
+
+## What it found
+
+On 0.4.0, a script for each of the eight known bugs of the library fails. Random stories with a few chosen ingredients found four of them by themselves:
+
+| Bug | Found within |
+|---|--:|
+| `shared-tablet-sync-leaves-record-stale` | 8 stories |
+| `followers-conflict-with-failed-call` | 48 |
+| `cut-sync-makes-edits-miss-shown-record` | 87, and that once in 1,500 |
+| `cut-sync-hides-edits-of-moved-record` | 1,500, several times |
+
+The other four were not picked out. Each needs five or more particular steps, and stories that could reach them end earlier at one of these. The runs were of up to 1,500 stories, and only the first failures of each kind were shrunk.
+
+On the redesign, in the 75 minutes after it landed, it found some 30 causes. Those that are fixed are scripts in `internal/lab/stories/testdata`. The worst lost values in silence:
+
+- A put or a delete of a record outside the needs counted the store's hidden copy as seen, after a reopening or a refused `Apply`.
+- When a call failed, later edits in the record's new region were changed as if they had seen it, though reads there had never shown it.
+- On a clone, a call that failed behind a parked one was not passed on, so a put kept a field that it had left out.
+
+The share of stories with all ingredients that fail fell from 18% (106 of 600) on 0.4.0's queue to 1%, 0.2% and then 0.15% (61 of 40,000), through fixes to both the library and the model.
+What was traced and is not fixed is in the README's known issues, each with a story in `internal/lab/openbugs`. Of the rest of that tail, part is the model's: too many worlds, and a call that fails at the first of two regions on its way.
+So **100,000 stories do not pass yet**. CI plays seeds 0 to 1,999, which do.
+
+## Wrong guesses
+
+- That the manual would decide most disagreements. About half were silences, such as whether reads show a record with an unsaved edit outside the needs, or a move whose record has gone. Most have a sentence now.
+- That a failed edit can simply be left out of what later authors saw. A download may have changed the field beneath it, unseen, so the later author still expects what the failed edit's author did.
+- That "the record" of a call is clear. A create that meets a redirect, and an edit made after a restore has undone a move, each needed a rule.
+- That the tail would end. Each round of fixes cut the failures by a half or more, and what is left takes three or four features at once.
+
+## What the model allows beyond the manual's words
+
+One open bug is tolerated by name, `clone-hides-waiting-add`, and the test counts the stories that needed that. Each of the following ends in a listed problem or a passing view, and none loses a value in silence. They are where to look for what it misses.
+
+- Reads may or may not show an edit that the copy tells will fail.
+- After a restore, an edit may conflict with a value that its author had downloaded, even if that was the tablet's own edit, which has now failed. The copy cannot tell what lay beneath.
+- A parked call may or may not count for the calls behind it, and a clone may lay an inherited call over a copy that holds it.
+- A call in one region may be aborted for a failed guard in another if the two ever shared a record, and a create or a move for a failed call that was to free its id in another region.
+- A put may repeat a field that a failed edit had set, at the price of a listed conflict.
+
+It plays no `Live`, attachments, scopes, erasure, damage or node faults, and does not read the change feed.
