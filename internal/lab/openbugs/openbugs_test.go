@@ -60,7 +60,7 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 	source, err := filepath.Abs("../../..")
 	must(t, err)
 	binary := localcluster.Binary(t)
-	env := append(os.Environ(), "GROUPLOG_SOURCE="+source, "PYTHONDONTWRITEBYTECODE=1")
+	env := append(os.Environ(), "GROUPLOG_SOURCE="+source, "GROUPLOG_040="+localcluster.ReleasedBinary(t, "0.4.0"), "PYTHONDONTWRITEBYTECODE=1")
 	for i, name := range bugs(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
