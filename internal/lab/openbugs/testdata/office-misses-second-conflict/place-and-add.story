@@ -1,0 +1,4 @@
+add x @p n=5
+backup 1
+restore 1 # trigger
+office patch x @r n=20

@@ -1,0 +1,9 @@
+user ben
+office add x n=5 # trigger
+put x
+needs C B
+move x C
+user ana
+sync
+delete x
+create x

@@ -1,0 +1,6 @@
+backup 1
+add x n=5; add y n=5
+delete y
+sync
+restore 1 # trigger
+office move x B
