@@ -3,6 +3,8 @@ package connector
 import (
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 )
 
 func TestChangesOfSchemaThatStreamNothing(t *testing.T) {
@@ -35,10 +37,30 @@ func TestChangesOfSchemaThatStreamNothing(t *testing.T) {
 }
 
 func TestADroppedColumnWithItsTablesNameIsNotTakenForTheRow(t *testing.T) {
-	s := newSite(t, "CREATE TABLE t (id int PRIMARY KEY, v int, t int); INSERT INTO t VALUES (1, 1, 1)", plain("v")+"fields = { text = 't' }").init()
+	s := newSite(t, "CREATE TABLE t (id int PRIMARY KEY, v int, t int); INSERT INTO t VALUES (1, 1, 1)", plain("v")+"fields = { text = 't::text' }").init()
 	s.sql("ALTER TABLE t DROP t")
-	s.run()
-	s.awaitLog("its column t has been dropped")
+	r := s.run()
+	s.awaitLog("has no such column")
+	r.stop()
+	wantError(t, s.tryInit(), "has no such column")
+}
+
+func TestAResyncLeavesATypeThatAnotherDatabaseHasTakenOver(t *testing.T) {
+	const table = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)"
+	handedOver := strings.Replace(plain("v"), "type = 't'", "type = 'old'", 1)
+	s := newSite(t, table, plain("v")+handedOver).init()
+	s.configure(plain("v"))
+	s.init().sql("CREATE DATABASE second")
+	second, err := pgx.Connect(t.Context(), s.db.URL()+"&dbname=second")
+	must(t, err)
+	defer disconnect(second)
+	_, err = second.Exec(t.Context(), table)
+	must(t, err)
+	s.configure(handedOver)
+	s.config.Database += "&dbname=second"
+	s.init().configure(plain("v"))
+	s.resync()
+	s.wantLines(s.records(), []string{`r/old/1  {"v":1}`, `r/t/1  {"v":1}`})
 }
 
 func TestAWithdrawnTypeStaysAwayAfterARestore(t *testing.T) {

@@ -219,11 +219,12 @@ func (s *session) checkTypesAreFree(ctx context.Context) error {
 }
 
 // findRetired has the withdrawn types emptied again if the cluster is from before that, which their rules tell.
+// Another database may have taken such a type over, and then the rule is its own.
 func (s *session) findRetired(ctx context.Context, operator *admin.Client) error {
 	var all []rules.Rule
 	err := operator.Call(ctx, http.MethodGet, rulebook.Path, nil, &all)
 	for _, rule := range all {
-		if rule.Name == ruleName && slices.Contains(s.state.Retired, rule.Type) {
+		if rule.Name == ruleName && rule.Message == s.readOnlyMessage() && slices.Contains(s.state.Retired, rule.Type) {
 			s.state.Copied[rule.Type] = ""
 		}
 	}
@@ -232,11 +233,15 @@ func (s *session) findRetired(ctx context.Context, operator *admin.Client) error
 
 const ruleName = "postgres"
 
+func (s *session) readOnlyMessage() string {
+	return fmt.Sprintf("These records come from PostgreSQL, and can be changed only there (connector %x).", s.state.Writer)
+}
+
 func (s *session) addRules(ctx context.Context, operator *admin.Client) error {
 	isConnector := fmt.Sprintf("user == %q && device == %[1]q", Name)
 	var all []rules.Rule
 	for _, typ := range append(s.config.Types(), witnesses.Type) {
-		all = append(all, rules.Rule{Type: typ, Name: ruleName, Check: isConnector, Message: "These records come from PostgreSQL, and can be changed only there."})
+		all = append(all, rules.Rule{Type: typ, Name: ruleName, Check: isConnector, Message: s.readOnlyMessage()})
 	}
 	if s.config.Requests != nil {
 		all = append(all, rules.Rule{

@@ -116,9 +116,6 @@ func loadTable(ctx context.Context, conn *pgx.Conn, name string, names []string,
 		if at < 0 {
 			at = slices.IndexFunc(t.Columns, func(c column) bool { return c.Name == name })
 		}
-		if at < 0 && name == t.Name && was.Columns[name] != 0 { // in an expression, the name would now stand for the whole row
-			return nil, fmt.Errorf("its column %s has been dropped", name)
-		}
 		if at >= 0 {
 			t.bound[name] = t.Columns[at]
 		}

@@ -163,5 +163,6 @@ func CausedByData(err error) bool {
 	case "20", "21", "22", "23", "2F", "38", "39", "54", "P0": // data exceptions, constraints, limits, and what functions raise
 		return true
 	}
-	return failure.Code == "XX000" // which is all that PostGIS says
+	// PostGIS says only XX000, and some types call a malformed value a syntax error. The statements themselves have been checked.
+	return slices.Contains([]string{"XX000", "42601", "0A000"}, failure.Code)
 }

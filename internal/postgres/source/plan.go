@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/grouplog/grouplog/internal/postgres/mapping"
 	"github.com/grouplog/grouplog/internal/postgres/stream"
@@ -193,6 +194,9 @@ func (p *Plan) addRecords(ctx context.Context, conn *pgx.Conn, n *node, strict b
 	}
 	n.recordsSQL, n.placesSQL = n.selectSQL(n.fields), n.selectSQL(nil)
 	_, err := conn.PgConn().Prepare(ctx, "", n.recordsSQL, nil)
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == "42702" { // ambiguous: see selectSQL
+		return fmt.Errorf("an expression uses a table's name, and that table has no such column: %w", err)
+	}
 	return err
 }
 

@@ -72,6 +72,10 @@ func (n *node) selectSQL(fields []field) string {
 			found = append(found, fmt.Sprintf("t%d.%s AS c%[1]d_%[3]d", link.number, quote(link.table.bound[name].Name), i))
 			columns = append(columns, fmt.Sprintf("found.c%d_%d AS %s", link.number, i, quote(name)))
 		}
+		// The table's bare name would stand for the whole row, with other audiences' columns. Two columns of that name make it an error.
+		if _, isColumn := link.table.bound[link.table.Name]; !isColumn {
+			columns = append(columns, slices.Repeat([]string{"NULL AS " + quote(link.table.Name)}, 2)...)
+		}
 		values := []string{enclose(cmp.Or(link.Where, "true")) + " AS _shown"}
 		if link.parent != nil {
 			from += fmt.Sprintf(" JOIN %s t%d ON %s", link.parent.table.SQL, link.parent.number, link.onSQL())
