@@ -22,11 +22,16 @@ The earlier tests had made their old stores by taking columns out of new ones, s
 **The random stories.** The packages of 0.2.0 to 0.4.0 were copied under other import paths into the model test, which got a step that changes the tablet's library and one that changes the node. A failure counted only if today's library passed the same story alone.
 That harness is not in the repository. Give each copy its own name for the SQLite file system.
 
-**What is left.** None of it lost or doubled an edit in those stories.
+**What is left.** None of it lost or doubled an edit in those stories. No script shows these yet; the README's known issues list them under these names.
 
-- An edit whose draft no longer fits the copy stays frozen. If an earlier one fails, it can meet a needless conflict, or be aborted. Adds and overwriting puts of 0.3.0 and before are always frozen.
-- An add that was in doubt is left out of view until its author syncs, if others have changed its field too.
-- A failed call whose hand-in for an erase had lost its reply just before the upgrade is listed twice for the office.
-- A call that had failed as `moved` before the upgrade stays a problem on the tablet, and is not handed in.
-- A call of 0.3.0 that followed its record before a restore is parked by the next restore, though it has applied. 0.4.0 did the same.
-- If 0.1.0 had sent a move's put and lost the reply, the move fails as `id_taken`, and edits of the same upload are listed as aborted though they have applied.
+| Name | What happens |
+|---|---|
+| *upgrade-misreports-old-edit* | An edit whose draft no longer fits the copy stays frozen, as adds and overwriting puts of 0.3.0 and before always do. If an earlier one fails, it can meet a needless conflict, or be aborted: in about 5% of dense stories begun on 0.3.0 |
+| | If 0.1.0 had sent a move's put and lost the reply, the move fails as `id_taken`, and edits of the same upload are listed as aborted though they have applied |
+| | A call of 0.3.0 that followed its record before a restore is parked by the next restore, though it has applied. 0.4.0 did the same |
+| *upgrade-hides-add-or-record* | An add that was in doubt is left out of view until its author syncs, if others have changed its field too |
+| | A store of 0.2.0 that was cut off in a download can hide a record that changed place |
+| *upgrade-misses-or-doubles-hand-in* | A call that had failed as `moved` before the upgrade stays a problem on the tablet, and is not handed in |
+| | A failed call whose hand-in for an erase had lost its reply just before the upgrade is listed twice for the office |
+
+**Leads, not traced.** Of 1,400 stories begun on 0.4.0, 7 disagreed with the model and were not shrunk. One story begun on 0.3.0 missed a conflict that the model expected.
