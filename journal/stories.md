@@ -64,6 +64,26 @@ The share of stories with all ingredients that fail fell from 18% (106 of 600) o
 What was traced and is not fixed is in the README's known issues, each with a story in `internal/lab/openbugs`. Of the rest of that tail, part is the model's: too many worlds, and a call that fails at the first of two regions on its way.
 So **100,000 stories do not pass yet**. CI plays seeds 0 to 1,999, which do.
 
+The longest run, on `a3395a30`, was stopped after 60,800 stories, of which 97 failed and 123 needed the named allowance. Seeds 12000 to 12199 timed out in the model and are not counted.
+Only some of the 97 were shrunk. Trace these first: in 44082 and 53938 the server's values differ from the model's, 48653 ends at the empty place, 52720 and 59676 list an applied call for the office, and in 27083 a clone is not told of a conflict.
+
+| The check that failed | Seeds |
+|---|---|
+| `view-pending` | 1172 11343 16290 17119 21704 21985 23630 27458 28207 28771 31221 31402 33528 35438 35681 37661 38849 38959 41207 47068 47858 48459 59025 9458 9578 |
+| `false-overwrote` | 11998 19433 19446 23984 27612 28173 32047 33222 34156 37038 38057 38669 38670 38680 39211 49148 50190 52830 53925 55498 61424 6808 7143 8696 |
+| `saved` | 13119 17906 21254 22179 26319 30223 30352 32695 36859 37456 40803 46182 49435 56076 60233 |
+| `false-changed` | 20903 22117 32644 35630 40305 57519 7148 |
+| `model` | 11948 14652 35371 51804 52193 9874 |
+| `view-missing` | 11981 21587 36855 41340 44805 |
+| `server` | 12246 27545 44082 48653 53938 |
+| `no-conflict` | 27083 52430 |
+| `false-aborted` | 46755 61822 |
+| `office-twice` | 52720 59676 |
+| `office-conflicts` | 24290 |
+| `false-precondition_failed` | 25333 |
+| `view-saved` | 39027 |
+| `view-synced` | 53910 |
+
 ## Wrong guesses
 
 - That the manual would decide most disagreements. About half were silences, such as whether reads show a record with an unsaved edit outside the needs, or a move whose record has gone. Most have a sentence now.
