@@ -65,7 +65,7 @@ What was traced and is not fixed is in the README's known issues, each with a st
 So **100,000 stories do not pass yet**. CI plays seeds 0 to 1,999, which do.
 
 The longest run, on `a3395a30`, was stopped after 60,800 stories, of which 97 failed and 123 needed the named allowance. Seeds 12000 to 12199 timed out in the model and are not counted.
-Only some of the 97 were shrunk. Trace these first: in 44082 and 53938 the server's values differ from the model's, 48653 ends at the empty place, 52720 and 59676 list an applied call for the office, and in 27083 a clone is not told of a conflict.
+Only some of the 97 were shrunk. Two that leave wrong values on the server, 44082 and 53938, are now among the open bugs. Trace these next: the others of that kind, and 48653, which ends at the empty place. 52720 and 59676 list an applied call for the office, and in 27083 a clone is not told of a conflict.
 
 | The check that failed | Seeds |
 |---|---|
