@@ -88,3 +88,20 @@ A model that wrote none of them read the diffs of the checker, the audit and the
 
 That model also read the manual against 0.4.0's promises. Freshness has no exception. But a clone leaves an add that the other copy may have saved off a changed value, which is a wrong view if it has not. That is not confirmed to have no fix: parking the add at once would be safe.
 Three narrower promises lacked a row in the changelog, and have one now: following by the same route, deleted values in unsaved edits, and resolving in two commits.
+
+Another model, which wrote none of them, read the simulator's audit again, and the tests that changed later. Its verdicts come from reading too.
+
+| Change | Verdict |
+|---|---|
+| The audit's `ReceiptOf` and `inOrder` | As strict. Aborted edits must number exactly the model's, and for a call of one edit the rule on order is the same. Each commit of a live tablet is now compared too. |
+| The audit's `doubtful` | As strict for older scenarios. **Not exact** for the new ones: a patch behind its tablet's aborted edit may or may not meet a conflict, so a missed one passes there. |
+| The simulator's tests of links, defaults and machines | As strict. Only signatures and set-up changed. |
+| 87816f59, the stories' model | Wider, with five more ingredients, and **looser**: it gained allowances after stories had failed. [Its entry](stories.md#what-the-model-allows-beyond-the-manuals-words) lists those that remain. The generator changed too, so the same seeds are other stories. |
+| 01dee67a, its `undone` and the clone's hidden add | Stricter. But `replay` still allows the same needless conflict where the copy held the failed edit. |
+| 01dee67a, its pending move of a record that has gone | **Looser,** after CI's seed 1172 had failed. The model was wrong: played again, the story shows the record as it was last shown, as the manual says. But the new rule is not as strict as it could be, since it takes any past version with the earlier edits on top. |
+| 01dee67a, its `recreates` | **Looser.** A move may now be aborted for an earlier failed move that was to free its id. The manual says only that it waits. |
+| The open bugs' runner and app; the new stories of 0.4.0's queue | Only additions. As in 0.4.0, a script whose bug does not show is logged, and fails nothing. |
+| `TestBothSidesRaceUnderFaults` | Stricter in what it compares, which it now does after each fault. Its load is gentler: each fault starts from a connector that has caught up. |
+| `TestCheckTellsLagFromDrift`, `TestACommitThatIsStreamedBeforeItIsVisible` | As strict, with the same assertions. |
+| 8a47add8, `TestAnOrderAndItsRelatedRowsFollowTheCrew` | The same comparison, **later**: it waits for `Check` after every change, though only a `TRUNCATE` needs that. |
+| e9c17652, `TestADroppedColumnWithItsTablesNameIsNotTakenForTheRow` | As strict, and `init` must now refuse too. It plays `t::text` in place of the bare `t`. |

@@ -62,9 +62,14 @@ On the redesign, in the 75 minutes after it landed, it found some 30 causes. Tho
 
 The share of stories with all ingredients that fail fell from 18% (106 of 600) on 0.4.0's queue to 1%, 0.2% and then 0.15% (61 of 40,000), through fixes to both the library and the model.
 What was traced and is not fixed is in the README's known issues, each with a story in `internal/lab/openbugs`. Of the rest of that tail, part is the model's: too many worlds, and a call that fails at the first of two regions on its way.
-So **100,000 stories do not pass yet**. CI plays seeds 0 to 1,999, which do.
+So **100,000 stories do not pass yet**.
 
-The longest run, on `a3395a30`, was stopped after 60,800 stories, of which 97 failed and 123 needed the named allowance. Seeds 12000 to 12199 timed out in the model and are not counted.
+CI plays seeds 0 to 1,999, which do. That range was set before the last five ingredients were let in, and was never changed. But library, model and manual were mended until it passed, so it guards against regressions and is no sample.
+Beyond seed 6,800 about one story in 550 fails, at which rate a fresh range of 2,000 would pass about three times in 100.
+
+The longest run, with the library of `a3395a30`, was stopped after 60,800 stories, of which 97 failed and at most 123 needed the named allowance. Seed 1172 is CI's, and passes since the model [was widened for it](changed-tests.md#release-050).
+Only batches that ended are counted. Seeds 12000 to 12199 timed out in the model, and 32 more batches of 200 were under way; in those, 62611 and 63477 had failed as `view-pending`. The run of 40,000 leaves out 12 failures in the same way.
+A failure's name comes from the last world that was dropped, and can mislead: six of the seven `saved` that were shrunk show an `overwrote` behind the tablet's own failed call.
 Only some of the 97 were shrunk. Two that leave wrong values on the server, 44082 and 53938, are now among the open bugs. Trace these next: the others of that kind, and 48653, which ends at the empty place. 52720 and 59676 list an applied call for the office, and in 27083 a clone is not told of a conflict.
 
 | The check that failed | Seeds |
@@ -93,12 +98,32 @@ Only some of the 97 were shrunk. Two that leave wrong values on the server, 4408
 
 ## What the model allows beyond the manual's words
 
-One open bug is tolerated by name, `clone-hides-waiting-add`, and the test counts the stories that needed that. Each of the following ends in a listed problem or a passing view, and none loses a value in silence. They are where to look for what it misses.
+A model that wrote none of it read the code against the manual. The list comes from reading: no bug was planted to show that it passes.
+Only `clone-hides-waiting-add` is tolerated by name and counted. Nothing counts the others, and `strict` does not turn them off, so the share of stories that fail is a lower bound.
 
-- Reads may or may not show an edit that the copy tells will fail.
-- After a restore, an edit may conflict with a value that its author had downloaded, even if that was the tablet's own edit, which has now failed. The copy cannot tell what lay beneath.
-- A parked call may or may not count for the calls behind it, and a clone may lay an inherited call over a copy that holds it.
-- A call in one region may be aborted for a failed guard in another if the two ever shared a record, and a create or a move for a failed call that was to free its id in another region.
-- A put may repeat a field that a failed edit had set, at the price of a listed conflict.
+| It accepts | Where | Known issue |
+|---|---|---|
+| On a clone, a waiting add that does not show | `leavesOut` | `clone-hides-waiting-add` |
+| A conflict with the tablet's own edit, which is parked or has failed after a restore | `replay` | `own-edits-conflict` |
+| A create or a move that is aborted for a failed call that was to free its id: in another region, or in its own after a restore or a move | `depends` | `own-edits-conflict`, in part |
+| A waiting edit of a moved record that shows in any region where that has been, or in none | `show`, `mayConcern` | `waiting-edits-shown-on-wrong-record` |
+| A failed call that the office lacks, if it was made before a restore, even if it was first sent after | `judgeFailedCalls` | `restore-drops-listed-call`, which is narrower |
+| A listed put that removes no field | `lists` | `handed-in-put-undoes-change` |
+| An `aborted` call that the office lacks, though it depends on one that could not follow | `judgeFailedCalls` | None, but for calls of over 8 MiB |
+| Behind a failed edit, a rival's value that is replaced **with no conflict**, if any read had ever shown it: also on the other copy, or in another record with the id | `uncover`, `hasShown` | None |
+| Behind a failed edit, a delete that applies though the record is a mix of states that its author may have expected | `obstacle`, `thin` | None |
+| A withdrawn call that has applied, on a clone or if it was made before a restore | `withdraw` | None |
+| After a restore, a put that is listed as a patch of any of its fields, or of none | `holds` | None |
+| After a restore, a call that fails as `moved` or `deleted` though its record is there, if that had moved meanwhile | `mayHaveLostTrack` | None |
+| A call of two records that does not follow if either was ever in a third region, even by the same route | `mayHaveParted` | None |
+| A call that is aborted for a failed guard in another region, if the two regions ever shared a record with the id. A call that may be aborted may also fail with any code | `mayFollow`, `judgeEndings` | None |
+| A parked call that no other copy can have sent: behind a parked guard, or made after the cloning and before a reopening or a restore | `judgeParked`, `open` | None |
+| A put that repeats a field that a failed edit had set, at the price of a listed conflict | `merge` | None |
+| Reads that leave out an edit that the copy tells will fail, or one of two records that come to one name | `layOne`, `fits` | None |
+| On a clone, an inherited call laid over a copy that holds it | `show` | None |
+| A pending move of a record that has gone, shown as any version that its region ever had, even one older than the last read | `show` | None |
+
+A row without a known issue is a gap in the test, and need not be a bug: which of them the library uses has not been checked. It does park a new call behind a parked create, and that story failed until the model allowed it.
+The stories skip an `Apply` whose outcome the manual leaves open, and never review a refused call or look at the region that lists it.
 
 It plays no `Live`, attachments, scopes, erasure, damage or node faults, and does not read the change feed.
