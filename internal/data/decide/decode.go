@@ -17,7 +17,7 @@ type Upload struct {
 	Expires bool
 	// Reviewed says that the edits come from the list of refused ones, and must not be listed again.
 	Reviewed bool
-	// Reviews is the number of the refused call that the upload applies or dismisses.
+	// Reviews is the number of the refused call that the upload applies or dismisses, or the attempt that it makes for one in another region.
 	Reviews uint64
 	// Credit is set if the history is to name another than the token's user as the call's author.
 	Credit *Credit

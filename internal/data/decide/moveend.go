@@ -26,8 +26,13 @@ func (b *Batch) placeConflict(m *pb.Move, ends bool) *pb.Conflict {
 func (b *Batch) reviewMove(m *pb.Move, receipt *pb.Receipt, rejection *pb.Error) error {
 	switch {
 	case m.Reviews != 0 && rejection == nil:
-		if err := b.NoteAnswer(m.Request, receipt); err != nil {
+		hash, _ := requestOf(m)
+		if err := b.NoteAnswer(hash, receipt); err != nil {
 			return err
+		}
+		if m.Reviews&attemptBit != 0 {
+			b.NoteSuccess(m.Reviews)
+			return nil
 		}
 		item, err := b.Shard.RefusedItem(m.Reviews)
 		if item == nil || err != nil { // it may have made way for others

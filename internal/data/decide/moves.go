@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -139,8 +140,21 @@ func (r *run) beginMove(e *pb.Edit, at record.Key, keep record.KeepServer) {
 	if len(r.u.calls) > 0 {
 		m.MadeMs = r.u.calls[0].TimeMs
 	}
+	if credit := r.u.Credit; credit != nil {
+		m.Request, m.MadeMs = m.Request+" "+credit.User, credit.MadeMS
+	}
 	r.moves.list, r.moves.changed = append(r.moves.list, m), true
 	r.u.Awaits, r.u.ownsMove = m, true
+}
+
+// requestOf returns the hash for NoteAnswer of a move that reviews a call, and whom the history credits with it.
+// The move's submission names the reviewer, for the target's rules.
+func requestOf(m *pb.Move) (hash string, _ *Credit) {
+	hash, author, credited := strings.Cut(m.Request, " ")
+	if !credited {
+		return hash, nil
+	}
+	return hash, &Credit{author, m.MadeMs}
 }
 
 // stepOf returns the upload by which the server makes one edit for a move, in its mover's name.
@@ -152,6 +166,7 @@ func stepOf(m *pb.Move, region string, e *pb.Edit, step moveStep) *Upload {
 		[]*pb.Edit{e}, []*pb.Call{{Edits: 1, TimeMs: m.MadeMs}},
 	)
 	u.step, u.Reviewed = &step, true
+	_, u.Credit = requestOf(m)
 	return u
 }
 
@@ -289,6 +304,9 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 		receipt = &pb.Receipt{Position: uint64(b.Entry.Position), Changed: 1}
 	}
 	receipt.TargetPosition = verdict.Position
+	if m.Reviews&attemptBit != 0 {
+		receipt.Region = mover.Upload.Region
+	}
 	if verdict.Rejection != nil {
 		receipt.Changed, receipt.Outcomes = 0, []*pb.Outcome{{Rejection: verdict.Rejection}}
 	}

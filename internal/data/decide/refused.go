@@ -212,15 +212,11 @@ func (u *Upload) original(i int) *pb.Edit {
 // keepUnwritable lists an upload that is refused whole, and so gets no receipt that would keep a retry from being listed again.
 // It returns outcomes that say which edits are listed.
 func (b *Batch) keepUnwritable(u *Upload) ([]*pb.Outcome, error) {
-	calls := u.calls
-	if len(calls) == 0 {
-		calls = slices.Repeat([]*pb.Call{{Edits: 1}}, len(u.edits))
-	}
-	upload := xxhash.Sum64String(fmt.Sprint(u.writer(), u.Upload.Sequence, u.sum))
+	calls, upload := u.callsOrEdits(), u.identity()
 	call, told := refusedCall{reason: errUnwritable}, outcomes{receipt: new(pb.Receipt), listed: true}
 	for n, c := range calls {
 		call.first, call.end, call.madeMS = call.end, call.end+int(c.Edits), call.madeMS+c.TimeMs
-		call.identity, call.followers = (upload+2*uint64(call.first))|1, uint64(len(calls)-1-n)
+		call.identity, call.followers = callIdentity(upload, call.first), uint64(len(calls)-1-n)
 		if !slices.ContainsFunc(u.edits[call.first:call.end], isWork) {
 			continue
 		}
@@ -233,6 +229,39 @@ func (b *Batch) keepUnwritable(u *Upload) ([]*pb.Outcome, error) {
 		}
 	}
 	return told.receipt.Outcomes, nil
+}
+
+// callsOrEdits takes each edit of an upload without calls for one.
+func (u *Upload) callsOrEdits() []*pb.Call {
+	if len(u.calls) == 0 {
+		return slices.Repeat([]*pb.Call{{Edits: 1}}, len(u.edits))
+	}
+	return u.calls
+}
+
+func (u *Upload) identity() uint64 {
+	return xxhash.Sum64String(fmt.Sprint(u.writer(), u.Upload.Sequence, u.sum))
+}
+
+func callIdentity(upload uint64, firstEdit int) uint64 { return (upload + 2*uint64(firstEdit)) | 1 }
+
+// wasUnwritable reports whether keepUnwritable has listed a tablet's upload. The tablet may have missed that answer, and send it again
+// under a wider token. The office has it by then, so it must not apply.
+func (b *Batch) wasUnwritable(u *Upload) (bool, error) {
+	if !u.fromTablet() {
+		return false, nil
+	}
+	first := 0
+	for _, c := range u.callsOrEdits() {
+		end := first + int(c.Edits)
+		if slices.ContainsFunc(u.edits[first:end], isWork) { // calls are listed in order, so the first one tells
+			item := &pb.Refused{Subject: u.Device, Identity: callIdentity(u.identity(), first)}
+			number, err := b.Shard.RefusedNumber(item)
+			return number != 0 || b.refused.seen[item.Identity] != 0, err
+		}
+		first = end
+	}
+	return false, nil
 }
 
 // admitSurrender is admit for a device that is about to erase its edits. It has to wait if it has handed in too much already.

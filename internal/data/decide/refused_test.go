@@ -138,3 +138,23 @@ func TestALostAccessIsListedOnce(t *testing.T) {
 		t.Errorf("a retry after a review leaves the list as %q", listed(s))
 	}
 }
+
+func TestAListedUploadStaysRefusedUnderAWiderToken(t *testing.T) {
+	s, tablet := decidetest.New(t, 1, 32<<20), newChain(randomWriter)
+	s.Edit(table.Region, edit(pb.Edit_PUT, "a", "0"))
+	upload := tablet.next(s, edit(pb.Edit_ADD, "a", "3"))
+	wider := &pb.Submission{Device: "ann", Upload: upload}
+	s.Submit(&pb.Submission{Device: "ann", Upload: upload, Unwritable: upload.Types})
+	for _, list := range []string{"[forbidden a]", "[]"} {
+		if got := s.Submit(wider)[0]; got.Error.GetCode() != wire.CodeForbidden || value(s, "a") != "0" || fmt.Sprint(listed(s)) != list {
+			t.Fatalf("the retry got %v, the sum is %s and the list %q", got, value(s, "a"), listed(s))
+		}
+		if list != "[]" {
+			alone(t, s, func(b *decide.Batch) error { return b.DropRefusedEdits(1, []uint32{0}) })
+		}
+	}
+	again := newChain(randomWriter).next(s, edit(pb.Edit_ADD, "a", "4")) // the refused one has not used up its number
+	if got := s.Submit(&pb.Submission{Device: "ann", Upload: again})[0]; got.Error != nil || value(s, "a") != "4" {
+		t.Errorf("a new call got %v", got)
+	}
+}

@@ -115,9 +115,12 @@ func (b *Batch) admit(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	if u.Upload.Surrender {
 		return b.admitSurrender(u)
 	}
-	if !u.mayWrite() {
+	listed, err := b.wasUnwritable(u)
+	if err != nil {
+		return nil, err
+	}
+	if listed || !u.mayWrite() {
 		refusal := refused(wire.Refuse(record.CodeForbidden, "the token may not write these types in region %s", u.Upload.Region))
-		var err error
 		refusal.Outcomes, err = b.keepUnwritable(u)
 		return refusal, err
 	}

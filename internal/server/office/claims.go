@@ -3,9 +3,6 @@ package office
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -19,7 +16,7 @@ import (
 //
 //  1. It claims the item for one attempt. No other resolution or review commits while the claim stands.
 //  2. The record's shard applies the edit, and notes that the attempt has succeeded, unless the attempt has been closed.
-//  3. The record's shard closes the attempt, and says whether it has succeeded.
+//  3. The record's shard closes the attempt, ends any move that it has begun, and says whether it has succeeded.
 //  4. The claim is dropped, and after a success the conflict too, or the edits of the call that have been made.
 //
 // Whoever finds a claim takes steps 3 and 4 for it. So an edit that was interrupted never applies later, on another resolver's behalf.
@@ -46,9 +43,6 @@ func (c claimable) checkUnclaimed(shard *store.Shard) error {
 	return err
 }
 
-// attemptRow holds whether an attempt has succeeded. It stays for good, since a claim may wait any time for its next resolver.
-func attemptRow(attempt uint64) string { return fmt.Sprintf("resolved/%016x", attempt) }
-
 // distantEdit is a resolution's edit of a record that has moved, or one region's part of a refused call.
 type distantEdit struct {
 	Submission *pb.Submission
@@ -73,19 +67,14 @@ func (s *Server) decideVerdict(ctx context.Context, local *route.Local, w write)
 		return nil, err
 	}
 	defer end()
-	left := new(pb.Claim)
-	claimed, err := local.Row(name.row(), left)
-	if claimed && err == nil {
-		err = s.endClaim(ctx, name, left)
-	}
-	if err != nil {
+	if err := s.endLeftClaim(ctx, local, name); err != nil {
 		return nil, err
 	}
 	if w.Distant == nil {
 		return s.commitHere(ctx, local, w.Submission, true, w.decide)
 	}
 
-	claim := &pb.Claim{Region: w.Distant.Submission.Upload.Region, Attempt: rand.Uint64(), Edits: w.Distant.Edits}
+	claim := &pb.Claim{Region: w.Distant.Submission.Upload.Region, Attempt: decide.NewAttempt(), Edits: w.Distant.Edits}
 	err = local.Do(ctx, decide.Job{Region: name.Region, Alone: true, Decide: func(b *decide.Batch) error {
 		err := w.checkClaimable(b.Shard, name)
 		if err == nil {
@@ -102,6 +91,25 @@ func (s *Server) decideVerdict(ctx context.Context, local *route.Local, w write)
 		return nil, err
 	}
 	return receipt, failure
+}
+
+// decideSettle waits for an item's resolver, or ends the claim that one has left.
+func (s *Server) decideSettle(ctx context.Context, local *route.Local, name claimable) (struct{}, error) {
+	end, err := s.takeTurn(ctx, name)
+	if err != nil {
+		return struct{}{}, err
+	}
+	defer end()
+	return struct{}{}, s.endLeftClaim(ctx, local, name)
+}
+
+// endLeftClaim is for whoever has the item's turn.
+func (s *Server) endLeftClaim(ctx context.Context, local *route.Local, name claimable) error {
+	left := new(pb.Claim)
+	if claimed, err := local.Row(name.row(), left); !claimed || err != nil {
+		return err
+	}
+	return s.endClaim(ctx, name, left)
 }
 
 func (w write) checkClaimable(shard *store.Shard, name claimable) error {
@@ -151,7 +159,7 @@ func (s *Server) decideDistantEdit(ctx context.Context, local *route.Local, e di
 }
 
 func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
-	closed, err := b.Shard.Row(attemptRow(e.Attempt), new(wrapperspb.BoolValue))
+	closed, err := b.AttemptClosed(e.Attempt)
 	if err != nil {
 		return nil, err
 	}
@@ -159,19 +167,19 @@ func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 		return nil, errClaimed
 	}
 	if e.Record == nil {
-		u.Reviewed, u.Credit = true, e.Credit
+		u.Reviewed, u.Reviews, u.Request, u.Credit = true, e.Attempt, e.Verdict, e.Credit
 	} else if err := e.checkRecord(b); err != nil {
 		return nil, err
 	}
 	receipt, err := b.Upload(u)
-	if err != nil || receipt.Error != nil {
+	if err != nil || receipt.Error != nil { // a move has no receipt yet, and its end does the rest
 		return receipt, err
 	}
 	receipt.Region = u.Upload.Region
 	if failed(receipt) {
 		return receipt, nil
 	}
-	b.Entry.SetRow(attemptRow(e.Attempt), wrapperspb.Bool(true))
+	b.NoteSuccess(e.Attempt)
 	return receipt, b.NoteAnswer(e.Verdict, renumbered(receipt, e.Edits))
 }
 
@@ -188,16 +196,21 @@ func (e distantEdit) checkRecord(b *decide.Batch) error {
 }
 
 // decideClose is step 3.
-func decideClose(ctx context.Context, local *route.Local, claim *pb.Claim) (bool, error) {
-	succeeded := new(wrapperspb.BoolValue)
-	err := local.Do(ctx, decide.Job{Region: claim.Region, Alone: true, Decide: func(b *decide.Batch) error {
-		_, err := b.Shard.Row(attemptRow(claim.Attempt), succeeded)
-		if err == nil {
-			b.Entry.SetRow(attemptRow(claim.Attempt), succeeded)
+func (s *Server) decideClose(ctx context.Context, local *route.Local, claim *pb.Claim) (bool, error) {
+	for {
+		var succeeded bool
+		var awaits *pb.Move
+		err := local.Do(ctx, decide.Job{Region: claim.Region, Alone: true, Decide: func(b *decide.Batch) (err error) {
+			succeeded, awaits, err = b.CloseAttempt(claim.Attempt)
+			return err
+		}})
+		if err != nil || awaits == nil {
+			return succeeded, err
 		}
-		return err
-	}})
-	return succeeded.Value, err
+		if _, err := s.router.Carry(ctx, local, awaits); err != nil {
+			return false, err
+		}
+	}
 }
 
 // endedClaim is a claim whose attempt has been closed.

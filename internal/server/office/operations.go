@@ -43,6 +43,7 @@ type operations struct {
 	tryPart      operation[*pb.Submission, *pb.Receipt]
 	editDistant  operation[distantEdit, *pb.Receipt]
 	closeAttempt operation[*pb.Claim, bool]
+	settleClaim  operation[claimable, struct{}]
 	dropClaim    operation[endedClaim, struct{}]
 	// A write without a sequence number must not be sent again when its outcome is unknown.
 	writeOnce, writeRepeatably operation[write, *pb.Receipt]
@@ -71,7 +72,8 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		departures:      onReplica(router, "departures", departuresOn),
 		tryPart:         callOf[*pb.Submission, *pb.Receipt](route.OnLeader(router, methodPrefix+"try-part", handlerOf(s.decideTrial))),
 		editDistant:     onceOnLeader(router, "edit-distant", s.decideDistantEdit),
-		closeAttempt:    callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"close-attempt", handlerOf(decideClose))),
+		closeAttempt:    callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"close-attempt", handlerOf(s.decideClose))),
+		settleClaim:     callOf[claimable, struct{}](route.OnLeader(router, methodPrefix+"settle-claim", handlerOf(s.decideSettle))),
 		dropClaim:       callOf[endedClaim, struct{}](route.OnLeader(router, methodPrefix+"drop-claim", handlerOf(s.decideDrop))),
 		writeOnce:       onceOnLeader(router, "write-once", s.decideWrite),
 		writeRepeatably: callOf[write, *pb.Receipt](route.OnLeader(router, methodPrefix+"write", handlerOf(s.decideWrite))),

@@ -41,6 +41,9 @@ func (s *Server) partsOf(ctx context.Context, r *request, name refusedName, item
 				}
 			}
 			region, e.Followed = holders[id].Region, followedTo(holders[id], cmp.Or(e.Followed.GetOrigin(), name.Region))
+			if e.Op == pb.Edit_MOVE && e.MovedTo == region && len(item.Edits) == 1 { // only its place is left to set
+				e.Op, e.MovedTo = pb.Edit_PATCH, ""
+			}
 		}
 		at := slices.IndexFunc(parts, func(p part) bool { return p.region == region })
 		if at < 0 {

@@ -40,15 +40,24 @@ func (s *Server) openRefused(ctx context.Context, r *request) (refusedName, *pb.
 	return name, item, nil
 }
 
+// openSettled is openRefused without the edits that an interrupted review has made. They may have deleted or moved their records,
+// so no plan can be made with them.
+func (s *Server) openSettled(ctx context.Context, r *request) (refusedName, *pb.Refused, error) {
+	name, item, err := s.openRefused(ctx, r)
+	if err != nil || !s.cluster.AtLeast(5) {
+		return name, item, err
+	}
+	if _, err := s.settleClaim(ctx, s.router.ShardOf(name.Region), claimable{conflictName{Region: name.Region}, name.Number}); err != nil {
+		return name, nil, err
+	}
+	return s.openRefused(ctx, r)
+}
+
 func (s *Server) dismissRefused(ctx context.Context, r *request) (any, error) {
 	name, _, err := s.openRefused(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return s.dismiss(ctx, r, name)
-}
-
-func (s *Server) dismiss(ctx context.Context, r *request, name refusedName) (*Receipt, error) {
 	w, err := r.prepare(upload{Region: name.Region}, "")
 	if err != nil {
 		return nil, err
@@ -62,7 +71,7 @@ func (s *Server) dismiss(ctx context.Context, r *request, name refusedName) (*Re
 // A call whose records are now in several regions cannot be one commit. So the later parts are tried first, and only a change in
 // between can leave the call applied in part. The rest then stays listed.
 func (s *Server) applyRefused(ctx context.Context, r *request) (any, error) {
-	name, item, err := s.openRefused(ctx, r)
+	name, item, err := s.openSettled(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -72,9 +81,6 @@ func (s *Server) applyRefused(ctx context.Context, r *request) (any, error) {
 	parts, err := s.partsOf(ctx, r, name, item)
 	if err != nil {
 		return nil, err
-	}
-	if p := parts[0]; len(item.Edits) == 1 && p.region != name.Region && p.edits[0].Op == pb.Edit_MOVE {
-		return s.moveOn(ctx, r, name, p)
 	}
 	for _, p := range parts[1:] {
 		tried, err := s.tryPart(ctx, s.router.ShardOf(p.region), p.submission)
@@ -119,27 +125,6 @@ func (s *Server) applyPart(ctx context.Context, r *request, name refusedName, p 
 		return nil, err
 	}
 	return receipt, s.reviewFailure(ctx, p, receipt)
-}
-
-// moveOn applies a refused move from the region that its record is in now. Making a move twice does no harm, so it needs no claim.
-func (s *Server) moveOn(ctx context.Context, r *request, name refusedName, p part) (*Receipt, error) {
-	u, e := upload{Region: p.region, Atomic: true}, p.edits[0]
-	if e.MovedTo == p.region {
-		e.Op, e.MovedTo = pb.Edit_PATCH, ""
-	}
-	if err := u.Edits.add(e); err != nil {
-		return nil, err
-	}
-	receipt, err := s.submitWithKey(ctx, r, u, "")
-	if err == nil {
-		err = s.reviewFailure(ctx, p, receipt)
-	}
-	if err != nil {
-		return nil, err
-	}
-	receipt.Region = p.region
-	_, err = s.dismiss(ctx, r, name)
-	return receipt, err
 }
 
 // callFailure says why an upload's only call did not apply.

@@ -164,10 +164,6 @@ func (s *Server) submit(ctx context.Context, r *request, u upload) (*Receipt, er
 	if key == "" && r.Header.Values("Idempotency-Key") != nil {
 		return nil, emptyCondition("Idempotency-Key")
 	}
-	return s.submitWithKey(ctx, r, u, key)
-}
-
-func (s *Server) submitWithKey(ctx context.Context, r *request, u upload, key string) (*Receipt, error) {
 	if u.Edits.moves && u.Edits.count > 1 {
 		return nil, wire.Refuse(wire.CodeMalformed, "a move must be its upload's only edit")
 	}

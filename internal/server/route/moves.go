@@ -39,7 +39,7 @@ func (r *Router) registerMoves() {
 func (r *Router) finishMoves(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide, receipts []*pb.Receipt) ([]*pb.Receipt, error) {
 	for len(receipts) < len(uploads) && uploads[len(receipts)].Awaits != nil {
 		waiting := uploads[len(receipts)]
-		moved, err := r.carry(ctx, local, waiting.Awaits)
+		moved, err := r.Carry(ctx, local, waiting.Awaits)
 		if err != nil {
 			return nil, interrupted(err)
 		}
@@ -61,8 +61,8 @@ func interrupted(err error) error {
 	return wire.Refuse(wire.CodeUnavailable, "a move to another region has not ended yet: %v", err)
 }
 
-// carry takes a move that has begun to its end, and returns its receipt. Any number of callers may do so at once.
-func (r *Router) carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Receipt, error) {
+// Carry takes a move that has begun to its end, and returns its receipt. Any number of callers may do so at once.
+func (r *Router) Carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Receipt, error) {
 	region := m.Submission.Upload.Region
 	// If the record is no longer as the move locked it, the target has given its verdict already, and ignores what it is sent.
 	table := record.Table{Region: region, Type: m.Type}
@@ -113,7 +113,7 @@ func (r *Router) decideArrival(ctx context.Context, target *Local, a *pb.Arrival
 		if awaits == nil {
 			return verdict, err
 		}
-		if _, err := r.carry(ctx, target, awaits); err != nil {
+		if _, err := r.Carry(ctx, target, awaits); err != nil {
 			return nil, err
 		}
 	}

@@ -75,7 +75,7 @@ func (r *Router) keepUp(ctx context.Context, local *Local, moves []*pb.Move, con
 	work.SetLimit(movesAtOnce)
 	for _, m := range moves {
 		work.Go(func() error {
-			_, err := r.carry(bounded, local, m)
+			_, err := r.Carry(bounded, local, m)
 			return err
 		})
 	}

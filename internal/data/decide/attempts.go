@@ -1,0 +1,50 @@
+package decide
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// An attempt edits a record on behalf of a conflict or a refused call that another region lists. office/claims.go describes its steps.
+
+// attemptBit tells an attempt from a refused call's number, since Move.Reviews holds either.
+const attemptBit = 1 << 63
+
+// NewAttempt returns a number that no other attempt has.
+func NewAttempt() uint64 { return rand.Uint64() | attemptBit }
+
+// attemptRow holds whether an attempt has succeeded. It stays for good, since a claim may wait any time for its next resolver.
+func attemptRow(attempt uint64) string { return fmt.Sprintf("resolved/%016x", attempt) }
+
+// AttemptClosed reports whether it is too late for an attempt to begin. Its job must be alone.
+func (b *Batch) AttemptClosed(attempt uint64) (bool, error) {
+	return b.Shard.Row(attemptRow(attempt), new(wrapperspb.BoolValue))
+}
+
+// NoteSuccess records that an attempt's edits have applied.
+func (b *Batch) NoteSuccess(attempt uint64) {
+	b.Entry.SetRow(attemptRow(attempt), wrapperspb.Bool(true))
+}
+
+// CloseAttempt keeps an attempt from beginning, and reports whether it has succeeded. If it has begun a move, only the end of that
+// will tell, and the move is returned. Its job must be alone.
+func (b *Batch) CloseAttempt(attempt uint64) (succeeded bool, awaits *pb.Move, _ error) {
+	if err := b.loadMoves(); err != nil {
+		return false, nil, err
+	}
+	outcome := new(wrapperspb.BoolValue)
+	if _, err := b.Shard.Row(attemptRow(attempt), outcome); err != nil {
+		return false, nil, err
+	}
+	b.Entry.SetRow(attemptRow(attempt), outcome)
+	for _, m := range b.moves.list {
+		if m.Reviews == attempt {
+			return false, m, nil
+		}
+	}
+	return outcome.Value, nil, nil
+}
