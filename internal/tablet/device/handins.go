@@ -1,6 +1,8 @@
 package device
 
 import (
+	"slices"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -70,5 +72,6 @@ func (x *reading) answerHandIn(u *Upload, receipt *pb.Receipt) error {
 	}
 	x.run.progressed = true
 	delete(x.run.faults, u.ChainID)
-	return x.run.device.store.EndHandIn(*u.handIn)
+	listed := func(o *pb.Outcome) bool { return o.Listed || o.Rejection.GetCode() == record.CodeErased }
+	return x.run.device.store.EndHandIn(*u.handIn, receipt.Error.GetCode() == wire.CodeSequenceReused || slices.ContainsFunc(receipt.Outcomes, listed))
 }

@@ -240,7 +240,7 @@ func (*Light) Suspects() ([]int64, error) { return nil, nil }
 func (*Light) HandIns(bool, func(HandIn) bool) ([]HandIn, error) { return nil, nil }
 
 // EndHandIn implements Store.
-func (*Light) EndHandIn(HandIn) error { return nil }
+func (*Light) EndHandIn(HandIn, bool) error { return nil }
 
 // Adds implements Store. It shows no records, so it cannot show one twice.
 func (*Light) Adds() ([]Add, error) { return nil, nil }

@@ -59,9 +59,9 @@ type Store interface {
 	Restoring(outlived bool) (Restoring, error)
 	// Suspects returns the unsent calls that depend on a parked one, and are parked too if a claim is refused; see copies.go.
 	Suspects() ([]int64, error)
-	// HandIns returns the first wanted calls that are still to be handed in. EndHandIn is for one that has been.
+	// HandIns returns the first wanted calls that are still to be handed in. EndHandIn is for one that has been answered.
 	HandIns(erasing bool, wanted func(HandIn) bool) ([]HandIn, error)
-	EndHandIn(HandIn) error
+	EndHandIn(h HandIn, listed bool) error
 	// SaveQueue is durable when it returns if the change says Sending.
 	SaveQueue(*QueueChange) error
 	// Expire drops the uploads that have been retained for this long by both clocks. serverTime is zero if the node gave none.

@@ -167,13 +167,21 @@ func (s *Site) Dial(ctx context.Context, _ string) (net.Conn, error) {
 // Office returns the answer of the office's JSON interface to a GET.
 func (s *Site) Office(path string) string {
 	s.t.Helper()
+	text, err := s.TryOffice(http.MethodGet, path)
+	Must(s.t, err)
+	return text
+}
+
+// TryOffice is Office for a request with any method, which may be refused.
+func (s *Site) TryOffice(method, path string) (string, error) {
 	config := s.Config("office")
 	nodes := exchange.New(exchange.Options{Addresses: config.Addresses, TLS: config.TLS, Token: config.Token})
 	defer nodes.Close()
-	body, err := nodes.Do(s.Ctx, exchange.Request{Method: http.MethodGet, Path: path})
-	Must(s.t, err)
+	body, err := nodes.Do(s.Ctx, exchange.Request{Method: method, Path: path})
+	if err != nil {
+		return "", err
+	}
 	defer body.Close()
 	text, err := io.ReadAll(body)
-	Must(s.t, err)
-	return string(text)
+	return string(text), err
 }

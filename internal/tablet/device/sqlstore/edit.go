@@ -144,6 +144,9 @@ func (w *writer) endCall() {
 	}
 }
 
+// maxCallBytes leaves room for the rest of an upload's content.
+const maxCallBytes = wire.MaxUploadSize - 100
+
 // callSize counts a call's edits against the limits of an upload.
 type callSize struct {
 	bytes, fields, edits int
@@ -156,7 +159,7 @@ func (s *callSize) add(e Edit) error {
 	if !slices.Contains(s.types, e.Type) {
 		s.types = append(s.types, e.Type)
 	}
-	if s.bytes > wire.MaxUploadSize-100 || s.fields > 1_000_000 || s.edits > wire.MaxUploadEdits || len(s.types) > wire.MaxUploadTypes {
+	if s.bytes > maxCallBytes || s.fields > 1_000_000 || s.edits > wire.MaxUploadEdits || len(s.types) > wire.MaxUploadTypes {
 		return wire.Refuse(wire.CodeTooLarge, "one call's edits to a region may be at most %d bytes, %d edits, a million fields and %d types",
 			wire.MaxUploadSize, wire.MaxUploadEdits, wire.MaxUploadTypes)
 	}

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -16,24 +15,68 @@ const handInsAtOnce = 256
 // knownToOffice reports whether the office has an edit's values, or is to be given them.
 func knownToOffice(o *pb.Outcome) bool { return o.Listed || o.Conflict.GetId() != "" }
 
-// handIn keeps a call that is about to become a problem for the office, and reports whether it could. See device/handins.go.
-func (t *tx) handIn(rows []*editRow) bool {
-	first, list := rows[0], &pb.EditList{Nonce: rows[0].nonce}
+// failedMove is why a record is not in the region that later edits name.
+type failedMove struct {
+	source string // where the record has stayed, or has been taken from by others
+	number int64
+}
+
+// sourceOf returns the region that leads to an edit's record. That is not its own if it was made behind a move that has failed.
+func (v *verdicts) sourceOf(e *editRow) string {
+	if m, found := v.unmoved[e.name()]; found && m.number < e.number && e.origin == "" {
+		return m.source
+	}
+	return e.Region
+}
+
+// noteUnmoved is for each edit that fails, in order.
+func (v *verdicts) noteUnmoved(e *editRow) {
+	source := v.sourceOf(e)
+	if source != e.Region && (e.Op == pb.Edit_MOVE || e.Op == pb.Edit_DELETE) { // later edits there mean a new record
+		delete(v.unmoved, e.name())
+	}
+	if e.Op == pb.Edit_MOVE {
+		v.unmoved[in(e.name(), e.MovedTo)] = failedMove{source, e.number}
+	}
+}
+
+// forOffice returns a call's drafts, and the region to list them in. A put that was not a draft would undo what others have changed.
+// Behind a failed move the call belongs to the source, unless it also edits other records. Its edits then say where their records
+// must have come from, so that none reaches another record with its id.
+func (v *verdicts) forOffice(rows []*editRow) (region string, edits []*pb.Edit) {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(e *editRow) bool { return e.Op < 0 })
 	for _, e := range rows {
-		if e.Op >= 0 {
-			list.Edits = append(list.Edits, e.made().Edit)
+		if source := v.sourceOf(e); region == "" || region == source {
+			region = source
+		} else {
+			region = e.Region
+			break
 		}
 	}
-	region := first.Region
+	for _, e := range rows {
+		draft := e.Edit.Edit
+		if source := v.sourceOf(e); source != region {
+			draft = proto.CloneOf(draft)
+			draft.Followed = &pb.Followed{Origin: source} // without From, the leader checks the whole trail
+		}
+		edits = append(edits, draft)
+	}
+	return region, edits
+}
+
+// handIn keeps a call that is about to become a problem for the office, and reports whether it could. See device/handins.go.
+func (v *verdicts) handIn(rows []*editRow) bool {
+	region, edits := v.forOffice(rows)
+	first, list := rows[0], &pb.EditList{Nonce: rows[0].nonce, Edits: edits}
 	if first.hops == hopsOfArrivedMove { // the office is given the move that the app made
 		move := proto.CloneOf(first.Edit.Edit)
 		move.Op, move.MovedTo, move.Followed = pb.Edit_MOVE, first.Region, nil
 		region, list.Edits = first.origin, []*pb.Edit{move}
 	}
-	if len(list.Edits) == 0 || first.author == "" || first.author == Undecided || proto.Size(list) > wire.MaxUploadSize/2 {
+	if len(list.Edits) == 0 || first.author == "" || first.author == Undecided || proto.Size(list) > maxCallBytes {
 		return false
 	}
-	t.exec("REPLACE INTO hand_ins VALUES (?, ?, ?, ?, ?)", first.call, first.author, region, first.time.UnixMilli(), list)
+	v.exec("REPLACE INTO hand_ins VALUES (?, ?, ?, ?, ?)", first.call, first.author, region, first.time.UnixMilli(), list)
 	return true
 }
 
@@ -58,10 +101,13 @@ func (s *Store) HandIns(erasing bool, wanted func(device.HandIn) bool) (handIns 
 }
 
 // EndHandIn implements device.Store.
-func (s *Store) EndHandIn(h device.HandIn) error {
+func (s *Store) EndHandIn(h device.HandIn, listed bool) error {
 	return s.write(lazy, func(t *tx) {
 		if h.Problems == nil {
 			t.exec("DELETE FROM hand_ins WHERE call = ?", h.Call)
+		}
+		if h.Problems == nil && !listed {
+			t.noteUnlisted(h.Call)
 		}
 		for _, number := range h.Problems {
 			for r := range t.rows("UPDATE problems SET parked = 1, outcome = ? WHERE number = ? RETURNING region, type", takenForErase, number) {
@@ -69,4 +115,17 @@ func (s *Store) EndHandIn(h device.HandIn) error {
 			}
 		}
 	})
+}
+
+// noteUnlisted is for a call that the office has had no room for. Its problems are the only copy, so an erase has to hand them in.
+func (t *tx) noteUnlisted(call int64) {
+	outcomes := map[int64]*pb.Outcome{}
+	for r := range t.rows("SELECT number, outcome FROM problems WHERE call = ?", call) {
+		o := new(pb.Outcome)
+		r.message(1, o)
+		o.Listed, outcomes[r.ColumnInt64(0)] = false, o
+	}
+	for number, o := range outcomes {
+		t.exec("UPDATE problems SET outcome = ? WHERE number = ?", o, number)
+	}
 }

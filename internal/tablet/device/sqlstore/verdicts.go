@@ -31,6 +31,7 @@ type verdicts struct {
 	failed   map[device.RecordName]bool // a call that decides on them has failed
 	reviewed map[[2]string]bool         // by type and id: the office has such a call, and so is to have those that depend on it
 	removed  map[device.RecordName][]removal
+	unmoved  map[device.RecordName]failedMove // by the name in the target
 }
 
 // blocked is a record whose edits after a number depend on a call that has failed.
@@ -46,7 +47,7 @@ func (t *tx) newVerdicts() *verdicts {
 	return &verdicts{
 		tx: t, answered: new(device.Answer),
 		dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}, reviewed: map[[2]string]bool{},
-		removed: map[device.RecordName][]removal{},
+		removed: map[device.RecordName][]removal{}, unmoved: map[device.RecordName]failedMove{},
 	}
 }
 
@@ -325,6 +326,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 	}
 	for _, e := range rows {
 		v.noteVacated(e)
+		v.noteUnmoved(e)
 		o := outcome(e)
 		v.remove(e, false)
 		if to := o.Conflict.GetMovedTo(); to != "" && e.SeenPlace != nil {
