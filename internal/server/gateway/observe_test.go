@@ -46,7 +46,10 @@ func TestTheOperatorSeesWhyADeviceIsRefused(t *testing.T) {
 		received := must(io.Copy(io.Discard, response.Body))
 		_ = response.Body.Close()
 
-		history = must(synclog.Read(t.Context(), c.Admin(), "ana"))
+		// An attempt is noted with what it has sent, so after its reply has left.
+		for deadline := time.Now().Add(30 * time.Second); len(history.Attempts) <= i && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			history = must(synclog.Read(t.Context(), c.Admin(), "ana"))
+		}
 		if len(history.Attempts) != i+1 {
 			t.Fatalf("after %d attempts: %+v", i+1, history)
 		}
