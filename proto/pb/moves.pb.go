@@ -36,9 +36,9 @@ type Move struct {
 	MadeMs        int64                  `protobuf:"varint,8,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`        // by the writer's clock
 	ByImport      bool                   `protobuf:"varint,15,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // as in Edit
 	Asked         *Edit                  `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`                        // as its writer sent it, for the list of refused calls; release 0.3.0 kept none
-	Reviews       uint64                 `protobuf:"varint,21,opt,name=reviews,proto3" json:"reviews,omitempty"`                   // the number of the refused call that it makes again, which leaves the list if the target takes the record
+	Reviews       uint64                 `protobuf:"varint,21,opt,name=reviews,proto3" json:"reviews,omitempty"`                   // the refused call that it makes again, which leaves the list if the target takes the record; with the top bit set, an attempt
 	Conflict      *Conflict              `protobuf:"bytes,22,opt,name=conflict,proto3" json:"conflict,omitempty"`                  // with a rival's place, which counts if the target takes the record
-	Request       string                 `protobuf:"bytes,23,opt,name=request,proto3" json:"request,omitempty"`                    // the hash under which the receipt of a review with an idempotency key is kept
+	Request       string                 `protobuf:"bytes,23,opt,name=request,proto3" json:"request,omitempty"`                    // the hash under which the receipt of a review with an idempotency key is kept; then, after a space, the credited author
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
