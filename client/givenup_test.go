@@ -92,6 +92,22 @@ func TestACallBehindAFailedMoveReachesNoOtherRecordWithTheID(t *testing.T) {
 	}
 }
 
+func TestAnEraseListsTheCallsBehindAFailedMoveInItsSource(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north, south)
+	ana.apply(client.Move(seventeen, "south")).apply(client.Put(inTheSouth, client.Fields{"status": "open", "n": 1}))
+	ana.apply(client.Add(inTheSouth, client.Fields{"hours": 3}), client.Put(order("south", "sheet"), client.Fields{}))
+	site.Write("south", devicetest.Edit(pb.Edit_PUT, "order", "17", "q"))
+	ana.sync()
+	command(t, site, "erase", "ana")
+	if err := ana.Sync(t.Context()); !errors.Is(err, client.ErrErased) {
+		t.Fatal(err)
+	}
+	wantReview(t, site, "north false", "north true", "south false")
+	ben.sync().want(inTheSouth, `synced q {}`)
+	ben.want(seventeen, `synced p {"n":1,"status":"open"}`)
+}
+
 func TestACallThatWasHandedInAndLeftOutSurvivesAnErase(t *testing.T) {
 	t.Parallel()
 	site, ana, _ := pair(t, north)

@@ -32,6 +32,9 @@ func (t *tx) erasedWork() (handIns []device.HandIn) {
 			h.List.Edits, h.Problems = append(h.List.Edits, p.Edit.Edit), append(h.Problems, p.Number)
 		}
 	}
+	for i, h := range handIns {
+		handIns[i].Region = regionFor(h.List.Edits, h.Region)
+	}
 	return handIns
 }
 

@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,15 @@ func (v *verdicts) sourceOf(e *editRow) string {
 	return e.Region
 }
 
+// withSource returns an edit with the region that its record must have come from, so that no review gives it to another with that id.
+func (v *verdicts) withSource(e *editRow, edit *pb.Edit) *pb.Edit {
+	if source := v.sourceOf(e); source != e.Region {
+		edit = proto.CloneOf(edit)
+		edit.Followed = &pb.Followed{Origin: source} // without From, the leader checks the whole trail
+	}
+	return edit
+}
+
 // noteUnmoved is for each edit that fails, in order.
 func (v *verdicts) noteUnmoved(e *editRow) {
 	source := v.sourceOf(e)
@@ -40,34 +50,30 @@ func (v *verdicts) noteUnmoved(e *editRow) {
 	}
 }
 
-// forOffice returns a call's drafts, and the region to list them in. A put that was not a draft would undo what others have changed.
-// Behind a failed move the call belongs to the source, unless it also edits other records. Its edits then say where their records
-// must have come from, so that none reaches another record with its id.
-func (v *verdicts) forOffice(rows []*editRow) (region string, edits []*pb.Edit) {
-	rows = slices.DeleteFunc(slices.Clone(rows), func(e *editRow) bool { return e.Op < 0 })
-	for _, e := range rows {
-		if source := v.sourceOf(e); region == "" || region == source {
-			region = source
-		} else {
-			region = e.Region
-			break
+// regionFor returns where the office is to list a call. If all of its edits are withSource of one region, it makes them edits of that one.
+func regionFor(edits []*pb.Edit, named string) string {
+	source := ""
+	for _, e := range edits {
+		source = cmp.Or(source, e.Followed.GetOrigin())
+		if source == "" || !proto.Equal(e.Followed, &pb.Followed{Origin: source}) {
+			return named
 		}
 	}
-	for _, e := range rows {
-		draft := e.Edit.Edit
-		if source := v.sourceOf(e); source != region {
-			draft = proto.CloneOf(draft)
-			draft.Followed = &pb.Followed{Origin: source} // without From, the leader checks the whole trail
-		}
-		edits = append(edits, draft)
+	for _, e := range edits {
+		e.Followed = nil
 	}
-	return region, edits
+	return cmp.Or(source, named)
 }
 
 // handIn keeps a call that is about to become a problem for the office, and reports whether it could. See device/handins.go.
 func (v *verdicts) handIn(rows []*editRow) bool {
-	region, edits := v.forOffice(rows)
-	first, list := rows[0], &pb.EditList{Nonce: rows[0].nonce, Edits: edits}
+	first, list := rows[0], &pb.EditList{Nonce: rows[0].nonce}
+	for _, e := range rows {
+		if e.Op >= 0 {
+			list.Edits = append(list.Edits, v.withSource(e, e.Edit.Edit)) // the draft, since a whole put would undo what others have changed
+		}
+	}
+	region := regionFor(list.Edits, first.Region)
 	if first.hops == hopsOfArrivedMove { // the office is given the move that the app made
 		move := proto.CloneOf(first.Edit.Edit)
 		move.Op, move.MovedTo, move.Followed = pb.Edit_MOVE, first.Region, nil

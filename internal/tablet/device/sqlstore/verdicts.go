@@ -326,6 +326,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 	}
 	for _, e := range rows {
 		v.noteVacated(e)
+		e.made().Followed = v.withSource(e, e.made().Edit).Followed // for an erase, which hands in the problem
 		v.noteUnmoved(e)
 		o := outcome(e)
 		v.remove(e, false)
