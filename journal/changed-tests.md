@@ -105,3 +105,5 @@ Another model, which wrote none of them, read the simulator's audit again, and t
 | `TestCheckTellsLagFromDrift`, `TestACommitThatIsStreamedBeforeItIsVisible` | As strict, with the same assertions. |
 | 8a47add8, `TestAnOrderAndItsRelatedRowsFollowTheCrew` | The same comparison, **later**: it waits for `Check` after every change, though only a `TRUNCATE` needs that. |
 | e9c17652, `TestADroppedColumnWithItsTablesNameIsNotTakenForTheRow` | As strict, and `init` must now refuse too. It plays `t::text` in place of the bare `t`. |
+| 86e7f69e, `TestTheOperatorSeesWhyADeviceIsRefused` | It had failed once in CI, and the test was wrong: an attempt holds the bytes of its reply, so it can be noted after the client is done. It now waits up to 30 s for the attempt to show, and every assertion is the same. |
+| dc7c2a78 and bd635a10, ten deleted scripts of open bugs | Each has a Go test of the same trigger and outcome. The two races get fewer chances: 10 rounds for 60, and one kill for eight. The reader ran neither the scripts nor those tests. |

@@ -108,8 +108,8 @@ Only `clone-hides-waiting-add` is tolerated by name and counted. Nothing counts 
 | A create or a move that is aborted for a failed call that was to free its id: in another region, or in its own after a restore or a move | `depends` | `own-edits-conflict`, in part |
 | A waiting edit of a moved record that shows in any region where that has been, or in none | `show`, `mayConcern` | `waiting-edits-shown-on-wrong-record` |
 | A failed call that the office lacks, if it was made before a restore, even if it was first sent after | `judgeFailedCalls` | `restore-drops-listed-call`, which is narrower |
-| A listed put that removes no field | `lists` | `handed-in-put-undoes-change` |
-| An `aborted` call that the office lacks, though it depends on one that could not follow | `judgeFailedCalls` | None, but for calls of over 8 MiB |
+| A listed put that removes no field | `lists` | `erase-hands-in-whole-put`, which no story can reach. So it would miss that bug's return without an erase |
+| An `aborted` call that the office lacks, though it depends on one that could not follow | `judgeFailedCalls` | None |
 | Behind a failed edit, a rival's value that is replaced **with no conflict**, if any read had ever shown it: also on the other copy, or in another record with the id | `uncover`, `hasShown` | None |
 | Behind a failed edit, a delete that applies though the record is a mix of states that its author may have expected | `obstacle`, `thin` | None |
 | A withdrawn call that has applied, on a clone or if it was made before a restore | `withdraw` | None |
@@ -117,7 +117,7 @@ Only `clone-hides-waiting-add` is tolerated by name and counted. Nothing counts 
 | After a restore, a call that fails as `moved` or `deleted` though its record is there, if that had moved meanwhile | `mayHaveLostTrack` | None |
 | A call of two records that does not follow if either was ever in a third region, even by the same route | `mayHaveParted` | None |
 | A call that is aborted for a failed guard in another region, if the two regions ever shared a record with the id. A call that may be aborted may also fail with any code | `mayFollow`, `judgeEndings` | None |
-| A parked call that no other copy can have sent: behind a parked guard, or made after the cloning and before a reopening or a restore | `judgeParked`, `open` | None |
+| A parked call that no other copy can have sent: behind a parked guard, or made after the cloning and before a reopening or a restore | `judgeParked`, `open` | *clone-parks-new-call*, in part |
 | A put that repeats a field that a failed edit had set, at the price of a listed conflict | `merge` | None |
 | Reads that leave out an edit that the copy tells will fail, or one of two records that come to one name | `layOne`, `fits` | None |
 | On a clone, an inherited call laid over a copy that holds it | `show` | None |
