@@ -12,12 +12,13 @@
 | An add brought back a field that the office had removed | 0.4.0 let an add claim its field only at an earlier edit's receipt, which nothing does now | Claim it in the conversion |
 | A put left fields on the server that it did not have | Not the conversion: a frozen overwriting put that failed passed on only the fields that it named, and none to a put in its own upload | It passes on those that it removed too, and the put waits for its receipt |
 | A put made after the upgrade lost a field | Not the conversion: an edit that froze left the base that later edits shared, and they were drafted without it | They freeze with it |
+| A put that 0.3.0 had sealed lacked the fields that it shared with a failed call of the same upload, or kept those of a failed delete, and no problem said so | The put is saved by the receipt that fails the call, and only undecided edits took over a failed one's fields | It is too late to add them, so they are listed as `kept_server`, as 0.4.0 did |
 
 **A wrong fix.** At first every edit that passed the check got a base. But an edit with a base counts as unseen by a later one whose base does not list it, so a put behind a frozen edit lost the fields that it shared with a failed call before that.
 
 The earlier tests had made their old stores by taking columns out of new ones, so these rows were never in them.
 
-**Test.** `TestQueueOf040GoesOnFromEveryState`, in which the released library writes the stores.
+**Tests.** `TestQueueOf040GoesOnFromEveryState` and `TestSealedPutOf030ListsWhatItLacks`, in which the released libraries write the stores.
 
 **The random stories.** The packages of 0.2.0 to 0.4.0 were copied under other import paths into the model test, which got a step that changes the tablet's library and one that changes the node. A failure counted only if today's library passed the same story alone.
 That harness is not in the repository. Give each copy its own name for the SQLite file system.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -39,21 +41,27 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 		redrafted := func(r removal) bool {
 			return !r.parked && e.base != 0 && b != nil && (b.includes(r.editRow) && e.unsent() || !b.includes(r.editRow) && r.base != 0)
 		}
+		merges := false // into a record that a removed edit was to delete, and so keeps its other fields
 		for ; len(removed) > 0 && removed[0].number < e.number; removed = removed[1:] {
 			r := removed[0]
 			if r.overwrites() { // it was to remove the fields that it does not name
-				removals := fieldsOf(v.inCopy(name).record().Body.Diff(record.MakeBody(r.Fields)))
-				r.Fields = slices.Concat(r.Fields, slices.DeleteFunc(removals, func(f *pb.Field) bool { return f.Kind != pb.Field_ABSENT }))
+				r.Fields = slices.Concat(r.Fields, v.removalsBy(r.editRow, name))
 			}
 			for _, field := range r.sets() {
 				undone[field] = append(undone[field], r)
 			}
-			if r.Op == pb.Edit_DELETE && !r.parked && !redrafted(r) && e.createsByMerging() && v.undecided(e) {
-				v.rejectDependent(v.callRows(e.call), name, false) // it would keep the old record's other fields
-				return
-			}
+			merges = merges || r.Op == pb.Edit_DELETE && !r.parked && !redrafted(r) && e.createsByMerging()
 		}
-		if len(undone) > 0 && v.undecided(e) && e.takeOver(undone, summed, redrafted) {
+		switch {
+		case merges && v.undecided(e):
+			v.rejectDependent(v.callRows(e.call), name, false)
+			return
+		case merges:
+			v.reportKept(e, v.removalsBy(e, name))
+		case len(undone) == 0:
+		case !v.undecided(e):
+			v.reportKept(e, v.leftOut(e, undone, summed, redrafted))
+		case e.takeOver(undone, summed, redrafted):
 			v.freeze(e)
 			v.rewrite(e)
 			v.dirty[e.name()] = true
@@ -67,6 +75,32 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 			}
 			summed[field] = len(undone[field]) > 0
 		}
+	}
+}
+
+// removalsBy returns a removal for each field that the copy has and a put does not name.
+func (t *tx) removalsBy(put *editRow, name device.RecordName) []*pb.Field {
+	changes := fieldsOf(t.inCopy(name).record().Body.Diff(record.MakeBody(put.Fields)))
+	return slices.DeleteFunc(changes, func(f *pb.Field) bool { return f.Kind != pb.Field_ABSENT })
+}
+
+// leftOut returns the fields that an edit would take over, if it were not saved already.
+func (t *tx) leftOut(e *editRow, undone map[string][]removal, summed map[string]bool, redrafted func(removal) bool) []*pb.Field {
+	whole := *e
+	whole.Edit.Edit = proto.CloneOf(e.Edit.Edit)
+	whole.takeOver(undone, summed, func(r removal) bool { return r.parked || redrafted(r) }) // a parked edit may have been saved
+	return slices.DeleteFunc(whole.Fields[len(e.Fields):], func(f *pb.Field) bool {
+		seen := f.GetSeen()
+		f.Seen = nil
+		return seen == fingerprintOf(f) && seen == t.inCopy(e.name()).fields().Get(f.Name).Fingerprint() // it had that value all along
+	})
+}
+
+// reportKept makes a problem of the fields that a saved put has not changed, since it had left them to edits that then failed.
+// Release 0.3.0 sealed a put without waiting for their receipts.
+func (v *verdicts) reportKept(put *editRow, lost []*pb.Field) {
+	if len(lost) > 0 {
+		v.addProblem(put, &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictKeptServer, Lost: lost}}, false)
 	}
 }
 

@@ -1,4 +1,4 @@
-// App is a tablet app that a test steers, one JSON line at a time. It builds with every release from 0.4.0 on.
+// App is a tablet app that a test steers, one JSON line at a time. It builds with every release from 0.3.0 on.
 package main
 
 import (
