@@ -107,3 +107,8 @@ Another model, which wrote none of them, read the simulator's audit again, and t
 | e9c17652, `TestADroppedColumnWithItsTablesNameIsNotTakenForTheRow` | As strict, and `init` must now refuse too. It plays `t::text` in place of the bare `t`. |
 | 86e7f69e, `TestTheOperatorSeesWhyADeviceIsRefused` | It had failed once in CI, and the test was wrong: an attempt holds the bytes of its reply, so it can be noted after the client is done. It now waits up to 30 s for the attempt to show, and every assertion is the same. |
 | dc7c2a78 and bd635a10, ten deleted scripts of open bugs | Each has a Go test of the same trigger and outcome. The two races get fewer chances: 10 rounds for 60, and one kill for eight. The reader ran neither the scripts nor those tests. |
+
+## A probe's receipt
+
+`TestServersHaveNoDataRace/14` reported two receipts for one upload. They had the same position and the same outcome for every edit. One gave neighbouring edits as a range, and the other, a probe's, gave each alone, as servers of 0.4.0 also do for an upload without calls.
+The checker had only just begun to compare probes with retries. For an upload that has been probed for, it now compares the outcomes edit by edit. Giving probes ranges instead would mislead a client that sends no calls.

@@ -7,4 +7,6 @@
 
 **Fix.** It leaves 116 MiB. Budgets above 371 MiB are unchanged. The test is unchanged.
 
+**Not ended.** Twelve runs of the cases with noise now peak at 205 to 215 MiB, against 212 to 236 on 0.4.0. But one more, at a load average near 100, peaked at 259. So a starved collector can still fall behind these replies; 0.4.0 was not run at that load.
+
 **Cost.** A node of 256 MiB has 140 MiB of heap in place of 160, and so collects more often. Not timed. The spreadsheet library is 18 MB of the growth, and a smaller one would give that back.

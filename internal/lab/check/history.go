@@ -89,6 +89,7 @@ type upload struct {
 	predecessors []*pb.Upload_Predecessor
 
 	behind []uint32 // the edits that any attempt has listed so
+	probed bool
 
 	frame    *pb.Upload  // as last sent
 	receipt  *pb.Receipt // nil until it is acknowledged
@@ -263,6 +264,7 @@ func (h *history) probing(id uploadID) attempt {
 	defer h.mu.Unlock()
 	h.report.Counts["receipts probed for"]++
 	u := cmp.Or(h.uploads[id], &upload{uploadID: id}) // one that never left has no receipt
+	u.probed = true
 	return attempt{upload: u, acked: u.receipt != nil}
 }
 
@@ -291,11 +293,27 @@ func (h *history) answered(u attempt, receipt *pb.Receipt) {
 	}
 }
 
+// withoutRanges gives each edit of a range an outcome of its own.
+func withoutRanges(outcomes []*pb.Outcome) (single []*pb.Outcome) {
+	for _, o := range outcomes {
+		for n := range o.More + 1 {
+			one := proto.CloneOf(o)
+			one.Edit, one.More = o.Edit+n, 0
+			single = append(single, one)
+		}
+	}
+	return single
+}
+
 func (h *history) acknowledgedLocked(u attempt, receipt *pb.Receipt) {
 	if first := u.receipt; first != nil {
 		h.report.Counts["retries acknowledged"]++
 		sameOutcome := func(a, b *pb.Outcome) bool { return proto.Equal(a, b) }
-		if first.Position != receipt.Position || first.TargetPosition != receipt.TargetPosition || first.Changed != receipt.Changed || !slices.EqualFunc(first.Outcomes, receipt.Outcomes, sameOutcome) {
+		were, are := first.Outcomes, receipt.Outcomes
+		if u.probed { // a probe has no calls, so its receipt has no ranges
+			were, are = withoutRanges(were), withoutRanges(are)
+		}
+		if first.Position != receipt.Position || first.TargetPosition != receipt.TargetPosition || first.Changed != receipt.Changed || !slices.EqualFunc(were, are, sameOutcome) {
 			h.violateLocked(Once, "%v has two receipts: {%v} and {%v}", u, first, receipt)
 			if u.acked && receipt.Position <= first.Position { // or else the two answers may only have crossed
 				h.violateLocked(Saved, "%v was decided again at position %d, so the history that held it at %d is lost", u, receipt.Position, first.Position)
