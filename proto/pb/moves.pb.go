@@ -36,9 +36,11 @@ type Move struct {
 	MadeMs        int64                  `protobuf:"varint,8,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`        // by the writer's clock
 	ByImport      bool                   `protobuf:"varint,15,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // as in Edit
 	Asked         *Edit                  `protobuf:"bytes,20,opt,name=asked,proto3" json:"asked,omitempty"`                        // as its writer sent it, for the list of refused calls; release 0.3.0 kept none
-	Reviews       uint64                 `protobuf:"varint,21,opt,name=reviews,proto3" json:"reviews,omitempty"`                   // the refused call that it makes again, which leaves the list if the target takes the record; with the top bit set, an attempt
+	Reviews       uint64                 `protobuf:"varint,21,opt,name=reviews,proto3" json:"reviews,omitempty"`                   // the refused call that it makes again, which leaves the list if the target takes the record
 	Conflict      *Conflict              `protobuf:"bytes,22,opt,name=conflict,proto3" json:"conflict,omitempty"`                  // with a rival's place, which counts if the target takes the record
-	Request       string                 `protobuf:"bytes,23,opt,name=request,proto3" json:"request,omitempty"`                    // the hash under which the receipt of a review with an idempotency key is kept; then, after a space, the credited author
+	Request       string                 `protobuf:"bytes,23,opt,name=request,proto3" json:"request,omitempty"`                    // the hash under which the receipt of a review with an idempotency key is kept
+	Attempt       uint64                 `protobuf:"fixed64,24,opt,name=attempt,proto3" json:"attempt,omitempty"`                  // in place of reviews, if another region lists the call
+	Author        string                 `protobuf:"bytes,25,opt,name=author,proto3" json:"author,omitempty"`                      // of the call that it reviews, if the history is to name them. The submission names the reviewer, for the target's rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,20 @@ func (x *Move) GetConflict() *Conflict {
 func (x *Move) GetRequest() string {
 	if x != nil {
 		return x.Request
+	}
+	return ""
+}
+
+func (x *Move) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Move) GetAuthor() string {
+	if x != nil {
+		return x.Author
 	}
 	return ""
 }
@@ -777,7 +793,7 @@ var File_moves_proto protoreflect.FileDescriptor
 const file_moves_proto_rawDesc = "" +
 	"\n" +
 	"\vmoves.proto\x12\vgrouplog.v1\x1a\vstore.proto\x1a\n" +
-	"sync.proto\"\x85\x03\n" +
+	"sync.proto\"\xb7\x03\n" +
 	"\x04Move\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
 	"\n" +
@@ -793,7 +809,9 @@ const file_moves_proto_rawDesc = "" +
 	"\x05asked\x18\x14 \x01(\v2\x11.grouplog.v1.EditR\x05asked\x12\x18\n" +
 	"\areviews\x18\x15 \x01(\x04R\areviews\x121\n" +
 	"\bconflict\x18\x16 \x01(\v2\x15.grouplog.v1.ConflictR\bconflict\x12\x18\n" +
-	"\arequest\x18\x17 \x01(\tR\arequest\"0\n" +
+	"\arequest\x18\x17 \x01(\tR\arequest\x12\x18\n" +
+	"\aattempt\x18\x18 \x01(\x06R\aattempt\x12\x16\n" +
+	"\x06author\x18\x19 \x01(\tR\x06author\"0\n" +
 	"\x05Moves\x12'\n" +
 	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"p\n" +
 	"\aArrival\x12%\n" +

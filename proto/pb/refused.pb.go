@@ -37,7 +37,8 @@ type Refused struct {
 	Identity uint64                 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"` // set if its upload got no receipt, so that a retry is not listed again
 	Position uint64                 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"` // of the shard when it was listed. Formats before 5 noted none
 	// Set if the item only stands for so many calls that the list had no room for. Its edits then have nothing but their types.
-	LeftOut       uint64 `protobuf:"varint,11,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut       uint64  `protobuf:"varint,11,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	ClaimedAuthor *string `protobuf:"bytes,12,opt,name=claimed_author,json=claimedAuthor,proto3,oneof" json:"claimed_author,omitempty"` // as in Upload.author, which nobody has verified. user is then only the sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,13 @@ func (x *Refused) GetLeftOut() uint64 {
 	return 0
 }
 
+func (x *Refused) GetClaimedAuthor() string {
+	if x != nil && x.ClaimedAuthor != nil {
+		return *x.ClaimedAuthor
+	}
+	return ""
+}
+
 // RefusedTotals is about one shard's list.
 type RefusedTotals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +215,7 @@ var File_refused_proto protoreflect.FileDescriptor
 const file_refused_proto_rawDesc = "" +
 	"\n" +
 	"\rrefused.proto\x12\vgrouplog.v1\x1a\n" +
-	"sync.proto\"\xc1\x02\n" +
+	"sync.proto\"\x80\x03\n" +
 	"\aRefused\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -220,7 +228,9 @@ const file_refused_proto_rawDesc = "" +
 	"\bidentity\x18\t \x01(\x06R\bidentity\x12\x1a\n" +
 	"\bposition\x18\n" +
 	" \x01(\x04R\bposition\x12\x19\n" +
-	"\bleft_out\x18\v \x01(\x04R\aleftOut\"9\n" +
+	"\bleft_out\x18\v \x01(\x04R\aleftOut\x12*\n" +
+	"\x0eclaimed_author\x18\f \x01(\tH\x00R\rclaimedAuthor\x88\x01\x01B\x11\n" +
+	"\x0f_claimed_author\"9\n" +
 	"\rRefusedTotals\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytesB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
@@ -260,6 +270,7 @@ func file_refused_proto_init() {
 		return
 	}
 	file_sync_proto_init()
+	file_refused_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

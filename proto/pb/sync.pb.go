@@ -658,6 +658,8 @@ type Call struct {
 	Edits         uint32                 `protobuf:"varint,1,opt,name=edits,proto3" json:"edits,omitempty"`                       // how many
 	TimeMs        int64                  `protobuf:"zigzag64,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`     // when the writer made it, by its own clock, less the time of the call before it in the list
 	HandedIn      bool                   `protobuf:"varint,3,opt,name=handed_in,json=handedIn,proto3" json:"handed_in,omitempty"` // its writer has given up on it: keep it for the office, and apply none of it
+	Id            uint64                 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`                            // with handed_in: the call's identity, by which it is listed once. docs/protocol.md says how it is worked out
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`                      // with handed_in: the code that it failed with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,20 @@ func (x *Call) GetHandedIn() bool {
 		return x.HandedIn
 	}
 	return false
+}
+
+func (x *Call) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Call) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 // EditList is an upload's content. Its encoded bytes are frozen before they are first sent.
@@ -793,6 +809,7 @@ type Upload struct {
 	// The edits, by index and ascending, that come after an unanswered one of their type and id in another region. If such an edit's
 	// record has come here by a move, the two may be of one record, so its call is "out_of_turn". A retry may list others.
 	Behind        []uint32 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Author        *string  `protobuf:"bytes,20,opt,name=author,proto3,oneof" json:"author,omitempty"` // with surrender: who made the edits, if not the token's user. Empty if the device does not know
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +935,13 @@ func (x *Upload) GetBehind() []uint32 {
 	return nil
 }
 
+func (x *Upload) GetAuthor() string {
+	if x != nil && x.Author != nil {
+		return *x.Author
+	}
+	return ""
+}
+
 // StagedContent names an upload's content that its writer has sent ahead, as it would a file.
 type StagedContent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -980,6 +1004,7 @@ type Error struct {
 	Epoch        uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // with epoch_changed: the cluster's epoch
 	// With below_mark: the epochs of this history in which the writer was at or beyond the upload's number. None if that is not known.
 	PassedIn      []uint64 `protobuf:"varint,5,rep,packed,name=passed_in,json=passedIn,proto3" json:"passed_in,omitempty"`
+	Listed        bool     `protobuf:"varint,10,opt,name=listed,proto3" json:"listed,omitempty"` // repeats Outcome.listed, which a store of 0.4.0 drops, for when that store has been converted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1072,13 @@ func (x *Error) GetPassedIn() []uint64 {
 		return x.PassedIn
 	}
 	return nil
+}
+
+func (x *Error) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
 }
 
 // Conflict holds values that lost.
@@ -2694,15 +2726,17 @@ const file_sync_proto_rawDesc = "" +
 	"\redited_fields\x18\t \x03(\tR\feditedFields\x12\x18\n" +
 	"\avouched\x18\n" +
 	" \x01(\bR\avouched\x12\x1c\n" +
-	"\tunstamped\x18\v \x01(\bR\tunstamped\"R\n" +
+	"\tunstamped\x18\v \x01(\bR\tunstamped\"z\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05edits\x18\x01 \x01(\rR\x05edits\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x12R\x06timeMs\x12\x1b\n" +
-	"\thanded_in\x18\x03 \x01(\bR\bhandedIn\"r\n" +
+	"\thanded_in\x18\x03 \x01(\bR\bhandedIn\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"r\n" +
 	"\bEditList\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
 	"\x05edits\x18\x02 \x03(\v2\x11.grouplog.v1.EditR\x05edits\x12'\n" +
-	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xf1\x03\n" +
+	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\x99\x04\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05types\x18\x02 \x03(\tR\x05types\x12\x16\n" +
@@ -2719,19 +2753,23 @@ const file_sync_proto_rawDesc = "" +
 	" \x01(\bR\tsurrender\x122\n" +
 	"\x06staged\x18\v \x01(\v2\x1a.grouplog.v1.StagedContentR\x06staged\x12#\n" +
 	"\rfirst_version\x18\f \x01(\bR\ffirstVersion\x12\x16\n" +
-	"\x06behind\x18\r \x03(\rR\x06behind\x1a;\n" +
+	"\x06behind\x18\r \x03(\rR\x06behind\x12\x1b\n" +
+	"\x06author\x18\x14 \x01(\tH\x00R\x06author\x88\x01\x01\x1a;\n" +
 	"\vPredecessor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sum\";\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sumB\t\n" +
+	"\a_author\";\n" +
 	"\rStagedContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\tR\x06sha256\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\x8e\x01\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xa6\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tpassed_in\x18\x05 \x03(\x04R\bpassedIn\"\xf1\x02\n" +
+	"\tpassed_in\x18\x05 \x03(\x04R\bpassedIn\x12\x16\n" +
+	"\x06listed\x18\n" +
+	" \x01(\bR\x06listed\"\xf1\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
@@ -2975,6 +3013,7 @@ func file_sync_proto_init() {
 	}
 	file_sync_proto_msgTypes[1].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[7].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
