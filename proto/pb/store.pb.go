@@ -445,6 +445,7 @@ type Watermark struct {
 	Unused        []byte        `protobuf:"bytes,7,opt,name=unused,proto3" json:"unused,omitempty"`
 	Unfinished    []*Progress   `protobuf:"bytes,8,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	Epochs        []*EpochStart `protobuf:"bytes,9,rep,name=epochs,proto3" json:"epochs,omitempty"` // those in which the writer has sent uploads, oldest first. Earlier formats noted none
+	Added         *Added        `protobuf:"bytes,12,opt,name=added,proto3" json:"added,omitempty"`  // since cluster format 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +539,13 @@ func (x *Watermark) GetUnfinished() []*Progress {
 func (x *Watermark) GetEpochs() []*EpochStart {
 	if x != nil {
 		return x.Epochs
+	}
+	return nil
+}
+
+func (x *Watermark) GetAdded() *Added {
+	if x != nil {
+		return x.Added
 	}
 	return nil
 }
@@ -2062,7 +2070,7 @@ const file_store_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x03(\v2\x1a.grouplog.v1.History.TableR\x06tables\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x17\n" +
 	"\amade_ms\x18\x06 \x03(\x12R\x06madeMs\x125\n" +
-	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\"\xd1\x02\n" +
+	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\"\xfb\x02\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x19\n" +
 	"\blast_sum\x18\x02 \x01(\x06R\alastSum\x12\x1a\n" +
@@ -2076,7 +2084,8 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\b \x03(\v2\x15.grouplog.v1.ProgressR\n" +
 	"unfinished\x12/\n" +
-	"\x06epochs\x18\t \x03(\v2\x17.grouplog.v1.EpochStartR\x06epochs\"6\n" +
+	"\x06epochs\x18\t \x03(\v2\x17.grouplog.v1.EpochStartR\x06epochs\x12(\n" +
+	"\x05added\x18\f \x01(\v2\x12.grouplog.v1.AddedR\x05added\"6\n" +
 	"\n" +
 	"EpochStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2212,10 +2221,11 @@ var file_store_proto_goTypes = []any{
 	nil,                         // 26: grouplog.v1.History.Record.AppendedAtEntry
 	(*Range)(nil),               // 27: grouplog.v1.Range
 	(*Receipt)(nil),             // 28: grouplog.v1.Receipt
-	(*Upload)(nil),              // 29: grouplog.v1.Upload
-	(*TableRequest)(nil),        // 30: grouplog.v1.TableRequest
-	(*TableEnd)(nil),            // 31: grouplog.v1.TableEnd
-	(*Error)(nil),               // 32: grouplog.v1.Error
+	(*Added)(nil),               // 29: grouplog.v1.Added
+	(*Upload)(nil),              // 30: grouplog.v1.Upload
+	(*TableRequest)(nil),        // 31: grouplog.v1.TableRequest
+	(*TableEnd)(nil),            // 32: grouplog.v1.TableEnd
+	(*Error)(nil),               // 33: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
 	27, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
@@ -2224,28 +2234,29 @@ var file_store_proto_depIdxs = []int32{
 	28, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
 	8,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
 	7,  // 5: grouplog.v1.Watermark.epochs:type_name -> grouplog.v1.EpochStart
-	28, // 6: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
-	28, // 7: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
-	9,  // 8: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	29, // 9: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
-	11, // 10: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
-	10, // 11: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	28, // 12: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	30, // 13: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
-	2,  // 14: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	30, // 15: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	31, // 16: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	19, // 17: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
-	19, // 18: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
-	32, // 19: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	26, // 20: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
-	23, // 21: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	24, // 22: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	29, // 6: grouplog.v1.Watermark.added:type_name -> grouplog.v1.Added
+	28, // 7: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
+	28, // 8: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	9,  // 9: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
+	30, // 10: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	11, // 11: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
+	10, // 12: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
+	28, // 13: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	31, // 14: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	2,  // 15: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
+	31, // 16: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	32, // 17: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	19, // 18: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
+	19, // 19: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
+	33, // 20: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	26, // 21: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	23, // 22: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	24, // 23: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

@@ -1601,6 +1601,8 @@ type TableRequest struct {
 	Own           []uint64               `protobuf:"fixed64,8,rep,packed,name=own,proto3" json:"own,omitempty"`           // the XXH64 of values of over 64 KiB that the device has written, which a log may leave out
 	Levels        bool                   `protobuf:"varint,9,opt,name=levels,proto3" json:"levels,omitempty"`             // leave every settled group and goal as asked: the device brings the table to one position unless follows_records is set
 	Writers       []uint64               `protobuf:"fixed64,10,rep,packed,name=writers,proto3" json:"writers,omitempty"`  // those of which TableStart is to say how far they have got in this region
+	GuardWriter   uint64                 `protobuf:"fixed64,14,opt,name=guard_writer,json=guardWriter,proto3" json:"guard_writer,omitempty"`
+	Guards        []uint64               `protobuf:"fixed64,15,rep,packed,name=guards,proto3" json:"guards,omitempty"` // none, or one for each of writers: the number of an upload of guard_writer; see Reached.guarded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1707,20 @@ func (x *TableRequest) GetWriters() []uint64 {
 	return nil
 }
 
+func (x *TableRequest) GetGuardWriter() uint64 {
+	if x != nil {
+		return x.GuardWriter
+	}
+	return 0
+}
+
+func (x *TableRequest) GetGuards() []uint64 {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
 // Reached says which of a writer's uploads to a region a table holds. It is empty if the writer has sent none.
 type Reached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1712,6 +1728,8 @@ type Reached struct {
 	Sum           uint32                 `protobuf:"fixed32,2,opt,name=sum,proto3" json:"sum,omitempty"`                                // the low half of that upload's sum: enough to tell it from another, but not to continue the writer's history
 	Begun         uint64                 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`                             // the number of a later upload that takes several entries, or 0
 	BegunEdits    uint32                 `protobuf:"varint,4,opt,name=begun_edits,json=begunEdits,proto3" json:"begun_edits,omitempty"` // how many of its edits are held
+	Added         *Added                 `protobuf:"bytes,5,opt,name=added,proto3" json:"added,omitempty"`
+	Guarded       bool                   `protobuf:"varint,6,opt,name=guarded,proto3" json:"guarded,omitempty"` // the region has had the upload that TableRequest.guards names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1774,6 +1792,73 @@ func (x *Reached) GetBegunEdits() uint32 {
 	return 0
 }
 
+func (x *Reached) GetAdded() *Added {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *Reached) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
+}
+
+// Added lists the calls with an add or an append that have applied in a writer's latest uploads to a region.
+type Added struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`                        // it covers the uploads after this one
+	MadeMs        []int64                `protobuf:"varint,2,rep,packed,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"` // each call's time, by the writer's clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Added) Reset() {
+	*x = Added{}
+	mi := &file_sync_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Added) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Added) ProtoMessage() {}
+
+func (x *Added) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Added.ProtoReflect.Descriptor instead.
+func (*Added) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Added) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Added) GetMadeMs() []int64 {
+	if x != nil {
+		return x.MadeMs
+	}
+	return nil
+}
+
 // Model is a static code for one table. Its id is never used again in the table. Without content it is the empty model, as model 0 is.
 type Model struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1785,7 +1870,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1882,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1895,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{17}
+	return file_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Model) GetId() uint32 {
@@ -1848,7 +1933,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1945,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1958,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{18}
+	return file_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SyncRequest) GetEpoch() uint64 {
@@ -1972,7 +2057,7 @@ type RecordRef struct {
 
 func (x *RecordRef) Reset() {
 	*x = RecordRef{}
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2069,7 @@ func (x *RecordRef) String() string {
 func (*RecordRef) ProtoMessage() {}
 
 func (x *RecordRef) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2082,7 @@ func (x *RecordRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRef.ProtoReflect.Descriptor instead.
 func (*RecordRef) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{19}
+	return file_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordRef) GetRegion() string {
@@ -2025,14 +2110,14 @@ func (x *RecordRef) GetId() string {
 type Whereabouts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stays         []bool                 `protobuf:"varint,1,rep,packed,name=stays,proto3" json:"stays,omitempty"`            // in the order asked. False if the record has left or is leaving, is deleted, is unreadable to the token, or is not found in time
-	MovedTo       []string               `protobuf:"bytes,2,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // likewise: the region that the record went to from there, or empty. 0.4.0 sends none
+	MovedTo       []string               `protobuf:"bytes,2,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // likewise: the region in which an edit of the record would end up, which may be its own. Empty if unknown. 0.4.0 sends none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2129,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2142,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{20}
+	return file_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Whereabouts) GetStays() []bool {
@@ -2091,7 +2176,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2188,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2201,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{21}
+	return file_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -2196,7 +2281,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2293,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2306,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{22}
+	return file_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -2307,7 +2392,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2404,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2417,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{23}
+	return file_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -2383,7 +2468,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2480,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2493,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{24}
+	return file_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -2500,7 +2585,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2597,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2610,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{25}
+	return file_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -2561,7 +2646,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2658,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2671,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{26}
+	return file_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -2613,7 +2698,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2710,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2905,7 @@ const file_sync_proto_rawDesc = "" +
 	"\fgoal_version\x18\x06 \x01(\x04R\vgoalVersion\x12\x1f\n" +
 	"\vgoal_digest\x18\a \x01(\x06R\n" +
 	"goalDigest\x12#\n" +
-	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xc0\x02\n" +
+	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xfb\x02\n" +
 	"\fTableRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12(\n" +
@@ -2832,13 +2917,20 @@ const file_sync_proto_rawDesc = "" +
 	"\x03own\x18\b \x03(\x06R\x03own\x12\x16\n" +
 	"\x06levels\x18\t \x01(\bR\x06levels\x12\x18\n" +
 	"\awriters\x18\n" +
-	" \x03(\x06R\awriters\"n\n" +
+	" \x03(\x06R\awriters\x12!\n" +
+	"\fguard_writer\x18\x0e \x01(\x06R\vguardWriter\x12\x16\n" +
+	"\x06guards\x18\x0f \x03(\x06R\x06guards\"\xb2\x01\n" +
 	"\aReached\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\aR\x03sum\x12\x14\n" +
 	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x1f\n" +
 	"\vbegun_edits\x18\x04 \x01(\rR\n" +
-	"begunEdits\"1\n" +
+	"begunEdits\x12(\n" +
+	"\x05added\x18\x05 \x01(\v2\x12.grouplog.v1.AddedR\x05added\x12\x18\n" +
+	"\aguarded\x18\x06 \x01(\bR\aguarded\"6\n" +
+	"\x05Added\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x17\n" +
+	"\amade_ms\x18\x02 \x03(\x03R\x06madeMs\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"\x88\x03\n" +
@@ -2934,7 +3026,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                 // 0: grouplog.v1.Codec
 	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
@@ -2956,17 +3048,18 @@ var file_sync_proto_goTypes = []any{
 	(*Staged)(nil),             // 17: grouplog.v1.Staged
 	(*TableRequest)(nil),       // 18: grouplog.v1.TableRequest
 	(*Reached)(nil),            // 19: grouplog.v1.Reached
-	(*Model)(nil),              // 20: grouplog.v1.Model
-	(*SyncRequest)(nil),        // 21: grouplog.v1.SyncRequest
-	(*RecordRef)(nil),          // 22: grouplog.v1.RecordRef
-	(*Whereabouts)(nil),        // 23: grouplog.v1.Whereabouts
-	(*Hello)(nil),              // 24: grouplog.v1.Hello
-	(*TableStart)(nil),         // 25: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),        // 26: grouplog.v1.SnapshotRun
-	(*Part)(nil),               // 27: grouplog.v1.Part
-	(*Commit)(nil),             // 28: grouplog.v1.Commit
-	(*TableEnd)(nil),           // 29: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil), // 30: grouplog.v1.Upload.Predecessor
+	(*Added)(nil),              // 20: grouplog.v1.Added
+	(*Model)(nil),              // 21: grouplog.v1.Model
+	(*SyncRequest)(nil),        // 22: grouplog.v1.SyncRequest
+	(*RecordRef)(nil),          // 23: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),        // 24: grouplog.v1.Whereabouts
+	(*Hello)(nil),              // 25: grouplog.v1.Hello
+	(*TableStart)(nil),         // 26: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),        // 27: grouplog.v1.SnapshotRun
+	(*Part)(nil),               // 28: grouplog.v1.Part
+	(*Commit)(nil),             // 29: grouplog.v1.Commit
+	(*TableEnd)(nil),           // 30: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil), // 31: grouplog.v1.Upload.Predecessor
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -2977,7 +3070,7 @@ var file_sync_proto_depIdxs = []int32{
 	6,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
 	5,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	30, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	31, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
 	4,  // 10: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 11: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
@@ -2986,24 +3079,25 @@ var file_sync_proto_depIdxs = []int32{
 	14, // 14: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	12, // 15: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	3,  // 16: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	26, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	27, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	3,  // 18: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	16, // 19: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	17, // 20: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	18, // 21: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 22: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	22, // 23: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	20, // 24: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	19, // 25: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	3,  // 26: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	26, // 27: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 28: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 29: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 21: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
+	18, // 22: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 23: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	23, // 24: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	21, // 25: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	19, // 26: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	3,  // 27: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	27, // 28: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 29: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 30: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -3015,14 +3109,14 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[7].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[22].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
