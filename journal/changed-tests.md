@@ -112,3 +112,9 @@ Another model, which wrote none of them, read the simulator's audit again, and t
 
 `TestServersHaveNoDataRace/14` reported two receipts for one upload. They had the same position and the same outcome for every edit. One gave neighbouring edits as a range, and the other, a probe's, gave each alone, as servers of 0.4.0 also do for an upload without calls.
 The checker had only just begun to compare probes with retries. For an upload that has been probed for, it now compares the outcomes edit by edit. Giving probes ranges instead would mislead a client that sends no calls.
+
+## A spare node's share of leaders
+
+`TestASpareNodeThatJoinsGetsItsShareOfReplicasAndLeaders` failed in 7 of 12 runs: a node led one shard for two minutes, and two are demanded. A log of the balancer's rounds showed the same in each. No node had a penalty, and that one shard had three of the load's eight regions, and a third of all bytes.
+[The manual](../docs/balancing.md#leaders) says that such a shard drives its leader's others away. The test had passed only by catching a moment before the rates were known, so it failed more often on a faster machine.
+It now writes to one region in each shard, with the same limits, and the shares must stay even for five seconds. It passed 20 of 20 runs on a busy machine. The first guess, a penalty for CPU, was wrong.

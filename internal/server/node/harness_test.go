@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/grouplog/grouplog/internal/bulk/sender"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -94,12 +96,31 @@ func fullAccess(t *testing.T, c *localcluster.Cluster, device string) *profile.P
 // load counts upwards in several regions until the test ends. Each step requires the value that the
 // step before was acknowledged to have left, so a lost or doubled upload fails the next.
 type load struct {
-	t      *testing.T
-	counts [8]atomic.Int64
+	t       *testing.T
+	regions []string
+	counts  []atomic.Int64
 }
 
 func startLoad(t *testing.T, p *profile.Profile) *load {
-	l := &load{t: t}
+	regions := make([]string, 8)
+	for i := range regions {
+		regions[i] = fmt.Sprint("region-", i)
+	}
+	return startLoadIn(t, p, regions)
+}
+
+// regionInEachShard names regions whose load is the same on every shard.
+func regionInEachShard(shards int) []string {
+	regions := make([]string, shards)
+	for i := 0; slices.Contains(regions, ""); i++ {
+		name := fmt.Sprint("region-", i)
+		regions[placement.ShardOf(name, shards)-placement.FirstRegionShard] = name
+	}
+	return regions
+}
+
+func startLoadIn(t *testing.T, p *profile.Profile, regions []string) *load {
+	l := &load{t: t, regions: regions, counts: make([]atomic.Int64, len(regions))}
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	for i := range l.counts {
@@ -127,7 +148,7 @@ func (l *load) step(s *sender.Sender, i int) error {
 	if count := l.counts[i].Load(); count > 0 {
 		edit.Op, edit.Require = pb.Edit_ADD, []*pb.Field{{Name: "n", Value: fmt.Append(nil, count)}}
 	}
-	receipt, err := s.Do(fmt.Sprint("region-", i), []*pb.Edit{edit})
+	receipt, err := s.Do(l.regions[i], []*pb.Edit{edit})
 	if err != nil {
 		return err
 	}

@@ -115,15 +115,21 @@ func TestASpareNodeThatJoinsGetsItsShareOfReplicasAndLeaders(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	c := localcluster.ForTest(t, localcluster.Options{Nodes: 4, Copies: 3, Shards: 14})
-	load := startLoad(t, fullAccess(t, c, "d"))
+	// The load is even, since a shard that stands out rightly gets its leader to itself.
+	load := startLoadIn(t, fullAccess(t, c, "d"), regionInEachShard(14))
 	_, err := c.Add(within(t), false)
 	must(t, err)
+	lastUneven := time.Now()
 	eventually(t, func() string {
 		s := status(t, c)
 		for _, n := range s.Nodes {
 			if !s.Settled || n.Replicas < 8 || n.Replicas > 11 || n.Leaders < 2 {
+				lastUneven = time.Now()
 				return fmt.Sprintf("%s holds %d of 48 replicas and leads %d of 16 shards", n.Name, n.Replicas, n.Leaders)
 			}
+		}
+		if time.Since(lastUneven) < 5*time.Second {
+			return "the shares have not stayed even for two of the balancer's rounds"
 		}
 		return ""
 	})
