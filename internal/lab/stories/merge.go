@@ -95,7 +95,7 @@ func (m *model) replay(e *edit, b base, f fates) []content {
 	// Only a restore can undo a call that the copy held. The copy cannot tell what lay beneath.
 	for n := range (b.holds & e.call.after & (f.failed | f.unsure)).each() {
 		records = spread(records, func(record content, ch *choices) content {
-			if m.calls[n].touches(e.id) && ch.either() {
+			if m.calls[n].touches(e.id) && ch.allowed(true, f.unsure.has(n) || allows("own-conflict")) {
 				return m.takeBack(m.calls[n], e, record, f, ch)
 			}
 			return record
@@ -104,7 +104,7 @@ func (m *model) replay(e *edit, b base, f fates) []content {
 	for n := range b.laid.each() {
 		records = spread(thin(records), func(record content, ch *choices) content {
 			if f.failed.has(n) || f.unsure.has(n) && ch.either() {
-				return m.uncover(m.calls[n], e, record, f, ch)
+				return m.uncover(m.calls[n], e, record, false, f, ch)
 			}
 			return m.lay(m.calls[n].edits, e.id, record, f, ch)
 		})
@@ -116,7 +116,7 @@ func (m *model) replay(e *edit, b base, f fates) []content {
 
 // uncover takes the place of a failed call. What a download has changed beneath that call was never shown,
 // so there later authors still expect what its own author did.
-func (m *model) uncover(c *call, later *edit, record content, f fates, ch *choices) content {
+func (m *model) uncover(c *call, later *edit, record content, held bool, f fates, ch *choices) content {
 	i := later.id
 	first := slices.IndexFunc(c.edits, func(e *edit) bool { return e.id == i })
 	x := m.expects(c.edits[first], f)
@@ -131,7 +131,8 @@ func (m *model) uncover(c *call, later *edit, record content, f fates, ch *choic
 		case record.exists() && before.exists():
 			for s := range slots {
 				covers := e.sets().has(int(s)) || e.op == client.OpPut && s != place && e.values[s] != before[s]
-				if covers && record[s] != before[s] && ch.allowed(true, m.hasShown(later, s, record[s])) {
+				own := held && record[s] == e.alone(e.seen)[s]
+				if covers && record[s] != before[s] && ch.allowed(true, !own && allows("ever-shown") && m.hasShown(later, s, record[s])) {
 					record[s] = before[s]
 				}
 			}
@@ -168,7 +169,7 @@ func (m *model) hasShown(e *edit, s slot, value string) bool {
 
 // takeBack is uncover for a call whose adds and appends the record holds.
 func (m *model) takeBack(c *call, later *edit, record content, f fates, ch *choices) content {
-	record = m.uncover(c, later, record, f, ch)
+	record = m.uncover(c, later, record, !allows("own-conflict"), f, ch)
 	for _, e := range slices.Backward(c.edits) {
 		for s, value := range e.values.each() {
 			if e.id == later.id && e.grows() && s != place {
@@ -196,7 +197,7 @@ func (m *model) layOne(e *edit, record content, f fates, ch *choices) content {
 	switch {
 	case r.failure == "":
 		return r.record
-	case ch.either():
+	case ch.allowed(allows("doomed-edit"), true):
 		return record
 	case e.op == client.OpDelete:
 		return content{}
@@ -249,7 +250,7 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 				r.record[s] = grown(s, record[s], value)
 			}
 		case record[s] == stored(value):
-		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))):
+		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s)) && allows("put-repeats")):
 			// A put merges as a patch of what it changes, and this it does not.
 		case !ch.allowed(x.mayLack(s, record[s]) && (onServer || s == serverWins), x.mayHave(s, record[s]) || e.seen[s] == record[s] || !onServer):
 			r.record[s] = stored(value)

@@ -12,10 +12,12 @@ import (
 type queue struct {
 	unsaved, saved, failed, parked, withdrawn set
 
-	unsent   set              // the unsaved calls that can be withdrawn
-	settled  set              // saved by the end of a complete sync
-	listedIn [maxCalls]region // where Unsaved last had each
-	problems []problem        // all that have ever been listed
+	unsent    set // the unsaved calls that can be withdrawn
+	settled   set // saved by the end of a complete sync
+	synced    set // older than the last sync, if that was complete and nothing happened meanwhile
+	everSaved set
+	listedIn  [maxCalls]region // where Unsaved last had each
+	problems  []problem        // all that have ever been listed
 }
 
 type problem struct {
@@ -144,6 +146,12 @@ func (e *edit) holds(returned *edit, lost set, offeredAgain bool) bool {
 	if e.op == client.OpPut && returned.op == client.OpPatch && offeredAgain {
 		for s, value := range got.each() {
 			if stored(value) != e.values[s] && s != place {
+				return false
+			}
+		}
+		for s, value := range e.values {
+			unchanged := value == e.seen[s] || slices.ContainsFunc(e.bases, func(b base) bool { return b.laid != 0 })
+			if slot(s) != place && got[s] == "" && !unchanged && !lost.has(s) && !allows("any-patch") {
 				return false
 			}
 		}

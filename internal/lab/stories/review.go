@@ -91,7 +91,7 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 		if listings > 1 || listings == 1 && w.outcomes[c.number].applied() {
 			return failf("office-twice", "%v is among the refused calls %d times, and %s", c, listings, w.outcomes[c.number].describe())
 		}
-		if listings == 1 || p.model.restored.has(c.number) {
+		if listings == 1 || p.model.restored.has(c.number) && allows("restore-unlists") {
 			continue
 		}
 		for _, t := range p.tablets {
@@ -126,7 +126,8 @@ func (r *refusedCall) lists(c *call) bool {
 		for s, value := range e.values {
 			had := slices.ContainsFunc(e.bases, func(b base) bool { return b.content[s] == value })
 			carried := e.op == client.OpPut && got[s] == "" && (value == e.seen[s] || had) || slot(s) == place && (value == "" || value == e.seen[s])
-			if stored(got[s]) != stored(value) && !carried {
+			unremoved := !allows("put-removes-none") && listed.Op == client.OpPatch && e.op == client.OpPut && got[s] == ""
+			if (stored(got[s]) != stored(value) || unremoved) && !carried {
 				return false
 			}
 		}

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -14,6 +15,8 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed of TestRandomStories")
 	seedCount = flag.Uint64("seeds", 60, "how many seeds it plays")
+	only      = flag.String("only", "", "the seeds that it plays instead, with commas between them")
+	deny      = flag.String("deny", "", "the allowances that the model does without, or all")
 	with      = flag.String("with", strings.Join(Ingredients, ","), "the ingredients that its stories may have")
 	without   = flag.String("without", "", "those that they may not")
 	shrinks   = flag.Int("shrink", 1, "how many failures of each kind it shrinks and shows")
@@ -23,9 +26,10 @@ var (
 func TestRandomStories(t *testing.T) {
 	allowed := slices.DeleteFunc(strings.Split(*with, ","), func(name string) bool { return slices.Contains(strings.Split(*without, ","), name) })
 	counts, failures := map[string]int{}, map[string]int{}
-	for first, end := *firstSeed, *firstSeed+*seedCount; first < end; first += seedsPerPlan {
+	Denied = strings.Split(*deny, ",")
+	for seeds := range slices.Chunk(chosenSeeds(t), seedsPerPlan) {
 		var stories []Story
-		for seed := first; seed < min(end, first+seedsPerPlan); seed++ {
+		for _, seed := range seeds {
 			stories = append(stories, Generate(seed, allowed))
 		}
 		for i, result := range Play(t, stories) {
@@ -36,9 +40,9 @@ func TestRandomStories(t *testing.T) {
 				counts["stories passed"]++
 				continue
 			}
-			t.Errorf("seed %d: %v", first+uint64(i), result.Failure)
+			t.Errorf("seed %d: %v", seeds[i], result.Failure)
 			if failures[result.Failure.Kind]++; failures[result.Failure.Kind] <= *shrinks {
-				fmt.Printf("# seed %d\n%s\n", first+uint64(i), Shrink(t, result).Transcript)
+				fmt.Printf("# seed %d\n%s\n", seeds[i], Shrink(t, result).Transcript)
 			} else if *seedCount == 1 {
 				fmt.Print(result.Transcript)
 			}
@@ -50,7 +54,18 @@ func TestRandomStories(t *testing.T) {
 	t.Logf("of %d stories, %d passed; failures: %v", *seedCount, counts["stories passed"], failures)
 }
 
+func chosenSeeds(t *testing.T) (seeds []uint64) {
+	if err := json.Unmarshal([]byte("["+*only+"]"), &seeds); err != nil {
+		t.Fatal(err)
+	}
+	for i := uint64(0); *only == "" && i < *seedCount; i++ {
+		seeds = append(seeds, *firstSeed+i)
+	}
+	return seeds
+}
+
 func TestScripts(t *testing.T) {
+	Denied = strings.Split(*deny, ",")
 	paths, err := filepath.Glob(*script)
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("there is no script %s: %v", *script, err)

@@ -28,7 +28,7 @@ func (p *player) sync(until event, count int) error {
 	if p.syncing == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		s := &syncing{cancel: cancel, result: make(chan error, 1), queued: t.live(), needs: t.needs}
-		p.syncing = s
+		p.syncing, t.synced = s, 0
 		p.model.change(func(w *world) { w.began = w.indexes() })
 		go func() { s.result <- t.Sync(ctx) }()
 	}
@@ -163,7 +163,7 @@ func (p *player) checkView() error {
 	m := p.model
 	judge := func(w *world) *Failure { return m.judgeView(w, &p.tablet.view) }
 	err := m.keep(judge)
-	if err != nil && p.copied && !m.tolerant && !slices.ContainsFunc(p.Story, func(s step) bool { return s.verb == "strict" }) {
+	if err != nil && p.copied && allows("hidden-add") && !m.tolerant && !slices.ContainsFunc(p.Story, func(s step) bool { return s.verb == "strict" }) {
 		m.tolerant = true
 		p.Counts["stories that needed the allowance for "+hiddenAdd]++
 		return m.keep(judge)
@@ -190,6 +190,9 @@ func (p *player) complete(s *syncing) {
 	if s.needs == t.needs {
 		t.settled = t.saved & s.queued
 	}
+	if !s.held {
+		t.synced = s.queued
+	}
 }
 
 // judgeParked checks that only those calls are parked that another copy of the store may have sent, "as may be a saved one after a restore".
@@ -199,7 +202,7 @@ func (p *player) judgeParked(parked set) error {
 		for earlier := range (p.model.calls[n].after & parked).each() {
 			dependent = dependent || p.model.calls[n].sharesID(p.model.calls[earlier], (*edit).guards)
 		}
-		if !p.copied || !(p.tablet.inherited|p.model.restored).has(n) && !dependent {
+		if !p.copied || !p.tablet.inherited.has(n) && !(p.model.restored.has(n) && (p.tablet.everSaved.has(n) || allows("parked-unsaved"))) && !(dependent && allows("parked-dependent")) {
 			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", p.model.calls[n])
 		}
 	}

@@ -253,5 +253,6 @@ func (p *player) readUnsaved(t *tablet) error {
 	}
 	t.saved = live &^ t.unsaved &^ t.dropped() &^ t.parked
 	t.settled &= t.saved
+	t.everSaved |= t.saved
 	return nil
 }

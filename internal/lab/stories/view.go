@@ -93,8 +93,9 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	if o.failed() || needless || c.retries&s.holds != 0 || !s.content.exists() && (v.saved.has(n) && !s.held || w.now[i].leadsTo(s.region) != s.region || v.shows(i, s.region) && (w.hasLeft(c, i) || len(m.startsIn(&w.server, c)) > 1 || m.restored.has(n))) {
 		must = false
 	}
+	must = must || !allows("hidden-edit") && v.unsaved.has(n) && o == nil && c.edits[0].op != client.OpMove && c.retries&s.holds == 0 && s.content.exists() && !v.shows(i, s.region) && s.who == w.now[i].owner(c.region) && v.synced.has(n)
 	// A store cannot tell whether its copy holds a call that another copy of it has sent.
-	unaware := (v.inherited & v.unsaved).has(n)
+	unaware := allows("laid-twice") && (v.inherited & v.unsaved).has(n)
 	if !ch.allowed(may && (!s.holds.has(n) || unaware), !must || s.holds.has(n)) {
 		return s
 	}
@@ -115,7 +116,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 			// Its record has gone, and until the server has refused it, it shows that as it was, with or without the edits before it.
 			saw := append([]content{e.seen}, m.expects(e, f).records...)
 			for past := w.now[i]; past != nil; past = past.previous {
-				if was := past.cells[e.region].content; was.exists() {
+				if was := past.cells[e.region].content; was.exists() && (past.index >= m.oldestSeen(e, w) || allows("old-version")) {
 					for earlier := range m.touching(c.after&v.live()&^past.holds, i).each() {
 						for _, e := range m.calls[earlier].edits {
 							if e.id == i && e.op != client.OpPut && e.op != client.OpDelete {
@@ -321,4 +322,14 @@ func (m *model) bases(v *view, at ref) (bases []base) {
 		return []base{{}}
 	}
 	return bases
+}
+
+// oldestSeen returns the first version that can have lain beneath an edit as it was made.
+func (m *model) oldestSeen(e *edit, w *world) (index int) {
+	for v := w.now[e.id]; v != nil; v = v.previous {
+		if slices.ContainsFunc(e.bases, func(b base) bool { return b.content == v.cells[e.region].content }) {
+			index = v.index
+		}
+	}
+	return index
 }

@@ -125,7 +125,7 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 			o.region = from
 		}
 	}
-	if (m.mayHaveLostTrack(s, c) || o.region != from && (m.recreates(c, f) || s.mayHaveParted(c, o.region))) && ch.either() {
+	if (m.mayHaveLostTrack(s, c) || o.region != from && (m.recreates(c, f) || allows("third-region") && s.mayHaveParted(c, o.region))) && ch.either() {
 		failures = []string{"moved", "deleted"}
 	}
 	var next [ids]version
@@ -236,7 +236,7 @@ func (m *model) mayHaveLostTrack(s server, c *call) bool {
 			if v.index < c.since[e.id] && e.op != client.OpMove || v.leadsTo(c.region) == c.region || v.holds.has(c.number) || m.awaitsArrival(v, e) {
 				continue
 			}
-			if now.owner(c.region) != v.owner(c.region) || m.restored.has(c.number) {
+			if now.owner(c.region) != v.owner(c.region) || m.restored.has(c.number) && allows("restore-loses-track") {
 				return v.index >= c.since[e.id]
 			}
 			// "A move does not follow a rival's move to somewhere else", even if that leads on to its target, or back.
