@@ -46,6 +46,7 @@ func simServeCommand() *cobra.Command {
 	load := machineFlags(cmd, &o.MachineOptions, "node", &o.Servers, "parts", &o.Parts)
 	pageCacheFlag(cmd, &o.Options)
 	cmd.Flags().StringVar(&o.Data, "data", "", "the server's data `folder`; a wipe event empties it, and a saved preparation replaces it")
+	cmd.Flags().StringVar(&o.Profiles, "cpu-profiles", "", "write the server's CPU profiles of the window to this `folder`")
 	cmd.Flags().StringVar(&o.Device, "network-device", "", "without --networks: play partitions, cuts and slow links with tc on this `device`, which leads to the other servers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if o.Data == "" {

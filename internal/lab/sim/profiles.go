@@ -31,18 +31,28 @@ func (l *local) takeProfiles(over context.Context, start time.Time) error {
 			return err
 		}
 		defer pprof.StopCPUProfile()
-		return l.eachKeeper(context.WithoutCancel(over), func(k *keeper, _ context.Context) error {
-			for n := 0; over.Err() == nil; n++ {
-				profile, err := k.profile(over)
-				if err != nil {
-					link.SleepUntil(over, time.Now().Add(operatorPause)) // it is down
-				} else if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("server%d-%03d.pprof", k.number, n)), profile, 0o644); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		return l.eachKeeper(context.WithoutCancel(over), func(k *keeper, _ context.Context) error { return k.takeProfiles(over, start, dir) })
 	})
+}
+
+// takeProfiles writes one server's CPU profiles into a folder, from start until the context over ends.
+func (k *keeper) takeProfiles(over context.Context, start time.Time, dir string) error {
+	if dir == "" || !link.SleepUntil(over, start) {
+		return nil
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for over.Err() == nil {
+		name := fmt.Sprintf("server%d-%04.0fs.pprof", k.number, time.Since(start).Seconds())
+		profile, err := k.profile(over)
+		if err != nil {
+			link.SleepUntil(over, time.Now().Add(operatorPause)) // it is down
+		} else if err := os.WriteFile(filepath.Join(dir, name), profile, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (k *keeper) profile(ctx context.Context) ([]byte, error) {

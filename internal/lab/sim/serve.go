@@ -25,6 +25,8 @@ type ServerOptions struct {
 	Args   []string // further flags of grouplog serve
 	Data   string   // its data folder
 	Device string   // the network device on which faults are played if there are no Networks
+
+	Profiles string // write CPU profiles of the window to this folder
 }
 
 // progress is what a keeper saves throughout the window, so that it can go on after its machine has lost power.
@@ -217,6 +219,7 @@ func (m *serverMachine) keepUntilPlayed(ctx context.Context, start time.Time) er
 	}
 	return m.options.untilPlayed(ctx, m.steps, start, func(over context.Context, group *errgroup.Group) {
 		group.Go(func() error { _, err := m.keep(over, start); return err })
+		group.Go(func() error { return m.takeProfiles(over, start, m.options.Profiles) })
 		if m.traffic != nil {
 			group.Go(func() error {
 				return m.playNetworkFaults(over, start, m.changesAhead(isOfNetwork), m.servers, m.traffic.impose)
