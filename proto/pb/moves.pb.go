@@ -612,7 +612,8 @@ type RedirectsCall struct {
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
 	Ids           []string               `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
-	From          string                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"` // the region whose redirects lead here
+	From          string                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`       // the region whose redirects lead here
+	Writers       *TableRequest          `protobuf:"bytes,7,opt,name=writers,proto3" json:"writers,omitempty"` // as SyncRequest.on_trails
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,10 +676,18 @@ func (x *RedirectsCall) GetFrom() string {
 	return ""
 }
 
+func (x *RedirectsCall) GetWriters() *TableRequest {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 type Redirects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MovedTo       map[string]string      `protobuf:"bytes,1,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by id. It is empty for a record that is here, and missing for one that is unknown or has ended
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`                                                                                       // of the shard
+	Reached       []*Reached             `protobuf:"bytes,5,rep,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +734,13 @@ func (x *Redirects) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Redirects) GetReached() []*Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
 }
 
 // Claim reserves a conflict or a refused call for one attempt to apply it in the region that its record has moved to.
@@ -841,15 +857,17 @@ const file_moves_proto_rawDesc = "" +
 	"\x04move\x18\t \x01(\x04R\x04moveJ\x04\b\x05\x10\bJ\x04\b\n" +
 	"\x10\r\"'\n" +
 	"\x03End\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bpositionJ\x04\b\x02\x10\x03\"a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bpositionJ\x04\b\x02\x10\x03\"\x96\x01\n" +
 	"\rRedirectsCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\tR\x03ids\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\tR\x04from\"\xa3\x01\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x123\n" +
+	"\awriters\x18\a \x01(\v2\x19.grouplog.v1.TableRequestR\awriters\"\xd3\x01\n" +
 	"\tRedirects\x12>\n" +
 	"\bmoved_to\x18\x01 \x03(\v2#.grouplog.v1.Redirects.MovedToEntryR\amovedTo\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x1a:\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12.\n" +
+	"\areached\x18\x05 \x03(\v2\x14.grouplog.v1.ReachedR\areached\x1a:\n" +
 	"\fMovedToEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
@@ -888,6 +906,8 @@ var file_moves_proto_goTypes = []any{
 	(*Edit)(nil),          // 13: grouplog.v1.Edit
 	(*Conflict)(nil),      // 14: grouplog.v1.Conflict
 	(*Error)(nil),         // 15: grouplog.v1.Error
+	(*TableRequest)(nil),  // 16: grouplog.v1.TableRequest
+	(*Reached)(nil),       // 17: grouplog.v1.Reached
 }
 var file_moves_proto_depIdxs = []int32{
 	12, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
@@ -898,12 +918,14 @@ var file_moves_proto_depIdxs = []int32{
 	15, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
 	0,  // 6: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
 	3,  // 7: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
-	11, // 8: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 8: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
+	11, // 9: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	17, // 10: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }

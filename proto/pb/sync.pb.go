@@ -1811,6 +1811,7 @@ type Added struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`                        // it covers the uploads after this one
 	MadeMs        []int64                `protobuf:"varint,2,rep,packed,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"` // each call's time, by the writer's clock
+	Positions     []uint64               `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"`         // and that of its receipt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,6 +1856,13 @@ func (x *Added) GetAfter() uint64 {
 func (x *Added) GetMadeMs() []int64 {
 	if x != nil {
 		return x.MadeMs
+	}
+	return nil
+}
+
+func (x *Added) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
 	}
 	return nil
 }
@@ -1927,6 +1935,7 @@ type SyncRequest struct {
 	Codecs        []Codec                `protobuf:"varint,16,rep,packed,name=codecs,proto3,enum=grouplog.v1.Codec" json:"codecs,omitempty"` // those that the device reads
 	Locate        []*RecordRef           `protobuf:"bytes,17,rep,name=locate,proto3" json:"locate,omitempty"`                                // the records that the reply's Whereabouts is to tell of
 	Capability    uint32                 `protobuf:"varint,18,opt,name=capability,proto3" json:"capability,omitempty"`                       // what the client understands, as a number of docs/protocol.md. Releases up to 0.4.0 send none
+	OnTrails      *TableRequest          `protobuf:"bytes,22,opt,name=on_trails,json=onTrails,proto3" json:"on_trails,omitempty"`            // with locate: only writers and guards, which Whereabouts is to tell of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2045,6 +2054,13 @@ func (x *SyncRequest) GetCapability() uint32 {
 	return 0
 }
 
+func (x *SyncRequest) GetOnTrails() *TableRequest {
+	if x != nil {
+		return x.OnTrails
+	}
+	return nil
+}
+
 // RecordRef names a record.
 type RecordRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2111,6 +2127,7 @@ type Whereabouts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stays         []bool                 `protobuf:"varint,1,rep,packed,name=stays,proto3" json:"stays,omitempty"`            // in the order asked. False if the record has left or is leaving, is deleted, is unreadable to the token, or is not found in time
 	MovedTo       []string               `protobuf:"bytes,2,rep,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // likewise: the region in which an edit of the record would end up, which may be its own. Empty if unknown. 0.4.0 sends none
+	Left          []*Whereabouts_Left    `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`                      // answers SyncRequest.on_trails, for each region that those records have left
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2155,6 +2172,13 @@ func (x *Whereabouts) GetStays() []bool {
 func (x *Whereabouts) GetMovedTo() []string {
 	if x != nil {
 		return x.MovedTo
+	}
+	return nil
+}
+
+func (x *Whereabouts) GetLeft() []*Whereabouts_Left {
+	if x != nil {
+		return x.Left
 	}
 	return nil
 }
@@ -2740,6 +2764,58 @@ func (x *Upload_Predecessor) GetSum() uint64 {
 	return 0
 }
 
+type Whereabouts_Left struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Reached       []*Reached             `protobuf:"bytes,2,rep,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts_Left) Reset() {
+	*x = Whereabouts_Left{}
+	mi := &file_sync_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts_Left) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts_Left) ProtoMessage() {}
+
+func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts_Left.ProtoReflect.Descriptor instead.
+func (*Whereabouts_Left) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{21, 0}
+}
+
+func (x *Whereabouts_Left) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Whereabouts_Left) GetReached() []*Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
 var File_sync_proto protoreflect.FileDescriptor
 
 const file_sync_proto_rawDesc = "" +
@@ -2927,13 +3003,14 @@ const file_sync_proto_rawDesc = "" +
 	"\vbegun_edits\x18\x04 \x01(\rR\n" +
 	"begunEdits\x12(\n" +
 	"\x05added\x18\x05 \x01(\v2\x12.grouplog.v1.AddedR\x05added\x12\x18\n" +
-	"\aguarded\x18\x06 \x01(\bR\aguarded\"6\n" +
+	"\aguarded\x18\x06 \x01(\bR\aguarded\"T\n" +
 	"\x05Added\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x17\n" +
-	"\amade_ms\x18\x02 \x03(\x03R\x06madeMs\"1\n" +
+	"\amade_ms\x18\x02 \x03(\x03R\x06madeMs\x12\x1c\n" +
+	"\tpositions\x18\x03 \x03(\x04R\tpositions\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\x88\x03\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xc0\x03\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x06tables\x18\x02 \x03(\v2\x19.grouplog.v1.TableRequestR\x06tables\x12\x16\n" +
@@ -2951,14 +3028,19 @@ const file_sync_proto_rawDesc = "" +
 	"\x06locate\x18\x11 \x03(\v2\x16.grouplog.v1.RecordRefR\x06locate\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x12 \x01(\rR\n" +
-	"capability\"G\n" +
+	"capability\x126\n" +
+	"\ton_trails\x18\x16 \x01(\v2\x19.grouplog.v1.TableRequestR\bonTrails\"G\n" +
 	"\tRecordRef\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\">\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xc1\x01\n" +
 	"\vWhereabouts\x12\x14\n" +
 	"\x05stays\x18\x01 \x03(\bR\x05stays\x12\x19\n" +
-	"\bmoved_to\x18\x02 \x03(\tR\amovedTo\"\xda\x01\n" +
+	"\bmoved_to\x18\x02 \x03(\tR\amovedTo\x121\n" +
+	"\x04left\x18\x03 \x03(\v2\x1d.grouplog.v1.Whereabouts.LeftR\x04left\x1aN\n" +
+	"\x04Left\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
+	"\areached\x18\x02 \x03(\v2\x14.grouplog.v1.ReachedR\areached\"\xda\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -3026,7 +3108,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                 // 0: grouplog.v1.Codec
 	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
@@ -3060,6 +3142,7 @@ var file_sync_proto_goTypes = []any{
 	(*Commit)(nil),             // 29: grouplog.v1.Commit
 	(*TableEnd)(nil),           // 30: grouplog.v1.TableEnd
 	(*Upload_Predecessor)(nil), // 31: grouplog.v1.Upload.Predecessor
+	(*Whereabouts_Left)(nil),   // 32: grouplog.v1.Whereabouts.Left
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -3087,17 +3170,20 @@ var file_sync_proto_depIdxs = []int32{
 	18, // 22: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
 	0,  // 23: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
 	23, // 24: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	21, // 25: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	19, // 26: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	3,  // 27: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	27, // 28: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 29: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 30: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 25: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
+	32, // 26: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	21, // 27: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	19, // 28: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	3,  // 29: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	27, // 30: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 31: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 32: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	19, // 33: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -3116,7 +3202,7 @@ func file_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
