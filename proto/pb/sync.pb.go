@@ -1806,12 +1806,12 @@ func (x *Reached) GetGuarded() bool {
 	return false
 }
 
-// Added lists the calls with an add or an append that have applied in a writer's latest uploads to a region.
+// Added lists the adds and appends that have applied in a writer's latest uploads to a region.
 type Added struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`                        // it covers the uploads after this one
-	MadeMs        []int64                `protobuf:"varint,2,rep,packed,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"` // each call's time, by the writer's clock
-	Positions     []uint64               `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"`         // and that of its receipt
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`                // it covers the uploads after this one
+	Marks         []uint64               `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`        // of each: the XXH64 of its type, a zero byte and its id, plus its call's time in milliseconds
+	Positions     []uint64               `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"` // of each one's receipt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1853,9 +1853,9 @@ func (x *Added) GetAfter() uint64 {
 	return 0
 }
 
-func (x *Added) GetMadeMs() []int64 {
+func (x *Added) GetMarks() []uint64 {
 	if x != nil {
-		return x.MadeMs
+		return x.Marks
 	}
 	return nil
 }
@@ -3003,10 +3003,10 @@ const file_sync_proto_rawDesc = "" +
 	"\vbegun_edits\x18\x04 \x01(\rR\n" +
 	"begunEdits\x12(\n" +
 	"\x05added\x18\x05 \x01(\v2\x12.grouplog.v1.AddedR\x05added\x12\x18\n" +
-	"\aguarded\x18\x06 \x01(\bR\aguarded\"T\n" +
+	"\aguarded\x18\x06 \x01(\bR\aguarded\"Q\n" +
 	"\x05Added\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x17\n" +
-	"\amade_ms\x18\x02 \x03(\x03R\x06madeMs\x12\x1c\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05marks\x18\x02 \x03(\x06R\x05marks\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\x04R\tpositions\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
