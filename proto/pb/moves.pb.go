@@ -41,6 +41,7 @@ type Move struct {
 	Request       string                 `protobuf:"bytes,23,opt,name=request,proto3" json:"request,omitempty"`                    // the hash under which the receipt of a review with an idempotency key is kept
 	Attempt       uint64                 `protobuf:"fixed64,24,opt,name=attempt,proto3" json:"attempt,omitempty"`                  // in place of reviews, if another region lists the call
 	Author        string                 `protobuf:"bytes,25,opt,name=author,proto3" json:"author,omitempty"`                      // of the call that it reviews, if the history is to name them. The submission names the reviewer, for the target's rules
+	Revision      uint64                 `protobuf:"varint,26,opt,name=revision,proto3" json:"revision,omitempty"`                 // of the departure; 0: position, as before cluster format 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *Move) GetAuthor() string {
 		return x.Author
 	}
 	return ""
+}
+
+func (x *Move) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // Moves is a shard's moves that have not ended.
@@ -809,7 +817,7 @@ var File_moves_proto protoreflect.FileDescriptor
 const file_moves_proto_rawDesc = "" +
 	"\n" +
 	"\vmoves.proto\x12\vgrouplog.v1\x1a\vstore.proto\x1a\n" +
-	"sync.proto\"\xb7\x03\n" +
+	"sync.proto\"\xd3\x03\n" +
 	"\x04Move\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
 	"\n" +
@@ -827,7 +835,8 @@ const file_moves_proto_rawDesc = "" +
 	"\bconflict\x18\x16 \x01(\v2\x15.grouplog.v1.ConflictR\bconflict\x12\x18\n" +
 	"\arequest\x18\x17 \x01(\tR\arequest\x12\x18\n" +
 	"\aattempt\x18\x18 \x01(\x06R\aattempt\x12\x16\n" +
-	"\x06author\x18\x19 \x01(\tR\x06author\"0\n" +
+	"\x06author\x18\x19 \x01(\tR\x06author\x12\x1a\n" +
+	"\brevision\x18\x1a \x01(\x04R\brevision\"0\n" +
 	"\x05Moves\x12'\n" +
 	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"p\n" +
 	"\aArrival\x12%\n" +

@@ -432,6 +432,136 @@ func (x *History) GetChanges() []*History_Change {
 	return nil
 }
 
+// Revisions is how a shard numbers its changes. internal/data/decide/revisions.go explains it.
+type Revisions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`   // a call's revision, less its position
+	Limit         uint64                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`     // the highest revision that it has reserved
+	Settled       uint64                 `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"` // the position through which creates have their revisions
+	Steps         uint64                 `protobuf:"varint,4,opt,name=steps,proto3" json:"steps,omitempty"`     // how many revisions any record that was created since may need; 0 if there is none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revisions) Reset() {
+	*x = Revisions{}
+	mi := &file_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revisions) ProtoMessage() {}
+
+func (x *Revisions) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revisions.ProtoReflect.Descriptor instead.
+func (*Revisions) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Revisions) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Revisions) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Revisions) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
+func (x *Revisions) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+// Settlement gives the first revision of the records that were created after the settlement before it, and through a position.
+type Settlement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // no later change refers to it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Settlement) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Settlement) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Settlement) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Watermark is how far one writer has got in one region.
 type Watermark struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -452,7 +582,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +594,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +607,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Watermark) GetLast() uint64 {
@@ -561,7 +691,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +703,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +716,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -617,7 +747,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +759,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +772,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetSequence() uint64 {
@@ -693,7 +823,7 @@ type StoredReceipt struct {
 
 func (x *StoredReceipt) Reset() {
 	*x = StoredReceipt{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +835,7 @@ func (x *StoredReceipt) String() string {
 func (*StoredReceipt) ProtoMessage() {}
 
 func (x *StoredReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +848,7 @@ func (x *StoredReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReceipt.ProtoReflect.Descriptor instead.
 func (*StoredReceipt) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredReceipt) GetSum() uint64 {
@@ -770,7 +900,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +912,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +925,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Submission) GetDevice() string {
@@ -891,7 +1021,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1033,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1046,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 type UploadCall struct {
@@ -928,7 +1058,7 @@ type UploadCall struct {
 
 func (x *UploadCall) Reset() {
 	*x = UploadCall{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1070,7 @@ func (x *UploadCall) String() string {
 func (*UploadCall) ProtoMessage() {}
 
 func (x *UploadCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1083,7 @@ func (x *UploadCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCall.ProtoReflect.Descriptor instead.
 func (*UploadCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadCall) GetSubmissions() []*Submission {
@@ -973,7 +1103,7 @@ type UploadReply struct {
 
 func (x *UploadReply) Reset() {
 	*x = UploadReply{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1115,7 @@ func (x *UploadReply) String() string {
 func (*UploadReply) ProtoMessage() {}
 
 func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1128,7 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
 func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UploadReply) GetReceipts() []*Receipt {
@@ -1026,7 +1156,7 @@ type RegroupTotals struct {
 
 func (x *RegroupTotals) Reset() {
 	*x = RegroupTotals{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1168,7 @@ func (x *RegroupTotals) String() string {
 func (*RegroupTotals) ProtoMessage() {}
 
 func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1181,7 @@ func (x *RegroupTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegroupTotals.ProtoReflect.Descriptor instead.
 func (*RegroupTotals) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegroupTotals) GetSplits() uint64 {
@@ -1079,7 +1209,7 @@ type TrimCall struct {
 
 func (x *TrimCall) Reset() {
 	*x = TrimCall{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1221,7 @@ func (x *TrimCall) String() string {
 func (*TrimCall) ProtoMessage() {}
 
 func (x *TrimCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1234,7 @@ func (x *TrimCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimCall.ProtoReflect.Descriptor instead.
 func (*TrimCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrimCall) GetBeforeMs() int64 {
@@ -1137,7 +1267,7 @@ type TrimReply struct {
 
 func (x *TrimReply) Reset() {
 	*x = TrimReply{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1279,7 @@ func (x *TrimReply) String() string {
 func (*TrimReply) ProtoMessage() {}
 
 func (x *TrimReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1292,7 @@ func (x *TrimReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimReply.ProtoReflect.Descriptor instead.
 func (*TrimReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrimReply) GetHorizon() uint64 {
@@ -1192,7 +1322,7 @@ type TablesCall struct {
 
 func (x *TablesCall) Reset() {
 	*x = TablesCall{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1334,7 @@ func (x *TablesCall) String() string {
 func (*TablesCall) ProtoMessage() {}
 
 func (x *TablesCall) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1347,7 @@ func (x *TablesCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesCall.ProtoReflect.Descriptor instead.
 func (*TablesCall) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TablesCall) GetShard() uint32 {
@@ -1311,7 +1441,7 @@ type TablesHeader struct {
 
 func (x *TablesHeader) Reset() {
 	*x = TablesHeader{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1453,7 @@ func (x *TablesHeader) String() string {
 func (*TablesHeader) ProtoMessage() {}
 
 func (x *TablesHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1466,7 @@ func (x *TablesHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesHeader.ProtoReflect.Descriptor instead.
 func (*TablesHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TablesHeader) GetSnapshotBytes() uint64 {
@@ -1392,7 +1522,7 @@ type Erased struct {
 
 func (x *Erased) Reset() {
 	*x = Erased{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1534,7 @@ func (x *Erased) String() string {
 func (*Erased) ProtoMessage() {}
 
 func (x *Erased) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1547,7 @@ func (x *Erased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erased.ProtoReflect.Descriptor instead.
 func (*Erased) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Erased) GetPosition() uint64 {
@@ -1447,7 +1577,7 @@ type TableETags struct {
 
 func (x *TableETags) Reset() {
 	*x = TableETags{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1589,7 @@ func (x *TableETags) String() string {
 func (*TableETags) ProtoMessage() {}
 
 func (x *TableETags) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1602,7 @@ func (x *TableETags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableETags.ProtoReflect.Descriptor instead.
 func (*TableETags) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableETags) GetEtags() []uint64 {
@@ -1515,7 +1645,7 @@ type CallReply struct {
 
 func (x *CallReply) Reset() {
 	*x = CallReply{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1657,7 @@ func (x *CallReply) String() string {
 func (*CallReply) ProtoMessage() {}
 
 func (x *CallReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1670,7 @@ func (x *CallReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReply.ProtoReflect.Descriptor instead.
 func (*CallReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CallReply) GetReply() []byte {
@@ -1585,7 +1715,7 @@ type LocalState_Snapshot struct {
 
 func (x *LocalState_Snapshot) Reset() {
 	*x = LocalState_Snapshot{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1727,7 @@ func (x *LocalState_Snapshot) String() string {
 func (*LocalState_Snapshot) ProtoMessage() {}
 
 func (x *LocalState_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1846,7 @@ type History_Table struct {
 
 func (x *History_Table) Reset() {
 	*x = History_Table{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1858,7 @@ func (x *History_Table) String() string {
 func (*History_Table) ProtoMessage() {}
 
 func (x *History_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,19 +1910,22 @@ type History_Record struct {
 	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	MovedTo   string                 `protobuf:"bytes,4,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	MovedFrom string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
-	Revision  uint64                 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"` // of a departure, which commits after its arrival and must sort before it; 0: the call's position
+	Revision  uint64                 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"` // of a departure, which commits after its arrival and must sort before it; 0: the call's
 	// These are set for types that keep previous values.
 	Previous      []byte            `protobuf:"bytes,7,opt,name=previous,proto3,oneof" json:"previous,omitempty"`                                // the patch that undoes the change; for a record that is gone, its body
 	PreviousPlace *string           `protobuf:"bytes,8,opt,name=previous_place,json=previousPlace,proto3,oneof" json:"previous_place,omitempty"` // if that has changed, or the record is gone
 	Created       bool              `protobuf:"varint,9,opt,name=created,proto3" json:"created,omitempty"`
 	AppendedAt    map[string]uint32 `protobuf:"bytes,10,rep,name=appended_at,json=appendedAt,proto3" json:"appended_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by field, how many items a list had that the log gives by its new ones
+	// A record whose first revision was not settled yet: the position of its create, and how far above that this change is.
+	PendingSince  uint64 `protobuf:"varint,11,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
+	Step          uint64 `protobuf:"varint,12,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History_Record) Reset() {
 	*x = History_Record{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1937,7 @@ func (x *History_Record) String() string {
 func (*History_Record) ProtoMessage() {}
 
 func (x *History_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,6 +2023,20 @@ func (x *History_Record) GetAppendedAt() map[string]uint32 {
 	return nil
 }
 
+func (x *History_Record) GetPendingSince() uint64 {
+	if x != nil {
+		return x.PendingSince
+	}
+	return 0
+}
+
+func (x *History_Record) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 // Change is one upload. Its calls count from 0 and have consecutive positions. store.Calls gives them one by one.
 type History_Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1900,13 +2047,15 @@ type History_Change struct {
 	User          string                 `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`                             // the author, if that is not the device
 	MadeMs        []int64                `protobuf:"zigzag64,6,rep,packed,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"` // each call's time by its writer's clock, less that of the call before
 	Records       []*History_Record      `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	Revision      uint64                 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`        // of the first call; 0: its position, as before cluster format 5
+	Creating      []uint32               `protobuf:"varint,9,rep,packed,name=creating,proto3" json:"creating,omitempty"` // the calls whose puts take their revisions from a Settlement, unless a Record gives one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History_Change) Reset() {
 	*x = History_Change{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2067,7 @@ func (x *History_Change) String() string {
 func (*History_Change) ProtoMessage() {}
 
 func (x *History_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,6 +2132,20 @@ func (x *History_Change) GetRecords() []*History_Record {
 	return nil
 }
 
+func (x *History_Change) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *History_Change) GetCreating() []uint32 {
+	if x != nil {
+		return x.Creating
+	}
+	return nil
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
@@ -2034,7 +2197,7 @@ const file_store_proto_rawDesc = "" +
 	"\bsegments\x18\v \x03(\rR\bsegments\x12\x18\n" +
 	"\aoffsets\x18\f \x03(\rR\aoffsets\x12&\n" +
 	"\x0fshard_log_bytes\x18\r \x01(\x04R\rshardLogBytesB\b\n" +
-	"\x06_model\"\xf9\x06\n" +
+	"\x06_model\"\xea\a\n" +
 	"\aHistory\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x125\n" +
@@ -2043,7 +2206,7 @@ const file_store_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\x04R\x06groups\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x14\n" +
-	"\x05calls\x18\x04 \x03(\rR\x05calls\x1a\xaa\x03\n" +
+	"\x05calls\x18\x04 \x03(\rR\x05calls\x1a\xe3\x03\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\rR\x04call\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -2057,12 +2220,14 @@ const file_store_proto_rawDesc = "" +
 	"\acreated\x18\t \x01(\bR\acreated\x12L\n" +
 	"\vappended_at\x18\n" +
 	" \x03(\v2+.grouplog.v1.History.Record.AppendedAtEntryR\n" +
-	"appendedAt\x1a=\n" +
+	"appendedAt\x12#\n" +
+	"\rpending_since\x18\v \x01(\x04R\fpendingSince\x12\x12\n" +
+	"\x04step\x18\f \x01(\x04R\x04step\x1a=\n" +
 	"\x0fAppendedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\v\n" +
 	"\t_previousB\x11\n" +
-	"\x0f_previous_place\x1a\xec\x01\n" +
+	"\x0f_previous_place\x1a\xa4\x02\n" +
 	"\x06Change\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x16\n" +
@@ -2070,7 +2235,19 @@ const file_store_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x03(\v2\x1a.grouplog.v1.History.TableR\x06tables\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x17\n" +
 	"\amade_ms\x18\x06 \x03(\x12R\x06madeMs\x125\n" +
-	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\"\xfb\x02\n" +
+	"\arecords\x18\a \x03(\v2\x1b.grouplog.v1.History.RecordR\arecords\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\x12\x1a\n" +
+	"\bcreating\x18\t \x03(\rR\bcreating\"i\n" +
+	"\tRevisions\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\x04R\asettled\x12\x14\n" +
+	"\x05steps\x18\x04 \x01(\x04R\x05steps\"^\n" +
+	"\n" +
+	"Settlement\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xfb\x02\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x19\n" +
 	"\blast_sum\x18\x02 \x01(\x06R\alastSum\x12\x1a\n" +
@@ -2190,7 +2367,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_store_proto_goTypes = []any{
 	(*TableInfo)(nil),           // 0: grouplog.v1.TableInfo
 	(*ModelReview)(nil),         // 1: grouplog.v1.ModelReview
@@ -2198,60 +2375,62 @@ var file_store_proto_goTypes = []any{
 	(*GroupInfo)(nil),           // 3: grouplog.v1.GroupInfo
 	(*LocalState)(nil),          // 4: grouplog.v1.LocalState
 	(*History)(nil),             // 5: grouplog.v1.History
-	(*Watermark)(nil),           // 6: grouplog.v1.Watermark
-	(*EpochStart)(nil),          // 7: grouplog.v1.EpochStart
-	(*Progress)(nil),            // 8: grouplog.v1.Progress
-	(*StoredReceipt)(nil),       // 9: grouplog.v1.StoredReceipt
-	(*Submission)(nil),          // 10: grouplog.v1.Submission
-	(*Holdings)(nil),            // 11: grouplog.v1.Holdings
-	(*UploadCall)(nil),          // 12: grouplog.v1.UploadCall
-	(*UploadReply)(nil),         // 13: grouplog.v1.UploadReply
-	(*RegroupTotals)(nil),       // 14: grouplog.v1.RegroupTotals
-	(*TrimCall)(nil),            // 15: grouplog.v1.TrimCall
-	(*TrimReply)(nil),           // 16: grouplog.v1.TrimReply
-	(*TablesCall)(nil),          // 17: grouplog.v1.TablesCall
-	(*TablesHeader)(nil),        // 18: grouplog.v1.TablesHeader
-	(*Erased)(nil),              // 19: grouplog.v1.Erased
-	(*TableETags)(nil),          // 20: grouplog.v1.TableETags
-	(*CallReply)(nil),           // 21: grouplog.v1.CallReply
-	(*LocalState_Snapshot)(nil), // 22: grouplog.v1.LocalState.Snapshot
-	(*History_Table)(nil),       // 23: grouplog.v1.History.Table
-	(*History_Record)(nil),      // 24: grouplog.v1.History.Record
-	(*History_Change)(nil),      // 25: grouplog.v1.History.Change
-	nil,                         // 26: grouplog.v1.History.Record.AppendedAtEntry
-	(*Range)(nil),               // 27: grouplog.v1.Range
-	(*Receipt)(nil),             // 28: grouplog.v1.Receipt
-	(*Added)(nil),               // 29: grouplog.v1.Added
-	(*Upload)(nil),              // 30: grouplog.v1.Upload
-	(*TableRequest)(nil),        // 31: grouplog.v1.TableRequest
-	(*TableEnd)(nil),            // 32: grouplog.v1.TableEnd
-	(*Error)(nil),               // 33: grouplog.v1.Error
+	(*Revisions)(nil),           // 6: grouplog.v1.Revisions
+	(*Settlement)(nil),          // 7: grouplog.v1.Settlement
+	(*Watermark)(nil),           // 8: grouplog.v1.Watermark
+	(*EpochStart)(nil),          // 9: grouplog.v1.EpochStart
+	(*Progress)(nil),            // 10: grouplog.v1.Progress
+	(*StoredReceipt)(nil),       // 11: grouplog.v1.StoredReceipt
+	(*Submission)(nil),          // 12: grouplog.v1.Submission
+	(*Holdings)(nil),            // 13: grouplog.v1.Holdings
+	(*UploadCall)(nil),          // 14: grouplog.v1.UploadCall
+	(*UploadReply)(nil),         // 15: grouplog.v1.UploadReply
+	(*RegroupTotals)(nil),       // 16: grouplog.v1.RegroupTotals
+	(*TrimCall)(nil),            // 17: grouplog.v1.TrimCall
+	(*TrimReply)(nil),           // 18: grouplog.v1.TrimReply
+	(*TablesCall)(nil),          // 19: grouplog.v1.TablesCall
+	(*TablesHeader)(nil),        // 20: grouplog.v1.TablesHeader
+	(*Erased)(nil),              // 21: grouplog.v1.Erased
+	(*TableETags)(nil),          // 22: grouplog.v1.TableETags
+	(*CallReply)(nil),           // 23: grouplog.v1.CallReply
+	(*LocalState_Snapshot)(nil), // 24: grouplog.v1.LocalState.Snapshot
+	(*History_Table)(nil),       // 25: grouplog.v1.History.Table
+	(*History_Record)(nil),      // 26: grouplog.v1.History.Record
+	(*History_Change)(nil),      // 27: grouplog.v1.History.Change
+	nil,                         // 28: grouplog.v1.History.Record.AppendedAtEntry
+	(*Range)(nil),               // 29: grouplog.v1.Range
+	(*Receipt)(nil),             // 30: grouplog.v1.Receipt
+	(*Added)(nil),               // 31: grouplog.v1.Added
+	(*Upload)(nil),              // 32: grouplog.v1.Upload
+	(*TableRequest)(nil),        // 33: grouplog.v1.TableRequest
+	(*TableEnd)(nil),            // 34: grouplog.v1.TableEnd
+	(*Error)(nil),               // 35: grouplog.v1.Error
 }
 var file_store_proto_depIdxs = []int32{
-	27, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
-	22, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
-	25, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
-	28, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
-	8,  // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
-	7,  // 5: grouplog.v1.Watermark.epochs:type_name -> grouplog.v1.EpochStart
-	29, // 6: grouplog.v1.Watermark.added:type_name -> grouplog.v1.Added
-	28, // 7: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
-	28, // 8: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
-	9,  // 9: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
-	30, // 10: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
-	11, // 11: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
-	10, // 12: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
-	28, // 13: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
-	31, // 14: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
+	29, // 0: grouplog.v1.GroupInfo.range:type_name -> grouplog.v1.Range
+	24, // 1: grouplog.v1.LocalState.snapshots:type_name -> grouplog.v1.LocalState.Snapshot
+	27, // 2: grouplog.v1.History.changes:type_name -> grouplog.v1.History.Change
+	30, // 3: grouplog.v1.Watermark.last_receipt:type_name -> grouplog.v1.Receipt
+	10, // 4: grouplog.v1.Watermark.unfinished:type_name -> grouplog.v1.Progress
+	9,  // 5: grouplog.v1.Watermark.epochs:type_name -> grouplog.v1.EpochStart
+	31, // 6: grouplog.v1.Watermark.added:type_name -> grouplog.v1.Added
+	30, // 7: grouplog.v1.Progress.receipt:type_name -> grouplog.v1.Receipt
+	30, // 8: grouplog.v1.StoredReceipt.receipt:type_name -> grouplog.v1.Receipt
+	11, // 9: grouplog.v1.StoredReceipt.others:type_name -> grouplog.v1.StoredReceipt
+	32, // 10: grouplog.v1.Submission.upload:type_name -> grouplog.v1.Upload
+	13, // 11: grouplog.v1.Submission.holdings:type_name -> grouplog.v1.Holdings
+	12, // 12: grouplog.v1.UploadCall.submissions:type_name -> grouplog.v1.Submission
+	30, // 13: grouplog.v1.UploadReply.receipts:type_name -> grouplog.v1.Receipt
+	33, // 14: grouplog.v1.TablesCall.tables:type_name -> grouplog.v1.TableRequest
 	2,  // 15: grouplog.v1.TablesCall.encoding:type_name -> grouplog.v1.Encoding
-	31, // 16: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
-	32, // 17: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
-	19, // 18: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
-	19, // 19: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
-	33, // 20: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
-	26, // 21: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
-	23, // 22: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
-	24, // 23: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
+	33, // 16: grouplog.v1.TablesHeader.next:type_name -> grouplog.v1.TableRequest
+	34, // 17: grouplog.v1.TablesHeader.refused:type_name -> grouplog.v1.TableEnd
+	21, // 18: grouplog.v1.TablesHeader.erased:type_name -> grouplog.v1.Erased
+	21, // 19: grouplog.v1.TableETags.erased:type_name -> grouplog.v1.Erased
+	35, // 20: grouplog.v1.CallReply.error:type_name -> grouplog.v1.Error
+	28, // 21: grouplog.v1.History.Record.appended_at:type_name -> grouplog.v1.History.Record.AppendedAtEntry
+	25, // 22: grouplog.v1.History.Change.tables:type_name -> grouplog.v1.History.Table
+	26, // 23: grouplog.v1.History.Change.records:type_name -> grouplog.v1.History.Record
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -2265,15 +2444,15 @@ func file_store_proto_init() {
 		return
 	}
 	file_sync_proto_init()
-	file_store_proto_msgTypes[22].OneofWrappers = []any{}
 	file_store_proto_msgTypes[24].OneofWrappers = []any{}
+	file_store_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
