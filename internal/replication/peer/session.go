@@ -17,6 +17,7 @@ type session struct {
 	since time.Time
 	health
 	bulkToken chan struct{} // holds a token unless a sender waits for room
+	marker    atomic.Uint64 // the latest that it has carried
 
 	probingPort, portClosed atomic.Bool               // the peer's; see watchPort
 	toldPortClosed          atomic.Pointer[time.Time] // this node's
@@ -45,6 +46,9 @@ func newSession(l *link, c *conn) *session {
 func (s *session) send(f frame) error {
 	if s.ctx.Err() != nil {
 		return s.link.unreachable(context.Cause(s.ctx))
+	}
+	if err := s.sendMarker(); err != nil {
+		return err
 	}
 	return s.write(f)
 }

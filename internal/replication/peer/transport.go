@@ -26,6 +26,7 @@ type Transport struct {
 	wg        sync.WaitGroup
 	piggyback atomic.Pointer[func(NodeID)]
 	linkCount atomic.Int64
+	markers   markers
 
 	mu       sync.RWMutex // guards the fields below
 	started  bool
@@ -67,6 +68,7 @@ func New(cfg Config) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.Handle(methodReaches, t.serveReaches)
 	t.HandleMessage(methodPortClosed, t.hearPortClosed)
+	t.HandleMessage(methodMarker, t.markers.hear)
 	t.HandleStream(methodFill, serveFill)
 	t.HandleStream(methodOtherLinks, t.serveOtherLinks)
 	return t

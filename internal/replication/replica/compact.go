@@ -46,8 +46,9 @@ func (h *Host) startCompaction() {
 	if h.compacting || size < retain+most/2 {
 		return
 	}
-	cut, overrun := h.wal.Cut(retain), size > overrunFactor*most
-	if overrun || !slices.ContainsFunc(h.ordered, func(g *raftGroup) bool { return g.followerNeeds(cut) }) {
+	cut, worthIt := h.spareKept(h.wal.Cut(retain))
+	overrun := size > overrunFactor*most
+	if overrun || worthIt && !slices.ContainsFunc(h.ordered, func(g *raftGroup) bool { return g.followerNeeds(cut) }) {
 		h.flushAndCompact(cut, overrun)
 	}
 }

@@ -24,6 +24,7 @@
 //	barrier.go                  quorum reads, which need no leader
 //	membership.go, lifecycle.go one change of members at a time, and tombstones
 //	compact.go, expiry.go       dropping the log by size and by age
+//	readlog.go                  committed entries for a continuous backup
 //	snapshot.go, catchup.go     replicas that are far behind
 //	handshake.go, identity.go   finding an old disk by what peers remember of it
 //	mark.go, verify.go          proving a disk current, and the way back for one that cannot be

@@ -73,6 +73,7 @@ type Host struct {
 	compacting      bool
 	expireAt        time.Time // when old segments are next looked for
 	absences        absences
+	keptAfter       map[ShardID]uint64 // see KeepEntries
 	inquiring       bool
 	absent          []NodeID // as the operator has declared
 	reportedWaiting []NodeID // as last logged
