@@ -5,58 +5,19 @@ package files_test
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/grouplog/grouplog/internal/lab/localbucket"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/files"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 )
-
-// startSeaweed runs SeaweedFS on loopback, and makes a bucket there.
-func startSeaweed(s site) (files.Bucket, *minio.Client) {
-	weed, err := exec.LookPath("weed")
-	if err != nil {
-		s.t.Skip("this needs SeaweedFS's `weed` on the PATH: micromamba install -c conda-forge seaweedfs")
-	}
-	dir := s.t.TempDir()
-	config := filepath.Join(dir, "s3.json")
-	must(s.t, os.WriteFile(config, []byte(`{"identities":[{"name":"test","actions":["Admin","Read","Write","List"],
-		"credentials":[{"accessKey":"access","secretKey":"not-for-the-audit-log"}]}]}`), 0o600))
-	args, address := []string{
-		"server", "-dir=" + dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=32",
-		"-s3", "-s3.config=" + config, "-s3.port.iceberg=0",
-	}, ""
-	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		address = localcluster.FreeAddress(s.t)
-		_, port, _ := net.SplitHostPort(address)
-		args = append(args, fmt.Sprintf("-%s=%s", flag, port))
-	}
-	var log bytes.Buffer
-	server := exec.Command(weed, args...)
-	server.Dir, server.Stderr = dir, &log
-	must(s.t, server.Start())
-	s.t.Cleanup(func() {
-		_, _ = server.Process.Kill(), server.Wait()
-		if s.t.Failed() {
-			s.t.Logf("%s", log.Bytes()[max(log.Len()-2000, 0):])
-		}
-	})
-	bucket := files.Bucket{Endpoint: "http://" + address, Name: "photos", AccessKey: "access", SecretKey: "not-for-the-audit-log"}
-	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(bucket.AccessKey, bucket.SecretKey, ""), Region: "us-east-1", MaxRetries: 1})
-	must(s.t, err)
-	s.Eventually("SeaweedFS is up", func() bool { return client.MakeBucket(s.Ctx, bucket.Name, minio.MakeBucketOptions{}) == nil })
-	return bucket, client
-}
 
 func objectsOf(ctx context.Context, client *minio.Client, p photo) (n int) {
 	for object := range client.ListObjectsIter(ctx, "photos", minio.ListObjectsOptions{Recursive: true}) {
@@ -68,7 +29,7 @@ func objectsOf(ctx context.Context, client *minio.Client, p photo) (n int) {
 // Versioning is turned on behind the cluster's back, and one object has been hidden by a delete marker, as release 0.4.0 left them.
 func TestDeletedFilesLeaveABucketThatKeepsVersions(t *testing.T) {
 	s := newSite(t, localcluster.Options{Nodes: 1})
-	bucket, store := startSeaweed(s)
+	bucket, store := localbucket.Start(t)
 	s.set(files.Settings{Bucket: &bucket})
 	ana := s.user("ana")
 	unversioned := ana.attach(100)
@@ -96,7 +57,7 @@ func TestDeletedFilesLeaveABucketThatKeepsVersions(t *testing.T) {
 
 func TestBucketOnSeaweedFS(t *testing.T) {
 	s := newSite(t, localcluster.Options{Nodes: 3})
-	bucket, store := startSeaweed(s)
+	bucket, store := localbucket.Start(t)
 	ana, old, fresh, deleted := s.user("ana"), newPhoto(1<<20), newPhoto(5<<20), newPhoto(100)
 	ana.name("north", "old", old)
 	ana.upload(old)
