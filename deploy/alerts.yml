@@ -66,6 +66,21 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Tablets are still held off after a restore"}
+      - alert: GrouplogBackupLate
+        expr: min by (job) (grouplog_backup_age_seconds) > 3 * max by (job) (grouplog_backup_period_seconds)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The newest backup is {{ $value | humanizeDuration }} old"}
+      - alert: GrouplogBackupPaused
+        expr: max by (job) (grouplog_backup_paused) == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "Backups have not been started again after a restore"}
+      - alert: GrouplogBackupLacksFiles
+        expr: min by (job) (grouplog_backup_files_lacking) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The backup lacks {{ $value }} attachments"}
       - alert: GrouplogUpgradeIncomplete
         expr: min by (job) (grouplog_upgraded) == 0
         for: 2h

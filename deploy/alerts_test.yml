@@ -156,3 +156,22 @@ tests:
           - {labels: '{alertname="GrouplogCertificateExpiring", severity="warning"}', value: 1}
           - {labels: '{alertname="GrouplogPublicCertificateExpiring", severity="warning"}', value: 1}
           - {labels: '{alertname="GrouplogOperatorCredentialRefused", severity="info"}', value: 1}
+  - name: backups fall behind
+    interval: 1m
+    input_series:
+      - {series: 'grouplog_ready{job="grouplog", instance="a"}', values: '1x200'}
+      - {series: 'grouplog_backup_period_seconds{job="grouplog", instance="a"}', values: '60x200'}
+      - {series: 'grouplog_backup_age_seconds{job="grouplog", instance="a"}', values: '70x10 70+60x100'}
+      - {series: 'grouplog_backup_age_seconds{job="grouplog", instance="cut off"}', values: '0+60x200'}
+      - {series: 'grouplog_backup_files_lacking{job="grouplog", instance="a"}', values: '2x200'}
+      - {series: 'grouplog_backup_paused{job="restored", instance="b"}', values: '1x200'}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="GrouplogBackupLate", severity="critical"}', value: 1}
+          - {labels: '{alertname="GrouplogBackupPaused", severity="critical"}', value: 1}
+          - {labels: '{alertname="GrouplogBackupLacksFiles", severity="warning"}', value: 1}

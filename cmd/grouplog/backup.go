@@ -20,7 +20,7 @@ func backupCommand() *cobra.Command {
 	var mebibytes int
 	cmd := &cobra.Command{
 		Use:   "backup FOLDER",
-		Short: "Copy a running cluster's records, attachments, settings and keys into a new folder",
+		Short: "Copy a running cluster's records, attachments, settings and keys into a new folder; or start continuous backups",
 		Args:  cobra.ExactArgs(1),
 	}
 	conn := connectionFlags(cmd)
@@ -55,7 +55,7 @@ func backupCommand() *cobra.Command {
 		b, err := backup.Take(cmd.Context(), client, args[0], options)
 		if err == nil {
 			warnUnlogged(cmd, log.NoteBackup(b))
-			say(cmd, "Wrote %s in %.1f s. It holds the cluster's secrets.", describeBackup(b), time.Since(began).Seconds())
+			say(cmd, "Wrote %s in %.1f s. It holds the cluster's secrets.", b, time.Since(began).Seconds())
 			err = reportFiles(cmd, b)
 		}
 		return err
@@ -65,39 +65,6 @@ func backupCommand() *cobra.Command {
 	flags.BoolVar(&withoutCA, "without-ca", false, "leave out the CA's key and the operator credential; a restore then needs the cluster's folder")
 	flags.StringVar(&since, "since", "", "an earlier `backup` whose attachments need not be copied again (default: any beside FOLDER)")
 	flags.IntVar(&mebibytes, "rate", backup.DefaultRate>>20, "most `MiB` a second to read from each node")
-	cmd.AddCommand(verifyBackupCommand(), backupFoldersCommand(conn))
+	cmd.AddCommand(startBackupsCommand(conn), stopBackupsCommand(conn), verifyBackupCommand(), backupFoldersCommand(conn))
 	return cmd
-}
-
-func verifyBackupCommand() *cobra.Command {
-	var quick bool
-	cmd := &cobra.Command{
-		Use:   "verify FOLDER",
-		Short: "Check a backup's checksums, every group's records against its digest, and that it has their attachments; needs no cluster",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			b, err := backup.Open(args[0])
-			if err != nil {
-				return err
-			}
-			if quick {
-				err = b.Check(cmd.Context())
-				if err == nil {
-					say(cmd, "Every checksum matches in %s.", describeBackup(b))
-				}
-				return err
-			}
-			found, err := b.Verify(cmd.Context())
-			if err == nil {
-				say(cmd, "Verified %s: %d records in %d groups of %d tables.", describeBackup(b), found.Records, found.Groups, found.Tables)
-			}
-			return err
-		},
-	}
-	cmd.Flags().BoolVar(&quick, "quick", false, "check only the checksums")
-	return cmd
-}
-
-func describeBackup(b *backup.Backup) string {
-	return fmt.Sprintf("backup %s of cluster %s, epoch %d, as of %s (%.1f MB)", b.ID, b.Cluster.ID, b.Cluster.Epoch, b.Time.Format(time.RFC3339), float64(b.Size())/1e6)
 }

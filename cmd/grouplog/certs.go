@@ -10,6 +10,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/shipper"
 )
 
 func certsCommand() *cobra.Command {
@@ -26,10 +27,14 @@ a running node loads it within a few seconds. A rotation takes three runs, with 
 	renew := &cobra.Command{
 		Use: "renew", Short: "Give every node a new key and certificate", Args: cobra.NoArgs,
 		RunE: run(func(m *membership, _ []string) error {
-			return m.changeKeys(func() (string, error) {
+			err := m.changeKeys(func() (string, error) {
 				m.authority.Renew()
 				return "Renewed.", m.authority.AddNames(names)
 			})
+			if err == nil {
+				_ = m.backUpKeys() // a renewal needs no running cluster, and `certs wait` does it again
+			}
+			return err
 		}),
 	}
 	renew.Flags().StringSliceVar(&names, "tls-name", nil, "further host `name` for every node's certificate from now on, such as a load balancer's")
@@ -41,7 +46,10 @@ a running node loads it within a few seconds. A rotation takes three runs, with 
 					return err
 				}
 			}
-			return m.await("Every node has its latest keys.", m.hasKeys)
+			if err := m.await("Every node has its latest keys.", m.hasKeys); err != nil {
+				return err
+			}
+			return m.backUpKeys()
 		}),
 	}, &cobra.Command{
 		Use: "rotate-ca", Short: "Take the next of three steps to a new certificate authority", Args: cobra.NoArgs,
@@ -93,10 +101,21 @@ func (m *membership) rotate(advance func() (int, error), outcomes ...string) err
 		}
 		return fmt.Sprintf("Step %d of 3: %s", step, outcomes[step-1]), nil
 	})
-	if err == nil {
-		warnUnlogged(m.cmd, log.NoteRotation(m.authority.Generation))
+	if err != nil {
+		return err
 	}
-	return err
+	warnUnlogged(m.cmd, log.NoteRotation(m.authority.Generation))
+	return m.backUpKeys()
+}
+
+// backUpKeys gives a continuous backup the folder's keys.
+func (m *membership) backUpKeys() error {
+	ctx, cancel := context.WithTimeout(m.cmd.Context(), 15*time.Second)
+	defer cancel()
+	if err := shipper.SaveAuthority(ctx, m.client, m.authority); err != nil {
+		return fmt.Errorf("the new keys may not be in the continuous backup yet, and `grouplog certs wait` tries again: %w", err)
+	}
+	return nil
 }
 
 // changeKeys saves what edit does, and prints the outcome that it returns.

@@ -13,6 +13,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/restore"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
 
@@ -104,12 +105,7 @@ func (c *connection) nameFolder(client *admin.Client) {
 	client.Folder, _ = c.accessLog().NoteFolder() // a restore refuses a log that lacks the name
 }
 
-// warnUnlogged reports a failure to write the access log. The command has still done its work.
-func warnUnlogged(cmd *cobra.Command, err error) {
-	if err != nil {
-		cmd.PrintErrf("This is not in the access log, so a restore needs --audit: %v\n", err)
-	}
-}
+func warnUnlogged(cmd *cobra.Command, err error) { restore.WarnUnlogged(console{cmd}, err) }
 
 // say prints a line of a command's output.
 func say(cmd *cobra.Command, format string, args ...any) {

@@ -13,11 +13,14 @@ import (
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
+	"github.com/grouplog/grouplog/internal/server/backup/restore"
 )
 
 func devCommand() *cobra.Command {
 	var options localcluster.Options
-	var restore string
+	var from string
+	var keys []string
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine, with its own keys",
@@ -30,15 +33,12 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 			if options.Nodes < 1 {
 				return errors.New("--nodes must be at least 1")
 			}
-			if restore != "" {
+			if from != "" {
 				if _, err := pki.LoadAuthority(options.Dir); !errors.Is(err, pki.ErrNoAuthority) {
 					return errors.New("--restore needs a new --dir")
 				}
-				options.Backup, err = backup.Open(restore)
+				options.Backup, err = openForRehearsal(cmd, from, options.Dir, keys)
 				if err != nil {
-					return err
-				}
-				if err := options.Backup.CheckRecords(cmd.Context()); err != nil {
 					return err
 				}
 			}
@@ -47,6 +47,9 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 				return err
 			}
 			defer func() { err = errors.Join(err, c.Close()) }()
+			if err := restore.Tidy(options.Dir); err != nil {
+				return err
+			}
 			if cmd.Flags().Changed("nodes") && c.Size() != options.Nodes+options.Relays {
 				say(cmd, "%s already holds a cluster of %d nodes. For another size, delete it or name another --dir.\n", options.Dir, c.Size())
 			}
@@ -64,9 +67,15 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 	flags.IntVar(&options.Copies, "copies", 0, "most copies of each shard (default: 5, or as many as the nodes allow)")
 	flags.StringVar(&options.Dir, "dir", defaultDir, "`folder` for keys, data and logs")
 	flags.IntVar(&options.BasePort, "port", pki.DefaultPort, "first port, of two for each node; 0 picks free ones")
-	flags.StringVar(&restore, "restore", "", "backup `folder` to form the cluster from")
+	flags.StringVar(&from, "restore", "", "backup `folder` to form the cluster from")
+	backupKeyFlag(cmd, &keys)
 	flags.StringVar(&options.Memory, "memory", "512MiB", "each node's memory budget")
 	return cmd
+}
+
+func openForRehearsal(cmd *cobra.Command, from, dir string, keys []string) (*backup.Backup, error) {
+	job := restore.Job{Options: restore.Options{Keys: keys}, From: chain.Target{Path: from}, Dir: dir, UsualDir: defaultDir, Console: console{cmd}}
+	return job.Open(cmd.Context())
 }
 
 func sayWhatNext(cmd *cobra.Command, c *localcluster.Cluster) error {

@@ -3,16 +3,15 @@ package main
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/restore"
 	"github.com/grouplog/grouplog/internal/server/files"
 )
 
@@ -34,7 +33,7 @@ A bucket's keys are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Files
 			return errors.New("--grace must be at least a second")
 		}
 		if bucket != (files.Bucket{}) {
-			bucket.AccessKey, bucket.SecretKey, change.Bucket = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), &bucket
+			change.Bucket = new(withKeys(bucket))
 		}
 		if change != (files.Settings{}) {
 			if err := client.Call(cmd.Context(), http.MethodPut, files.SettingsPath, change, nil); err != nil {
@@ -59,41 +58,36 @@ A bucket's keys are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Files
 	flags.StringVar(&bucket.Region, "region", "", "the bucket's region (default us-east-1)")
 	flags.StringVar(&change.Abandon, "abandon-bucket", "", "give up a former bucket, named as `ENDPOINT/NAME`, and the files that only it has")
 	cmd.MarkFlagsRequiredTogether("bucket", "endpoint")
-	cmd.AddCommand(&cobra.Command{
+	cmd.AddCommand(restoreFilesCommand(conn))
+	return cmd
+}
+
+// withKeys gives a bucket the keys in the environment.
+func withKeys(bucket files.Bucket) files.Bucket {
+	bucket.AccessKey, bucket.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	return bucket
+}
+
+func restoreFilesCommand(conn *connection) *cobra.Command {
+	var place placeFlags
+	cmd := &cobra.Command{
 		Use:   "restore BACKUP",
 		Short: "Send a running cluster the attachments that it lacks, from a backup",
 		Args:  cobra.ExactArgs(1),
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			b, err := backup.Open(args[0])
+			b, continuous, err := place.open(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			return loadFiles(cmd, b, client, 0)
+			if continuous != nil {
+				b = continuous.Attachments()
+			}
+			return restore.Files(cmd.Context(), console{cmd}, b, client, 0)
 		}),
-	})
+	}
+	place.add(cmd)
 	return cmd
 }
-
-// loadFiles fails if more attachments stay lost than excused.
-func loadFiles(cmd *cobra.Command, b *backup.Backup, client *admin.Client, excused int) error {
-	loaded, err := b.LoadFiles(cmd.Context(), client)
-	if err != nil {
-		return fmt.Errorf("not every attachment was restored; go on with `grouplog files restore BACKUP`: %w", err)
-	}
-	say(cmd, "Attachments restored: %d.", loaded.Sent)
-	for _, hash := range slices.Sorted(maps.Keys(loaded.Lacking)) {
-		cmd.PrintErrf("Not restored: %v\n", loaded.Lacking[hash])
-	}
-	if len(loaded.Lacking) > 0 {
-		say(cmd, "Attachments that neither the cluster nor this backup has: %d.", len(loaded.Lacking))
-	}
-	if len(loaded.Lacking) > excused {
-		return fmt.Errorf("%w: try `grouplog files restore` with another backup", errFilesLost)
-	}
-	return nil
-}
-
-var errFilesLost = errors.New("all else is restored, but this backup has no sound copy of those attachments")
 
 // reportFiles says what a new backup holds of attachments, and fails if it lacks any.
 func reportFiles(cmd *cobra.Command, b *backup.Backup) error {

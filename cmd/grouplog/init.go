@@ -50,14 +50,14 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 			}
 			if changed := cmd.Flags().Changed; changed("shards") && shards != authority.Cluster.Shards ||
 				changed("epoch") && epoch != authority.Cluster.Epoch || changed("tls-name") && !slices.Equal(names, authority.Names) {
-				return otherKeys(dir)
+				return pki.OtherKeys(dir)
 			}
 			if err := enrolFounders(authority, args, relays, dir); err != nil {
 				return err
 			}
 			copies, deadAfter = cmp.Or(copies, authority.Copies), cmp.Or(deadAfter, authority.DeadAfter)
 			if authority.Formed && (copies != authority.Copies || deadAfter != authority.DeadAfter) {
-				return otherKeys(dir)
+				return pki.OtherKeys(dir)
 			}
 			authority.Copies, authority.DeadAfter = copies, deadAfter
 			genesis, err := cluster.NewGenesis(authority)
@@ -92,10 +92,6 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 	return cmd
 }
 
-func otherKeys(dir string) error {
-	return fmt.Errorf("%s holds keys for other nodes or settings: repeat the first command, or use a new folder", dir)
-}
-
 // enrolFounders gives a new authority its nodes. One that has some must be given the same or none.
 func enrolFounders(authority *pki.Authority, storage, relays []string, dir string) error {
 	known, nodes := len(authority.Members), slices.Concat(storage, relays)
@@ -108,7 +104,7 @@ func enrolFounders(authority *pki.Authority, storage, relays []string, dir strin
 		}
 	}
 	if known > 0 && (len(authority.Members) != known || len(nodes) > 0 && len(nodes) != known) {
-		return otherKeys(dir)
+		return pki.OtherKeys(dir)
 	}
 	return nil
 }

@@ -157,6 +157,9 @@ func verdict(status *cluster.Status) string {
 	if status.TabletsHeld {
 		text += "\nTABLETS ARE HELD OFF until `grouplog tablets release`."
 	}
+	if status.Backups != nil {
+		text += "\n" + describeBackups(status.Backups)
+	}
 	for _, gap := range status.FolderGaps {
 		text += "\nA RESTORE COULD BRING BACK WITHDRAWN ACCESS: " + describeGap(gap)
 	}

@@ -76,6 +76,18 @@ func (u update) changesAccess() bool {
 	return u.Whole != nil
 }
 
+// AccessState returns whom this node knows the cluster to accept.
+func (c *Cluster) AccessState() AccessState {
+	keys := c.config.Keyring.Trust().Mark()
+	state := AccessState{Cluster: c.Charter(), Time: c.Now().UTC(), Generation: keys.Generation, KeysSum: keys.Sum, Node: c.Self().ID}
+	state.Settings, state.Index = c.AllSettings()
+	if view, err := ViewIn(state.Settings); err == nil { // the one that goes with the index
+		state.Voters = VotersIn(&view)
+	}
+	maps.DeleteFunc(state.Settings, func(key string, _ []byte) bool { return !governsAccess(key) })
+	return state
+}
+
 // saveAccess keeps the access file current. It is apart from follow, whose pulls must not wait for a disk.
 func (c *Cluster) saveAccess(ctx context.Context) {
 	var savedChanges uint64
@@ -93,12 +105,7 @@ func (c *Cluster) saveAccess(ctx context.Context) {
 		if changes == 0 || changes == savedChanges && keys == savedKeys && reflect.DeepEqual(VotersIn(c.View()), savedVoters) {
 			continue
 		}
-		state := AccessState{Cluster: c.Charter(), Time: c.Now().UTC(), Generation: keys.Generation, KeysSum: keys.Sum, Node: c.Self().ID}
-		state.Settings, state.Index = c.AllSettings()
-		if view, err := ViewIn(state.Settings); err == nil { // the one that goes with the index
-			state.Voters = VotersIn(&view)
-		}
-		maps.DeleteFunc(state.Settings, func(key string, _ []byte) bool { return !governsAccess(key) })
+		state := c.AccessState()
 		if err := jsonfile.Write(c.config.AccessPath, accessFileFormat, state); err != nil {
 			slog.Error("cannot save the keys and revocations for a restore", "error", err)
 			continue

@@ -55,6 +55,8 @@ type Cluster struct {
 	Scrubbed func() bool
 	// Trial, likewise, says how long a trial write to the disk has been waiting. With start, it begins one if none is under way.
 	Trial func(start bool) time.Duration
+	// Backups, likewise, are asked for their status, and must have a withdrawal of access before it is reported done.
+	Backups ContinuousBackups
 
 	config     Config
 	self       peer.NodeID

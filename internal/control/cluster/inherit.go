@@ -46,11 +46,12 @@ func (g *Genesis) ReplaceAccess(state *AccessState) {
 	maps.Copy(g.Settings, state.Settings)
 }
 
-// ForgetAccess drops the earlier cluster's keys, provider, revocations, operators' folders and published addresses, for a cluster that is unrelated to it.
+// ForgetAccess drops the earlier cluster's keys, provider, revocations, operators' folders, backups and published addresses, for a cluster that is unrelated to it.
 func (g *Genesis) ForgetAccess() {
 	g.ReplaceAccess(&AccessState{})
 	g.SetOperatorFolders(nil, time.Time{})
 	g.ForgetBackupFolders(func(string) bool { return true })
+	g.forgetContinuousBackups()
 	g.View.Published = nil
 }
 

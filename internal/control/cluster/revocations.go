@@ -61,6 +61,9 @@ func withdrawal[In any](c *Cluster, change func(context.Context, In) error, then
 			if then != nil {
 				done, err = then(ctx, in)
 			}
+			if err == nil && c.Backups != nil {
+				err = c.Backups.SaveAccess(ctx)
+			}
 			done.Position, done.Gaps = at, c.folderGaps(folder)
 			return done, err
 		}).ServeHTTP(w, r)

@@ -36,6 +36,8 @@ type Status struct {
 	Published   []string `json:"published,omitempty"` // see View
 	// FolderGaps are the folders whose backups would, if restored, bring back access that has been withdrawn.
 	FolderGaps []FolderGap `json:"folder_gaps,omitempty"`
+	// Backups is nil unless continuous backups are on.
+	Backups *BackupStatus `json:"backups,omitempty"`
 	// LeadersAway counts the shards that are led by another node than usual, which tablets reach through one more hop.
 	LeadersAway int           `json:"leaders_away"`
 	Nodes       []NodeStatus  `json:"nodes"`
@@ -113,6 +115,9 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 	status.Cluster, status.SeenFrom = c.Charter(), c.Self().Name
 	status.TabletsHeld, status.Published = c.TabletsHeld(), view.Published
 	status.FolderGaps = c.folderGaps(c.withdrawers()...)
+	if c.Backups != nil {
+		status.Backups = c.Backups.Status()
+	}
 	return status, nil
 }
 

@@ -87,15 +87,6 @@ func (a *Authority) Successor(dir string, epoch uint64, backup string) *Authorit
 	return next
 }
 
-// Unrelated turns a Successor into a cluster of its own, with a new id, CA and operator credential.
-func (a *Authority) Unrelated() (*Authority, error) {
-	other, err := NewAuthority(a.dir, a.Cluster.Epoch, a.Cluster.Shards, nil)
-	if err == nil {
-		other.Backup = a.Backup
-	}
-	return other, err
-}
-
 func (a *Authority) newRoot() (KeyPair, error) {
 	return newRoot(profile.AuthorityName(a.Cluster.ID, a.Generation))
 }

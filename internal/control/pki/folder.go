@@ -27,6 +27,11 @@ const (
 // ErrNoAuthority means that a folder holds no cluster's keys.
 var ErrNoAuthority = errors.New("no " + authorityFile)
 
+// OtherKeys refuses a second run of init or restore that asks for another cluster than the first did.
+func OtherKeys(dir string) error {
+	return fmt.Errorf("%s holds keys for other nodes or settings: repeat the first command, or use a new folder", dir)
+}
+
 // LoadAuthority reads the keys in dir.
 func LoadAuthority(dir string) (*Authority, error) {
 	a := &Authority{dir: dir}

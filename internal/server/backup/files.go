@@ -24,6 +24,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
 	"github.com/grouplog/grouplog/internal/server/files"
 )
 
@@ -44,7 +45,21 @@ type Attachments struct {
 	Missing int `json:"missing,omitempty"`
 }
 
-func attachmentName(hash string) string { return filepath.Join(filesFolder, hash[:2], hash) }
+// readAttachment is read for an attachment.
+func (b *Backup) readAttachment(ctx context.Context, hash string, use func(io.Reader) error) error {
+	if b.Origin == nil {
+		return b.read(chain.FileName(hash), use)
+	}
+	body, err := b.Origin.repository.OpenFile(ctx, hash)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }() // it was only read
+	if err := use(body); err != nil {
+		return fmt.Errorf("%s: %w", chain.FileName(hash), err)
+	}
+	return nil
+}
 
 // listFiles returns the page of a shard's catalog that follows a hash.
 func listFiles(ctx context.Context, client *admin.Client, shard int, after string) (page []files.Entry, err error) {
@@ -132,14 +147,14 @@ func (t *taker) copyFiles(ctx context.Context) error {
 	var list []byte
 	folders, failed := map[string]bool{}, map[string]bool{}
 	err = eachCatalogued(ctx, t.client, b.Cluster, func(ctx context.Context, e files.Entry) error {
-		path := b.path(attachmentName(e.Hash))
+		path := b.path(chain.FileName(e.Hash))
 		if err := jsonfile.MakeDir(filepath.Dir(path)); err != nil {
 			return err
 		}
 		// The backup itself comes first, for what an earlier attempt has left.
 		found := b.checkAttachment(ctx, e) == nil || slices.ContainsFunc(earlier, func(from *Backup) bool {
 			_ = os.Remove(path)
-			return from.checkAttachment(ctx, e) == nil && os.Link(from.path(attachmentName(e.Hash)), path) == nil
+			return from.checkAttachment(ctx, e) == nil && os.Link(from.path(chain.FileName(e.Hash)), path) == nil
 		})
 		var err error
 		if !found {
@@ -223,7 +238,7 @@ func (t *taker) copyFile(ctx context.Context, e files.Entry, path string, rechec
 }
 
 func (b *Backup) checkAttachment(ctx context.Context, e files.Entry) error {
-	return b.read(attachmentName(e.Hash), func(r io.Reader) error {
+	return b.readAttachment(ctx, e.Hash, func(r io.Reader) error {
 		_, err := io.Copy(io.Discard, checked(ctx, r, File{e.Size, e.Hash}))
 		return err
 	})

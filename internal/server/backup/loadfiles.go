@@ -85,7 +85,7 @@ func HasFiles(ctx context.Context, client *admin.Client, charter pki.Charter) (b
 func (b *Backup) sendAttachment(ctx context.Context, node *admin.Client, path string, e files.Entry) error {
 	ctx, watched, stop := watch(ctx)
 	defer stop()
-	return b.read(attachmentName(e.Hash), func(r io.Reader) error {
+	return b.readAttachment(ctx, e.Hash, func(r io.Reader) error {
 		var progress wire.FileProgress
 		if err := node.Put(ctx, path, watched(r), &progress); err != nil || progress.Stored {
 			return err

@@ -2,6 +2,7 @@
 //
 // A backup is a manifest, the cluster's settings and keys, and one Raft snapshot for each shard. Source and Loader run
 // in the nodes; the rest runs in the operator's command, and reaches them through the operator routes.
+// The nodes also write continuous backups by themselves (packages shipper and chain), any point of which can be made into such a folder.
 package backup
 
 import (
@@ -100,7 +101,9 @@ func (m *Manifest) Size() (size int64) {
 // Backup is a finished backup in a folder.
 type Backup struct {
 	Manifest
-	dir string
+	// Origin is nil for one that was taken by hand.
+	Origin *Origin
+	dir    string
 }
 
 // Open reads a backup's manifest.
@@ -116,6 +119,33 @@ func Open(dir string) (*Backup, error) {
 		return nil, fmt.Errorf("%s is damaged: it fails its checksum", b.path(manifestFile))
 	}
 	return b, nil
+}
+
+// finish writes all but the shards and attachments, and last the manifest.
+func (b *Backup) finish(saved settings, authority *pki.Authority, clusterFormat int) (err error) {
+	if authority != nil {
+		if err := authority.SaveCopy(b.dir); err != nil {
+			return err
+		}
+		file, err := describe(b.path(authorityFile))
+		if err != nil {
+			return err
+		}
+		b.Authority = &file
+	}
+	if err := jsonfile.Write(b.path(settingsFile), settingsFormat, saved); err != nil {
+		return err
+	}
+	b.Settings, err = describe(b.path(settingsFile))
+	if err != nil {
+		return err
+	}
+	b.Sum, b.Format = b.sum(), formatFor(clusterFormat)
+	return jsonfile.Write(b.path(manifestFile), b.Format, b.Manifest)
+}
+
+func (b *Backup) String() string {
+	return fmt.Sprintf("backup %s of cluster %s, epoch %d, as of %s (%.1f MB)", b.ID, b.Cluster.ID, b.Cluster.Epoch, b.Time.Format(time.RFC3339), float64(b.Size())/1e6)
 }
 
 func (b *Backup) path(name string) string { return filepath.Join(b.dir, name) }

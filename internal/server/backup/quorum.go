@@ -18,6 +18,9 @@ import (
 func (r *Remains) gapInNodes(b *Backup, saved settings) string {
 	reaching, present := map[uint64][]*witness{}, false
 	for _, w := range r.nodes {
+		if w.backedUp {
+			continue
+		}
 		_, _, sawBackup := w.around(b)
 		hasState := w.state != nil && w.state.Cluster.Epoch >= b.Cluster.Epoch
 		// Only a node that holds no shard has no entry for the backup, and needs its clock to place that.

@@ -31,6 +31,8 @@ type witness struct {
 	log   []admin.AuditEntry
 	state *cluster.AccessState // a node's, if it has one
 	keys  *pki.Authority       // a folder's, likewise
+	// backedUp marks a state from a continuous backup, which stands for no node's disk.
+	backedUp bool
 }
 
 func addWitness(list []*witness, w *witness) []*witness {
@@ -151,7 +153,7 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 	}
 	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, latest, absent)
 	switch {
-	case ofNodes == "" || ofFolders == "":
+	case ofNodes == "" || ofFolders == "" || b.Origin != nil && b.Origin.complete:
 		return slices.Compact(doubts)
 	case len(r.nodes) == 0:
 		return append(doubts, ofFolders)

@@ -40,7 +40,7 @@ func (b *Backup) NewAuthorityOf(chosen uint64, dir string, now time.Time, oldFol
 		oldFolders = append(slices.Clone(oldFolders), b.dir)
 	}
 	var old []*pki.Authority
-	epoch := max(uint64(now.UnixMilli()), b.Cluster.Epoch+1)
+	epoch := b.epochAt(now)
 	for _, folder := range oldFolders {
 		keys, err := pki.LoadAuthority(folder)
 		switch {
@@ -59,6 +59,19 @@ func (b *Backup) NewAuthorityOf(chosen uint64, dir string, now time.Time, oldFol
 		return nil, errors.New("this backup was taken without the CA's key: name the old cluster's folder with --old-dir")
 	}
 	return b.latestKeys(old).Successor(dir, epoch, b.ID), nil
+}
+
+// UnrelatedAuthority returns the keys of a cluster of its own for the backup's records, with a new id, CA and operator credential.
+func (b *Backup) UnrelatedAuthority(dir string, now time.Time) (*pki.Authority, error) {
+	keys, err := pki.NewAuthority(dir, b.epochAt(now), b.Cluster.Shards, nil)
+	if err == nil {
+		keys.Backup = b.ID
+	}
+	return keys, err
+}
+
+func (b *Backup) epochAt(now time.Time) uint64 {
+	return max(uint64(now.UnixMilli()), b.Cluster.Epoch+1)
 }
 
 // CheckClock refuses a time that is before the backup's, since an epoch picked by it may be below an earlier restore's.

@@ -183,26 +183,7 @@ func (t *taker) attempt(ctx context.Context) (copying bool, err error) {
 	if err := t.copyFiles(ctx); err != nil {
 		return true, err
 	}
-	if t.Authority != nil {
-		if err := t.Authority.SaveCopy(b.dir); err != nil {
-			return true, err
-		}
-		file, err := describe(b.path(authorityFile))
-		b.Authority = &file
-		if err != nil {
-			return true, err
-		}
-	}
-	if err := jsonfile.Write(b.path(settingsFile), settingsFormat, t.settings); err != nil {
-		return true, err
-	}
-	b.Settings, err = describe(b.path(settingsFile))
-	if err != nil {
-		return true, err
-	}
-	b.Sum = b.sum()
-	b.Format = formatFor(t.format)
-	return true, jsonfile.Write(b.path(manifestFile), b.Format, b.Manifest)
+	return true, b.finish(t.settings, t.Authority, t.format)
 }
 
 func (t *taker) readSettings(ctx context.Context) error {

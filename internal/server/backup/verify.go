@@ -82,6 +82,11 @@ func (b *Backup) Verify(ctx context.Context) (all Contents, err error) {
 	if err != nil {
 		return all, err
 	}
+	return b.verifyWith(ctx, held)
+}
+
+// verifyWith goes on from a check that has found these attachments.
+func (b *Backup) verifyWith(ctx context.Context, held map[string]bool) (all Contents, err error) {
 	if _, err := b.settings(); err != nil {
 		return all, err
 	}
@@ -112,7 +117,11 @@ func (b *Backup) verifyShards(ctx context.Context) (all Contents, census *files.
 	for _, shard := range b.Shards {
 		group.Go(func() error {
 			return b.read(shard.name(), func(r io.Reader) error {
-				found, err := verifyShard(ctx, shard, r, census)
+				var found Contents
+				err := withScratchStore("", func(scratch *store.Store) (err error) {
+					found, err = verifyShard(ctx, scratch, shard, r, census)
+					return err
+				})
 				mu.Lock()
 				defer mu.Unlock()
 				all = Contents{all.Tables + found.Tables, all.Groups + found.Groups, all.Records + found.Records}
@@ -136,17 +145,21 @@ func (b *Backup) settings() (saved settings, err error) {
 	return saved, err
 }
 
-func verifyShard(ctx context.Context, shard Shard, r io.Reader, census *files.Census) (found Contents, err error) {
-	dir, err := os.MkdirTemp("", "grouplog-verify-")
+// withScratchStore lends use an empty store under a folder, or under the temporary one if that is "".
+func withScratchStore(under string, use func(*store.Store) error) (err error) {
+	dir, err := os.MkdirTemp(under, "grouplog-shard-")
 	if err != nil {
-		return found, err
+		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	scratch, err := store.Open(store.Options{Dir: dir, Memory: 64 << 20})
 	if err != nil {
-		return found, err
+		return err
 	}
-	defer func() { err = errors.Join(err, scratch.Close()) }()
+	return errors.Join(use(scratch), scratch.Close())
+}
+
+func verifyShard(ctx context.Context, scratch *store.Store, shard Shard, r io.Reader, census *files.Census) (found Contents, err error) {
 	loaded, err := install(ctx, scratch, shard, r)
 	if err != nil {
 		return found, err

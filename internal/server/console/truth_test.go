@@ -48,6 +48,7 @@ func TestTheConsoleTellsTheTruth(t *testing.T) {
 			`node.warnings = ["catching up"]`:     "catching up",
 			`node.faults = ["it has expired"]`:    "it has expired",
 			`status.tablets_held = true`:          "Tablets are held off",
+			`status.backups = {paused: true}`:     "Backups need attention",
 			`status.not_upgraded = ["n3"]`:        "waits for n3",
 		} {
 			b.alterStatus("")

@@ -72,6 +72,11 @@ func (s *Service) bucketNumbered(number uint32) (*bucket, error) {
 }
 
 func (s *Service) openBucket(b Bucket) (*bucket, error) {
+	charter := s.cluster.Charter()
+	return b.open(fmt.Sprintf("%s-%d/", charter.ID, charter.Epoch))
+}
+
+func (b Bucket) open(prefix string) (*bucket, error) {
 	endpoint, err := url.Parse(b.Endpoint)
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || endpoint.Host == "" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("the endpoint %q is not https://HOST or http://HOST", b.Endpoint)
@@ -90,8 +95,7 @@ func (s *Service) openBucket(b Bucket) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	charter := s.cluster.Charter()
-	return &bucket{Bucket: b, prefix: fmt.Sprintf("%s-%d/", charter.ID, charter.Epoch), client: client}, nil
+	return &bucket{Bucket: b, prefix: prefix, client: client}, nil
 }
 
 func (b *bucket) owns(object string) bool { return strings.HasPrefix(object, b.prefix) }

@@ -14,7 +14,6 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
-	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // The operator routes.
@@ -56,12 +55,6 @@ func (s *Service) settings() (settings storedSettings, err error) {
 	}
 	settings.Grace = cmp.Or(settings.Grace, DefaultGrace)
 	return settings, err
-}
-
-// Entry is a file in the catalog.
-type Entry struct {
-	Hash string `json:"hash"`
-	Size int64  `json:"size"`
 }
 
 // MountOperator adds the operator routes.
@@ -135,14 +128,7 @@ func (s *Service) list(r *http.Request) ([]Entry, error) {
 	if err != nil || !slices.Contains(s.router.Shards(), replica.ShardID(id)) {
 		return nil, wire.Refuse(wire.CodeMalformed, "name a shard that holds records with ?shard=N")
 	}
-	entries := []Entry{}
-	page, err := s.catalog.query.Call(r.Context(), replica.ShardID(id), &pb.FileQuery{After: r.FormValue("after")})
-	for _, a := range page.GetAnswers() {
-		if a.File != nil {
-			entries = append(entries, Entry{a.Hash, a.File.Size})
-		}
-	}
-	return entries, err
+	return s.List(r.Context(), replica.ShardID(id), r.FormValue("after"))
 }
 
 func (s *Service) serveContent(w http.ResponseWriter, r *http.Request) error {
@@ -150,12 +136,9 @@ func (s *Service) serveContent(w http.ResponseWriter, r *http.Request) error {
 	if !record.IsFileHash(hash) {
 		return errBadHash
 	}
-	found, err := s.find(r.Context(), hash, new(pb.FileQuery))
+	file, err := s.Stored(r.Context(), hash)
 	if err != nil {
 		return err
 	}
-	if found.File == nil {
-		return wire.Refuse(wire.CodeNotFound, "there is no such file")
-	}
-	return s.serveFile(w, r, hash, found.File, true) // a backup checks each hash
+	return s.serveFile(w, r, hash, file, true) // a backup checks each hash
 }

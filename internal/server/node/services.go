@@ -10,6 +10,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/shipper"
 	"github.com/grouplog/grouplog/internal/server/console"
 	"github.com/grouplog/grouplog/internal/server/files"
 	"github.com/grouplog/grouplog/internal/server/gateway"
@@ -100,6 +101,11 @@ func (s *services) start(n *Node) error {
 	backups := backup.NewSource(router, n.Cluster, n.Host)
 	backups.Mount(n.Operator)
 	n.Go(untilStopped(backups.Run))
+
+	continuous := shipper.New(router, n.Cluster, n.Host, n.Transport, attachments, n.Metrics)
+	continuous.Mount(n.Operator)
+	n.Cluster.Backups = continuous
+	n.Go(untilStopped(continuous.Run))
 
 	groups := regroup.Attach(router, n.Cluster, n.Host, s.store, n.Metrics)
 	groups.Mount(n.Operator)

@@ -13,6 +13,14 @@ function sayVerdict(className, textContent) {
 
 const troubles = (node) => [...(node.faults ?? []), ...(node.warnings ?? []), ...(node.notices ?? [])];
 
+const backupsAmiss = (b) => b && (b.paused || b.late || b.old_keys || b.failure || !b.newest);
+
+function backups(b) {
+  if (!b) return "";
+  const age = b.newest ? `The newest backup is ${Math.round(b.age / 1e9)} s old.` : "";
+  return backupsAmiss(b) ? `${age} Backups need attention: see \`grouplog status\`.`.trim() : age;
+}
+
 function verdict(status) {
   const down = status.nodes.filter((node) => !node.up).length;
   const leaderless = status.shards.filter((shard) => !shard.leader).length;
@@ -27,11 +35,12 @@ function verdict(status) {
     moving > 0 ? `${plural(moving, "replica")} moving.` : "",
     noted.length > 0 ? `See the health of ${noted.join(", ")}.` : "",
     status.tablets_held ? "Tablets are held off until `grouplog tablets release`." : "",
+    backups(status.backups),
     status.not_upgraded ? `The upgrade is not complete: it waits for ${status.not_upgraded.join(", ")}.` : "",
     status.published ? `Tablets are told to use ${status.published.join(", ")}.` : "",
   ];
   const bad = spare < 0 || leaderless > 0 || status.tablets_held || status.nodes.some((node) => node.faults);
-  const warn = spare === 0 || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded;
+  const warn = spare === 0 || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded || backupsAmiss(status.backups);
   return [bad ? "bad" : warn ? "warn" : "good", words.filter(Boolean).join(" ")];
 }
 

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
+	"github.com/grouplog/grouplog/internal/server/backup/shipper"
+	"github.com/grouplog/grouplog/internal/server/files"
+)
+
+// placeFlags complete an argument that names a folder or a bucket.
+type placeFlags struct{ via files.Bucket }
+
+func (p *placeFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&p.via.Endpoint, "endpoint", "", "for s3://, the bucket's server as a `URL`; its keys are read from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	cmd.Flags().StringVar(&p.via.Region, "region", "", "for s3://, the bucket's region (default us-east-1)")
+}
+
+func (p *placeFlags) parse(text string) (chain.Target, error) {
+	return chain.ParseTarget(text, withKeys(p.via))
+}
+
+func (p *placeFlags) open(cmd *cobra.Command, text string) (*backup.Backup, *backup.Continuous, error) {
+	target, err := p.parse(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	return backup.OpenAny(cmd.Context(), target)
+}
+
+func backupKeyFlag(cmd *cobra.Command, keys *[]string) {
+	cmd.Flags().StringArrayVar(keys, "key", nil, "a continuous backup's "+chain.KeyFile+" `file`; may be repeated (default: the one in the old cluster's folder)")
+}
+
+func pointFlags(cmd *cobra.Command, at *time.Time, keys *[]string) {
+	backupKeyFlag(cmd, keys)
+	const example = "2027-03-01T14:05:00+01:00"
+	cmd.Flags().Func("at", "take a continuous backup's last point before this `time`, such as "+example+" (default: its latest)", func(text string) (err error) {
+		*at, err = time.Parse(time.RFC3339, text)
+		if err != nil || at.IsZero() {
+			return errors.New("write it with seconds and a zone, as in " + example + " or 2027-03-01T13:05:00Z")
+		}
+		return nil
+	})
+}
+
+func startBackupsCommand(conn *connection) *cobra.Command {
+	var options shipper.Options
+	var place placeFlags
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "start [FOLDER | s3://BUCKET/PREFIX]",
+		Short: "Have the cluster back itself up every minute, or change how it does",
+		Long: `Have the cluster back itself up every minute, or change how it does. What is not named stays as it is.
+
+A FOLDER must be on a file system that all storage nodes share. The command waits for the first point, but the cluster goes on without it.`,
+		Example: "  grouplog backup start /mnt/backups --keep 336h\n  grouplog backup start s3://tern-backups/sync --endpoint https://s3.example.com",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	cmd.RunE = conn.asOperator(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		if changed := cmd.Flags().Changed; changed("every") && options.Every == 0 || changed("keep") && options.Keep == 0 {
+			return errors.New("--every and --keep cannot be 0")
+		}
+		if len(args) > 0 || place.via != (files.Bucket{}) {
+			target, err := place.parse(cmp.Or(args...))
+			if err != nil {
+				return err
+			}
+			options.Target = &target
+		}
+		authority, err := pki.LoadAuthority(cmp.Or(dir, filepath.Dir(conn.profilePath())))
+		if err != nil {
+			return fmt.Errorf("%w; name it with --dir", err)
+		}
+		done, err := shipper.Start(cmd.Context(), client, authority, options)
+		if err != nil {
+			return err
+		}
+		if done.NewChain {
+			say(cmd, "A restore needs %s. Keep a copy away from this machine and from the backup.", filepath.Join(authority.Dir(), chain.KeyFile))
+		}
+		warnUnmarked(cmd, done)
+		return awaitFirstPoint(cmd, client)
+	})
+	place.add(cmd)
+	flags := cmd.Flags()
+	flags.DurationVar(&options.Every, "every", 0, "time between points, from 1s to 10m (default 1m)")
+	flags.DurationVar(&options.Keep, "keep", 0, "how far back a restore can go (default 168h)")
+	flags.BoolVar(&options.Afresh, "afresh", false, "copy all records again, as is due if verify finds damage")
+	flags.StringVar(&dir, "dir", "", "the cluster's `folder`, for the CA's key and the backup's (default: the profile's)")
+	return cmd
+}
+
+func awaitFirstPoint(cmd *cobra.Command, client *admin.Client) error {
+	var backups *cluster.BackupStatus
+	err := awaitWithProgress(cmd, client, func(status *cluster.Status) string {
+		backups = status.Backups
+		if backups != nil && backups.Newest.IsZero() {
+			return describeBackups(backups)
+		}
+		return ""
+	})
+	if err != nil || backups == nil {
+		return cmp.Or(err, errors.New("another command has stopped the backups"))
+	}
+	say(cmd, "%s", describeBackups(backups))
+	return nil
+}
+
+func stopBackupsCommand(conn *connection) *cobra.Command {
+	return &cobra.Command{
+		Use:   "stop",
+		Short: "End continuous backups; what they have written stays, until you delete it",
+		Args:  cobra.NoArgs,
+		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+			done, err := shipper.Stop(cmd.Context(), client)
+			warnUnmarked(cmd, done)
+			return err
+		}),
+	}
+}
+
+func warnUnmarked(cmd *cobra.Command, done shipper.Outcome) {
+	if done.Unmarked != "" {
+		cmd.PrintErrf("The backup in %s could not be marked as ended. A restore from it would not know that it lacks this cluster's later revocations.\n", done.Unmarked)
+	}
+}
+
+func describeBackups(b *cluster.BackupStatus) string {
+	age := b.Age.Round(time.Second)
+	text := fmt.Sprintf("The newest backup is %v old. One goes to %s every %v, and is kept for %v.", age, b.Target, b.Every, b.Keep)
+	switch {
+	case b.Paused:
+		return fmt.Sprintf("BACKUPS ARE PAUSED since the restore: `grouplog backup start` goes on in %s.", b.Target)
+	case b.Newest.IsZero():
+		text = fmt.Sprintf("NO BACKUP YET in %s, after %v.", b.Target, age)
+	case b.Late:
+		text = fmt.Sprintf("BACKUPS ARE LATE: the newest in %s is %v old.", b.Target, age)
+	}
+	if b.ShardsToCopy > 0 {
+		text += fmt.Sprintf(" Shards to copy whole: %d.", b.ShardsToCopy)
+	}
+	if b.FilesToCopy > 0 {
+		text += fmt.Sprintf(" Attachments that it lacks so far: %d.", b.FilesToCopy)
+	}
+	if b.Failure != "" {
+		text += " " + oneLine(b.Failure)
+	}
+	if b.OldKeys {
+		text += "\nTHE BACKUP LACKS THE LATEST KEYS: run `grouplog certs wait`."
+	}
+	return text
+}

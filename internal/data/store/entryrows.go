@@ -1,0 +1,27 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+)
+
+// RowsSetBy visits the rows of other packages that an encoded entry would set, and whose names have a prefix. visit gets the rest of each name.
+func RowsSetBy(entry []byte, prefix string, visit func(name string, value []byte) error) error {
+	wanted := []byte(prefix)
+	if !bytes.Contains(entry, wanted) {
+		return nil
+	}
+	r := record.NewScanner(entry)
+	if err := checkFormat(r.Uvarint()); err != nil {
+		return err
+	}
+	r.Uvarint()
+	readCounters(&r)
+	return writes(r.Rest()).each(func(key, value []byte) error {
+		if name, found := bytes.CutPrefix(key[prefixSize:], wanted); found && key[0] == kindOther && value != nil {
+			return visit(string(name), value)
+		}
+		return nil
+	})
+}

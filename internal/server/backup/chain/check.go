@@ -1,0 +1,207 @@
+package chain
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// blobsAtOnce bounds the parts in memory.
+	blobsAtOnce = 8
+	mostFaults  = 20
+)
+
+// Checked says what Check has found.
+type Checked struct {
+	// Points counts those that can be restored, from First to Last.
+	Points      int
+	First, Last time.Time
+	Bytes       int64
+	// Files has the hashes of the sound attachments.
+	Files map[string]bool
+}
+
+// ErrNotCopied is the only fault of a repository whose cluster has not got to some attachments, or has no copy of them.
+var ErrNotCopied = errors.New("the records can be restored, but some attachments have not been copied")
+
+// checker is one run of Check.
+type checker struct {
+	group errgroup.Group
+
+	mu sync.Mutex // guards the fields below
+	Checked
+	// listed has the attachments, and whether a point was written before each had been copied.
+	listed    map[string]bool
+	notCopied int
+	faults    []error
+}
+
+// Check reads all that any point which is kept needs, and compares it with its checksum. The error names each fault. It needs no key.
+func (r *Repository) Check(ctx context.Context) (Checked, error) {
+	for {
+		before, err := r.keptOfAll(ctx)
+		if err != nil {
+			return Checked{}, err
+		}
+		checked, err := r.check(ctx)
+		// What a running cluster has pruned meanwhile is not missing.
+		if after, _ := r.keptOfAll(ctx); err == nil || after == nil || slices.Equal(before, after) {
+			return checked, err
+		}
+	}
+}
+
+func (r *Repository) keptOfAll(ctx context.Context) (all []uint64, _ error) {
+	chains, err := r.Chains(ctx)
+	for _, c := range chains {
+		kept, err := c.kept(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, kept)
+	}
+	return all, err
+}
+
+func (r *Repository) check(ctx context.Context) (Checked, error) {
+	k := &checker{Checked: Checked{Files: map[string]bool{}}, listed: map[string]bool{}}
+	k.group.SetLimit(blobsAtOnce)
+	chains, err := r.Chains(ctx)
+	k.note(err, nil)
+	for _, c := range chains {
+		k.note(k.checkChain(ctx, c), nil)
+	}
+	_ = k.group.Wait() // failures are noted
+	for hash, late := range k.listed {
+		k.group.Go(func() error {
+			size, err := r.checkFile(ctx, hash)
+			if late && isMissing(err) {
+				k.note(nil, func() { k.notCopied++ })
+				return nil
+			}
+			k.note(err, func() { k.Files[hash], k.Bytes = true, k.Bytes+size })
+			return nil
+		})
+	}
+	_ = k.group.Wait() // likewise
+	if ctx.Err() != nil {
+		return k.Checked, ctx.Err()
+	}
+	if k.Points == 0 && k.faults == nil {
+		return k.Checked, r.noPoint()
+	}
+	if k.notCopied > 0 && k.faults == nil {
+		return k.Checked, fmt.Errorf("%w: %d", ErrNotCopied, k.notCopied)
+	}
+	slices.SortFunc(k.faults, func(a, b error) int { return strings.Compare(b.Error(), a.Error()) }) // increments before files
+	k.faults = slices.CompactFunc(k.faults, func(a, b error) bool { return a.Error() == b.Error() })
+	if more := len(k.faults) - mostFaults; more > 0 {
+		k.faults = append(k.faults[:mostFaults], fmt.Errorf("and %d more", more))
+	}
+	return k.Checked, errors.Join(k.faults...)
+}
+
+// note records a failure, or else calls sound, if that is set, under the lock.
+func (k *checker) note(err error, sound func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err != nil {
+		k.faults = append(k.faults, err)
+	} else if sound != nil {
+		sound()
+	}
+}
+
+func (k *checker) checkChain(ctx context.Context, c *Chain) error {
+	kept, err := c.points(ctx)
+	if err != nil || len(kept) == 0 {
+		return err
+	}
+	points, err := c.readPoints(ctx, 0, numberOf(kept[len(kept)-1]))
+	if err != nil {
+		return err
+	}
+	oldest := uint64(math.MaxUint64)
+	for _, name := range kept {
+		p, listed := points[name]
+		oldest = min(oldest, numberOf(name))
+		if !listed {
+			k.note(c.missingPoint(name), nil)
+		} else if p.err == nil && p.Whole {
+			oldest = min(oldest, p.Oldest)
+			k.note(nil, func() { k.count(p.Point) })
+		}
+	}
+	for name, p := range points {
+		if numberOf(name) < oldest {
+			continue
+		}
+		if p.err != nil {
+			k.note(p.err, nil)
+			continue
+		}
+		if _, listed := points[p.Previous]; !listed && numberOf(p.Previous) >= oldest {
+			k.note(c.missingPoint(p.Previous), nil)
+		}
+		k.checkBlobs(ctx, c, p.Point)
+	}
+	_, err = c.note(ctx, c.headPath())
+	k.note(err, nil)
+	_, _, err = c.sealedAccess(ctx)
+	return err
+}
+
+func (k *checker) count(p *Point) {
+	if k.Points == 0 {
+		k.First = untilOf(p.Name)
+	}
+	k.Points, k.Last = k.Points+1, untilOf(p.Name)
+}
+
+func (k *checker) checkBlobs(ctx context.Context, c *Chain, p *Point) {
+	blobs, lists := []Blob{p.Log, p.Settings}, []Blob{p.Files, p.Lacking}
+	for _, base := range p.Bases {
+		blobs, lists = append(blobs, base.Blob), append(lists, base.Files)
+	}
+	for _, b := range blobs {
+		k.group.Go(func() error {
+			k.note(inIncrement(p.Name, c.Copy(ctx, io.Discard, b)), func() { k.Bytes += b.Size })
+			return nil
+		})
+	}
+	for _, b := range lists {
+		k.group.Go(func() error {
+			list, err := c.List(ctx, b)
+			k.note(inIncrement(p.Name, err), func() {
+				for _, e := range list {
+					k.listed[e.Hash] = k.listed[e.Hash] || b == p.Lacking
+				}
+			})
+			return nil
+		})
+	}
+}
+
+func (r *Repository) checkFile(ctx context.Context, hash string) (int64, error) {
+	body, err := r.OpenFile(ctx, hash)
+	if err != nil {
+		return 0, err
+	}
+	sum := sha256.New()
+	size, err := io.Copy(sum, body)
+	if err == nil && hex.EncodeToString(sum.Sum(nil)) != hash {
+		err = &Fault{Name: FileName(hash)}
+	}
+	return size, errors.Join(err, body.Close())
+}

@@ -1,0 +1,138 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+)
+
+// kept returns the number of the oldest point that may still be restored. Older ones may be left for the entries that they hold.
+func (c *Chain) kept(ctx context.Context) (uint64, error) {
+	text, err := c.note(ctx, c.path(keptName))
+	return max(numberOf(text), 1), unlessFault(err) // without it, a restore still names what it lacks
+}
+
+func (c *Chain) setKept(ctx context.Context, number uint64) error {
+	return c.putNote(ctx, c.path(keptName), fmt.Sprint(number))
+}
+
+// Prune deletes what it does not take to restore any moment since a time, from this chain and from earlier ones.
+// newest is the number of a point that the cluster has taken for its latest. It may be cut short at any step.
+func (c *Chain) Prune(ctx context.Context, since time.Time, newest uint64) error {
+	names, err := c.points(ctx)
+	if err != nil {
+		return err
+	}
+	var horizon *Point
+	for _, name := range slices.Backward(names) {
+		if horizon != nil && horizon.Whole {
+			break
+		}
+		if numberOf(name) <= newest && !untilOf(name).After(since) {
+			horizon, err = c.Point(ctx, name)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if horizon == nil || !horizon.Whole {
+		return nil
+	}
+	// A point may have a twin, which another node wrote at the same time. The later ones follow from either.
+	twins, err := c.readPoints(ctx, horizon.Number, horizon.Number)
+	if err != nil {
+		return err
+	}
+	oldest := horizon.Oldest
+	for _, twin := range twins {
+		if twin.err != nil {
+			return twin.err
+		}
+		oldest = min(oldest, twin.Oldest)
+	}
+	if err := c.setKept(ctx, horizon.Number); err != nil {
+		return err
+	}
+	unneeded := func(name string) (bool, error) { return numberOf(path.Base(name)) < oldest, nil }
+	return errors.Join(c.removeAll(ctx, c.path(pointsFolder), unneeded), c.removeAll(ctx, c.path(dataFolder), unneeded), c.removeEarlierChains(ctx))
+}
+
+func (c *Chain) removeEarlierChains(ctx context.Context) error {
+	chains, err := c.Chains(ctx)
+	for _, earlier := range chains {
+		if earlier.Name >= c.Name {
+			break
+		}
+		if err := earlier.setKept(ctx, math.MaxUint64); err != nil {
+			return err
+		}
+		kept := earlier.path(keptName)
+		if err := c.removeAll(ctx, earlier.path(), func(name string) (bool, error) { return name != kept, nil }); err != nil {
+			return err
+		}
+		for _, name := range []string{earlier.headPath(), kept, earlier.headPath() + begunSuffix} {
+			if err := c.objects.Remove(ctx, name); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+func (r *Repository) removeAll(ctx context.Context, folder string, unwanted func(name string) (bool, error)) error {
+	group, removing := errgroup.WithContext(ctx)
+	group.SetLimit(blobsAtOnce)
+	err := r.objects.List(removing, folder, func(name string) error {
+		group.Go(func() error {
+			if remove, err := unwanted(name); !remove || err != nil {
+				return err
+			}
+			return r.objects.Remove(removing, name)
+		})
+		return nil
+	})
+	if failure := group.Wait(); failure != nil {
+		return failure
+	}
+	return err
+}
+
+// PruneFiles deletes the attachments that no list in any chain has, unless the cluster has them, as it does those on their way into a list.
+func (r *Repository) PruneFiles(ctx context.Context, catalogued func(ctx context.Context, hash string) (bool, error)) error {
+	// The start of a hash takes less memory. At worst, it keeps a file for longer.
+	short := func(hash string) [16]byte { return [16]byte([]byte(hash)) }
+	listed := map[[16]byte]struct{}{}
+	err := r.objects.List(ctx, chainsFolder, func(name string) error {
+		if !strings.Contains(name, "."+kindFiles+".") || isUnfinished(name) {
+			return nil
+		}
+		data, err := r.get(ctx, name)
+		for _, e := range decodeList(data) {
+			listed[short(e.Hash)] = struct{}{}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.removeAll(ctx, filesFolder, func(name string) (bool, error) {
+		hash, _, _ := strings.Cut(path.Base(name), ".")
+		if !record.IsFileHash(hash) {
+			return false, nil
+		}
+		if _, wanted := listed[short(hash)]; wanted {
+			return false, nil
+		}
+		wanted, err := catalogued(ctx, hash)
+		return !wanted, err
+	})
+}

@@ -1,0 +1,57 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/server/backup"
+)
+
+var errFilesLost = errors.New("all else is restored, but this backup has no sound copy of those attachments")
+
+// Files sends a running cluster the attachments that it lacks. It fails if more stay lost than excused.
+func Files(ctx context.Context, console Console, b *backup.Backup, client *admin.Client, excused int) error {
+	loaded, err := b.LoadFiles(ctx, client)
+	if err != nil {
+		return fmt.Errorf("not every attachment was restored; go on with `grouplog files restore BACKUP`: %w", err)
+	}
+	console.Say("Attachments restored: %d.", loaded.Sent)
+	for _, hash := range slices.Sorted(maps.Keys(loaded.Lacking)) {
+		console.Warn("Not restored: %v", loaded.Lacking[hash])
+	}
+	if len(loaded.Lacking) > 0 {
+		console.Say("Attachments that neither the cluster nor this backup has: %d.", len(loaded.Lacking))
+	}
+	if len(loaded.Lacking) > excused {
+		return fmt.Errorf("%w: try `grouplog files restore` with another backup", errFilesLost)
+	}
+	return nil
+}
+
+func (j *Job) restoreFiles(ctx context.Context, client *admin.Client) error {
+	b := j.backup
+	var lost error
+	if b.Files != nil {
+		lost = Files(ctx, j, b, client, b.Files.Missing) // the backup failed for those, so the operator knows
+	} else if has, err := backup.HasFiles(ctx, client, b.Cluster); err != nil {
+		return err
+	} else if has {
+		lost = Files(ctx, j, b, client, 0)
+	}
+	if lost != nil && !errors.Is(lost, errFilesLost) {
+		return lost
+	}
+	mended, others, err := b.MendReferences(ctx, client)
+	if mended > 0 {
+		j.Say("References to attachments that the backup lacked, and that are mended: %d.", mended)
+	}
+	for _, r := range others {
+		j.Say("The record %q of %s/%s cannot read its attachment %s until a writer who may read that names it again.", r.ID, r.Region, r.Type, r.Hash)
+	}
+	return cmp.Or(err, lost)
+}

@@ -1,0 +1,133 @@
+package restore
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
+)
+
+const (
+	optionsFile   = "restore.json"
+	optionsFormat = 1
+)
+
+// Options are the flags that shape a restored cluster's first state.
+type Options struct {
+	Audits      []string `json:"audits"`
+	OldFolders  []string `json:"old_dirs"`
+	KeysFrom    string   `json:"keys_from,omitempty"`
+	Revoked     string   `json:"revoked"`
+	AcceptDoubt bool     `json:"accept_outdated_access"`
+	HoldTablets bool     `json:"hold_tablets"`
+	// At, unless it is zero, picks the point of a continuous backup, and Keys are the files of that backup's keys.
+	At   time.Time `json:"at,omitzero"`
+	Keys []string  `json:"keys,omitempty"`
+
+	// The rest is what a run notes for the next. Point is the one that it has picked.
+	Point string `json:"point,omitempty"`
+	// RecordsOnly is set if it has gone on without the key.
+	RecordsOnly bool `json:"records_only,omitempty"`
+	// RevokedSum is the namesSum of the list as it was applied.
+	RevokedSum string `json:"revoked_sum,omitempty"`
+	// Finished is set once a second run has nothing left to do.
+	Finished bool `json:"finished,omitempty"`
+}
+
+func (o *Options) save(dir string) error {
+	return jsonfile.Write(filepath.Join(dir, optionsFile), optionsFormat, o)
+}
+
+// readOptions returns the options of an earlier run into a folder, if there was one.
+func readOptions(dir string) (Options, error) {
+	var saved struct {
+		Options
+		OldFolder *string `json:"old_dir"` // as releases up to 0.3.0 wrote it
+	}
+	if err := jsonfile.Read(filepath.Join(dir, optionsFile), optionsFormat, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Options{}, err
+	}
+	if saved.OldFolder != nil {
+		saved.Finished = true // those could not go on once the cluster was formed
+		if _, err := os.Stat(*saved.OldFolder); err == nil {
+			saved.OldFolders = append(saved.OldFolders, *saved.OldFolder)
+		}
+	}
+	return saved.Options, nil
+}
+
+// carryOver adds the options of an earlier run, so that a second run which leaves one out re-admits nobody.
+func (o *Options) carryOver(earlier Options) {
+	if len(o.Audits) == 0 {
+		o.Audits = earlier.Audits
+	}
+	if len(o.OldFolders) == 0 {
+		o.OldFolders = earlier.OldFolders
+	}
+	if len(o.Keys) == 0 {
+		o.Keys = earlier.Keys
+	}
+	o.Revoked, o.KeysFrom = cmp.Or(o.Revoked, earlier.Revoked), cmp.Or(o.KeysFrom, earlier.KeysFrom)
+	o.AcceptDoubt, o.HoldTablets = o.AcceptDoubt || earlier.AcceptDoubt, o.HoldTablets || earlier.HoldTablets
+}
+
+// refuseLate refuses an option that the run which formed the cluster lacked, since it would have no effect.
+func (o *Options) refuseLate(earlier Options) error {
+	late := func(what, remedy string) error {
+		return fmt.Errorf("the cluster has been formed, so it is too late for %s: finish this restore without it, and %s", what, remedy)
+	}
+	if o.Revoked != "" {
+		names, err := readNames(o.Revoked)
+		if err != nil {
+			return err
+		}
+		if namesSum(names) != earlier.RevokedSum {
+			return late("this list of --revoked", "revoke those devices with `grouplog device revoke`")
+		}
+	}
+	for _, path := range slices.Concat(o.Audits, o.namedFolders()) {
+		if !slices.Contains(slices.Concat(earlier.Audits, earlier.namedFolders()), path) {
+			return late(path, "repeat its changes of access, or restore into a new folder")
+		}
+	}
+	if o.HoldTablets && !earlier.HoldTablets {
+		return late("--hold-tablets", "have the office send its writes at once")
+	}
+	return nil
+}
+
+func namesSum(names []string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(names, "\n"))))
+}
+
+// readNames reads one name from each line, in UTF-8 or, as Windows saves a command's output, in UTF-16 with a byte order mark.
+func readNames(path string) (names []string, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.String(unicode.BOMOverride(encoding.UTF8Validator), string(data))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not in UTF-8: %w", path, err)
+	}
+	return strings.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' }), nil
+}
+
+func (o *Options) namedFolders() []string {
+	if o.KeysFrom == "" {
+		return o.OldFolders
+	}
+	return append(slices.Clone(o.OldFolders), o.KeysFrom)
+}

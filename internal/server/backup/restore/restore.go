@@ -1,0 +1,211 @@
+// Package restore forms a new cluster from a backup, in steps that can all be repeated after an interruption.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
+)
+
+// Console is where the operator is told what happens.
+type Console interface {
+	Say(format string, args ...any)
+	Warn(format string, args ...any)
+	// Quote makes another's text safe to print.
+	Quote(text string) string
+	// Progress returns a function that is told again and again what a wait is for.
+	Progress() func(reason string)
+}
+
+// Founder takes the steps that a restore shares with forming an empty cluster.
+type Founder interface {
+	// Enrol gives a new authority its nodes, and fails if one that has some has others.
+	Enrol(*pki.Authority) error
+	SayHowToStart(*pki.Authority)
+	// Waiting is as for cluster.Found.
+	Waiting(pki.Member, error) error
+	Form(*pki.Authority, *cluster.Genesis) error
+}
+
+// Job is one run of a restore.
+type Job struct {
+	Options
+	From chain.Target
+	// Dir is the new cluster's folder, and UsualDir where the old one's may be.
+	Dir, UsualDir string
+	Copies        int
+	Epoch         uint64
+	// AsNew makes a cluster that is unrelated to the old one. KeysOnly stops once the nodes' identities are written.
+	AsNew, KeysOnly bool
+	// Office is the device that may sync while tablets are held.
+	Office string
+	Console
+	Founder
+
+	earlier    Options // of an earlier run into Dir
+	backup     *backup.Backup
+	authority  *pki.Authority
+	oldFolders []string
+}
+
+// Run restores, or goes on where an earlier run has stopped.
+func (j *Job) Run(ctx context.Context) (err error) {
+	j.earlier, err = readOptions(j.Dir)
+	if err != nil {
+		return err
+	}
+	j.authority, err = pki.LoadAuthority(j.Dir)
+	fresh := errors.Is(err, pki.ErrNoAuthority)
+	if err != nil && !fresh {
+		return err
+	}
+	formed := fmt.Errorf("%s holds the keys of a cluster that has been formed: name a new folder with --dir", j.Dir)
+	if j.authority.Formed && (j.authority.Backup == "" || j.earlier.Finished) {
+		return formed
+	}
+	if fresh { // a mistake in the nodes is reported before the download
+		if err := j.Enrol(j.authority); err != nil {
+			return err
+		}
+	}
+	j.backup, err = j.Open(ctx)
+	if err == nil && !fresh && j.authority.Backup == j.backup.ID {
+		err = cluster.ResolveFounding(ctx, j.authority, j.Waiting)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !j.authority.Formed:
+		return j.form(ctx, fresh)
+	case j.authority.Backup != j.backup.ID:
+		return formed
+	}
+	a := j.authority
+	if j.AsNew && !j.unrelated() || cmp.Or(j.Epoch, a.Cluster.Epoch) != a.Cluster.Epoch || cmp.Or(j.Copies, a.Copies) != a.Copies {
+		return pki.OtherKeys(j.Dir)
+	}
+	if err := cmp.Or(j.Enrol(a), j.refuseLate(j.earlier)); err != nil {
+		return err
+	}
+	j.Options = j.earlier
+	return j.finish(ctx)
+}
+
+func (j *Job) unrelated() bool { return j.authority.Cluster.ID != j.backup.Cluster.ID }
+
+func (j *Job) form(ctx context.Context, fresh bool) error {
+	j.carryOver(j.earlier)
+	if err := j.settleKeys(fresh); err != nil {
+		return err
+	}
+	genesis, err := j.backup.Genesis(j.authority)
+	if err != nil {
+		return err
+	}
+	carried, err := j.applyAccess(genesis)
+	if err != nil {
+		return err
+	}
+	if j.HoldTablets {
+		genesis.HoldTablets(j.Office)
+	}
+	if err := j.saveFolder(); err != nil {
+		return err
+	}
+	j.Say("Restoring %s under epoch %d.", j.backup, j.authority.Cluster.Epoch)
+	if fresh {
+		j.SayHowToStart(j.authority)
+	}
+	if j.KeysOnly {
+		j.Say("Then run this command again without --keys-only.")
+		return nil
+	}
+	if err := j.backup.Load(ctx, j.authority, genesis, j.Waiting); err != nil {
+		return err
+	}
+	// The logs come first, since nothing would tell a later run that they were skipped.
+	if !j.unrelated() {
+		WarnUnlogged(j, backup.AccessLogIn(j.Dir).NoteInherited(genesis, carried))
+		for _, folder := range j.oldFolders {
+			WarnUnlogged(j, backup.AccessLogIn(folder).NoteRestore(j.Dir, j.authority.Cluster.Epoch))
+		}
+	}
+	if err := j.Form(j.authority, genesis); err != nil {
+		return err
+	}
+	return j.finish(ctx)
+}
+
+// settleKeys makes the new cluster's authority, or checks an earlier run's against this one's flags.
+func (j *Job) settleKeys(fresh bool) (err error) {
+	j.oldFolders, err = j.findOldFolders()
+	if err != nil {
+		return err
+	}
+	chosen, err := j.chosenEpoch(fresh)
+	if err == nil && fresh {
+		err = j.makeKeys(chosen)
+	}
+	if err != nil {
+		return err
+	}
+	a := j.authority
+	if j.AsNew && !j.unrelated() {
+		return pki.OtherKeys(j.Dir)
+	}
+	if j.Epoch != 0 && (j.Epoch < a.Cluster.Epoch || !fresh && j.Epoch != a.Cluster.Epoch) {
+		return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", a.Cluster.Epoch)
+	}
+	a.Cluster.Epoch, a.Copies = cmp.Or(j.Epoch, a.Cluster.Epoch), cmp.Or(j.Copies, a.Copies)
+	return j.Enrol(a)
+}
+
+func (j *Job) makeKeys(chosen uint64) (err error) {
+	if err := j.backup.CheckClock(clock.Now()); err != nil && j.Epoch == 0 {
+		return err
+	}
+	if j.AsNew {
+		j.authority, err = j.backup.UnrelatedAuthority(j.Dir, clock.Now())
+	} else {
+		j.authority, err = j.backup.NewAuthorityOf(chosen, j.Dir, clock.Now(), j.oldFolders...)
+	}
+	return err
+}
+
+// finish does what is left once the cluster has been formed.
+func (j *Job) finish(ctx context.Context) error {
+	client, err := cluster.ClientOf(j.authority)
+	if err != nil {
+		return err
+	}
+	err = cluster.Await(ctx, client, func(status *cluster.Status) string {
+		if slices.ContainsFunc(status.Shards, func(s cluster.ShardStatus) bool { return s.Leader == "" }) {
+			return cluster.Unsettled(status)
+		}
+		return ""
+	}, j.Progress())
+	if err != nil {
+		return err
+	}
+	lost := j.restoreFiles(ctx, client)
+	if lost != nil && !errors.Is(lost, errFilesLost) {
+		return lost
+	}
+	status, err := cluster.ReadStatus(ctx, client)
+	if err == nil && status.Backups != nil && status.Backups.Paused {
+		j.Say("Continuous backups are paused. Unless this is a rehearsal, start them again now:\n  grouplog backup start --profile %s", j.authority.ProfilePath())
+	}
+	if j.HoldTablets && (err != nil || status.TabletsHeld) {
+		j.Say("Tablets are held off. Once the office has sent its writes again:\n  grouplog tablets release --profile %s", j.authority.ProfilePath())
+	}
+	j.Finished = true
+	return errors.Join(j.save(j.Dir), Tidy(j.Dir), lost)
+}

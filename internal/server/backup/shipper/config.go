@@ -1,0 +1,335 @@
+package shipper
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
+)
+
+const (
+	startPath     = "/admin/v1/backup/start"
+	stopPath      = "/admin/v1/backup/stop"
+	authorityPath = "/admin/v1/backup/authority" // GET gives the chain.Recipient, and POST takes a sealedAuthority
+)
+
+const (
+	configKey  = cluster.BackupPrefix + "config"
+	headKey    = cluster.BackupPrefix + "head"
+	failureKey = cluster.BackupPrefix + "failure"
+	prunedKey  = cluster.BackupPrefix + "pruned"
+)
+
+// The defaults of Options.
+const (
+	DefaultEvery = time.Minute
+	DefaultKeep  = 7 * 24 * time.Hour
+)
+
+const (
+	// longestEvery leaves time to read the entries, which a Raft log may drop after twenty minutes.
+	longestEvery = 10 * time.Minute
+	trialTimeout = 20 * time.Second
+)
+
+// Options are what an operator sets. What is unset stays as it is.
+type Options struct {
+	Target *chain.Target `json:"target,omitempty"`
+	Every  time.Duration `json:"every,omitempty"`
+	Keep   time.Duration `json:"keep,omitempty"` // how far back a restore can go
+	// Afresh begins a new chain, as another target or key does too.
+	Afresh bool `json:"afresh,omitempty"`
+}
+
+type startRequest struct {
+	Options
+	Authority sealedAuthority `json:"authority"`
+}
+
+// sealedAuthority is the CA's key and the operator credential on their way through nodes, which must not have them.
+type sealedAuthority struct {
+	Recipient chain.Recipient `json:"recipient"`
+	Sealed    []byte          `json:"sealed"`
+	Cluster   pki.Charter     `json:"cluster"`
+	Mark      pki.Mark        `json:"mark"`
+}
+
+// config is the setting. Without one, it is zero.
+type config struct {
+	Target    chain.Target    `json:"target"`
+	Every     time.Duration   `json:"every"`
+	Keep      time.Duration   `json:"keep"`
+	Authority sealedAuthority `json:"authority"`
+	Chain     string          `json:"chain"`
+	Started   time.Time       `json:"started"`
+}
+
+func decodeSetting[T any](value []byte) (setting T) {
+	if value != nil {
+		if err := json.Unmarshal(value, &setting); err != nil {
+			slog.Error("cannot read a setting of the continuous backup", "error", err)
+		}
+	}
+	return setting
+}
+
+func setting[T any](c *cluster.Cluster, key string) T {
+	value, _ := c.Get(key)
+	return decodeSetting[T](value)
+}
+
+func (s *Service) config() config { return setting[config](s.cluster, configKey) }
+
+// runs is false too for a setting that a restore has inherited. That cluster may be a rehearsal, whose points must not pass for the latest.
+func (s *Service) runs(c config) bool { return c.Authority.Cluster == s.cluster.Charter() }
+
+func (c config) open() (*chain.Chain, error) {
+	repository, err := chain.Open(c.Target)
+	return repository.Chain(c.Chain), err
+}
+
+// Outcome is the answer to a start or a stop.
+type Outcome struct {
+	NewChain bool `json:"new_chain,omitempty"`
+	// Unmarked, if set, names a place whose chain could not be marked as ended, and why.
+	Unmarked string `json:"unmarked,omitempty"`
+}
+
+// Mount adds the operator routes.
+func (s *Service) Mount(operator *http.ServeMux) {
+	operator.Handle("POST "+startPath, admin.Secret(admin.JSON(s.start)))
+	operator.Handle("POST "+stopPath, admin.JSON(s.stop))
+	operator.Handle("POST "+authorityPath, admin.Secret(admin.Action(s.setAuthority)))
+	operator.Handle("GET "+authorityPath, admin.JSON(s.recipient))
+}
+
+func (s *Service) latestConfig(ctx context.Context) (config, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := s.cluster.Refresh(ctx)
+	return s.config(), err
+}
+
+func (s *Service) start(ctx context.Context, request startRequest) (done Outcome, _ error) {
+	old, err := s.latestConfig(ctx)
+	if err := cmp.Or(err, s.cluster.Require(5), s.checkAuthority(request.Authority, old)); err != nil {
+		return done, err
+	}
+	next, err := old.with(request)
+	if err == nil {
+		err = s.try(ctx, next.Target)
+	}
+	if err != nil {
+		return done, wire.Refuse(wire.CodeMalformed, "%v", err)
+	}
+	moved := old.Target.String() != next.Target.String()
+	done.NewChain = request.Afresh || !s.runs(old) || moved || !bytes.Equal(old.Authority.Recipient, next.Authority.Recipient) || isGone(ctx, next)
+	if done.NewChain {
+		_, index := s.cluster.AllSettings()
+		next.Chain, next.Started = chain.NameAt(admin.Position{Epoch: s.cluster.Charter().Epoch, Index: index}), s.cluster.Now()
+	}
+	c, err := next.open()
+	if err == nil && done.NewChain {
+		err = c.Begin(ctx)
+	}
+	if err == nil {
+		err = c.SetEnded(ctx, false) // as a stop that failed may have left it
+	}
+	if err != nil {
+		return done, err
+	}
+	if done.NewChain && (s.runs(old) || moved) { // else a restore finds the new chain beside the old
+		done.Unmarked = s.markEnded(ctx, old)
+	}
+	return done, s.replaceConfig(ctx, old, &next)
+}
+
+// isGone reports whether the chain has been deleted, or cannot be told to be there.
+func isGone(ctx context.Context, c config) bool {
+	own, err := c.open()
+	if err != nil {
+		return true
+	}
+	chains, _ := own.Chains(ctx)
+	return !slices.ContainsFunc(chains, func(listed *chain.Chain) bool { return listed.Name == c.Chain })
+}
+
+func (c config) with(request startRequest) (config, error) {
+	if request.Target != nil {
+		c.Target = *request.Target
+	}
+	c.Every, c.Keep, c.Authority = cmp.Or(request.Every, c.Every, DefaultEvery), cmp.Or(request.Keep, c.Keep, DefaultKeep), request.Authority
+	switch {
+	case c.Target == chain.Target{}:
+		return c, errors.New("name a folder, or s3://BUCKET/PREFIX")
+	case c.Target.Bucket == nil && !filepath.IsAbs(c.Target.Path):
+		return c, errors.New("the folder needs its full path, which must be the same on every node")
+	case c.Every < time.Second || c.Every > longestEvery:
+		return c, fmt.Errorf("--every must be from 1s to %v", longestEvery)
+	case c.Keep < 10*c.Every:
+		return c, errors.New("--keep must be at least ten times --every")
+	}
+	return c, nil
+}
+
+func (s *Service) stop(ctx context.Context, _ struct{}) (Outcome, error) {
+	old, err := s.latestConfig(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	done := Outcome{Unmarked: s.markEnded(ctx, old)}
+	return done, s.replaceConfig(ctx, old, nil)
+}
+
+// markEnded must come before the setting changes, since no withdrawal of access waits for that chain afterwards.
+func (s *Service) markEnded(ctx context.Context, old config) (failure string) {
+	if old.Chain == "" {
+		return ""
+	}
+	if !s.runs(old) {
+		return fmt.Sprintf("%s (it is from before the restore)", old.Target)
+	}
+	err := impatiently(ctx, func(ctx context.Context) error {
+		c, err := old.open()
+		if err != nil {
+			return err
+		}
+		return c.SetEnded(ctx, true)
+	})
+	if err != nil {
+		return fmt.Sprintf("%s (%v)", old.Target, err)
+	}
+	return ""
+}
+
+// impatiently gives up on a request after trialTimeout, even if that hangs in a file system.
+func impatiently(ctx context.Context, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, trialTimeout, fmt.Errorf("the place for backups has not answered in %v", trialTimeout))
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() { ended <- request(ctx) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+var errChanged = errors.New("the backup's setting has been changed meanwhile")
+
+func (s *Service) replaceConfig(ctx context.Context, old config, next *config) error {
+	return s.cluster.Update(ctx, configKey, func(value []byte) ([]byte, error) {
+		if now := decodeSetting[config](value); now.Chain != old.Chain || now.Authority.Mark != old.Authority.Mark {
+			return nil, errChanged
+		}
+		if next == nil {
+			return nil, nil
+		}
+		return json.Marshal(next)
+	})
+}
+
+// trial asks a node whether it sees an object that another has written.
+type trial struct {
+	Target chain.Target
+	Name   string
+}
+
+// try makes sure that a place works, is this cluster's, and is the same one for every node that is up and may get the duty.
+func (s *Service) try(ctx context.Context, target chain.Target) error {
+	return impatiently(ctx, func(ctx context.Context) error {
+		repository, err := chain.Open(target)
+		if target.Bucket == nil {
+			err = jsonfile.MakeDir(target.Path)
+		}
+		if err != nil {
+			return err
+		}
+		err = repository.Try(ctx, func(name string) error {
+			ctx, cancel := context.WithTimeout(ctx, trialTimeout/2)
+			defer cancel()
+			failures, _ := s.askToSee(ctx, trial{target, name})
+			for _, node := range slices.Sorted(maps.Keys(failures)) {
+				if failures[node] != "" {
+					return fmt.Errorf("%s cannot use %s: %s", node, target, failures[node])
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return repository.Claim(ctx, s.cluster.Charter().ID)
+	})
+}
+
+func (s *Service) serveSees(ctx context.Context, t trial) (failure string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, trialTimeout/3) // the asker takes silence for a node that is down
+	defer cancel()
+	repository, err := chain.Open(t.Target)
+	if err == nil && !s.cluster.Self().Relay {
+		err = repository.Sees(ctx, t.Name)
+	}
+	if err != nil {
+		failure = err.Error()
+	}
+	return failure, nil
+}
+
+func (s *Service) recipient(ctx context.Context, _ struct{}) (chain.Recipient, error) {
+	c, err := s.latestConfig(ctx)
+	if !s.runs(c) {
+		return nil, err
+	}
+	return c.Authority.Recipient, err
+}
+
+// checkAuthority refuses keys that are not the latest, since a restore would bring them back.
+func (s *Service) checkAuthority(a sealedAuthority, old config) error {
+	latest := s.cluster.Identity().Generation
+	if s.runs(old) {
+		latest = max(latest, old.Authority.Mark.Generation)
+	}
+	if a.Cluster != s.cluster.Charter() || a.Mark.Generation < latest {
+		return wire.Refuse(wire.CodeImpossible, "the folder holds generation %d of the keys of %s, and this is %s with generation %d: name its latest folder with --dir",
+			a.Mark.Generation, a.Cluster.Name(), s.cluster.Charter().Name(), latest)
+	}
+	if _, err := a.Recipient.Seal(nil); err != nil {
+		return wire.Refuse(wire.CodeMalformed, "the backup's key is malformed: %v", err)
+	}
+	return nil
+}
+
+func (s *Service) setAuthority(ctx context.Context, a sealedAuthority) error {
+	old, err := s.latestConfig(ctx)
+	if err := cmp.Or(err, s.checkAuthority(a, old)); err != nil {
+		return err
+	}
+	if !s.runs(old) || !bytes.Equal(a.Recipient, old.Authority.Recipient) {
+		return wire.Refuse(wire.CodeImpossible, "%v", errChanged)
+	}
+	if a.Mark != old.Authority.Mark {
+		next := old
+		next.Authority = a
+		if err := s.replaceConfig(ctx, old, &next); err != nil {
+			return err
+		}
+	}
+	return s.SaveAccess(ctx)
+}

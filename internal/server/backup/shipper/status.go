@@ -1,0 +1,68 @@
+package shipper
+
+import (
+	"cmp"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/grouplog/grouplog/internal/control/cluster"
+)
+
+// Status is part of cluster.ContinuousBackups. It reads only this node's memory.
+func (s *Service) Status() *cluster.BackupStatus {
+	c := s.config()
+	if c.Chain == "" {
+		return nil
+	}
+	status := &cluster.BackupStatus{Target: c.Target.String(), Every: c.Every, Keep: c.Keep, Paused: !s.runs(c)}
+	if status.Paused {
+		return status
+	}
+	h := s.head(c)
+	status.Newest, status.Age = h.Whole, max(s.cluster.Now().Sub(cmp.Or(h.Whole, c.Started)), 0)
+	status.FilesToCopy, status.Failure = h.Lacking.Listed(), setting[string](s.cluster, failureKey)
+	status.Late = status.Age > 3*c.Every
+	status.OldKeys = s.cluster.Identity().Generation > c.Authority.Mark.Generation
+	for _, shard := range s.router.Shards() {
+		if h.Shards[shard].Base.Since == 0 {
+			status.ShardsToCopy++
+		}
+	}
+	return status
+}
+
+// The labels of the bytes sent.
+const (
+	sentEntries     = "entries"
+	sentShards      = "shards"
+	sentAttachments = "attachments"
+)
+
+func (s *Service) registerMetrics(metrics prometheus.Registerer) {
+	s.sentBytes = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "grouplog_backup_bytes_total", Help: "Bytes that this node has sent to the continuous backup: entries, whole shards, or attachments.",
+	}, []string{"of"})
+	metrics.MustRegister(s.sentBytes, statusGauges{s})
+}
+
+// statusGauges describes no metrics ahead, since there are none while backups are off.
+type statusGauges struct{ *Service }
+
+func (statusGauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g statusGauges) Collect(out chan<- prometheus.Metric) {
+	status := g.Status()
+	if status == nil {
+		return
+	}
+	gauge := func(name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("grouplog_backup_"+name, help, nil, nil), prometheus.GaugeValue, value)
+	}
+	if status.Paused {
+		gauge("paused", "1 if the continuous backup waits to be started again after a restore.", 1)
+		return
+	}
+	gauge("age_seconds", "Age of the newest point that can be restored, or the time since the start if there is none.", status.Age.Seconds())
+	gauge("period_seconds", "The time that is meant to lie between points.", status.Every.Seconds())
+	gauge("files_lacking", "Attachments that the continuous backup had yet to copy at its last increment.", float64(status.FilesToCopy))
+}
