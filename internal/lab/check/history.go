@@ -35,6 +35,7 @@ const (
 	Agree           Promise = "replicas agree"
 	Revoked         Promise = "a revoked device gets nothing"
 	Rules           Promise = "a rule is in force within five seconds"
+	Points          Promise = "a backup's point is whole, and of one moment"
 	Finishes        Promise = "everyone finishes"
 	Thrift          Promise = "no needless download"
 	NoRepair        Promise = "no digest repair"

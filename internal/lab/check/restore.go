@@ -66,6 +66,9 @@ func (w *Workload) prepareRestores(ctx context.Context, random *rand.Rand) error
 	}
 	w.dispatcher = &dispatcher{Workload: w, random: child(random)}
 	w.dispatcher.who, err = w.enrol(ctx, "dispatcher", w.allRegions...)
+	if w.Postings {
+		w.bookkeeper = &bookkeeper{Workload: w, who: w.dispatcher.who, random: child(random)}
+	}
 	return err
 }
 
@@ -107,6 +110,9 @@ func (w *Workload) finishRestores(ctx context.Context, addresses []string) error
 		if !reflect.DeepEqual(shown, final) {
 			w.Violate(Equal, "%s has synced, and shows other records than a new device", t.who.device)
 		}
+	}
+	if w.Postings {
+		w.bookkeeper.verify(final)
 	}
 	times := w.verifyRecords(final)
 	for _, t := range everyone {

@@ -84,6 +84,9 @@ func (t *technician) session(only string, use func(*client.Client) error) (err e
 		for _, typ := range []string{types[0], parcelType, photoType} {
 			needs = append(needs, client.Need{Region: region, Type: typ})
 		}
+		if t.Postings {
+			needs = append(needs, client.Need{Region: region, Type: postingType})
+		}
 	}
 	if err := app.SetNeeds(needs...); err != nil {
 		return err

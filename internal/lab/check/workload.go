@@ -51,6 +51,8 @@ type Options struct {
 	Lookouts bool
 	// Restores has the load last through restores from backup. It replaces all other clients by apps on the library, and an office that moves records.
 	Restores bool
+	// Postings, with Restores, adds an office whose writes are judged by the moments given to Workload.Restored.
+	Postings bool
 	// Deadline is how long everyone may take to finish once the faults have stopped. The default is a minute.
 	Deadline time.Duration
 }
@@ -74,6 +76,7 @@ type Workload struct {
 	tablets    []*tablet // the history's mutex guards it while workers run
 	actors     []actor
 	leaver     *technician // with Restores
+	bookkeeper *bookkeeper // with Postings
 	dispatcher *dispatcher // likewise
 	releases   []func()
 
@@ -137,6 +140,9 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	}
 	if w.Restores {
 		w.workers.Go(func() error { w.dispatcher.work(working); return nil })
+	}
+	if w.Postings {
+		w.workers.Go(func() error { w.bookkeeper.work(working); return nil })
 	}
 	if w.Lookouts {
 		for _, address := range w.Addresses() {

@@ -68,3 +68,15 @@ func TestStrainedCheckerCatchesPlantedFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckerCatchesGapsInAChain(t *testing.T) {
+	t.Parallel()
+	for name, planted := range continuousPlantedFaults {
+		t.Run(name, func(t *testing.T) {
+			options := Options{Seed: 9, Continuous: true, Faults: []string{planted.fault}, Deadline: 30 * time.Second}
+			if report := play(t, options, planted.patch); report.Broken[planted.want] == 0 {
+				t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)
+			}
+		})
+	}
+}

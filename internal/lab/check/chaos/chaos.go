@@ -51,8 +51,10 @@ type Options struct {
 	Cramped bool
 	// Restores takes a backup amid faults, and later replaces the cluster by one restored from it. See check.Options.Restores.
 	Restores bool
-	Race     bool      // says that Server has Build.Race
-	Log      io.Writer // is told of each fault
+	// Continuous is Restores from the latest point of a backup that the cluster writes throughout.
+	Continuous bool
+	Race       bool      // says that Server has Build.Race
+	Log        io.Writer // is told of each fault
 }
 
 const mostRepeats = 20
@@ -69,6 +71,7 @@ type run struct {
 	loaded, idle [][]injection
 	backup       *backup.Backup
 	restores     int
+	sightings    *sightings // with Continuous
 
 	mu       sync.Mutex // guards each seat's node, the change of cluster at a restore, and the fields below
 	joining  []int      // nodes that are about to take a seat
@@ -88,6 +91,13 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 	defer func() { err = errors.Join(err, journal.Close()) }()
 	r.log = log.New(io.MultiWriter(journal, cmp.Or(r.Log, io.Discard)), "", log.Ltime|log.Lmicroseconds)
 
+	if r.Continuous {
+		stop, err := r.watchBackups(ctx)
+		defer stop()
+		if err != nil {
+			return report, err
+		}
+	}
 	if err := r.startCluster(ctx); err != nil {
 		return report, err
 	}
@@ -97,7 +107,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, OperatorAddresses: r.operatorAddresses, Seed: r.Seed, Deadline: r.Deadline,
 		Wide: r.Wide, Trim: !r.NoTrim && retention == nil, Retention: retention,
 		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir, Crowd: r.Strained,
-		Restores: r.Restores, Lookouts: r.Lookouts, Platform: r.Machines,
+		Restores: r.Restores, Postings: r.Continuous, Lookouts: r.Lookouts, Platform: r.Machines,
 	}
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
@@ -169,6 +179,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.mu.Unlock()
 	for _, s := range r.seats {
 		err = errors.Join(err, s.impose(func(c *conditions) { c.SyncTime = usualSyncTime }))
+	}
+	if err == nil && r.Continuous {
+		err = r.startBackups(ctx)
 	}
 	if err != nil {
 		return errors.Join(err, r.cluster.Close())

@@ -96,6 +96,13 @@ func TestRestoresNeitherInventNorDropWork(t *testing.T) {
 	}
 }
 
+// The seed restores twice, the second time from the chain of the restored cluster.
+func TestContinuousBackupsHaveAllUpToTheirPoint(t *testing.T) {
+	report := play(t, Options{Seed: 3, Continuous: true})
+	requireRestored(t, report)
+	requireKept(t, report, "office writes looked for", "points verified", "files compared")
+}
+
 // A report of a race in a node's log is a violation.
 func TestServersHaveNoDataRace(t *testing.T) {
 	t.Parallel()

@@ -84,6 +84,7 @@ type injection struct {
 func newRun(options Options) (*run, error) {
 	r := &run{Options: options, upgraded: map[int]bool{}}
 	r.Servers, r.Deadline = cmp.Or(r.Servers, 5-2*int(r.Seed%2)), cmp.Or(r.Deadline, time.Minute)
+	r.Restores = r.Restores || r.Continuous
 	if r.Servers < 3 {
 		return nil, errors.New("a cluster needs three servers to survive a fault")
 	}

@@ -121,10 +121,20 @@ var strainedPlantedFaults = map[string]plantedFault{
 	},
 }
 
+var continuousPlantedFaults = map[string]plantedFault{
+	"a gap in the chain": {
+		Patch{"internal/server/backup/shipper/increment.go", "span{id, last, index}", "span{id, last + min(last, 1, index-last-1), index}"}, "kill", check.Points,
+	},
+	// The indexes follow each other, so no restore can notice.
+	"entries blanked in the chain": {
+		Patch{"internal/replication/replica/readlog.go", "if e.GetType() == pb.EntryNormal {", "if e.GetType() == pb.EntryNormal && e.GetIndex()%4 != 0 {"}, "kill", check.Saved,
+	},
+}
+
 // A change to a patched line shows without playing anything.
 func TestEveryPatchStillApplies(t *testing.T) {
 	var patches []Patch
-	for _, set := range []map[string]plantedFault{plantedFaults, widePlantedFaults, strainedPlantedFaults} {
+	for _, set := range []map[string]plantedFault{plantedFaults, widePlantedFaults, strainedPlantedFaults, continuousPlantedFaults} {
 		for _, planted := range set {
 			patches = append(patches, planted.patch)
 		}

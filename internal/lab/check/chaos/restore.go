@@ -16,7 +16,11 @@ import (
 // after the fifth, so that tablets offer the same edits to a third cluster.
 func (r *run) withRestores(rounds [][]injection) [][]injection {
 	restoring := []injection{{fault: fault{name: "restore", inject: restore}}}
-	rounds[1] = append(rounds[1], injection{fault: fault{name: "backup", inject: takeBackup}})
+	backUp := takeBackup
+	if r.Continuous {
+		backUp = awaitPoint
+	}
+	rounds[1] = append(rounds[1], injection{fault: fault{name: "backup", inject: backUp}})
 	if r.Seed/2%2 == 1 {
 		rounds = slices.Insert(rounds, 5, restoring)
 	}
@@ -60,6 +64,11 @@ func restore(ctx context.Context, r *run, _ injection) error {
 	r.checkNodes()
 	if err := r.cluster.Close(); err != nil {
 		return err
+	}
+	if r.Continuous {
+		if err := r.assembleLatest(ctx); err != nil {
+			return err
+		}
 	}
 	r.restores++
 	return r.startCluster(ctx)

@@ -12,10 +12,11 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeedsInVirtualTime")
-	seedCount = flag.Uint64("seeds", 0, "how many seeds it plays")
-	strained  = flag.Bool("strained", false, "as for grouplog sim chaos")
-	restores  = flag.Bool("restores", false, "likewise")
+	firstSeed  = flag.Uint64("seed", 1, "the first seed of TestSeedsInVirtualTime")
+	seedCount  = flag.Uint64("seeds", 0, "how many seeds it plays")
+	strained   = flag.Bool("strained", false, "as for grouplog sim chaos")
+	restores   = flag.Bool("restores", false, "likewise")
+	continuous = flag.Bool("continuous", false, "likewise")
 )
 
 // playVirtual runs a whole cluster and its clients in this process. A failed run keeps its folder.
@@ -85,8 +86,8 @@ func TestSeedsInVirtualTime(t *testing.T) {
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			report := playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2, Strained: *strained, Restores: *restores})
-			if *restores {
+			report := playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2, Strained: *strained, Restores: *restores, Continuous: *continuous})
+			if *restores || *continuous {
 				requireRestored(t, report)
 			} else {
 				requirePass(t, report)
