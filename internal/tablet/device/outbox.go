@@ -245,6 +245,7 @@ func (r *run) nextUpload(s *source, backlog bool) (u *Upload, err error) {
 		u, err = s.cutter.next()
 	case suits(s.large[0]):
 		u, s.large = s.large[0], s.large[1:]
+		u.attach(r.device.queue.chain(s.id).Last)
 	}
 	if u != nil {
 		r.device.queue.number(u)

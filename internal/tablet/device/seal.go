@@ -110,7 +110,7 @@ func (c *cutter) next() (*Upload, error) {
 		if len(early) > known {
 			continue
 		}
-		if err := u.freeze(queued); err != nil {
+		if err := u.freeze(queued, c.device.queue.chain(u.ChainID).Last); err != nil {
 			return nil, err
 		}
 		c.budget = min(int(int64(raw)*uploadBytes/int64(u.Size))*15/16, mostRaw)
@@ -160,7 +160,7 @@ func (d *Device) seal(calls []Call) (*Upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return u, u.freeze(queued)
+	return u, u.freeze(queued, Link{})
 }
 
 // gather returns the upload of these calls, without its content, and its edits.
@@ -174,16 +174,23 @@ func (d *Device) gather(calls []Call) (*Upload, []Queued, error) {
 	return u, queued, err
 }
 
-func (u *Upload) freeze(queued []Queued) (err error) {
+// freeze fixes an upload's content. Its sum covers its predecessor's, so a copy of the store gets the original's receipt only if
+// the two have sent the same all along. Otherwise it could go on to send a call that the original had sent earlier.
+func (u *Upload) freeze(queued []Queued, after Link) (err error) {
 	if len(queued) > 0 {
-		// The nonce is the first edit's, so a restored store that cuts its queue as the original did gets the original's receipt.
-		u.Nonce = queued[0].Nonce
+		u.Nonce = queued[0].Nonce ^ after.Sum
 	}
 	u.frame, u.Link.Sum, err = u.encode(queued)
 	if err == nil {
 		u.Size, u.Types = len(u.frame.Content), u.frame.Types
 	}
 	return err
+}
+
+// attach has the sum of a large upload, whose content has travelled ahead, cover its predecessor's.
+func (u *Upload) attach(after Link) {
+	u.Link.Sum ^= after.Sum
+	u.frame.OriginalSum = u.Link.Sum
 }
 
 // content makes a sealed upload's content again. The store keeps no edit that has failed or been purged, so what is offered

@@ -1,0 +1,16 @@
+# A cloned store sent a call that its original had saved
+
+**Seen.** Seed 27083 of [the stories](../stories.md) looked harmless: a clone was not told of a conflict. With an add in that call, the server had it twice.
+
+**Cause.** Two copies of a store get one receipt for an upload with the same number and content, and the second then goes on as if the chain were its own.
+But calls overtake each other: a large one, or one that waits for another user. So one copy had sent X and then Y, and the other sent Y first, by chance under the same number. It got Y's receipt, and sent X as the next upload.
+The server compares a retry's content, and not its predecessor, which a restore may change.
+
+**Fix.** An upload's sum covers its predecessor's, so equal sums mean equal histories. The predecessor's sum goes into the nonce, at no cost in bytes.
+A large upload's content travels before its predecessor is known, so it gives the combined sum as `original_sum`. The second copy now parks both calls.
+
+**Rejected.** Having the server compare predecessors would store one for each receipt, and refuse true retries after a restore. Parking all after any shared receipt would park the whole queue of each restored tablet.
+
+**Lesson.** Stories that only patch hide a double. Read a missing conflict as one until shown otherwise.
+
+**Tests.** `clones-send-one-call-behind-different-ones.story` and `clones-send-large-call-behind-different-ones.story`.
