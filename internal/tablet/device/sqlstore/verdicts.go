@@ -385,10 +385,10 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 
 // rejectDependents makes problems of the calls that edit a record whose creation, move or precondition has failed, and so on.
 func (v *verdicts) rejectDependents() {
-	const waiting = `type = ?2 AND id = ?3 AND number > ?4
+	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + `
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND ` + waiting +
+		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6) AND ` + waiting +
 		// Before a restore, they may have followed the record elsewhere.
 		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
 	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
@@ -401,7 +401,7 @@ func (v *verdicts) rejectDependents() {
 				continue
 			}
 			searched[kind] = b.after
-			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin) {
+			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE)) {
 				call := r.ColumnInt64(0)
 				if at, found := slices.BinarySearch(calls, call); !found {
 					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName
