@@ -174,7 +174,7 @@ func (p *player) withdraw(nth int) error {
 		p.note("call %d", n+1)
 		p.count("withdrawn")
 		t.withdrawn, t.unsaved = t.withdrawn|one(n), t.unsaved&^one(n)
-		if (len(p.tablets) == 1 || !t.inherited.has(n)) && !(p.model.restored.has(n) && allows("withdrawn-applied")) {
+		if !t.inherited.has(n) {
 			return p.model.keep(func(w *world) *Failure {
 				if w.outcomes[n].applied() {
 					return failf("withdraw", "%v was withdrawn, though it had applied", p.model.calls[n])

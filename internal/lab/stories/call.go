@@ -42,6 +42,7 @@ type edit struct {
 // base is a record of the copy, and the calls that reads have laid over it.
 type base struct {
 	content content
+	who     identity
 	holds   set // the calls that are in the content already
 	laid    set
 }
@@ -98,7 +99,7 @@ func (e *edit) guards() bool {
 func (e *edit) sets() (changed set) {
 	after := e.alone(e.seen)
 	for s := range slots {
-		if after[s] != e.seen[s] && (s == place || !e.grows()) || e.op == client.OpPatch && e.values[s] != "" || e.overwriting {
+		if after[s] != e.seen[s] && (s == place || !e.grows()) || (e.op == client.OpPatch || s == place) && e.values[s] != "" || e.overwriting {
 			changed |= one(int(s))
 		}
 	}

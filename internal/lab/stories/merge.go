@@ -19,6 +19,7 @@ type fates struct {
 // There are several where the manual, or what the app can read, leaves it open.
 type expectation struct {
 	records []content
+	thinned bool
 	wished  set // the slots that failed calls have set
 }
 
@@ -49,7 +50,7 @@ func (m *model) expects(e *edit, f fates) expectation {
 			x.records = addNew(x.records, e.seen)
 			continue
 		}
-		x.records = thin(append(x.records, m.replay(e, b, f)...))
+		x.records = x.thin(append(x.records, m.replay(e, b, f, &x)...))
 		for n := range ((b.laid | b.holds) & (f.failed | f.unsure)).each() {
 			for _, failed := range m.calls[n].edits {
 				if failed.id == e.id {
@@ -62,8 +63,15 @@ func (m *model) expects(e *edit, f fates) expectation {
 	return x
 }
 
-// thin returns few records that have among them every value of these. Fields merge one by one, so their combinations do not matter.
-func thin(records []content) (few []content) {
+// mostExpected is how many records an expectation keeps whole.
+const mostExpected = 32
+
+// thin returns few records that have among them every value of these. Fields merge one by one, so their combinations matter only to a delete.
+func (x *expectation) thin(records []content) (few []content) {
+	if records = distinct(records); len(records) <= mostExpected {
+		return records
+	}
+	x.thinned = true
 	var columns [slots][]string
 	for _, record := range records {
 		for s, value := range record {
@@ -90,21 +98,21 @@ func thin(records []content) (few []content) {
 }
 
 // replay returns what the edit's author would have seen, had the failed calls never been made.
-func (m *model) replay(e *edit, b base, f fates) []content {
+func (m *model) replay(e *edit, b base, f fates, x *expectation) []content {
 	records := []content{b.content}
 	// Only a restore can undo a call that the copy held. The copy cannot tell what lay beneath.
 	for n := range (b.holds & e.call.after & (f.failed | f.unsure)).each() {
 		records = spread(records, func(record content, ch *choices) content {
 			if m.calls[n].touches(e.id) && ch.allowed(true, f.unsure.has(n) || allows("own-conflict")) {
-				return m.takeBack(m.calls[n], e, record, f, ch)
+				return m.takeBack(m.calls[n], e, record, b, f, ch)
 			}
 			return record
 		})
 	}
 	for n := range b.laid.each() {
-		records = spread(thin(records), func(record content, ch *choices) content {
+		records = spread(x.thin(records), func(record content, ch *choices) content {
 			if f.failed.has(n) || f.unsure.has(n) && ch.either() {
-				return m.uncover(m.calls[n], e, record, false, f, ch)
+				return m.uncover(m.calls[n], e, record, b, f, ch)
 			}
 			return m.lay(m.calls[n].edits, e.id, record, f, ch)
 		})
@@ -116,9 +124,13 @@ func (m *model) replay(e *edit, b base, f fates) []content {
 
 // uncover takes the place of a failed call. What a download has changed beneath that call was never shown,
 // so there later authors still expect what its own author did.
-func (m *model) uncover(c *call, later *edit, record content, held bool, f fates, ch *choices) content {
+func (m *model) uncover(c *call, later *edit, record content, b base, f fates, ch *choices) content {
 	i := later.id
 	first := slices.IndexFunc(c.edits, func(e *edit) bool { return e.id == i })
+	same := func(earlier base) bool { return earlier.content == b.content && !b.holds.has(c.number) }
+	if slices.ContainsFunc(c.edits[first].bases, same) && ch.either() {
+		return record // nothing has been downloaded since
+	}
 	x := m.expects(c.edits[first], f)
 	before := x.records[ch.among(len(x.records))]
 	for _, e := range c.edits {
@@ -131,8 +143,7 @@ func (m *model) uncover(c *call, later *edit, record content, held bool, f fates
 		case record.exists() && before.exists():
 			for s := range slots {
 				covers := e.sets().has(int(s)) || e.op == client.OpPut && s != place && e.values[s] != before[s]
-				own := held && record[s] == e.alone(e.seen)[s]
-				if covers && record[s] != before[s] && ch.allowed(true, !own && allows("ever-shown") && m.hasShown(later, s, record[s])) {
+				if covers {
 					record[s] = before[s]
 				}
 			}
@@ -141,35 +152,9 @@ func (m *model) uncover(c *call, later *edit, record content, held bool, f fates
 	return record
 }
 
-// sighting is a value that reads have shown.
-type sighting struct {
-	id    id
-	slot  slot
-	value string
-}
-
-// sight notes what reads show.
-func (m *model) sight(records *table) {
-	for i := range id(ids) {
-		for _, record := range records[i] {
-			for s, value := range record {
-				if _, known := m.sightings[sighting{i, slot(s), value}]; record.exists() && !known {
-					m.sightings[sighting{i, slot(s), value}] = len(m.calls)
-				}
-			}
-		}
-	}
-}
-
-// hasShown reports whether reads had shown a value at any time before an edit was made.
-func (m *model) hasShown(e *edit, s slot, value string) bool {
-	calls, known := m.sightings[sighting{e.id, s, value}]
-	return known && calls <= e.call.number
-}
-
 // takeBack is uncover for a call whose adds and appends the record holds.
-func (m *model) takeBack(c *call, later *edit, record content, f fates, ch *choices) content {
-	record = m.uncover(c, later, record, !allows("own-conflict"), f, ch)
+func (m *model) takeBack(c *call, later *edit, record content, b base, f fates, ch *choices) content {
+	record = m.uncover(c, later, record, b, f, ch)
 	for _, e := range slices.Backward(c.edits) {
 		for s, value := range e.values.each() {
 			if e.id == later.id && e.grows() && s != place {
@@ -250,7 +235,7 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 				r.record[s] = grown(s, record[s], value)
 			}
 		case record[s] == stored(value):
-		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s)) && allows("put-repeats")):
+		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))):
 			// A put merges as a patch of what it changes, and this it does not.
 		case !ch.allowed(x.mayLack(s, record[s]) && (onServer || s == serverWins), x.mayHave(s, record[s]) || e.seen[s] == record[s] || !onServer):
 			r.record[s] = stored(value)
@@ -297,6 +282,7 @@ func obstacle(e *edit, record content, x expectation, ch *choices) string {
 		for s, value := range record {
 			same = same && x.mayHave(slot(s), value)
 		}
+		same = same && (x.thinned || slices.Contains(x.records, record))
 		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists()
 		if ch.allowed(changed, same || record == e.seen || !e.meets(record)) {
 			return "changed"

@@ -18,10 +18,9 @@ type model struct {
 	hasRestored     bool
 	setSinceRestore [ids]set // the slots that the office has set since
 
-	servers   map[server]*server
-	senders   map[string]set   // the stores from which each user has sent calls since there have been several
-	tolerant  bool             // of hiddenAdd
-	sightings map[sighting]int // how many calls had been made as each was first shown
+	servers  map[server]*server
+	senders  map[string]set // the stores from which each user has sent calls since there have been several
+	tolerant bool           // of hiddenAdd
 
 	versions     map[version]*version
 	outcomes     map[outcome]*outcome
@@ -41,7 +40,7 @@ func failf(kind, format string, args ...any) *Failure {
 }
 
 func newModel() *model {
-	m := &model{senders: map[string]set{}, sightings: map[sighting]int{}, servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
+	m := &model{senders: map[string]set{}, servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
 	var w world
 	for i := range ids {
 		w.now[i] = new(version)
@@ -113,7 +112,7 @@ func either(objections []*Failure) *Failure {
 const maxWorlds = 300_000
 
 // send adds the worlds in which the server has decided more of a user's calls, between two readings of a store's queue.
-func (m *model) send(before, q *queue, user string) error {
+func (m *model) send(before, q *queue, user string, due set) error {
 	// Calls to different records commute, so of their orders, which would be too many, one is kept.
 	type reached struct {
 		from     int
@@ -153,7 +152,7 @@ func (m *model) send(before, q *queue, user string) error {
 					return
 				}
 				known[key] = true
-				if f := cmp.Or(m.judgeEndings(&next.server, before, q, one(n), 0), m.judgeConflicts(&next.server, before, q, one(n), 0)); f != nil {
+				if f := cmp.Or(m.judgeEndings(&next.server, before, q, one(n), due), m.judgeConflicts(&next.server, before, q, one(n), due)); f != nil {
 					objections = append(objections, f)
 				} else {
 					m.worlds, origins = append(m.worlds, next), append(origins, origins[i])
@@ -161,7 +160,7 @@ func (m *model) send(before, q *queue, user string) error {
 			})
 		}
 	}
-	err := m.keep(func(w *world) *Failure { return m.judgeEndings(&w.server, before, q, q.all(), 0) })
+	err := m.keep(func(w *world) *Failure { return m.judgeEndings(&w.server, before, q, q.all(), due) })
 	if err != nil && len(objections) > 0 {
 		return either(objections) // these say why the calls that have ended are decided in no world
 	}
@@ -235,7 +234,7 @@ func (m *model) depends(s *server, earlier, c *call, inDoubt bool) (may, must bo
 	}
 	// A call that would take an id cannot make up for its delete in another region, nor after a restore, when it has been sent already.
 	needsID := allows("needs-id") && c.recreates(earlier) && (m.restored.has(earlier.number) || earlier.region != c.region || s.mayHaveFollowed(c))
-	return may || needsID || allows("shared-region") && s.mayFollow(earlier, c) || s.follows(earlier, c, (*edit).mayCreate) || inDoubt && c.sharesID(earlier, (*edit).guards), must
+	return may || needsID || s.mayFollow(earlier, c) || s.follows(earlier, c, (*edit).mayCreate) || inDoubt && c.sharesID(earlier, (*edit).guards), must
 }
 
 // surelyGuards reports whether a later edit depends on a guard by any reading of the manual.

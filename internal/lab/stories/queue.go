@@ -151,7 +151,7 @@ func (e *edit) holds(returned *edit, lost set, offeredAgain bool) bool {
 		}
 		for s, value := range e.values {
 			unchanged := value == e.seen[s] || slices.ContainsFunc(e.bases, func(b base) bool { return b.laid != 0 })
-			if slot(s) != place && got[s] == "" && !unchanged && !lost.has(s) && !allows("any-patch") {
+			if slot(s) != place && got[s] == "" && !unchanged && !lost.has(s) {
 				return false
 			}
 		}

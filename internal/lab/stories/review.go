@@ -81,10 +81,15 @@ func (m *model) judgeOfficeConflicts(w *world, listed []string) *Failure {
 // judgeFailedCalls requires the office to see each call that has failed, once, and none that has applied.
 // A restore takes the office's lists back, and a tablet does not offer a failed call again, so older calls may be missing.
 func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused []refusedCall) *Failure {
+	var f fates
+	for _, t := range p.tablets {
+		f.unsure |= t.dropped() | t.parked
+	}
+	expects := func(e *edit) expectation { return p.model.expects(e, f) }
 	for _, c := range p.model.calls {
 		listings := 0
 		for _, r := range refused {
-			if r.lists(c) {
+			if r.lists(c, expects) {
 				listings++
 			}
 		}
@@ -101,7 +106,7 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 				}
 				switch {
 				case problem.call != c.number:
-				case problem.Code == "moved" || problem.Code == "rule":
+				case problem.Code == "moved" || problem.Code == "rule" || problem.Code == "aborted" && t.onlyAborted(c) && p.model.behindStranded(w, &t.queue, c):
 					return failf("office-unaware-"+problem.Code, "%v has failed as %s, and is not among the office's refused calls: %+v", c, problem.Code, refused)
 				case (problem.Code == "deleted" || problem.Code == "changed") && !slices.ContainsFunc(conflicts, isConflict):
 					return failf("office-unaware-"+problem.Code, "%v has failed as %s, and is not among the office's conflicts", c, problem.Code)
@@ -112,8 +117,25 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 	return nil
 }
 
+func (q *queue) onlyAborted(c *call) bool {
+	return !slices.ContainsFunc(q.problems, func(p problem) bool { return p.call == c.number && p.Code != "aborted" })
+}
+
+// behindStranded reports whether a call depends on one that could not follow its record: "the office has it too, with those that depend on it".
+func (m *model) behindStranded(w *world, q *queue, c *call) (stranded bool) {
+	for n := range (c.after & (q.dropped() | q.parked)).each() {
+		may, must := m.depends(&w.server, m.calls[n], c, false)
+		moved := slices.ContainsFunc(q.problems, func(p problem) bool { return p.call == n && p.Code == "moved" })
+		if may && !moved {
+			return false // that one may have ended it first
+		}
+		stranded = stranded || must
+	}
+	return stranded
+}
+
 // lists reports whether this is a call, whole and under its author. A put, or a move that a rival has made too, may be there as a patch of what it changes.
-func (r *refusedCall) lists(c *call) bool {
+func (r *refusedCall) lists(c *call, expects func(*edit) expectation) bool {
 	if r.Author != c.author || r.Made.UnixMilli() != c.made.UnixMilli() || len(r.Edits) != len(c.edits) {
 		return false
 	}
@@ -124,9 +146,9 @@ func (r *refusedCall) lists(c *call) bool {
 			return false
 		}
 		for s, value := range e.values {
-			had := slices.ContainsFunc(e.bases, func(b base) bool { return b.content[s] == value })
+			had := expects(e).mayHave(slot(s), value)
 			carried := e.op == client.OpPut && got[s] == "" && (value == e.seen[s] || had) || slot(s) == place && (value == "" || value == e.seen[s])
-			unremoved := !allows("put-removes-none") && listed.Op == client.OpPatch && e.op == client.OpPut && got[s] == ""
+			unremoved := listed.Op == client.OpPatch && e.op == client.OpPut && got[s] == ""
 			if (stored(got[s]) != stored(value) || unremoved) && !carried {
 				return false
 			}

@@ -120,24 +120,25 @@ func (p *player) check(complete *syncing) error {
 	if err := p.read(t); err != nil {
 		return err
 	}
-	m.sight(&t.records)
 	if err := errors.Join(m.judgeProblems(&before, &t.queue), p.judgeParked(t.parked&^before.parked)); err != nil {
 		return err
+	}
+	var due set
+	if complete != nil {
+		due = complete.queued
 	}
 	if p.syncing != nil {
 		if records != nil {
 			if p.copied {
 				m.senders[t.user] |= one(t.store)
 			}
-			if err := m.send(&before, &t.queue, t.user); err != nil {
+			if err := m.send(&before, &t.queue, t.user, due); err != nil {
 				return err
 			}
 		}
 		m.download(t.store)
 	}
-	var due set
 	if complete != nil {
-		due = complete.queued
 		p.complete(complete)
 	}
 	judges := []func(*world) *Failure{
@@ -202,7 +203,7 @@ func (p *player) judgeParked(parked set) error {
 		for earlier := range (p.model.calls[n].after & parked).each() {
 			dependent = dependent || p.model.calls[n].sharesID(p.model.calls[earlier], (*edit).guards)
 		}
-		if !p.copied || !p.tablet.inherited.has(n) && !(p.model.restored.has(n) && (p.tablet.everSaved.has(n) || allows("parked-unsaved"))) && !(dependent && allows("parked-dependent")) {
+		if !p.copied || !p.tablet.inherited.has(n) && !(p.model.restored.has(n) && (p.tablet.everSaved.has(n) || p.model.calls[n].retries != 0 && allows("parked-retry"))) && !(dependent && allows("parked-dependent")) {
 			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", p.model.calls[n])
 		}
 	}

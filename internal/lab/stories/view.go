@@ -39,7 +39,6 @@ type showing struct {
 	from    region
 	version int
 	base
-	who     identity
 	held    bool
 	region  region
 	content content
@@ -62,7 +61,7 @@ func (m *model) showings(w *world, v *view, at ref) (all []showing) {
 	for index := range w.copies[v.store][at.id][at.region].each() {
 		source := w.now[at.id].at(index)
 		cell := source.cells[at.region]
-		ways := []showing{{at.region, index, base{content: cell.content, holds: source.holds}, cell.identity, true, at.region, cell.content}}
+		ways := []showing{{at.region, index, base{content: cell.content, who: cell.identity, holds: source.holds}, true, at.region, cell.content}}
 		// Outside the places that have been downloaded, the store may hold no group, and so know nothing of what has applied there.
 		if !v.whole.cover(at.region, cell.content) && v.whole[at.region] != everywhere {
 			ways = append(ways, showing{from: at.region, version: index, region: at.region})
@@ -83,8 +82,8 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	n, o := c.number, w.outcomes[c.number]
 	// A call shows where it was made, and where the tablet knows that it has followed its record. It may show wherever else that record is.
 	must := v.listedIn[n] == s.region
-	if v.saved.has(n) && o != nil {
-		must = o.region == s.region
+	if v.saved.has(n) && (o != nil || w.hasLeft(c, i)) { // it may have followed its record since it was listed
+		must = o != nil && o.region == s.region
 	}
 	may := must || c.region == s.region || slices.Contains(m.startsIn(&w.server, c), s.region) || m.mayConcern(w, c, i, s)
 	must = must || c.region == s.region && s.content.exists() && !v.shows(i, s.region)
@@ -114,21 +113,9 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 			s.content, s.region = m.layOne(e, s.content, f, ch), e.to
 		case s.region == e.region && ch.either():
 			// Its record has gone, and until the server has refused it, it shows that as it was, with or without the edits before it.
-			saw := append([]content{e.seen}, m.expects(e, f).records...)
-			for past := w.now[i]; past != nil; past = past.previous {
-				if was := past.cells[e.region].content; was.exists() && (past.index >= m.oldestSeen(e, w) || allows("old-version")) {
-					for earlier := range m.touching(c.after&v.live()&^past.holds, i).each() {
-						for _, e := range m.calls[earlier].edits {
-							if e.id == i && e.op != client.OpPut && e.op != client.OpDelete {
-								was = e.alone(was)
-							}
-						}
-					}
-					saw = addNew(addNew(saw, past.cells[e.region].content), was)
-				}
-			}
+			saw := m.lastKnown(w, v, e, f)
 			s.content, s.region = e.alone(saw[ch.among(len(saw))]), e.to
-			s.base = base{content: s.content}
+			s.base = base{content: s.content, who: s.who}
 		}
 		for lost := range v.lost(e).each() {
 			if s.content.exists() && s.content[lost] != beneath[lost] && ch.either() {
@@ -322,6 +309,24 @@ func (m *model) bases(v *view, at ref) (bases []base) {
 		return []base{{}}
 	}
 	return bases
+}
+
+// lastKnown returns what a store may last have known of the record of a move: any version since the one that its author saw.
+func (m *model) lastKnown(w *world, v *view, e *edit, f fates) []content {
+	all, records := append([]content{e.seen}, m.expects(e, f).records...), w.touched(e)
+	for past, oldest := w.now[e.id], m.oldestSeen(e, w); past != nil && past.index >= oldest; past = past.previous {
+		for _, cell := range past.cells {
+			if !cell.content.exists() || !slices.Contains(records, cell.identity) {
+				continue
+			}
+			ways := []content{cell.content}
+			for n := range m.touching(e.call.after&v.live()&^past.holds, e.id).each() {
+				ways = spread(ways, func(c content, ch *choices) content { return m.lay(m.calls[n].edits, e.id, c, f, ch) })
+			}
+			all = append(append(all, cell.content), ways...)
+		}
+	}
+	return distinct(all)
 }
 
 // oldestSeen returns the first version that can have lain beneath an edit as it was made.

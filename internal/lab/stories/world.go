@@ -37,6 +37,7 @@ type version struct {
 type cell struct {
 	content  content
 	identity identity
+	next     region // where it went from here
 }
 
 // identity tells apart the records that have had an id. Zero is none.
@@ -87,14 +88,14 @@ func (v *version) store(r region, c content, fresh identity) {
 	case !c.exists():
 		v.cells[r] = cell{}
 	case !v.cells[r].content.exists():
-		v.cells[r] = cell{c, fresh}
+		v.cells[r] = cell{content: c, identity: fresh}
 	default:
 		v.cells[r].content = c
 	}
 }
 
 func (v *version) move(from, to region) {
-	v.cells[to], v.cells[from].content = v.cells[from], content{}
+	v.cells[to], v.cells[from] = v.cells[from], cell{identity: v.cells[from].identity, next: to}
 }
 
 // advance makes next the id's latest version.
@@ -125,7 +126,12 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 			o.region = from
 		}
 	}
-	if (m.mayHaveLostTrack(s, c) || o.region != from && (m.recreates(c, f) || allows("third-region") && s.mayHaveParted(c, o.region))) && ch.either() {
+	for _, start := range distinct([]region{from, q.listedIn[c.number]}) {
+		if at := s.partsAt(c, start); at != anywhere && at != o.region && ch.either() {
+			o.region = at
+		}
+	}
+	if (m.mayHaveLostTrack(s, c) || o.region != from && m.recreates(c, f)) && ch.either() {
 		failures = []string{"moved", "deleted"}
 	}
 	var next [ids]version
@@ -236,7 +242,7 @@ func (m *model) mayHaveLostTrack(s server, c *call) bool {
 			if v.index < c.since[e.id] && e.op != client.OpMove || v.leadsTo(c.region) == c.region || v.holds.has(c.number) || m.awaitsArrival(v, e) {
 				continue
 			}
-			if now.owner(c.region) != v.owner(c.region) || m.restored.has(c.number) && allows("restore-loses-track") {
+			if now.owner(c.region) != v.owner(c.region) {
 				return v.index >= c.since[e.id]
 			}
 			// "A move does not follow a rival's move to somewhere else", even if that leads on to its target, or back.
@@ -248,16 +254,23 @@ func (m *model) mayHaveLostTrack(s server, c *call) bool {
 	return false
 }
 
-// mayHaveParted reports whether a call's records may have come to a region by different routes.
-func (s *server) mayHaveParted(c *call, to region) bool {
-	for _, e := range c.edits {
-		for v := s.now[e.id]; v != nil && slices.ContainsFunc(c.edits, func(other *edit) bool { return other.id != e.id }); v = v.previous {
-			if at := v.leadsTo(c.region); at != c.region && at != to {
-				return true
+// partsAt returns the region as far as which a call's records have gone "by the same route" from one, or anywhere if that is all the way.
+func (s *server) partsAt(c *call, at region) region {
+	for range regions {
+		var next []region
+		for _, e := range c.edits {
+			if v := s.now[e.id]; v.leadsTo(at) == at {
+				next = addNew(next, at)
+			} else {
+				next = addNew(next, v.cells[at].next)
 			}
 		}
+		if len(next) > 1 {
+			return at
+		}
+		at = next[0]
 	}
-	return false
+	return anywhere
 }
 
 // recreates reports whether a call creates a record behind a delete that has failed. It has counted on the id being free, so it need not follow.
@@ -321,16 +334,23 @@ func (s *server) mayHaveFollowed(c *call) bool {
 	return slices.ContainsFunc(c.edits, func(e *edit) bool { return s.hasLeft(c, e.id) })
 }
 
-// mayFollow reports whether a call depends on an earlier one, if a record is taken to be in every region that it has ever been in.
+// touched returns the records that an edit may count as touching: the one that its author saw, and those that its name has led to since.
+func (s *server) touched(e *edit) (records []identity) {
+	for _, b := range e.bases {
+		records = addNew(records, b.who)
+	}
+	for v := s.now[e.id]; v != nil && v.index >= e.call.since[e.id]; v = v.previous {
+		records = addNew(records, v.owner(e.region))
+	}
+	return slices.DeleteFunc(records, func(who identity) bool { return who == 0 })
+}
+
+// mayFollow reports whether a call may touch a record that an earlier one guards.
 func (s *server) mayFollow(earlier, later *call) bool {
-	for _, e := range earlier.edits {
-		in := map[identity]set{}
-		for v := s.now[e.id]; v != nil && e.guards() && later.touches(e.id); v = v.previous {
-			for r, c := range v.cells {
-				in[c.identity] |= one(r)
-				if c.identity != 0 && in[c.identity].has(int(earlier.region)) && in[c.identity].has(int(later.region)) {
-					return true
-				}
+	for _, guard := range earlier.edits {
+		for _, e := range later.edits {
+			if guard.guards() && guard.id == e.id && slices.ContainsFunc(s.touched(guard), func(who identity) bool { return slices.Contains(s.touched(e), who) }) {
+				return true
 			}
 		}
 	}
