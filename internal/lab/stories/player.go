@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -280,6 +281,13 @@ func (p *player) finish() error {
 				break
 			}
 			if err := play("sync"); err != nil {
+				return err
+			}
+		}
+		// Only its author hands in a failed call.
+		others := slices.DeleteFunc(slices.Collect(t.failed.each()), func(n int) bool { return p.model.calls[n].author == t.user })
+		if len(others) > 0 {
+			if err := cmp.Or(play("user", p.model.calls[others[0]].author), play("sync")); err != nil {
 				return err
 			}
 		}
