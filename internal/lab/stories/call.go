@@ -67,6 +67,13 @@ func (c *call) touches(i id) bool {
 	return slices.ContainsFunc(c.edits, func(e *edit) bool { return e.id == i })
 }
 
+// liesOn reports whether reads have surely shown an earlier call beneath this one.
+func (c *call) liesOn(earlier int) bool {
+	return slices.ContainsFunc(c.edits, func(e *edit) bool {
+		return !slices.ContainsFunc(e.bases, func(b base) bool { return !b.laid.has(earlier) })
+	})
+}
+
 // recreates reports whether the call would take an id that an earlier one frees.
 func (c *call) recreates(earlier *call) bool {
 	return slices.ContainsFunc(earlier.edits, func(d *edit) bool {

@@ -68,7 +68,8 @@ const mostExpected = 32
 
 // thin returns few records that have among them every value of these. Fields merge one by one, so their combinations matter only to a delete.
 func (x *expectation) thin(records []content) (few []content) {
-	if records = distinct(records); len(records) <= mostExpected {
+	records = distinct(records)
+	if len(records) <= mostExpected {
 		return records
 	}
 	x.thinned = true
@@ -142,8 +143,9 @@ func (m *model) uncover(c *call, later *edit, record content, b base, f fates, c
 			}
 		case record.exists() && before.exists():
 			for s := range slots {
-				covers := e.sets().has(int(s)) || e.op == client.OpPut && s != place && e.values[s] != before[s]
-				if covers {
+				x, sets := m.expects(e, f), e.sets().has(int(s))
+				changes := e.op == client.OpPut && s != place && x.mayLack(s, e.values[s])
+				if record[s] != before[s] && (sets || ch.allowed(changes, x.mayHave(s, e.values[s]))) {
 					record[s] = before[s]
 				}
 			}

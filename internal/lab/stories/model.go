@@ -207,7 +207,8 @@ func (m *model) fates(s *server, q, later *queue) (f fates, abortable set) {
 			if may {
 				abortable |= one(n)
 			}
-			aborted = aborted || must
+			// A withdrawn call has not failed, so it need not take with it one whose author never saw its effect.
+			aborted = aborted || must && (!q.withdrawn.has(earlier) || c.liesOn(earlier))
 		}
 		switch {
 		case later.parked.has(n) || o.applied() && q.dropped().has(n):

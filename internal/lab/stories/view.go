@@ -114,8 +114,8 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		case s.region == e.region && ch.either():
 			// Its record has gone, and until the server has refused it, it shows that as it was, with or without the edits before it.
 			saw := m.lastKnown(w, v, e, f)
-			s.content, s.region = e.alone(saw[ch.among(len(saw))]), e.to
-			s.base = base{content: s.content, who: s.who}
+			last := saw[ch.among(len(saw))]
+			s.base, s.content, s.region = last.base, e.alone(last.content), e.to
 		}
 		for lost := range v.lost(e).each() {
 			if s.content.exists() && s.content[lost] != beneath[lost] && ch.either() {
@@ -312,18 +312,26 @@ func (m *model) bases(v *view, at ref) (bases []base) {
 }
 
 // lastKnown returns what a store may last have known of the record of a move: any version since the one that its author saw.
-func (m *model) lastKnown(w *world, v *view, e *edit, f fates) []content {
-	all, records := append([]content{e.seen}, m.expects(e, f).records...), w.touched(e)
+func (m *model) lastKnown(w *world, v *view, e *edit, f fates) (all []showing) {
+	for _, b := range e.bases {
+		for _, seen := range append([]content{e.seen}, m.expects(e, f).records...) {
+			all = append(all, showing{base: b, content: seen})
+		}
+	}
+	records := w.touched(e)
 	for past, oldest := w.now[e.id], m.oldestSeen(e, w); past != nil && past.index >= oldest; past = past.previous {
 		for _, cell := range past.cells {
 			if !cell.content.exists() || !slices.Contains(records, cell.identity) {
 				continue
 			}
-			ways := []content{cell.content}
+			ways := []showing{{base: base{content: cell.content, who: cell.identity, holds: past.holds}, content: cell.content}}
 			for n := range m.touching(e.call.after&v.live()&^past.holds, e.id).each() {
-				ways = spread(ways, func(c content, ch *choices) content { return m.lay(m.calls[n].edits, e.id, c, f, ch) })
+				ways = spread(ways, func(s showing, ch *choices) showing {
+					s.content, s.laid = m.lay(m.calls[n].edits, e.id, s.content, f, ch), s.laid|one(n)
+					return s
+				})
 			}
-			all = append(append(all, cell.content), ways...)
+			all = append(all, ways...)
 		}
 	}
 	return distinct(all)

@@ -388,7 +388,8 @@ func (v *verdicts) rejectDependents() {
 	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + `
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6) AND ` + waiting +
+		// A move into the region brings another record, unless the failed call has followed its own there.
+		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6 OR ?7 != '') AND ` + waiting +
 		// Before a restore, they may have followed the record elsewhere.
 		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
 	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
