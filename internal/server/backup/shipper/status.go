@@ -42,27 +42,20 @@ func (s *Service) registerMetrics(metrics prometheus.Registerer) {
 	s.sentBytes = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "grouplog_backup_bytes_total", Help: "Bytes that this node has sent to the continuous backup: entries, whole shards, or attachments.",
 	}, []string{"of"})
-	metrics.MustRegister(s.sentBytes, statusGauges{s})
+	metrics.MustRegister(s.sentBytes, prometheus.CollectorFunc(s.collect))
 }
 
-// statusGauges describes no metrics ahead, since there are none while backups are off.
-type statusGauges struct{ *Service }
-
-func (statusGauges) Describe(chan<- *prometheus.Desc) {}
-
-func (g statusGauges) Collect(out chan<- prometheus.Metric) {
-	status := g.Status()
-	if status == nil {
-		return
-	}
+// collect reports zeros while backups are off.
+func (s *Service) collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("grouplog_backup_"+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
+	status, paused := cmp.Or(s.Status(), new(cluster.BackupStatus)), 0.0
 	if status.Paused {
-		gauge("paused", "1 if the continuous backup waits to be started again after a restore.", 1)
-		return
+		paused = 1
 	}
+	gauge("paused", "Whether the continuous backup waits to be started again after a restore.", paused)
 	gauge("age_seconds", "Age of the newest point that can be restored, or the time since the start if there is none.", status.Age.Seconds())
-	gauge("period_seconds", "The time that is meant to lie between points.", status.Every.Seconds())
+	gauge("period_seconds", "The time that is meant to lie between points, or 0 without a continuous backup.", status.Every.Seconds())
 	gauge("files_lacking", "Attachments that the continuous backup had yet to copy at its last increment.", float64(status.FilesToCopy))
 }
