@@ -27,7 +27,7 @@ func (s *session) tellWhereabouts(ctx context.Context) error {
 		}
 		lookups.Go(func() {
 			// The device has to do without an answer anyway, so a failure ends nothing.
-			if stays, movedTo, err := s.router.Whereabouts(ctx, ref); err == nil {
+			if stays, movedTo, err := s.router.Whereabouts(ctx, ref, s.grant.CanRead); err == nil {
 				answer.Stays[i], answer.MovedTo[i] = stays, movedTo
 			}
 		})

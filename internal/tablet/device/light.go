@@ -246,10 +246,10 @@ func (*Light) EndHandIn(HandIn, bool) error { return nil }
 func (*Light) Adds() ([]Add, error) { return nil, nil }
 
 // Strays implements Store.
-func (*Light) Strays(bool) ([]RecordName, error) { return nil, nil }
+func (*Light) Strays(bool) ([]Stray, error) { return nil, nil }
 
 // NoteMoved implements Store.
-func (*Light) NoteMoved(RecordName, string) error { return nil }
+func (*Light) NoteMoved(Stray, string) error { return nil }
 
 // Restoring implements Store. Its calls stay in their uploads, which only their chains put in order.
 func (*Light) Restoring(bool) (Restoring, error) { return Restoring{}, nil }

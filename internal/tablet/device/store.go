@@ -50,11 +50,11 @@ type Store interface {
 	OwnValues(record.Table) ([]uint64, error)
 	// Adds lists the tables that have adds or appends without an answer, by author.
 	Adds() ([]Add, error)
-	// Strays lists where the records were last known to be that have unanswered edits and have left the copy, if their ids are in other regions.
+	// Strays lists the records with unanswered edits that have moved, or whose ids the copy has in other regions.
 	// With ahead it lists those that a download could make so: their edits are not being sent, and their type is needed elsewhere.
-	Strays(ahead bool) ([]RecordName, error)
+	Strays(ahead bool) ([]Stray, error)
 	// NoteMoved says where such a record has gone.
-	NoteMoved(name RecordName, target string) error
+	NoteMoved(s Stray, target string) error
 	// Restoring returns what is needed to bring a restored cluster up to date. outlived says that a pending upload is Outlived.
 	Restoring(outlived bool) (Restoring, error)
 	// Suspects returns the unsent calls that depend on a parked one, and are parked too if a claim is refused; see copies.go.

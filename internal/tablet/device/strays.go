@@ -8,17 +8,22 @@ import (
 )
 
 // An edit that is not sent, because it is another user's or still lacks its value, gets no receipt to say that its record has moved.
-// So a sync asks where such records are: ahead of its first tables, in case it is cut, and after its last if any have left the copy.
-// The store then shows the edits where the records are.
+// So a sync asks where such an edit would end up: ahead of its first tables, in case it is cut, and again if those change a row with its id.
+// It always asks from the region that the edit was made for, as the server does, since a delete or a restore may have ended the trail.
+
+// Stray is a record with unanswered edits, in the region that they were made for.
+type Stray struct {
+	RecordName
+	At   string // the region in which it was last known to be
+	Held bool   // the copy has it there
+	Rows uint64 // a hash of the copy's rows with its type and id
+}
 
 // findStrays reports whether the next request has any records to ask about.
 func (r *run) findStrays(ahead bool) (bool, error) {
-	if r.surrender {
-		return false, nil
-	}
 	strays, err := r.device.store.Strays(ahead)
-	strays = slices.DeleteFunc(strays, func(name RecordName) bool { return r.unmoved[name] })
-	r.strays, r.ahead = strays[:min(len(strays), wire.MaxLocated)], ahead
+	strays = slices.DeleteFunc(strays, func(s Stray) bool { return r.surrender || r.located[s.RecordName] == s.Rows })
+	r.strays = strays[:min(len(strays), wire.MaxLocated)]
 	return len(strays) > 0, err
 }
 
@@ -26,22 +31,35 @@ func (r *run) askAfterStrays(p *plan) (err error) {
 	if r.heardAt.IsZero() {
 		_, err = r.findStrays(true)
 	}
-	for _, name := range r.strays {
-		p.message.Locate = append(p.message.Locate, &pb.RecordRef{Region: name.Region, Type: name.Type, Id: name.ID})
+	for _, s := range r.strays {
+		p.message.Locate = append(p.message.Locate, &pb.RecordRef{Region: s.Region, Type: s.Type, Id: s.ID})
 	}
 	return err
 }
 
-// whereabouts takes an answer about a record that has left the copy as the run's last, unless it names another region to ask.
 func (x *reading) whereabouts(answer *pb.Whereabouts) error {
-	for i, name := range x.run.strays[:min(len(x.run.strays), len(x.message.Locate))] {
-		if i >= len(answer.MovedTo) || answer.MovedTo[i] == "" {
-			x.run.unmoved[name] = !x.run.ahead
-		} else if err := x.run.device.store.NoteMoved(name, answer.MovedTo[i]); err != nil {
+	r := x.run
+	for i, s := range r.strays[:min(len(r.strays), len(x.message.Locate))] {
+		if i < len(answer.MovedTo) && answer.MovedTo[i] != "" && answer.MovedTo[i] != s.At {
+			r.moved[s] = answer.MovedTo[i]
+		}
+		r.located[s.RecordName], r.progressed = s.Rows, true
+	}
+	r.strays = nil
+	return r.noteMoved()
+}
+
+// noteMoved tells the store where records have gone. It knows one such region for an edit, so it keeps the last for as long as its row is in view.
+func (r *run) noteMoved() error {
+	for s, target := range r.moved {
+		stale := func(n Need) bool { return n.Table.Region == s.At && n.Table.Type == s.Type && !r.settled(n.Table) }
+		if s.Held && s.At != s.Region && slices.ContainsFunc(r.wanted, stale) {
+			continue
+		}
+		if err := r.device.store.NoteMoved(s, target); err != nil {
 			return err
 		}
-		x.run.progressed = true
+		delete(r.moved, s)
 	}
-	x.run.strays = nil
 	return nil
 }

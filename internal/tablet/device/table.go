@@ -341,5 +341,5 @@ func (x *reading) complete(t *arrival) error {
 	if x.run.tell != nil {
 		x.run.tell(t.Name)
 	}
-	return nil
+	return x.run.noteMoved()
 }

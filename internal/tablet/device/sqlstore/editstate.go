@@ -157,6 +157,14 @@ func (t *tx) noteMoved(name device.RecordName, target string, after int64, excep
 	t.exec("UPDATE late SET goes_to = nullif(?1, region) WHERE ?2 IN (region, goes_to) AND type = ?3 AND id = ?4", target, name)
 }
 
+// noteFound tells a stray's edits where the server would take them.
+func (t *tx) noteFound(s device.Stray, target string) {
+	const ofStray = " = ?2 AND type = ?3 AND id = ?4 AND coalesce(goes_to, region) = ?5"
+	t.exec("UPDATE edits INDEXED BY edits_unanswered SET goes_to = ?1 WHERE "+isUnanswered+" AND "+isMade+" AND op != ?6 AND coalesce(origin, region)"+ofStray,
+		target, s.RecordName, s.At, int(pb.Edit_MOVE))
+	t.exec("UPDATE late SET goes_to = nullif(?1, region) WHERE region"+ofStray, target, s.RecordName, s.At)
+}
+
 // setHops changes how often a call counts as having followed its records; see maxHops.
 func (t *tx) setHops(call, span, hops int64) {
 	t.exec("UPDATE edits SET hops = ? WHERE number >= ? AND number < ?", hops, call, call+span)

@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -171,14 +172,20 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 	return o
 }
 
-// viewOf returns the view that has an edit's record. Others may have moved that on, or back, since the edit was queued for its region.
+// viewOf returns the view that has an edit's record: where that was last known to be, or where the edit was made, if the copy still has it there.
+// A move follows no further than its target.
 func (o overlay) viewOf(e *editRow) *view {
-	for _, region := range []string{e.Region, e.goesTo, e.origin} {
-		if v := o.views[region]; v != nil && (v.here || v.exists()) && !e.saved && e.Op != pb.Edit_MOVE {
-			return v
-		}
+	if e.saved || e.Op == pb.Edit_MOVE || e.hops == hopsOfArrivedMove {
+		return o.views[e.Region]
 	}
-	return o.views[e.Region]
+	first, second := o.views[e.Region], o.views[cmp.Or(e.goesTo, e.Region)]
+	if e.origin != "" {
+		first, second = second, o.views[e.origin]
+	}
+	if !first.here && !first.exists() && (second.here || second.exists()) {
+		return second
+	}
+	return first
 }
 
 // arrive shows the record of a move in its target: as the source has it, or else as well as it is known. It returns that record if it is news.

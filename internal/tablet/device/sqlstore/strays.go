@@ -1,31 +1,41 @@
 package sqlstore
 
 import (
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // Strays implements device.Store.
-func (s *Store) Strays(ahead bool) (strays []device.RecordName, err error) {
+func (s *Store) Strays(ahead bool) (strays []device.Stray, err error) {
 	// A create is left out, with the edits behind it: a redirect from its region is another record's.
-	const records = `SELECT DISTINCT at, type, id FROM (
-			SELECT region, origin, coalesce(goes_to, region) AS at, type, id, min(number), op = ? AND decides AS creates, upload IS NULL OR author != ? AS waits
-				FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ? GROUP BY region, at, type, id
-			UNION SELECT region, NULL, coalesce(goes_to, region), type, id, 0, 0, 1 FROM late) e WHERE NOT creates AND `
-	which := `NOT EXISTS (SELECT 1 FROM stored INDEXED BY stored_by_id WHERE region IN (e.region, e.origin, e.at) AND type = e.type AND id = e.id AND layer <= 0)
-		AND EXISTS (SELECT 1 FROM needed n CROSS JOIN stored INDEXED BY stored_by_id USING (region, type) WHERE n.type = e.type AND id = e.id AND layer = 0)`
-	if ahead {
-		which = "waits AND EXISTS (SELECT 1 FROM needed WHERE type = e.type AND region != e.at)"
-	}
-	err = s.read(func(t *tx) { strays = t.names(records+which, int(pb.Edit_PUT), t.user, int(pb.Edit_MOVE)) })
+	const records = `SELECT DISTINCT home, type, id, at FROM (
+			SELECT coalesce(origin, region) AS home, coalesce(goes_to, region) AS at, type, id, min(number), op = ?1 AND decides AS creates, upload IS NULL OR author != ?2 AS waits
+				FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ?3 GROUP BY home, at, type, id
+			UNION SELECT region, coalesce(goes_to, region), type, id, 0, 0, 1 FROM late) e
+		WHERE (waits OR NOT ?4) AND (at != home OR NOT creates AND EXISTS (SELECT 1 FROM needed WHERE type = e.type AND region != home))`
+	const rows = "SELECT region, body FROM stored INDEXED BY stored_by_id WHERE region IN (SELECT region FROM needed WHERE type = ?1) AND type = ?1 AND id = ?2 AND layer <= 0"
+	err = s.read(func(t *tx) {
+		for r := range t.rows(records, int(pb.Edit_PUT), t.user, int(pb.Edit_MOVE), ahead) {
+			stray := device.Stray{RecordName: r.name(0), At: r.ColumnText(3), Rows: 1}
+			listed := ahead || stray.At != stray.Region
+			for row := range t.rows(rows, stray.Type, stray.ID) {
+				stray.Rows += record.Hash(row.ColumnRawText(0), row.ColumnRawBlob(1))
+				stray.Held, listed = stray.Held || row.ColumnText(0) == stray.At, listed || row.ColumnText(0) != stray.Region
+			}
+			if listed {
+				strays = append(strays, stray)
+			}
+		}
+	})
 	return strays, err
 }
 
 // NoteMoved implements device.Store.
-func (s *Store) NoteMoved(name device.RecordName, target string) error {
+func (s *Store) NoteMoved(stray device.Stray, target string) error {
 	return s.write(lazy, func(t *tx) {
-		t.noteMoved(name, target, 0, 0)
-		t.recompute(name)
-		t.recompute(in(name, target))
+		t.noteFound(stray, target)
+		t.recompute(in(stray.RecordName, stray.At))
+		t.recompute(in(stray.RecordName, target))
 	})
 }
