@@ -66,6 +66,7 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		}
 		return refused(errUnfinished), nil
 	case u.Upload.Sequence != 0:
+		b.noteAdded(w.watermark, u, receipt)
 		// It is stored redacted, since a repeat with other content would not show which types its counts are of.
 		w.keep(u, u.redact(receipt, from != nil))
 	}

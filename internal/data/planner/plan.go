@@ -56,7 +56,7 @@ type unit struct {
 // New plans the reply from the shard's present state. The caller has passed a barrier.
 func New(ctx context.Context, shard *store.Shard, request *pb.TableRequest, options Options) (*Plan, error) {
 	for attempt := 1; ; attempt++ {
-		table, position, reached, err := shard.TableReached(record.Table{Region: request.Region, Type: request.Type}, request.Writers)
+		table, position, reached, err := shard.TableReached(request)
 		if err != nil {
 			return nil, err
 		}

@@ -36,17 +36,29 @@ func (c Cover) includes(u *Upload) bool {
 
 // Guard returns the guard of a session's edits in a chain. types are some that the chain's author may write.
 func (q Queue) Guard(session uint64, chain Chain, types []string, covers Cover) *Upload {
-	number := xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, session), chain.Writer))
+	nonce := guardNonce(session, chain)
 	// It takes no number from the queue: both copies must go on numbering alike, so that equal uploads get one receipt.
-	u := &Upload{ChainID: chain.ChainID, ID: record.Sequence(rand.Uint64() | 1<<63), Types: types, Covers: covers, Nonce: number, Writer: q.writerFor("", "guards")}
+	u := &Upload{ChainID: chain.ChainID, ID: record.Sequence(rand.Uint64() | 1<<63), Types: types, Covers: covers, Nonce: nonce, Writer: q.guardWriter()}
 	// Copies send under one writer, so their guards are equal and all accepted. A claim equals no other.
 	u.Claim = covers.Writer != chain.Writer
 	if u.Claim {
 		u.Nonce = rand.Uint64()
 	}
 	_, sum, _ := u.encode(nil) // there is nothing to fail
-	u.Link = Link{record.Sequence(number>>2 | 1), sum}
+	u.Link = Link{record.Sequence(guardSequence(nonce)), sum}
 	return u
+}
+
+func guardNonce(session uint64, chain Chain) uint64 {
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, session), chain.Writer))
+}
+
+func guardSequence(nonce uint64) uint64 { return nonce>>2 | 1 }
+func (q Queue) guardWriter() uint64     { return q.writerFor("", "guards") }
+
+// SentByCopy is why an edit is parked without having been refused.
+func SentByCopy() *pb.Error {
+	return &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store may have sent the edit"}
 }
 
 // Unended is an opening of the store that never closed it.
@@ -75,6 +87,7 @@ type guarded struct {
 }
 
 func (u *Upload) isGuard() bool { return len(u.Edits) == 0 }
+func (u *Upload) isClaim() bool { return u.Claim }
 
 // Reoffer marks a retained upload that is pending again after a restore. A guard is simply sent as it was the first time.
 func (u *Upload) Reoffer(ended uint64) {
@@ -106,7 +119,6 @@ func (d *Device) fresh(edits []int64, late bool) bool { return edits[0] > d.inhe
 func (d *Device) fork(a *Answer) error {
 	q, u := &d.queue, a.Upload
 	chain := q.chain(u.ChainID)
-	q.change.Contested = append(q.change.Contested, u.Author)
 	if u.Reoffered || !d.fresh(u.Edits, u.Late) {
 		a.Parked = true
 		q.answer(a)
@@ -128,7 +140,7 @@ func (d *Device) changeWriter(chain Chain, a *Answer) error {
 	last, err := d.store.LastEdit()
 	writer := NewWriter()
 	claim := q.Guard(d.session, chain, u.Types, Cover{Writer: writer, Last: last})
-	q.setChain(Chain{ChainID: u.ChainID, Writer: writer, Shared: max(chain.Shared, d.inherited), SharedLate: last})
+	q.setChain(Chain{ChainID: u.ChainID, Writer: writer, Former: chain.Writer, Shared: max(chain.Shared, d.inherited), SharedLate: last})
 	for at := 0; at < len(q.pending[u.ChainID]); {
 		switch next := q.pending[u.ChainID][at]; {
 		case next.Writer != u.Writer:
@@ -147,18 +159,18 @@ func (d *Device) changeWriter(chain Chain, a *Answer) error {
 // suspects returns the calls that must not go before it is known whether the store was copied while it was open.
 func (d *Device) suspects() ([]int64, error) {
 	for id, pending := range d.queue.pending {
-		if d.queue.chain(id).Forked || slices.ContainsFunc(pending, func(u *Upload) bool { return u.Claim }) {
+		if d.queue.chain(id).Forked || slices.ContainsFunc(pending, (*Upload).isClaim) {
 			return d.store.Suspects()
 		}
 	}
 	return nil, nil
 }
 
-// disown parks what a guard covers, after it was refused.
-func (d *Device) disown(guard *Upload, refusal *pb.Error) {
-	q, id := &d.queue, guard.ChainID
+// disown parks edits of a chain that another copy has too, such as those of a guard that was refused.
+func (d *Device) disown(id ChainID, covers Cover, refusal *pb.Error) {
+	q := &d.queue
 	for at := 0; at < len(q.pending[id]); {
-		if u := q.pending[id][at]; guard.Covers.includes(u) {
+		if u := q.pending[id][at]; covers.includes(u) {
 			q.unlink(u, at)
 			q.answer(&Answer{Upload: u, Epoch: d.cluster.Epoch, Refusal: refusal, Parked: true})
 		} else {
@@ -166,6 +178,6 @@ func (d *Device) disown(guard *Upload, refusal *pb.Error) {
 		}
 	}
 	chain := q.chain(id)
-	chain.Shared = max(chain.Shared, guard.Covers.Last)
+	chain.Shared = max(chain.Shared, covers.Last)
 	q.setChain(chain)
 }

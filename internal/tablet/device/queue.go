@@ -31,6 +31,7 @@ type ChainID struct {
 type Chain struct {
 	ChainID
 	Writer     uint64
+	Former     uint64 `json:",omitempty"` // the writer that it has last left to another copy
 	Last       Link
 	Forked     bool  // another copy of this store has used the chain
 	Shared     int64 // edits up to this number may have been sent by another copy, under a writer that the chain has left

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -12,12 +13,21 @@ import (
 // holds an upload whose receipt it lacks, as when a reply was lost and another user has signed in. A request therefore asks how far the
 // store's writers have got, wherever that could be so. If a table holds such an upload, the request ends there, and the next fetches the
 // receipt with a probe, which any user may send. If it holds one that the store has never made, another copy of the store has sent it.
+// The server then says which adds that copy has saved. Those of which it no longer knows are parked.
 
 // Add says that an author has adds or appends to a table that have no answer.
 type Add struct {
 	record.Table
 	Author string
 	Unsent bool
+}
+
+// Contest names those of an author's adds and appends without an answer that a download may hold.
+type Contest struct {
+	Author  string
+	Made    []int64 // the times of the calls that have applied
+	Through int64   // of the others up to this edit nothing is known
+	Park    bool    // and never will be
 }
 
 // askReached names in each of a request's tables the writers that it may hold edits of, without their receipts coming first.
@@ -48,12 +58,14 @@ func (r *run) askReached(p *plan) (err error) {
 		for _, add := range adds {
 			// A copy of the store may have sent it, also to a region that its record has moved to.
 			if add.Type == n.Table.Type && (add.Unsent || add.Region != n.Table.Region) {
-				chains = append(chains, q.chain(ChainID{Author: add.Author, Region: n.Table.Region}))
+				c := q.chain(ChainID{Author: add.Author, Region: n.Table.Region})
+				chains = append(chains, c, Chain{ChainID: c.ChainID, Writer: cmp.Or(c.Former, c.Writer)})
 			}
 		}
 		for _, c := range chains {
 			if !slices.Contains(request.Writers, c.Writer) && asked < wire.MaxWriters {
 				request.Writers, p.writers[i], asked = append(request.Writers, c.Writer), append(p.writers[i], c), asked+1
+				request.GuardWriter, request.Guards = q.guardWriter(), append(request.Guards, guardSequence(guardNonce(r.device.session, c)))
 			}
 		}
 	}
@@ -69,7 +81,14 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 	if len(start.Reached) != len(chains) {
 		return wire.Refuse(wire.CodeUnavailable, "the node does not say which edits a table holds: the cluster has to be upgraded before its tablets")
 	}
-	if err := x.checkNewAdds(table); err != nil {
+	if x.forked && len(x.adds) > 0 { // it has not asked about the adds that it sent
+		return errOutdated
+	}
+	last, err := r.device.store.LastEdit()
+	if err == nil && last != x.lastEdit {
+		err = x.checkNewAdds(table)
+	}
+	if err != nil {
 		return err
 	}
 	for i, reached := range start.Reached {
@@ -77,9 +96,9 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 			r.progressed = true
 			return errOutdated
 		}
-		if r.device.queue.passedBy(chains[i], reached) {
-			r.device.queue.change.Contested = append(r.device.queue.change.Contested, chains[i].Author)
-		}
+	}
+	for i, reached := range start.Reached {
+		r.device.contest(chains[i], reached, last)
 	}
 	if len(r.device.queue.change.Contested) == 0 {
 		return nil
@@ -90,10 +109,6 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 // checkNewAdds ends a request that did not ask about an add because that was made later. A copy of the open store may have sent it.
 // The run asks about such adds from then on, so that an app which keeps making them ends only one request.
 func (x *reading) checkNewAdds(table record.Table) error {
-	last, err := x.run.device.store.LastEdit()
-	if err != nil || last == x.lastEdit {
-		return err
-	}
 	adds, err := x.run.device.store.Adds()
 	for _, add := range adds {
 		if add.Unsent && add.Type == table.Type && !slices.Contains(x.adds, add) {
@@ -131,18 +146,35 @@ func (r *run) stopSeeking(u *Upload) {
 	}
 }
 
-// passedBy reports whether a writer has got further than the last upload that the store has a receipt for.
-func (q *queue) passedBy(c Chain, reached *pb.Reached) bool {
-	last := q.chain(c.ChainID).Last
-	for _, u := range q.pending[c.ChainID] {
-		if u.Writer == c.Writer {
-			last = Link{Sequence: u.Link.Sequence - 1}
-			if u.After != nil {
-				last = *u.After
-			}
-			break
+// contest is for a writer that may have got further than the last upload that the store has a receipt for.
+func (d *Device) contest(c Chain, reached *pb.Reached, lastEdit int64) {
+	q, sequence := &d.queue, record.Sequence(reached.Sequence)
+	pending := slices.DeleteFunc(slices.Clone(q.pending[c.ChainID]), func(u *Upload) bool { return u.Writer != c.Writer })
+	chain, shared := q.chain(c.ChainID), d.inherited
+	last := chain.Last
+	if len(pending) > 0 {
+		last = *cmp.Or(pending[0].After, &Link{Sequence: pending[0].Link.Sequence - 1})
+	} else if c.Writer == chain.Former {
+		last, shared = Link{}, chain.Shared
+	}
+	endsAt := func(l Link) bool { return sequence == l.Sequence && (l.Sum == 0 || reached.Sum == uint32(l.Sum)) }
+	if reached.Begun == 0 && (sequence < last.Sequence || endsAt(last)) {
+		return
+	}
+	// Under the former writer, the guard is the store's own claim once that has been accepted.
+	if reached.Guarded && (c.Writer == chain.Writer || slices.ContainsFunc(q.pending[c.ChainID], (*Upload).isClaim)) {
+		shared = lastEdit
+	}
+	contest := Contest{Author: c.Author, Made: reached.Added.GetMadeMs()}
+	switch own := func(u *Upload) bool { return endsAt(u.Link) || u.Link.Sequence == record.Sequence(reached.Begun) }; {
+	case reached.Begun == 0 && reached.Added.GetAfter() <= uint64(last.Sequence):
+	case slices.ContainsFunc(pending, own): // its probe has had no answer
+		contest.Through = lastEdit
+	default:
+		contest.Through, contest.Park = shared, true
+		if len(pending) > 0 {
+			d.disown(c.ChainID, Cover{Writer: c.Writer, Last: shared}, SentByCopy())
 		}
 	}
-	sequence := record.Sequence(reached.Sequence)
-	return reached.Begun != 0 || sequence > last.Sequence || sequence == last.Sequence && last.Sum != 0 && reached.Sum != uint32(last.Sum)
+	q.change.Contested = append(q.change.Contested, contest)
 }

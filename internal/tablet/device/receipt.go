@@ -48,6 +48,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	first := !slices.ContainsFunc(q.pending[u.ChainID][:at], u.sameWriter)
 	code := receipt.Error.GetCode()
 	outOfTurn := code == wire.CodeOutOfOrder || code == wire.CodeSequenceReused || code == wire.CodeBelowWatermark
+	x.forked = x.forked || outOfTurn && first
 
 	switch refusal := wire.ErrorOf(receipt.Error); {
 	case u.Refused && u.lostBy(receipt):
@@ -89,7 +90,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	case u.isGuard():
 		q.answer(answer)
 		if code == wire.CodeSequenceReused || u.Claim && code != wire.CodeForbidden {
-			x.run.device.disown(u, receipt.Error)
+			x.run.device.disown(u.ChainID, u.Covers, receipt.Error)
 		}
 	case outOfTurn && !first:
 		return nil // the predecessor's own fault has been noted

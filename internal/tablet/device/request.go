@@ -28,6 +28,7 @@ type plan struct {
 	writers  [][]Chain      // for each table, those that it is asked about; see reached.go
 	adds     []Add          // that those are for
 	lastEdit int64          // at that time
+	forked   bool           // one of its uploads has met another copy's
 	forGoals bool           // it asks for heads, to level tables
 	behind   map[int64]bool // see namesakes.go
 }

@@ -89,8 +89,8 @@ type QueueChange struct {
 	Lost       []*Upload // a restored cluster lacks them, so their edits have no answer any more
 	Vacated    []int64   // calls that leave their uploads and are queued again; see turns.go
 	Answered   []*Answer
-	Parked     []Call   // another copy of the store may have sent them, so they go to the app
-	Contested  []string // another copy of the store has sent edits of these authors, which downloads may hold
+	Parked     []Call // another copy of the store may have sent them, so they go to the app
+	Contested  []Contest
 	// Sending says that uploads are about to leave. They release the receipts stored so far, so those must be on disk too.
 	Sending bool
 }

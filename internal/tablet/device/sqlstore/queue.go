@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -129,9 +128,6 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 	for _, u := range change.Renumbered {
 		t.saveUpload(u)
 	}
-	for _, author := range change.Contested {
-		t.contest(author)
-	}
 	v := t.newVerdicts()
 	for _, u := range change.Lost {
 		v.lose(t.lostWith(u.ID))
@@ -143,7 +139,12 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 		v.answer(a)
 	}
 	for _, call := range change.Parked {
-		v.park(t.callRows(call.Edits[0]), &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store may have sent the edit"})
+		v.park(t.callRows(call.Edits[0]), device.SentByCopy())
+	}
+	for _, c := range change.Contested {
+		for _, call := range t.contest(c) {
+			v.park(t.callRows(call), device.SentByCopy())
+		}
 	}
 	v.finish()
 }
