@@ -32,15 +32,15 @@ func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.R
 			snapshots++
 		}
 	}
-	slices.SortFunc(change.Add, byKey)
-	if !change.Add.Cover(t.need) || slices.ContainsFunc(change.Add, func(g Group) bool { return g.Position != t.position }) {
-		for i, g := range change.Add {
-			change.Add[i].Early, change.Add[i].New = true, !t.Groups.established(g.Range, t.need)
-		}
-	}
 	for _, g := range t.Groups {
 		if slices.ContainsFunc(touched, g.Range.Overlaps) {
 			change.Remove = append(change.Remove, g)
+		}
+	}
+	slices.SortFunc(change.Add, byKey)
+	if len(change.Remove) < len(t.Groups) || !change.Add.Cover(t.need) || slices.ContainsFunc(change.Add, func(g Group) bool { return g.Position != t.position }) {
+		for i, g := range change.Add {
+			change.Add[i].Early, change.Add[i].New = true, !t.Groups.established(g.Range, t.need)
 		}
 	}
 	for _, g := range change.Remove {

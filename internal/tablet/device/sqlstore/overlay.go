@@ -152,14 +152,14 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 		}
 		switch {
 		case held || e.number <= v.through && e.Op != opArrival && e.Op != opDeparture:
-		case e.Op == opArrival:
-			if moved := v.arrive(e, leaving[e.number], seen[e.number]); moved.Exists() && (e.movingThrough != 0 || !sameRecord(moved, record.Record{Key: e.key, Body: e.moving})) {
-				o.moved[e] = moved
-			}
 		case e.Op == opDeparture:
 			v.restart(record.Record{}, 0)
 			v.left = device.Group{Epoch: e.epoch, Position: max(e.position, v.left.Position)}
 		case e.saved && v.left.Holds(e.epoch, e.position): // it has left with the record
+		case e.Op == opArrival:
+			if moved := v.arrive(e, leaving[e.number], seen[e.number]); moved.Exists() && (e.movingThrough != 0 || !sameRecord(moved, record.Record{Key: e.key, Body: e.moving})) {
+				o.moved[e] = moved
+			}
 		default:
 			v.show(e)
 			v.laid = append(v.laid, e)
@@ -175,12 +175,18 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 // viewOf returns the view that has an edit's record: where that was last known to be, or where the edit was made, if the copy still has it there.
 // A move follows no further than its target.
 func (o overlay) viewOf(e *editRow) *view {
-	if e.saved || e.Op == pb.Edit_MOVE || e.hops == hopsOfArrivedMove {
+	if e.Op == pb.Edit_MOVE || e.hops == hopsOfArrivedMove {
 		return o.views[e.Region]
 	}
 	first, second := o.views[e.Region], o.views[cmp.Or(e.goesTo, e.Region)]
 	if e.origin != "" {
 		first, second = second, o.views[e.origin]
+	}
+	if e.saved { // only a copy from before a restore can have its record elsewhere
+		first = o.views[e.Region]
+		if len(second.copies) == 0 || second.copies[0].group.Epoch >= e.epoch {
+			return first
+		}
 	}
 	if !first.here && !first.exists() && (second.here || second.exists()) {
 		return second
@@ -196,6 +202,10 @@ func (v *view) arrive(arrival *editRow, source view, seen record.Record) record.
 		v.start, v.laid, v.blurred = source.start, source.laid, source.blurred
 		return v.whole
 	case !arrival.saved && v.exists(): // it has left the source for here already
+		if n := len(source.laid); n > 0 {
+			v.lay(source.laid[n-1].Edit.Edit)
+			v.laid = append(v.laid, source.laid[n-1])
+		}
 	case seen.Exists():
 		v.restart(seen, 0)
 		v.blurred = true
