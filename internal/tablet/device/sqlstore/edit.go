@@ -66,7 +66,7 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 		}
 		w := t.newWriter(user)
 		w.forApp = true
-		var applied []*editRow
+		var retries []*editRow
 		for len(edits) > 0 && t.err == nil {
 			end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
 			if end < 0 {
@@ -75,12 +75,12 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 			retried := takeRetried(edits[:end], &retriable)
 			w.applyCall(edits[:end])
 			if retried != 0 {
-				applied = append(applied, w.noteRetry(retried)...)
+				retries = append(retries, w.noteRetry(retried)...)
 			}
 			edits = edits[end:]
 		}
 		w.flush()
-		for _, e := range applied {
+		for _, e := range retries {
 			t.recompute(e.name())
 		}
 	})

@@ -162,7 +162,9 @@ func (t *tx) noteFound(s device.Stray, target string) {
 	const ofStray = " = ?2 AND type = ?3 AND id = ?4 AND coalesce(goes_to, region) = ?5"
 	t.exec("UPDATE edits INDEXED BY edits_unanswered SET goes_to = ?1 WHERE "+isUnanswered+" AND "+isMade+" AND op != ?6 AND coalesce(origin, region)"+ofStray,
 		target, s.RecordName, s.At, int(pb.Edit_MOVE))
-	t.exec("UPDATE late SET goes_to = nullif(?1, region) WHERE region"+ofStray, target, s.RecordName, s.At)
+	// A late patch stays with a saved edit that has replaced it.
+	const replaced = "EXISTS (SELECT 1 FROM json_each(overtakers) JOIN edits e ON e.number = value WHERE e.region = ?5 AND NOT " + isUnanswered + ")"
+	t.exec("UPDATE late SET goes_to = nullif(?1, region) WHERE NOT "+replaced+" AND region"+ofStray, target, s.RecordName, s.At)
 }
 
 // setHops changes how often a call counts as having followed its records; see maxHops.

@@ -141,6 +141,9 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 	for _, e := range h.rows {
 		v := o.viewOf(e)
 		// Without a row in the copy, all edits that follow a shown one are shown too, wherever they left the record.
+		// So is the record of a move that a restore has undone, once its source has it again.
+		source := leaving[e.number]
+		begun[v] = begun[v] || !e.saved && source.exists()
 		held := len(v.copies) > 0 && e.heldBy(v.copies[0].group) || len(v.copies) == 0 && !begun[v] && h.heldWithoutRow(e)
 		if held && e.saved {
 			o.held = append(o.held, e)
@@ -157,7 +160,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 			v.left = device.Group{Epoch: e.epoch, Position: max(e.position, v.left.Position)}
 		case e.saved && v.left.Holds(e.epoch, e.position): // it has left with the record
 		case e.Op == opArrival:
-			if moved := v.arrive(e, leaving[e.number], seen[e.number]); moved.Exists() && (e.movingThrough != 0 || !sameRecord(moved, record.Record{Key: e.key, Body: e.moving})) {
+			if moved := v.arrive(e, source, seen[e.number]); moved.Exists() && (e.movingThrough != 0 || !sameRecord(moved, record.Record{Key: e.key, Body: e.moving})) {
 				o.moved[e] = moved
 			}
 		default:

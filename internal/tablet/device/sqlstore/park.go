@@ -17,7 +17,7 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 			v.remove(e, true)
 			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
 			if e.decides && why.GetCode() != CodeDamaged {
-				shared := v.lastShared(e)
+				shared := v.lastShared()
 				for _, name := range e.names() {
 					dependents = append(dependents, v.unsentCalls(name, e.number, shared)...)
 					v.suspect(v.unsentCalls(name, max(e.number, shared), v.lastEdit()))
@@ -43,11 +43,8 @@ func (e *editRow) names() []device.RecordName {
 	return []device.RecordName{e.name(), target}
 }
 
-// lastShared returns the last edit that another copy of the store is known to share, if it has this one.
-func (t *tx) lastShared(e *editRow) int64 {
-	if e.number > t.inherited { // the copy was made while the store was open
-		return t.lastEdit()
-	}
+// lastShared returns the last edit that another copy of the store is known to share.
+func (t *tx) lastShared() int64 {
 	var copied int64
 	t.setting("copied", &copied)
 	return max(t.inherited, copied)

@@ -52,13 +52,13 @@ func (e Edit) sameEffect(o Edit) bool {
 }
 
 // noteRetry links the call that has just been queued to the uploads that a failed one has left.
-// If the cluster is known to hold that one, the new call is saved with it, and noteRetry returns its edits.
+// If the cluster is known to hold that one, the new call is saved with it. A copy that holds that one holds both. It returns the new edits.
 func (w *writer) noteRetry(failed int64) []*editRow {
 	w.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, applied) SELECT edits.number, vacated.upload, vacated.call, applied FROM vacated, edits
 		WHERE edits.number >= ?2 AND `+vacatedBy, failed, w.call)
-	applied := w.edits("number >= ? AND "+appliedElsewhere, w.call)
-	for _, e := range applied {
+	w.exec("UPDATE edits SET held_in = (SELECT max(held_in) FROM vacated WHERE "+vacatedBy+") WHERE number >= ?2", failed, w.call)
+	for _, e := range w.edits("number >= ? AND "+appliedElsewhere, w.call) {
 		w.acknowledgeElsewhere(e, w.epoch(), 0)
 	}
-	return applied
+	return w.edits("number >= ?", w.call)
 }

@@ -60,8 +60,8 @@ func (t *tx) turns() (turns []device.Turn) {
 // noteVacated is for an edit that is about to leave its upload.
 func (t *tx) noteVacated(e *editRow) {
 	if e.upload != 0 && e.Op != opArrival {
-		t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call) SELECT ?, number, ? FROM uploads
-			WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')`, e.number, e.call, e.upload)
+		t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, held_in) SELECT ?, number, ?, ? FROM uploads
+			WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')`, e.number, e.call, e.heldIn, e.upload)
 	}
 }
 
