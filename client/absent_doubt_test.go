@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -41,6 +42,21 @@ func TestAbsentUsersAddThatACopyHasSentShowsOnce(t *testing.T) {
 	}
 	spare.download(south).download(north).want(seventeen, `pending p {"hours":15}`)
 	spare.as(ana).sync().want(seventeen, `synced p {"hours":15}`)
+}
+
+// Only the copy's guard tells the original that an add which it has made since it was opened may be in its download.
+func TestAddThatAnOpenCopyMayHaveSentIsParkedOnceItsReceiptIsReleased(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	ana, ben, config := configFor(site, "ana"), configFor(site, "ben"), configFor(site, "ana")
+	var signedIn atomic.Pointer[client.Config]
+	signedIn.Store(&ana)
+	config.Token = func(ctx context.Context, expired bool) (string, error) { return signedIn.Load().Token(ctx, expired) }
+	original := newApp(t, config, north).sync().apply(addHours(5))
+	original.cloneOpen(ana).sync().apply(addHours(100)).sync()
+	signedIn.Store(&ben)
+	original.download(north).want(seventeen, `problem p {"hours":115}`)
+	original.wantProblems(`parked below_mark {"hours":5} null`)
 }
 
 func TestAbsentUsersUnsentAddsHideNoChange(t *testing.T) {

@@ -28,11 +28,20 @@ func (s *Shard) TableReached(request *pb.TableRequest) (_ *Table, _ record.Posit
 	table, position, rows := resident.current, s.counters.Position, s.store.db.NewSnapshot()
 	s.mu.RUnlock()
 	defer func() { err = errors.Join(err, rows.Close()) }()
+	reached, err = s.reached(rows, name.Region, request)
+	return table, position, reached, err
+}
 
+// Reached says how far the request's writers have got in a region by now.
+func (s *Shard) Reached(region string, request *pb.TableRequest) ([]*pb.Reached, error) {
+	return s.reached(s.store.db, region, request)
+}
+
+func (s *Shard) reached(rows pebble.Reader, region string, request *pb.TableRequest) (reached []*pb.Reached, _ error) {
 	for i, number := range request.Writers {
-		_, watermark, err := s.ownersWatermark(rows, Writer{Region: name.Region, Number: number})
+		_, watermark, err := s.ownersWatermark(rows, Writer{Region: region, Number: number})
 		if err != nil {
-			return nil, 0, nil, err
+			return nil, err
 		}
 		r := &pb.Reached{Sequence: watermark.Last, Sum: uint32(watermark.LastSum), Added: watermark.Added}
 		if r.Added == nil && watermark.Last != 0 {
@@ -42,14 +51,14 @@ func (s *Shard) TableReached(request *pb.TableRequest) (_ *Table, _ record.Posit
 			r.Begun, r.BegunEdits = begun.Sequence, begun.NextEdit
 		}
 		if i < len(request.Guards) {
-			r.Guarded, err = s.hasReceipt(rows, Writer{Region: name.Region, Number: request.GuardWriter}, request.Guards[i])
+			r.Guarded, err = s.hasReceipt(rows, Writer{Region: region, Number: request.GuardWriter}, request.Guards[i])
 			if err != nil {
-				return nil, 0, nil, err
+				return nil, err
 			}
 		}
 		reached = append(reached, r)
 	}
-	return table, position, reached, nil
+	return reached, nil
 }
 
 func (s *Shard) hasReceipt(rows pebble.Reader, w Writer, sequence uint64) (bool, error) {

@@ -77,3 +77,8 @@ func EachField(message []byte, visit func(protowire.Number, []byte)) {
 		message = message[size:]
 	}
 }
+
+// AddMark names an add or an append in pb.Added, whichever upload it is sent in.
+func AddMark(e *pb.Edit, madeMS int64) uint64 {
+	return xxhash.Sum64String(e.Type+"\x00"+e.Id) + uint64(madeMS)
+}

@@ -121,7 +121,7 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 	if err := unmarshal(payload, &request); err != nil {
 		return nil, err
 	}
-	writers := 0
+	writers := len(request.OnTrails.GetWriters())
 	for _, table := range request.Tables {
 		writers += len(table.Writers)
 		if err := errors.Join(record.CheckName("region", table.Region), record.CheckName("type", table.Type)); err != nil {

@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -20,6 +24,7 @@ func (s *session) tellWhereabouts(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, locateTime)
 	defer cancel()
 	answer := &pb.Whereabouts{Stays: make([]bool, len(s.request.Locate)), MovedTo: make([]string, len(s.request.Locate))}
+	trails := make([][]string, len(s.request.Locate))
 	var lookups sync.WaitGroup
 	for i, ref := range s.request.Locate {
 		if !s.grant.CanRead(ref.Region, ref.Type) {
@@ -27,11 +32,28 @@ func (s *session) tellWhereabouts(ctx context.Context) error {
 		}
 		lookups.Go(func() {
 			// The device has to do without an answer anyway, so a failure ends nothing.
-			if stays, movedTo, err := s.router.Whereabouts(ctx, ref, s.grant.CanRead); err == nil {
-				answer.Stays[i], answer.MovedTo[i] = stays, movedTo
+			if stays, trail, err := s.router.Whereabouts(ctx, ref, s.grant.CanRead); err == nil {
+				answer.Stays[i], answer.MovedTo[i], trails[i] = stays, trail[len(trail)-1], trail[:len(trail)-1]
 			}
 		})
 	}
 	lookups.Wait()
+	if s.request.OnTrails != nil && s.addLeft(ctx, answer, slices.Concat(trails...)) != nil {
+		clear(answer.MovedTo) // an add that is in its record already would be shown on it once more
+	}
 	return s.reply.frame(wire.Whereabouts, answer)
+}
+
+// addLeft says how far the device's writers have got in the regions that its records have left.
+func (s *session) addLeft(ctx context.Context, answer *pb.Whereabouts, regions []string) error {
+	slices.Sort(regions)
+	for _, region := range slices.Compact(regions) {
+		reached, err := s.router.Reached(ctx, region, s.request.OnTrails)
+		left := &pb.Whereabouts_Left{Region: region, Reached: reached}
+		if err := cmp.Or(err, s.ticket.Add(proto.Size(left))); err != nil {
+			return err
+		}
+		answer.Left = append(answer.Left, left)
+	}
+	return nil
 }

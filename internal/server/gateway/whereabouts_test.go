@@ -37,7 +37,7 @@ func TestARequestLocatesOnlyWhatItsTokenMayRead(t *testing.T) {
 		if !slices.Equal(answer.Stays[1:], make([]bool, 4)) {
 			t.Fatalf("the token is told %v", answer.Stays)
 		}
-		if told := answer.MovedTo; told[0]+told[3]+told[4] != "" {
+		if told := answer.MovedTo; !slices.Contains([]string{"", "north"}, told[0]) || told[1] == "east" || told[3] != "" || !slices.Contains([]string{"", "east"}, told[4]) {
 			t.Fatalf("the token is told %q", told)
 		}
 		return answer.Stays[0] && answer.MovedTo[1] == "south" && answer.MovedTo[2] == "south"

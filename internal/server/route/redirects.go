@@ -20,6 +20,10 @@ const idsAtOnce = 1000
 const maxHops = 16
 
 func readRedirects(_ context.Context, local *Local, call *pb.RedirectsCall) (*pb.Redirects, error) {
+	if call.Writers != nil {
+		reached, err := local.Reached(call.Region, call.Writers)
+		return &pb.Redirects{Reached: reached}, err
+	}
 	table := record.Table{Region: call.Region, Type: call.Type}
 	found, err := local.Locations(table, call.Ids)
 	if err != nil {

@@ -57,8 +57,8 @@ func guardSequence(nonce uint64) uint64 { return nonce>>2 | 1 }
 func (q Queue) guardWriter() uint64     { return q.writerFor("", "guards") }
 
 // SentByCopy is why an edit is parked without having been refused.
-func SentByCopy() *pb.Error {
-	return &pb.Error{Code: wire.CodeSequenceReused, Message: "another copy of this store may have sent the edit"}
+func SentByCopy(code string) *pb.Error {
+	return &pb.Error{Code: code, Message: "another copy of this store may have sent the edit"}
 }
 
 // Unended is an opening of the store that never closed it.

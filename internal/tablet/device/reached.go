@@ -22,12 +22,12 @@ type Add struct {
 	Unsent bool
 }
 
-// Contest names those of an author's adds and appends without an answer that a download may hold.
+// Contest says which of an author's adds and appends without an answer a download may hold.
 type Contest struct {
 	Author  string
-	Made    []int64 // the times of the calls that have applied
-	Through int64   // of the others up to this edit nothing is known
-	Park    bool    // and never will be
+	Added   *pb.Added
+	Through int64 // of the others up to this edit nothing is known
+	Park    bool  // since another copy of the store may have sent them
 }
 
 // askReached names in each of a request's tables the writers that it may hold edits of, without their receipts coming first.
@@ -52,21 +52,32 @@ func (r *run) askReached(p *plan) (err error) {
 			}
 		}
 	}
+	ask := func(request *pb.TableRequest, chains []Chain) (named []Chain) {
+		for _, c := range chains {
+			for _, c.Writer = range []uint64{c.Writer, c.Former} {
+				if c.Writer != 0 && !slices.Contains(request.Writers, c.Writer) && asked < wire.MaxWriters {
+					request.Writers, named, asked = append(request.Writers, c.Writer), append(named, c), asked+1
+					request.GuardWriter, request.Guards = q.guardWriter(), append(request.Guards, guardSequence(guardNonce(r.device.session, c)))
+				}
+			}
+		}
+		return named
+	}
 	p.adds, p.writers = adds, make([][]Chain, len(p.needs))
 	for i, n := range p.needs {
-		chains, request := waiting[n.Table], p.message.Tables[i]
+		chains := waiting[n.Table]
 		for _, add := range adds {
 			// A copy of the store may have sent it, also to a region that its record has moved to.
 			if add.Type == n.Table.Type && (add.Unsent || add.Region != n.Table.Region) {
-				c := q.chain(ChainID{Author: add.Author, Region: n.Table.Region})
-				chains = append(chains, c, Chain{ChainID: c.ChainID, Writer: cmp.Or(c.Former, c.Writer)})
+				chains = append(chains, q.chain(ChainID{Author: add.Author, Region: n.Table.Region}))
 			}
 		}
-		for _, c := range chains {
-			if !slices.Contains(request.Writers, c.Writer) && asked < wire.MaxWriters {
-				request.Writers, p.writers[i], asked = append(request.Writers, c.Writer), append(p.writers[i], c), asked+1
-				request.GuardWriter, request.Guards = q.guardWriter(), append(request.Guards, guardSequence(guardNonce(r.device.session, c)))
-			}
+		p.writers[i] = ask(p.message.Tables[i], chains)
+	}
+	for _, add := range adds { // it may also have applied before its record moved
+		if len(p.message.Locate) > 0 {
+			p.message.OnTrails = cmp.Or(p.message.OnTrails, new(pb.TableRequest))
+			p.onTrails = append(p.onTrails, ask(p.message.OnTrails, []Chain{q.chain(ChainID{Author: add.Author, Region: add.Region})})...)
 		}
 	}
 	return err
@@ -84,11 +95,7 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 	if x.forked && len(x.adds) > 0 { // it has not asked about the adds that it sent
 		return errOutdated
 	}
-	last, err := r.device.store.LastEdit()
-	if err == nil && last != x.lastEdit {
-		err = x.checkNewAdds(table)
-	}
-	if err != nil {
+	if err := x.checkNewAdds(table); err != nil {
 		return err
 	}
 	for i, reached := range start.Reached {
@@ -97,18 +104,28 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 			return errOutdated
 		}
 	}
-	for i, reached := range start.Reached {
-		r.device.contest(chains[i], reached, last)
+	return x.noteReached(table.Region, chains, start.Reached)
+}
+
+func (x *reading) noteReached(region string, chains []Chain, reached []*pb.Reached) error {
+	for i, c := range chains[:min(len(chains), len(reached))] {
+		c.Region = region
+		x.contest(c, reached[i])
 	}
-	if len(r.device.queue.change.Contested) == 0 {
+	if len(x.run.device.queue.change.Contested) == 0 {
 		return nil
 	}
-	return r.device.saveQueue()
+	return x.run.device.saveQueue()
 }
 
 // checkNewAdds ends a request that did not ask about an add because that was made later. A copy of the open store may have sent it.
 // The run asks about such adds from then on, so that an app which keeps making them ends only one request.
 func (x *reading) checkNewAdds(table record.Table) error {
+	last, err := x.run.device.store.LastEdit()
+	if err != nil || last == x.lastEdit {
+		return err
+	}
+	x.lastEdit = last
 	adds, err := x.run.device.store.Adds()
 	for _, add := range adds {
 		if add.Unsent && add.Type == table.Type && !slices.Contains(x.adds, add) {
@@ -147,8 +164,8 @@ func (r *run) stopSeeking(u *Upload) {
 }
 
 // contest is for a writer that may have got further than the last upload that the store has a receipt for.
-func (d *Device) contest(c Chain, reached *pb.Reached, lastEdit int64) {
-	q, sequence := &d.queue, record.Sequence(reached.Sequence)
+func (x *reading) contest(c Chain, reached *pb.Reached) {
+	d, q, sequence := x.run.device, &x.run.device.queue, record.Sequence(reached.Sequence)
 	pending := slices.DeleteFunc(slices.Clone(q.pending[c.ChainID]), func(u *Upload) bool { return u.Writer != c.Writer })
 	chain, shared := q.chain(c.ChainID), d.inherited
 	last := chain.Last
@@ -163,17 +180,18 @@ func (d *Device) contest(c Chain, reached *pb.Reached, lastEdit int64) {
 	}
 	// Under the former writer, the guard is the store's own claim once that has been accepted.
 	if reached.Guarded && (c.Writer == chain.Writer || slices.ContainsFunc(q.pending[c.ChainID], (*Upload).isClaim)) {
-		shared = lastEdit
+		shared = x.lastEdit
 	}
-	contest := Contest{Author: c.Author, Made: reached.Added.GetMadeMs()}
+	contest := Contest{Author: c.Author, Added: reached.Added}
 	switch own := func(u *Upload) bool { return endsAt(u.Link) || u.Link.Sequence == record.Sequence(reached.Begun) }; {
 	case reached.Begun == 0 && reached.Added.GetAfter() <= uint64(last.Sequence):
+	case slices.ContainsFunc(pending, func(u *Upload) bool { return u.unprobed() || slices.Contains(x.uploads, u) }): // its answer will tell
 	case slices.ContainsFunc(pending, own): // its probe has had no answer
-		contest.Through = lastEdit
+		contest.Through = x.lastEdit
 	default:
 		contest.Through, contest.Park = shared, true
-		if len(pending) > 0 {
-			d.disown(c.ChainID, Cover{Writer: c.Writer, Last: shared}, SentByCopy())
+		if slices.ContainsFunc(x.adds, func(a Add) bool { return !a.Unsent && a.Author == c.Author && a.Region == c.Region }) {
+			d.disown(c.ChainID, Cover{Writer: c.Writer, Last: shared}, SentByCopy(wire.CodeBelowWatermark))
 		}
 	}
 	q.change.Contested = append(q.change.Contested, contest)

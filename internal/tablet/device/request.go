@@ -26,6 +26,7 @@ type plan struct {
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
 	writers  [][]Chain      // for each table, those that it is asked about; see reached.go
+	onTrails []Chain        // likewise for the regions that strays have left
 	adds     []Add          // that those are for
 	lastEdit int64          // at that time
 	forked   bool           // one of its uploads has met another copy's
@@ -105,7 +106,7 @@ func (r *run) plan() (*plan, error) {
 		p.message.Tables = append(p.message.Tables, table)
 	}
 	r.nameHome(p)
-	return p, cmp.Or(r.askReached(p), r.askAfterStrays(p))
+	return p, cmp.Or(r.askAfterStrays(p), r.askReached(p))
 }
 
 func (r *run) nameHome(p *plan) {

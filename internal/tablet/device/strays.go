@@ -39,6 +39,11 @@ func (r *run) askAfterStrays(p *plan) (err error) {
 
 func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 	r := x.run
+	for _, left := range answer.Left {
+		if err := x.noteReached(left.Region, x.onTrails, left.Reached); err != nil {
+			return err
+		}
+	}
 	for i, s := range r.strays[:min(len(r.strays), len(x.message.Locate))] {
 		if i < len(answer.MovedTo) && answer.MovedTo[i] != "" && answer.MovedTo[i] != s.At {
 			r.moved[s] = answer.MovedTo[i]

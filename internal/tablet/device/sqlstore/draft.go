@@ -136,12 +136,12 @@ func (h *history) baseOf(v *view) *base {
 	// Edits that cannot fail, or cannot be drafted again, become part of the record.
 	seen, fixed := editing{whole: v.start}, 0
 	for i, e := range v.laid {
-		if e.saved || e.base == 0 || e.contested && e.accumulates() || e.heldIn != 0 {
+		if e.saved || e.base == 0 || e.contested && e.accumulates() || e.applied.Epoch != 0 || e.heldIn != 0 {
 			fixed = i + 1
 		}
 	}
 	for _, e := range v.laid[:fixed] {
-		seen.show(e)
+		seen.lay(e.Edit.Edit)
 	}
 	if v.blurred || slices.ContainsFunc(v.laid[:fixed], func(e *editRow) bool { return !e.saved && e.base != 0 && e.heldIn == 0 }) {
 		return nil

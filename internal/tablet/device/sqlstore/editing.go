@@ -1,9 +1,6 @@
 package sqlstore
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -63,21 +60,6 @@ func (r *editing) lay(e *pb.Edit) {
 	if record.Validate(effect) == nil {
 		r.apply(effect)
 	}
-}
-
-// show is lay for the overlay. If another copy of the store may have saved an add, nothing tells whether it has until its author syncs.
-// So that it never shows twice, it is then laid only over the value that its author saw, or over a list that lacks its item.
-func (r *editing) show(e *editRow) {
-	if !e.contested || !e.accumulates() || e.saved || !r.exists() {
-		r.lay(e.Edit.Edit)
-		return
-	}
-	fields := slices.DeleteFunc(slices.Clone(e.Fields), func(f *pb.Field) bool {
-		held := r.fields().Get(f.Name)
-		unchanged := held.Kind == pb.Field_ABSENT || f.Seen != nil && *f.Seen == held.Fingerprint()
-		return !unchanged && (e.Op == pb.Edit_ADD || bytes.Contains(held.Value, bytes.TrimSpace(f.Value)))
-	})
-	r.lay(&pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Place: e.Place, Fields: fields})
 }
 
 // noteSeen puts in an edit what its writer sees of the record, so that the server can tell what has changed since.

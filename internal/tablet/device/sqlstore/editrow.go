@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -28,6 +29,7 @@ type editRow struct {
 	upload             record.Sequence // 0 if it is in none
 	saved, decides     bool
 	contested          bool
+	applied            device.Group // only its epoch and position
 	epoch, heldIn      uint64
 	position           record.Position
 	asked              *pb.Edit
@@ -36,7 +38,7 @@ type editRow struct {
 }
 
 const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides, tail,
-	goes_to, base, held_in, contested, moving_through FROM edits CROSS JOIN edit_values USING (number) WHERE `
+	goes_to, base, held_in, contested, moving_through, applied_in, applied_at FROM edits CROSS JOIN edit_values USING (number) WHERE `
 
 func (r row) edit() *editRow {
 	e := &editRow{
@@ -44,6 +46,7 @@ func (r row) edit() *editRow {
 		author: r.ColumnText(5), time: time.UnixMilli(r.ColumnInt64(6)), nonce: r.unsigned(7), origin: r.ColumnText(8), hops: r.ColumnInt64(9),
 		upload: record.Sequence(r.unsigned(10)), epoch: r.unsigned(11), position: record.Position(r.unsigned(12)), saved: !r.null(12), moving: r.body(15), decides: r.ColumnBool(16),
 		goesTo: r.ColumnText(18), base: r.ColumnInt64(19), heldIn: r.unsigned(20), contested: r.ColumnBool(21), movingThrough: r.ColumnInt64(22),
+		applied: device.Group{Epoch: r.unsigned(23), Position: record.Position(r.unsigned(24))},
 	}
 	r.checkTail(17)
 	r.message(13, e.Edit.Edit)

@@ -172,17 +172,13 @@ func (t *tx) setHops(call, span, hops int64) {
 	t.exec("UPDATE edits SET hops = ? WHERE number >= ? AND number < ?", hops, call, call+span)
 }
 
-// contest marks the adds that a download may hold, and returns the calls that are to be parked instead.
-func (t *tx) contest(c device.Contest) (calls []int64) {
-	const listed = "time_ms IN (SELECT value FROM json_each(?1) WHERE value)"
-	const query = "UPDATE edits SET contested = 1 WHERE " + amongUndecided + " AND NOT contested AND (" + listed + ` OR number <= ?2)
-		AND author IN (?3, ?4) AND op IN (?5, ?6) RETURNING call, upload IS NULL AND NOT ` + listed
-	for r := range t.rows(query, asJSON{c.Made}, c.Through, c.Author, Undecided, int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
-		if c.Park && r.ColumnBool(1) {
-			calls = append(calls, r.ColumnInt64(0))
-		}
-	}
-	return calls
+// noteApplied is for an add that has applied, though the store has no receipt for it.
+func (t *tx) noteApplied(e *editRow, position uint64) {
+	t.exec("UPDATE edits SET applied_in = ?, applied_at = ? WHERE number = ?", t.epoch(), position, e.number)
+}
+
+func (t *tx) noteContested(e *editRow) {
+	t.exec("UPDATE edits SET contested = 1 WHERE number = ?", e.number)
 }
 
 // noteLate marks a patch that the store has queued by itself. It belongs to the running sync, and another copy of the store may have it too.

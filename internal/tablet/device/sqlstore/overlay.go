@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -109,6 +110,7 @@ type view struct {
 	start   record.Record // what the edits in laid lie on
 	laid    []*editRow
 	through int64        // start has the edits up to this one in it
+	group   device.Group // that start is from, if any
 	left    device.Group // a receipt has said that the record had left by then
 	blurred bool         // start has unanswered edits in it
 	here    bool         // the record has not left the region, as far as the store knows
@@ -117,7 +119,28 @@ type view struct {
 // restart has the view show another record, or none.
 func (v *view) restart(r record.Record, through int64) {
 	v.set(r)
-	v.start, v.laid, v.through, v.here, v.blurred = r, nil, through, r.Exists(), false
+	v.start, v.laid, v.through, v.here, v.blurred, v.group = r, nil, through, r.Exists(), false, device.Group{}
+}
+
+// lacking returns as much of an edit as the view lacks. An add that has applied without a receipt may be in the copy, and is then laid
+// only on the fields that earlier edits set anew. One that only may have is laid on the value that its author saw, or a list without its item.
+func (v *view) lacking(e *editRow) *editRow {
+	held := v.group.Epoch <= e.applied.Epoch && v.group.Position >= e.applied.Position && e.applied.Epoch != 0
+	if e.saved || !v.exists() || !held && (!e.contested || !e.accumulates()) {
+		return e
+	}
+	rest := *e
+	rest.Edit.Edit = &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Place: e.Place, Fields: slices.DeleteFunc(slices.Clone(e.Fields), func(f *pb.Field) bool {
+		if held {
+			return !slices.ContainsFunc(v.laid, func(o *editRow) bool {
+				return o.Op == pb.Edit_DELETE || o.overwrites() || !o.accumulates() && fieldOf(o.Edit.Edit, f.Name) != nil
+			})
+		}
+		now := v.fields().Get(f.Name)
+		unchanged := now.Kind == pb.Field_ABSENT || f.Seen != nil && *f.Seen == now.Fingerprint()
+		return !unchanged && (e.Op == pb.Edit_ADD || bytes.Contains(now.Value, bytes.TrimSpace(f.Value)))
+	})}
+	return &rest
 }
 
 // overlay is what a history makes of the copy.
@@ -134,6 +157,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 		v := &view{editing: editing{copies: h.copies(in(h.name, region))}}
 		if len(v.copies) > 0 {
 			v.restart(v.copies[0].Record, 0)
+			v.group = v.copies[0].group
 		}
 		o.views[region] = v
 	}
@@ -164,7 +188,8 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 				o.moved[e] = moved
 			}
 		default:
-			v.show(e)
+			e = v.lacking(e)
+			v.lay(e.Edit.Edit)
 			v.laid = append(v.laid, e)
 			if e.Op == pb.Edit_MOVE {
 				leaving[e.number+1] = *v
@@ -202,7 +227,7 @@ func (v *view) arrive(arrival *editRow, source view, seen record.Record) record.
 	switch {
 	case source.exists():
 		v.restart(source.record(), source.through)
-		v.start, v.laid, v.blurred = source.start, source.laid, source.blurred
+		v.start, v.laid, v.blurred, v.group = source.start, source.laid, source.blurred, source.group
 		return v.whole
 	case !arrival.saved && v.exists(): // it has left the source for here already
 		if n := len(source.laid); n > 0 {

@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -30,6 +31,26 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 		slices.Sort(dependents)
 		dependents = slices.Compact(dependents)
 		rows, dependents = v.callRows(dependents[0]), dependents[1:]
+	}
+}
+
+// contest notes the adds that have applied without a receipt, and parks those of which that cannot be known.
+func (v *verdicts) contest(c device.Contest) {
+	applied := map[uint64][]uint64{}
+	for i, mark := range c.Added.GetMarks()[:min(len(c.Added.GetMarks()), len(c.Added.GetPositions()))] {
+		applied[mark] = append(applied[mark], c.Added.Positions[i])
+	}
+	for _, e := range v.edits(amongUndecided+" AND author IN (?, ?) AND op IN (?, ?)", c.Author, Undecided, int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
+		switch mark := wire.AddMark(e.Edit.Edit, e.time.UnixMilli()); {
+		case len(applied[mark]) > 0:
+			v.noteApplied(e, applied[mark][0])
+			applied[mark], v.dirty[e.name()] = applied[mark][1:], true
+		case e.number > c.Through || e.applied.Epoch == v.epoch():
+		case !e.unsent():
+			v.noteContested(e)
+		case c.Park:
+			v.park(v.callRows(e.call), device.SentByCopy(wire.CodeBelowWatermark))
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -139,12 +140,10 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 		v.answer(a)
 	}
 	for _, call := range change.Parked {
-		v.park(t.callRows(call.Edits[0]), device.SentByCopy())
+		v.park(t.callRows(call.Edits[0]), device.SentByCopy(wire.CodeSequenceReused))
 	}
 	for _, c := range change.Contested {
-		for _, call := range t.contest(c) {
-			v.park(t.callRows(call), device.SentByCopy())
-		}
+		v.contest(c)
 	}
 	v.finish()
 }

@@ -16,7 +16,8 @@ CREATE TABLE edits (
   settled INTEGER NOT NULL DEFAULT 0, -- the copy holds it, so it is kept only for a restore
   base INTEGER, -- what its author saw, unless it is frozen
   held_in INTEGER NOT NULL DEFAULT 0, -- a copy of this epoch, or an earlier one, holds it whatever a restore has done to its receipt
-  contested INTEGER NOT NULL DEFAULT 0 -- another copy of the store may have saved it
+  contested INTEGER NOT NULL DEFAULT 0, -- it may have been saved, though it has no receipt
+  applied_in INTEGER, applied_at INTEGER -- the epoch and position at which it is known to have been
 );
 CREATE INDEX edits_by_id ON edits (region, type, id, settled);
 CREATE INDEX edits_by_key ON edits (region, type, key) WHERE NOT settled;
