@@ -39,7 +39,7 @@ Drafts were to be made only when an upload is sealed. They are stored instead, a
 Across a restore, the old code pinned the record, and undid failed adds by adding their negation. Now each edit notes that the old epoch's copy holds it, and that copy simply stays in view.
 
 **One guess is left.** If another copy of the store has gone on with an absent user's chain, the watermark says so, but not which calls it sent. Knowing would take a row on the server for each call. Freezing the record breaks Freshness, and parking the calls at once makes problems of edits that would have got the other copy's receipt.
-So such an add is laid only over the value that its author saw, and an append only over a list that lacks its item. It never shows twice. It is missing, until its author syncs, only if the other copy has not sent it and someone has also changed that field.
+So such an add is laid only over the value that its author saw, and an append only over a list that lacks its item. It never shows twice. It is missing, until its author syncs, only if the other copy has not sent it and someone has also changed that field. [The server now tells](waiting-edits.md).
 
 ## Records that others move
 

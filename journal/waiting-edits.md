@@ -1,0 +1,53 @@
+# Showing edits that wait
+
+## The problem
+
+An edit that is sent gets a receipt, which says where its record is and at which position it applied. One that waits, mostly for its author on a shared tablet, gets none, and reads had to guess both.
+[Random stories](stories.md) had 33 failures of reads. Shrunk, they fell into these groups:
+
+| Cause | Stories |
+|---|--:|
+| A redirect was taken for the record's whereabouts, and never taken back | 11 |
+| A move that had become a patch of the place was shown outside its target | 3 |
+| A clone hid an add that its other copy had not saved | 3 |
+| Rows that a cut sync had left behind; see [the bug](bugs/waiting-edits-misshown.md) | 7 |
+| A wrong draft, which reads only showed | 3 |
+| Not the library's reads: the model was too narrow, or the story passed untraced once the others did | 6 |
+
+## Which record
+
+| Option | Why not, or why |
+|---|---|
+| Give each life of a record a number, which an edit remembers | The first idea. But the server applies an edit to whatever has the id in the edit's own region, so the number would not say where it lands. Every record of every download would carry it |
+| Queue the edit for the region that the record has gone to | Tried [earlier](queue-redesign.md#records-that-others-move): it doubles adds on clones |
+| **Ask the server where the edit would end up, from the region that it was made for** | Chosen. It follows the redirects as it does for an upload, so a delete or a restore ends the trail for both. Each answer replaces the last |
+
+A sync asks before its tables, and again only if they change a row with the id. So a tablet with a waiting edit makes no further request while nothing happens to that record, also under `Live`.
+An edit notes one other region. When the record moves on from there, the answer is kept back until that table has come. Otherwise a cut sync would show the old row without the edit.
+
+## Whether the copy holds an add
+
+No value tells. If the author saw 10 and added 5, a download of 20 may come from the other copy's add and a patch, or from the patch alone. The watermark differs only by a hash of an upload that this store has never seen.
+
+| Option | Why not, or why |
+|---|---|
+| Always show the adds made since the store was opened | It mends the script, and not the same story with a reopening in it. On the command line, every add is from an earlier opening |
+| Park every inherited add once another copy has used the chain | Safe, and shorter. But an add that would have got the other copy's receipt becomes a problem, which existing tests forbid |
+| Seal the absent author's calls, and probe for them | They could no longer be withdrawn, and a call that waits has no final draft |
+| The watermark keeps the time of its latest add | It fails as soon as both copies make adds |
+| A row on the server for each add | Exact, but it grows for good |
+| **The watermark lists the adds of its unreleased uploads, with their positions. Beyond that list, park** | Chosen |
+
+Parking then costs next to nothing: a store whose receipts another copy has released parks its inherited edits anyway, when their author returns. It now parks the adds among them sooner, and also those of that type in the author's other regions, which may have followed a record there.
+An add that was made since the opening is parked only if the server has the [guard](../internal/tablet/device/DESIGN.md#copies-of-a-store) of a copy that was made while the store was open.
+
+The list takes about 5 bytes in a watermark and 13 for each add, by the encoding. It is dropped at 256 adds. A sync that sends all its adds from a type's only needed region does not ask for it.
+
+The old guess, to lay an add only on the value that its author saw, is left for a sealed add whose probe gets no answer and of which the list says nothing.
+
+## Wrong guesses
+
+- That a call's time names it. One `Apply` makes a call for each region, all at one time. The mark is now of the time, type and id, and equal marks are matched in order.
+- That a list without positions would do. A table says what it holds before its groups commit, so the add vanished in between.
+- That a table's own region is enough to ask. An add whose receipt was lost showed twice, with no clone at all, once its record had moved and the old region was no longer needed. A story written for the purpose found that, and 60,000 random ones had not.
+- That these fixes would shorten the library. The guesses were short, and asking takes more lines.
