@@ -8,10 +8,13 @@
 
 **Fix.** Unless the target has itself taken the id in straight from the edit's origin, its leader follows the trail from that origin. If that does not lead to the target, the call goes back there.
 
+The first fix asked the shard's verdict on the last move from that origin, which names no target. So a move to another region of the same shard passed for an arrival: a patch reached a stranger, a delete did nothing, and an overwriting put made a second record.
+The verdict must now be at the position of the region's own last arrival. Putting the target in its key would have needed a migration of rows that hold only hashes.
+
 **Rejected.** Sending back every edit without a known arrival. Two-step moves under earlier releases have left none, so their edits would have gone to and fro. And it misses a stranger that has taken the same last step.
 
 **Cost.** An edit that has followed a redirect costs three more look-ups. One that has followed several, or an old two-step move, also waits for the shards on its trail. Not timed.
 
 **Not mended.** Edits that have reached a stranger cannot be told from others. If a fork loses a record's arrival and keeps its departure, the redirect itself leads to the stranger.
 
-**Test.** `TestACallThatHadFollowedItsRecordFindsItAfterARestore`.
+**Tests.** `TestACallThatHadFollowedItsRecordFindsItAfterARestore`, and the stories `followed-*-after-restore`.

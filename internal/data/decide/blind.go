@@ -35,14 +35,15 @@ func (u *Upload) hidesAny(stored *pb.Receipt) bool {
 }
 
 // conflictNumber tells apart an upload's conflicts without counting them, since a count would give away those that redact leaves out.
-// An edit has at most two. A patch has one of the values that it replaced, and one of its own that lost. An add or an append has one
-// of its place, whichever side won, and one of its fields.
+// An edit that applies has at most one of each code, and one that fails has only one.
 func conflictNumber(edit int, c *pb.Conflict) uint32 {
-	accumulates := c.Op == pb.Edit_ADD || c.Op == pb.Edit_APPEND
-	if c.Code == record.ConflictKeptServer && !accumulates || c.Code == record.ConflictRemoved {
-		return uint32(2*edit + 1)
+	switch c.Code {
+	case record.ConflictKeptServer:
+		return uint32(3*edit + 1)
+	case record.ConflictRemoved:
+		return uint32(3*edit + 2)
 	}
-	return uint32(2 * edit)
+	return uint32(3 * edit)
 }
 
 // redact returns the receipt without what it would tell of records that the token may not read.

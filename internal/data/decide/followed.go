@@ -44,11 +44,12 @@ func (u *Upload) Unvouched(shard *store.Shard) (ids map[record.Table][]string, _
 		f, table := followerOf(e), record.Table{Region: u.Upload.Region, Type: e.Type}
 		put(&seen, f, true)
 		where, locateErr := shard.Locate(table, e.Id)
-		_, arrival, err := shard.LastMove(table, e.Id, f.origin.Region)
-		if err := cmp.Or(locateErr, err); err != nil {
+		here, arrivalErr := shard.Arrival(table, e.Id)
+		_, arrival, err := shard.LastMove(table, e.Id, f.origin.Region) // to any of the shard's regions
+		if err := cmp.Or(locateErr, arrivalErr, err); err != nil {
 			return nil, err
 		}
-		if where.MovedTo == "" && (arrival == 0 || e.Followed.From != f.origin.Region) {
+		if where.MovedTo == "" && (arrival == 0 || arrival != here || e.Followed.From != f.origin.Region) {
 			put(&ids, f.origin, append(ids[f.origin], e.Id))
 		}
 	}

@@ -5,4 +5,4 @@ delete y
 office move y C
 sync
 restore 1
-office move y A # trigger
+office move y A

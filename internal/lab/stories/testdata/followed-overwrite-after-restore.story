@@ -5,4 +5,4 @@ office move x C
 put x overwriting
 sync
 restore 1
-office move x A # trigger
+office move x A
