@@ -1603,6 +1603,7 @@ type TableRequest struct {
 	Writers       []uint64               `protobuf:"fixed64,10,rep,packed,name=writers,proto3" json:"writers,omitempty"`  // those of which TableStart is to say how far they have got in this region
 	GuardWriter   uint64                 `protobuf:"fixed64,14,opt,name=guard_writer,json=guardWriter,proto3" json:"guard_writer,omitempty"`
 	Guards        []uint64               `protobuf:"fixed64,15,rep,packed,name=guards,proto3" json:"guards,omitempty"` // none, or one for each of writers: the number of an upload of guard_writer; see Reached.guarded
+	Summaries     []*Summary             `protobuf:"bytes,20,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1721,6 +1722,82 @@ func (x *TableRequest) GetGuards() []uint64 {
 	return nil
 }
 
+func (x *TableRequest) GetSummaries() []*Summary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+// Summary says what a device has of a range, so that a snapshot can leave that out. Without spans it only offers to; see TableEnd.summarize.
+type Summary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *Range                 `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Spans         []byte                 `protobuf:"bytes,2,opt,name=spans,proto3" json:"spans,omitempty"`
+	PartialSize   uint64                 `protobuf:"varint,3,opt,name=partial_size,json=partialSize,proto3" json:"partial_size,omitempty"` // bytes that the device has of a chunk
+	PartialSum    uint64                 `protobuf:"fixed64,4,opt,name=partial_sum,json=partialSum,proto3" json:"partial_sum,omitempty"`   // their XXH64
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_sync_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Summary) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Summary) GetSpans() []byte {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Summary) GetPartialSize() uint64 {
+	if x != nil {
+		return x.PartialSize
+	}
+	return 0
+}
+
+func (x *Summary) GetPartialSum() uint64 {
+	if x != nil {
+		return x.PartialSum
+	}
+	return 0
+}
+
 // Reached says which of a writer's uploads to a region a table holds. It is empty if the writer has sent none.
 type Reached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1736,7 +1813,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_sync_proto_msgTypes[16]
+	mi := &file_sync_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1825,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[16]
+	mi := &file_sync_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1838,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{16}
+	return file_sync_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reached) GetSequence() uint64 {
@@ -1818,7 +1895,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1907,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1920,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{17}
+	return file_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Added) GetAfter() uint64 {
@@ -1878,7 +1955,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1967,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1980,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{18}
+	return file_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Model) GetId() uint32 {
@@ -1942,7 +2019,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2031,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2044,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{19}
+	return file_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SyncRequest) GetEpoch() uint64 {
@@ -2073,7 +2150,7 @@ type RecordRef struct {
 
 func (x *RecordRef) Reset() {
 	*x = RecordRef{}
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2162,7 @@ func (x *RecordRef) String() string {
 func (*RecordRef) ProtoMessage() {}
 
 func (x *RecordRef) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2175,7 @@ func (x *RecordRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRef.ProtoReflect.Descriptor instead.
 func (*RecordRef) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{20}
+	return file_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecordRef) GetRegion() string {
@@ -2134,7 +2211,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2223,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2236,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{21}
+	return file_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Whereabouts) GetStays() []bool {
@@ -2200,7 +2277,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2289,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2302,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{22}
+	return file_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -2305,7 +2382,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2394,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2407,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{23}
+	return file_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -2410,13 +2487,14 @@ type SnapshotRun struct {
 	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"` // XXH64 of all its bytes
 	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Thinning      []byte                 `protobuf:"bytes,5,opt,name=thinning,proto3" json:"thinning,omitempty"` // set if the snapshot answers a Summary: the ranges that it leaves out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2506,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2519,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{24}
+	return file_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -2472,6 +2550,13 @@ func (x *SnapshotRun) GetOffset() uint64 {
 	return 0
 }
 
+func (x *SnapshotRun) GetThinning() []byte {
+	if x != nil {
+		return x.Thinning
+	}
+	return nil
+}
+
 // Part brings one group to a version. The snapshot's bytes and then log_size bytes of blocks follow the frame.
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2492,7 +2577,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2589,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2602,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{25}
+	return file_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -2609,7 +2694,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2706,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2719,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{26}
+	return file_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -2664,13 +2749,14 @@ type TableEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Summarize     []*Range               `protobuf:"bytes,3,rep,name=summarize,proto3" json:"summarize,omitempty"` // with the error "unavailable": groups that are left out until a request has their summaries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2768,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2781,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{27}
+	return file_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -2712,6 +2798,13 @@ func (x *TableEnd) GetError() *Error {
 	return nil
 }
 
+func (x *TableEnd) GetSummarize() []*Range {
+	if x != nil {
+		return x.Summarize
+	}
+	return nil
+}
+
 type Upload_Predecessor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // 0: the writer has sent nothing to this region
@@ -2722,7 +2815,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[28]
+	mi := &file_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2827,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[28]
+	mi := &file_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2867,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2879,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2892,7 @@ func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts_Left.ProtoReflect.Descriptor instead.
 func (*Whereabouts_Left) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{21, 0}
+	return file_sync_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Whereabouts_Left) GetRegion() string {
@@ -2981,7 +3074,7 @@ const file_sync_proto_rawDesc = "" +
 	"\fgoal_version\x18\x06 \x01(\x04R\vgoalVersion\x12\x1f\n" +
 	"\vgoal_digest\x18\a \x01(\x06R\n" +
 	"goalDigest\x12#\n" +
-	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xfb\x02\n" +
+	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xaf\x03\n" +
 	"\fTableRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12(\n" +
@@ -2995,7 +3088,14 @@ const file_sync_proto_rawDesc = "" +
 	"\awriters\x18\n" +
 	" \x03(\x06R\awriters\x12!\n" +
 	"\fguard_writer\x18\x0e \x01(\x06R\vguardWriter\x12\x16\n" +
-	"\x06guards\x18\x0f \x03(\x06R\x06guards\"\xb2\x01\n" +
+	"\x06guards\x18\x0f \x03(\x06R\x06guards\x122\n" +
+	"\tsummaries\x18\x14 \x03(\v2\x14.grouplog.v1.SummaryR\tsummaries\"\x8d\x01\n" +
+	"\aSummary\x12(\n" +
+	"\x05range\x18\x01 \x01(\v2\x12.grouplog.v1.RangeR\x05range\x12\x14\n" +
+	"\x05spans\x18\x02 \x01(\fR\x05spans\x12!\n" +
+	"\fpartial_size\x18\x03 \x01(\x04R\vpartialSize\x12\x1f\n" +
+	"\vpartial_sum\x18\x04 \x01(\x06R\n" +
+	"partialSum\"\xb2\x01\n" +
 	"\aReached\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\aR\x03sum\x12\x14\n" +
@@ -3065,12 +3165,13 @@ const file_sync_proto_rawDesc = "" +
 	"\x06digest\x18\t \x01(\aH\x00R\x06digest\x88\x01\x01\x12.\n" +
 	"\areached\x18\n" +
 	" \x03(\v2\x14.grouplog.v1.ReachedR\areachedB\t\n" +
-	"\a_digest\"e\n" +
+	"\a_digest\"\x81\x01\n" +
 	"\vSnapshotRun\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x04R\x06offset\"\xd5\x02\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x1a\n" +
+	"\bthinning\x18\x05 \x01(\fR\bthinning\"\xd5\x02\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12(\n" +
 	"\x05range\x18\x02 \x01(\v2\x12.grouplog.v1.RangeR\x05range\x12\x18\n" +
@@ -3087,10 +3188,11 @@ const file_sync_proto_rawDesc = "" +
 	"\x06Commit\x12\x14\n" +
 	"\x05apply\x18\x01 \x03(\x04R\x05apply\x12\x12\n" +
 	"\x04keep\x18\x02 \x03(\x04R\x04keep\x12(\n" +
-	"\x05clear\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\x05clear\"J\n" +
+	"\x05clear\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\x05clear\"|\n" +
 	"\bTableEnd\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\x05error*\x1c\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\x05error\x120\n" +
+	"\tsummarize\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\tsummarize*\x1c\n" +
 	"\x05Codec\x12\b\n" +
 	"\x04ZSTD\x10\x00\x12\t\n" +
 	"\x05MODEL\x10\x01B'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
@@ -3108,7 +3210,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                 // 0: grouplog.v1.Codec
 	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
@@ -3129,20 +3231,21 @@ var file_sync_proto_goTypes = []any{
 	(*Cursor)(nil),             // 16: grouplog.v1.Cursor
 	(*Staged)(nil),             // 17: grouplog.v1.Staged
 	(*TableRequest)(nil),       // 18: grouplog.v1.TableRequest
-	(*Reached)(nil),            // 19: grouplog.v1.Reached
-	(*Added)(nil),              // 20: grouplog.v1.Added
-	(*Model)(nil),              // 21: grouplog.v1.Model
-	(*SyncRequest)(nil),        // 22: grouplog.v1.SyncRequest
-	(*RecordRef)(nil),          // 23: grouplog.v1.RecordRef
-	(*Whereabouts)(nil),        // 24: grouplog.v1.Whereabouts
-	(*Hello)(nil),              // 25: grouplog.v1.Hello
-	(*TableStart)(nil),         // 26: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),        // 27: grouplog.v1.SnapshotRun
-	(*Part)(nil),               // 28: grouplog.v1.Part
-	(*Commit)(nil),             // 29: grouplog.v1.Commit
-	(*TableEnd)(nil),           // 30: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil), // 31: grouplog.v1.Upload.Predecessor
-	(*Whereabouts_Left)(nil),   // 32: grouplog.v1.Whereabouts.Left
+	(*Summary)(nil),            // 19: grouplog.v1.Summary
+	(*Reached)(nil),            // 20: grouplog.v1.Reached
+	(*Added)(nil),              // 21: grouplog.v1.Added
+	(*Model)(nil),              // 22: grouplog.v1.Model
+	(*SyncRequest)(nil),        // 23: grouplog.v1.SyncRequest
+	(*RecordRef)(nil),          // 24: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),        // 25: grouplog.v1.Whereabouts
+	(*Hello)(nil),              // 26: grouplog.v1.Hello
+	(*TableStart)(nil),         // 27: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),        // 28: grouplog.v1.SnapshotRun
+	(*Part)(nil),               // 29: grouplog.v1.Part
+	(*Commit)(nil),             // 30: grouplog.v1.Commit
+	(*TableEnd)(nil),           // 31: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil), // 32: grouplog.v1.Upload.Predecessor
+	(*Whereabouts_Left)(nil),   // 33: grouplog.v1.Whereabouts.Left
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -3153,7 +3256,7 @@ var file_sync_proto_depIdxs = []int32{
 	6,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
 	5,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	31, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	32, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
 	4,  // 10: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 11: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
@@ -3162,28 +3265,31 @@ var file_sync_proto_depIdxs = []int32{
 	14, // 14: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	12, // 15: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	3,  // 16: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	27, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	28, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	3,  // 18: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	16, // 19: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	17, // 20: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	20, // 21: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
-	18, // 22: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 23: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	23, // 24: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	18, // 25: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	32, // 26: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	21, // 27: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	19, // 28: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	3,  // 29: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	27, // 30: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 31: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 32: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	19, // 33: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 21: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
+	3,  // 22: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
+	21, // 23: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
+	18, // 24: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 25: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	24, // 26: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	18, // 27: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
+	33, // 28: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	22, // 29: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	20, // 30: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	3,  // 31: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	28, // 32: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 33: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 34: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	3,  // 35: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.Range
+	20, // 36: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -3195,14 +3301,14 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[7].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[23].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
