@@ -11,6 +11,9 @@ A large upload's content travels before its predecessor is known, so it gives th
 
 **Rejected.** Having the server compare predecessors would store one for each receipt, and refuse true retries after a restore. Parking all after any shared receipt would park the whole queue of each restored tablet.
 
+**A second way to take the other copy's upload for one's own** (seed 104375). A watermark notes where each epoch began, so that `below_mark` can say whose number was released.
+A move's first step noted that and stored no watermark, and its last step stored one without the note. So a saved move that a restore had lost passed for held, and was neither made again nor listed. The last step now notes the epoch.
+
 **Lesson.** Stories that only patch hide a double. Read a missing conflict as one until shown otherwise.
 
-**Tests.** `clones-send-one-call-behind-different-ones.story` and `clones-send-large-call-behind-different-ones.story`.
+**Tests.** `clones-send-one-call-behind-different-ones.story`, `clones-send-large-call-behind-different-ones.story` and `clone-releases-number-of-lost-move.story`.

@@ -327,6 +327,7 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 		return nil, err
 	}
 	if at >= 0 {
+		b.noteEpoch(w)
 		w.keep(mover, receipt)
 	}
 	return b.answerRepeat(w, mover)
