@@ -287,7 +287,7 @@ func TestLostProblemsAreReported(t *testing.T) {
 	site := devicetest.NewSite(t, 1)
 	config := configFor(site, "ana", "north/*")
 	a := newApp(t, config, north).apply(client.Put(inTheSouth, client.Fields{"note": "marker"})).sync()
-	a.damage("marker", func(page []byte) { clear(page) })
+	a.damage("the token may not write", func(page []byte) { clear(page) }) // only the problem has this
 	reopen(t, a.path, config).sync().wantProblems("parked store_damaged null null")
 }
 

@@ -13,7 +13,7 @@ type Status struct {
 	Progress
 	User        string         `json:"user,omitempty"` // who last edited or synced
 	Unsaved     int            `json:"unsaved_edits"`
-	Waiting     map[string]int `json:"waiting_edits,omitempty"` // those of the unsaved edits that wait for another user's token, by user
+	Waiting     map[string]int `json:"waiting_edits,omitempty"` // the unsaved edits, and the failed calls for the office, that wait for another user's token, by user
 	UnsentFiles int            `json:"unsent_files,omitempty"`
 	Problems    int            `json:"problems"`
 	LastSync    time.Time      `json:"last_sync,omitzero"` // when one last ran to its end
@@ -32,13 +32,17 @@ func (c *Client) Status() (status Status, err error) {
 	err = c.use(func(o *opening) error {
 		summary, err := o.store.Summary()
 		status = Status{Progress: progressOf(o.device.Status()), User: summary.User, Problems: summary.Problems, LastSync: summary.Synced}
+		byAuthor := summary.HandIns
 		for author, edits := range summary.Unsaved {
 			status.Unsaved += edits
+			byAuthor[author] += edits
+		}
+		for author, waiting := range byAuthor {
 			if author != summary.User && author != sqlstore.Undecided {
 				if status.Waiting == nil {
 					status.Waiting = map[string]int{}
 				}
-				status.Waiting[author] = edits
+				status.Waiting[author] = waiting
 			}
 		}
 		refused := refusals(status.Err)

@@ -47,8 +47,8 @@ Releases before 0.4.0 noted no arrivals, and their verdicts are hashed by source
 Such calls have no cap. They come from a token that may write the region, which could as well store records, and a filling disk refuses both. A cap that delays would have stalled a chain until the office had cleared its list.
 The capped kinds are now counted when they are left out, and the list no longer drops its oldest items, so that `listed` in a receipt stays true. A crew whose access has ended is told from a stranger by the scopes that attachments already record.
 
-Only the tablet knows of a dependent that it never sent. A flag on the queued call would have been a state. Instead the store keeps a copy when the call becomes a problem, and sends it as an upload of its own, numbered by the call's nonce. Numbering by content listed it twice when two copies of a store had drafted it differently.
-An erase hands in failed calls the same way, straight from the problems. It used to queue them again, which took a table to undo that and a wait in every ordinary sync.
+Only the tablet knows of a dependent that it never sent. A flag on the queued call would have been a state. Instead the store keeps a copy when the call becomes a problem, and sends it as an upload of its own.
+An erase hands in failed calls the same way, straight from the problems. It used to queue them again, which took a table to undo that and a wait in every ordinary sync. [A call's id](call-ids.md) keeps any of these from listing it twice.
 
 **Applying one** uses the claims of conflicts' resolutions, for each region in turn, and each edit says which redirect it has followed, as a tablet's does.
 Handing the item over to the record's region was simpler, but a failed review would have left it elsewhere under another id. A commit across regions would need locks on any number of records.

@@ -107,8 +107,7 @@ Only `clone-hides-waiting-add` is tolerated by name and counted. Nothing counts 
 | A conflict with the tablet's own edit, which is parked or has failed after a restore | `replay` | `own-edits-conflict` |
 | A create or a move that is aborted for a failed call that was to free its id: in another region, or in its own after a restore or a move | `depends` | `own-edits-conflict`, in part |
 | A waiting edit of a moved record that shows in any region where that has been, or in none | `show`, `mayConcern` | `waiting-edits-shown-on-wrong-record` |
-| A failed call that the office lacks, if it was made before a restore, even if it was first sent after | `judgeFailedCalls` | `restore-drops-listed-call`, which is narrower |
-| A listed put that removes no field | `lists` | `erase-hands-in-whole-put`, which no story can reach. So it would miss that bug's return without an erase |
+| A listed put that removes no field | `lists` | None. `TestAPutIsHandedInAsWhatItsAuthorChanged` checks it |
 | An `aborted` call that the office lacks, though it depends on one that could not follow | `judgeFailedCalls` | None |
 | Behind a failed edit, a rival's value that is replaced **with no conflict**, if any read had ever shown it: also on the other copy, or in another record with the id | `uncover`, `hasShown` | None |
 | Behind a failed edit, a delete that applies though the record is a mix of states that its author may have expected | `obstacle`, `thin` | None |

@@ -19,7 +19,11 @@ func (o *officeTool) refusedCommand() *cobra.Command {
 				return err
 			}
 			for _, r := range page.Refused {
-				if err := o.show(r, r.Region, r.ID, r.Author, r.Time, r.Reason.Code, sentence(cellText(r.Reason.Message))+describeEdits(r.Edits)); err != nil {
+				why := cellText(r.Reason.Message)
+				if r.Sender != "" {
+					why += " (sent by " + cellText(r.Sender) + ", so the author is not verified)"
+				}
+				if err := o.show(r, r.Region, r.ID, r.Author, r.Time, r.Reason.Code, sentence(why)+describeEdits(r.Edits)); err != nil {
 					return err
 				}
 			}

@@ -32,7 +32,5 @@ That harness is not in the repository. Give each copy its own name for the SQLit
 | | A call of 0.3.0 that followed its record before a restore is parked by the next restore, though it has applied. 0.4.0 did the same |
 | *upgrade-hides-add-or-record* | An add that was in doubt is left out of view until its author syncs, if others have changed its field too |
 | | A store of 0.2.0 that was cut off in a download can hide a record that changed place |
-| *upgrade-misses-or-doubles-hand-in* | A call that had failed as `moved` before the upgrade stays a problem on the tablet, and is not handed in |
-| | A failed call whose hand-in for an erase had lost its reply just before the upgrade is listed twice for the office |
 
 **Leads, not traced.** Of 1,400 stories begun on 0.4.0, 7 disagreed with the model and were not shrunk. One story begun on 0.3.0 missed a conflict that the model expected.

@@ -6,7 +6,7 @@
 
 **Cause.** `RequeueProblems` began a call for each problem.
 
-**Fix.** It queues the failed edits of one call together, also one that the office has as a conflict. Only a call whose puts, now whole, pass the limits of an upload is still divided.
+**Fix.** It queues the failed edits of one call together, also one that the office has as a conflict. Only a call of an earlier format whose puts, kept whole, pass the limits of an upload is still divided.
 
 A call that the server had listed already was then listed twice, and could be applied twice. Its outcomes now say `listed`, and the tablet leaves it out. That is safe only because the list no longer drops its oldest items.
 

@@ -11,6 +11,6 @@ One that it sent on to a forbidden region counted as a stranger's, and past 32 K
 **Fix.** The leader decides whether the call can follow, and lists it if not: see [calls that are not sent on](../moved-calls.md#calls-that-are-not-sent-on).
 
 **Not covered.** A 0.4.0 tablet hands in nothing that it gives up on by itself: an unsent call that depends on a listed one, or one that has followed eight moves. Until every node is upgraded, its calls fare as before.
-A restore loses what was listed after its backup, as it does conflicts.
+Those that are still problems are handed in once it is upgraded.
 
 **Tests.** `TestAFailedCallIsSentOnOrListedAndNeverBoth`, `TestACallOnMovedRecords`, `TestACallOnAMovedOrderAndItsTimesheetReachesTheOffice`, `TestEveryEditOfAReassignedOrderReachesTheOffice`, `TestAnUnsentCallReachesTheOfficeWithTheOneThatItDependsOn` and the checker's fitters.

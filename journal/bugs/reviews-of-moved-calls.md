@@ -9,8 +9,6 @@
 | The feed named the office as the author of a reviewed move | A move kept only the reviewer | It keeps both. The target's rules still judge the reviewer |
 | A forbidden add was saved and also reviewed | The refusal has no receipt, so a tablet that missed it could send the upload again under a wider token | A tablet's upload that has been listed gets the same refusal for good. Dropping the item instead would be too late once the office has applied it |
 
-**Stored form.** `Move.reviews` holds an attempt if its top bit is set, and `Move.request` has the credited author after a space. Neither is written before format 5.
-
 **Cost.** One lookup for each new upload of a tablet, and one more call between nodes for each review. Neither was timed.
 
 **Tests.** `TestAListedMoveOfAMovedRecord`, `TestReviewsGoOnAfterACrash` and `TestAListedUploadStaysRefusedUnderAWiderToken`.

@@ -11,11 +11,8 @@ import (
 
 // An attempt edits a record on behalf of a conflict or a refused call that another region lists. office/claims.go describes its steps.
 
-// attemptBit tells an attempt from a refused call's number, since Move.Reviews holds either.
-const attemptBit = 1 << 63
-
-// NewAttempt returns a number that no other attempt has.
-func NewAttempt() uint64 { return rand.Uint64() | attemptBit }
+// NewAttempt returns a number that no other attempt has, and never 0.
+func NewAttempt() uint64 { return rand.Uint64() | 1 }
 
 // attemptRow holds whether an attempt has succeeded. It stays for good, since a claim may wait any time for its next resolver.
 func attemptRow(attempt uint64) string { return fmt.Sprintf("resolved/%016x", attempt) }
@@ -42,7 +39,7 @@ func (b *Batch) CloseAttempt(attempt uint64) (succeeded bool, awaits *pb.Move, _
 	}
 	b.Entry.SetRow(attemptRow(attempt), outcome)
 	for _, m := range b.moves.list {
-		if m.Reviews == attempt {
+		if m.Attempt == attempt {
 			return false, m, nil
 		}
 	}

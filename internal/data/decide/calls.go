@@ -241,7 +241,7 @@ func (r *run) applyCalls(next int) (int, error) {
 		}
 		if err == nil && failure.Failed() {
 			r.rollback(start)
-			err = r.abort(refusedCall{first: first, end: end, madeMS: made, handedIn: call.HandedIn}, guilty, failure)
+			err = r.abort(refusedCall{first: first, end: end, madeMS: made, Call: call}, guilty, failure)
 		}
 		if err != nil {
 			return 0, err

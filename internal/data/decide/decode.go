@@ -17,8 +17,10 @@ type Upload struct {
 	Expires bool
 	// Reviewed says that the edits come from the list of refused ones, and must not be listed again.
 	Reviewed bool
-	// Reviews is the number of the refused call that the upload applies or dismisses, or the attempt that it makes for one in another region.
+	// Reviews is the number of the refused call that the upload applies or dismisses.
 	Reviews uint64
+	// Attempt is set in its place if another region lists the call.
+	Attempt uint64
 	// Credit is set if the history is to name another than the token's user as the call's author.
 	Credit *Credit
 	// Request is the hash for NoteAnswer, if the upload is a move that Reviews one.
@@ -82,6 +84,9 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	if behind := s.Upload.Behind; !slices.IsSorted(behind) || len(behind) > 0 && (len(list.Calls) == 0 || int(behind[len(behind)-1]) >= len(list.Edits)) {
 		return &Upload{Submission: s, refusal: wire.Refuse(wire.CodeMalformed, "behind must list edits of the upload's calls, in order")}
 	}
+	if len(s.Upload.GetAuthor()) > wire.MaxAuthor {
+		return &Upload{Submission: s, refusal: wire.Refuse(wire.CodeMalformed, "an author may have at most %d bytes", wire.MaxAuthor)}
+	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
 	if len(s.Unreadable) > 0 {
@@ -137,7 +142,7 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 	if e.Op == pb.Edit_SKIP {
 		return skipped
 	}
-	if u.Upload.Surrender {
+	if u.Upload.Surrender && e.Id != "" { // an edit of no record stands for one that has left the upload
 		return surrendered
 	}
 	if rejection := record.Validate(e); rejection != nil {

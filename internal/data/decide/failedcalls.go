@@ -23,6 +23,13 @@ var (
 		Code: record.ConflictMoved, Message: "a record has moved to another region, where its tablet could not send this call or the one that it depends on",
 	}
 	besideConflict = &pb.Error{Code: record.CodeAborted, Message: "these edits go with one that is kept as a conflict, since its record was gone or had changed"}
+
+	// claimedReasons are for a call that is handed in, by the code that it says it failed with.
+	claimedReasons = map[string]*pb.Error{
+		record.ConflictMoved: couldNotFollow,
+		record.CodeRule:      {Code: record.CodeRule, Message: "its tablet says that a rule refused it before a restore"},
+		record.CodeForbidden: {Code: record.CodeForbidden, Message: "its tablet says that its token could not make it before a restore"},
+	}
 )
 
 // keepsWork reports whether the office is given an upload's calls that fail on a record that has moved or is gone.
@@ -126,14 +133,14 @@ func (r *run) reasonFor(call refusedCall, guilty int, failure record.Result) *pb
 	switch {
 	case failure.Rejection == abortedByEarlier:
 		reason = r.blocked[nameOf(r.u.edits[guilty])]
-		if reason == nil && call.handedIn && r.keepsWork(r.u) {
+		if reason == nil && call.HandedIn && r.keepsWork(r.u) {
 			reason = givenUp
 		}
 	case reviewed(failure.Rejection):
 		return failure.Rejection
 	case !r.keepsWork(r.u):
-	case call.handedIn:
-		reason = givenUp
+	case call.HandedIn:
+		reason = cmp.Or(claimedReasons[call.Reason], givenUp)
 	case hasMoved(failure):
 		reason = couldNotFollow
 	case len(failure.Conflicts) > 0:
@@ -153,7 +160,7 @@ func (r *run) recallBlocked() {
 	for _, premise := range r.failed {
 		if int(premise) >= call.end {
 			for ; int(premise) >= call.end; calls = calls[1:] {
-				call = refusedCall{first: call.end, end: call.end + int(calls[0].Edits), handedIn: calls[0].HandedIn}
+				call = refusedCall{first: call.end, end: call.end + int(calls[0].Edits), Call: calls[0]}
 			}
 			for len(outcomes) > 0 && int(outcomes[0].Edit+outcomes[0].More) < call.first {
 				outcomes = outcomes[1:]

@@ -22,16 +22,18 @@ func (b *Batch) placeConflict(m *pb.Move, ends bool) *pb.Conflict {
 	return c
 }
 
+// IsReview reports whether a move makes a refused call again.
+func IsReview(m *pb.Move) bool { return m.Reviews != 0 || m.Attempt != 0 }
+
 // reviewMove lists a move that its target has refused. One that was made from the list stays there as it is, until it succeeds.
 func (b *Batch) reviewMove(m *pb.Move, receipt *pb.Receipt, rejection *pb.Error) error {
 	switch {
-	case m.Reviews != 0 && rejection == nil:
-		hash, _ := requestOf(m)
-		if err := b.NoteAnswer(hash, receipt); err != nil {
+	case IsReview(m) && rejection == nil:
+		if err := b.NoteAnswer(m.Request, receipt); err != nil {
 			return err
 		}
-		if m.Reviews&attemptBit != 0 {
-			b.NoteSuccess(m.Reviews)
+		if m.Attempt != 0 {
+			b.NoteSuccess(m.Attempt)
 			return nil
 		}
 		item, err := b.Shard.RefusedItem(m.Reviews)
@@ -39,10 +41,12 @@ func (b *Batch) reviewMove(m *pb.Move, receipt *pb.Receipt, rejection *pb.Error)
 			return err
 		}
 		return b.DropRefused(m.Reviews, item)
-	case m.Reviews == 0 && reviewed(rejection) && len(m.Asked.GetRow()) == 0: // an import keeps its own rejects
+	case !IsReview(m) && reviewed(rejection) && len(m.Asked.GetRow()) == 0: // an import keeps its own rejects
 		asked := proto.CloneOf(cmp.Or(m.Asked, &pb.Edit{Op: pb.Edit_MOVE, Type: m.Type, Id: m.Id, MovedTo: m.Target, Place: &m.Place}))
 		asked.ByImport = false // it is the office that would make it again
-		number, err := b.keepRefused(newUpload(m.Submission, []*pb.Edit{asked}, nil), refusedCall{end: 1, madeMS: m.MadeMs, reason: rejection})
+		u := newUpload(m.Submission, []*pb.Edit{asked}, nil)
+		u.sum = m.Sum
+		number, err := b.keepRefused(u, refusedCall{end: 1, madeMS: m.MadeMs, reason: rejection})
 		receipt.Outcomes[0].Listed = number != 0 && b.leader.AtLeast(5)
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -106,7 +105,7 @@ func (b *Batch) holdForMove(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 		if w != nil && mover.Sequence != 0 && mover.Writer == w.name.Number && (u.fromTablet() || m.Submission.Device == u.Device) {
 			u.Awaits = m
 		}
-		if m.Reviews != 0 && m.Reviews == u.Reviews {
+		if m.Reviews != 0 && m.Reviews == u.Reviews || m.Attempt != 0 && m.Attempt == u.Attempt {
 			u.Awaits = m
 		}
 		put(&locked, recordName{m.Type, m.Id}, m)
@@ -126,7 +125,7 @@ func (b *Batch) holdForMove(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 func (r *run) beginMove(e *pb.Edit, at record.Key, keep record.KeepServer) {
 	up := r.u.Upload
 	m := &pb.Move{
-		Position: uint64(r.Entry.Position), Sum: r.u.sum, Type: e.Type, Id: e.Id, Target: e.MovedTo, Asked: proto.CloneOf(e), Reviews: r.u.Reviews,
+		Position: uint64(r.Entry.Position), Sum: r.u.sum, Type: e.Type, Id: e.Id, Target: e.MovedTo, Asked: proto.CloneOf(e), Reviews: r.u.Reviews, Attempt: r.u.Attempt,
 		Submission: &pb.Submission{
 			Device: r.u.Device, Machine: r.u.Machine, User: r.u.User, Claims: r.u.Claims,
 			Upload: &pb.Upload{Region: up.Region, Writer: up.Writer, Sequence: up.Sequence, After: up.After, Types: []string{e.Type}},
@@ -141,20 +140,10 @@ func (r *run) beginMove(e *pb.Edit, at record.Key, keep record.KeepServer) {
 		m.MadeMs = r.u.calls[0].TimeMs
 	}
 	if credit := r.u.Credit; credit != nil {
-		m.Request, m.MadeMs = m.Request+" "+credit.User, credit.MadeMS
+		m.Author, m.MadeMs = credit.User, credit.MadeMS
 	}
 	r.moves.list, r.moves.changed = append(r.moves.list, m), true
 	r.u.Awaits, r.u.ownsMove = m, true
-}
-
-// requestOf returns the hash for NoteAnswer of a move that reviews a call, and whom the history credits with it.
-// The move's submission names the reviewer, for the target's rules.
-func requestOf(m *pb.Move) (hash string, _ *Credit) {
-	hash, author, credited := strings.Cut(m.Request, " ")
-	if !credited {
-		return hash, nil
-	}
-	return hash, &Credit{author, m.MadeMs}
 }
 
 // stepOf returns the upload by which the server makes one edit for a move, in its mover's name.
@@ -166,7 +155,9 @@ func stepOf(m *pb.Move, region string, e *pb.Edit, step moveStep) *Upload {
 		[]*pb.Edit{e}, []*pb.Call{{Edits: 1, TimeMs: m.MadeMs}},
 	)
 	u.step, u.Reviewed = &step, true
-	_, u.Credit = requestOf(m)
+	if m.Author != "" {
+		u.Credit = &Credit{m.Author, m.MadeMs}
+	}
 	return u
 }
 
@@ -304,7 +295,7 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 		receipt = &pb.Receipt{Position: uint64(b.Entry.Position), Changed: 1}
 	}
 	receipt.TargetPosition = verdict.Position
-	if m.Reviews&attemptBit != 0 {
+	if m.Attempt != 0 {
 		receipt.Region = mover.Upload.Region
 	}
 	if verdict.Rejection != nil {

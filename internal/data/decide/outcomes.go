@@ -47,7 +47,7 @@ func (o *outcomes) reject(edit int, rejection *pb.Error) {
 			return
 		}
 	}
-	o.receipt.Outcomes = append(o.receipt.Outcomes, &pb.Outcome{Edit: uint32(edit), Rejection: &pb.Error{Code: rejection.Code, Message: message}, Listed: o.listed})
+	o.receipt.Outcomes = append(o.receipt.Outcomes, &pb.Outcome{Edit: uint32(edit), Rejection: &pb.Error{Code: rejection.Code, Message: message, Listed: o.listed}, Listed: o.listed})
 	o.outcomeBytes += 16 + len(rejection.Code) + len(message)
 }
 

@@ -38,6 +38,8 @@ type refusedDraft struct {
 	totals  *pb.RefusedTotals // nil until the batch changes the list
 	shares  map[string]uint64
 	seen    map[uint64]uint64             // the numbers of the items that it has listed, by their identities
+	calls   map[uint64]uint64             // likewise, by their calls' ids
+	unnamed []numberedItem                // see callids.go; nil until they are needed
 	leftOut map[leftOutName]*numberedItem // the counts that it has raised
 }
 
@@ -126,12 +128,12 @@ func CreditFor(item *pb.Refused) *Credit {
 
 // refusedCall is a run of an upload's edits that were refused together.
 type refusedCall struct {
+	*pb.Call   // as it was sent, if the upload has calls
 	first, end int
 	madeMS     int64
 	reason     *pb.Error
 	identity   uint64
 	followers  uint64   // how many later calls are left out with it, if it is
-	handedIn   bool     // its writer has given up on it
 	inConflict *pb.Edit // one of them that is kept as a conflict instead
 }
 
@@ -151,20 +153,26 @@ func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error
 		Region: u.Upload.Region, Subject: u.Device, Device: u.machine(), User: u.user(),
 		TimeMs: b.Now.UnixMilli(), MadeMs: call.madeMS, Reason: call.reason, Identity: call.identity, Position: uint64(b.Entry.Position),
 	}
+	if u.Upload.Surrender {
+		item.ClaimedAuthor = u.Upload.Author
+	}
 	for i := call.first; i < call.end; i++ {
 		if e := u.edits[i]; isWork(e) && e != call.inConflict {
 			item.Edits = append(item.Edits, u.original(i))
 		}
 	}
-	if err := b.loadRefusedTotals(); err != nil || len(item.Edits) == 0 {
-		return 0, err
-	}
-	if call.identity != 0 {
-		number, err := b.Shard.RefusedNumber(item)
-		number = cmp.Or(b.refused.seen[call.identity], number)
-		if number != 0 || err != nil {
-			return number, err
+	id := u.callID(call)
+	if len(item.Edits) == 0 {
+		if call.inConflict != nil {
+			b.noteCallID(id, onlyAConflict)
 		}
+		return 0, nil
+	}
+	if number, err := b.listedBefore(item, id); number != 0 || err != nil {
+		return number, err
+	}
+	if err := b.loadRefusedTotals(); err != nil {
+		return 0, err
 	}
 	if reviewed(item.Reason) && !u.Upload.Surrender { // admitSurrender has seen to its room
 		limit, limitErr := b.shareLimit(u, item.Reason)
@@ -176,8 +184,14 @@ func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error
 			return 0, b.countLeftOut(item, 1+call.followers, limit == strangerShare)
 		}
 	}
+	if call.GetHandedIn() && (u.Upload.Surrender || call.madeMS == 0) { // after the limits, since it searches the list
+		if number, err := b.nameItem(item, id); number != 0 || err != nil {
+			return number, err
+		}
+	}
 	b.refused.totals.Last++
 	b.Entry.SetRefused(b.refused.totals.Last, item)
+	b.noteCallID(id, b.refused.totals.Last)
 	if call.identity != 0 {
 		put(&b.refused.seen, call.identity, b.refused.totals.Last)
 	}
@@ -185,7 +199,7 @@ func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error
 }
 
 // isWork reports whether an edit is worth listing. An import has its own file of rejected rows.
-func isWork(e *pb.Edit) bool { return e.Op != pb.Edit_SKIP && e.Import == nil }
+func isWork(e *pb.Edit) bool { return e.Op != pb.Edit_SKIP && e.Id != "" && e.Import == nil }
 
 func (b *Batch) shareLimit(u *Upload, reason *pb.Error) (uint64, error) {
 	if reason.Code == record.CodeRule {
@@ -215,7 +229,7 @@ func (b *Batch) keepUnwritable(u *Upload) ([]*pb.Outcome, error) {
 	calls, upload := u.callsOrEdits(), u.identity()
 	call, told := refusedCall{reason: errUnwritable}, outcomes{receipt: new(pb.Receipt), listed: true}
 	for n, c := range calls {
-		call.first, call.end, call.madeMS = call.end, call.end+int(c.Edits), call.madeMS+c.TimeMs
+		call.Call, call.first, call.end, call.madeMS = c, call.end, call.end+int(c.Edits), call.madeMS+c.TimeMs
 		call.identity, call.followers = callIdentity(upload, call.first), uint64(len(calls)-1-n)
 		if !slices.ContainsFunc(u.edits[call.first:call.end], isWork) {
 			continue

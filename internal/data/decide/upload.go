@@ -123,6 +123,7 @@ func (b *Batch) admit(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	if listed || !u.mayWrite() {
 		refusal := refused(wire.Refuse(record.CodeForbidden, "the token may not write these types in region %s", u.Upload.Region))
 		refusal.Outcomes, err = b.keepUnwritable(u)
+		refusal.Error.Listed = len(refusal.Outcomes) == 1 && int(refusal.Outcomes[0].More) == len(u.edits)-1
 		return refusal, err
 	}
 	if u.Expires {

@@ -13,6 +13,7 @@ const (
 	refusedRows      = "refused/"       // number: Refused
 	refusedShareRows = "refused-share/" // subject: the bytes of its items
 	refusedSeenRows  = "refused-seen/"  // subject, identity: the item's number, which formats before 5 left out
+	refusedCallRows  = "refused-call/"  // a tablet's call's id: its item's number. It outlasts the item, since the call may come again after its review
 	refusedTotalsRow = "refused-totals"
 )
 
@@ -24,8 +25,22 @@ func (s *Shard) refusedSeenKey(r *pb.Refused) key {
 }
 
 // RefusedNumber returns the number under which an item with r's subject and identity has been listed, or 0.
-func (s *Shard) RefusedNumber(r *pb.Refused) (number uint64, err error) {
-	err = s.seek(s.refusedSeenKey(r), func(value []byte) error {
+func (s *Shard) RefusedNumber(r *pb.Refused) (uint64, error) {
+	return s.itemNumber(s.refusedSeenKey(r))
+}
+
+// RefusedCall returns the number under which the call with this id has been listed, or 0.
+func (s *Shard) RefusedCall(id uint64) (uint64, error) {
+	return s.itemNumber(s.rowKey(refusedCallRows).number(id))
+}
+
+// SetRefusedCall writes what RefusedCall returns.
+func (e *Entry) SetRefusedCall(id, number uint64) {
+	e.set(e.shard.rowKey(refusedCallRows).number(id), binary.AppendUvarint(nil, number))
+}
+
+func (s *Shard) itemNumber(k key) (number uint64, err error) {
+	err = s.seek(k, func(value []byte) error {
 		number, _ = binary.Uvarint(value)
 		number = max(number, 1)
 		return nil

@@ -35,16 +35,6 @@ func extends(list, old []byte) bool {
 	return end >= leastAppended && len(list) > len(old) && old[0] == '[' && old[end] == ']' && list[end] == ',' && bytes.HasPrefix(list, old[:end])
 }
 
-// HasAppends reports whether a patch has a field that only protocol 2 can carry.
-func (b Body) HasAppends() bool {
-	for f := range b.Fields() {
-		if f.Kind == pb.Field_APPENDED {
-			return true
-		}
-	}
-	return false
-}
-
 // appendItems adds the items of one list to another, which it may overwrite. Bytes that are no lists give a wrong digest, and no panic.
 func appendItems(list, items []byte) []byte {
 	return append(append(list[:max(len(list)-1, 0)], ','), items[min(1, len(items)):]...)

@@ -41,8 +41,10 @@ func TestPatchesWithAppendsGiveTheSameRecordOneByOneAndMerged(t *testing.T) {
 			}
 			next := encode()
 			patch := body.WithAppends(body.Diff(next))
-			if patch.HasAppends() && len(patch) < 16 {
-				appends++
+			for f := range patch.Fields() {
+				if f.Kind == pb.Field_APPENDED && len(patch) < 16 {
+					appends++
+				}
 			}
 			all.Add(patch)
 			body = body.Patched(patch)

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -25,6 +26,18 @@ func SealUpload(region string, nonce uint64, edits []*pb.Edit, calls ...*pb.Call
 	}
 	return Pack(region, types, content), xxhash.Sum64(content), nil
 }
+
+// CallID returns the identity of the call that starts at an edit of an upload. Its writer and the server both know it, so it costs no bytes.
+func CallID(writer, sequence, sum uint64, firstEdit int) uint64 {
+	var name []byte
+	for _, n := range []uint64{writer, sequence, sum, uint64(firstEdit)} {
+		name = binary.LittleEndian.AppendUint64(name, n)
+	}
+	return xxhash.Sum64(name)
+}
+
+// MaxAuthor bounds the bytes of the author that a surrendered upload names.
+const MaxAuthor = 256
 
 // A smaller upload hardly ever shrinks, and trying costs more than all the rest of sending it.
 const leastCompressed = 96

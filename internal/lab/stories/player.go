@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -284,10 +285,12 @@ func (p *player) finish() error {
 				return err
 			}
 		}
-		// Only its author hands in a failed call.
-		others := slices.DeleteFunc(slices.Collect(t.failed.each()), func(n int) bool { return p.model.calls[n].author == t.user })
-		if len(others) > 0 {
-			if err := cmp.Or(play("user", p.model.calls[others[0]].author), play("sync")); err != nil {
+		status, err := t.Status()
+		if err != nil {
+			return err
+		}
+		for _, author := range slices.Sorted(maps.Keys(status.Waiting)) { // who have failed calls to hand in
+			if err := cmp.Or(play("user", author), play("sync")); err != nil {
 				return err
 			}
 		}

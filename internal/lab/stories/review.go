@@ -79,7 +79,7 @@ func (m *model) judgeOfficeConflicts(w *world, listed []string) *Failure {
 }
 
 // judgeFailedCalls requires the office to see each call that has failed, once, and none that has applied.
-// A restore takes the office's lists back, and a tablet does not offer a failed call again, so older calls may be missing.
+// A restore parks a problem if the backup has its call, or if another copy of the store has taken its upload's number.
 func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused []refusedCall) *Failure {
 	var f fates
 	for _, t := range p.tablets {
@@ -96,7 +96,7 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 		if listings > 1 || listings == 1 && w.outcomes[c.number].applied() {
 			return failf("office-twice", "%v is among the refused calls %d times, and %s", c, listings, w.outcomes[c.number].describe())
 		}
-		if listings == 1 || p.model.restored.has(c.number) && allows("restore-unlists") {
+		if listings == 1 || p.model.restored.has(c.number) && (w.outcomes[c.number].applied() || p.copied) {
 			continue
 		}
 		for _, t := range p.tablets {

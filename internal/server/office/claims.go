@@ -167,7 +167,7 @@ func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 		return nil, errClaimed
 	}
 	if e.Record == nil {
-		u.Reviewed, u.Reviews, u.Request, u.Credit = true, e.Attempt, e.Verdict, e.Credit
+		u.Reviewed, u.Attempt, u.Request, u.Credit = true, e.Attempt, e.Verdict, e.Credit
 	} else if err := e.checkRecord(b); err != nil {
 		return nil, err
 	}

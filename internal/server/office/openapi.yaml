@@ -654,7 +654,8 @@ components:
           required: [code, message]
           properties: {code: {type: string, enum: [rule, forbidden, moved, aborted, device_erased, left_out]}, message: {type: string}}
         writer: {type: string, description: The device.}
-        author: {type: string}
+        author: {type: string, description: "With sender, only what the tablet says: a lasting id, or empty if it does not know."}
+        sender: {type: string, description: "The user whose token handed in another's call, before an erase."}
         time: {type: string, format: date-time}
         made: {type: string, format: date-time, description: By the tablet's clock.}
         edits: {type: array, items: {$ref: "#/components/schemas/Edit"}}

@@ -21,11 +21,13 @@ import (
 
 // Refused is a call that did not apply, and awaits review. decide/refused.go says which are listed.
 type Refused struct {
-	ID     string    `json:"id"` // within its region
-	Region string    `json:"region"`
-	Reason Reason    `json:"reason"`
-	Writer string    `json:"writer"`
-	Author string    `json:"author"`
+	ID     string `json:"id"` // within its region
+	Region string `json:"region"`
+	Reason Reason `json:"reason"`
+	Writer string `json:"writer"`
+	Author string `json:"author"`
+	// Sender is set if another user has handed the call in. Only the sender is then verified, and Author is what the tablet says.
+	Sender string    `json:"sender,omitzero"`
 	Time   time.Time `json:"time"`
 	Made   time.Time `json:"made,omitzero"` // by the tablet's clock
 	Edits  []Edit    `json:"edits"`
@@ -49,6 +51,9 @@ func refusedOf(number uint64, item *pb.Refused) Refused {
 	r := Refused{
 		ID: strconv.FormatUint(number, 10), Region: item.Region, Reason: Reason{item.Reason.Code, item.Reason.Message},
 		Writer: item.Device, Author: cmp.Or(item.User, item.Device), Time: time.UnixMilli(item.TimeMs).UTC(), Edits: []Edit{}, LeftOut: item.LeftOut,
+	}
+	if item.ClaimedAuthor != nil {
+		r.Author, r.Sender = *item.ClaimedAuthor, r.Author
 	}
 	if made := time.UnixMilli(item.MadeMs).UTC(); item.MadeMs > 0 && made.Year() <= 9999 {
 		r.Made = made

@@ -80,7 +80,7 @@ func (r *Router) Carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Rece
 	}
 	ending := &pb.Ending{Move: m, Verdict: verdict}
 	// If the shard has been handed over meanwhile, an upload with a sequence number is sent again to its new leader. A review has none.
-	if m.Reviews != 0 {
+	if decide.IsReview(m) {
 		return r.moves.end.Call(ctx, r.ShardOf(region), ending)
 	}
 	return r.decideEnding(ctx, source, ending)
@@ -90,7 +90,7 @@ func (r *Router) decideEnding(ctx context.Context, source *Local, e *pb.Ending) 
 	if err := r.moves.pass(ctx); err != nil {
 		return nil, err
 	}
-	err = source.Do(ctx, decide.Job{Region: e.Move.Submission.Upload.Region, Alone: e.Move.Reviews != 0, Decide: func(b *decide.Batch) (err error) {
+	err = source.Do(ctx, decide.Job{Region: e.Move.Submission.Upload.Region, Alone: decide.IsReview(e.Move), Decide: func(b *decide.Batch) (err error) {
 		receipt, err = b.EndMove(e.Move, e.Verdict)
 		return err
 	}})

@@ -2,6 +2,7 @@ package device
 
 import (
 	"slices"
+	"unicode/utf8"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -9,15 +10,15 @@ import (
 )
 
 // The server gives the office the calls that fail on a record that has moved or is gone, and those that depend on them. It never sees
-// a dependent that was still unsent, nor that a call has stopped following its record. So the store hands those in, and before an erase
-// every failed call that the office lacks. They are problems already, and nothing waits for them. Each is an upload of its own.
+// a dependent that was still unsent, nor that a call has stopped following its record, and a restore takes away what it has listed.
+// So the store hands those in, and before an erase every failed call that the office may lack. They are problems already, and nothing
+// waits for them. Each is an upload of its own, and to send one again does no harm: the server lists a call's id once.
 
 // HandIn is such a call.
 type HandIn struct {
 	ChainID
 	Call     int64
-	TimeMS   int64
-	List     *pb.EditList // without calls
+	List     *pb.EditList // with one call, unless it is damaged
 	Problems []int64      // its own, if it goes only for an erase
 }
 
@@ -26,19 +27,18 @@ func (r *run) addHandIns(o *outbox) error {
 	if r.device.cluster.Capability == 0 && !r.surrender {
 		return nil
 	}
+	purpose := "hand-ins"
+	if r.surrender { // it has more room, so an earlier receipt must not answer for it
+		purpose = "erase"
+	}
 	handIns, err := r.device.store.HandIns(r.surrender, func(h HandIn) bool { return r.sendsFor(h.Author) && r.mayTry(h.ChainID) && !r.declined[h.Call] })
 	for _, h := range handIns {
-		frame, sum, err := wire.SealUpload(h.Region, h.List.Nonce, h.List.Edits, &pb.Call{Edits: uint32(len(h.List.Edits)), TimeMs: h.TimeMS, HandedIn: true})
+		frame, sum, err := wire.SealUpload(h.Region, 0, h.List.Edits, h.List.Calls...)
 		if err != nil {
 			return err
 		}
-		// Copies of a store may draft a call differently, but share its random nonce. A problem has kept none.
-		number := h.List.Nonce
-		if h.Problems != nil {
-			number = sum
-		}
 		u := &Upload{
-			ChainID: h.ChainID, ID: record.Sequence(number>>2 | 1), Writer: r.device.queue.writerFor(h.Author, "hand-ins"),
+			ChainID: h.ChainID, ID: record.Sequence(sum>>2 | 1), Writer: r.device.queue.writerFor(h.Author, purpose),
 			Edits: []int64{h.Call}, Large: len(frame.Content) > LargeCall, frame: frame, handIn: &h,
 		}
 		u.Link = Link{u.ID, sum}
@@ -55,10 +55,21 @@ func (r *run) addHandIns(o *outbox) error {
 	return err
 }
 
+// claimedAuthor returns whom a surrendered upload names as its author, or nil if the token does.
+func (r *run) claimedAuthor(u *Upload) *string {
+	switch {
+	case !r.surrender || r.device.user.Is(u.Author):
+		return nil
+	case u.Author < " " || len(u.Author) > wire.MaxAuthor || !utf8.ValidString(u.Author): // the store's own names begin with a control character
+		return new("")
+	}
+	return &u.Author
+}
+
 // answerHandIn takes any answer as the last, but for a transient fault. Before an erase, only a receipt lets the call go.
 func (x *reading) answerHandIn(u *Upload, receipt *pb.Receipt) error {
 	switch refusal := wire.ErrorOf(receipt.Error); {
-	case refusal == nil, receipt.Error.Code == wire.CodeSequenceReused: // another copy has handed it in
+	case refusal == nil:
 	case wire.RefusalFor(refusal).Retryable():
 		x.run.faults[u.ChainID]++
 		x.run.transfers.keep([]int64{largeUpload{sealed: u}.key()}, nil) // the cluster may no longer have the content
@@ -73,5 +84,5 @@ func (x *reading) answerHandIn(u *Upload, receipt *pb.Receipt) error {
 	x.run.progressed = true
 	delete(x.run.faults, u.ChainID)
 	listed := func(o *pb.Outcome) bool { return o.Listed || o.Rejection.GetCode() == record.CodeErased }
-	return x.run.device.store.EndHandIn(*u.handIn, receipt.Error.GetCode() == wire.CodeSequenceReused || slices.ContainsFunc(receipt.Outcomes, listed))
+	return x.run.device.store.EndHandIn(*u.handIn, slices.ContainsFunc(receipt.Outcomes, listed))
 }

@@ -173,7 +173,7 @@ func (r *run) transferOne(ctx context.Context, large largeUpload) (u *Upload, er
 		u = &Upload{ChainID: f.ChainID, Size: len(f.frame.Content), frame: f.frame}
 	} else if f != nil {
 		u = &Upload{ChainID: f.ChainID, Edits: f.Edits, Size: f.Size}
-		u.frame, err = r.content(f)
+		u.frame, err = r.device.content(f)
 	} else {
 		u, err = r.device.seal([]Call{large.call})
 	}

@@ -234,7 +234,7 @@ func (r *run) nextUpload(s *source, backlog bool) (u *Upload, err error) {
 	case len(s.pending) > 0:
 		u = s.pending[0]
 		if u.frame == nil {
-			u.frame, err = r.content(u)
+			u.frame, err = r.device.content(u)
 		}
 		if err != nil || u.Large && !suits(u) {
 			return nil, err

@@ -69,7 +69,6 @@ type Upload struct {
 	Unanswered  bool     `json:",omitempty"` // it was pending when an epoch ended, and may have applied in that
 	Refused     bool     `json:",omitempty"` // a restored cluster has refused it whole, so a store that keeps problems retains it, only to probe for it; see lost.go
 	FailedFirst []int64  `json:",omitempty"` // with Reoffered: the calls that failed in its first receipt, or followed their records from it, and that no copy saved in it in an earlier epoch
-	Surrendered bool     `json:"-"`          // its content is to have no Void, which the office would be given to review
 	Writer      uint64
 	Link        Link
 	After       *Link // nil once a restored cluster has lost the predecessor

@@ -73,6 +73,7 @@ func (r *run) plan() (*plan, error) {
 		if !slices.Contains(p.message.UploadsTo, u.Region) {
 			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
 		}
+		u.frame.Author = r.claimedAuthor(u)
 		p.frames = append(p.frames, u.frame)
 		if u.inquiry || u.handIn != nil { // it releases no receipt, and changes no table
 			p.oldest = append(p.oldest, 1)

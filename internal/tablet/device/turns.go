@@ -43,13 +43,6 @@ func (u *Upload) Outlived() bool { return u.Reoffered || u.Unanswered }
 // Void returns an edit of no record. It is rejected as invalid, and so its call fails whole.
 func Void() *pb.Edit { return &pb.Edit{Op: pb.Edit_PATCH} }
 
-// content makes a sealed upload's content for this run.
-func (r *run) content(u *Upload) (*pb.Upload, error) {
-	described := *u
-	described.Surrendered = r.surrender
-	return r.device.content(&described)
-}
-
 // restoreOrder says what has to wait.
 type restoreOrder struct {
 	behind   map[record.Sequence]bool // uploads
@@ -66,7 +59,7 @@ func (r *run) restoreOrder() (restoreOrder, error) {
 		outlived = outlived || slices.ContainsFunc(pending, (*Upload).Outlived)
 	}
 	restoring, err := r.device.store.Restoring(outlived)
-	if err != nil || len(restoring.Turns) == 0 || r.surrender { // nothing that is surrendered applies
+	if err != nil || len(restoring.Turns) == 0 {
 		return restoreOrder{kept: restoring.Kept}, err
 	}
 	uploads := map[record.Sequence]*Upload{}

@@ -24,5 +24,18 @@ CREATE TABLE late (
 CREATE INDEX late_by_id ON late (type, id); -- also tells a repair whether a damaged page held any row
 CREATE TRIGGER bases_follow_late AFTER DELETE ON late BEGIN DELETE FROM bases WHERE number = old.base; END;
 
--- The calls that have become problems without reaching the server, and that the office is still to be given. edits is an EditList.
-CREATE TABLE hand_ins (call INTEGER PRIMARY KEY, author TEXT NOT NULL, region TEXT NOT NULL, time_ms INTEGER NOT NULL, edits BLOB NOT NULL);
+-- The failed calls that the office is to have. They outlast their problems, which the app may resolve at any time.
+CREATE TABLE hand_ins (
+  call INTEGER PRIMARY KEY, call_id INTEGER NOT NULL, author TEXT NOT NULL, region TEXT NOT NULL,
+  retained INTEGER NOT NULL, device_ms INTEGER, server_ms INTEGER, -- as in uploads: the office has it, so it is kept only for a restore
+  edits BLOB NOT NULL -- an EditList
+);
+CREATE INDEX hand_ins_by_time ON hand_ins (retained, server_ms);
+
+-- What it takes to hand in a problem's edit, besides the problem.
+CREATE TABLE failed_drafts (
+  number INTEGER PRIMARY KEY, -- the problem's
+  call_id INTEGER NOT NULL, made_ms INTEGER NOT NULL, -- 0 if an earlier format has kept no time
+  draft BLOB -- if that is not the edit which the app made
+);
+CREATE TRIGGER failed_drafts_follow AFTER DELETE ON problems BEGIN DELETE FROM failed_drafts WHERE number = old.number; END;

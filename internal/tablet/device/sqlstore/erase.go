@@ -9,31 +9,15 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// unknownToOffice reports whether a problem holds work that only this device has.
-func (p Problem) unknownToOffice() bool {
-	return device.Failed(p.Outcome) && !knownToOffice(p.Outcome) && p.Outcome.Rejection.GetCode() != record.CodeErased && p.Edit.Region != "" && p.Edit.Op != opLost
-}
-
-// erasedWork returns each failed call that the office has no record of, as a device that is to be erased hands it in.
+// erasedWork returns the failed calls that only their problems may hold, which a device hands in before it is erased.
 func (t *tx) erasedWork() (handIns []device.HandIn) {
+	epoch := t.epoch()
+	lacked := func(p Problem) bool { return p.Edit.Op != opLost && (p.epoch != epoch || !knownToOffice(p.Outcome)) }
 	for _, call := range failedCalls(t.problems()) {
-		if !slices.ContainsFunc(call, Problem.unknownToOffice) {
-			continue
+		const elsewhere = "SELECT 1 FROM hand_ins WHERE call = ?1 UNION ALL " + vacatedByCall + "?1 AND applied AND u.retained"
+		if slices.ContainsFunc(call, lacked) && t.number(elsewhere, call[0].Call) == 0 {
+			handIns = append(handIns, t.handInsOf(call)...)
 		}
-		var size callSize
-		for i, p := range call {
-			if size.add(p.Edit) != nil || i == 0 { // its puts were first sent as patches, and may be too large whole
-				size = callSize{}
-				_ = size.add(p.Edit) // one edit always fits
-				chain := device.ChainID{Author: p.Author, Region: p.Edit.Region}
-				handIns = append(handIns, device.HandIn{ChainID: chain, Call: p.Call, TimeMS: p.Time.UnixMilli(), List: &pb.EditList{Nonce: uint64(p.Number)}})
-			}
-			h := &handIns[len(handIns)-1]
-			h.List.Edits, h.Problems = append(h.List.Edits, p.Edit.Edit), append(h.Problems, p.Number)
-		}
-	}
-	for i, h := range handIns {
-		handIns[i].Region = regionFor(h.List.Edits, h.Region)
 	}
 	return handIns
 }
@@ -59,7 +43,7 @@ func failedCalls(problems []Problem) (calls [][]Problem) {
 	return calls
 }
 
-var takenForErase = &pb.Outcome{Rejection: &pb.Error{Code: record.CodeErased, Message: "the device was to be erased, so the office has the edit for review"}}
+var takenForErase = &pb.Outcome{Rejection: &pb.Error{Code: record.CodeErased, Message: "the device was to be erased, so the office has the edit for review"}, Listed: true}
 
 // handedIn makes problems of the edits that the office has taken for review, which the app sees if the order to erase is withdrawn.
 // Those that depend on them stay in the queue, to follow them.
@@ -78,9 +62,9 @@ func (v *verdicts) handedIn(a *device.Answer) {
 func (s *Store) StopIfHandedIn() (bool, error) {
 	stopped := false
 	err := s.read(func(t *tx) {
-		unsent := t.number("SELECT 1 FROM edits INDEXED BY edits_unanswered WHERE position IS NULL UNION ALL SELECT 1 FROM hand_ins") == 1
+		unsent := t.number("SELECT 1 FROM edits INDEXED BY edits_unanswered WHERE position IS NULL UNION ALL SELECT 1 FROM hand_ins WHERE retained = 0") == 1
 		t.setting("cluster", &s.learned)
-		stopped = !unsent && !slices.ContainsFunc(t.problems(), Problem.unknownToOffice) && t.err == nil
+		stopped = !unsent && len(t.erasedWork()) == 0 && t.err == nil
 		s.erasing = stopped
 	})
 	return stopped, err

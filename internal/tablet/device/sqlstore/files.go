@@ -23,18 +23,28 @@ func (e Edit) Files() (hashes []string) {
 	return hashes
 }
 
-// FileUses lists what the problems and the late patches name, and the edits: unsaved, or saved and still retained. An author may be unknown, and so empty.
+// FileUses lists what the problems, the hand-ins and the late patches name, and the edits: unsaved, or saved and still retained. An author may be unknown, and so empty.
 func (s *Store) FileUses() (uses []FileUse, err error) {
 	const naming = `SELECT nullif(author, ?), saved, edit FROM (
 		SELECT author, position IS NOT NULL AS saved, edit FROM edits CROSS JOIN edit_values USING (number)
 		UNION ALL SELECT author, 0, edit FROM problems UNION ALL SELECT author, 0, edit FROM late)
 		WHERE instr(edit, CAST('"$file"' AS BLOB))`
+	add := func(r row, e *pb.Edit) {
+		for _, hash := range (Edit{Edit: e}).Files() {
+			uses = append(uses, FileUse{hash, r.ColumnText(0), r.ColumnBool(1)})
+		}
+	}
 	err = s.read(func(t *tx) {
 		for r := range t.rows(naming, Undecided) {
-			e := Edit{Edit: new(pb.Edit)}
-			r.message(2, e.Edit)
-			for _, hash := range e.Files() {
-				uses = append(uses, FileUse{hash, r.ColumnText(0), r.ColumnBool(1)})
+			e := new(pb.Edit)
+			r.message(2, e)
+			add(r, e)
+		}
+		for r := range t.rows(`SELECT author, retained, edits FROM hand_ins WHERE instr(edits, CAST('"$file"' AS BLOB))`) {
+			list := new(pb.EditList)
+			_ = decode(r.ColumnRawBlob(2), list) // a damaged one is never handed in
+			for _, e := range list.Edits {
+				add(r, e)
 			}
 		}
 	})

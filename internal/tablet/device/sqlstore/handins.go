@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -14,7 +16,9 @@ import (
 const handInsAtOnce = 256
 
 // knownToOffice reports whether the office has an edit's values, or is to be given them.
-func knownToOffice(o *pb.Outcome) bool { return o.Listed || o.Conflict.GetId() != "" }
+func knownToOffice(o *pb.Outcome) bool {
+	return o.Listed || o.Rejection.GetListed() || o.Rejection.GetCode() == record.CodeErased || o.Conflict.GetId() != ""
+}
 
 // failedMove is why a record is not in the region that later edits name.
 type failedMove struct {
@@ -67,40 +71,116 @@ func regionFor(edits []*pb.Edit, named string) string {
 
 // handIn keeps a call that is about to become a problem for the office, and reports whether it could. See device/handins.go.
 func (v *verdicts) handIn(rows []*editRow) bool {
-	first, list := rows[0], &pb.EditList{Nonce: rows[0].nonce}
-	for _, e := range rows {
-		if e.Op >= 0 {
-			list.Edits = append(list.Edits, v.withSource(e, e.Edit.Edit)) // the draft, since a whole put would undo what others have changed
-		}
+	first, h := rows[0], v.handInOf(rows)
+	h.List.Calls[0].Id = first.nonce // another copy of the store may give it up before it is in any upload
+	for i, e := range slices.DeleteFunc(slices.Clone(rows), func(e *editRow) bool { return e.Op < 0 }) {
+		h.List.Edits[i] = v.withSource(e, e.Edit.Edit)
 	}
-	region := regionFor(list.Edits, first.Region)
+	h.Region = regionFor(h.List.Edits, h.Region)
 	if first.hops == hopsOfArrivedMove { // the office is given the move that the app made
 		move := proto.CloneOf(first.Edit.Edit)
 		move.Op, move.MovedTo, move.Followed = pb.Edit_MOVE, first.Region, nil
-		region, list.Edits = first.origin, []*pb.Edit{move}
+		h.Region, h.List.Edits = first.origin, []*pb.Edit{move}
 	}
-	if len(list.Edits) == 0 || first.author == "" || first.author == Undecided || proto.Size(list) > maxCallBytes {
+	return v.keepHandIn(h, false)
+}
+
+// handInOf returns a call as it is sent. That is its drafts, since a whole put would undo what others have changed.
+func (v *verdicts) handInOf(rows []*editRow) device.HandIn {
+	first := rows[0]
+	list := &pb.EditList{Calls: []*pb.Call{{HandedIn: true, Id: v.callID(first), TimeMs: first.time.UnixMilli()}}}
+	for _, e := range rows {
+		if e.Op >= 0 {
+			list.Edits = append(list.Edits, e.Edit.Edit)
+			list.Calls[0].Edits++
+		}
+	}
+	return device.HandIn{ChainID: device.ChainID{Author: first.author, Region: first.Region}, Call: first.call, List: list}
+}
+
+func (t *tx) keepHandIn(h device.HandIn, listed bool) bool {
+	if len(h.List.Edits) == 0 || h.Author == "" || h.Author == Undecided || proto.Size(h.List) > wire.MaxUploadSize {
 		return false
 	}
-	v.exec("REPLACE INTO hand_ins VALUES (?, ?, ?, ?, ?)", first.call, first.author, region, first.time.UnixMilli(), list)
+	t.exec("INSERT OR IGNORE INTO hand_ins (call, call_id, author, region, retained, edits) VALUES (?, ?, ?, ?, ?, ?)",
+		h.Call, h.List.Calls[0].Id, h.Author, h.Region, listed, h.List)
 	return true
 }
+
+// retainListed keeps for a restore those of the failed calls that the server has given to the office.
+func (v *verdicts) retainListed(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
+	for len(rows) > 0 {
+		var outcomes []*pb.Outcome
+		for len(outcomes) < len(rows) && rows[len(outcomes)].call == rows[0].call {
+			outcomes = append(outcomes, outcome(rows[len(outcomes)]))
+		}
+		if slices.ContainsFunc(outcomes, knownToOffice) && v.notesCallIDs() {
+			h := v.handInOf(rows[:len(outcomes)])
+			h.List.Calls[0].Reason = reasonOf(outcomes...)
+			v.keepHandIn(h, true)
+		}
+		rows = rows[len(outcomes):]
+	}
+}
+
+// notesCallIDs is false of a cluster of 0.4.0, whose backups would not tell that they have a call as a conflict.
+func (t *tx) notesCallIDs() bool {
+	var cluster device.Cluster
+	t.setting("cluster", &cluster)
+	return cluster.Capability != 0
+}
+
+// reasonOf returns the code that a call has failed with, or "" if it only depends on another.
+func reasonOf(outcomes ...*pb.Outcome) string {
+	for _, o := range outcomes {
+		if code := cmp.Or(o.Rejection.GetCode(), o.Conflict.GetCode()); code != record.CodeAborted {
+			return code
+		}
+	}
+	return ""
+}
+
+// handInAgain is for a new epoch, whose list may lack any call.
+func (t *tx) handInAgain() {
+	t.exec("UPDATE hand_ins SET retained = 0, device_ms = NULL, server_ms = NULL WHERE retained = 1")
+	t.handInProblems(func(call []Problem) bool {
+		return slices.ContainsFunc(call, Problem.listed) && t.number("SELECT 1 FROM failed_drafts WHERE number = ?", call[0].Number) == 1
+	})
+}
+
+// dropHandIns is for calls that a restore has brought back, or let another copy of the store save.
+func (t *tx) dropHandIns(applied map[int64]bool) {
+	for call, did := range applied {
+		if did {
+			t.exec("DELETE FROM hand_ins WHERE call = ?", call)
+		}
+	}
+}
+
+// vacatedByCall, with a call's number after it, selects the uploads in which a restored cluster may have applied that call.
+const vacatedByCall = "SELECT 1 FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = "
 
 // HandIns implements device.Store.
 func (s *Store) HandIns(erasing bool, wanted func(device.HandIn) bool) (handIns []device.HandIn, err error) {
 	err = s.read(func(t *tx) {
-		for r := range t.rows("SELECT call, author, region, time_ms, edits FROM hand_ins ORDER BY call") {
-			h := device.HandIn{ChainID: device.ChainID{Author: r.ColumnText(1), Region: r.ColumnText(2)}, Call: r.ColumnInt64(0), TimeMS: r.ColumnInt64(3)}
-			if wanted(h) && len(handIns) < handInsAtOnce {
+		waits := func(h device.HandIn) bool {
+			return !wanted(h) || t.number(vacatedByCall+"? AND NOT u.retained", h.Call) == 1
+		}
+		for r := range t.rows("SELECT call, author, region, edits FROM hand_ins WHERE retained = 0 AND server_ms IS NULL ORDER BY call") {
+			h := device.HandIn{ChainID: device.ChainID{Author: r.ColumnText(1), Region: r.ColumnText(2)}, Call: r.ColumnInt64(0)}
+			if len(handIns) == handInsAtOnce || wanted(h) && waits(h) { // the later calls wait too, so that the list has them in order
+				break
+			}
+			if wanted(h) {
 				h.List = new(pb.EditList)
-				if decode(r.ColumnRawBlob(4), h.List) != nil {
+				if decode(r.ColumnRawBlob(3), h.List) != nil {
 					h.List.Reset() // it is damaged, so the server's refusal ends it
 				}
 				handIns = append(handIns, h)
 			}
 		}
 		if erasing {
-			handIns = append(handIns, slices.DeleteFunc(t.erasedWork(), func(h device.HandIn) bool { return !wanted(h) })...)
+			handIns = append(handIns, slices.DeleteFunc(t.erasedWork(), waits)...)
 		}
 	})
 	return handIns, err
@@ -109,14 +189,13 @@ func (s *Store) HandIns(erasing bool, wanted func(device.HandIn) bool) (handIns 
 // EndHandIn implements device.Store.
 func (s *Store) EndHandIn(h device.HandIn, listed bool) error {
 	return s.write(lazy, func(t *tx) {
-		if h.Problems == nil {
-			t.exec("DELETE FROM hand_ins WHERE call = ?", h.Call)
-		}
-		if h.Problems == nil && !listed {
+		if h.Problems == nil && listed {
+			t.exec("UPDATE hand_ins SET retained = 1 WHERE call = ?", h.Call)
+		} else if h.Problems == nil {
 			t.noteUnlisted(h.Call)
 		}
 		for _, number := range h.Problems {
-			for r := range t.rows("UPDATE problems SET parked = 1, outcome = ? WHERE number = ? RETURNING region, type", takenForErase, number) {
+			for r := range t.rows("UPDATE problems SET parked = 1, outcome = ?, epoch = ? WHERE number = ? RETURNING region, type", takenForErase, t.epoch(), number) {
 				t.touch(r.table(0))
 			}
 		}
@@ -125,13 +204,6 @@ func (s *Store) EndHandIn(h device.HandIn, listed bool) error {
 
 // noteUnlisted is for a call that the office has had no room for. Its problems are the only copy, so an erase has to hand them in.
 func (t *tx) noteUnlisted(call int64) {
-	outcomes := map[int64]*pb.Outcome{}
-	for r := range t.rows("SELECT number, outcome FROM problems WHERE call = ?", call) {
-		o := new(pb.Outcome)
-		r.message(1, o)
-		o.Listed, outcomes[r.ColumnInt64(0)] = false, o
-	}
-	for number, o := range outcomes {
-		t.exec("UPDATE problems SET outcome = ? WHERE number = ?", o, number)
-	}
+	t.exec("DELETE FROM hand_ins WHERE call = ?", call)
+	t.exec("UPDATE problems SET epoch = 0 WHERE call = ?", call)
 }

@@ -26,6 +26,7 @@ func (t *tx) migrate(version int64) {
 	t.fail(err)
 	if repaired {
 		t.dropUndecodable("edit_values", "edit", "asked")
+		t.dropUndecodable("problems", "edit")
 	}
 	t.setting("user", &t.user)
 	var mends []func()
@@ -39,7 +40,7 @@ func (t *tx) migrate(version int64) {
 	} else {
 		mends = append(mends, findBases)
 	}
-	for _, mend := range append(mends, t.recomputeAll) {
+	for _, mend := range append(mends, t.convertProblems, t.recomputeAll) {
 		t.loadOverlayState()
 		mend()
 	}

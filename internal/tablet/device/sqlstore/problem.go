@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -16,6 +17,8 @@ type Problem struct {
 	Edit    Edit
 	Outcome *pb.Outcome
 	Parked  bool // another copy of the store may have saved the edit
+
+	epoch uint64 // of its outcome
 }
 
 func (v *verdicts) addProblem(e *editRow, outcome *pb.Outcome, parked bool) {
@@ -26,6 +29,9 @@ func (v *verdicts) addProblem(e *editRow, outcome *pb.Outcome, parked bool) {
 	v.exec(`INSERT INTO problems (region, type, id, call, author, time_ms, parked, epoch, position, outcome, edit)
 		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`,
 		e.name(), e.call, e.author, time.Now().UnixMilli(), parked, v.answered.Epoch, v.answered.Receipt.GetPosition(), outcome, e.made().Edit)
+	if device.Failed(outcome) {
+		v.keepDraft(e)
+	}
 }
 
 func (t *tx) dismiss(number int64) {
@@ -46,10 +52,10 @@ func (s *Store) Problems() (problems []Problem, err error) {
 }
 
 func (t *tx) problems() (problems []Problem) {
-	for r := range t.rows("SELECT number, time_ms, region, edit, outcome, parked, call, author, tail FROM problems ORDER BY number") {
+	for r := range t.rows("SELECT number, time_ms, region, edit, outcome, parked, call, author, tail, epoch FROM problems ORDER BY number") {
 		p := Problem{
 			Number: r.ColumnInt64(0), Time: time.UnixMilli(r.ColumnInt64(1)), Edit: Edit{r.ColumnText(2), new(pb.Edit)}, Outcome: new(pb.Outcome),
-			Parked: r.ColumnBool(5), Call: r.ColumnInt64(6), Author: r.ColumnText(7),
+			Parked: r.ColumnBool(5), Call: r.ColumnInt64(6), Author: r.ColumnText(7), epoch: r.unsigned(9),
 		}
 		r.checkTail(8)
 		r.message(3, p.Edit.Edit)

@@ -210,11 +210,15 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 			return
 		}
 		now, serverNow := deviceTime.UnixMilli(), serverTime.UnixMilli()
-		t.exec("UPDATE uploads SET device_ms = ?, server_ms = ? WHERE retained = 1 AND server_ms IS NULL", now, serverNow)
-		// A clock that ran far ahead at the time must not keep an upload for ever. A time in the future is reset to now once the other clock (the device's or the server's) shows that the retention has passed.
-		t.exec(`UPDATE uploads SET device_ms = min(device_ms, ?1), server_ms = min(server_ms, ?2)
-			WHERE retained = 1 AND (device_ms > ?1 AND server_ms <= ?2 - ?3 OR server_ms > ?2 AND device_ms <= ?1 - ?3)`, now, serverNow, retain.Milliseconds())
-		for r := range t.rows("SELECT number FROM uploads WHERE retained = 1 AND server_ms <= ? AND device_ms <= ?", serverNow-retain.Milliseconds(), now-retain.Milliseconds()) {
+		for _, table := range []string{"uploads", "hand_ins"} {
+			t.exec("UPDATE "+table+" SET device_ms = ?, server_ms = ? WHERE retained = 1 AND server_ms IS NULL", now, serverNow)
+			// A clock that ran far ahead at the time must not keep a row for ever. A time in the future is reset to now once the other clock (the device's or the server's) shows that the retention has passed.
+			t.exec("UPDATE "+table+` SET device_ms = min(device_ms, ?1), server_ms = min(server_ms, ?2)
+				WHERE retained = 1 AND (device_ms > ?1 AND server_ms <= ?2 - ?3 OR server_ms > ?2 AND device_ms <= ?1 - ?3)`, now, serverNow, retain.Milliseconds())
+		}
+		const old = " WHERE retained = 1 AND device_ms <= ?1 - ?3 AND server_ms <= ?2 - ?3"
+		t.exec("DELETE FROM hand_ins"+old, now, serverNow, retain.Milliseconds())
+		for r := range t.rows("SELECT number FROM uploads"+old, now, serverNow, retain.Milliseconds()) {
 			expired = append(expired, record.Sequence(r.unsigned(0)))
 		}
 	})
@@ -231,6 +235,7 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 // Summary counts what is outstanding.
 type Summary struct {
 	Unsaved  map[string]int // edits without a receipt, by author
+	HandIns  map[string]int // failed calls that the office is still to be given, likewise
 	Problems int
 	User     string    // who was signed in last
 	Synced   time.Time // when a sync last ran to its end
@@ -238,11 +243,14 @@ type Summary struct {
 
 // Summary returns what is outstanding.
 func (s *Store) Summary() (summary Summary, err error) {
-	summary.Unsaved = map[string]int{}
+	summary.Unsaved, summary.HandIns = map[string]int{}, map[string]int{}
 	err = s.read(func(t *tx) {
 		idOf := t.lastingIDs()
 		for r := range t.rows("SELECT author, count(*) FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered + " AND " + isMade + " GROUP BY author") {
 			summary.Unsaved[idOf(r.ColumnText(0))] += r.ColumnInt(1)
+		}
+		for r := range t.rows("SELECT author, count(*) FROM hand_ins WHERE retained = 0 GROUP BY author") {
+			summary.HandIns[idOf(r.ColumnText(0))] += r.ColumnInt(1)
 		}
 		summary.Problems, summary.User = int(t.number("SELECT count(*) FROM problems")), idOf(t.user)
 		t.setting("synced", &summary.Synced)

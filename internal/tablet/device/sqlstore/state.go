@@ -113,6 +113,7 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 			t.saveUpload(u)
 		}
 		t.exec("UPDATE uploads SET retained = 0, device_ms = NULL, server_ms = NULL WHERE retained")
+		t.handInAgain()
 	})
 	return again, err
 }

@@ -102,9 +102,6 @@ func (t *tx) sealedEdits(u *device.Upload) (rows []*editRow) {
 	for r := range t.rows("SELECT number, call FROM vacated WHERE upload = ?", u.ID) {
 		rows = append(rows, &editRow{number: r.ColumnInt64(0), call: r.ColumnInt64(1), Edit: Edit{Edit: &pb.Edit{Op: opLost}}})
 	}
-	if u.Surrendered {
-		rows = slices.DeleteFunc(rows, func(e *editRow) bool { return e.Op == opLost })
-	}
 	for _, e := range rows {
 		if e.Op == opLost {
 			e.Edit.Edit = device.Void()
@@ -203,6 +200,7 @@ func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 
 // correctProblems parks the problems of calls that failed, and that a restore has brought back or let another copy of the store save.
 func (v *verdicts) correctProblems(applied map[int64]bool) {
+	v.dropHandIns(applied)
 	for _, p := range v.problems() {
 		if applied[p.Call] && device.Failed(p.Outcome) {
 			why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed after a restore, but the backup that was restored next holds it"}}

@@ -319,6 +319,7 @@ func (v *verdicts) groundCreates() {
 
 // reject makes problems of edits that did not apply.
 func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
+	v.retainListed(rows, outcome)
 	// A call that could not follow its records is what it was in the first place: an edit of records that have moved.
 	shutOut := map[int64]bool{}
 	for _, e := range rows {
