@@ -2,10 +2,33 @@
 
 ## The first run's question
 
-`worst-minute` has only been played at a fiftieth of its rate, where no queue forms. Its scale 1 needs 130 GB of disk and about 70 busy cores, so one machine cannot answer these:
+`worst-minute` has only been played at a fiftieth of its rate, where no queue forms. Its scale 1 was estimated to need 130 GB of disk and about 70 busy cores, so one machine cannot answer these:
 
 1. With four of ten servers dead, does the peak of 2,400 reconnects a second outrun the other 24 cores, and by how much?
 2. Where does the CPU go when each node holds half of the shards, reads are cold, and the stores flush and compact?
 3. Is scale 1 prepared within ten minutes, and do the simulator's machines keep up?
 
 The smallest cluster for that is the target's ten servers, twelve tablet machines and three network machines, all of four cores. The build has no speed work in it, and the servers are profiled.
+
+## Its answer
+
+One run of `f6661b73`, with public records, for 43 core-hours. No promise broke, and no tablet failed. Two of the six survivors lost 25 to 40% of their time to other tenants for much of the peak, and the tunnels between machines use their cores too.
+The simulator's p99 lateness was 49 ms at link-up and 306 ms on the links.
+
+| Minute | p99 wait, s: the three ordinary cohorts | `long_queue` | New connections | Tablets that came |
+|--:|--:|--:|--:|--:|
+| 1, the site dies at 21 s | 17.4 to 17.6 | **25.7** | 392,000 | 120,000 |
+| 2 | 4.8 to 5.2 | 7.5 | 75,000 | 50,400 |
+| 3, it returns at 171 s | 1.9 to 2.0 | 5.8 | 33,000 | 31,200 |
+| 4 | 0.4 to 0.7 | 4.8 | 22,000 | 21,600 |
+| 5, calm | 0.3 to 0.7 | **5.0** | 18,000 | 16,800 |
+
+1. **Yes, the peak outruns the cores.** A reconnect cost 9.0 CPU-ms over the window, with profiling. The survivors were 50 to 80% busy, beside what was stolen, from 5 s to 75 s: so even the ten were nearly full before the fault. All 56 elections came in the fault's minute.
+2. From 22 s to 60 s, the survivors' CPU went to deciding uploads (35%, of which 16 points find the records), TLS handshakes (13%), planning and sending tables (11%, and 5% for other nodes), applying (5%) and the collector (4%). Allocating is 10%, and system calls 13%, across those.
+3. **No: 16.5 minutes.** Loading took 6.6, trimming 2.3, the history 4.8 and the restart 1.3. A server ended with 4.3 GB of disk, a third of the estimate. Twelve tablet machines were enough, at up to 60% on the one that was looked at.
+
+Three things make work or waiting that need not be:
+
+- **Refusals.** In the first minute a tablet opened 3.3 connections.
+- **Forwarding.** At the peak about nine tenths of the CPU for deciding uploads was spent under a peer's call, so few tablets were at their leader. 6.3 GB crossed between sites, against 0.5 GB that was prepared.
+- **A long queue's requests, one after another.** That cohort sets the figure of every minute, and misses the calm limit of 2 s on idle servers.
