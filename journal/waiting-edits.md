@@ -3,16 +3,7 @@
 ## The problem
 
 An edit that is sent gets a receipt, which says where its record is and at which position it applied. One that waits, mostly for its author on a shared tablet, gets none, and reads had to guess both.
-[Random stories](stories.md) had 33 failures of reads. Shrunk, they fell into these groups:
-
-| Cause | Stories |
-|---|--:|
-| A redirect was taken for the record's whereabouts, and never taken back | 11 |
-| A move that had become a patch of the place was shown outside its target | 3 |
-| A clone hid an add that its other copy had not saved | 3 |
-| Rows that a cut sync had left behind; see [the bug](bugs/waiting-edits-misshown.md) | 7 |
-| A wrong draft, which reads only showed | 3 |
-| Not the library's reads: the model was too narrow, or the story passed untraced once the others did | 6 |
+[Random stories](stories.md) had 33 failures of reads. Shrunk, about a third took a redirect for the record's whereabouts, and three hid an add on a clone. [The others](bugs/waiting-edits-misshown.md) were small, or were wrong drafts or faults of the model.
 
 ## Which record
 
@@ -50,4 +41,6 @@ The old guess, to lay an add only on the value that its author saw, is left for 
 - That a call's time names it. One `Apply` makes a call for each region, all at one time. The mark is now of the time, type and id, and equal marks are matched in order.
 - That a list without positions would do. A table says what it holds before its groups commit, so the add vanished in between.
 - That a table's own region is enough to ask. An add whose receipt was lost showed twice, with no clone at all, once its record had moved and the old region was no longer needed. A story written for the purpose found that, and 60,000 random ones had not.
+- That a waiting move should set its place on a row in its target. That row may be another record's.
+- That only a copy sends this opening's guard. The store's own claim has the same number, so a claim without a receipt is probed for first.
 - That these fixes would shorten the library. The guesses were short, and asking takes more lines.

@@ -10,6 +10,7 @@
 | A move's place showed in its source after a restore | It had become a patch, and was laid wherever the record was |
 | A saved move showed its record without an add that had followed it away | The move's arrival was laid after the note that the record had left |
 | Between the tables of a sync after a restore, a saved edit or a moved record was missing, or a retried add showed twice | The overlay overlooked the copy of the earlier epoch |
+| After a restore, a record showed for a moment without a saved edit that had followed it | The table of the region that the edit was made for did not wait for its upload |
 | A record was missing when a dropped need came back during a cut sync | It had left for a group that was still held, and was not kept in view |
 | A new call was parked behind a create that a restore had lost | Any parked edit of this opening was taken as proof of a copy of the open store |
 

@@ -87,7 +87,6 @@ type guarded struct {
 }
 
 func (u *Upload) isGuard() bool { return len(u.Edits) == 0 }
-func (u *Upload) isClaim() bool { return u.Claim }
 
 // Reoffer marks a retained upload that is pending again after a restore. A guard is simply sent as it was the first time.
 func (u *Upload) Reoffer(ended uint64) {
@@ -159,7 +158,7 @@ func (d *Device) changeWriter(chain Chain, a *Answer) error {
 // suspects returns the calls that must not go before it is known whether the store was copied while it was open.
 func (d *Device) suspects() ([]int64, error) {
 	for id, pending := range d.queue.pending {
-		if d.queue.chain(id).Forked || slices.ContainsFunc(pending, (*Upload).isClaim) {
+		if d.queue.chain(id).Forked || slices.ContainsFunc(pending, func(u *Upload) bool { return u.Claim }) {
 			return d.store.Suspects()
 		}
 	}

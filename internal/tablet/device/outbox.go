@@ -73,6 +73,9 @@ func (r *run) outbox() (*outbox, error) {
 		}
 	}
 	o, sources := &outbox{reoffering: map[string]bool{}, arrived: map[int64]bool{}, kept: order.kept}, map[ChainID]*source{}
+	for _, region := range order.origins {
+		o.reoffering[region] = true
+	}
 	if err := r.probe(o, sources); err != nil {
 		return nil, err
 	}

@@ -100,7 +100,6 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 	}
 	for i, reached := range start.Reached {
 		if r.lacksReceipts(table, chains[i], record.Sequence(reached.Sequence)) {
-			r.progressed = true
 			return errOutdated
 		}
 	}
@@ -110,6 +109,12 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 func (x *reading) noteReached(region string, chains []Chain, reached []*pb.Reached) error {
 	for i, c := range chains[:min(len(chains), len(reached))] {
 		c.Region = region
+		// The guard may be the store's own claim.
+		for _, u := range x.run.device.queue.pending[c.ChainID] {
+			if reached[i].Guarded && u.Claim && x.run.lacksReceipts(record.Table{}, Chain{ChainID: c.ChainID, Writer: u.Writer}, u.Link.Sequence) {
+				return errOutdated
+			}
+		}
 		x.contest(c, reached[i])
 	}
 	if len(x.run.device.queue.change.Contested) == 0 {
@@ -144,7 +149,7 @@ func (r *run) lacksReceipts(table record.Table, c Chain, through record.Sequence
 			return typ != table.Type && r.device.tables[record.Table{Region: u.Region, Type: typ}] == nil
 		}
 		if u.Writer == c.Writer && u.Link.Sequence <= through && r.sought[u.ID].through < through && (r.sendsFor(u.Author) || !slices.ContainsFunc(u.Types, unread)) {
-			r.sought[u.ID], lacks = sought{through: through, due: true}, true
+			r.sought[u.ID], lacks, r.progressed = sought{through: through, due: true}, true, true
 		}
 	}
 	return lacks
@@ -179,7 +184,8 @@ func (x *reading) contest(c Chain, reached *pb.Reached) {
 		return
 	}
 	// Under the former writer, the guard is the store's own claim once that has been accepted.
-	if reached.Guarded && (c.Writer == chain.Writer || slices.ContainsFunc(q.pending[c.ChainID], (*Upload).isClaim)) {
+	unaccepted := func(u *Upload) bool { return u.Claim && !x.run.sought[u.ID].due }
+	if reached.Guarded && (c.Writer == chain.Writer || slices.ContainsFunc(q.pending[c.ChainID], unaccepted)) {
 		shared = x.lastEdit
 	}
 	contest := Contest{Author: c.Author, Added: reached.Added}

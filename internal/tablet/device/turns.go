@@ -26,6 +26,7 @@ type Turn struct {
 	Author    string
 	Upload    record.Sequence // 0 if it is in none
 	Records   []RecordName
+	Origin    string          // the region that it was made for, if it has followed its records
 	Displaced bool            // it has vacated an upload
 	Awaits    record.Sequence // one of those that has had no answer since the latest restore, or 0
 }
@@ -47,6 +48,7 @@ func Void() *pb.Edit { return &pb.Edit{Op: pb.Edit_PATCH} }
 type restoreOrder struct {
 	behind   map[record.Sequence]bool // uploads
 	waiting  map[int64]bool           // calls that are in none
+	origins  []string                 // whose tables wait, since a call that is offered again may be sent back there
 	vacating []Turn
 	emptied  map[ChainID][]*Upload // other users' uploads that the run sends without their calls
 	kept     record.Sequence
@@ -97,6 +99,9 @@ func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Uploa
 	latest, probing := map[[2]string]map[string]*turn{}, r.sharesRestore() // by type and id, and then by region
 	for _, next := range restoring.Turns {
 		t := &turn{Turn: next, upload: uploads[next.Upload], waits: next.Awaits != 0}
+		if t.Origin != "" && t.upload != nil && t.upload.unprobed() {
+			order.origins = append(order.origins, t.Origin)
+		}
 		blocked := false
 		for _, name := range t.Records {
 			for region, earlier := range latest[[2]string{name.Type, name.ID}] {

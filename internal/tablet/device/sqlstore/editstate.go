@@ -160,7 +160,9 @@ func (t *tx) noteMoved(name device.RecordName, target string, after int64, excep
 // noteFound tells a stray's edits where the server would take them.
 func (t *tx) noteFound(s device.Stray, target string) {
 	const ofStray = " = ?2 AND type = ?3 AND id = ?4 AND coalesce(goes_to, region) = ?5"
-	t.exec("UPDATE edits INDEXED BY edits_unanswered SET goes_to = ?1 WHERE "+isUnanswered+" AND "+isMade+" AND op != ?6 AND coalesce(origin, region)"+ofStray,
+	// The server knows nothing of a move that a restore has undone, and that an edit will follow again.
+	const behindMove = "origin IS NOT NULL AND EXISTS (SELECT 1 FROM edits m WHERE (m.region, m.type, m.id, m.op) = (?2, ?3, ?4, ?6) AND m.number < edits.number AND m." + isUnanswered + ")"
+	t.exec("UPDATE edits INDEXED BY edits_unanswered SET goes_to = ?1 WHERE "+isUnanswered+" AND "+isMade+" AND op != ?6 AND NOT ("+behindMove+") AND coalesce(origin, region)"+ofStray,
 		target, s.RecordName, s.At, int(pb.Edit_MOVE))
 	// A late patch stays with a saved edit that has replaced it.
 	const replaced = "EXISTS (SELECT 1 FROM json_each(overtakers) JOIN edits e ON e.number = value WHERE e.region = ?5 AND NOT " + isUnanswered + ")"

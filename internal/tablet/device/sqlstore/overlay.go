@@ -230,10 +230,6 @@ func (v *view) arrive(arrival *editRow, source view, seen record.Record) record.
 		v.start, v.laid, v.blurred, v.group = source.start, source.laid, source.blurred, source.group
 		return v.whole
 	case !arrival.saved && v.exists(): // it has left the source for here already
-		if n := len(source.laid); n > 0 {
-			v.lay(source.laid[n-1].Edit.Edit)
-			v.laid = append(v.laid, source.laid[n-1])
-		}
 	case seen.Exists():
 		v.restart(seen, 0)
 		v.blurred = true

@@ -38,14 +38,17 @@ func (s *Store) Restoring(outlived bool) (restoring device.Restoring, err error)
 }
 
 func (t *tx) turns() (turns []device.Turn) {
-	const query = `SELECT region, type, id, goes_to, call, upload, EXISTS (` + vacatedUploads + `), ` + mayHaveAppliedIn + `, author FROM edits
+	const query = `SELECT region, type, id, goes_to, call, upload, EXISTS (` + vacatedUploads + `), ` + mayHaveAppliedIn + `, author, origin FROM edits
 		WHERE number IN (SELECT number FROM edits INDEXED BY edits_unanswered WHERE position IS NULL
 			UNION SELECT e.number FROM uploads u CROSS JOIN edits e ON e.upload = u.number WHERE retained = 0
 			UNION SELECT v.number FROM uploads u CROSS JOIN vacated v ON v.upload = u.number WHERE retained = 0)
 		AND op >= 0 AND NOT ` + appliedElsewhere + " ORDER BY number"
 	for r := range t.rows(query) {
 		if n, call := len(turns), r.ColumnInt64(4); n == 0 || turns[n-1].Call != call {
-			turns = append(turns, device.Turn{Call: call, Author: r.ColumnText(8), Upload: record.Sequence(r.unsigned(5)), Displaced: r.ColumnBool(6), Awaits: record.Sequence(r.unsigned(7))})
+			turns = append(turns, device.Turn{
+				Call: call, Author: r.ColumnText(8), Origin: r.ColumnText(9),
+				Upload: record.Sequence(r.unsigned(5)), Displaced: r.ColumnBool(6), Awaits: record.Sequence(r.unsigned(7)),
+			})
 		}
 		turn, name := &turns[len(turns)-1], r.name(0)
 		turn.Records = append(turn.Records, name)
