@@ -177,28 +177,18 @@ func (m *model) lay(edits []*edit, i id, record content, f fates, ch *choices) c
 	return record
 }
 
-// layOne is lay for one edit. The manual does not say whether reads show an edit that the copy tells will fail, so they may or may not.
+// layOne is lay for one edit. Only the server judges a condition, or whether a record has changed too much to be deleted.
 func (m *model) layOne(e *edit, record content, f fates, ch *choices) content {
-	x := m.expects(e, f)
-	r := merge(e, record, x, false, ch)
-	switch {
-	case r.failure == "":
-		return r.record
-	case ch.allowed(allows("doomed-edit"), true):
-		return record
-	case e.op == client.OpDelete:
+	if e.op == client.OpDelete {
 		return content{}
-	case record.exists():
-		if e.mustBeNew && ch.either() {
-			x = expectation{records: []content{{}}}
-		}
-		unconditional := *e
-		unconditional.require, unconditional.mustBeNew = values{}, false
-		return merge(&unconditional, record, x, false, ch).record
-	case e.op == client.OpPut:
-		return e.alone(e.seen)
 	}
-	return record
+	x := m.expects(e, f)
+	if e.mustBeNew && record.exists() && ch.either() {
+		x = expectation{records: []content{{}}}
+	}
+	unconditional := *e
+	unconditional.require, unconditional.mustBeNew = values{}, false
+	return merge(&unconditional, record, x, false, ch).record
 }
 
 // merged is the result of one edit.

@@ -18,9 +18,7 @@ type model struct {
 	hasRestored     bool
 	setSinceRestore [ids]set // the slots that the office has set since
 
-	servers  map[server]*server
-	senders  map[string]set // the stores from which each user has sent calls since there have been several
-	tolerant bool           // of hiddenAdd
+	servers map[server]*server
 
 	versions     map[version]*version
 	outcomes     map[outcome]*outcome
@@ -40,7 +38,7 @@ func failf(kind, format string, args ...any) *Failure {
 }
 
 func newModel() *model {
-	m := &model{senders: map[string]set{}, servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
+	m := &model{servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
 	var w world
 	for i := range ids {
 		w.now[i] = new(version)

@@ -3,7 +3,6 @@ package stories
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/client"
@@ -129,8 +128,10 @@ func (p *player) check(complete *syncing) error {
 	}
 	if p.syncing != nil {
 		if records != nil {
-			if p.copied {
-				m.senders[t.user] |= one(t.store)
+			for n := range (before.live() &^ t.unsent).each() {
+				if m.calls[n].author == t.user {
+					t.sent |= one(n)
+				}
 			}
 			if err := m.send(&before, &t.queue, t.user, due); err != nil {
 				return err
@@ -156,20 +157,7 @@ func (p *player) check(complete *syncing) error {
 			return err
 		}
 	}
-	return p.checkView()
-}
-
-// checkView tolerates hiddenAdd only from the first reading that nothing else explains.
-func (p *player) checkView() error {
-	m := p.model
-	judge := func(w *world) *Failure { return m.judgeView(w, &p.tablet.view) }
-	err := m.keep(judge)
-	if err != nil && p.copied && allows("hidden-add") && !m.tolerant && !slices.ContainsFunc(p.Story, func(s step) bool { return s.verb == "strict" }) {
-		m.tolerant = true
-		p.Counts["stories that needed the allowance for "+hiddenAdd]++
-		return m.keep(judge)
-	}
-	return err
+	return m.keep(func(w *world) *Failure { return m.judgeView(w, &t.view) })
 }
 
 // complete raises what is required of a tablet after a sync: "every need holds all that was saved before it began".
@@ -199,11 +187,7 @@ func (p *player) complete(s *syncing) {
 // judgeParked checks that only those calls are parked that another copy of the store may have sent, "as may be a saved one after a restore".
 func (p *player) judgeParked(parked set) error {
 	for n := range parked.each() {
-		dependent := false // on a call that is parked, with which it has been sent
-		for earlier := range (p.model.calls[n].after & parked).each() {
-			dependent = dependent || p.model.calls[n].sharesID(p.model.calls[earlier], (*edit).guards)
-		}
-		if !p.copied || !p.tablet.inherited.has(n) && !(p.model.restored.has(n) && (p.tablet.everSaved.has(n) || p.model.calls[n].retries != 0 && allows("parked-retry"))) && !(dependent && allows("parked-dependent")) {
+		if !p.copied || !p.tablet.inherited.has(n) && !(p.model.restored.has(n) && (p.tablet.everSaved.has(n) || p.model.calls[n].retries != 0 && allows("parked-retry"))) {
 			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", p.model.calls[n])
 		}
 	}

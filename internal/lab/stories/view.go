@@ -92,9 +92,16 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	if o.failed() || needless || c.retries&s.holds != 0 || !s.content.exists() && (v.saved.has(n) && !s.held || w.now[i].leadsTo(s.region) != s.region || v.shows(i, s.region) && (w.hasLeft(c, i) || len(m.startsIn(&w.server, c)) > 1 || m.restored.has(n))) {
 		must = false
 	}
-	must = must || !allows("hidden-edit") && v.unsaved.has(n) && o == nil && c.edits[0].op != client.OpMove && c.retries&s.holds == 0 && s.content.exists() && !v.shows(i, s.region) && s.who == w.now[i].owner(c.region) && v.synced.has(n)
-	// A store cannot tell whether its copy holds a call that another copy of it has sent.
-	unaware := allows("laid-twice") && (v.inherited & v.unsaved).has(n)
+	// "A sync takes the edit along to wherever others have moved the record."
+	first := c.edits[slices.IndexFunc(c.edits, func(e *edit) bool { return e.id == i })]
+	if s.base.content.exists() && first.seen.exists() && c.region != s.region && s.from == s.region && !s.holds.has(n) && !slices.Contains(w.touched(first), s.who) {
+		// "It never reaches another record that has taken the id."
+		may, must = may && !v.synced.has(n) || slices.Contains(m.startsIn(&w.server, c), s.region), false
+	}
+	found := s.base.content.exists() && first.seen.exists() && s.who == w.now[i].at(s.version).owner(c.region) && !v.shows(i, s.region)
+	must = must || found && (v.unsaved&v.synced).has(n) && o == nil && c.edits[0].op != client.OpMove && c.retries&s.holds == 0 && s.content.exists()
+	// A call that another copy of the store has saved is still unsaved in this one.
+	unaware := (v.inherited & v.unsaved).has(n)
 	if !ch.allowed(may && (!s.holds.has(n) || unaware), !must || s.holds.has(n)) {
 		return s
 	}
@@ -103,7 +110,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		beneath := s.content
 		switch {
 		case e.id != i:
-		case e.grows() && m.leavesOut(v, e, s, ch):
+		case e.grows() && s.counts(e, v, ch):
 			if s.content.exists() && ch.either() {
 				s.content[place] = cmp.Or(e.values[place], s.content[place])
 			}
@@ -130,28 +137,11 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	return s
 }
 
-// leavesOut reports whether reads leave out an add or an append, since the record beneath has it or may have it.
-func (m *model) leavesOut(v *view, e *edit, s showing, ch *choices) bool {
+// counts reports whether a record has an add or an append in it already. An unsaved call that is laid over the copy may have replaced the sum.
+func (s *showing) counts(e *edit, v *view, ch *choices) bool {
+	replaced := s.content[number] != s.base.content[number] && e.op == client.OpAdd || s.content[list] != s.base.content[list] && e.op == client.OpAppend
 	c := e.call
-	// This is the open bug that hiddenAdd names: once another copy has sent edits of a user, their add shows only over the value that they saw.
-	contested := m.tolerant && v.unsaved.has(c.number) && m.twinHasSent(v, c.author)
-	switch {
-	case s.holds&c.retries != 0:
-		return true
-	case e.op == client.OpAdd && s.holds.has(c.number):
-		return s.content[number] != e.seen[number] || ch.either()
-	case e.op == client.OpAdd:
-		return contested && s.content[number] != e.seen[number] && ch.either()
-	}
-	return s.holds.has(c.number) && (slices.Contains(strings.Split(s.content[list], ","), e.values[list]) || ch.either())
-}
-
-// hiddenAdd is the one open bug that the model tolerates, since most stories with a clone would otherwise end at it. Each use is counted.
-const hiddenAdd = "clone-hides-waiting-add"
-
-// twinHasSent reports whether another copy of the store has synced for a user.
-func (m *model) twinHasSent(v *view, user string) bool {
-	return m.senders[user]&^one(v.store) != 0
+	return ch.allowed(s.holds&(c.retries|one(c.number)) != 0, replaced || s.holds&(c.retries&v.sent|one(c.number)) == 0)
 }
 
 // shows reports whether an id is shown in a region other than this one.

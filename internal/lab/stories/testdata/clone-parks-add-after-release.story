@@ -1,5 +1,4 @@
 # The server no longer knows whether the other copy has sent the add.
-strict
 add x n=5
 clone
 add x n=70

@@ -1,5 +1,4 @@
 # As for an unsent add, but its request was lost.
-strict
 add x n=5
 clone
 sync until request 1

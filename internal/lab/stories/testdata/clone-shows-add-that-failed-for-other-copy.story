@@ -1,5 +1,4 @@
 # An add that has failed is in no download.
-strict
 add x n=5; create z bad=1
 clone
 user ben

@@ -1,5 +1,4 @@
 # The other copy changes the field, and has never had the add.
-strict
 clone
 add x n=5
 reopen

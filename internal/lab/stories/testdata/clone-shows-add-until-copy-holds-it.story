@@ -1,5 +1,4 @@
 # A table says that it holds the add before the record's group has come.
-strict
 split A
 office patch x @r
 sync

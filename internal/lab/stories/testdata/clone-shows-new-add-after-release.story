@@ -1,5 +1,4 @@
 # The other copy's receipts are released, but it cannot have an add that was made since the opening.
-strict
 clone
 add x n=5
 user ben
