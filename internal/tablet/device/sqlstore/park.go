@@ -54,14 +54,14 @@ func (v *verdicts) contest(c device.Contest) {
 	}
 }
 
-// names returns an edit's record, and for a move also that record in its target.
-func (e *editRow) names() []device.RecordName {
-	if e.Op != pb.Edit_MOVE {
-		return []device.RecordName{e.name()}
+// names returns an edit's record in each region that it has been in, or is taken to.
+func (e *editRow) names() (names []device.RecordName) {
+	for _, region := range []string{e.Region, e.goesTo, e.origin} {
+		if name := in(e.name(), region); region != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
 	}
-	target := e.name()
-	target.Region = e.MovedTo
-	return []device.RecordName{e.name(), target}
+	return names
 }
 
 // lastShared returns the last edit that another copy of the store is known to share.

@@ -32,9 +32,9 @@ func (s *Store) Unsaved() (calls []Call, err error) {
 	return calls, err
 }
 
-// mayBeHeld reports whether the cluster may have an edit from this store. It cannot have an unsent retry of a call that has only ever failed here.
+// mayBeHeld reports whether the cluster, or a backup, may have an edit from this store. It cannot have an unsent retry of a call that has only ever failed here.
 func (t *tx) mayBeHeld(e *editRow) bool {
-	const sent = "EXISTS (" + vacatedUploads + " AND NOT retained AND NOT (v.call != edits.call AND " + failedFirst + "))"
+	const sent = "EXISTS (" + vacatedUploads + " AND NOT (v.call != edits.call AND " + failedFirst + "))"
 	return !e.unsent() || t.number("SELECT 1 FROM edits WHERE number = ? AND "+sent, e.number) == 1
 }
 
