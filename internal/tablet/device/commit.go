@@ -54,7 +54,7 @@ func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.R
 	for _, r := range touched {
 		change.Drop = append(change.Drop, change.Add.Gaps(r)...)
 	}
-	if err := x.run.device.commit(change); errors.Is(err, wire.ErrNoOwnValue) && !x.run.wholeValues[t.Name] {
+	if err := x.commit(t.need, change); errors.Is(err, wire.ErrNoOwnValue) && !x.run.wholeValues[t.Name] {
 		return x.askForWholeValues()
 	} else if errors.Is(err, ErrMismatch) {
 		return x.repair(apply, err)
@@ -67,6 +67,16 @@ func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.R
 	x.run.progressed = true
 	x.run.device.report(func(s *Status) { s.Commits, s.Snapshots = s.Commits+len(change.Add), s.Snapshots+snapshots })
 	return nil
+}
+
+// commit makes a change that answers a need, unless it would purge what the app has come to need since the request left.
+func (x *reading) commit(asked Need, change *Commit) error {
+	for _, n := range x.run.device.Needs() {
+		if n.Table == asked.Table && !slices.Equal(n.Ranges, asked.Ranges) && slices.ContainsFunc(change.Drop, n.Overlaps) {
+			return errOutdated
+		}
+	}
+	return x.run.device.commit(change)
 }
 
 func byKey(a, b Group) int { return cmp.Compare(a.Range.Low, b.Range.Low) }

@@ -318,7 +318,7 @@ func (x *reading) complete(t *arrival) error {
 		change.Unstage = append(change.Unstage, s.Goal.ID)
 	}
 	if len(change.Remove)+len(change.Unstage) > 0 {
-		if err := x.run.device.commit(change); err != nil {
+		if err := x.commit(t.need, change); err != nil {
 			return err
 		}
 	}
