@@ -103,7 +103,7 @@ func (m *model) replay(e *edit, b base, f fates, x *expectation) []content {
 	records := []content{b.content}
 	// Only a restore can undo a call that the copy held. The copy cannot tell what lay beneath.
 	for n := range (b.holds & e.call.after & (f.failed | f.unsure)).each() {
-		records = spread(records, func(record content, ch *choices) content {
+		records = spread(x.thin(records), func(record content, ch *choices) content {
 			if m.calls[n].touches(e.id) && ch.allowed(true, f.unsure.has(n) || allows("own-conflict")) {
 				return m.takeBack(m.calls[n], e, record, b, f, ch)
 			}

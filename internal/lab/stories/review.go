@@ -146,10 +146,11 @@ func (r *refusedCall) lists(c *call, expects func(*edit) expectation) bool {
 			return false
 		}
 		for s, value := range e.values {
-			had := expects(e).mayHave(slot(s), value)
-			carried := e.op == client.OpPut && got[s] == "" && (value == e.seen[s] || had) || slot(s) == place && (value == "" || value == e.seen[s])
 			unremoved := listed.Op == client.OpPatch && e.op == client.OpPut && got[s] == ""
-			if (stored(got[s]) != stored(value) || unremoved) && !carried {
+			if stored(got[s]) == stored(value) && !unremoved || slot(s) == place && (value == "" || value == e.seen[s]) {
+				continue
+			}
+			if e.op != client.OpPut || got[s] != "" || value != e.seen[s] && !expects(e).mayHave(slot(s), value) {
 				return false
 			}
 		}
