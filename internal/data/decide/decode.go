@@ -145,6 +145,9 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 	if u.Upload.Surrender && e.Id != "" { // an edit of no record stands for one that has left the upload
 		return surrendered
 	}
+	if e.Op == pb.Edit_DELETE && e.Type == "" && e.Id == "" && u.Upload.OriginalSum != 0 {
+		return &pb.Error{Code: record.CodeGivenUp}
+	}
 	if rejection := record.Validate(e); rejection != nil {
 		return rejection
 	}

@@ -44,6 +44,10 @@ func (u *Upload) Outlived() bool { return u.Reoffered || u.Unanswered }
 // Void returns an edit of no record. It is rejected as invalid, and so its call fails whole.
 func Void() *pb.Edit { return &pb.Edit{Op: pb.Edit_PATCH} }
 
+// FinalVoid is a Void for a call that has failed, and that the office may be handed. It is rejected as given up.
+// So the receipt tells two copies of a store which was first: the one that has given the call up, or one that is to send it again.
+func FinalVoid() *pb.Edit { return &pb.Edit{Op: pb.Edit_DELETE} }
+
 // restoreOrder says what has to wait.
 type restoreOrder struct {
 	behind   map[record.Sequence]bool // uploads

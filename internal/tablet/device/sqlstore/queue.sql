@@ -52,6 +52,7 @@ CREATE INDEX uploads_by_time ON uploads (retained, server_ms);
 CREATE TABLE vacated (
   number INTEGER, upload INTEGER, call INTEGER NOT NULL,
   applied INTEGER NOT NULL DEFAULT 0, -- there, by the upload's latest answer
+  failed INTEGER NOT NULL DEFAULT 0, -- it left as a problem, and not to be sent again
   inherited INTEGER NOT NULL DEFAULT 0, -- the edit left under format 2, so the upload's receipt may not tell
   held_in INTEGER NOT NULL DEFAULT 0, -- as in edits, for its retry
   PRIMARY KEY (number, upload)

@@ -61,10 +61,12 @@ func (t *tx) turns() (turns []device.Turn) {
 }
 
 // noteVacated is for an edit that is about to leave its upload.
-func (t *tx) noteVacated(e *editRow) {
+func (t *tx) noteVacated(e *editRow) { t.noteLeft(e, false) }
+
+func (t *tx) noteLeft(e *editRow, failed bool) {
 	if e.upload != 0 && e.Op != opArrival {
-		t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, held_in) SELECT ?, number, ?, ? FROM uploads
-			WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')`, e.number, e.call, e.heldIn, e.upload)
+		t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, held_in, failed) SELECT ?, number, ?, ?, ? FROM uploads
+			WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')`, e.number, e.call, e.heldIn, failed, e.upload)
 	}
 }
 
@@ -72,7 +74,7 @@ func (t *tx) noteVacated(e *editRow) {
 // from there, has applied there in no backup. But another copy of the store may send it to the restored cluster in that upload, and succeed.
 func (t *tx) vacateFailed(uploads []*device.Upload) {
 	// The call of an edit that has failed is not known any more, so each counts as its own. That of a problem is its first edit's.
-	const left = `SELECT named.value, coalesce(e.call, named.value) FROM json_each(?2) named LEFT JOIN edits e ON e.number = named.value WHERE e.upload IS NOT ?1`
+	const left = `SELECT named.value, coalesce(e.call, named.value), e.call IS NULL FROM json_each(?2) named LEFT JOIN edits e ON e.number = named.value WHERE e.upload IS NOT ?1`
 	for _, u := range uploads {
 		// Once a copy has saved a call, a backup or a total may have it.
 		u.FailedFirst = slices.DeleteFunc(u.FailedFirst, func(call int64) bool {
@@ -82,7 +84,7 @@ func (t *tx) vacateFailed(uploads []*device.Upload) {
 			continue
 		}
 		for r := range t.rows(left, u.ID, asJSON{u.Edits}) {
-			t.exec("INSERT OR IGNORE INTO vacated (number, upload, call) VALUES (?, ?, ?)", r.ColumnInt64(0), u.ID, r.ColumnInt64(1))
+			t.exec("INSERT OR IGNORE INTO vacated (number, upload, call, failed) VALUES (?, ?, ?, ?)", r.ColumnInt64(0), u.ID, r.ColumnInt64(1), r.ColumnBool(2))
 			u.FailedFirst = append(u.FailedFirst, r.ColumnInt64(1))
 		}
 	}
@@ -102,8 +104,12 @@ func (v *verdicts) vacateCall(call int64) {
 // sealedEdits returns what a sealed upload is to be sent with.
 func (t *tx) sealedEdits(u *device.Upload) (rows []*editRow) {
 	rows = t.edits(inUpload+" AND op >= 0", u.ID)
-	for r := range t.rows("SELECT number, call FROM vacated WHERE upload = ?", u.ID) {
-		rows = append(rows, &editRow{number: r.ColumnInt64(0), call: r.ColumnInt64(1), Edit: Edit{Edit: &pb.Edit{Op: opLost}}})
+	for r := range t.rows("SELECT number, call, failed FROM vacated WHERE upload = ?", u.ID) {
+		void := device.Void()
+		if r.ColumnBool(2) {
+			void = device.FinalVoid()
+		}
+		rows = append(rows, &editRow{number: r.ColumnInt64(0), call: r.ColumnInt64(1), Edit: Edit{Edit: void}})
 	}
 	for _, e := range rows {
 		if e.Op == opLost {
@@ -144,6 +150,8 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 	}
 	if a.Parked {
 		v.parkVacated(calls, a.Refusal)
+	} else if disputed := v.voidedOtherwise(a); len(disputed) > 0 {
+		v.parkVacated(disputed, device.SentByCopy(wire.CodeSequenceReused))
 	}
 	for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
 		if int(o.Edit) < len(u.Edits) && device.Failed(o) {
@@ -173,6 +181,26 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 		}
 	}
 	v.correctProblems(applied)
+}
+
+// voidedOtherwise returns the calls, by edit, for which another copy of the store has sent the other kind of Void. That copy sees to them.
+func (t *tx) voidedOtherwise(a *device.Answer) map[int64]int64 {
+	calls := map[int64]int64{}
+	for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
+		own := "NOT failed"
+		switch code := o.Rejection.GetCode(); {
+		case int(o.Edit) >= len(a.Upload.Edits):
+			continue
+		case code == record.CodeInvalid && t.notesCallIDs(): // 0.4.0 answers both kinds so
+			own = "failed AND call IN (SELECT call FROM hand_ins)"
+		case code != record.CodeGivenUp:
+			continue
+		}
+		for r := range t.rows("SELECT number, call FROM vacated WHERE number = ? AND upload = ? AND "+own, a.Upload.Edits[o.Edit], a.Upload.ID) {
+			calls[r.ColumnInt64(0)] = r.ColumnInt64(1)
+		}
+	}
+	return calls
 }
 
 // parkVacated is for the calls, by edit, that have left an upload whose number another copy of the store has taken. Its upload may have them.

@@ -141,7 +141,8 @@ func (f failedCall) outcome(e *editRow) *pb.Outcome {
 // vacatedByCopy tells the edits whose outcome is that of a Void, which another copy of the store has sent to a restored cluster in their place.
 func (v *verdicts) vacatedByCopy(f failedCall) func(*editRow) bool {
 	return func(e *editRow) bool {
-		return v.answered.Epoch > 1 && f.outcome(e).Rejection.GetCode() == record.CodeInvalid && record.Validate(e.Edit.Edit) == nil
+		code := f.outcome(e).Rejection.GetCode()
+		return code == record.CodeGivenUp || v.answered.Epoch > 1 && code == record.CodeInvalid && record.Validate(e.Edit.Edit) == nil
 	}
 }
 
@@ -326,7 +327,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 		shutOut[e.call] = shutOut[e.call] || e.origin != "" && outcome(e).Rejection.GetCode() == record.CodeForbidden
 	}
 	for _, e := range rows {
-		v.noteVacated(e)
+		v.noteLeft(e, e.Op != opLost)
 		e.made().Followed = v.withSource(e, e.made().Edit).Followed // for an erase, which hands in the problem
 		v.noteUnmoved(e)
 		o := outcome(e)
