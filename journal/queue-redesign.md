@@ -72,5 +72,5 @@ They ended at about 11,700. The rest came from what the old design had left open
 What could go next:
 
 - The inquiry after a fork (`forks.go`) asks what a watermark now says. About 25 lines.
-- `frozen.go` exists because a settled edit may not keep others' values. It is also where needless conflicts remain: behind an edit that fails after a restore, or behind a parked patch that a put has taken over. They are listed, and lose nothing.
+- `frozen.go` exists because a settled edit may not keep others' values. It now works [from outlines](outlines.md).
 - Restores and copies of a store are the largest part, and would shrink only if the server knew calls, not uploads. That costs it a row for each call.

@@ -85,7 +85,7 @@ func (p Policy) Evaluate(current Record, e *pb.Edit) Result {
 		return Result{Record: current, Rejection: rejection}
 	}
 	merges := e.Op == pb.Edit_PUT && e.SeenHash != nil && *e.SeenHash == 0
-	if (e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE) && !merges && e.SeenHash != nil && current.Exists() && *e.SeenHash != current.Hash() {
+	if (e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE) && !merges && e.SeenHash != nil && current.Exists() && !current.wasSeen(e) {
 		return Result{Record: current, Conflicts: []*pb.Conflict{whollyLost(ConflictChanged, e)}}
 	}
 	switch {

@@ -4,6 +4,8 @@ package record
 
 import (
 	"cmp"
+	"encoding/binary"
+	"iter"
 	"slices"
 	"strings"
 
@@ -56,6 +58,28 @@ func (r Record) Hash() uint64 {
 		return 0
 	}
 	return Hash(r.Key, r.Body)
+}
+
+// OutlineHash stands for a record's hash where only its key and its fields' fingerprints are known.
+func OutlineHash(key Key, fingerprints iter.Seq2[[]byte, uint64]) uint64 {
+	sum := xxhash.Sum64String(string(key))
+	for name, fingerprint := range fingerprints {
+		if fingerprint != 0 {
+			sum += xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, fingerprint), name...))
+		}
+	}
+	return sum
+}
+
+// wasSeen reports whether a record is the one that a put or a delete names by its seen hash.
+func (r Record) wasSeen(e *pb.Edit) bool {
+	return *e.SeenHash == r.Hash() || e.Op == pb.Edit_DELETE && *e.SeenHash == OutlineHash(r.Key, func(yield func([]byte, uint64) bool) {
+		for f := range r.Body.Fields() {
+			if !yield(f.Name, f.Fingerprint()) {
+				return
+			}
+		}
+	})
 }
 
 // Hash is Record.Hash for a record that exists, whose key need not be a string.

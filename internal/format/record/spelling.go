@@ -125,8 +125,13 @@ func canonicalNumber(text []byte) []byte {
 	return append(append(append(out, "0."...), zeros(-point)...), digits...)
 }
 
+const perByte = 24 // the cost of canonical against a copy
+
 // ComparisonCost bounds the work of comparing an edit's values with a body's, in bytes copied.
 func ComparisonCost(b Body, e *pb.Edit) int {
+	if e.Op == pb.Edit_DELETE && e.GetSeenHash() != 0 { // it may name the record by its outline
+		return perByte * len(b)
+	}
 	return comparisonCost(b.getter(e.Require), b.getter(e.Fields), e)
 }
 
@@ -134,7 +139,6 @@ func ComparisonCost(b Body, e *pb.Edit) int {
 func (ed *Editor) ComparisonCost(e *pb.Edit) int { return comparisonCost(ed.Get, ed.Get, e) }
 
 func comparisonCost(required, patched func(string) Field, e *pb.Edit) (cost int) {
-	const perByte = 24 // canonical against a copy
 	for _, f := range e.Require {
 		cost += perByte * len(required(f.Name).Value)
 	}

@@ -46,7 +46,7 @@ var plantedFaults = map[string]plantedFault{
 		Patch{"internal/data/decide/calls.go", "r.rollback(start)\n\t\t\terr = r.abort(", "r.settleAll()\nerr = r.abort("}, "clock-jump", check.Equal,
 	},
 	"a stale delete applied": {
-		Patch{"internal/format/record/edit.go", "&& *e.SeenHash != current.Hash() {", "&& false {"}, "clock-jump", check.NothingVanishes,
+		Patch{"internal/format/record/edit.go", "&& !current.wasSeen(e) {", "&& false {"}, "clock-jump", check.NothingVanishes,
 	},
 	"a skipped barrier": {
 		Patch{"internal/server/gateway/lane.go", "return barrier.Wait(ctx, l.shard)", "return nil"},

@@ -58,6 +58,9 @@ func (e *editRow) draft(seen *editing) {
 	if e.asked != nil && d.Place == nil && !seen.exists() { // it now creates the record, which its author saw at that place
 		d.Place = e.SeenPlace
 	}
+	if e.overwrites() { // likewise
+		d.SeenPlace = e.SeenPlace
+	}
 	e.Edit.Edit, e.asked = d, nil
 	if made.Op == pb.Edit_PUT && made.SeenHash != nil && made.RequireHash == nil && seen.exists() {
 		e.asked, d.Op, d.SeenHash = made, pb.Edit_PATCH, nil
@@ -68,17 +71,19 @@ func (e *editRow) draft(seen *editing) {
 		}
 	}
 	seen.noteSeen(d)
+	e.outline = seen.outlineOf(e)
 	// A create stays a premise if it becomes a patch: the later calls were made for the new record, and must not land on the old one.
 	e.decides = e.decides || record.IsPremise(d)
 }
 
 // expect changes only what an edit claims to have seen, and reports whether it has.
 func (e *editRow) expect(seen *editing) bool {
-	before := proto.CloneOf(e.Edit.Edit)
+	before, outline := proto.CloneOf(e.Edit.Edit), e.outline
+	e.outline = seen.outlineOf(e)
 	if e.Op == pb.Edit_PATCH || e.accumulates() {
 		seen.noteSeen(e.Edit.Edit)
 	}
-	return !proto.Equal(before, e.Edit.Edit)
+	return !proto.Equal(before, e.Edit.Edit) || !slices.Equal(outline, e.outline)
 }
 
 // drafts is what redraft has found.
@@ -110,10 +115,10 @@ func (h *history) redraft(failedIn record.Sequence) drafts {
 			}
 			own := e.base == number && e.unsent()
 			if own {
-				old, decided := e.Edit.Edit, e.decides
+				old, outline, decided := e.Edit.Edit, e.outline, e.decides
 				e.decides = decided || e.overwrites() && !seen.exists() && certain
 				e.draft(&seen)
-				if !proto.Equal(old, e.Edit.Edit) || e.decides != decided {
+				if !proto.Equal(old, e.Edit.Edit) || !slices.Equal(outline, e.outline) || e.decides != decided {
 					h.rewrite(e)
 				}
 			}

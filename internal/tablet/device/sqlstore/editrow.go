@@ -33,6 +33,7 @@ type editRow struct {
 	epoch, heldIn      uint64
 	position           record.Position
 	asked              *pb.Edit
+	outline            []byte // encoded, and only as far as the draft does not tell it
 	moving             record.Body
 	movingThrough      int64
 }
@@ -50,6 +51,9 @@ func (r row) edit() *editRow {
 	}
 	r.checkTail(17)
 	r.message(13, e.Edit.Edit)
+	if e.accumulates() || e.replaces() {
+		e.outline, e.moving = e.moving, nil
+	}
 	if !r.null(14) {
 		e.asked = new(pb.Edit)
 		r.message(14, e.asked)
@@ -81,6 +85,8 @@ func (e *editRow) made() Edit {
 func (e *editRow) accumulates() bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }
 
 func (e *editRow) overwrites() bool { return e.Op == pb.Edit_PUT && e.SeenHash == nil }
+
+func (e *editRow) replaces() bool { return e.overwrites() || e.Op == pb.Edit_DELETE }
 
 func fieldOf(e *pb.Edit, name string) *pb.Field {
 	for _, f := range e.GetFields() {

@@ -48,7 +48,7 @@ func (t *tx) insertEdit(e *editRow) {
 		e.number, e.call, e.span, e.table(), e.Id, e.key, int(e.Op), s.Size, s.Decides || e.decides, cmp.Or(s.GoesTo, e.goesTo), e.author, e.time.UnixMilli(), e.nonce,
 		e.hops, e.upload, nullUnless(e.saved, e.epoch), nullUnless(e.saved, e.position), e.base, e.heldIn)
 	t.exec("INSERT INTO edit_values (number, edit, asked, moving, moving_through) VALUES (?, ?, ?, ?, ?)",
-		e.number, e.Edit.Edit, nullUnless(e.asked != nil, e.asked), nullUnless(e.moving != nil, e.moving), e.movingThrough)
+		e.number, e.Edit.Edit, nullUnless(e.asked != nil, e.asked), cmp.Or(nullUnless(e.Op == opArrival && e.moving != nil, e.moving), nullUnless(e.outline != nil, e.outline)), e.movingThrough)
 }
 
 func nullUnless(set bool, value any) any {
@@ -120,7 +120,8 @@ func (t *tx) deleteEdit(e *editRow) { t.exec("DELETE FROM edits WHERE number = ?
 // The writes below change what an edit says, or what is known of it, and not its state.
 
 func (t *tx) rewrite(e *editRow) {
-	t.exec("UPDATE edit_values SET edit = ?, asked = ? WHERE number = ?", e.Edit.Edit, nullUnless(e.asked != nil, e.asked), e.number)
+	t.exec("UPDATE edit_values SET edit = ?, asked = ?, moving = ? WHERE number = ?",
+		e.Edit.Edit, nullUnless(e.asked != nil, e.asked), nullUnless(e.outline != nil, e.outline), e.number)
 	t.exec("UPDATE edits SET size = ?1, decides = ?2, op = iif(?3 < 0, op, ?3) WHERE number = ?4", proto.Size(e.Edit.Edit), e.decides, int(e.Op), e.number)
 }
 
@@ -142,7 +143,7 @@ func (t *tx) setMoving(arrival *editRow, r record.Record) {
 
 // void leaves of a saved edit only the name of its record.
 func (t *tx) void(e *editRow) {
-	e.Edit.Edit, e.asked = &pb.Edit{Op: opLost, Type: e.Type, Id: e.Id}, nil
+	e.Edit.Edit, e.asked, e.outline = &pb.Edit{Op: opLost, Type: e.Type, Id: e.Id}, nil, nil
 	t.rewrite(e)
 	t.exec("UPDATE edits SET key = ? WHERE number = ?", record.MakeKey("", e.Id), e.number)
 }
@@ -189,10 +190,12 @@ func (t *tx) noteLate(number int64) {
 }
 
 // noteHeld is for the end of an epoch. It marks the settled edits, and these others, as held by that epoch's copy.
-// A saved edit may be sent again now, and those that lay beneath it may have settled. So it is frozen, with the others on its base.
+// A saved edit may be sent again now, and those that lay beneath it may have settled. So it is frozen, and its base lists it for the later ones.
 func (t *tx) noteHeld(epoch uint64, others []int64) {
 	t.exec("UPDATE edits SET held_in = ? WHERE settled OR number IN (SELECT value FROM json_each(?))", epoch, asJSON{others})
-	t.exec("UPDATE edits SET base = NULL WHERE base IN (SELECT base FROM edits WHERE base IS NOT NULL AND NOT " + isUnanswered + ")")
+	t.exec(`UPDATE bases SET beneath = (SELECT json_group_array(value) FROM (SELECT value FROM json_each(beneath) WHERE value
+		UNION SELECT number FROM edits WHERE base = bases.number AND NOT ` + isUnanswered + " ORDER BY 1))")
+	t.exec("UPDATE edits SET base = NULL WHERE base IS NOT NULL AND NOT " + isUnanswered)
 	clear(t.openBases)
 }
 

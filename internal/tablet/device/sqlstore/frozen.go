@@ -5,16 +5,15 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// A base holds values that others have written, so an edit loses it as it settles, and is frozen: its draft is all there is. The edits of a
-// repaired store are frozen too. If an earlier edit fails even so, as one can after a restore, a frozen
-// edit takes over what that one was to do and claimed to have seen. That loses no value, but may leave a conflict that a base would avoid.
+// A base holds values that others have written, so an edit loses it as it settles, and is frozen: it has only its draft and its outline.
+// The edits of a repaired store are frozen too. If an earlier edit fails even so, as one can after a restore, one rule takes the place of
+// a new draft: where a later edit expects what the failed one was to leave, it now expects what that one found.
+// Where fingerprints cannot tell, the edit keeps its claim and meets a conflict, which loses no value.
 
 // removal is an edit that has left the queue without being saved.
 type removal struct {
@@ -22,115 +21,184 @@ type removal struct {
 	parked bool // another copy of the store may have saved it, so the later ones go on expecting its values
 }
 
-// passOn does that for the edits which follow the removed ones of a record, as far as their drafts cannot be worked out again.
+// heir is an edit that follows a removed one.
+type heir struct {
+	*editRow
+	seen    *base
+	open    bool // it is undecided, so that what it sends can still change
+	own     int  // the fields after so many are taken over
+	changed bool
+}
+
+// sawFrozen reports whether a removed edit may be part of the record in the heir's base, which lists only the others that its authors saw.
+func (e *heir) sawFrozen(r removal) bool {
+	return r.base == 0 && r.number < e.number && !e.seen.includes(r.editRow)
+}
+
+// passOn applies that rule to the edits which follow the removed ones of a record, as far as their drafts cannot be worked out again.
 func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.number, b.number) })
 	first := removed[0]
-	if parked := slices.DeleteFunc(slices.Clone(removed), func(r removal) bool { return !r.parked }); len(parked) > 0 {
-		v.history(name).assume(parked)
+	if at := slices.IndexFunc(removed, func(r removal) bool { return r.parked }); at >= 0 { // the later bases would miss it
+		for _, e := range v.historyWhere(name, "base IS NOT NULL AND number > ?", removed[at].number).rows {
+			v.freeze(e)
+		}
 	}
 	v.history(name).redraft(first.upload)
-	var b *base
-	summed := map[string]bool{}      // the fields that later edits have added or appended to
-	undone := map[string][]removal{} // by field, the removed edits that no later one has replaced. The empty name stands for the place
-	for _, e := range v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, first.goesTo).edits {
-		if e.base != 0 && (b == nil || b.number != e.base) {
-			b = v.loadBase(e.base)
+	var heirs []*heir
+	var seen *base
+	for _, e := range v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, cmp.Or(v.told[name], first.goesTo)).edits {
+		if seen == nil || seen.number != e.base {
+			seen = v.loadBase(e.base)
 		}
-		// A base lists the edits that its authors saw, but for those that were frozen, or have been since.
-		redrafted := func(r removal) bool {
-			return !r.parked && e.base != 0 && b != nil && (b.includes(r.editRow) && e.unsent() || !b.includes(r.editRow) && r.base != 0)
+		heirs = append(heirs, &heir{editRow: e, seen: seen, open: v.undecided(e), own: len(e.Fields)})
+	}
+	for _, r := range slices.Backward(removed) {
+		if !r.parked || !r.accumulates() { // the other copy may yet send an add, on top of a put that had repeated it
+			v.undo(r, heirs)
 		}
-		merges := false // into a record that a removed edit was to delete, and so keeps its other fields
-		for ; len(removed) > 0 && removed[0].number < e.number; removed = removed[1:] {
-			r := removed[0]
-			if r.overwrites() { // it was to remove the fields that it does not name
-				r.Fields = slices.Concat(r.Fields, v.removalsBy(r.editRow, name))
-			}
-			for _, field := range r.sets() {
-				undone[field] = append(undone[field], r)
-			}
-			merges = merges || r.Op == pb.Edit_DELETE && !r.parked && !redrafted(r) && e.createsByMerging()
+	}
+	for _, e := range heirs {
+		// A base that has a removed edit in its record would bring that edit's values back.
+		if e.seen != nil && slices.ContainsFunc(removed, e.sawFrozen) {
+			v.freeze(e.editRow)
 		}
-		switch {
-		case merges && v.undecided(e):
-			v.rejectDependent(v.callRows(e.call), name, false)
-			return
-		case merges:
-			v.reportKept(e, v.removalsBy(e, name))
-		case len(undone) == 0:
-		case !v.undecided(e):
-			v.reportKept(e, v.leftOut(e, undone, summed, redrafted))
-		case e.takeOver(undone, summed, redrafted):
-			v.freeze(e)
-			v.rewrite(e)
+		if e.changed {
+			v.reportKept(e)
+			v.rewrite(e.editRow)
 			v.dirty[e.name()] = true
 		}
-		if op := e.Op; op == pb.Edit_PUT || op == pb.Edit_DELETE || e.asked != nil {
-			maps.DeleteFunc(undone, func(field string, _ []removal) bool { return field != "" })
-		}
-		for _, field := range e.sets() {
-			if field == "" || !e.accumulates() {
-				delete(undone, field)
-			}
-			summed[field] = len(undone[field]) > 0
-		}
 	}
 }
 
-// removalsBy returns a removal for each field that the copy has and a put does not name.
-func (t *tx) removalsBy(put *editRow, name device.RecordName) []*pb.Field {
-	changes := fieldsOf(t.inCopy(name).record().Body.Diff(record.MakeBody(put.Fields)))
-	return slices.DeleteFunc(changes, func(f *pb.Field) bool { return f.Kind != pb.Field_ABSENT })
-}
-
-// leftOut returns the fields that an edit would take over, if it were not saved already.
-func (t *tx) leftOut(e *editRow, undone map[string][]removal, summed map[string]bool, redrafted func(removal) bool) []*pb.Field {
-	whole := *e
-	whole.Edit.Edit = proto.CloneOf(e.Edit.Edit)
-	whole.takeOver(undone, summed, func(r removal) bool { return r.parked || redrafted(r) }) // a parked edit may have been saved
-	return slices.DeleteFunc(whole.Fields[len(e.Fields):], func(f *pb.Field) bool {
-		seen := f.GetSeen()
-		f.Seen = nil
-		return seen == fingerprintOf(f) && seen == t.inCopy(e.name()).fields().Get(f.Name).Fingerprint() // it had that value all along
-	})
-}
-
-// reportKept makes a problem of the fields that a saved put has not changed, since it had left them to edits that then failed.
-// Release 0.3.0 sealed a put without waiting for their receipts.
-func (v *verdicts) reportKept(put *editRow, lost []*pb.Field) {
-	if len(lost) > 0 {
-		v.addProblem(put, &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictKeptServer, Lost: lost}}, false)
-	}
-}
-
-// assume makes parked edits part of the bases that they lay on, with the saved ones before them.
-func (h *history) assume(parked []removal) {
-	rows, last, rebased := slices.Clone(h.rows), parked[len(parked)-1].number, map[int64]int64{}
-	for _, r := range parked {
-		rows = append(rows, r.editRow)
-	}
-	slices.SortFunc(rows, func(a, b *editRow) int { return cmp.Compare(a.number, b.number) })
-	later := slices.DeleteFunc(slices.Clone(h.rows), func(e *editRow) bool { return e.number < last || e.base == 0 })
-	for _, e := range later {
-		if _, done := rebased[e.base]; done {
+// undo takes one edit out of what the later ones expect.
+func (v *verdicts) undo(r removal, heirs []*heir) {
+	undone, placed, deleted := v.changes(r.editRow), r.Place != nil && r.SeenPlace != nil && !r.parked, r.Op == pb.Edit_DELETE && !r.parked
+	for _, e := range heirs {
+		if e.number < r.number {
 			continue
 		}
-		b := cmp.Or(h.loadBase(e.base), new(base))
-		seen, sure := editing{whole: b.Record}, b.number != 0
-		for _, earlier := range rows {
-			if earlier.number <= last && b.includes(earlier) {
-				seen.lay(earlier.Edit.Edit)
-				sure = sure && (earlier.saved || !slices.Contains(h.rows, earlier))
+		inherits := e.seen == nil || e.seen.includes(r.editRow) && !e.unsent() || e.sawFrozen(r)
+		if inherits && deleted && e.createsByMerging() && !v.replaceUndeleted(e, r) {
+			return
+		}
+		if inherits && placed && e.SeenPlace != nil && *e.SeenPlace == *r.Place {
+			e.SeenPlace, e.changed = r.SeenPlace, true
+		}
+		whole := e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE || e.asked != nil
+		if inherits && (whole || slices.ContainsFunc(e.Fields, func(f *pb.Field) bool { return undone[f.Name] != change{} })) {
+			e.takeOver(r, undone, v.changes(e.editRow))
+		}
+		if whole {
+			undone, deleted = nil, deleted && e.Op == pb.Edit_DELETE && r.outline == nil
+		}
+		for _, f := range e.Fields {
+			if !e.accumulates() {
+				delete(undone, f.Name)
 			}
 		}
-		rebased[e.base] = 0
-		if sure {
-			rebased[e.base] = h.saveBase(&base{Record: seen.record(), beneath: slices.DeleteFunc(b.beneath, func(n int64) bool { return n <= last })})
+		placed = placed && e.Place == nil
+		if len(undone) == 0 && !placed && !deleted {
+			return
 		}
 	}
-	for _, e := range later {
-		h.setBase(e, rebased[e.base])
+}
+
+// replaceUndeleted makes a patch of a create whose record a removed edit was to delete, as a new draft would. It reports whether it could.
+func (v *verdicts) replaceUndeleted(e *heir, r removal) bool {
+	switch {
+	case !e.open: // release 0.3.0 sealed the two together, so it has merged with the record
+		changes := fieldsOf(v.inCopy(e.name()).record().Body.Diff(record.MakeBody(e.Fields)))
+		e.Fields, e.changed = append(e.Fields, slices.DeleteFunc(changes, func(f *pb.Field) bool { return f.Kind != pb.Field_ABSENT })...), true
+		return false
+	case r.outline == nil:
+		v.rejectDependent(v.callRows(e.call), r.name(), false)
+		return false
+	case r.SeenPlace != nil: // otherwise it was to delete no record
+		e.asked, e.changed = e.Edit.Edit, true
+		e.Edit.Edit = &pb.Edit{Op: pb.Edit_PATCH, Type: e.Type, Id: e.Id, Place: e.Place, SeenPlace: r.SeenPlace, Followed: e.Followed}
+		for _, f := range e.asked.Fields {
+			e.Fields = append(e.Fields, &pb.Field{Name: f.Name, Kind: f.Kind, Value: f.Value, Seen: new(absent)})
+		}
+	}
+	return true
+}
+
+// takeOver applies the rule to an edit's fields, given its outline. undone is what a removed edit has left of each, and what that found.
+// An add or an append hands both on with its own part added.
+func (e *heir) takeOver(r removal, undone, own outline) {
+	named := map[string]*pb.Field{}
+	for _, f := range e.Fields {
+		named[f.Name] = f
+	}
+	for _, name := range slices.Sorted(maps.Keys(undone)) {
+		was, f := undone[name], named[name]
+		c, found := own[name]
+		if !found && e.replaces() && e.outline != nil {
+			c.Before = new(absent)
+		}
+		expected := c.Before != nil && was.After != nil && *c.Before == *was.After && was.Before != nil
+		switch asked := e.askedFor(name); {
+		case r.parked && (!e.open || e.asked == nil || slices.Contains(e.Fields[:e.own], f)):
+			continue
+		case f == nil && asked != nil && was.mayHaveLeft(asked):
+			asked.Seen = cmp.Or(was.Before, new(fingerprintOf(asked)))
+			e.Fields = append(e.Fields, asked)
+		case f != nil && e.accumulates():
+			undone[name] = change{After: c.After, summed: true}
+			held, known := was.found()
+			if !expected && (held.Kind != pb.Field_ABSENT || !f.Existed) {
+				continue
+			}
+			f.Existed = f.Existed && held.Kind != pb.Field_ABSENT
+			if expected {
+				f.Seen, own[name] = was.Before, change{After: c.After}
+			}
+			if expected && known {
+				own[name], held = e.grow(f, held)
+				undone[name] = change{Before: own[name].After, After: c.After, Number: string(held.Value), summed: true}
+			}
+		case expected && e.replaces():
+			own[name] = change{Before: was.Before}
+		case expected && f != nil:
+			f.Seen = was.Before
+		default:
+			continue
+		}
+		e.changed = true
+	}
+	if e.changed && e.outline != nil {
+		e.outline = own.encode()
+		if e.Op == pb.Edit_DELETE && e.SeenHash != nil {
+			e.SeenPlace = cmp.Or(e.SeenPlace, r.SeenPlace)
+			e.SeenHash = new(own.hash(record.MakeKey(e.GetSeenPlace(), e.Id)))
+		}
+	}
+}
+
+// mayHaveLeft reports whether an edit can have given a field this value. A put that asks for another, and does not set it, never saw the edit.
+// A sum may also hold others' adds.
+func (c change) mayHaveLeft(value *pb.Field) bool {
+	if c.summed {
+		return value.Kind != pb.Field_ABSENT && (c.Before == nil || *c.Before != fingerprintOf(value))
+	}
+	return c.After != nil && *c.After == fingerprintOf(value)
+}
+
+// reportKept makes a problem of the fields that a put would take over, if it were not saved already.
+// Release 0.3.0 sealed a put without waiting for the receipts of the edits that it left them to.
+func (v *verdicts) reportKept(e *heir) {
+	if e.open {
+		return
+	}
+	lost := slices.DeleteFunc(e.Fields[e.own:], func(f *pb.Field) bool {
+		seen := f.Seen
+		f.Seen = nil
+		return seen != nil && *seen == fingerprintOf(f) && *seen == v.inCopy(e.name()).fields().Get(f.Name).Fingerprint() // it had that value all along
+	})
+	e.Fields = e.Fields[:e.own]
+	if len(lost) > 0 {
+		v.addProblem(e.editRow, &pb.Outcome{Conflict: &pb.Conflict{Code: record.ConflictKeptServer, Lost: lost}}, false)
 	}
 }
 
@@ -140,53 +208,6 @@ func (t *tx) undecided(e *editRow) bool {
 
 func (e *editRow) createsByMerging() bool {
 	return e.Op == pb.Edit_PUT && e.SeenHash != nil && !record.HasPrecondition(e.Edit.Edit)
-}
-
-// sets returns the names of the fields that an edit changes, and an empty one if it has a place.
-func (e *editRow) sets() (names []string) {
-	for _, f := range e.Fields {
-		names = append(names, f.Name)
-	}
-	if e.Place != nil {
-		names = append(names, "")
-	}
-	return names
-}
-
-// takeOver reports whether it has changed the edit.
-func (e *editRow) takeOver(undone map[string][]removal, summed map[string]bool, redrafted func(removal) bool) (changed bool) {
-	for _, name := range slices.Sorted(maps.Keys(undone)) {
-		first, last := undone[name][0], undone[name][len(undone[name])-1]
-		was, f := fieldOf(first.Edit.Edit, name), fieldOf(e.Edit.Edit, name)
-		switch asked := e.askedFor(name); {
-		case !slices.ContainsFunc(undone[name], func(r removal) bool { return !redrafted(r) }):
-			continue
-		case name == "" && !last.parked && e.SeenPlace != nil && *e.SeenPlace == *last.Place && first.SeenPlace != nil:
-			e.SeenPlace = first.SeenPlace
-		case name == "", last.parked && (f != nil || last.accumulates()): // the other copy may yet send an add, on top of a put that had repeated it
-			continue
-		case f == nil && asked != nil && (summed[name] || last.mayHaveLeft(asked)):
-			asked.Seen = cmp.Or(was.Seen, new(fingerprintOf(asked)))
-			e.Fields = append(e.Fields, asked)
-		case f != nil && e.Op == pb.Edit_PATCH && was.Seen != nil && !last.accumulates() && f.GetSeen() == fingerprintOf(fieldOf(last.Edit.Edit, name)):
-			f.Seen = was.Seen
-		case f.GetExisted() && first.Op != pb.Edit_PUT && record.SawNoField(first.Edit.Edit, was):
-			f.Existed = false
-		default:
-			continue
-		}
-		changed = true
-	}
-	return changed
-}
-
-// mayHaveLeft reports whether an edit can have given a field this value. A put that asks for another, and does not set it, never saw the edit.
-func (e *editRow) mayHaveLeft(value *pb.Field) bool {
-	f := fieldOf(e.Edit.Edit, value.Name)
-	if e.accumulates() {
-		return value.Kind != pb.Field_ABSENT && f.GetSeen() != fingerprintOf(value)
-	}
-	return fingerprintOf(f) == fingerprintOf(value)
 }
 
 // askedFor returns the value that a put which is sent as a patch gives a field, or nil if that is not known.
@@ -206,14 +227,18 @@ func (t *tx) leftToEarlier(put *editRow) *pb.Edit {
 		SELECT max(number) AS number FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND settled = 1 AND number < ?4
 		UNION ALL SELECT max(number) FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND id = ?3 AND number < ?4))`
 	kept := &pb.Edit{Op: pb.Edit_PATCH}
-	for e := put; e == put || e.asked == nil && e.Op != pb.Edit_PUT; { // an earlier put has kept what lies before it
+	for e := put; e == put || e.asked == nil; { // an earlier put has kept what lies before it
 		earlier := t.edits(previous, e.name(), e.number)
-		if len(earlier) == 0 || earlier[0].Op == pb.Edit_DELETE || earlier[0].Op == pb.Edit_PUT && earlier[0].decides {
+		if len(earlier) == 0 || earlier[0].Op == pb.Edit_PUT && earlier[0].decides {
 			break
 		}
 		e = earlier[0]
-		for _, f := range slices.Concat(e.Fields, e.asked.GetFields()) {
-			if asked := put.askedFor(f.Name); asked != nil && fieldOf(put.Edit.Edit, f.Name) == nil && fieldOf(kept, f.Name) == nil {
+		names := slices.Sorted(maps.Keys(t.changes(e)))
+		for _, f := range e.asked.GetFields() {
+			names = append(names, f.Name)
+		}
+		for _, name := range names {
+			if asked := put.askedFor(name); asked != nil && fieldOf(put.Edit.Edit, name) == nil && fieldOf(kept, name) == nil {
 				kept.Fields = append(kept.Fields, asked)
 			}
 		}

@@ -126,7 +126,7 @@ func (u *unsure) fit(e *editRow) (size int, changed bool) {
 	for _, name := range slices.Sorted(maps.Keys(u.patched)) {
 		// Setting it again changes nothing if the patch has applied. A put that asks for another value never saw the patch.
 		if f := e.askedFor(name); f != nil && fingerprintOf(f) == fingerprintOf(u.patched[name]) {
-			f.Seen = u.patched[name].Seen
+			f.Seen = new(fingerprintOf(f))
 			e.Fields, size, changed = append(e.Fields, f), size+len(name)+len(f.Value), true
 		}
 	}

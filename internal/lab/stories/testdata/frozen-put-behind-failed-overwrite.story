@@ -3,4 +3,4 @@ put x -n overwriting; delete y
 create x
 sync
 restore 1
-office patch y -b # trigger
+office patch y -b

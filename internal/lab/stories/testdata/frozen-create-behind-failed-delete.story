@@ -1,5 +1,5 @@
 user ben
-office add x n=5 # trigger
+office add x n=5
 put x
 needs C B
 move x C

@@ -1,0 +1,6 @@
+put x; patch y @q
+delete y
+backup 1
+sync
+restore 1
+office delete x
