@@ -13,4 +13,7 @@
 
 **Fix.** [A call has one id](../call-ids.md), and a shard lists an id once, so a tablet hands in whenever it is in doubt. The last row was two exceptions for surrenders, and both are deleted.
 
+**The fix then doubled a call on a cloned store.** The original handed it in again, and the copy took it out of its upload to send it later. Both put the same placeholder there, so neither saw the other.
+A failed call's placeholder now gets a rejection of its own, and the copy that comes second parks the call.
+
 **Tests.** `client/listedonce_test.go`, `TestCallsThatFailedBeforeTheUpgradeReachTheOfficeOnce` and the random stories.
