@@ -16,13 +16,21 @@ The replica that is set aside and its leader both tell the meta shard, since eit
 - The handshake's finding that a disk is older than remembered. That is also what a promised old disk looks like, after it has been verified. And a machine that is restored with its memory goes on counting batches in the same boot, so it can pass what its peer remembers.
 - Comparing the stores' digests. It finds the fork only after both sides have answered, and needs a pause at one index.
 
-**Still open**, as `restored-machine-passes-as-current`, whose script plays the first. The loss itself [cannot be prevented](restored-machine-passes-as-current.md), and a node that never returns shows nothing. These three could be found:
-- The leader's log has gone past the returning node's. That node gets a Raft snapshot, so the replicas agree, but nobody is told. By default this takes an absence of 20 minutes, or less under heavy writes.
-- All of a shard's lost writes were in the node's last batch, so it had not stored their commit, and the other history has a higher term. It drops them as Raft drops any uncommitted entry. If its store had flushed them, the store keeps them, and skips the entries that replace them. This one is reasoned, and not played.
-- The terms are the same, and one side has restarted or taken a Raft snapshot since its last proposal left the log. Its fingerprint is then unknown, and the replicas can go on differing. This too is reasoned.
+**Three remainders,** closed later. [The loss itself cannot be prevented](restored-machine-passes-as-current.md).
 
-A stored fingerprint would close the third. The first two need lineage that outlives the log. One way: each node stores the furthest position that it has *sent* to each peer, so that a peer which remembers more proves a restore, and whether witnesses have verified its disk since.
+| Remainder | Fix |
+|---|---|
+| The leader's log had gone past the returning node's, which took a Raft snapshot in silence. Or the replica had been removed meanwhile, and was deleted | The *lineage*. A leader's first proposal, and its first after a member goes or comes, starts a run with a random id. When entries leave the log, each run keeps its id, its indexes and the checksums of its last eight proposals. A replica shows its commit to each new leader and before it is deleted, and checks a snapshot's lineage |
+| After a restart or a snapshot the fingerprint was unknown, and replicas went on differing | The lineage is stored, and travels with snapshots |
+| The node had not stored the lost writes' commit, which an idle node put off for ever. Its log dropped them, and its store kept them | A commit is stored within 0.2 s. An entry that the store held at the start is never overwritten: with a proven log that is a fork, and otherwise the replica is rebuilt |
 
-**Cost.** Four more bytes in an append and in an acknowledgement, and a look at the last entry at each end. No checksum is computed, except of entries that arrive twice. Not timed.
+Runs end at a member's loss because a leader that is restored with its memory keeps its term. It does notice that the node with the lost writes is gone. The eight checksums cover what it proposes until then; on dead connections nothing commits, so that is little.
+Rejected: a table of terms (blind to that leader); every entry's checksum while a member is away (hundreds of megabytes a day); what each node has sent to each peer (says nothing once the restored node is replaced, and nothing of which shards differ); an entry of its own for each run (a change of members stalls proposals for a round trip, just when a site is lost).
 
-**Test.** `TestAForkWithinOneTermIsFoundByContent` and `TestTheOfficeHearsOfAFork`.
+**What stays unseen.**
+- A node that died before it had stored any lost write's commit: at most 0.8 s after the first. Its disk is then exactly that of a node whose leader crashed before a majority had the entry, which is an ordinary fault. Telling them apart takes a second round of replication before every acknowledgement.
+- The lineage is bounded: 512 runs while a member is away, of which the oldest 448 stay, and 64 otherwise, also once the absent replica has been replaced. Past that the replica is rebuilt in silence.
+
+**Cost.** Nine more bytes in an append and in an acknowledgement, and a look at the last entry at each end. No checksum is computed, except of entries that arrive twice. A quiet node has one more fsync after a write, which nothing waits for. A lineage takes up to 4 kB for each shard in each segment of the log, and 30 kB after a long absence. Not timed.
+
+**Test.** `TestAForkWithinOneTermIsFoundByContent`, the tests in `internal/replication/replica/lineage_test.go`, and `TestTheOfficeHearsOfAFork`.

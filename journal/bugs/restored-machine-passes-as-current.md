@@ -20,8 +20,13 @@
 - A random name for each leader's term. A restored leader goes on under the same name.
 - Asking after the last upload in every sync. That takes every idle tablet to a leader.
 
-**Still open.** `internal/lab/openbugs/testdata/restored-machine-passes-as-current` shows that the office's acknowledged write is lost, and that nobody may be told.
-- No rule can prevent the fork. The restored node and the one that is behind hold the very bytes, in memory and on disk, that they would if the first had only been paused at the snapshot and the third had died then. In that case they are a majority with every write, and must go on. Only the third node knows better, and it is away. When it returns, the fork is [often found, but not always](fork-within-one-term.md).
+**What has no fix,** and is among the README's limits: the office's acknowledged write is lost.
+- No rule can prevent the fork. The restored node and the one that is behind hold the very bytes, in memory and on disk, that they would if the first had only been paused at the snapshot and the third had died then. In that case they are a majority with every write, and must go on. Only the third node knows better, and it is away. When it returns, [the fork is found](fork-within-one-term.md).
+- A second model, which wrote none of this, looked for a way out and confirms it. What can differ between the two cases lies outside the nodes:
+  - *The clock* jumps after a pause as well, and need not jump at all. To refuse after a jump would stop a majority after one pause and one crash, which are promised to cost only time, and would still miss restores.
+  - *Dead connections* look the same after a partition. To refuse whenever a peer is away is to need every node.
+  - *A hypervisor's generation id* does tell a restore from a pause, where there is one. Not every hypervisor has one, or changes it on every kind of restore, so it would narrow the limit and not remove it. None was at hand to test with.
+  - *A client* that remembers a later write can show the fork, as tablets do, but only after others may have been answered.
 - A lost edit waits for its tablet's next upload to the region if no sign shows it: the tablet does not need the table, the other history has overwritten the same values, or the app is killed between the snapshot and the question. The copy is right meanwhile.
 - Tablets on 0.3.0 and earlier are not told.
 

@@ -121,7 +121,9 @@ type Config struct {
 	// Linger is how long a busy node gathers work before it writes and sends. The default is 40 ms, and a
 	// negative value turns it off.
 	Linger time.Duration
-	Logger *slog.Logger
+	// Upgraded reports whether no peer runs the last release any more. Nil means that none does.
+	Upgraded func() bool
+	Logger   *slog.Logger
 
 	// The explorer sets these two. afterStep runs under the lock, before anything is sent. A seed of zero is drawn at random.
 	afterStep func(*Host)

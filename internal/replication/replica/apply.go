@@ -3,8 +3,6 @@ package replica
 import (
 	"fmt"
 	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -172,10 +170,7 @@ func (j *applyJob) run() error {
 		if err != nil {
 			return err
 		}
-		var data []byte
-		if e.GetType() == pb.EntryNormal {
-			data = e.GetData()
-		}
+		data, _ := splitEntry(e.GetType(), e.GetData())
 		j.accepted[i], err = g.machine.Apply(index, data)
 		if err != nil {
 			return fmt.Errorf("apply entry %d of shard %d: %w", index, g.shard, err)

@@ -33,9 +33,11 @@ func (a *absences) retained(bytes int64, now time.Time, anyAbsent func() bool) i
 }
 
 func (h *Host) anyAbsent() bool {
-	return slices.ContainsFunc(h.ordered, func(g *raftGroup) bool {
-		return len(g.members.learners) > 0 || len(g.liveVoters()) < len(g.members.voters)
-	})
+	return slices.ContainsFunc(h.ordered, (*raftGroup).memberAway)
+}
+
+func (g *raftGroup) memberAway() bool {
+	return len(g.members.learners) > 0 || len(g.liveVoters()) < len(g.members.voters)
 }
 
 // startCompaction drops old segments once the log is larger than it needs to be by half of RetainBytes. Doing it seldom
@@ -97,6 +99,7 @@ func (h *Host) compact(cut uint64, flushed map[*raftGroup]entryID, overrun bool)
 			term, _ := g.termAt(through)
 			g.base = entryID{term, through}
 			g.log.dropThrough(through)
+			g.log.past, g.lineageUnsaved = g.log.past.bounded(g.memberAway()), true
 			g.save()
 		}
 		if g.log.firstIn(cut) == g.log.first {

@@ -161,6 +161,7 @@ func (g *raftGroup) setRole(role raft.StateType, leader replicaID) {
 	g.h.routingStale = true
 	g.reads.wantSent = 0
 	g.sendWant()
+	g.showCommit(leader.node(), g.id)
 }
 
 // peerLost is called when messages can no longer pass to a node.
@@ -170,6 +171,7 @@ func (g *raftGroup) peerLost(node NodeID) {
 			g.raft.ReportUnreachable(uint64(id))
 			f := g.lead.follower(id)
 			f.parked, f.keepingUp = nil, false
+			g.endRun()
 		}
 		g.checkQuorum()
 	} else if g.leader.node() == node {
@@ -188,6 +190,7 @@ func (g *raftGroup) peerLost(node NodeID) {
 func (g *raftGroup) peerBack(node NodeID) {
 	if g.lead != nil {
 		for _, id := range g.members.on(node) {
+			g.endRun()
 			g.raft.ReportUnreachable(uint64(id)) // back to probing, so that even an idle shard gets a reply
 			g.probe(id)
 		}

@@ -21,11 +21,15 @@ type slot struct {
 	size  uint32
 	sum   uint32
 	kind  pb.EntryType
+	run   uint32
 }
 
 func newSlot(e *pb.Entry) *slot {
-	return &slot{term: e.GetTerm(), entry: e, at: wal.Location{Segment: unwritten}, size: uint32(len(e.GetData())), kind: e.GetType()}
+	_, runID := splitEntry(e.GetType(), e.GetData())
+	return &slot{term: e.GetTerm(), entry: e, at: wal.Location{Segment: unwritten}, size: uint32(len(e.GetData())), kind: e.GetType(), run: runID}
 }
+
+func (s *slot) isProposal() bool { return s.kind != pb.EntryConfChange && s.size > 0 }
 
 // load returns the entry, reading it from disk if need be.
 func (s *slot) load(log *wal.Log, index uint64) (*pb.Entry, error) {
@@ -57,26 +61,43 @@ type entryLog struct {
 	slots   []*slot
 	evicted int   // slots before this one hold no entry in memory
 	cached  int64 // bytes of the entries in memory
-	// before is the fingerprint at the entry before the first.
-	before uint32
+	past    lineage
 }
 
 func (l *entryLog) next() uint64 { return l.first + uint64(len(l.slots)) }
 
 func (l *entryLog) slot(index uint64) *slot { return l.slots[index-l.first] }
 
-// fingerprint tells logs apart that have the same term at index. It is the checksum of the last proposal up to there, since
-// Raft's own entries can be alike in two histories. It is zero if that is not written yet, or was gone before this run.
-func (l *entryLog) fingerprint(index uint64) uint32 {
+// fingerprint describes the log up to index, which may be before its first entry.
+func (l *entryLog) fingerprint(index uint64) fingerprint {
 	if index >= l.next() {
-		return 0
+		return fingerprint{}
 	}
-	for _, s := range slices.Backward(l.slots[:index+1-l.first]) {
-		if s.kind == pb.EntryNormal && s.size > 0 {
-			return s.sum
+	for ; index >= l.first && index > 0; index-- {
+		if s := l.slot(index); s.isProposal() {
+			return fingerprint{s.run, s.sum}
 		}
 	}
-	return l.before
+	return l.past.fingerprint(index)
+}
+
+// lineageThrough describes the entries up to index, which is no earlier than the one before the first.
+func (l *entryLog) lineageThrough(index uint64) lineage {
+	if index >= l.next() {
+		return nil
+	}
+	return l.past.extended(l.first, l.slots[:index+1-l.first])
+}
+
+// inheritRuns gives each entry from index on the run of the one before it, unless it starts its own.
+func (l *entryLog) inheritRuns(index uint64) {
+	id := l.fingerprint(index - 1).run
+	for _, s := range l.slots[index-l.first:] {
+		if s.kind == entryStartsRun {
+			id = s.run
+		}
+		s.run = id
+	}
 }
 
 // put replaces everything from index on with slots. If that leaves a gap, the older entries go too.
@@ -89,6 +110,7 @@ func (l *entryLog) put(index uint64, slots []*slot) {
 	clear(l.slots[keep:])
 	l.slots = append(l.slots[:keep], slots...)
 	l.evicted = min(l.evicted, keep)
+	l.inheritRuns(index)
 	for _, s := range slots {
 		if s.entry != nil {
 			l.cached += int64(s.size)
@@ -112,7 +134,7 @@ func (l *entryLog) dropThrough(index uint64) {
 	}
 	n := int(min(index+1, l.next()) - l.first)
 	l.uncache(l.slots[:n])
-	l.before = l.fingerprint(index)
+	l.past = l.lineageThrough(index)
 	l.first, l.slots, l.evicted = index+1, slices.Clone(l.slots[n:]), max(l.evicted-n, 0)
 }
 

@@ -11,7 +11,8 @@ import (
 // A shard's history forks when an old disk passes for a current one, as on a machine that is restored with its memory, or by an
 // operator's override. A replica that was away may then have committed entries that the leader lacks, even under the same terms
 // and indexes, since the old disk can win a term twice. Raft takes that for impossible, and counts such a follower as a match.
-// So appends and acknowledgements carry a fingerprint of the log's content.
+// So appends and acknowledgements carry a fingerprint of the log's content. Entries that have left the log are compared by
+// their lineage, when a replica meets a leader, is sent a snapshot, or finds that it was removed.
 //
 // Both histories hold acknowledged writes, so neither is thrown away. The replica that disagrees with the leader keeps its
 // data, and stays out of Raft. After a restart it is found out again.
@@ -25,17 +26,13 @@ func (g *raftGroup) stamp(m *pb.Message) {
 		m.LogTerm = &term
 	}
 	if (ack || m.GetType() == pb.MsgApp) && g.contains(entryID{m.GetLogTerm(), m.GetIndex()}) {
-		m.RejectHint = new(uint64(g.log.fingerprint(m.GetIndex())))
+		m.RejectHint = new(g.log.fingerprint(m.GetIndex()).pack())
 	}
 }
 
 // contradicts reports whether a message is stamped with an entry that this log has too, but with other content up to there.
 func (g *raftGroup) contradicts(m *pb.Message) bool {
-	if m.GetRejectHint() == 0 || !g.contains(entryID{m.GetLogTerm(), m.GetIndex()}) {
-		return false
-	}
-	own := g.log.fingerprint(m.GetIndex())
-	return own != 0 && uint64(own) != m.GetRejectHint()
+	return g.contains(entryID{m.GetLogTerm(), m.GetIndex()}) && g.log.fingerprint(m.GetIndex()).contradicts(unpackFingerprint(m.GetRejectHint()))
 }
 
 // ackShowsFork reports whether an acknowledgement names an entry that this leader does not have.
@@ -53,7 +50,68 @@ func (g *raftGroup) appendShowsFork(m *pb.Message) bool {
 		own := g.log.slot(e.GetIndex())
 		return own.at.Segment != unwritten && own.sum != wal.Checksum(e.GetData())
 	}
-	return m.GetTerm() >= g.term && (g.contradicts(m) || slices.ContainsFunc(m.GetEntries(), differs))
+	return m.GetTerm() >= g.term && (g.contradicts(m) || slices.ContainsFunc(m.GetEntries(), differs)) ||
+		g.knownCommitted() > g.commit && g.replacesPreapplied(m)
+}
+
+// knownCommitted includes the entries that the state machine held at the start, once the log is known to have lost none.
+func (g *raftGroup) knownCommitted() uint64 {
+	if g.unverified || !g.members.isVoter(g.id) {
+		return g.commit
+	}
+	return max(g.commit, g.preapplied)
+}
+
+// snapshotShowsFork reports whether a snapshot with this lineage lacks an entry of this log that Raft would have kept.
+func (g *raftGroup) snapshotShowsFork(past lineage) bool {
+	index := g.knownCommitted()
+	if past.follows(g.last()) {
+		index = g.last().index
+	}
+	return past.fingerprint(index).contradicts(g.log.fingerprint(index))
+}
+
+// replacesPreapplied reports whether an append overwrites an entry that the state machine may hold. Either the history has forked,
+// or the log has lost the batch in which it was overwritten before.
+func (g *raftGroup) replacesPreapplied(m *pb.Message) bool {
+	return g.preapplied > g.commit && m.GetTerm() >= g.term && slices.ContainsFunc(m.GetEntries(), func(e *pb.Entry) bool {
+		term, known := g.termAt(e.GetIndex())
+		return known && term != e.GetTerm() && e.GetIndex() > g.commit && e.GetIndex() <= g.preapplied
+	}) && g.contains(entryID{m.GetLogTerm(), m.GetIndex()}) && m.GetIndex() >= g.commit
+}
+
+// showCommit has a node compare this replica's committed history with its own.
+func (g *raftGroup) showCommit(to NodeID, as replicaID) {
+	// A run also shows that no peer is of the last release, which would refuse the note.
+	index := g.knownCommitted()
+	if f := g.log.fingerprint(index); f.run != 0 {
+		g.h.note(to, note{kind: noteCommit, shard: g.shard, replica: as, number: f.pack(), last: entryID{g.term, index}})
+	}
+}
+
+func (g *raftGroup) checkCommit(from NodeID, n note) {
+	// Only the leader of the sender's term is sure to have all that the sender knows to be committed.
+	index, complete := n.last.index, g.lead != nil && g.term == n.last.term
+	if g.forked || index > g.commit && !complete {
+		return
+	}
+	switch {
+	case index <= g.last().index && !g.log.fingerprint(index).contradicts(unpackFingerprint(n.number)):
+	case n.replica == 0:
+		g.h.recordFork(Fork{g.shard, from, index})
+	case complete && n.replica.node() == from:
+		g.refuseFork(n.replica)
+	}
+}
+
+// checkOrphan looks for a fork before a replica is deleted that was removed in its absence, and so gets no appends.
+func (g *raftGroup) checkOrphan(newest members) {
+	if g.members.index < newest.index && newest.index <= g.scanned {
+		g.h.recordFork(Fork{g.shard, g.h.self, g.commit}) // it has committed something else where the others changed the members
+	}
+	for _, r := range g.h.peers {
+		g.showCommit(r.node, 0)
+	}
 }
 
 // refuseFork stops counting on a follower, and tells it why.

@@ -15,7 +15,7 @@ import (
 func (c *testCluster) fork(lost, later int) {
 	c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 	c.put(0, "common", 0)
-	c.expect(1, c.ids...)
+	c.expect(1, 1, 2, 3)
 	c.kill(3)
 	old := c.copyDisk(2)
 	c.fill("lost", lost, 0)
@@ -118,12 +118,12 @@ func TestAFingerprintOutlivesRaftsOwnEntriesAndCompaction(t *testing.T) {
 	for _, dropped := range []uint64{0, 3, 5} {
 		l.dropThrough(dropped)
 		for index, want := range []uint32{0, 0, 7, 7, 7, 9, 0} {
-			if index := uint64(index); index >= dropped && l.fingerprint(index) != want {
-				t.Errorf("without %d entries, the fingerprint at %d is %d, want %d", dropped, index, l.fingerprint(index), want)
+			if index := uint64(index); index >= dropped && l.fingerprint(index).sum != want {
+				t.Errorf("without %d entries, the fingerprint at %d is %d, want %d", dropped, index, l.fingerprint(index).sum, want)
 			}
 		}
 	}
-	if l.dropThrough(8); l.fingerprint(8) != 0 {
+	if l.dropThrough(8); l.fingerprint(8) != (fingerprint{}) {
 		t.Error("a fingerprint is kept across a gap")
 	}
 }

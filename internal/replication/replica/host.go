@@ -239,6 +239,7 @@ func (h *Host) tick() {
 		g.tickReach()
 		g.tickBarrier()
 	}
+	h.writer.tick(h.now)
 	h.tickGroupCommit()
 	h.tickCatchUps()
 	h.tickExpiry()

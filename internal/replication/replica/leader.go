@@ -31,6 +31,8 @@ type leadership struct {
 	start, pendingChange uint64
 	handover             handover
 	admitting            bool // a replacement replica is being prepared
+	// inRun is set once a run has begun, until a member goes or comes.
+	inRun bool
 }
 
 // follower is the leader's view of another member.
@@ -75,6 +77,7 @@ func (h *Host) Propose(ctx context.Context, shard ShardID, data []byte) (accepte
 	}
 	done := make(chan outcome, 1)
 	var proposed bool
+	peersKnowRuns := h.cfg.Upgraded == nil || h.cfg.Upgraded()
 	err = h.until(ctx, func() (bool, error) {
 		g := h.raftGroups[shard]
 		if g == nil || g.lead == nil || g.lead.handover.to != 0 {
@@ -83,7 +86,7 @@ func (h *Host) Propose(ctx context.Context, shard ShardID, data []byte) (accepte
 		if !g.mayChange() {
 			return false, nil // so that whoever stores an entry also knows the members that commit it
 		}
-		proposed = g.raft.Propose(data) == nil
+		proposed = g.propose(data, peersKnowRuns) == nil
 		if !proposed {
 			return false, ErrNotLeader
 		}

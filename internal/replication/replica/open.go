@@ -171,6 +171,7 @@ func (h *Host) recover(found *recovered) error {
 		}
 		s.unverified = s.unverified || !proven
 		g := newRaftGroup(h, shard, m, s, found.log(shard))
+		g.restoringLineage = found.lineages[shard].restoring
 		if g.reconcile() {
 			raftGroups = append(raftGroups, g)
 		} else if err := g.abandon(); err != nil {
@@ -206,7 +207,7 @@ func (g *raftGroup) reconcile() bool {
 	}
 	applied := min(stored, g.commit)
 	term, _ := g.termAt(applied)
-	g.restoring, g.applied = entryID{}, entryID{term, applied}
+	g.restoring, g.restoringLineage, g.applied, g.preapplied = entryID{}, nil, entryID{term, applied}, stored
 	_, ok := g.termAt(stored)
 	return ok
 }

@@ -31,6 +31,11 @@ type raftGroup struct {
 	log     *entryLog
 	unsaved bool   // state goes into the next batch
 	batch   uint64 // the last batch that this replica's promises depend on
+	// restoringLineage is that of the snapshot in state.restoring. With lineageUnsaved, it and the log's go into the next batch.
+	restoringLineage lineage
+	lineageUnsaved   bool
+	// preapplied is the last entry that the state machine held at the start, unless a snapshot has replaced it.
+	preapplied uint64
 
 	raft         *raft.RawNode // nil once the replica is destroyed
 	touched      bool
@@ -151,9 +156,9 @@ func (g *raftGroup) liveVoters() []replicaID {
 	return slices.DeleteFunc(slices.Clone(g.members.voters), func(id replicaID) bool { return !g.alive(id) })
 }
 
-// clearLog discards every entry, leaving a log that continues after base.
+// clearLog discards every entry, leaving a log that continues after the snapshot at base.
 func (g *raftGroup) clearLog(base entryID) {
-	g.base, g.log = base, &entryLog{first: base.index + 1}
+	g.base, g.log, g.lineageUnsaved = base, &entryLog{first: base.index + 1, past: g.restoringLineage}, true
 	g.h.writer.add(logChange{shard: g.shard, drop: true})
 	g.save()
 }
@@ -169,6 +174,8 @@ func (g *raftGroup) receive(m *pb.Message) {
 		g.addressed = g.h.now
 		if g.appendShowsFork(m) {
 			g.setAside(replicaID(m.GetFrom()).node())
+		} else if g.replacesPreapplied(m) {
+			g.startDestroy(g.members) // the store cannot be trusted, and the leader will add a new replica
 		} else if !g.overrun && !g.h.overflowing() {
 			g.step(m)
 		}
@@ -250,7 +257,9 @@ func (g *raftGroup) setHardState(hs *pb.HardState) {
 		g.save()
 		g.scheduleCampaign(g.electionTimeout())
 	}
-	// A commit can be learned again, so it waits for a batch that is written anyway.
+	if w := &g.h.writer; hs.GetCommit() != g.commit && w.commitAt.IsZero() {
+		w.commitAt = g.h.now
+	}
 	g.commit, g.unsaved = hs.GetCommit(), true
 }
 
@@ -327,6 +336,7 @@ func (g *raftGroup) membersChanged() {
 		// Until the followers hear of this commit they count majorities among the old members.
 		h.announce()
 		h.groupCommit.flush = true
+		g.endRun()
 	}
 	g.restartReads()
 }
@@ -349,7 +359,7 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	h, slots := s.g.h, s.g.log.span(lo, hi, maxSize)
 	entries := make([]*pb.Entry, len(slots))
 	for i, slot := range slots {
-		if slot.entry == nil && slot.kind == pb.EntryNormal {
+		if slot.entry == nil && slot.kind != pb.EntryConfChange {
 			entries[i] = newEntry(slot.term, lo+uint64(i), slot.kind, make([]byte, slot.size))
 			h.unread[entries[i]] = slot
 		} else {

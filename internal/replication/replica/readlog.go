@@ -5,8 +5,6 @@ import (
 	"errors"
 	"math"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -70,9 +68,7 @@ func (h *Host) Entries(ctx context.Context, shard ShardID, after, through, maxBy
 		if err != nil {
 			return nil, err
 		}
-		if e.GetType() == pb.EntryNormal {
-			entries[i] = e.GetData()
-		}
+		entries[i], _ = splitEntry(e.GetType(), e.GetData())
 	}
 	return entries, nil
 }

@@ -17,6 +17,7 @@ const (
 	recordState               // shard, state
 	recordEntries             // shard, first index, count, then each entry; replaces all from that index on
 	recordDrop                // shard; forgets its state and entries
+	recordLineage             // shard, the lineage of its log, and that of the snapshot that it is restoring
 )
 
 // logChange is a record of entries, or of a drop, that waits to be written.
@@ -52,7 +53,11 @@ func appendEntry(b []byte, e *pb.Entry) []byte {
 }
 
 func (d *decoder) entry() (term uint64, kind pb.EntryType, data []byte) {
-	return d.Uvarint(), pb.EntryType(d.atMost(uint64(pb.EntryConfChange))), d.Bytes()
+	term, kind = d.Uvarint(), pb.EntryType(d.atMost(uint64(entryStartsRun)))
+	if kind == pb.EntryConfChangeV2 {
+		d.Fail()
+	}
+	return term, kind, d.Bytes()
 }
 
 func appendStateRecord(b []byte, shard ShardID, s *state) []byte {
@@ -65,10 +70,15 @@ type recovered struct {
 	peers    map[NodeID]logPosition
 	states   map[ShardID]state
 	logs     map[ShardID]*entryLog
+	lineages map[ShardID]storedLineages
 }
 
+type storedLineages struct{ log, restoring lineage }
+
 func newRecovered() *recovered {
-	return &recovered{peers: map[NodeID]logPosition{}, states: map[ShardID]state{}, logs: map[ShardID]*entryLog{}}
+	return &recovered{
+		peers: map[NodeID]logPosition{}, states: map[ShardID]state{}, logs: map[ShardID]*entryLog{}, lineages: map[ShardID]storedLineages{},
+	}
 }
 
 func (r *recovered) log(shard ShardID) *entryLog {
@@ -97,8 +107,9 @@ func (r *recovered) replay(at wal.Location, batch []byte) error {
 			for i := range slots {
 				term, kind, data := d.entry()
 				offset := at.Offset + int64(len(batch)-len(d.Rest())-len(data))
+				_, runID := splitEntry(kind, data)
 				slots[i] = &slot{
-					term: term, kind: kind, size: uint32(len(data)), sum: wal.Checksum(data),
+					term: term, kind: kind, size: uint32(len(data)), sum: wal.Checksum(data), run: runID,
 					at: wal.Location{Segment: at.Segment, Offset: offset},
 				}
 			}
@@ -107,6 +118,10 @@ func (r *recovered) replay(at wal.Location, batch []byte) error {
 			shard := d.shard()
 			delete(r.states, shard)
 			delete(r.logs, shard)
+			delete(r.lineages, shard)
+		case recordLineage:
+			shard := d.shard()
+			r.lineages[shard] = storedLineages{d.lineage(), d.lineage()}
 		default:
 			d.Fail()
 		}
@@ -126,6 +141,8 @@ func (r *recovered) check() error {
 			return fmt.Errorf("%w: shard %d needs entries %d to %d, and has %d to %d",
 				ErrCorrupt, shard, s.base.index+1, s.commit, l.first, l.next()-1)
 		}
+		l.past = r.lineages[shard].log
+		l.inheritRuns(l.first)
 	}
 	return nil
 }

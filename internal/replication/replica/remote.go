@@ -333,6 +333,8 @@ func (h *Host) onNote(r *remote, n note) {
 		g.onAnswer(r, n)
 	case n.kind == noteWant:
 		g.onWant(r, n.number)
+	case n.kind == noteCommit:
+		g.checkCommit(r.node, n)
 	case n.kind == noteWake:
 		g.peerBack(r.node)
 	case n.kind == noteLost && n.replica.node() == r.node:

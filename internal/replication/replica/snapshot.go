@@ -30,8 +30,8 @@ const (
 	formerSourceTimeout = time.Second
 )
 
-// A snapshot is a stream of chunks, each with its length and checksum. The first holds the snapshot's last entry
-// and the members. The follower pulls it, so it sets the pace.
+// A snapshot is a stream of chunks, each with its length and checksum. The first holds the snapshot's last entry,
+// the members and the lineage. The follower pulls it, so it sets the pace.
 
 var errSourceStalled = errors.New("its source has stalled")
 
@@ -96,6 +96,7 @@ func (g *raftGroup) fetch(ctx context.Context, d *download) {
 	}
 	_ = h.locked(func() {
 		g.download, g.replacing, g.restoring = nil, false, entryID{}
+		defer func() { g.restoringLineage = nil }()
 		h.routingStale = true
 		if g.raft == nil {
 			return
@@ -108,7 +109,7 @@ func (g *raftGroup) fetch(ctx context.Context, d *download) {
 		current := g.leader
 		g.abandonProposals(0)
 		g.adoptSnapshot(restored)
-		g.applied = restored
+		g.applied, g.preapplied = restored, 0
 		g.restart()
 		g.checkVerified()
 		g.setApplied(restored)
@@ -143,11 +144,15 @@ func (g *raftGroup) restore(ctx context.Context, from *download) (entryID, error
 	}
 	d := openPayload(r.rest)
 	last, current := d.entryID(), d.members()
+	var past lineage
+	if d.More() { // the last release sends none
+		past = d.lineage()
+	}
 	r.rest = nil
 	if d.Err() != nil {
 		return last, d.Err()
 	}
-	if err := g.intendRestore(last, current); err != nil {
+	if err := g.intendRestore(from.source, last, current, past); err != nil {
 		return last, err
 	}
 	g.machine.Lock()
@@ -161,14 +166,17 @@ func (g *raftGroup) restore(ctx context.Context, from *download) (entryID, error
 
 // intendRestore records the snapshot durably first, so that a start after a crash can tell why the state machine
 // is ahead of the log.
-func (g *raftGroup) intendRestore(last entryID, current members) error {
+func (g *raftGroup) intendRestore(source NodeID, last entryID, current members, past lineage) error {
 	h := g.h
 	var synced <-chan struct{}
 	err := h.try(func() error {
-		if last.index <= g.commit || g.lead != nil {
+		if g.snapshotShowsFork(past) {
+			g.setAside(source)
+		}
+		if last.index <= g.commit || g.lead != nil || g.forked {
 			return errors.New("it is no longer needed")
 		}
-		g.restoring = last
+		g.restoring, g.restoringLineage, g.lineageUnsaved = last, past, true
 		g.save()
 		g.adoptMembers(current)
 		synced = h.writer.synced(g.batch)
@@ -275,7 +283,7 @@ func (h *Host) takeSnapshot(ctx context.Context, shard ShardID, to replicaID) (R
 		if g.lead != nil {
 			g.lead.follower(to).snapshot = index
 		}
-		header = g.members.append(newPayload(term, index))
+		header = g.log.lineageThrough(index).bounded(true).append(g.members.append(newPayload(term, index)))
 		return nil
 	})
 	if err != nil {

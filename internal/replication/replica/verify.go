@@ -170,7 +170,7 @@ func (h *Host) inquire(nodes []NodeID, questions []question) {
 					reports[node] = replies[j][i]
 				}
 			}
-			if q.g.id == q.id {
+			if q.g.id == q.id && !q.g.forked {
 				q.g.takeReports(reports)
 			}
 		}
@@ -244,6 +244,7 @@ func (g *raftGroup) takeReports(reports map[NodeID]report) {
 		}
 	}
 	if g.isOrphan(newest) {
+		g.checkOrphan(newest)
 		g.startDestroy(newest)
 		return
 	}

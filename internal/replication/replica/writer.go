@@ -12,6 +12,9 @@ import (
 const (
 	// batchSlack is room for record headers and padding.
 	batchSlack = 16 << 10
+	// commitDelay is how long a commit waits for a batch that is written anyway. Raft could learn it again, but after a fork it is
+	// all that tells acknowledged entries from those that may be dropped.
+	commitDelay = 100 * time.Millisecond
 )
 
 // writer gathers every shard's changes into one batch, and so one fsync, at a time.
@@ -33,6 +36,8 @@ type writer struct {
 	// seal has the gathering batch start a segment that shares no file with those before it. sealedAt is when it was last set.
 	seal     bool
 	sealedAt time.Time
+	// commitAt is when the gathering batch was first given a commit to record, or zero.
+	commitAt time.Time
 
 	since    time.Time     // when the write in progress began, or zero
 	syncTime time.Duration // a decaying maximum of recent writes
@@ -56,6 +61,12 @@ func (w *writer) init(last uint64) {
 func (w *writer) need() uint64 {
 	w.needed = true
 	return w.gathering
+}
+
+func (w *writer) tick(now time.Time) {
+	if !w.commitAt.IsZero() && now.Sub(w.commitAt) >= commitDelay {
+		w.need()
+	}
 }
 
 func (w *writer) add(c logChange) {
@@ -128,6 +139,7 @@ func (h *Host) write() error {
 		size = w.bytes
 		w.changes, w.bytes, w.needed, w.dropBefore, w.since = nil, 0, false, 0, h.now
 		w.gathering++
+		w.commitAt = time.Time{}
 	})
 	if err != nil || at.batch == 0 {
 		return err
@@ -178,6 +190,11 @@ func (h *Host) stateRecords(all bool) []byte {
 			b = appendStateRecord(b, g.shard, &g.state)
 			g.unsaved = false
 		}
+		// Until the first run, the last release may have to read this log.
+		if (all || g.lineageUnsaved) && (g.log.past.hasRuns() || g.restoringLineage.hasRuns()) {
+			b = g.restoringLineage.append(g.log.past.append(appendUints(b, recordLineage, uint64(g.shard))))
+		}
+		g.lineageUnsaved = false
 	}
 	for shard, t := range h.tombstones {
 		if all || t.batch == h.writer.gathering {
