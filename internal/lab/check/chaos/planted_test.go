@@ -127,7 +127,7 @@ var continuousPlantedFaults = map[string]plantedFault{
 	},
 	// The indexes follow each other, so no restore can notice.
 	"entries blanked in the chain": {
-		Patch{"internal/replication/replica/readlog.go", "if e.GetType() == pb.EntryNormal {", "if e.GetType() == pb.EntryNormal && e.GetIndex()%4 != 0 {"}, "kill", check.Saved,
+		Patch{"internal/replication/replica/readlog.go", "entries[i], _ = splitEntry(", "if e.GetIndex()%4 == 0 {\ncontinue\n}\nentries[i], _ = splitEntry("}, "kill", check.Saved,
 	},
 }
 
