@@ -30,11 +30,12 @@ An add also keeps the number that it started from, so that later sums can be wor
 - A put that repeats an earlier patch's field in one upload claimed what the patch had seen. If the put failed and the patch had not, the next edit went back too far. It now claims the patch's value.
 - Parked edits were merged into the later bases, since freezing repaired a second failure badly. That code is gone.
 
-## What cannot be known
+## What fingerprints cannot tell
 
-These end in a listed conflict that holds the value, as [the manual](../docs/client.md#edit) says.
+These end in a listed conflict that holds the value. They are the known issue `grown-field-conflicts`.
 
 - **A field that has grown since the failed edit.** If an append fails and the next applies, the list's fingerprint follows only from the list. The same holds for an add behind a failed patch. That was 1 story in the 60,800, and 1 in 3,200 with the ingredients that favour it.
   A checksum that can be continued, such as a CRC, would do for lists. It would be a third kind of fingerprint in the protocol, and none does for numbers without keeping them.
+  Or an edit could name the items and sums that the server is to take back before it compares. Each further failure would have to be taken out of that list. Neither was built.
 - **A failed append to a list of over 4 KiB.** Its fingerprint is not taken, or 2,000 appends would take quadratic time.
-- **Whether another copy of the store has saved a parked edit.** Later edits expect that it has.
+- **Whether another copy of the store has saved a parked edit.** Later edits expect that it has. To expect either, a field would need two claims on the wire.

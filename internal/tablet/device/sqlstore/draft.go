@@ -126,6 +126,9 @@ func (h *history) redraft(failedIn record.Sequence) drafts {
 				h.rewrite(e)
 			}
 			seen.lay(e.Edit.Edit)
+			if e.asked != nil && e.decides && !seen.exists() { // on this base it was seen as the create that it was made as
+				seen.lay(e.asked)
+			}
 			if own && e.Op == pb.Edit_MOVE {
 				d.moved[e.number+1] = seen.record()
 			}
@@ -158,7 +161,11 @@ func (h *history) baseOf(v *view) *base {
 	for _, e := range open {
 		b.beneath = append(b.beneath, e.number)
 	}
-	previous := h.loadBase(open[len(open)-1].base)
+	last := len(open) - 1
+	for last > 0 && open[last].createsByMerging() && open[last-1].Op != pb.Edit_DELETE { // its author has not seen this record
+		last--
+	}
+	previous := h.loadBase(open[last].base)
 	if previous == nil {
 		return b
 	}
