@@ -44,15 +44,31 @@ func backupKeyFlag(cmd *cobra.Command, keys *[]string) {
 
 func pointFlags(cmd *cobra.Command, at *time.Time, keys *[]string) {
 	backupKeyFlag(cmd, keys)
-	const example = "2027-03-01T14:05:00+01:00"
-	cmd.Flags().Func("at", "take a continuous backup's last point before this `time`, such as "+example+" (default: its latest)", func(text string) (err error) {
-		*at, err = time.Parse(time.RFC3339, text)
-		if err != nil || at.IsZero() {
-			return errors.New("write it with seconds and a zone, as in " + example + " or 2027-03-01T13:05:00Z")
-		}
-		return nil
-	})
+	cmd.Flags().Var((*moment)(at), "at", "take a continuous backup's last point before this time, such as "+exampleMoment+" (default: its latest)")
 }
+
+// moment is a flag's time. It must name its zone, since a restore to the wrong hour would look right.
+type moment time.Time
+
+const exampleMoment = "2027-03-01T14:05:00+01:00"
+
+func (m *moment) Set(text string) error {
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil || at.IsZero() {
+		return errors.New("write it with seconds and a zone, as in " + exampleMoment + " or 2027-03-01T13:05:00Z")
+	}
+	*m = moment(at)
+	return nil
+}
+
+func (m *moment) String() string {
+	if time.Time(*m).IsZero() {
+		return ""
+	}
+	return time.Time(*m).Format(time.RFC3339Nano)
+}
+
+func (*moment) Type() string { return "time" }
 
 func startBackupsCommand(conn *connection) *cobra.Command {
 	var options shipper.Options
