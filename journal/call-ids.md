@@ -28,3 +28,5 @@ The tablet retains a listed call like a saved one, apart from its problem: a use
 | An erase lists again a call that a node of 0.4.0 had listed, if the office has reviewed it and its problem is still open. So it does a conflict of such a node, after a restore | That node noted no id, and a review leaves no content to compare |
 | A failed put that 0.4.0 kept is handed in whole, unless it met a conflict. What it replaces is kept as a conflict | Its patch was not stored |
 | A tablet that is still on 0.4.0 hands in listed calls as it erases itself | They look like new calls, and dropping an equal one could lose work |
+
+Someone who wrote none of it read these three reasons, and agrees: what would tell the cases apart was never stored, and listing is the side that loses nothing. No test was run for that reading.
