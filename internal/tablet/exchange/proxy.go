@@ -12,6 +12,9 @@ import (
 	"net/url"
 )
 
+// quietDialer turns off TCP's keep-alive, which would wake the radio every 15 s. Every wait for a node has a time limit of its own.
+var quietDialer = &net.Dialer{KeepAlive: -1}
+
 // dialThrough returns a dialer that tunnels through the HTTP proxy that proxyFor names, if it names one.
 func dialThrough(proxyFor func(*http.Request) (*url.URL, error)) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -20,7 +23,7 @@ func dialThrough(proxyFor func(*http.Request) (*url.URL, error)) func(ctx contex
 			return nil, err
 		}
 		if proxy == nil {
-			return new(net.Dialer).DialContext(ctx, network, address)
+			return quietDialer.DialContext(ctx, network, address)
 		}
 		socket, err := dialProxy(ctx, network, proxy)
 		if err == nil {
@@ -36,9 +39,9 @@ func dialThrough(proxyFor func(*http.Request) (*url.URL, error)) func(ctx contex
 func dialProxy(ctx context.Context, network string, proxy *url.URL) (net.Conn, error) {
 	switch proxy.Scheme {
 	case "http":
-		return new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
+		return quietDialer.DialContext(ctx, network, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
 	case "https":
-		return new(tls.Dialer).DialContext(ctx, network, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")))
+		return (&tls.Dialer{NetDialer: quietDialer}).DialContext(ctx, network, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "443")))
 	}
 	return nil, fmt.Errorf("HTTPS_PROXY must start with http:// or https://, not %s://", proxy.Scheme)
 }
