@@ -6,7 +6,7 @@
 
 **Cause.** [The floor](id-reused-elsewhere-revision-falls.md) is no setting, so a backup lacks it. The restored cluster started it at 0, while the shards kept their logs and positions.
 
-**Fix.** A node answers each shard that it loads with the shard's position, and the highest is the new cluster's floor. It is proposed before the first settings, so the cluster never serves without it.
+**Fix.** A node answers each shard that it loads with the highest revision that the shard has reserved, or else its position, and the highest is the new cluster's floor. It is proposed before the first settings, so the cluster never serves without it.
 
 **Rejected.** Saving the floor in the backup, which would not cover the backups of earlier releases.
 

@@ -19,6 +19,7 @@ const (
 	methodPull      = "cluster.pull"
 	methodPropose   = "cluster.propose"
 	methodReport    = "cluster.report"
+	methodReserve   = "cluster.reserve"
 	methodSightings = "cluster.sightings"
 )
 

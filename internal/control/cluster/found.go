@@ -40,7 +40,7 @@ type Genesis struct {
 	Settings map[string][]byte `json:"settings"`
 	// Indexes, after a restore, say at which Raft entry each shard's data stands.
 	Indexes map[replica.ShardID]uint64 `json:"indexes,omitempty"`
-	// Floor, after a restore, is the highest position in any shard, and so at least that of every delete.
+	// Floor, after a restore, is the highest revision in any shard, and so at least that of every delete.
 	Floor uint64 `json:"floor,omitempty"`
 }
 

@@ -161,19 +161,26 @@ func (c *Cluster) transact(ctx context.Context, decide func() (map[string][]byte
 
 // propose repeats a change until it learns the outcome. The change's id makes that safe.
 func (c *Cluster) propose(ctx context.Context, proposal change) (accepted bool, err error) {
+	return onMetaLeader(ctx, c, methodPropose, c.servePropose, proposal)
+}
+
+var errNoMetaLeader = errors.New("the meta shard has no leader")
+
+// onMetaLeader repeats a call of the meta shard's leader until it is answered.
+func onMetaLeader[Out any](ctx context.Context, c *Cluster, method string, serve func(context.Context, change) (Out, error), proposal change) (out Out, err error) {
 	for {
 		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
 		switch leader, known := c.host.Leader(placement.MetaShard); {
 		case !known:
-			err = errors.New("the meta shard has no leader")
+			err = errNoMetaLeader
 		case leader == c.self:
-			accepted, err = c.servePropose(attempt, proposal)
+			out, err = serve(attempt, proposal)
 		default:
-			accepted, err = call[bool](attempt, c, leader, methodPropose, proposal)
+			out, err = call[Out](attempt, c, leader, method, proposal)
 		}
 		cancel()
 		if err == nil || errors.Is(err, replica.ErrEntrySize) || !loops.Sleep(ctx, retryEvery) {
-			return accepted, err
+			return out, err
 		}
 	}
 }

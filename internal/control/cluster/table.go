@@ -46,12 +46,14 @@ type change struct {
 	Writes map[string][]byte `json:"writes"`          // nil deletes
 	Index  uint64            `json:"index,omitempty"` // set once accepted
 	Floor  uint64            `json:"floor,omitempty"` // if set, the change only raises the floor to this
+
+	Reserve uint64 `json:"reserve,omitempty"` // and then by this much more
 }
 
 func (t *table) apply(index uint64, c change) (accepted bool) {
 	t.Index = index
 	if c.Floor > 0 {
-		t.Floor = max(t.Floor, c.Floor)
+		t.Floor = max(t.Floor, c.Floor) + c.Reserve
 		return true
 	}
 	if slices.Contains(t.IDs, c.ID) {

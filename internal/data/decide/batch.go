@@ -21,6 +21,8 @@ type Batch struct {
 	writers map[store.Writer]*writerDraft
 	history store.Changes
 
+	revisions revisionsDraft
+
 	unpacked int           // bytes of the groups' updates
 	records  int           // how many have drafts
 	blank    []recordDraft // to be handed out
@@ -164,9 +166,7 @@ func (b *Batch) finish() ([]byte, error) {
 			b.Entry.SetHead(g.table.Name, g.stored.ID, g.head, g.crossed)
 		}
 	}
-	if len(b.tombstones) > 0 {
-		b.Entry.NoteDelete()
-	}
+	b.finishRevisions()
 	if err := b.forgetArrivals(); err != nil {
 		return nil, err
 	}

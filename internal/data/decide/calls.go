@@ -85,7 +85,7 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 	r.recallWaiting()
 	b.applied = store.Applied{
 		Position: b.Entry.Position + 1, Region: u.Upload.Region, Device: u.machine(), User: u.user(),
-		Made: b.applied.Made[:0], Versions: b.applied.Versions[:0],
+		Made: b.applied.Made[:0], Versions: b.applied.Versions[:0], Revision: b.nextRevision(), Creating: b.applied.Creating[:0],
 	}
 	r.located, err = b.locate(u)
 	if err != nil {

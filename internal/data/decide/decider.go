@@ -53,6 +53,8 @@ type Leader struct {
 	SettingsCurrent func() bool
 	// Time returns bounds on the present. Entries are stamped with the later.
 	Time func() (earliest, latest time.Time)
+	// Reserve gives out the cluster's revisions.
+	Reserve Reserve
 
 	pools pools
 }
@@ -65,6 +67,7 @@ func NewLeader() *Leader {
 	}
 	return &Leader{
 		Time: ownClock, AtLeast: func(int) bool { return true }, SettingsCurrent: func() bool { return true }, pools: newPools(math.MaxInt32),
+		Reserve: reserveLocally(),
 	}
 }
 
@@ -86,9 +89,11 @@ type Decider struct {
 
 	reviewer reviewer
 
-	mu      sync.Mutex
-	queue   []*job
-	running bool // one of the callers of Do is deciding
+	mu        sync.Mutex
+	queue     []*job
+	running   bool      // one of the callers of Do is deciding
+	revisions revisions // as of its last entry
+	demand    demand
 }
 
 // Job is one decision.
@@ -97,7 +102,7 @@ type Job struct {
 	// Alone keeps other jobs out of the batch. A job needs it unless all it does is Batch.Upload, which sees the batch's earlier changes,
 	// or write rows that no other job in the batch reads.
 	Alone bool
-	// After is a position that the job's own must be above.
+	// After is a position that the job's own must be above, while revisions are positions.
 	After record.Position
 	// Decide writes its outcome to the batch. It may be called again with a new batch, and then starts afresh.
 	// It may refuse with a *wire.Refusal, before it has written anything. Other errors fail the whole batch.
@@ -109,6 +114,9 @@ type job struct {
 	ctx     context.Context
 	refusal error
 	done    chan error // errYourTurn, or the result
+
+	reserved revisionRange // for it alone, after errNoRange
+	needs    uint64        // revisions, by the batch that it was taken out of
 }
 
 var errYourTurn = errors.New("decide the next batch")
@@ -122,6 +130,21 @@ func (l *Leader) Decider(shard *store.Shard, propose Propose) *Decider {
 // A job whose ctx has ended is dropped, unless it is already under way.
 func (d *Decider) Do(ctx context.Context, work Job) error {
 	j := &job{Job: work, ctx: ctx, done: make(chan error, 1)}
+	for range maxAttempts {
+		err := d.await(j)
+		if err != errNoRange {
+			return err
+		}
+		j.reserved, err = d.reserve(ctx, 0, rangePeriods*j.needs)
+		if err != nil {
+			return err
+		}
+	}
+	return ErrOvertaken
+}
+
+// await queues a job, and decides batches whenever it has the turn.
+func (d *Decider) await(j *job) error {
 	d.mu.Lock()
 	d.queue = append(d.queue, j)
 	if !d.running {
@@ -155,12 +178,7 @@ func (d *Decider) runBatch() {
 	var taken, left []*job
 	err := ErrOvertaken
 	for attempt := 0; attempt < maxAttempts && (err == ErrOvertaken || errors.Is(err, store.ErrGone)); attempt++ {
-		_, now := d.leader.Time()
-		b := newBatch(d.leader, d.shard, now)
-		taken, left, err = d.decide(b, jobs)
-		if err == nil {
-			err = d.commit(b)
-		}
+		taken, left, err = d.attempt(&jobs)
 	}
 	for _, j := range taken {
 		if err == nil {
@@ -179,6 +197,51 @@ func (d *Decider) runBatch() {
 	}
 }
 
+// attempt decides a batch and commits it. A job that turns out to need a range of revisions is sent back and taken out of jobs,
+// and the others are decided afresh.
+func (d *Decider) attempt(jobs *[]*job) (taken, left []*job, _ error) {
+	d.mu.Lock()
+	known, ahead := d.revisions, d.demand.ahead
+	d.mu.Unlock()
+	for len(*jobs) > 0 {
+		b, err := d.begin(known, ahead, *jobs)
+		if err != nil {
+			return *jobs, nil, err
+		}
+		taken, left, lacking, err := d.decide(b, *jobs)
+		if err == nil && len(lacking) == 0 {
+			err = d.commit(b, ahead)
+		}
+		if err != nil || len(lacking) == 0 {
+			return taken, left, err
+		}
+		*jobs = slices.DeleteFunc(*jobs, func(j *job) bool { return slices.Contains(lacking, j) })
+		for _, j := range lacking {
+			j.needs = b.calls()
+			j.done <- errNoRange
+		}
+	}
+	return nil, nil, nil
+}
+
+// begin starts a batch with all that must come before a job takes a position.
+func (d *Decider) begin(known revisions, ahead revisionRange, jobs []*job) (*Batch, error) {
+	if !d.leader.SettingsCurrent() {
+		return nil, errStaleSettings
+	}
+	_, now := d.leader.Time()
+	b := newBatch(d.leader, d.shard, now)
+	if err := b.beginRevisions(known); err != nil {
+		return nil, err
+	}
+	b.takeRange(ahead)
+	for _, j := range jobs {
+		b.takeRange(j.reserved)
+		b.skipTo(j.After)
+	}
+	return b, nil
+}
+
 // share is what a region has had of a batch.
 type share struct {
 	bytes int
@@ -193,13 +256,7 @@ func (d *Decider) othersWait(region string, jobs []*job) bool {
 	return slices.ContainsFunc(jobs, other) || slices.ContainsFunc(d.queue, other)
 }
 
-func (d *Decider) decide(b *Batch, jobs []*job) (taken, left []*job, err error) {
-	if !d.leader.SettingsCurrent() {
-		return jobs, nil, errStaleSettings
-	}
-	for _, j := range jobs { // before any has taken a position
-		b.Entry.Position = max(b.Entry.Position, j.After)
-	}
+func (d *Decider) decide(b *Batch, jobs []*job) (taken, left, lacking []*job, err error) {
 	shares, full := map[string]share{}, false
 	for i, j := range jobs {
 		had := shares[j.Region]
@@ -212,18 +269,22 @@ func (d *Decider) decide(b *Batch, jobs []*job) (taken, left []*job, err error) 
 		j.refusal = j.ctx.Err()
 		if j.refusal == nil {
 			before, began := b.size(), clock.Now()
+			b.revisions.fresh, b.revisions.lacking = j.reserved.last != 0, false
 			j.refusal = j.Decide(b)
+			if b.revisions.lacking {
+				lacking = append(lacking, j)
+			}
 			if _, refused := errors.AsType[*wire.Refusal](j.refusal); j.refusal != nil && !refused {
-				return taken, append(left, jobs[i+1:]...), j.refusal
+				return taken, append(left, jobs[i+1:]...), nil, j.refusal
 			}
 			shares[j.Region] = share{had.bytes + b.size() - before, had.time + clock.Since(began)}
 		}
 		full = j.Alone || b.Full()
 	}
-	return taken, left, nil
+	return taken, left, lacking, nil
 }
 
-func (d *Decider) commit(b *Batch) error {
+func (d *Decider) commit(b *Batch, ahead revisionRange) error {
 	entry, err := b.finish()
 	if err != nil {
 		return err
@@ -236,6 +297,10 @@ func (d *Decider) commit(b *Batch) error {
 		return ErrOvertaken
 	}
 	d.reviewer.note(b.tables)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.demand.note(b, ahead)
+	d.revisions = b.committedRevisions()
 	return nil
 }
 

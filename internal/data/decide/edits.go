@@ -228,6 +228,7 @@ func (r *run) settleAll() {
 
 // logChanges adds a version to each group that the call has changed.
 func (r *run) logChanges(call uint32) {
+	creating := r.beginCreates(call)
 	for i := range r.touched {
 		t, before, after := r.touched[i].table, &r.touched[i].before, r.touched[i].now
 		if before.Key != after.Key || before.movedTo != after.movedTo {
@@ -245,6 +246,7 @@ func (r *run) logChanges(call uint32) {
 			update = r.touched[i].update()
 		}
 		r.noteInHistory(&r.touched[i], call, appendedAt(before.Body, update))
+		r.number(&r.touched[i], creating && update.Op == record.Put)
 		if before.Exists() {
 			before.group.head.Remove(before.Current)
 			r.noteDropped(t.Name, after.ID, before.Body, after.Body)

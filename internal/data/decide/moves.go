@@ -132,6 +132,7 @@ func (r *run) beginMove(e *pb.Edit, at record.Key, keep record.KeepServer) {
 		},
 	}
 	m.ByImport, m.Request = e.ByImport, r.u.Request
+	m.Revision = r.finalRevision(record.Table{Region: up.Region, Type: e.Type}, e.Id)
 	m.Place, m.Conflict = r.u.policy(e, keep).PlaceMove(at, m.Asked)
 	if m.Conflict != nil {
 		r.attribute(m.Conflict, e)
@@ -202,6 +203,8 @@ func (b *Batch) arrive(a *pb.Arrival, trail Trail) (_ *pb.Verdict, awaits *pb.Mo
 		return verdict, nil, nil
 	case verdict.Move > m.Position || len(a.Key) == 0:
 		return nil, nil, errMoveEnded
+	case m.Revision != 0 && !b.revisions.begun: // the source has heard first that the upgrade is complete
+		return nil, nil, errStaleSettings
 	}
 	// The record may be coming back before the end of the move that took it away, and then this move has the higher position.
 	// Waiting only for lower ones keeps two records with one id, which are changing places, from waiting for each other.
@@ -253,8 +256,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	// So a record's revision, the position of its last change, rises across the move.
-	b.Entry.Position = max(b.Entry.Position, record.Position(m.Position))
+	b.skipTo(record.Position(m.Position)) // so a record's moves have rising positions
 	if rejection, err := b.tryRow(a, imprint); rejection != nil || err != nil {
 		b.Entry.Position++
 		return &pb.Verdict{Move: m.Position, Rejection: rejection}, err
@@ -286,7 +288,7 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 	mover := &Upload{Submission: m.Submission, sum: m.Sum}
 	if at >= 0 && verdict.Rejection == nil {
 		departure := &pb.Edit{Op: pb.Edit_DELETE, MovedTo: m.Target}
-		receipt, err = b.applyEdits(stepOf(m, mover.Upload.Region, departure, moveStep{revision: m.Position}), nil)
+		receipt, err = b.applyEdits(stepOf(m, mover.Upload.Region, departure, moveStep{revision: max(m.Revision, m.Position)}), nil)
 		if err != nil {
 			return nil, err
 		}

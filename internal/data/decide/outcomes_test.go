@@ -98,7 +98,9 @@ func TestTheHistorySaysWhereASeriesOfAppendsBegin(t *testing.T) {
 	var got []string
 	for _, c := range historyAfter(s, record.Position(start)) {
 		for _, note := range c.Records {
-			got = append(got, fmt.Sprint(uint64(c.Position)-start, ":", note.AppendedAt["n"]))
+			if at, appended := note.AppendedAt["n"]; appended {
+				got = append(got, fmt.Sprint(uint64(c.Position)-start, ":", at))
+			}
 		}
 	}
 	if fmt.Sprint(got) != "[1:2 2:3 3:4 5:1 6:2]" {

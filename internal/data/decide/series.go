@@ -46,6 +46,7 @@ func (r *run) applyInSeries(draft *recordDraft, editor *record.Editor, i int) (f
 		r.held += len(patch)
 		r.receipt.Changed++
 		r.noteSeriesAppends(draft, editor, patch)
+		r.numberEdit(g.table.Name, e.Id, false)
 		r.emit(g, record.Update{Op: record.Patch, ID: e.Id, Body: patch})
 	}
 	return failure

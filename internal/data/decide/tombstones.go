@@ -129,8 +129,8 @@ func (b *Batch) Forget(table record.Table, remnants []Remnant) error {
 		b.Entry.DeleteImprint(table, r.ID)
 		b.Entry.SetTombstone(table, r.ID, last.RowSum())
 		if r.MovedTo != "" {
-			// So the id's next record here has a higher revision than the last one's delete.
-			b.Entry.Position = max(b.Entry.Position, r.Position) + 1
+			b.skipTo(r.Position) // so the id's next record here has a higher position than the last one's delete
+			b.Entry.Position++
 			b.Entry.SetEnd(table, r.ID)
 		}
 	}

@@ -36,6 +36,7 @@ const (
 	historyTime, historyLogBytes, historyChanges             = 1, 2, 3
 	changePosition, changeDevice, changeRegion, changeTables = 1, 2, 3, 4
 	changeUser, changeMade, changeRecords                    = 5, 6, 7
+	changeRevision, changeCreating                           = 8, 9
 	listedType, listedGroups, listedVersions, listedCalls    = 1, 2, 3, 4
 )
 
@@ -60,6 +61,8 @@ type Applied struct {
 	Made                 []int64 // each call's time by its writer's clock, in milliseconds
 	Versions             []Logged
 	Records              []*pb.History_Record
+	Revision             uint64   // of its first call, unless that is Position
+	Creating             []uint32 // the calls that create pending records
 }
 
 // Size returns the bytes of the changes so far.
@@ -80,6 +83,14 @@ func (c *Changes) Add(a *Applied) {
 		made, last = protowire.AppendVarint(made, protowire.EncodeZigZag(ms-last)), ms
 	}
 	change = appendUnlessEmpty(change, changeMade, made)
+	if a.Revision != 0 {
+		change = appendNumber(change, changeRevision, a.Revision)
+	}
+	creating := columns[0][:0]
+	for _, call := range a.Creating {
+		creating = protowire.AppendVarint(creating, uint64(call))
+	}
+	change = appendUnlessEmpty(change, changeCreating, creating)
 	oneCall := versions[len(versions)-1].Call == 0
 	for len(versions) > 0 {
 		typ, groups, numbers, calls, rest := versions[0].Type, columns[0][:0], columns[1][:0], columns[2][:0], versions[:0]
@@ -122,6 +133,8 @@ type Call struct {
 	Made                   time.Time // by its writer's clock; zero if the writer did not say
 	Tables                 []*pb.History_Table
 	Records                []*pb.History_Record
+	Revision               uint64 // of its changes, unless their Records or Creating say otherwise
+	Creating               bool   // its puts take their revisions from a settlement
 }
 
 // Calls yields the calls of one entry that changed something, in order.
@@ -142,6 +155,8 @@ func callsOf(change *pb.History_Change) iter.Seq[Call] {
 		taken, records, made := make([]int, len(change.Tables)), change.Records, int64(0)
 		for n := range uint32(max(len(change.MadeMs), 1)) {
 			call := Call{Position: record.Position(change.Position + uint64(n)), Region: change.Region, Device: change.Device, Author: cmp.Or(change.User, change.Device)}
+			call.Revision = cmp.Or(change.Revision, change.Position) + uint64(n)
+			_, call.Creating = slices.BinarySearch(change.Creating, n)
 			if len(change.MadeMs) > 0 {
 				made += change.MadeMs[n]
 			}

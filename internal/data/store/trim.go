@@ -43,6 +43,9 @@ func (s *Shard) trim(ctx context.Context) error {
 			}
 			return nil
 		})
+		if err == nil {
+			err = s.dropSettlements(&done, horizon)
+		}
 		if err != nil {
 			return err
 		}

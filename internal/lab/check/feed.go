@@ -17,9 +17,10 @@ import (
 // Any other follows one region, and keeps its own cursor.
 type follower struct {
 	*Workload
-	who      identity
-	random   *rand.Rand
-	consumer bool
+	who       identity
+	random    *rand.Rand
+	consumer  bool
+	revisions *revisionWatch
 
 	cursor      string
 	uncommitted bool
@@ -75,6 +76,9 @@ func (f *follower) readPage(ctx context.Context, query url.Values) (page feedPag
 		minPositions[region] = f.history.lastAcked(region)
 	}
 	err = f.call(ctx, officeCall{method: http.MethodGet, path: "feed?" + query.Encode(), out: &page, final: "cursor_expired"})
+	if err == nil {
+		f.revisions.note(page.Changes)
+	}
 	return page, minPositions, err
 }
 
@@ -209,15 +213,11 @@ func (f *follower) verifyCommit(c uploadCommit, changes []feedChange) {
 			f.Violate(Feed, "%v changed %s at position %d, and %s got other changes", c.upload, e.id, c.position, f.who.device)
 		} else if wrong := f.wrongOrigin(c, e, changes[i]); wrong != "" {
 			f.Violate(Feed, "%s got the change of %s by %v at position %d with %s", f.who.device, e.id, c.upload, c.position, wrong)
-			// Only the feed tells a departure's revision, so only here can an arrival be seen to fall below it.
-			if e.movedTo != "" && changes[i].Revision >= c.beforeRevision {
-				f.Violate(Moves, "%v took the revision of %s from %d back to %d", c.upload, e.id, changes[i].Revision, c.beforeRevision)
-			}
 		}
 	}
 }
 
-// wrongOrigin says what is amiss in a change's author, time, move and revision.
+// wrongOrigin says what is amiss in a change's author, time and move.
 func (f *follower) wrongOrigin(c uploadCommit, e effect, got feedChange) string {
 	switch {
 	case got.Author != c.author:
@@ -226,10 +226,6 @@ func (f *follower) wrongOrigin(c uploadCommit, e effect, got feedChange) string 
 		return fmt.Sprintf("the time %v, not %v", got.Made, time.UnixMilli(c.madeMS))
 	case got.MovedTo != e.movedTo || got.MovedFrom != e.movedFrom:
 		return fmt.Sprintf("a move from %q to %q", got.MovedFrom, got.MovedTo)
-	case e.movedTo == "" && got.Revision != c.position:
-		return fmt.Sprint("the revision ", got.Revision)
-	case e.movedTo != "" && (got.Revision <= c.afterRevision || got.Revision >= c.beforeRevision):
-		return fmt.Sprintf("the revision %d, which is not between %d and %d", got.Revision, c.afterRevision, c.beforeRevision)
 	}
 	return ""
 }

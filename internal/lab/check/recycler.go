@@ -1,9 +1,7 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -50,22 +48,4 @@ func (r *recycler) next() *clerkUpload {
 	}
 	r.at, r.left = otherRegion(r.random, r.who.regions, r.at), r.at
 	return r.write(r.left, false, &pb.Edit{Op: pb.Edit_MOVE, Type: crateType, Id: id, MovedTo: r.at})
-}
-
-// verify checks that the id's revision rose with each change, from one record to the next too. The followers check that the feed gives these.
-func (r *recycler) verify(m model, acked []*upload) {
-	r.clerk.verify(m, acked)
-	own := slices.DeleteFunc(slices.Clone(acked), func(u *upload) bool { return u.device != r.who.device })
-	slices.SortFunc(own, func(a, b *upload) int { return cmp.Compare(a.sequence, b.sequence) })
-	var last uint64
-	for _, u := range own {
-		if len(u.receipt.Outcomes) > 0 {
-			continue
-		}
-		revision := cmp.Or(u.receipt.TargetPosition, u.receipt.Position)
-		if revision <= last {
-			r.Violate(Moves, "%v took the revision of %s from %d back to %d", u, u.edits[0].Id, last, revision)
-		}
-		last = revision
-	}
 }

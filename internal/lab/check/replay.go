@@ -28,8 +28,6 @@ type commit struct {
 	position uint64
 	madeMS   int64 // by the writer's clock; 0 if it gave none
 	effects  []effect
-	// A move's departure comes between these two in the record's own history.
-	afterRevision, beforeRevision uint64
 }
 
 // step is an upload's place in a region's order. A move has a second one, for its arrival.
@@ -54,7 +52,7 @@ type replayer struct {
 	*history
 	model
 	queues    map[string][]step // by region, what is left to replay
-	revisions map[recordName]uint64
+	positions map[recordName]uint64
 }
 
 // replay plays each region in order of position. Regions have no order between them, but for an arrival, which waits until
@@ -218,7 +216,7 @@ func (r *replayer) commit(u *upload, c commit) {
 	for _, e := range c.effects {
 		r.table(table{c.region, e.typ}).set(c.position, e.id, e.after)
 		if e.typ == parcelType && e.movedTo == "" {
-			r.revisions[e.recordName] = c.position
+			r.positions[e.recordName] = c.position
 		}
 	}
 	u.commits = append(u.commits, c)
@@ -331,14 +329,14 @@ func block(blocked map[recordName]bool, edits []*pb.Edit, outcomes []string) {
 func (r *replayer) arrive(u *upload) {
 	edit, position := u.edits[0], u.receipt.TargetPosition
 	moved, target := r.table(table{u.region, edit.Type}).rows[edit.Id], r.table(table{edit.MovedTo, edit.Type})
-	last := r.revisions[nameOf(edit)]
+	last := r.positions[nameOf(edit)]
 	switch {
 	case moved.key == "":
 		r.violate(Moves, "%v brought %s to %s, though it was not in its source", u, edit.Id, edit.MovedTo)
 	case target.rows[edit.Id].key != "":
 		r.violate(Moves, "%v replaced another %s in %s", u, edit.Id, edit.MovedTo)
 	case position <= last:
-		r.violate(Moves, "%v took the revision of %s from %d back to %d", u, edit.Id, last, position)
+		r.violate(Moves, "%v took the position of %s from %d back to %d", u, edit.Id, last, position)
 	}
 	place := placeOf(moved.key)
 	if edit.Place != nil {
@@ -346,7 +344,7 @@ func (r *replayer) arrive(u *upload) {
 	}
 	delete(target.movedTo, edit.Id)
 	arrived := effect{recordName: nameOf(edit), after: newRow(keyOf(place, edit.Id), moved.fields), movedFrom: u.region}
-	r.commit(u, commit{region: edit.MovedTo, position: position, effects: []effect{arrived}, afterRevision: last})
+	r.commit(u, commit{region: edit.MovedTo, position: position, effects: []effect{arrived}})
 	r.count("moves between regions", 1)
 }
 
@@ -366,10 +364,7 @@ func (r *replayer) depart(u *upload) (outcome string) {
 		return "a position in its target"
 	}
 	source.movedTo[edit.Id] = edit.MovedTo
-	c := commit{region: u.region, position: u.receipt.Position, beforeRevision: u.receipt.TargetPosition}
-	if len(u.commits) > 0 {
-		c.afterRevision = u.commits[0].afterRevision
-	}
+	c := commit{region: u.region, position: u.receipt.Position}
 	c.effects = []effect{{recordName: nameOf(edit), before: moved, movedTo: edit.MovedTo}}
 	r.commit(u, c)
 	held := placeOf(moved.key)

@@ -42,8 +42,9 @@ func (w *Workload) widen(ctx context.Context) (err error) {
 		who.revocation = new(revocation)
 		w.actors = append(w.actors, &suspect{w.newProbe(who, child(random)), between(random, 0, within), child(random)})
 	}
-	consumer := &follower{Workload: w, who: enrol("consumer", shared...), random: child(random), consumer: true}
-	w.actors = append(w.actors, consumer, &follower{Workload: w, who: enrol("follower", w.allRegions[0]), random: child(random)})
+	revisions := &revisionWatch{Workload: w, shown: map[changeName]shownRevision{}}
+	consumer := &follower{Workload: w, revisions: revisions, who: enrol("consumer", shared...), random: child(random), consumer: true}
+	w.actors = append(w.actors, revisions, consumer, &follower{Workload: w, revisions: revisions, who: enrol("follower", w.allRegions[0]), random: child(random)})
 	inspecting := &inspector{clerk: clerkOf(shared...), operator: child(random)}
 	w.actors = append(w.actors, inspecting, &courier{clerk: clerkOf(shared[0]), stranger: clerkOf(shared[1])})
 	w.releases = append(w.releases, inspecting.removeRules)

@@ -46,7 +46,8 @@ func TestDeletesCountAfterTwoUpgrades(t *testing.T) {
 	if must(t, err); r.Exists() {
 		t.Error("an import has revived order 2")
 	}
-	if created := site.Write(record.FleetRegion, &pb.Edit{Type: "order", Id: "again"}).Position; created <= deleted {
+	site.Write(record.FleetRegion, &pb.Edit{Type: "order", Id: "again"})
+	if created := site.Revision(record.FleetRegion, "again"); created <= deleted {
 		t.Errorf("a record in another shard has the revision %d, and the delete of its id had %d", created, deleted)
 	}
 }

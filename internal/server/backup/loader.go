@@ -22,7 +22,7 @@ const LoadPath = "/admin/v1/init/shard"
 
 // loadedShard is the answer to both.
 type loadedShard struct {
-	Position record.Position `json:"position"`
+	Revision uint64 `json:"revision"` // its highest
 }
 
 // Loader takes a backup's shards into the store of a node that is not yet part of a cluster.
@@ -64,9 +64,10 @@ func (l *Loader) held(id replica.ShardID, index uint64) (loadedShard, error) {
 		return loadedShard{}, err
 	}
 	if shard.Applied() != index {
-		err = wire.Refuse(record.CodePrecondition, "its shard %d is at entry %d, and the cluster starts at %d", id, shard.Applied(), index)
+		return loadedShard{}, wire.Refuse(record.CodePrecondition, "its shard %d is at entry %d, and the cluster starts at %d", id, shard.Applied(), index)
 	}
-	return loadedShard{shard.Counters().Position}, err
+	revision, err := shard.HighestRevision()
+	return loadedShard{revision}, err
 }
 
 func (l *Loader) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -134,7 +134,7 @@ func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cl
 						return err
 					}
 					mu.Lock()
-					genesis.Floor = max(genesis.Floor, uint64(loaded.Position))
+					genesis.Floor = max(genesis.Floor, loaded.Revision)
 					mu.Unlock()
 				}
 				return nil

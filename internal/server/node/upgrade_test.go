@@ -4,10 +4,12 @@ package node_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/office"
 )
 
 // mixed is a cluster whose nodes may each run another release.
@@ -62,6 +65,27 @@ func (m *mixed) work(name string) {
 	m.ok("office", "delete", "south", "order", name+"-deleted")
 }
 
+// reuse creates and deletes one id in several regions, and checks that revisions give all its changes so far in their order.
+func (m *mixed) reuse() {
+	regions := []string{"north", "south", "east", "west"}
+	for _, region := range regions {
+		m.ok("office", "put", region, "reused", "1", "{}")
+		m.ok("office", "delete", region, "reused", "1")
+	}
+	var changes []office.FeedChange
+	for line := range strings.Lines(m.ok("office", "feed", "--type", "reused", "--json")) {
+		if c := new(office.FeedChange); json.Unmarshal([]byte(line), c) == nil && c.ID != "" {
+			changes = append(changes, *c)
+		}
+	}
+	slices.SortFunc(changes, func(a, b office.FeedChange) int { return cmp.Compare(a.Revision, b.Revision) })
+	for i := range max(len(changes), 2*len(regions)) {
+		if i >= len(changes) || changes[i].Region != regions[i/2%len(regions)] || (changes[i].Op == "put") != (i%2 == 0) {
+			m.t.Fatalf("by revision, change %d is out of order: %+v", i, changes)
+		}
+	}
+}
+
 func (m *mixed) hasUpgradedWith(names ...string) {
 	eventually(m.t, func() string {
 		if !status(m.t, m.Cluster).Upgraded {
@@ -90,9 +114,12 @@ func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testi
 			}
 		}
 		m.work(fmt.Sprint(i))
+		m.reuse()
 		m.roll(thisRelease, i)
 	}
+	m.reuse()
 	m.hasUpgradedWith("0", "1", "2")
+	m.reuse()
 
 	m.restart(released, 2)
 	awaitLog(t, m.Cluster, 2, "has format 5, and this release reads format 4")

@@ -34,6 +34,8 @@ type shardFeed struct {
 	Size     int
 	Position record.Position // reached
 	More     bool
+
+	pending []pendingChange
 }
 
 var errExpired = wire.Refuse(wire.CodeCursorExpired,
@@ -41,10 +43,8 @@ var errExpired = wire.Refuse(wire.CodeCursorExpired,
 
 func (s *Server) feedOn(ctx context.Context, local *route.Local, q feedQuery) (shardFeed, error) {
 	if q.Through == 0 || local.Counters().Position < max(q.Through, q.After) {
-		ctx, cancel := context.WithTimeout(ctx, route.Timeout)
-		defer cancel()
-		if err := s.host.Barrier(ctx, replica.ShardID(local.ID())); err != nil {
-			return shardFeed{}, wire.Refuse(wire.CodeUnavailable, "a replica is behind: %v", err)
+		if err := s.catchUp(ctx, local); err != nil {
+			return shardFeed{}, err
 		}
 	}
 	shows, err := s.open(q.View)
@@ -56,7 +56,17 @@ func (s *Server) feedOn(ctx context.Context, local *route.Local, q feedQuery) (s
 			return shardFeed{}, err
 		}
 	}
-	return readChanges(local.Shard, q, shows)
+	return readChanges(local.Shard, q, shows, func(through record.Position) error { return s.awaitSettlement(ctx, local, through) })
+}
+
+// catchUp returns once a replica has all that was committed before the call.
+func (s *Server) catchUp(ctx context.Context, local *route.Local) error {
+	ctx, cancel := context.WithTimeout(ctx, route.Timeout)
+	defer cancel()
+	if err := s.host.Barrier(ctx, replica.ShardID(local.ID())); err != nil {
+		return wire.Refuse(wire.CodeUnavailable, "a replica is behind: %v", err)
+	}
+	return nil
 }
 
 // awaitMoves waits for the end of the moves that have begun. Until then their records may be in both regions, and the history does not say so.
@@ -79,7 +89,7 @@ func awaitMoves(ctx context.Context, shard *store.Shard, shows func(region, typ 
 	}
 }
 
-func readChanges(shard *store.Shard, q feedQuery, shows func(region, typ string) bool) (shardFeed, error) {
+func readChanges(shard *store.Shard, q feedQuery, shows func(region, typ string) bool, awaitSettlement func(record.Position) error) (shardFeed, error) {
 	counters := shard.Counters()
 	out := shardFeed{Position: counters.Position}
 	if q.After > counters.Position {
@@ -104,6 +114,9 @@ func readChanges(shard *store.Shard, q feedQuery, shows func(region, typ string)
 		}
 		return nil
 	})
+	if readErr == nil {
+		readErr = out.settle(shard, awaitSettlement)
+	}
 	// Checked last, since a trim may have removed history while it was being read.
 	missed, err := shard.Missed(q.After, shows)
 	if err == nil && missed {
@@ -133,8 +146,9 @@ func (f *shardFeed) add(shard *store.Shard, call store.Call, committed time.Time
 			f.Changes = append(f.Changes, FeedChange{
 				Region: call.Region, Type: table.Type, Update: updateOf(u), AppendedAt: note.GetAppendedAt(),
 				MovedTo: note.GetMovedTo(), MovedFrom: note.GetMovedFrom(), Previous: previousOf(note),
-				Writer: call.Device, Author: call.Author, Time: committed, Made: plausible(call.Made), Position: call.Position, Revision: cmp.Or(record.Position(note.GetRevision()), call.Position),
+				Writer: call.Device, Author: call.Author, Time: committed, Made: plausible(call.Made), Position: call.Position,
 			})
+			f.number(call, u, note)
 			f.Size += updateSize(u) + len(note.GetPrevious())
 		}
 	}

@@ -2,9 +2,11 @@ package office
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,13 +69,12 @@ func moves(u user) {
 	changes, _ := u.drain("&type=moving", "")
 	byRevision := map[uint64]FeedChange{}
 	for _, c := range changes {
-		byRevision[uint64(c.Revision)] = c
+		byRevision[c.Revision] = c
 	}
 	var story []string
-	for revision := uint64(0); len(story) < len(byRevision); revision++ {
-		if c, ok := byRevision[revision]; ok {
-			story = append(story, c.Op+" "+c.Region+c.MovedTo+c.MovedFrom)
-		}
+	for _, revision := range slices.Sorted(maps.Keys(byRevision)) {
+		c := byRevision[revision]
+		story = append(story, c.Op+" "+c.Region+c.MovedTo+c.MovedFrom)
 	}
 	const want = "put m0,delete m0m1,put m1m0,patch m1,delete m1m2,put m2m1,patch m2,delete m2m3,put m3m2,patch m3,delete m3m0,put m0m3,patch m0"
 	if got := strings.Join(story, ","); got != want {

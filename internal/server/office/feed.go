@@ -42,7 +42,7 @@ type FeedChange struct {
 	Time       time.Time         `json:"time"`
 	Made       time.Time         `json:"made,omitzero"` // by the tablet's clock
 	Position   record.Position   `json:"position"`
-	Revision   record.Position   `json:"revision"` // rises with each change of the record, in whichever region
+	Revision   uint64            `json:"revision"` // rises with each change of the record, in whichever region
 }
 
 // Previous is what a change has replaced: the fields that it changed, or all of a deleted record's.

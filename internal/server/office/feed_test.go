@@ -22,7 +22,7 @@ func TestAFeedReadOutlivesItsReplica(t *testing.T) {
 	_, err := readChanges(replica, feedQuery{Limit: 1}, func(_, _ string) bool {
 		s.Check(replica.Destroy())
 		return true
-	})
+	}, nil)
 	if !errors.Is(err, store.ErrGone) {
 		t.Errorf("got %v", err)
 	}

@@ -548,7 +548,7 @@ components:
         time: &time {type: string, format: date-time}
         made: {type: string, format: date-time, description: When the tablet's user saved it by the tablet's clock.}
         position: *position
-        revision: {type: integer, description: Rises with every change of the record and across its moves. A new record starts above every acknowledged delete of its id in any region.}
+        revision: {type: integer, format: int64, description: Rises with every change of the record and across its moves. A new record starts above every delete of its id that had been acknowledged or seen in any region.}
         moved_to: {type: string, description: Of a delete that is the start of a move.}
         appended_at:
           description: By field, the index of the first item of `appended`. Left out for changes that release 0.3.0 or earlier committed.

@@ -31,6 +31,7 @@ type operations struct {
 	groups       operation[record.Table, Groups]
 	group        operation[groupQuery, Catchup]
 	feed         operation[feedQuery, shardFeed]
+	settleNew    operation[record.Position, struct{}]
 	conflict     operation[conflictName, *pb.Conflict]
 	sides        operation[conflictName, Sides]
 	currentSide  operation[sideQuery, Sides]
@@ -61,6 +62,7 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		groups:          onReplica(router, "groups", s.groupsOn),
 		group:           onReplica(router, "group", s.groupOn),
 		feed:            callOf[feedQuery, shardFeed](route.OnHolder(router, methodPrefix+"feed", handlerOf(s.feedOn))),
+		settleNew:       callOf[record.Position, struct{}](route.OnLeader(router, methodPrefix+"settle-new", handlerOf(decideSettlement))),
 		conflict:        onReplica(router, "conflict", conflictOn),
 		sides:           onReplica(router, "sides", sidesOn),
 		currentSide:     onReplica(router, "current-side", currentSideOn),

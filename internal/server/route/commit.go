@@ -11,13 +11,14 @@ import (
 // Commit is Upload for an operation that already runs on the shard's leader, and has had Leader.Decode decode the uploads.
 // A decider sees only its own shard, so the steps around it do what involves others.
 func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) (receipts []*pb.Receipt, err error) {
+	upgraded := r.cluster.AtLeast(5) // see oldrevisions.go
 	// These may wait for long, so they come before the records are read ahead and hold memory.
 	err = runSteps(ctx, local, uploads, r.checkSpace, r.holdImports, r.markFamiliar, r.referFor, r.awaitBackup, r.placeAboveDeletes)
 	if err != nil {
 		return nil, err
 	}
 	defer func() {
-		if err != nil { // it may have come after a delete
+		if err != nil && !upgraded { // it may have come after a delete
 			local.floorDue.Store(true)
 		}
 	}()
@@ -28,8 +29,8 @@ func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upl
 		return nil, err
 	}
 	receipts, err = r.finishMoves(ctx, local, uploads, decide, receipts)
-	if err != nil {
-		return nil, err
+	if err != nil || upgraded {
+		return receipts, err
 	}
 	return receipts, r.noteDeletes(ctx, local, uploads[:len(receipts)])
 }

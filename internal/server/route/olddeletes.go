@@ -65,7 +65,7 @@ func (r *Router) NoteOldDeletes(ctx context.Context, local *Local) error {
 	if err := commit(false); err != nil {
 		return err
 	}
-	if err := r.floor.Raise(ctx, uint64(through)); err != nil { // see revisions.go
+	if err := r.floor.Raise(ctx, uint64(through)); err != nil { // see oldrevisions.go
 		return err
 	}
 	err := local.LoggedDeletes(ctx, through, func(table record.Table, id string) error {

@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -46,8 +47,8 @@ func TestARecordOutranksTheDeleteOfItsIDInAnyRegion(t *testing.T) {
 	})
 }
 
-// The meta shard is away when the delete commits, so its request ends before the floor has risen.
-func TestARecordOutranksADeleteThatWasNeverAcknowledged(t *testing.T) {
+// The meta shard is away when the delete commits, and so cannot be told of it.
+func TestARecordOutranksADeleteThatTheMetaShardMissed(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	const shards = 8
@@ -68,14 +69,15 @@ func TestARecordOutranksADeleteThatWasNeverAcknowledged(t *testing.T) {
 	leader, token := node(placement.ShardOf(busy, shards)), s.Token("tablet")
 	for _, leaderFails := range []bool{false, true} {
 		story{writer: s.writer()}.hurry(busy)
-		created := s.Write(busy, order(pb.Edit_PUT, "1")).Position
+		s.Write(busy, order(pb.Edit_PUT, "1"))
+		s.Revision(busy, "1") // which settles it
 		must(t, s.Kill(node(0)))
 		request, err := http.NewRequestWithContext(s.Ctx, http.MethodDelete, "https://"+s.Addrs()[leader]+"/v1/tables/"+busy+"/order/records/1", nil)
 		must(t, err)
 		request.Header.Set("Authorization", "Bearer "+token)
 		impatient := http.Client{Transport: &http.Transport{TLSClientConfig: s.TLS()}, Timeout: 2 * time.Second}
-		if response, err := impatient.Do(request); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
-			t.Fatal("the delete was acknowledged")
+		if response, err := impatient.Do(request); err == nil {
+			must(t, response.Body.Close())
 		}
 		if leaderFails {
 			must(t, errors.Join(s.Kill(leader), s.Start(leader)))
@@ -84,11 +86,67 @@ func TestARecordOutranksADeleteThatWasNeverAcknowledged(t *testing.T) {
 		if left := s.Office("/v1/tables/" + busy + "/order/records"); strings.Contains(left, `"id"`) {
 			t.Skip("the node was too slow to commit the delete while its settings counted as current")
 		}
-		probes := 0
-		s.Eventually("a new record outranks the delete", func() bool {
-			probes++
-			time.Sleep(100 * time.Millisecond) // or the probes alone would get the shard there
-			return s.Write(quiet, order(pb.Edit_PUT, fmt.Sprint("new", probes))).Position > created+1
-		})
+		s.Write(quiet, order(pb.Edit_PUT, "1"))
+		if created, deleted := s.Revision(quiet, "1"), s.Revision(busy, "1"); created <= deleted {
+			t.Errorf("the new record has the revision %d, and the delete %d", created, deleted)
+		}
+		s.Write(quiet, order(pb.Edit_DELETE, "1"))
+	}
+}
+
+// Each deleter hangs up at another moment, and the id is used again as soon as a read shows it to be free.
+func TestARecordOutranksADeleteThatHasOnlyBeenRead(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const tries = 1500
+	s := story{writer: newSite(t, localcluster.Options{Nodes: 1, Shards: 16}).writer()}
+	var records []*pb.Edit
+	for id := range tries {
+		records = append(records, order(pb.Edit_PUT, fmt.Sprint(id)))
+	}
+	s.Write("south", records...)
+	s.Revision("south", "0") // which settles them, so that a delete commits at once
+	for id := range tries {
+		s.hurry("south")
+		path := fmt.Sprint("/v1/tables/south/order/records/", id)
+		deleter, err := tls.Dial("tcp", s.Addrs()[0], s.TLS())
+		must(t, err)
+		_, err = fmt.Fprintf(deleter, "DELETE %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", path, s.token)
+		time.Sleep(time.Duration(id%10) * 200 * time.Microsecond)
+		must(t, errors.Join(err, deleter.Close()))
+		for range 20 {
+			if strings.Contains(s.ask(http.MethodGet, path, ""), "not_found") {
+				s.Write("north", records[id])
+				break
+			}
+		}
+	}
+	creates, deletes := s.Revisions("north"), s.Revisions("south")
+	if len(creates) == 0 {
+		t.Skip("every deleter hung up too early")
+	}
+	for id, created := range creates {
+		if created <= deletes[id] {
+			t.Errorf("record %s has the revision %d, and the delete before it %d", id, created, deletes[id])
+		}
+	}
+}
+
+func TestOtherShardsCallsShowInNoPositionOrRevision(t *testing.T) {
+	t.Parallel()
+	s := story{writer: newSite(t, localcluster.Options{Nodes: 1, Shards: 16}).writer(), id: "1"}
+	before := s.Write("north", order(pb.Edit_PUT, "2")).Position
+	for range 130 {
+		s.set("south", "1")
+		s.remove("south")
+	}
+	sent := time.Now()
+	if after := s.Write("north", order(pb.Edit_PUT, "3")).Position; after > before+8 {
+		t.Errorf("writes in south have taken north's position from %d to %d", before, after)
+	}
+	// South's ranges, laid end to end, would come to half a second.
+	revision := time.UnixMicro(int64(s.Revision("north", "3")))
+	if revision.Before(sent) || time.Until(revision) > 20*time.Millisecond {
+		t.Errorf("a record of %v has a revision that tells more than the time: %v", sent, revision)
 	}
 }

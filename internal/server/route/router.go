@@ -61,7 +61,7 @@ type Router struct {
 	builds  *semaphore.Weighted
 	staged  *semaphore.Weighted
 	moves   mover
-	floor   *cluster.Floor // see revisions.go
+	floor   *cluster.Floor
 	replies *replycache.Cache
 	upload  *Op[*pb.UploadCall, *pb.UploadReply]
 
@@ -73,7 +73,8 @@ type Router struct {
 type Local struct {
 	*store.Shard
 	*decide.Decider
-	floorDue atomic.Bool // see catchUpFloor
+	floorDue  atomic.Bool // see catchUpFloor
+	reserving atomic.Bool // its upkeep is reserving revisions
 }
 
 // New returns a router. Call it before the transport starts.
@@ -86,6 +87,7 @@ func New(config Config) *Router {
 	r.Reading = func(*auth.Grant) {}
 	r.staged = semaphore.NewWeighted(MaxStaged)
 	r.floor = cluster.NewFloor(r.cluster)
+	r.leader.Reserve = r.floor.Reserve
 	r.registerMoves()
 	r.replies = r.newReplyCache(config.Memory, config.Metrics)
 	r.transport.HandleStream(tablesMethod, r.serveTablesToPeer)

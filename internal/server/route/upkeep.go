@@ -18,19 +18,35 @@ const (
 	upkeepPeriod  = time.Second
 	movesAtOnce   = 16
 	resumeTimeout = 20 * time.Second
+	// New records are settled once in so many periods, in all shards at once, so that they share one commit in the meta shard.
+	settlePeriods = 10
 )
 
 // Run does the work that no request waits for in the shards that this node leads, until ctx ends: it ends the moves that a crash,
-// a restore or an absent target has interrupted, raises the floor past deletes that were, and converts the first release's receipts.
+// a restore or an absent target has interrupted, reserves revisions, and converts the first release's receipts.
 func (r *Router) Run(ctx context.Context) {
 	var shards sync.WaitGroup
 	defer shards.Wait()
 	var busy sync.Map
-	converted, led := map[*Local]bool{}, map[replica.ShardID]bool{}
+	converted, led := map[*Local]bool{}, map[replica.ShardID]*Local{}
+	periods := 0
 	loops.Every(ctx, upkeepPeriod, nil, func(ctx context.Context) {
+		periods++
 		for _, id := range r.Shards() {
 			leading := r.host.Leading(id)
-			led[id] = led[id] && leading
+			if local := led[id]; local != nil && !leading {
+				local.Resign()
+				delete(led, id)
+			}
+			if local := led[id]; local != nil && !local.reserving.Load() {
+				if reserve := local.ReserveAhead(periods%settlePeriods == 0); reserve != nil {
+					local.reserving.Store(true)
+					shards.Go(func() {
+						defer local.reserving.Store(false)
+						_ = reserve(ctx) // whoever needs a revision sooner than the next try will reserve it, and hear why not
+					})
+				}
+			}
 			if _, working := busy.Load(id); working || !leading {
 				continue
 			}
@@ -44,8 +60,8 @@ func (r *Router) Run(ctx context.Context) {
 				slog.Warn("cannot read a shard's unfinished moves, and will try again", "shard", id, "cause", err)
 				continue
 			}
-			if !led[id] {
-				led[id] = true
+			if led[id] == nil {
+				led[id] = local
 				local.floorDue.Store(true)
 			}
 			if convert := !converted[local]; convert || len(moves) > 0 || local.floorDue.Load() {

@@ -80,7 +80,7 @@ func TestWideSeedsKeepEveryPromise(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{9, 10, 11} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			keepsPromises(t, Options{Seed: seed, Wide: true}, "office receipts", "office reads", "feed changes compared", "moves between regions", "outcome: aborted", "files compared", "rules added", "refused as revoked",
+			keepsPromises(t, Options{Seed: seed, Wide: true}, "office receipts", "office reads", "feed changes compared", "creates compared with deletes", "moves between regions", "outcome: aborted", "files compared", "rules added", "refused as revoked",
 				"ids used again", "single-record writes", "conflicts resolved", "mirrored tables compared", "watermarks compared")
 		})
 	}

@@ -9,20 +9,21 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
-// A revision is a position, and each shard counts its own. A reader of the feed that keeps one row for each id needs a record's
-// revisions to be above the delete of the id's last record, in whichever region that was. So a delete is acknowledged only once
-// the cluster's floor has reached its position, and a create gets a position above the floor.
-//
-// Others can see a delete that is never acknowledged, because its link or its leader has failed. The shard's upkeep raises the floor for that.
+// Beside nodes of 0.4.0 a revision is a position, so decide/revisions.go does not apply until the upgrade is complete. Meanwhile
+// a delete is acknowledged only once the cluster's floor has reached its position, and a create gets a position above the floor.
+// A delete whose request has failed is left to the shard's upkeep.
 
 // placeAboveDeletes has the uploads decided above every acknowledged delete, if they may create a record.
 func (r *Router) placeAboveDeletes(ctx context.Context, _ *Local, uploads []*decide.Upload) error {
-	if !slices.ContainsFunc(uploads, (*decide.Upload).MayCreate) {
+	if r.cluster.AtLeast(5) || !slices.ContainsFunc(uploads, (*decide.Upload).MayCreate) {
 		return nil
 	}
 	floor, err := r.floor.Get(ctx)
 	if err != nil {
 		return wire.Refuse(wire.CodeUnavailable, "a new record's revision cannot be settled: %v", err)
+	}
+	if r.cluster.AtLeast(5) { // the floor may be no position any more
+		return nil
 	}
 	for _, u := range uploads {
 		u.After = record.Position(floor)
