@@ -231,9 +231,7 @@ func (m *model) depends(s *server, earlier, c *call, inDoubt bool) (may, must bo
 			}
 		}
 	}
-	// A call that would take an id cannot make up for its delete in another region, nor after a restore, when it has been sent already.
-	needsID := allows("needs-id") && c.recreates(earlier) && (m.restored.has(earlier.number) || earlier.region != c.region || s.mayHaveFollowed(c))
-	return may || needsID || s.mayFollow(earlier, c) || s.follows(earlier, c, (*edit).mayCreate) || inDoubt && c.sharesID(earlier, (*edit).guards), must
+	return may || s.mayFollow(earlier, c) || s.follows(earlier, c, (*edit).mayCreate) || inDoubt && c.sharesID(earlier, (*edit).guards), must
 }
 
 // surelyGuards reports whether a later edit depends on a guard by any reading of the manual.

@@ -106,6 +106,7 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 				}
 				switch {
 				case problem.call != c.number:
+				case len(c.edits) == 1 && t.lost(c.edits[0]) != 0 && problem.edit.values == values{}: // nothing of it was left to offer again
 				case problem.Code == "moved" || problem.Code == "rule" || problem.Code == "aborted" && t.onlyAborted(c) && p.model.behindStranded(w, &t.queue, c):
 					return failf("office-unaware-"+problem.Code, "%v has failed as %s, and is not among the office's refused calls: %+v", c, problem.Code, refused)
 				case (problem.Code == "deleted" || problem.Code == "changed") && !slices.ContainsFunc(conflicts, isConflict):

@@ -98,7 +98,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		// "It never reaches another record that has taken the id."
 		may, must = may && !v.synced.has(n) || slices.Contains(m.startsIn(&w.server, c), s.region), false
 	}
-	found := s.base.content.exists() && first.seen.exists() && s.who == w.now[i].at(s.version).owner(c.region) && !v.shows(i, s.region)
+	found := s.base.content.exists() && first.seen.exists() && s.who == w.now[i].at(s.version).owner(c.region) && !v.shows(i, s.region) && !m.awaitsArrival(w.now[i], first)
 	must = must || found && (v.unsaved&v.synced).has(n) && o == nil && c.edits[0].op != client.OpMove && c.retries&s.holds == 0 && s.content.exists()
 	// A call that another copy of the store has saved is still unsaved in this one.
 	unaware := (v.inherited & v.unsaved).has(n)
@@ -131,7 +131,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		}
 	}
 	// A call that may or may not be laid, and changes nothing, would only double the ways.
-	if changed := s != before; !s.holds.has(n) && (changed || must && s.content.exists()) {
+	if changed := s != before; !s.holds.has(n) && (changed || must && (s.content.exists() || s.base.content.exists())) {
 		s.laid |= one(n)
 	}
 	return s
@@ -141,7 +141,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 func (s *showing) counts(e *edit, v *view, ch *choices) bool {
 	replaced := s.content[number] != s.base.content[number] && e.op == client.OpAdd || s.content[list] != s.base.content[list] && e.op == client.OpAppend
 	c := e.call
-	return ch.allowed(s.holds&(c.retries|one(c.number)) != 0, replaced || s.holds&(c.retries&v.sent|one(c.number)) == 0)
+	return ch.allowed(s.holds&(c.retries|one(c.number)) != 0, replaced || !s.base.content.exists() || s.holds&(c.retries&v.sent|one(c.number)) == 0)
 }
 
 // shows reports whether an id is shown in a region other than this one.
@@ -242,7 +242,7 @@ func (m *model) mayBe(state client.State, v *view, at ref, s showing) bool {
 		}
 	}
 	changed := s.content != s.base.content || s.region != s.from
-	pending := here&v.unsaved != 0 || changed && s.laid&v.unsaved != 0
+	pending := here&v.unsaved&(s.laid|s.holds) != 0 || changed && s.laid&v.unsaved != 0
 	problemHere, problemAnywhere := false, false
 	for _, p := range v.problems {
 		problemHere = problemHere || !p.resolved && p.edit.ref == at
@@ -315,9 +315,11 @@ func (m *model) lastKnown(w *world, v *view, e *edit, f fates) (all []showing) {
 				continue
 			}
 			ways := []showing{{base: base{content: cell.content, who: cell.identity, holds: past.holds}, content: cell.content}}
-			for n := range m.touching(e.call.after&v.live()&^past.holds, e.id).each() {
+			for n := range m.touching(e.call.after&^past.holds, e.id).each() {
 				ways = spread(ways, func(s showing, ch *choices) showing {
-					s.content, s.laid = m.lay(m.calls[n].edits, e.id, s.content, f, ch), s.laid|one(n)
+					if ch.allowed(true, !v.live().has(n)) {
+						s.content, s.laid = m.lay(m.calls[n].edits, e.id, s.content, f, ch), s.laid|one(n)
+					}
 					return s
 				})
 			}

@@ -284,6 +284,12 @@ func (w *writer) queue(e *editRow) (rejection *pb.Error) {
 	const travels = "SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ?2 AND id = ?3 AND (region, goes_to, origin) IS NOT (?1, ?1, NULL)"
 	if e.base != 0 && e.goesTo == "" && w.number(travels, e.name()) == 1 {
 		e.goesTo = e.Region // its base may have edits of the other regions, whatever becomes of those that link them now
+		const last = "SELECT goes_to, op FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND " + isShown + " AND " + isUnanswered + " ORDER BY number DESC LIMIT 1"
+		for earlier := range w.rows(last, e.name()) {
+			if before != "" && earlier.ColumnInt(1) != int(pb.Edit_MOVE) { // a sync may have found where its record has gone
+				e.goesTo = cmp.Or(earlier.ColumnText(0), e.Region)
+			}
+		}
 	}
 	w.insert(e)
 	return rejection

@@ -112,6 +112,7 @@ type view struct {
 	through int64        // start has the edits up to this one in it
 	group   device.Group // that start is from, if any
 	left    device.Group // a receipt has said that the record had left by then
+	movedTo *view        // where a move that is laid has taken the record
 	blurred bool         // start has unanswered edits in it
 	here    bool         // the record has not left the region, as far as the store knows
 }
@@ -119,7 +120,7 @@ type view struct {
 // restart has the view show another record, or none.
 func (v *view) restart(r record.Record, through int64) {
 	v.set(r)
-	v.start, v.laid, v.through, v.here, v.blurred, v.group = r, nil, through, r.Exists(), false, device.Group{}
+	v.start, v.laid, v.through, v.here, v.blurred, v.group, v.movedTo = r, nil, through, r.Exists(), false, device.Group{}, nil
 }
 
 // lacking returns as much of an edit as the view lacks. An add that has applied without a receipt may be in the copy, and is then laid
@@ -194,6 +195,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 			if e.Op == pb.Edit_MOVE {
 				leaving[e.number+1] = *v
 				v.restart(record.Record{}, 0)
+				v.movedTo = o.views[e.MovedTo]
 			}
 		}
 	}
@@ -216,8 +218,13 @@ func (o overlay) viewOf(e *editRow) *view {
 			return first
 		}
 	}
-	if !first.here && !first.exists() && (second.here || second.exists()) {
-		return second
+	for _, v := range []*view{first, second, o.views[e.Region]} {
+		for hops := 0; v.movedTo != nil && !v.exists() && e.SeenPlace != nil && hops < maxHops; hops++ {
+			v = v.movedTo
+		}
+		if v.here || v.exists() {
+			return v
+		}
 	}
 	return first
 }

@@ -40,6 +40,7 @@ type blocked struct {
 	origin string // the region that the call was made for, if it has followed its record since
 	after  int64
 	sent   bool // also those in uploads, which have waited for this outcome since a restore
+	stayed bool // others are not known to have moved the record, so a move into its region brings another
 	only   bool // only those that would take the record away from another region
 }
 
@@ -372,6 +373,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	reoffered := v.answered.Upload != nil && v.answered.Upload.Reoffered
 	again := e.origin != "" || reoffered
 	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
+	b.stayed = e.origin == "" && e.goesTo == e.MovedTo
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.goesTo != "" {
@@ -390,8 +392,7 @@ func (v *verdicts) rejectDependents() {
 	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + `
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
-		// A move into the region brings another record, unless the failed call has followed its own there.
-		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6 OR ?7 != '') AND ` + waiting +
+		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6 OR NOT ?9) AND ` + waiting +
 		// Before a restore, they may have followed the record elsewhere.
 		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
 	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
@@ -404,7 +405,7 @@ func (v *verdicts) rejectDependents() {
 				continue
 			}
 			searched[kind] = b.after
-			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE)) {
+			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed) {
 				call := r.ColumnInt64(0)
 				if at, found := slices.BinarySearch(calls, call); !found {
 					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName
