@@ -93,6 +93,13 @@ func (v *values) each() iter.Seq2[slot, string] {
 	}
 }
 
+func (v *values) slots() (filled set) {
+	for s := range v.each() {
+		filled |= one(int(s))
+	}
+	return filled
+}
+
 // content is a record. Every record has a place, so the zero value is no record.
 type content = values
 

@@ -20,7 +20,7 @@ type fates struct {
 type expectation struct {
 	records []content
 	thinned bool
-	wished  set // the slots that failed calls have set
+	wished  set // the slots that failed calls have changed
 }
 
 func (x expectation) some(is func(content) bool) bool { return slices.ContainsFunc(x.records, is) }
@@ -53,7 +53,9 @@ func (m *model) expects(e *edit, f fates) expectation {
 		x.records = x.thin(append(x.records, m.replay(e, b, f, &x)...))
 		for n := range ((b.laid | b.holds) & (f.failed | f.unsure)).each() {
 			for _, failed := range m.calls[n].edits {
-				if failed.id == e.id {
+				if failed.id == e.id && failed.grows() {
+					x.wished |= failed.values.slots()
+				} else if failed.id == e.id {
 					x.wished |= failed.sets()
 				}
 			}
@@ -104,7 +106,7 @@ func (m *model) replay(e *edit, b base, f fates, x *expectation) []content {
 	// Only a restore can undo a call that the copy held. The copy cannot tell what lay beneath.
 	for n := range (b.holds & e.call.after & (f.failed | f.unsure)).each() {
 		records = spread(x.thin(records), func(record content, ch *choices) content {
-			if m.calls[n].touches(e.id) && ch.allowed(true, f.unsure.has(n) || allows("own-conflict")) {
+			if m.calls[n].touches(e.id) && ch.allowed(true, f.unsure.has(n)) {
 				return m.takeBack(m.calls[n], e, record, b, f, ch)
 			}
 			return record
@@ -154,13 +156,27 @@ func (m *model) uncover(c *call, later *edit, record content, b base, f fates, c
 	return record
 }
 
-// takeBack is uncover for a call whose adds and appends the record holds.
-func (m *model) takeBack(c *call, later *edit, record content, b base, f fates, ch *choices) content {
-	record = m.uncover(c, later, record, b, f, ch)
+// takeBack is uncover for a call that the record holds, with the store's later calls on top of it.
+func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch *choices) content {
+	record := m.uncover(c, later, held, b, f, ch)
+	uncovered := record
 	for _, e := range slices.Backward(c.edits) {
 		for s, value := range e.values.each() {
-			if e.id == later.id && e.grows() && s != place {
+			if e.id == later.id && e.grows() && s != place && uncovered[s] == held[s] {
 				record[s] = shrunk(s, record[s], value, e.seen[s] == "")
+			}
+		}
+	}
+	for n := range (b.holds & later.call.after &^ (one(c.number+1) - 1)).each() {
+		for _, e := range m.calls[n].edits {
+			for s := range slots {
+				switch {
+				case e.id != later.id || !record.exists() || !held.exists():
+				case e.sets().has(int(s)) || e.op == client.OpPut && s != place:
+					record[s], uncovered[s] = held[s], held[s]
+				case uncovered[s] != held[s]:
+					record[s] = e.alone(record)[s]
+				}
 			}
 		}
 	}

@@ -243,6 +243,8 @@ func (m *model) surelyGuards(s *server, guard, later *edit) bool {
 		return false // a rival had made the same move, so this one has moved nothing
 	case guard.region == later.region, guard.op == client.OpMove && guard.to == later.region:
 		return true
+	case m.restored.has(guard.call.number) && s.outcomes[guard.call.number] == nil:
+		return false // it has failed in a history in which the two regions need not have shared the record
 	}
 	// In different regions, both authors must have seen the record.
 	blind := func(b base) bool { return !b.content.exists() }

@@ -85,11 +85,15 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 	for _, t := range p.tablets {
 		f.unsure |= t.dropped() | t.parked
 	}
-	expects := func(e *edit) expectation { return p.model.expects(e, f) }
+	// A put may go as a patch of what it changes, and values that have lost are not offered again.
+	mayLack := func(e *edit, s slot) bool {
+		return slices.ContainsFunc(p.tablets, func(t *tablet) bool { return t.lost(e).has(int(s)) }) ||
+			e.op == client.OpPut && (e.values[s] == e.seen[s] || p.model.expects(e, f).mayHave(s, e.values[s]))
+	}
 	for _, c := range p.model.calls {
 		listings := 0
 		for _, r := range refused {
-			if r.lists(c, expects) {
+			if r.lists(c, mayLack) {
 				listings++
 			}
 		}
@@ -106,7 +110,6 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 				}
 				switch {
 				case problem.call != c.number:
-				case len(c.edits) == 1 && t.lost(c.edits[0]) != 0 && problem.edit.values == values{}: // nothing of it was left to offer again
 				case problem.Code == "moved" || problem.Code == "rule" || problem.Code == "aborted" && t.onlyAborted(c) && p.model.behindStranded(w, &t.queue, c):
 					return failf("office-unaware-"+problem.Code, "%v has failed as %s, and is not among the office's refused calls: %+v", c, problem.Code, refused)
 				case (problem.Code == "deleted" || problem.Code == "changed") && !slices.ContainsFunc(conflicts, isConflict):
@@ -136,7 +139,7 @@ func (m *model) behindStranded(w *world, q *queue, c *call) (stranded bool) {
 }
 
 // lists reports whether this is a call, whole and under its author. A put, or a move that a rival has made too, may be there as a patch of what it changes.
-func (r *refusedCall) lists(c *call, expects func(*edit) expectation) bool {
+func (r *refusedCall) lists(c *call, mayLack func(*edit, slot) bool) bool {
 	if r.Author != c.author || r.Made.UnixMilli() != c.made.UnixMilli() || len(r.Edits) != len(c.edits) {
 		return false
 	}
@@ -151,7 +154,7 @@ func (r *refusedCall) lists(c *call, expects func(*edit) expectation) bool {
 			if stored(got[s]) == stored(value) && !unremoved || slot(s) == place && (value == "" || value == e.seen[s]) {
 				continue
 			}
-			if e.op != client.OpPut || got[s] != "" || value != e.seen[s] && !expects(e).mayHave(slot(s), value) {
+			if got[s] != "" || !mayLack(e, slot(s)) {
 				return false
 			}
 		}

@@ -218,7 +218,11 @@ func (o overlay) viewOf(e *editRow) *view {
 			return first
 		}
 	}
-	for _, v := range []*view{first, second, o.views[e.Region]} {
+	views := []*view{first, second}
+	if e.goesTo != e.origin { // it may have followed its record further, unless the trail has ended
+		views = append(views, o.views[e.Region])
+	}
+	for _, v := range views {
 		for hops := 0; v.movedTo != nil && !v.exists() && e.SeenPlace != nil && hops < maxHops; hops++ {
 			v = v.movedTo
 		}

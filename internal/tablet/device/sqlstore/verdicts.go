@@ -380,8 +380,8 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		b.Region = e.goesTo
 		v.blocked = append(v.blocked, b)
 	}
-	if e.hops == hopsOfArrivedMove && !parked {
-		// It still stands for both ends of the move. Only after a restore have the source's uploads waited for it.
+	if e.origin != "" && !parked {
+		// It still stands for the region that it was made for. Only after a restore have the uploads to that one waited for it.
 		b.Region, b.sent = e.origin, reoffered
 		v.blocked = append(v.blocked, b)
 	}
