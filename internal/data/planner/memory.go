@@ -83,7 +83,7 @@ func (m *Memory) Hold(plans []*Plan) (err error) {
 		for _, u := range p.units {
 			for _, part := range u.parts {
 				log, logBuffer := part.log.stored.Memory(shared)
-				kept, buffer = kept+partBytes+log+int64(cap(part.log.recoded)), max(buffer, logBuffer)
+				kept, buffer = kept+partBytes+log+int64(cap(part.log.recoded)+cap(part.thinned)), max(buffer, logBuffer)
 				if part.snapshot != nil {
 					buffer = max(buffer, part.snapshot.Memory())
 				}

@@ -25,12 +25,14 @@ type part struct {
 
 	run      *pb.SnapshotRun
 	snapshot *store.Outgoing // nil if none of run is left to send
+	thinned  []byte          // in place of snapshot; see thinned.go
 	logFrom  record.Version
 	log      blockLog
 	models   []uint32 // that log needs
 
 	resumes, keepsPartial bool
 	derived               bool // starts from what its parents leave on the device
+	awaitsSummary         bool // it is not sent, and its unit does not commit
 }
 
 func (p *part) size() uint64 {
@@ -100,7 +102,7 @@ func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 			return resumed, err
 		}
 	}
-	return fresh, nil
+	return p.thinned(fresh)
 }
 
 // costsNoMore reports whether one part takes no more of the link than another. In a reply that is compressed as a whole, a log is
@@ -212,7 +214,12 @@ func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*pa
 			return nil, nil
 		}
 		if part.run.Offset < part.run.Size {
-			snapshot, err := p.begunSnapshot(g, part.run)
+			var err error
+			if len(part.run.Thinning) > 0 {
+				part.thinned, err = p.begunThinned(g, part.run)
+			} else {
+				part.snapshot, err = p.begunSnapshot(g, part.run)
+			}
 			if errors.Is(err, store.ErrGone) {
 				p.Abandoned += part.run.Offset
 				return nil, nil
@@ -220,7 +227,6 @@ func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*pa
 			if err != nil {
 				return nil, err
 			}
-			part.snapshot = snapshot
 		}
 		if !hasGoal {
 			// Finishing the snapshot and catching up must beat a new one.

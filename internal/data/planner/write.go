@@ -69,20 +69,23 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	}
 	var frame pb.Part
 	for _, u := range p.units {
+		whole := true
 		for _, part := range u.parts {
-			if err := p.writePart(w, part, u.commit != nil, &frame); err != nil {
+			if part.awaitsSummary {
+				whole = false
+			} else if err := p.writePart(w, part, u.commit != nil, &frame); err != nil {
 				return err
 			}
 		}
-		if u.commit != nil {
+		if u.commit != nil && whole {
 			if err := wire.WriteFrame(w, wire.Commit, u.commit); err != nil {
 				return err
 			}
 		}
 	}
 	p.shard.Metrics().ServedBytes.Add(float64(snapshots + log))
-	end := &pb.TableEnd{Table: number}
-	if p.unfinished {
+	end := &pb.TableEnd{Table: number, Summarize: p.awaited()}
+	if p.unfinished || len(end.Summarize) > 0 {
 		end.Error = wire.Refuse(wire.CodeUnavailable, "%s has changed while it was sent: ask again for the rest", p.table.Name).Proto()
 	}
 	return wire.WriteFrame(w, wire.TableEnd, end)
@@ -109,6 +112,11 @@ func (p *Plan) writePart(w *bufio.Writer, part *part, waits bool, frame *pb.Part
 			p.shard.Metrics().SnapshotsSent.Inc()
 		}
 		if err := part.snapshot.Send(part.run.Offset, send); err != nil {
+			return err
+		}
+	}
+	if part.thinned != nil {
+		if err := send(part.thinned[part.run.Offset:]); err != nil {
 			return err
 		}
 	}

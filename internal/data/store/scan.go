@@ -37,7 +37,12 @@ func (s *Shard) Get(name record.Table, id string) (found record.Record, movedTo 
 
 // Select is Scan for the records whose keys are wanted. It does not decode the others.
 func (s *Shard) Select(t *Table, g *Group, within record.Range, wanted func(record.Key) bool, visit func(record.Record) error) error {
-	records, err := s.recordsAt(t, g, g.Version)
+	return s.SelectAt(t, g, g.Version, within, wanted, visit)
+}
+
+// SelectAt is Select at a version that the log still reaches.
+func (s *Shard) SelectAt(t *Table, g *Group, version record.Version, within record.Range, wanted func(record.Key) bool, visit func(record.Record) error) error {
+	records, err := s.recordsAt(t, g, version)
 	if err != nil {
 		return err
 	}

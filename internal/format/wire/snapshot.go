@@ -93,6 +93,20 @@ func ReadChunks(snapshot []byte, models Models, visit func([]record.Record) erro
 	return nil
 }
 
+// FirstChunk returns the records and the size of the chunk that some bytes start with, or nothing unless it is whole and sound.
+func FirstChunk(snapshot []byte, models Models) (_ []record.Record, size int) {
+	s := record.NewScanner(snapshot)
+	chunk := Chunk(s.Bytes())
+	if s.Err() != nil {
+		return nil, 0
+	}
+	records, err := chunk.Decode(models)
+	if err != nil {
+		return nil, 0
+	}
+	return records, uvarintSize(uint64(len(chunk))) + len(chunk)
+}
+
 // Decode returns the chunk's records.
 func (c Chunk) Decode(models Models) ([]record.Record, error) {
 	if c.Coded() {

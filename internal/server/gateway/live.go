@@ -113,7 +113,7 @@ func (s *session) awaitRound(ctx context.Context, wake <-chan struct{}, left tim
 func (s *session) goLive() error {
 	kept := proto.Size(s.request) + len(s.request.UploadsTo)*nameBytes + len(s.request.Codecs)*packedFactor + len(s.grant.ClaimsJSON)*claimsFactor
 	for _, table := range s.request.Tables {
-		kept += tableBytes + (len(table.Needs)+len(table.Cursors)+len(table.Staged))*cursorBytes + len(table.Models)*packedFactor
+		kept += tableBytes + (len(table.Needs)+len(table.Cursors)+len(table.Staged)+len(table.Summaries))*cursorBytes + len(table.Models)*packedFactor
 	}
 	for name, values := range s.http.Header {
 		for _, value := range values {

@@ -98,7 +98,7 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 			switch number {
 			case 3: // TableRequest.needs
 				needs++
-			case 4, 5: // cursors and staged
+			case 4, 5, 20: // cursors, staged and summaries
 				cursors++
 			case 7: // models
 				packed += len(value)
@@ -126,6 +126,9 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 		writers += len(table.Writers)
 		if err := errors.Join(record.CheckName("region", table.Region), record.CheckName("type", table.Type)); err != nil {
 			return nil, wire.Refuse(wire.CodeMalformed, "%v", err)
+		}
+		if len(table.Summaries) > wire.MaxSummaries {
+			return nil, wire.Refuse(wire.CodeTooLarge, "a request may have at most %d summaries of a table", wire.MaxSummaries)
 		}
 		for _, need := range table.Needs {
 			need.Low, need.High = clipBound(need.Low), clipBound(need.High)

@@ -54,6 +54,7 @@ func (x *reading) replace(apply []*Stage, keep []record.GroupID, cleared []*pb.R
 	for _, r := range touched {
 		change.Drop = append(change.Drop, change.Add.Gaps(r)...)
 	}
+	x.run.device.markBrought(change)
 	if err := x.commit(t.need, change); errors.Is(err, wire.ErrNoOwnValue) && !x.run.wholeValues[t.Name] {
 		return x.askForWholeValues()
 	} else if errors.Is(err, ErrMismatch) {

@@ -25,6 +25,8 @@ type plan struct {
 	backlog bool              // it is a request for uploads alone
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
+	holdings map[record.Table][]*holding // that its summaries describe
+
 	writers  [][]Chain      // for each table, those that it is asked about; see reached.go
 	onTrails []Chain        // likewise for the regions that strays have left
 	adds     []Add          // that those are for
@@ -107,7 +109,7 @@ func (r *run) plan() (*plan, error) {
 		p.message.Tables = append(p.message.Tables, table)
 	}
 	r.nameHome(p)
-	return p, cmp.Or(r.askAfterStrays(p), r.askReached(p))
+	return p, cmp.Or(r.summarize(p), r.askAfterStrays(p), r.askReached(p))
 }
 
 func (r *run) nameHome(p *plan) {
@@ -174,10 +176,7 @@ func (r *run) describe(n Need, fresh func(Group) bool) *pb.TableRequest {
 		if s.Size == 0 {
 			continue
 		}
-		staged := &pb.Staged{Group: uint64(s.Goal.ID), LogThrough: uint64(s.LogThrough)}
-		if s.HasSnapshot {
-			staged.Snapshot = &pb.SnapshotRun{Version: uint64(s.SnapshotVersion), Sum: s.SnapshotSum, Size: s.SnapshotSize, Offset: min(s.Size, s.SnapshotSize)}
-		}
+		staged := &pb.Staged{Group: uint64(s.Goal.ID), LogThrough: uint64(s.LogThrough), Snapshot: s.run()}
 		if len(s.Partial) > 0 {
 			staged.PartialSize, staged.PartialSum = uint64(len(s.Partial)), xxhash.Sum64(s.Partial)
 		}

@@ -69,7 +69,8 @@ type Table struct {
 	Models []*pb.Model // the light store keeps only their ids
 	Stages []*Stage
 
-	dropping []record.Range // while a commit deletes their records, which readers may see before Groups changes
+	dropping    []record.Range // while a commit deletes their records, which readers may see before Groups changes
+	toSummarize []*pb.Range    // as the last reply has asked
 }
 
 // Group is a range of records at one version.
@@ -85,6 +86,8 @@ type Group struct {
 	Early bool `json:",omitempty"`
 	// New says also that the device had no whole copy of its range before, so it may never have seen such a record.
 	New bool `json:",omitempty"`
+	// Brought says that a snapshot of its records has come since a sync last completed; see summaries.go.
+	Brought bool `json:",omitempty"`
 }
 
 // Holds reports whether the group includes the upload that was acknowledged at this epoch and position.
@@ -166,4 +169,16 @@ type Stage struct {
 	LogThrough      record.Version // the version that the whole blocks reach
 	Size            uint64         // bytes stored, Partial included
 	Partial         []byte         `json:"-"` // the stored start of the next block
+
+	// A thinned snapshot is staged behind Kept bytes of the device's own records, which both sizes include.
+	Thinning []byte `json:",omitempty"`
+	Kept     uint64 `json:",omitempty"`
+}
+
+// run describes the snapshot as the server has announced it, with the bytes that have come. It is nil if there is none.
+func (s *Stage) run() *pb.SnapshotRun {
+	if !s.HasSnapshot {
+		return nil
+	}
+	return &pb.SnapshotRun{Version: uint64(s.SnapshotVersion), Sum: s.SnapshotSum, Size: s.SnapshotSize - s.Kept, Offset: min(s.Size, s.SnapshotSize) - s.Kept, Thinning: s.Thinning}
 }

@@ -352,6 +352,9 @@ func (r *run) finish() error {
 			}
 		}
 	}
+	if err := r.device.endOffers(); err != nil {
+		return err
+	}
 	r.device.cutModels, r.forked = 0, false
 	clear(r.wholeValues)
 	r.finished = time.Now()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -113,6 +115,11 @@ func (x *reading) part(part *pb.Part) error {
 	if err != nil {
 		return x.repair([]*Stage{stage}, err)
 	}
+	if len(part.Snapshot.GetThinning()) > 0 && !part.Resumes {
+		if err := x.stageKept(stage, part.Snapshot); err != nil {
+			return err
+		}
+	}
 	t.stage = stage
 	t.Stages = append(slices.DeleteFunc(t.Stages, func(s *Stage) bool { return s.Goal.ID == record.GroupID(part.Group) }), stage)
 	if !x.run.headsOnly {
@@ -153,8 +160,7 @@ func (x *reading) stageFor(part *pb.Part) (*Stage, error) {
 	case part.Resumes && snapshot == nil && isHeld && (old == nil || old.Size == 0): // the request named only its goal
 		stage.LogThrough = held.Version
 	case part.Resumes:
-		if old == nil || old.HasSnapshot != (snapshot != nil) || snapshot.GetSum() != old.SnapshotSum || snapshot.GetSize() != old.SnapshotSize ||
-			snapshot.GetOffset() != min(old.Size, old.SnapshotSize) {
+		if old == nil || !proto.Equal(snapshot, old.run()) {
 			return wrong("does not continue what is staged")
 		}
 		goal := stage.Goal
@@ -164,7 +170,7 @@ func (x *reading) stageFor(part *pb.Part) (*Stage, error) {
 			stage.Size, stage.Partial = stage.Size-uint64(len(stage.Partial)), nil
 		}
 	case snapshot != nil:
-		if snapshot.Offset != 0 {
+		if snapshot.Offset != 0 && len(snapshot.Thinning) == 0 {
 			return wrong("starts inside its snapshot")
 		}
 		stage.HasSnapshot, stage.SnapshotVersion, stage.SnapshotSum, stage.SnapshotSize = true, record.Version(snapshot.Version), snapshot.Sum, snapshot.Size
@@ -240,6 +246,9 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 	}
 	name := x.plan.needs[end.Table].Table
 	x.table = nil
+	if t != nil {
+		t.toSummarize = end.Summarize
+	}
 	if end.Error == nil && t.ignored {
 		x.fault(wire.Refuse(wire.CodeUnavailable, "%s is out of step with the receipts", name))
 		return nil
@@ -253,6 +262,9 @@ func (x *reading) tableEnd(end *pb.TableEnd) error {
 	}
 	refusal := wire.RefusalFor(wire.ErrorOf(end.Error))
 	switch {
+	case len(end.Summarize) > 0:
+		x.run.done[name], x.run.progressed = 0, true // answered, and still due
+		return nil
 	case refusal.Retryable():
 		delete(x.run.done, name)
 		x.run.noteOutage(name, refusal)

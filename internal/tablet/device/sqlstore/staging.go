@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 )
 
@@ -88,6 +89,14 @@ func (s *Store) dropBuffer() {
 		s.buffer.timer.Stop()
 	}
 	s.buffer = nil
+}
+
+// Staged returns a stage's bytes, and the models to read them with.
+func (s *Store) Staged(table *device.Table, stage *device.Stage) (data []byte, _ wire.Models, err error) {
+	s.staging.Lock()
+	defer s.staging.Unlock()
+	err = s.read(func(t *tx) { data = t.stagedBytes(table.Name, stage, s.buffer) })
+	return data, new(openModels).of(table.Models), err
 }
 
 // stagedBytes returns what the file has of a stage, and a buffer if that is the stage's.
