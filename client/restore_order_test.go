@@ -253,7 +253,7 @@ func asFormat2(t *testing.T, path string) {
 	must(t, conn.Exec("UPDATE edit_values SET edit = without_redirect(edit) WHERE number IN (SELECT number FROM edits WHERE origin IS NOT NULL)"))
 	must(t, errors.Join(conn.Exec(`DROP TRIGGER bases_follow_deletes; DROP TRIGGER bases_follow_updates; DROP INDEX edits_by_base; DROP INDEX edits_drafted; DROP INDEX edits_travelling;
 		DROP TABLE departed; DROP TABLE vacated; DROP TABLE late; DROP TABLE bases; DROP TABLE hand_ins; DROP TRIGGER failed_drafts_follow; DROP TABLE failed_drafts;
-		ALTER TABLE edits DROP base; ALTER TABLE edits DROP held_in; ALTER TABLE edits DROP contested; ALTER TABLE edits DROP applied_in; ALTER TABLE edits DROP applied_at;
+		ALTER TABLE edits DROP base; ALTER TABLE edits DROP held_in; ALTER TABLE edits DROP contested; ALTER TABLE edits DROP applied_in; ALTER TABLE edits DROP applied_at; ALTER TABLE edits DROP pinned;
 		ALTER TABLE edit_values DROP tail; ALTER TABLE edit_values DROP moving_through; ALTER TABLE problems DROP tail;
 		ALTER TABLE problems ADD moving BLOB; CREATE INDEX problems_moving ON problems (region, type) WHERE moving IS NOT NULL; PRAGMA user_version = 2`), conn.Close()))
 }
@@ -272,5 +272,5 @@ func TestAnEditThatFollowedItsRecordBeforeTheUpgradeIsNotDoubledByTheNextRestore
 	ana.want(inTheSouth, `synced p {"hours":8,"status":"open"}`)
 	ana = ana.as(only(tuesday(), "ana")).sync()
 	ana.want(inTheSouth, `problem p {"hours":8,"status":"open"}`)
-	ana.wantProblems(`parked sequence_reused {"hours":8} null`)
+	ana.wantProblems(`parked outcome_unknown {"hours":8} null`)
 }

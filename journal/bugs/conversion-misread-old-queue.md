@@ -23,14 +23,26 @@ The earlier tests had made their old stores by taking columns out of new ones, s
 **The random stories.** The packages of 0.2.0 to 0.4.0 were copied under other import paths into the model test, which got a step that changes the tablet's library and one that changes the node. A failure counted only if today's library passed the same story alone.
 That harness is not in the repository. Give each copy its own name for the SQLite file system.
 
-**What is left.** None of it lost or doubled an edit in those stories. No script shows these yet; the README's known issues list them under these names.
+**What those stories left,** and was fixed later. None of it lost or doubled an edit.
 
-| Name | What happens |
-|---|---|
-| *upgrade-misreports-old-edit* | An edit whose draft no longer fits the copy stays frozen, as adds and overwriting puts of 0.3.0 and before always do. If an earlier one fails, it can meet a needless conflict, or be aborted: in about 5% of dense stories begun on 0.3.0 |
-| | If 0.1.0 had sent a move's put and lost the reply, the move fails as `id_taken`, and edits of the same upload are listed as aborted though they have applied |
-| | A call of 0.3.0 that followed its record before a restore is parked by the next restore, though it has applied. 0.4.0 did the same |
-| *upgrade-hides-add-or-record* | An add that was in doubt is left out of view until its author syncs, if others have changed its field too |
-| | A store of 0.2.0 that was cut off in a download can hide a record that changed place |
+| How it showed | Cause | Fix |
+|---|---|---|
+| An add in doubt was out of view until its author synced, if others had changed its field | The old release had downloaded without knowing whether the copy held the add, and the conversion's doubt never ended | Take the adds off what the app saw, and pin those values until the table's next download, by any user, which says what it holds (`sqlstore/formerview.go`) |
+| A record vanished that the tablet had taken to another group, if 0.2.0 or 0.3.0 was cut off between the two. The need was called ready though the office's such records were missing | Those releases deleted the row, and showed the record from a column that is gone | What they showed becomes a departed row. A table whose groups stand apart is not ready until it has arrived whole |
+| An edit behind a failed add of 0.3.0 met `overwrote`, or was aborted | Such an add does not say what it saw, so it never fitted the copy, and froze | It fits unless its field has gone. The later edits' own claims prove the value |
+| Edits in one upload with the put of a move of 0.1.0 were listed as aborted though they had applied | They left the upload without a trace, and failed with the move | They vacate it, so its receipt tells. The move waits for that, and is `id_taken` if its copy was saved |
+| A call of 0.3.0 that had followed its record was parked by a second restore as `sequence_reused`, which blames a copy of the store | It had no code of its own | `outcome_unknown` |
+
+**A wrong fix.** At first each add was pinned to the sum that it had shown. Withdrawing an earlier one then changed nothing.
+
+**Tests.** `TestOldEditsAreShownOnceAndMeetOnlyRealConflicts`, `TestRecordThatChangedPlaceInACutDownloadStaysInView`, `TestEditsBehindAnUnansweredMoveOf010AreReportedAsTheyEnded` and `TestCallOf030ThatASecondRestoreMayHoldSaysSo`.
+
+**What no conversion can know.** In each row, two histories leave the same evidence and call for different answers. So the library gives the one that loses nothing, and says no more than it knows.
+
+| The old release | The two histories | What happens |
+|---|---|---|
+| Kept nothing of the value beneath an edit: an overwriting put or delete before 0.4.0, or an add or any overwriting edit whose copy has changed since. That edit fails | Hours are 10. Ana overwrites them with 0 and patches them to 20, the office sets 15, and Ben's sync brings that. Or the 15 had come before her edits. Only in the first has she never seen it | The later edit keeps its claim, and is a conflict with both values. What depends on a failed delete is aborted, with its content. Trusting the copy would destroy the 15 in silence |
+| 0.3.0 released the receipt of an upload that it had offered again, and whose call then followed its record | The next backup is from before the first restore, and holds the call. Or it is from just after that receipt, and lacks it. Both can answer `below_mark` | Parked as `outcome_unknown`. Sending it would double it in the first, and dropping it would lose it in the second |
+| Before 0.4.0, deleted a record that others had taken to a group which had not arrived. Or hid a record whose add was in doubt | The record may as well have been deleted, and the copy may hold the add or not | Until the next sync, the need is not ready, and such an add shows only on the value that its author saw |
 
 **Leads, not traced.** Of 1,400 stories begun on 0.4.0, 7 disagreed with the model and were not shrunk. One story begun on 0.3.0 missed a conflict that the model expected.

@@ -76,9 +76,8 @@ func TestTabletsOfBothReleasesThroughARollingUpgrade(t *testing.T) {
 	for _, call := range page.Refused {
 		listed[fmt.Sprint(call.Author, " ", call.Edits[1].Fields.Step)]++
 	}
-	// A tablet of 0.4.0 hands nothing in, so the office has only those of its calls that an upgraded cluster has decided.
 	for step := range steps {
-		if ana, ben := listed[fmt.Sprint("ana ", step)], listed[fmt.Sprint("ben ", step)]; ben != 1 || ana > 1 || ana == 0 && step == steps-1 {
+		if ana, ben := listed[fmt.Sprint("ana ", step)], listed[fmt.Sprint("ben ", step)]; ben != 1 || ana != 1 {
 			t.Errorf("the office has ana's call of step %d %d times, and ben's %d times", step, ana, ben)
 		}
 	}

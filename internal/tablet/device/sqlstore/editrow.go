@@ -34,19 +34,19 @@ type editRow struct {
 	position           record.Position
 	asked              *pb.Edit
 	outline            []byte // encoded, and only as far as the draft does not tell it
-	moving             record.Body
+	moving, pinned     record.Body
 	movingThrough      int64
 }
 
 const selectEdits = `SELECT number, call, span, region, key, author, time_ms, nonce, origin, hops, upload, epoch, position, edit, asked, moving, decides, tail,
-	goes_to, base, held_in, contested, moving_through, applied_in, applied_at FROM edits CROSS JOIN edit_values USING (number) WHERE `
+	goes_to, base, held_in, contested, moving_through, applied_in, applied_at, pinned FROM edits CROSS JOIN edit_values USING (number) WHERE `
 
 func (r row) edit() *editRow {
 	e := &editRow{
 		number: r.ColumnInt64(0), call: r.ColumnInt64(1), span: r.ColumnInt64(2), Edit: Edit{r.ColumnText(3), new(pb.Edit)}, key: r.key(4),
 		author: r.ColumnText(5), time: time.UnixMilli(r.ColumnInt64(6)), nonce: r.unsigned(7), origin: r.ColumnText(8), hops: r.ColumnInt64(9),
 		upload: record.Sequence(r.unsigned(10)), epoch: r.unsigned(11), position: record.Position(r.unsigned(12)), saved: !r.null(12), moving: r.body(15), decides: r.ColumnBool(16),
-		goesTo: r.ColumnText(18), base: r.ColumnInt64(19), heldIn: r.unsigned(20), contested: r.ColumnBool(21), movingThrough: r.ColumnInt64(22),
+		goesTo: r.ColumnText(18), base: r.ColumnInt64(19), heldIn: r.unsigned(20), contested: r.ColumnBool(21), movingThrough: r.ColumnInt64(22), pinned: r.body(25),
 		applied: device.Group{Epoch: r.unsigned(23), Position: record.Position(r.unsigned(24))},
 	}
 	r.checkTail(17)

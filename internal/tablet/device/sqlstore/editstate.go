@@ -141,6 +141,12 @@ func (t *tx) setMoving(arrival *editRow, r record.Record) {
 	t.exec("UPDATE edit_values SET moving = ?, moving_through = 0 WHERE number = ?", blob(r.Body), arrival.number)
 }
 
+// setPinned stores the fields that an add is shown on whatever the copy has, or with nil ends that; see formerview.go.
+func (t *tx) setPinned(add *editRow, fields record.Body) {
+	add.pinned = fields
+	t.exec("UPDATE edits SET pinned = ? WHERE number = ?", nullUnless(fields != nil, fields), add.number)
+}
+
 // void leaves of a saved edit only the name of its record.
 func (t *tx) void(e *editRow) {
 	e.Edit.Edit, e.asked, e.outline = &pb.Edit{Op: opLost, Type: e.Type, Id: e.Id}, nil, nil

@@ -40,10 +40,14 @@ func (t *tx) migrateFormat1() {
 func (t *tx) migrateEdits() {
 	// A move whose put has not been answered becomes one that the server carries out. The put leaves its upload, with the record's
 	// later edits, since it would make a second record. If it has done so already, the move is rejected and the app is told.
-	t.exec(`UPDATE edits_1 AS e SET upload = NULL WHERE position IS NULL AND EXISTS (
+	// Those edits vacate their uploads, whose receipts then tell whether they have applied.
+	t.exec(`INSERT INTO vacated (number, upload, call, inherited)
+		SELECT number, upload, number, EXISTS (SELECT 1 FROM edits_1 d WHERE d.number = e.number + 1 AND d.waits_for = e.number AND NOT e.automatic)
+		FROM edits_1 e WHERE position IS NULL AND upload IN (SELECT number FROM uploads_1) AND EXISTS (
 		SELECT 1 FROM edits_1 put JOIN edits_1 d ON d.number = put.number + 1 AND d.waits_for = put.number JOIN uploads_1 u ON u.number = put.upload
 		WHERE (put.region, put.type, put.id) = (e.region, e.type, e.id) AND put.number <= e.number
 			AND put.position IS NULL AND NOT put.automatic AND u.description ->> 'Reoffered' IS NOT TRUE)`)
+	t.exec("UPDATE edits_1 SET upload = NULL, joined = 0 WHERE number IN (SELECT number FROM vacated)")
 	const edits = `SELECT e.number, e.region, e.key, e.nonce, e.joined AND e.upload IS NULL, e.automatic, u.number, e.epoch, e.position, e.edit, e.moving,
 			d.region, d.key, d.edit, d.moving
 		FROM edits_1 e LEFT JOIN uploads_1 u ON u.number = e.upload
@@ -90,6 +94,9 @@ func (t *tx) migrateUploads() {
 		// Content that damage has taken is made again from the edits that are left.
 		list, _, _ := wire.DecodeUpload(&pb.Upload{Region: u.Region, Content: r.body(3), Compressed: old.Compressed})
 		u.Nonce, u.Separate, u.Large = list.GetNonce(), true, proto.Size(list) > device.LargeCall
+		for vacated := range t.rows("SELECT call FROM vacated WHERE upload = ?", u.ID) { // so that an add is not taken for one that a restore has lost
+			u.FailedFirst = append(u.FailedFirst, vacated.ColumnInt64(0))
+		}
 		failed := failedEdits(reported)
 		for i, edit := range list.GetEdits() {
 			if number := u.Edits[i]; saved && !failed[i] && t.number("SELECT 1 FROM edits WHERE number = ?", number) == 0 {

@@ -88,7 +88,7 @@ func claimNothing(e *pb.Edit) {
 // mendDoubts is for each record that was left as it was, or hidden, because the copy may hold an add that has no receipt.
 func (t *tx) mendDoubts() {
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE "+isUnanswered+" AND op IN (?, ?)", int(pb.Edit_ADD), int(pb.Edit_APPEND)) {
-		t.contestDoubted(name, math.MaxInt64)
+		t.pinDoubted(name)
 	}
 }
 

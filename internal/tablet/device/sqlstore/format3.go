@@ -17,7 +17,7 @@ import (
 const queueOfFormat4 = `ALTER TABLE edits ADD base INTEGER;
 ALTER TABLE edits ADD held_in INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edits ADD contested INTEGER NOT NULL DEFAULT 0;
-ALTER TABLE edits ADD applied_in INTEGER; ALTER TABLE edits ADD applied_at INTEGER;
+ALTER TABLE edits ADD applied_in INTEGER; ALTER TABLE edits ADD applied_at INTEGER; ALTER TABLE edits ADD pinned BLOB;
 ALTER TABLE vacated ADD held_in INTEGER NOT NULL DEFAULT 0; ALTER TABLE vacated ADD failed INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edit_values RENAME overwritten TO moving_through;
 DROP INDEX problems_moving; ALTER TABLE problems DROP moving;
@@ -27,8 +27,7 @@ DROP INDEX late_by_id; ALTER TABLE late RENAME TO late_3; ALTER TABLE bases RENA
 // convertFormat3 returns the pins that have none of the queue's edits in them.
 func (t *tx) convertFormat3() map[device.RecordName]record.Record {
 	t.exec("UPDATE edits SET goes_to = NULL WHERE op = ?", int(opArrival)) // an arrival was taken for an edit that follows its record
-	t.exec("UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number NOT IN (SELECT number FROM edits WHERE op = ? AND length(key) > 0)", int(opArrival))
-	t.endEpoch() // for the epoch before this one, since a restore may be under way
+	t.endEpoch()                                                           // for the epoch before this one, since a restore may be under way
 	t.exec("UPDATE edits SET held_in = held_in - 1 WHERE held_in != 0")
 	pins := map[device.RecordName]record.Record{}
 	for r := range t.rows("SELECT region, type, id, key, body, includes, doubted FROM pins") {
@@ -37,7 +36,7 @@ func (t *tx) convertFormat3() map[device.RecordName]record.Record {
 			pins[name] = record.Record{Key: r.key(3), Body: r.body(4)}
 		}
 		t.findHeld(name, includes, doubted)
-		t.contestDoubted(name, doubted)
+		t.pinDoubted(name)
 	}
 	t.claimSeenFields()
 	t.convertLate()
@@ -91,16 +90,6 @@ func (r *editing) layIn(e *editRow) {
 	} else {
 		r.lay(e.Edit.Edit)
 	}
-}
-
-// contestDoubted is for a record whose copy may hold its adds up to a number, though they have no receipt. The user's own that have not
-// left the store are shown, rather than left out for fear of a copy of it.
-func (t *tx) contestDoubted(name device.RecordName, through int64) {
-	if sameRecord(t.shown(name), t.history(name).overlay(nil).views[name.Region].record()) {
-		return // the copy has not changed beneath them
-	}
-	t.exec("UPDATE edits SET contested = 1 WHERE "+ofRecord+" AND "+isUnanswered+" AND number <= ? AND held_in = 0 AND op IN (?, ?)"+
-		" AND (upload IS NOT NULL OR author != ? OR number IN (SELECT number FROM vacated))", name, through, int(pb.Edit_ADD), int(pb.Edit_APPEND), t.user)
 }
 
 // claimSeenFields has each unsent add say that its fields existed, if its author saw them. Format 3 put that off until they were saved.
@@ -181,6 +170,11 @@ func (e *editRow) draftedFrom(seen *editing) bool {
 	}
 	again, old := *e, proto.CloneOf(e.Edit.Edit)
 	again.draft(seen)
+	for i, f := range old.Fields {
+		if e.accumulates() && f.Seen == nil && (!f.Existed || again.Fields[i].Existed) { // format 2 noted only whether the field existed
+			f.Seen = again.Fields[i].Seen
+		}
+	}
 	for _, f := range slices.Concat(old.Fields, again.Fields) {
 		f.Existed = false // format 3 claimed that only once the field was saved
 	}

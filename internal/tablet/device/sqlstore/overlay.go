@@ -84,6 +84,7 @@ func (t *tx) refresh(table record.Table, dirty ids) {
 // recompute brings a record's drafts and overlay up to date, and settles the edits that the copy has come to hold.
 func (t *tx) recompute(name device.RecordName) {
 	h := t.history(name)
+	h.endPins()
 	drafts := h.redraft(0)
 	o := h.overlay(drafts.moved)
 	for arrival, moved := range o.moved {
@@ -157,7 +158,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 	for _, region := range h.regions {
 		v := &view{editing: editing{copies: h.copies(in(h.name, region))}}
 		if len(v.copies) > 0 {
-			v.restart(v.copies[0].Record, 0)
+			v.restart(h.withPins(region, v.copies[0].Record), 0)
 			v.group = v.copies[0].group
 		}
 		o.views[region] = v
