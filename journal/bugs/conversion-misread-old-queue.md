@@ -28,8 +28,9 @@ That harness is not in the repository. Give each copy its own name for the SQLit
 | How it showed | Cause | Fix |
 |---|---|---|
 | An add in doubt was out of view until its author synced, if others had changed its field | The old release had downloaded without knowing whether the copy held the add, and the conversion's doubt never ended | Take the adds off what the app saw, and pin those values until the table's next download, by any user, which says what it holds (`sqlstore/formerview.go`) |
-| A record vanished that the tablet had taken to another group, if 0.2.0 or 0.3.0 was cut off between the two. The need was called ready though the office's such records were missing | Those releases deleted the row, and showed the record from a column that is gone | What they showed becomes a departed row. A table whose groups stand apart is not ready until it has arrived whole |
+| A record vanished that the tablet had taken to another group, if 0.2.0 was cut off between the two. The need was called ready though the office's such records were missing | That release deleted the row, and showed the record from a column that is gone | What it showed becomes a departed row. A table whose groups stand apart is not ready until it has arrived whole |
 | An edit behind a failed add of 0.3.0 met `overwrote`, or was aborted | Such an add does not say what it saw, so it never fitted the copy, and froze | It fits unless its field has gone. The later edits' own claims prove the value |
+| The same, of any release, if the later edit also set a field that a download had changed | The add was frozen with it | Each old edit that fits the copy gets its [outline](../outlines.md) |
 | Edits in one upload with the put of a move of 0.1.0 were listed as aborted though they had applied | They left the upload without a trace, and failed with the move | They vacate it, so its receipt tells. The move waits for that, and is `id_taken` if its copy was saved |
 | A call of 0.3.0 that had followed its record was parked by a second restore as `sequence_reused`, which blames a copy of the store | It had no code of its own | `outcome_unknown` |
 
@@ -43,6 +44,6 @@ That harness is not in the repository. Give each copy its own name for the SQLit
 |---|---|---|
 | Kept nothing of the value beneath an edit: an overwriting put or delete before 0.4.0, or an add or any overwriting edit whose copy has changed since. That edit fails | Hours are 10. Ana overwrites them with 0 and patches them to 20, the office sets 15, and Ben's sync brings that. Or the 15 had come before her edits. Only in the first has she never seen it | The later edit keeps its claim, and is a conflict with both values. What depends on a failed delete is aborted, with its content. Trusting the copy would destroy the 15 in silence |
 | 0.3.0 released the receipt of an upload that it had offered again, and whose call then followed its record | The next backup is from before the first restore, and holds the call. Or it is from just after that receipt, and lacks it. Both can answer `below_mark` | Parked as `outcome_unknown`. Sending it would double it in the first, and dropping it would lose it in the second |
-| Before 0.4.0, deleted a record that others had taken to a group which had not arrived. Or hid a record whose add was in doubt | The record may as well have been deleted, and the copy may hold the add or not | Until the next sync, the need is not ready, and such an add shows only on the value that its author saw |
+| Before 0.3.0, deleted a record that others had taken to a group which had not arrived. Or hid a record whose add was in doubt | The record may as well have been deleted, and the copy may hold the add or not | Until the next sync, the need is not ready, and such an add shows only on the value that its author saw |
 
 **Leads, not traced.** Of 1,400 stories begun on 0.4.0, 7 disagreed with the model and were not shrunk. One story begun on 0.3.0 missed a conflict that the model expected.

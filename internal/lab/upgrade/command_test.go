@@ -140,33 +140,28 @@ func (s shell) cutSync(listener net.Listener, bytes int, id string) {
 // The tablet and the office each take a record from the first group to the second, and the download ends between the two groups.
 func TestRecordThatChangedPlaceInACutDownloadStaysInView(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.2.0", "0.3.0"} {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			site := devicetest.NewSite(t, 1)
-			site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "pump", "a", "hours", "10"), devicetest.Edit(pb.Edit_PUT, "order", "valve", "a"), devicetest.Noise("order", "plan", "z", 10))
-			if !site.Split(record.Table{Region: "north", Type: "order"}, "m") {
-				t.Fatal("the group has not split")
-			}
-			today := shell{t, site, localcluster.Binary(t), t.TempDir()}
-			today.operator("token issue ana --read */* --write */* --out ana.json")
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			must(t, err)
-			defer listener.Close()
-			today.operator("tablets publish " + listener.Addr().String())
-			old := shell{t, site, localcluster.ReleasedBinary(t, release), today.dir}
-			for _, line := range []string{"sync north/order", "patch north order pump --place z", "add north order pump hours=1"} {
-				old.tablet(line)
-			}
-			site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "valve", "z"), devicetest.Noise("order", "plan", "z", 200_000))
-			old.cutSync(listener, 100_000, "valve")
-			old.tablet("list north order", `"hours":11`)
-
-			today.tablet("list north order", `"hours":11`, `"place":"z"`)
-			today.tablet("status", "Incomplete:") // the old release has deleted the office's record
-			today.tablet("sync")
-			today.tablet("list north order", `"hours":11`, "valve")
-			today.tablet("status", "Ready:")
-		})
+	site := devicetest.NewSite(t, 1)
+	site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "pump", "a", "hours", "10"), devicetest.Edit(pb.Edit_PUT, "order", "valve", "a"), devicetest.Noise("order", "plan", "z", 10))
+	if !site.Split(record.Table{Region: "north", Type: "order"}, "m") {
+		t.Fatal("the group has not split")
 	}
+	today := shell{t, site, localcluster.Binary(t), t.TempDir()}
+	today.operator("token issue ana --read */* --write */* --out ana.json")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	today.operator("tablets publish " + listener.Addr().String())
+	old := shell{t, site, localcluster.ReleasedBinary(t, "0.2.0"), today.dir}
+	for _, line := range []string{"sync north/order", "patch north order pump --place z", "add north order pump hours=1"} {
+		old.tablet(line)
+	}
+	site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "valve", "z"), devicetest.Noise("order", "plan", "z", 200_000))
+	old.cutSync(listener, 100_000, "valve")
+	old.tablet("list north order", `"hours":11`)
+
+	today.tablet("list north order", `"hours":11`, `"place":"z"`)
+	today.tablet("status", "Incomplete:") // the old release has deleted the office's record
+	today.tablet("sync")
+	today.tablet("list north order", `"hours":11`, "valve")
+	today.tablet("status", "Ready:")
 }

@@ -47,6 +47,15 @@ var storiesOf030And040 = map[string]func(a *app){
 		a.apply(addHours(1), ifOpen).apply(client.Delete(pump)).apply(client.Put(pump, client.Fields{"power": "new"})).officeShutsValve().upgrade(unanswered)
 		a.ends("north/pump problem power=new; " + shutValve + "; add pump is aborted; " + valveRefusal)
 	},
+	"a patch that no longer fits the copy, behind an add that fails": func(a *app) {
+		a.apply(addHours(1), ifOpen).apply(client.Patch(pump, client.Fields{"hours": 20, "power": "on"})).officeShutsValve().officeSets("pump", "power", `"standby"`)
+		a.as("ben").sync().upgrade(unanswered).officeSets("pump", "power", `"off"`)
+		a.as("ana").ends("north/pump problem hours=20 power=on; " + shutValve + "; add pump is aborted; " + valveRefusal)
+	},
+	"a put that had left a field to an add that fails, and has not seen the office's value": func(a *app) {
+		a.apply(addHours(1), ifOpen).apply(client.Put(pump, client.Fields{"hours": 11, "power": "on"})).officeShutsValve().officeAdds("5").as("ben").sync().upgrade(unanswered)
+		a.as("ana").ends("north/pump problem hours=11 power=on; " + shutValve + "; add pump is aborted; " + valveRefusal + "; put pump is overwrote")
+	},
 	"a patch behind an overwriting put that fails, and had hidden the office's value": func(a *app) {
 		a.apply(client.Put(pump, client.Fields{"hours": 0}).Overwriting(), ifOpen).apply(setHours(20)).officeShutsValve().officeAdds("5").as("ben").sync().upgrade(unanswered)
 		a.as("ana").ends("north/pump problem hours=20 power=off; " + shutValve + "; put pump is aborted; " + valveRefusal + "; patch pump is overwrote")

@@ -140,10 +140,11 @@ func (t *tx) unqueueProblems() {
 
 // findBases gives a record's last edits what lies beneath them for their base, as far back as that makes the drafts which they have.
 // All before those stay frozen, since an edit that has a base counts as unseen by a later one whose base does not list it.
+// Each that fits gets its outline.
 func (t *tx) findBases(pins map[device.RecordName]record.Record) {
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE " + isUnanswered) {
 		v := t.history(name).overlay(nil).views[name.Region]
-		b, open, seen := new(base), v.laid, editing{whole: v.start}
+		b, open, seen, totals := new(base), v.laid, editing{whole: v.start}, likelyTotals{}
 		for i, e := range v.laid {
 			if pinned, found := pins[e.name()]; found && i == 0 && !e.draftedFrom(&seen) {
 				seen.set(pinned)
@@ -153,14 +154,47 @@ func (t *tx) findBases(pins map[device.RecordName]record.Record) {
 			}
 			if e.saved || e.heldIn != 0 || !e.draftedFrom(&seen) {
 				open = v.laid[i+1:]
+			} else {
+				e.outline = seen.outlineOf(e)
 			}
+			totals.note(e, &seen)
 			seen.lay(e.Edit.Edit)
+		}
+		for _, e := range v.laid {
+			if e.outline != nil {
+				t.rewrite(e)
+			}
 		}
 		for _, e := range open {
 			t.setBase(e, t.saveBase(b))
 		}
 	}
 	t.exec("UPDATE edit_values SET moving_through = NULL WHERE moving_through != 0")
+}
+
+// likelyTotals has, by field, the fingerprints of what the adds of format 2 lie on. A download may have changed that since their authors
+// saw it, so they claim it only if a later patch has seen their sum.
+type likelyTotals map[string]map[*pb.Field]uint64
+
+func (l likelyTotals) note(e *editRow, seen *editing) {
+	if e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE {
+		clear(l)
+	}
+	for _, f := range e.Fields {
+		if !e.accumulates() {
+			if len(l[f.Name]) > 0 && f.Seen != nil && *f.Seen == seen.fields().Get(f.Name).Fingerprint() {
+				for add, total := range l[f.Name] {
+					add.Seen = &total
+				}
+			}
+			delete(l, f.Name)
+		} else if f.Seen == nil && e.outline != nil {
+			if l[f.Name] == nil {
+				l[f.Name] = map[*pb.Field]uint64{}
+			}
+			l[f.Name][f] = seen.fields().Get(f.Name).Fingerprint()
+		}
+	}
 }
 
 // draftedFrom reports whether an edit's draft is the one that it would have if its author had seen this record.
