@@ -82,6 +82,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Redesigning the queue](queue-redesign.md) | How does an edit survive the failure of an earlier one, and what does a download hold? |
 | [Outlines](outlines.md) | What must a saved edit keep, if an earlier one can fail after a restore? |
 | [Showing waiting edits](waiting-edits.md) | On which record does an edit without a receipt show, and does the copy hold it already? |
+| [Thinned snapshots](thinned-snapshots.md) | How do syncs that are all cut short complete, if the log is trimmed between them? |
 | [Silent links](silent-links.md) | How is a dead connection told from a slow one? |
 | [Bindings](bindings.md) | What crosses from Go to other languages, and on which thread? |
 | [Attachments](attachments.md) | Where do a photo's bytes go? |
