@@ -97,10 +97,16 @@ type turn struct {
 
 func (t *turn) restoring() bool { return t.Displaced || t.upload != nil && t.upload.Outlived() }
 
+// line is calls to one type and id of which the latest stands for all. One that the restore has not touched holds up no upload.
+type line struct {
+	region    string
+	restoring bool
+}
+
 func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Upload) restoreOrder {
 	order := restoreOrder{behind: map[record.Sequence]bool{}, waiting: map[int64]bool{}, kept: restoring.Kept}
 	order.emptied = r.uploadsToEmpty(restoring.Turns, uploads)
-	latest, probing := map[[2]string]map[string]*turn{}, r.sharesRestore() // by type and id, and then by region
+	latest, probing := map[[2]string]map[line]*turn{}, r.sharesRestore() // by type and id
 	for _, next := range restoring.Turns {
 		t := &turn{Turn: next, upload: uploads[next.Upload], waits: next.Awaits != 0}
 		if t.Origin != "" && t.upload != nil && t.upload.unprobed() {
@@ -108,10 +114,10 @@ func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Uploa
 		}
 		blocked := false
 		for _, name := range t.Records {
-			for region, earlier := range latest[[2]string{name.Type, name.ID}] {
+			for in, earlier := range latest[[2]string{name.Type, name.ID}] {
 				if t.upload == nil {
 					// Those that are queued for one region are left to readyCalls, which lets them share an upload.
-					t.waits = t.waits || earlier.waits || earlier.restoring() && (earlier.upload != nil || region != name.Region)
+					t.waits = t.waits || earlier.waits || earlier.restoring() && (earlier.upload != nil || in.region != name.Region)
 				} else {
 					waits, long := r.follows(t, earlier)
 					t.waits, blocked = t.waits || waits, blocked || long
@@ -129,9 +135,9 @@ func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Uploa
 		for _, name := range t.Records {
 			id := [2]string{name.Type, name.ID}
 			if latest[id] == nil {
-				latest[id] = map[string]*turn{}
+				latest[id] = map[line]*turn{}
 			}
-			latest[id][name.Region] = t
+			latest[id][line{name.Region, t.restoring()}] = t
 		}
 	}
 	return order

@@ -123,6 +123,15 @@ func (v *verdicts) retainListed(rows []*editRow, outcome func(*editRow) *pb.Outc
 	}
 }
 
+// listedByServer reports whether a call that starts at this edit has failed for good, by the server's word and not only the store's.
+func (t *tx) listedByServer(call int64) bool {
+	var list pb.EditList
+	for r := range t.rows("SELECT edits FROM hand_ins WHERE call = ?", call) {
+		r.message(0, &list)
+	}
+	return len(list.Calls) > 0 && list.Calls[0].Reason != ""
+}
+
 // notesCallIDs is false of a cluster of 0.4.0, whose backups would not tell that they have a call as a conflict.
 func (t *tx) notesCallIDs() bool {
 	var cluster device.Cluster

@@ -188,7 +188,8 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 	v.correctProblems(applied)
 }
 
-// voidedOtherwise returns the calls, by edit, for which another copy of the store has sent the other kind of Void. That copy sees to them.
+// voidedOtherwise returns the calls, by edit, for which another copy of the store has sent the other kind of Void, or that it has been told to take elsewhere.
+// That copy sees to them.
 func (t *tx) voidedOtherwise(a *device.Answer) map[int64]int64 {
 	calls := map[int64]int64{}
 	for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
@@ -198,6 +199,8 @@ func (t *tx) voidedOtherwise(a *device.Answer) map[int64]int64 {
 			continue
 		case code == record.CodeInvalid && t.notesCallIDs(): // 0.4.0 answers both kinds so
 			own = "failed AND call IN (SELECT call FROM hand_ins)"
+		case o.Conflict.GetCode() == record.ConflictMoved && !knownToOffice(o) && t.listedByServer(a.Upload.Edits[o.Edit]):
+			own = "failed AND upload = (SELECT max(upload) FROM vacated WHERE number = ?1)"
 		case code != record.CodeGivenUp:
 			continue
 		}
