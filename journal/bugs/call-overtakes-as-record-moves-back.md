@@ -11,5 +11,8 @@ A put of a record that its app did not show was overtaken in the same way, by a 
 
 **Fix.** The later call's own leader checks as it commits: see [the order of calls on a moved record](../moved-calls.md#order).
 
+The later call said that it was behind only while the two named different regions. If it was sealed and cut off, and the earlier one then followed the record there, its retry applied first.
+It now also says so behind a call to the same record that is unsent, or in a later upload (the story `sealed-call-stays-behind-one-that-follows`).
+
 **Tests.** `TestACallWaitsThoughItsRecordMovesBackJustBeforeIt`, `TestACallThatIsBehindWaitsOnlyOnARecordThatHasArrived` and `TestTheOrderOfCallsIsCheckedOnRecordsThatAnEarlierReleaseMoved`.
 The checker now compares the order in records that move, and its fitters play this story.

@@ -16,9 +16,9 @@ type Call struct {
 	Size     int     // encoded
 	Records  []Touch
 	MovesTo  []string
-	Sealed   bool
-	Requeued bool // it was sent before: to a region that its records had left, or out of turn
-	Late     bool // the store has queued it by itself, so any copy of the store may have it under another number
+	Upload   record.Sequence // the ID of the one that it is sealed in, or 0
+	Requeued bool            // it was sent before: to a region that its records had left, or out of turn
+	Late     bool            // the store has queued it by itself, so any copy of the store may have it under another number
 }
 
 // RecordName identifies a record.

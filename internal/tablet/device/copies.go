@@ -71,7 +71,7 @@ type Unended struct {
 func (d *Device) guardFollowers(calls []Call) (added bool) {
 	for _, c := range calls {
 		for _, s := range d.unended {
-			if key := (guarded{s.Session, c.ChainID}); c.Requeued && !c.Sealed && s.First <= c.Edits[0] && c.Edits[0] <= s.Last && !d.queue.guarded[key] {
+			if key := (guarded{s.Session, c.ChainID}); c.Requeued && c.Upload == 0 && s.First <= c.Edits[0] && c.Edits[0] <= s.Last && !d.queue.guarded[key] {
 				chain := d.queue.chain(c.ChainID)
 				d.queue.add(d.queue.Guard(s.Session, chain, []string{c.Records[0].Type}, Cover{chain.Writer, c.Edits[0], s.Last}))
 				d.queue.guarded[key], added = true, true

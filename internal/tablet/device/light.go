@@ -30,7 +30,8 @@ type Light struct {
 
 type lightEdit struct {
 	Queued
-	sealed, saved bool
+	upload record.Sequence
+	saved  bool
 }
 
 func (e *lightEdit) answered() bool { return e == nil || e.saved }
@@ -169,7 +170,7 @@ func (l *Light) Calls(last int64) (calls []Call, err error) {
 	l.calls = slices.DeleteFunc(l.calls, func(c Call) bool { return l.edits[c.Edits[0]].answered() })
 	for _, c := range l.calls {
 		if c.Edits[0] <= last {
-			c.Author, c.Sealed = l.user, l.edits[c.Edits[0]].sealed
+			c.Author, c.Upload = l.user, l.edits[c.Edits[0]].upload
 			calls = append(calls, c)
 		}
 	}
@@ -195,7 +196,7 @@ func (l *Light) SaveQueue(change *QueueChange) error {
 	defer l.mu.Unlock()
 	for _, u := range change.Sealed {
 		for _, number := range u.Edits {
-			l.edits[number].sealed = true
+			l.edits[number].upload = u.ID
 		}
 	}
 	for _, c := range change.Parked {

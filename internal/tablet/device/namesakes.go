@@ -1,6 +1,12 @@
 package device
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+)
 
 // A call names its record by the region in which the app saw it, and learns of a move only from its own receipt. So a later call to
 // the same type and id in another region, a namesake, may be to the same record, and must then not apply first.
@@ -31,13 +37,20 @@ func (r *run) checkOrder(calls []Call) (behind, waiting map[int64]bool) {
 		return nil, nil
 	}
 	behind, waiting, earlier, following := map[int64]bool{}, map[int64]bool{}, namesakes{}, namesakes{}
+	last := map[RecordName]record.Sequence{} // the latest upload of the calls so far
 	for _, c := range calls {
 		for _, t := range c.Records {
+			// An earlier call may have followed the record here since this one was sealed.
+			upload := cmp.Or(c.Upload, math.MaxUint64)
+			if last[t.RecordName] > upload {
+				behind[t.Edit] = true
+			}
+			last[t.RecordName] = max(last[t.RecordName], upload)
 			if !earlier.elsewhere(c, t) {
 				continue
 			}
 			behind[t.Edit] = true
-			if !c.Sealed && (c.Requeued || following.elsewhere(c, t) || r.device.cluster.Capability == 0) {
+			if c.Upload == 0 && (c.Requeued || following.elsewhere(c, t) || r.device.cluster.Capability == 0) {
 				waiting[c.Edits[0]] = true
 			}
 		}

@@ -118,6 +118,8 @@ func (r *run) outbox() (*outbox, error) {
 	return o, nil
 }
 
+func (r *run) mayStall(id ChainID) bool { return id.Moves || r.faults[id] >= stalledAfter }
+
 // mayTry is false while a live sync's pause lasts for a chain that has stalled.
 func (r *run) mayTry(id ChainID) bool {
 	return r.faults[id] < stalledAfter || !time.Now().Before(r.stalledUntil)
@@ -181,7 +183,7 @@ func (r *run) addCalls(o *outbox, s *source, ready []Call) {
 	chain := r.device.queue.chain(s.id)
 	for _, call := range ready {
 		switch {
-		case call.Sealed:
+		case call.Upload != 0:
 			s.cutter.noteSealed(call)
 		case chain.shares(call):
 			o.parked = append(o.parked, call)
@@ -203,7 +205,7 @@ func (r *run) fill(o *outbox, backlog bool) (uploads []*Upload, left bool, err e
 	room, sources := min(r.backlogBytes, cmp.Or(r.proxyLimit, mostBacklog)), o.sources
 	if !backlog {
 		room = min(room, besideTables)
-		sources = slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return s.id.Moves || r.faults[s.id] >= stalledAfter })
+		sources = slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return r.mayStall(s.id) })
 		left = len(sources) < len(o.sources)
 	}
 	for len(sources) > 0 {
@@ -299,8 +301,12 @@ func (x *reading) adjustBacklog(began time.Time, failure *error) {
 		return
 	}
 	if pause, err := x.run.stalled.Next(*failure); err == nil {
+		// A chain that is blamed beside a stalled one would only ever travel with it.
+		suspect := slices.ContainsFunc(x.uploads, func(u *Upload) bool { return x.run.mayStall(u.ChainID) })
 		for _, u := range x.uploads {
-			x.run.faults[u.ChainID] = stalledAfter
+			if !suspect || u.Moves {
+				x.run.faults[u.ChainID] = stalledAfter
+			}
 		}
 		x.run.stalledUntil, *failure = time.Now().Add(pause), errOutdated
 	}

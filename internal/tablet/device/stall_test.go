@@ -33,7 +33,9 @@ func TestStalledMoveHoldsUpOnlyWhatDependsOnIt(t *testing.T) {
 		return nil
 	})
 	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	meanwhile := func() {}
 	config.Observer.Request = func(_ string, _ *pb.SyncRequest, uploads []*device.Upload) {
+		meanwhile()
 		moving.Store(slices.ContainsFunc(uploads, func(u *device.Upload) bool { return u.Moves }))
 	}
 	tab := newTablet(t, config, orders, south)
@@ -46,6 +48,7 @@ func TestStalledMoveHoldsUpOnlyWhatDependsOnIt(t *testing.T) {
 	var live sync.WaitGroup
 	defer live.Wait()
 	defer stop()
+	meanwhile = sync.OnceFunc(func() { tab.add(orders, 0) }) // so that it shares the move's first request
 	live.Go(func() { _ = tab.Live(ctx) })
 	unsaved := func() int {
 		summary, err := tab.store.Summary()

@@ -35,7 +35,7 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 		if call := r.ColumnInt64(1); call != open {
 			open = call
 			calls = append(calls, device.Call{
-				ChainID: device.ChainID{Author: r.ColumnText(9), Region: r.ColumnText(2)}, Sealed: !r.null(10), Requeued: r.ColumnBool(11),
+				ChainID: device.ChainID{Author: r.ColumnText(9), Region: r.ColumnText(2)}, Upload: record.Sequence(r.unsigned(10)), Requeued: r.ColumnBool(11),
 				Late: r.ColumnBool(12) && pb.Edit_Op(r.ColumnInt(5)) == pb.Edit_PATCH,
 			})
 		}
