@@ -21,7 +21,18 @@ Only the last was built.
 
 A delete names its record by a hash that cannot be had from fingerprints, so the server also takes a sum over them. The library sends that only behind a failure. A node of 0.4.0 answers `changed`, as before.
 
-An add also keeps the number that it started from, so that later sums can be worked out again. Trying numbers against its fingerprint would have found it anyway.
+## Fields that have grown since
+
+If an append fails and the next one applies, a third edit must expect a list that the tablet never saw. The first version left that as a listed conflict, since it was 1 story in the 60,800.
+That was a wrong guess: the model had been excusing most of them, and without its excuse it was 1 in 8,000.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the list as it was | Others' notes would outlive their delete by 14 days |
+| Name the items and sums that the server is to take back before it compares | A new field, and each further failure would have to be taken out of it |
+| **For a list, a CRC, which can be continued. A number of up to 12 characters as it is** | The server takes a third kind of fingerprint. Trying such numbers against a fingerprint would find them anyway |
+
+A longer number, or one with an exponent, still ends in that conflict. So does an edit behind a parked one that the other copy never saved: it has then replaced a value that its author was not shown.
 
 ## What else had to change
 
@@ -29,13 +40,3 @@ An add also keeps the number that it started from, so that later sums can be wor
 - The end of an epoch froze every edit on a base that had a saved one. Unsent edits now keep theirs, and with it their exact drafts.
 - A put that repeats an earlier patch's field in one upload claimed what the patch had seen. If the put failed and the patch had not, the next edit went back too far. It now claims the patch's value.
 - Parked edits were merged into the later bases, since freezing repaired a second failure badly. That code is gone.
-
-## What fingerprints cannot tell
-
-These end in a listed conflict that holds the value. They are the known issue `grown-field-conflicts`.
-
-- **A field that has grown since the failed edit.** If an append fails and the next applies, the list's fingerprint follows only from the list. The same holds for an add behind a failed patch. That was 1 story in the 60,800, and 1 in 3,200 with the ingredients that favour it.
-  A checksum that can be continued, such as a CRC, would do for lists. It would be a third kind of fingerprint in the protocol, and none does for numbers without keeping them.
-  Or an edit could name the items and sums that the server is to take back before it compares. Each further failure would have to be taken out of that list. Neither was built.
-- **A failed append to a list of over 4 KiB.** Its fingerprint is not taken, or 2,000 appends would take quadratic time.
-- **Whether another copy of the store has saved a parked edit.** Later edits expect that it has. To expect either, a field would need two claims on the wire.

@@ -44,7 +44,7 @@ func (p *FailedPatches) Supersede(e *pb.Edit) {
 }
 
 func (p *FailedPatches) sawValue(name string, held Field) bool {
-	return p != nil && len(p.fields[name]) > 0 && (p.fields[name][held.RawFingerprint()] || p.fields[name][held.Fingerprint()])
+	return p != nil && len(p.fields[name]) > 0 && (p.fields[name][held.RawFingerprint()] || p.fields[name][held.Fingerprint()] || p.fields[name][held.outlinePrint()])
 }
 
 func (p *FailedPatches) sawPlace(held string) bool { return p != nil && p.places[held] }

@@ -60,7 +60,7 @@ func (r Record) Hash() uint64 {
 	return Hash(r.Key, r.Body)
 }
 
-// OutlineHash stands for a record's hash where only its key and its fields' fingerprints are known.
+// OutlineHash stands for a record's hash where only its key and its fields' fingerprints are known. A list's is its ListSum.
 func OutlineHash(key Key, fingerprints iter.Seq2[[]byte, uint64]) uint64 {
 	sum := xxhash.Sum64String(string(key))
 	for name, fingerprint := range fingerprints {
@@ -75,7 +75,7 @@ func OutlineHash(key Key, fingerprints iter.Seq2[[]byte, uint64]) uint64 {
 func (r Record) wasSeen(e *pb.Edit) bool {
 	return *e.SeenHash == r.Hash() || e.Op == pb.Edit_DELETE && *e.SeenHash == OutlineHash(r.Key, func(yield func([]byte, uint64) bool) {
 		for f := range r.Body.Fields() {
-			if !yield(f.Name, f.Fingerprint()) {
+			if !yield(f.Name, f.outlinePrint()) {
 				return
 			}
 		}

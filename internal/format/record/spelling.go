@@ -2,7 +2,9 @@ package record
 
 import (
 	"bytes"
+	"hash/crc64"
 	"strconv"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json/jsontext"
@@ -38,7 +40,34 @@ func (f Field) RawFingerprint() uint64 {
 }
 
 func (f Field) hasFingerprint(seen uint64) bool {
-	return f.RawFingerprint() == seen || f.Fingerprint() == seen
+	return f.RawFingerprint() == seen || f.Fingerprint() == seen || seen != 0 && f.ListSum() == seen
+}
+
+var listSums = sync.OnceValue(func() *crc64.Table { return crc64.MakeTable(crc64.ECMA) })
+
+// ListSum is a fingerprint of a list from which that of a longer one follows. It is 0 for any other value.
+func (f Field) ListSum() uint64 {
+	list := bytes.TrimSpace(f.Value)
+	if f.Kind != pb.Field_JSON || !bytes.HasPrefix(list, []byte("[")) {
+		return 0
+	}
+	sum := crc64.Checksum(list[:1], listSums())
+	if items := listOpening(list)[1:]; len(items) > 0 {
+		return AppendToSum(sum, items)
+	}
+	return sum
+}
+
+func (f Field) outlinePrint() uint64 {
+	if sum := f.ListSum(); sum != 0 {
+		return sum
+	}
+	return f.Fingerprint()
+}
+
+// AppendToSum returns a list's ListSum once an item has been appended.
+func AppendToSum(sum uint64, item []byte) uint64 {
+	return crc64.Update(crc64.Update(sum, listSums(), item), listSums(), []byte(","))
 }
 
 // canonical returns the one spelling of a JSON value: that of RFC 8785, except that numbers keep every digit.

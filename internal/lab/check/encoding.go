@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc64"
 	"maps"
 	"slices"
 	"strings"
@@ -42,6 +43,27 @@ type value struct {
 }
 
 func (v value) fingerprint() uint64 { return xxhash.Sum64String(v.text) + uint64(v.kind) }
+
+// outlined returns the fingerprint that a tablet may give after a restore, which is another for a list.
+func (v value) outlined() uint64 {
+	if v.kind != pb.Field_JSON || !strings.HasPrefix(v.text, "[") {
+		return v.fingerprint()
+	}
+	opening := strings.TrimSuffix(v.text, "]")
+	if opening != "[" {
+		opening += ","
+	}
+	return crc64.Checksum([]byte(opening), crc64.MakeTable(crc64.ECMA))
+}
+
+// outlined is likewise for a record's hash.
+func (r row) outlined() uint64 {
+	sum := xxhash.Sum64String(r.key)
+	for name, v := range r.fields {
+		sum += xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, v.outlined()), name...))
+	}
+	return sum
+}
 
 // row is a record. Its fields never change once it is made.
 type row struct {

@@ -62,7 +62,7 @@ func evaluate(old row, movedTo string, edit *pb.Edit, inCall bool, earlier faile
 			now.text = strconv.Itoa(a + b)
 		case edit.Op == pb.Edit_APPEND:
 			now.text = joinLists(cmp.Or(was.text, "[]"), "["+now.text+"]")
-		case now != was && (merges && held || f.Seen != nil && *f.Seen != was.fingerprint()) && !earlier.sawValue(edit, f.Name, was):
+		case now != was && (merges && held || f.Seen != nil && *f.Seen != was.fingerprint() && *f.Seen != was.outlined()) && !earlier.sawValue(edit, f.Name, was):
 			overwritten = append(overwritten, jsonField(f.Name, was.text))
 		}
 		changes[f.Name] = now
@@ -99,7 +99,7 @@ func obstacle(old row, movedTo string, edit *pb.Edit, inCall bool) string {
 		return "precondition_failed"
 	case slices.ContainsFunc(edit.Require, func(f *pb.Field) bool { return old.fields[f.Name] != value{f.Kind, string(f.Value)} }):
 		return "precondition_failed"
-	case edit.Op == pb.Edit_DELETE && !gone && edit.SeenHash != nil && *edit.SeenHash != old.hash:
+	case edit.Op == pb.Edit_DELETE && !gone && edit.SeenHash != nil && *edit.SeenHash != old.hash && *edit.SeenHash != old.outlined():
 		return "changed"
 	}
 	return ""

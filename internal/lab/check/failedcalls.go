@@ -40,7 +40,10 @@ func (f failedClaims) supersede(edit *pb.Edit) {
 }
 
 func (f failedClaims) sawValue(edit *pb.Edit, field string, held value) bool {
-	return f[claim{recordName: nameOf(edit), field: field, fingerprint: held.fingerprint()}]
+	saw := func(fingerprint uint64) bool {
+		return f[claim{recordName: nameOf(edit), field: field, fingerprint: fingerprint}]
+	}
+	return saw(held.fingerprint()) || saw(held.outlined())
 }
 
 func (f failedClaims) sawPlace(edit *pb.Edit, held string) bool {

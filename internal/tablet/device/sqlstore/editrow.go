@@ -51,7 +51,7 @@ func (r row) edit() *editRow {
 	}
 	r.checkTail(17)
 	r.message(13, e.Edit.Edit)
-	if e.accumulates() || e.replaces() {
+	if e.Op != opArrival {
 		e.outline, e.moving = e.moving, nil
 	}
 	if !r.null(14) {

@@ -20,6 +20,7 @@ ALTER TABLE edits ADD contested INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edits ADD applied_in INTEGER; ALTER TABLE edits ADD applied_at INTEGER; ALTER TABLE edits ADD pinned BLOB;
 ALTER TABLE vacated ADD held_in INTEGER NOT NULL DEFAULT 0; ALTER TABLE vacated ADD failed INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edit_values RENAME overwritten TO moving_through;
+UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number IN (SELECT number FROM edits WHERE op != -1); -- it would pass for an outline
 DROP INDEX problems_moving; ALTER TABLE problems DROP moving;
 DROP INDEX late_by_id; ALTER TABLE late RENAME TO late_3; ALTER TABLE bases RENAME TO pins;
 `

@@ -137,37 +137,33 @@ func (e *heir) takeOver(r removal, undone, own outline) {
 		if !found && e.replaces() && e.outline != nil {
 			c.Before = new(absent)
 		}
-		expected := c.Before != nil && was.After != nil && *c.Before == *was.After && was.Before != nil
+		expected := c.Before != nil && was.After != nil && (*c.Before == *was.After || c.List != 0 && c.List == *was.After) && was.Before != nil
 		switch asked := e.askedFor(name); {
 		case r.parked && (!e.open || e.asked == nil || slices.Contains(e.Fields[:e.own], f)):
 			continue
 		case f == nil && asked != nil && was.mayHaveLeft(asked):
 			asked.Seen = cmp.Or(was.Before, new(fingerprintOf(asked)))
-			e.Fields = append(e.Fields, asked)
+			e.Fields, own[name] = append(e.Fields, asked), was
 		case f != nil && e.accumulates():
-			undone[name] = change{After: c.After, summed: true}
-			held, known := was.found()
-			if !expected && (held.Kind != pb.Field_ABSENT || !f.Existed) {
+			undone[name] = change{}.to(c.After, true)
+			if !expected && (!was.creates() || !f.Existed) {
 				continue
 			}
-			f.Existed = f.Existed && held.Kind != pb.Field_ABSENT
+			f.Existed = f.Existed && !was.creates()
 			if expected {
-				f.Seen, own[name] = was.Before, change{After: c.After}
-			}
-			if expected && known {
-				own[name], held = e.grow(f, held)
-				undone[name] = change{Before: own[name].After, After: c.After, Number: string(held.Value), summed: true}
+				f.Seen, undone[name] = was.Before, e.grow(f, was).to(c.After, true)
+				own[name] = was.to(cmp.Or(undone[name].Before, c.After), true) // what the later ones will expect of it
 			}
 		case expected && e.replaces():
-			own[name] = change{Before: was.Before}
+			own[name] = was
 		case expected && f != nil:
-			f.Seen = was.Before
+			f.Seen, own[name] = was.Before, was
 		default:
 			continue
 		}
 		e.changed = true
 	}
-	if e.changed && e.outline != nil {
+	if e.changed && (e.outline != nil || !e.replaces()) {
 		e.outline = own.encode()
 		if e.Op == pb.Edit_DELETE && e.SeenHash != nil {
 			e.SeenPlace = cmp.Or(e.SeenPlace, r.SeenPlace)

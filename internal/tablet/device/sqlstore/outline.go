@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 
@@ -13,39 +14,75 @@ import (
 type outline map[string]change
 
 // change has a field's fingerprints before and after an edit. Either is nil if it is not known.
+// Of a value before that can grow, it also has what it takes to work out the fingerprint then.
 type change struct {
 	Before *uint64 `json:",omitempty"`
 	After  *uint64 `json:",omitempty"`
-	Number string  `json:",omitempty"` // what an add started from. A number's fingerprint would hardly hide it
+	Number string  `json:",omitempty"`
+	List   uint64  `json:",omitempty"` // its record.ListSum
 	summed bool    // After is a sum or a longer list
 }
 
-// found returns the field as it was before, if more than its fingerprint is known.
-func (c change) found() (_ record.Field, known bool) {
-	if c.Before != nil && *c.Before == absent {
-		return record.NoField, true
+// longestNumber bounds the numbers that an outline keeps. Trying such numbers against a fingerprint would find them anyway.
+const longestNumber = 12
+
+// changeFrom returns a change of this value, without its result.
+func changeFrom(held record.Field) change {
+	c := change{Before: new(held.Fingerprint()), List: held.ListSum()}
+	if len(held.Value) <= longestNumber && held.Kind == pb.Field_JSON && len(bytes.Trim(held.Value, "-.0123456789")) == 0 {
+		c.Number = string(held.Value)
 	}
-	return record.Field{Value: []byte(c.Number)}, c.Number != ""
+	return c
 }
 
 // outlineOf returns as much of an edit's outline as its draft does not tell, encoded.
 func (r *editing) outlineOf(e *editRow) []byte {
 	o := outline{}
-	switch {
-	case e.accumulates():
-		for _, f := range e.Fields {
-			if held := r.fields().Get(f.Name); len(held.Value) <= record.LongestSeenTotal {
-				o[f.Name], _ = e.grow(f, held)
-			}
-		}
-	case e.replaces():
+	if e.replaces() {
 		for f := range r.record().Body.Fields() {
-			o[string(f.Name)] = change{Before: new(f.Fingerprint())}
+			o[string(f.Name)] = changeFrom(f)
 		}
-	default:
+		return o.encode()
+	}
+	for _, f := range e.Fields {
+		held := r.fields().Get(f.Name)
+		if e.Op == pb.Edit_APPEND && len(held.Value) > record.LongestSeenTotal {
+			o[f.Name] = r.appendToLong(held, f)
+			continue
+		}
+		c := changeFrom(held)
+		if e.accumulates() {
+			c.After = new(e.sum(f, held).Fingerprint())
+		}
+		c.Before = nil // the draft has it
+		if c != (change{}) {
+			o[f.Name] = c
+		}
+	}
+	if len(o) == 0 {
 		return nil
 	}
 	return o.encode()
+}
+
+// longList is the size and the record.ListSum of a list, as an append leaves it.
+type longList struct {
+	size int
+	sum  uint64
+}
+
+// appendToLong returns an append's change to a long list. A run of them reads the list only once.
+func (r *editing) appendToLong(held record.Field, item *pb.Field) change {
+	list := r.lists[item.Name]
+	if list.size != len(held.Value) {
+		list.sum = held.ListSum()
+	}
+	if r.lists == nil {
+		r.lists = map[string]longList{}
+	}
+	after := record.AppendToSum(list.sum, item.Value)
+	r.lists[item.Name] = longList{len(held.Value) + len(",") + len(item.Value), after}
+	return change{Before: &list.sum, After: &after, List: list.sum}
 }
 
 func (o outline) encode() []byte {
@@ -53,15 +90,32 @@ func (o outline) encode() []byte {
 	return data
 }
 
-// grow returns what one field of an add or an append does to a value, and the result.
-func (e *editRow) grow(f *pb.Field, held record.Field) (c change, grown record.Field) {
+// sum returns what one field of an add or an append makes of a value.
+func (e *editRow) sum(f *pb.Field, held record.Field) record.Field {
 	r := editing{whole: record.Record{Key: record.MakeKey("", e.Id), Body: record.MakeBody([]*pb.Field{{Name: f.Name, Kind: held.Kind, Value: held.Value}})}}
-	if r.apply(&pb.Edit{Op: e.Op, Fields: []*pb.Field{{Name: f.Name, Kind: f.Kind, Value: f.Value}}}) == nil && e.Op == pb.Edit_ADD {
-		c.Number = string(held.Value)
+	r.apply(&pb.Edit{Op: e.Op, Fields: []*pb.Field{{Name: f.Name, Kind: f.Kind, Value: f.Value}}})
+	return r.fields().Get(f.Name)
+}
+
+// grow is sum for the value that a change starts from. It returns a change from the result, which is empty if that cannot be known.
+func (e *editRow) grow(f *pb.Field, c change) change {
+	switch {
+	case c.creates():
+		return changeFrom(e.sum(f, record.NoField))
+	case c.Number != "":
+		return changeFrom(e.sum(f, record.Field{Value: []byte(c.Number)}))
+	case c.List != 0 && e.Op == pb.Edit_APPEND:
+		sum := record.AppendToSum(c.List, f.Value)
+		return change{Before: &sum, List: sum}
 	}
-	grown = r.fields().Get(f.Name)
-	c.After = new(grown.Fingerprint())
-	return c, grown
+	return change{}
+}
+
+func (c change) creates() bool { return c.Before != nil && *c.Before == absent }
+
+func (c change) to(after *uint64, summed bool) change {
+	c.After, c.summed = after, summed
+	return c
 }
 
 // changes returns an edit's whole outline. An earlier format has stored none, so its edits have only what their drafts tell.
@@ -76,7 +130,7 @@ func (t *tx) changes(e *editRow) outline {
 	}
 	for name, c := range o {
 		if e.replaces() {
-			o[name] = change{Before: c.Before, After: new(absent)}
+			o[name] = c.to(new(absent), false)
 		}
 	}
 	for _, f := range e.Fields {
@@ -100,7 +154,7 @@ const absent uint64 = 0
 func (o outline) hash(key record.Key) uint64 {
 	return record.OutlineHash(key, func(yield func([]byte, uint64) bool) {
 		for name, c := range o {
-			if !yield([]byte(name), *c.Before) {
+			if !yield([]byte(name), cmp.Or(c.List, *c.Before)) {
 				return
 			}
 		}

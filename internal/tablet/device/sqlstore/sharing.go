@@ -21,7 +21,7 @@ type unsure struct {
 	premise  bool // one that is sent as a patch, so that only the store knows of it
 	replaced bool // by an overwriting put whose author saw the record
 	deleted  bool
-	frozen   bool            // an overwriting put without a base has replaced it
+	frozen   bool            // an overwriting put without an outline has replaced it
 	computed map[string]bool // the fields that they add or append to
 	made     map[string]bool // those that they set where their writer saw none
 	removed  map[string]bool
@@ -72,8 +72,8 @@ func (u *unsure) note(e *editRow) {
 	}
 	if !premise {
 		u.premise = u.premise || e.decides && e.Op != pb.Edit_PUT
-		u.replaced, u.deleted = u.replaced || e.overwrites() && !e.decides && e.base != 0, u.deleted || e.Op == pb.Edit_DELETE
-		u.frozen = u.frozen || e.overwrites() && e.base == 0
+		u.replaced, u.deleted = u.replaced || e.overwrites() && !e.decides && e.outline != nil, u.deleted || e.Op == pb.Edit_DELETE
+		u.frozen = u.frozen || e.overwrites() && e.outline == nil
 		u.noteComputed(e)
 	}
 }

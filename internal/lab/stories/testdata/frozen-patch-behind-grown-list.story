@@ -4,4 +4,4 @@ append x log=v8
 patch x -log
 sync
 restore 1
-office move x B # trigger
+office move x B
