@@ -42,7 +42,8 @@ func backupKeyFlag(cmd *cobra.Command, keys *[]string) {
 	cmd.Flags().StringArrayVar(keys, "key", nil, "a continuous backup's "+chain.KeyFile+" `file`; may be repeated (default: the one in the old cluster's folder)")
 }
 
-func pointFlags(cmd *cobra.Command, at *time.Time, keys *[]string) {
+func pointFlags(cmd *cobra.Command, at *time.Time, epoch *uint64, keys *[]string) {
+	cmd.Flags().Uint64Var(epoch, "from-epoch", 0, "the `epoch` that is meant, if two clusters have written to a continuous backup side by side")
 	backupKeyFlag(cmd, keys)
 	cmd.Flags().Var((*moment)(at), "at", "take a continuous backup's last point before this time, such as "+exampleMoment+" (default: its latest)")
 }
@@ -99,11 +100,11 @@ A FOLDER must be on a file system that all storage nodes share. The command wait
 			return fmt.Errorf("%w; name it with --dir", err)
 		}
 		done, err := shipper.Start(cmd.Context(), client, authority, options)
+		if done.MadeKey {
+			say(cmd, "A restore needs %s, which is new. Keep a copy away from this machine and from the backup.", filepath.Join(authority.Dir(), chain.KeyFile))
+		}
 		if err != nil {
 			return err
-		}
-		if done.NewChain {
-			say(cmd, "A restore needs %s. Keep a copy away from this machine and from the backup.", filepath.Join(authority.Dir(), chain.KeyFile))
 		}
 		warnUnmarked(cmd, done)
 		return awaitFirstPoint(cmd, client)
@@ -113,6 +114,7 @@ A FOLDER must be on a file system that all storage nodes share. The command wait
 	flags.DurationVar(&options.Every, "every", 0, "time between points, from 1s to 10m (default 1m)")
 	flags.DurationVar(&options.Keep, "keep", 0, "how far back a restore can go (default 168h)")
 	flags.BoolVar(&options.Afresh, "afresh", false, "copy all records again, as is due if verify finds damage")
+	flags.BoolVar(&options.NewKey, "new-key", false, "seal with another key from now on: the one in the cluster's folder, or a new one if there is none")
 	flags.StringVar(&dir, "dir", "", "the cluster's `folder`, for the CA's key and the backup's (default: the profile's)")
 	return cmd
 }

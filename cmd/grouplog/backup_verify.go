@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ func verifyBackupCommand() *cobra.Command {
 	var quick bool
 	var place placeFlags
 	var at time.Time
+	var epoch uint64
 	var keys []string
 	cmd := &cobra.Command{
 		Use:   "verify BACKUP",
@@ -26,14 +28,14 @@ func verifyBackupCommand() *cobra.Command {
 			if continuous == nil {
 				return verifyBackup(cmd, b, quick)
 			}
-			if err := continuous.FindKeys(keys, defaultDir); err != nil {
+			if err := cmp.Or(continuous.FindKeys(keys, defaultDir), continuous.ChooseEpoch(cmd.Context(), epoch)); err != nil {
 				return err
 			}
 			return verifyContinuous(cmd, continuous, at, quick)
 		},
 	}
 	place.add(cmd)
-	pointFlags(cmd, &at, &keys)
+	pointFlags(cmd, &at, &epoch, &keys)
 	cmd.Flags().BoolVar(&quick, "quick", false, "check only the checksums, which needs no key")
 	cmd.MarkFlagsMutuallyExclusive("quick", "at")
 	return cmd

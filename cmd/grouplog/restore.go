@@ -31,7 +31,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 		},
 	}
 	place.add(cmd)
-	pointFlags(cmd, &job.At, &job.Keys)
+	pointFlags(cmd, &job.At, &job.FromEpoch, &job.Keys)
 	flags := cmd.Flags()
 	flags.StringVar(&job.Dir, "dir", defaultDir, "new `folder` for the cluster's keys")
 	flags.StringArrayVar(&job.OldFolders, "old-dir", nil, "an operator's `folder` of the old cluster, for its access log and any later CA and operator credential; may be repeated, and adds to "+defaultDir+" and the folder that the backup was taken from")

@@ -160,6 +160,9 @@ func (g *Genesis) DropProvider() error {
 }
 
 func (g *Genesis) editAccess(edit func(*accessSettings)) (err error) {
+	if g.Settings[accessKey] == nil { // a backup has lost it, and Found makes a new key
+		return nil
+	}
 	var settings accessSettings
 	if err := json.Unmarshal(g.Settings[accessKey], &settings); err != nil {
 		return fmt.Errorf("read the earlier cluster's token keys: %w", err)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,8 +32,11 @@ type Continuous struct {
 type Origin struct {
 	// Point is its chain.Chain.Address.
 	Point string
-	// Key has opened the latest secrets. It is nil if the backup has only the records.
-	Key *chain.Key
+	// Key has opened the latest keys and revocations. If they could not be read it may be nil, and Unread says why.
+	Key    *chain.Key
+	Unread error
+	// RecordsOnly means that the settings could not be read either.
+	RecordsOnly bool
 	// AccessAsOf is when the token keys and revocations last changed. They are the latest in the repository, whatever the point.
 	AccessAsOf time.Time
 	// LaterEpoch is set if the cluster has been restored since the point, and has gone on backing up. The authority is that epoch's.
@@ -117,15 +121,17 @@ func (c *Continuous) assemble(ctx context.Context, from *chain.Chain, point *cha
 		return nil, withAdvice(err)
 	}
 	var saved settings
-	var authority *pki.Authority
 	saved.Values, err = from.Settings(ctx, plan.Settings.Blob, c.Keys)
-	if err == nil {
-		authority, err = c.readAccess(ctx, b.Origin, point.Cluster.Epoch, &saved)
-	} else if !errors.Is(err, chain.ErrNoKey) {
+	b.Origin.RecordsOnly = errors.Is(err, chain.ErrNoKey)
+	if b.Origin.RecordsOnly && !c.RecordsSuffice {
+		return nil, fmt.Errorf("%s: %w", c.Target, err)
+	}
+	if err != nil && !b.Origin.RecordsOnly {
 		return nil, withAdvice(plan.Settings.Explain(err))
 	}
-	if err != nil && (!c.RecordsSuffice || !errors.Is(err, chain.ErrNoKey)) {
-		return nil, fmt.Errorf("%s: %w", c.Target, err)
+	authority, err := c.readAccess(ctx, b.Origin, point.Cluster.Epoch, &saved)
+	if err != nil {
+		return nil, err
 	}
 	if err := jsonfile.MakeDir(dir); err != nil {
 		return nil, err
@@ -139,31 +145,43 @@ func (c *Continuous) assemble(ctx context.Context, from *chain.Chain, point *cha
 }
 
 // readAccess adds an epoch's latest token keys and revocations to its settings, notes those of later epochs, and returns the latest authority.
+// What it cannot open leaves the origin incomplete, so that the restore asks for other evidence.
 func (c *Continuous) readAccess(ctx context.Context, origin *Origin, epoch uint64, saved *settings) (*pki.Authority, error) {
 	chains, err := c.Chains(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var authority *pki.Authority
+	var left time.Time // of the latest restore whose cluster has gone on without this place
 	read := map[uint64]bool{}
 	for _, each := range slices.Backward(chains) {
 		if each.Epoch() < epoch || read[each.Epoch()] {
 			continue
 		}
 		access, err := each.Access(ctx, c.Keys)
-		if err != nil {
+		if _, faulty := errors.AsType[*chain.Fault](err); faulty || errors.Is(err, chain.ErrNoKey) {
+			origin.Unread = cmp.Or(origin.Unread, err)
+			continue
+		}
+		ended, unknown := each.Ended(ctx)
+		if err := cmp.Or(err, unknown); err != nil {
 			return nil, err
 		}
 		if access == nil {
+			if ended {
+				left = cmp.Or(left, time.UnixMilli(int64(each.Epoch())))
+			}
 			continue
 		}
 		read[each.Epoch()] = true
 		if authority == nil {
-			ended, err := each.Ended(ctx)
+			last, err := each.LastWritten(ctx)
 			if err := errors.Join(err, json.Unmarshal(access.Authority, &authority)); err != nil {
 				return nil, err
 			}
-			origin.Key, origin.AccessAsOf, origin.complete = access.Key, access.Time, !ended
+			origin.Key, origin.AccessAsOf = access.Key, access.Time
+			origin.complete = !ended && origin.Unread == nil && !last.Before(left) // a restore that the chain has outlasted was a rehearsal
+			maps.Copy(saved.Values, access.Backups)
 		}
 		if each.Epoch() > epoch {
 			origin.later, origin.LaterEpoch = append(origin.later, &access.AccessState), max(origin.LaterEpoch, each.Epoch())
@@ -184,7 +202,13 @@ func (c *Continuous) Verify(ctx context.Context, at time.Time) (checked chain.Ch
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	// The point comes first. A running cluster may add another meanwhile, with attachments that the check has not seen.
 	b, unusable := c.Assemble(ctx, at, dir)
+	if unusable == nil {
+		unusable = b.Origin.Unread
+	}
 	checked, err = c.Check(ctx)
+	if _, faulty := errors.AsType[*chain.Fault](err); faulty && unusable == nil {
+		err = fmt.Errorf("%w\nThe records as of %s can be restored all the same", err, b.Time.Format(time.RFC3339))
+	}
 	if err != nil {
 		return checked, nil, found, err
 	}

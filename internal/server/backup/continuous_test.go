@@ -204,7 +204,8 @@ func TestEachDamagedOrMissingObjectIsNamedOrNotNeeded(t *testing.T) {
 				return err != nil && strings.Contains(err.Error(), "is "+fault) &&
 					(strings.Contains(err.Error(), strings.TrimSuffix(name, ".0")) || strings.Contains(name, "/access/") && strings.Contains(err.Error(), "/access/"))
 			}
-			if _, err := b.Check(site.Ctx); !names(err) && (err != nil || !spare) {
+			secondCopy := strings.Contains(name, "/access/") && fault == "missing" // as it is between their writes
+			if _, err := b.Check(site.Ctx); !names(err) && (err != nil || !spare && !secondCopy) {
 				t.Errorf("with %s %s, the check says: %v", name, fault, err)
 			}
 			if ids, err := b.ids(time.Time{}); len(ids) != 4 && !names(err) {

@@ -46,7 +46,9 @@ func (r *Repository) Chains(ctx context.Context) (chains []*Chain, _ error) {
 		names[i] = strings.TrimSuffix(name, begunSuffix)
 	}
 	for _, name := range slices.Compact(names) {
-		chains = append(chains, r.Chain(name))
+		if r.lastEpoch == 0 || numberOf(name) <= r.lastEpoch {
+			chains = append(chains, r.Chain(name))
+		}
 	}
 	return chains, err
 }

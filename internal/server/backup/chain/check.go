@@ -158,7 +158,7 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 	}
 	_, err = c.note(ctx, c.headPath())
 	k.note(err, nil)
-	_, _, err = c.sealedAccess(ctx)
+	_, err = c.sealedAccess(ctx)
 	return err
 }
 

@@ -25,7 +25,7 @@ func (c *Chain) setKept(ctx context.Context, number uint64) error {
 	return c.putNote(ctx, c.path(keptName), fmt.Sprint(number))
 }
 
-// Prune deletes what it does not take to restore any moment since a time, from this chain and from earlier ones.
+// Prune deletes what it does not take to restore any moment since a time, from this chain and from others.
 // newest is the number of a point that the cluster has taken for its latest. It may be cut short at any step.
 func (c *Chain) Prune(ctx context.Context, since time.Time, newest uint64) error {
 	names, err := c.points(ctx)
@@ -63,23 +63,28 @@ func (c *Chain) Prune(ctx context.Context, since time.Time, newest uint64) error
 		return err
 	}
 	unneeded := func(name string) (bool, error) { return numberOf(path.Base(name)) < oldest, nil }
-	return errors.Join(c.removeAll(ctx, c.path(pointsFolder), unneeded), c.removeAll(ctx, c.path(dataFolder), unneeded), c.removeEarlierChains(ctx))
+	return errors.Join(c.removeAll(ctx, c.path(pointsFolder), unneeded), c.removeAll(ctx, c.path(dataFolder), unneeded), c.removeOtherChains(ctx, since))
 }
 
-func (c *Chain) removeEarlierChains(ctx context.Context) error {
+// removeOtherChains deletes those that have had no point since a time. A later one without any may be about to get its first.
+func (c *Chain) removeOtherChains(ctx context.Context, since time.Time) error {
 	chains, err := c.Chains(ctx)
-	for _, earlier := range chains {
-		if earlier.Name >= c.Name {
-			break
-		}
-		if err := earlier.setKept(ctx, math.MaxUint64); err != nil {
+	for _, other := range chains {
+		points, err := other.points(ctx)
+		if err != nil {
 			return err
 		}
-		kept := earlier.path(keptName)
-		if err := c.removeAll(ctx, earlier.path(), func(name string) (bool, error) { return name != kept, nil }); err != nil {
+		if n := len(points); other.Name == c.Name || n == 0 && other.Name > c.Name || n > 0 && untilOf(points[n-1]).After(since) {
+			continue
+		}
+		if err := other.setKept(ctx, math.MaxUint64); err != nil {
 			return err
 		}
-		for _, name := range []string{earlier.headPath(), kept, earlier.headPath() + begunSuffix} {
+		kept := other.path(keptName)
+		if err := c.removeAll(ctx, other.path(), func(name string) (bool, error) { return name != kept, nil }); err != nil {
+			return err
+		}
+		for _, name := range []string{other.headPath(), kept, other.headPath() + begunSuffix} {
 			if err := c.objects.Remove(ctx, name); err != nil {
 				return err
 			}

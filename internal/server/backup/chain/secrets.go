@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,7 +14,9 @@ type Access struct {
 	cluster.AccessState
 	// Authority is a pki.Authority as JSON. The operator's command seals it by itself, since no node may read it.
 	Authority []byte `json:"authority"`
-	// Key is the one that has opened both.
+	// Backups are the settings of the backup itself. No restore sets those back, or it might shorten the retention.
+	Backups map[string][]byte `json:"backups"`
+	// Key is the one that has opened it.
 	Key *Key `json:"-"`
 }
 
@@ -27,51 +30,57 @@ func (c *Chain) SaveAccess(ctx context.Context, to Recipient, access Access) err
 	if err != nil {
 		return err
 	}
-	if err := c.put(ctx, c.path(accessFolder, fmt.Sprintf("%012d", access.Index)), sealed); err != nil {
-		return err
+	// Every point needs it, so it is stored twice.
+	for i := range 2 {
+		if err := c.put(ctx, c.path(accessFolder, fmt.Sprintf("%012d-%d", access.Index, i)), sealed); err != nil {
+			return err
+		}
 	}
 	// If the latest were ever lost, an earlier one must not pass for it.
 	names, err := c.names(ctx, c.path(accessFolder))
-	for i := 0; i < len(names)-1 && err == nil; i++ {
+	for i := 0; err == nil && i < len(names) && numberOf(names[i]) < numberOf(names[len(names)-1]); i++ {
 		err = c.objects.Remove(ctx, c.path(accessFolder, names[i]))
 	}
 	return err
 }
 
-func (c *Chain) sealedAccess(ctx context.Context) (name string, sealed []byte, err error) {
+// sealedAccess returns a sound copy of the latest, if there is one. The error names a copy that is damaged, even so.
+func (c *Chain) sealedAccess(ctx context.Context) (sound []byte, err error) {
 	for range readTries { // a running cluster may replace it meanwhile
-		var names []string
-		names, err = c.names(ctx, c.path(accessFolder))
-		if err != nil {
-			break
+		names, failure := c.names(ctx, c.path(accessFolder))
+		if failure != nil {
+			return nil, failure
 		}
-		name = c.path(accessFolder, "*")
-		err = &Fault{name, true}
-		if len(names) > 0 {
-			name = c.path(accessFolder, names[len(names)-1])
-			sealed, err = c.get(ctx, name)
+		for _, name := range names {
+			if numberOf(name) < numberOf(names[len(names)-1]) {
+				continue
+			}
+			switch sealed, failure := c.get(ctx, c.path(accessFolder, name)); {
+			case failure == nil && isIntact(sealed):
+				sound = sealed
+			case !isMissing(failure):
+				err = cmp.Or[error](failure, &Fault{Name: c.path(accessFolder, name)})
+			}
 		}
-		if !isMissing(err) {
-			break
+		if sound != nil || err != nil {
+			return sound, err
 		}
 	}
-	if err == nil && !isIntact(sealed) {
-		err = &Fault{Name: name}
-	}
-	return name, sealed, err
+	return nil, &Fault{c.path(accessFolder, "*"), true}
 }
 
 // Access returns the latest, with its Authority opened. It is nil for a chain whose start was cut short.
 func (c *Chain) Access(ctx context.Context, keys Keys) (*Access, error) {
-	name, sealed, err := c.sealedAccess(ctx)
+	sealed, err := c.sealedAccess(ctx)
 	if isMissing(err) {
 		if points, failure := c.points(ctx); len(points) == 0 {
 			return nil, failure
 		}
 	}
-	if err != nil {
+	if sealed == nil {
 		return nil, err
 	}
+	name := c.path(accessFolder, "*")
 	secret, _, err := keys.open(name, sealed)
 	if err != nil {
 		return nil, err

@@ -67,17 +67,18 @@ type objects interface {
 
 // Repository is the chains and attachments at a Target.
 type Repository struct {
-	Target  Target
-	objects objects
+	Target    Target
+	objects   objects
+	lastEpoch uint64 // if not 0, later epochs' chains are hidden
 }
 
 // Open reads nothing yet.
 func Open(t Target) (*Repository, error) {
 	if t.Bucket == nil {
-		return &Repository{t, folder(t.Path)}, nil
+		return &Repository{Target: t, objects: folder(t.Path)}, nil
 	}
 	bucket, err := t.Bucket.Open(strings.TrimPrefix(t.Path+"/", "/"))
-	return &Repository{t, bucket}, err
+	return &Repository{Target: t, objects: bucket}, err
 }
 
 // Fault is an object that is missing or damaged.
@@ -184,9 +185,12 @@ func (r *Repository) Owner(ctx context.Context) (string, error) {
 	return found.Cluster, err
 }
 
-// Claim makes the place a cluster's, unless it is another's.
-func (r *Repository) Claim(ctx context.Context, cluster string) error {
+// Claim makes the place a cluster's, unless it is another's. If it is in use by that cluster, its label is mended.
+func (r *Repository) Claim(ctx context.Context, cluster string, inUse bool) error {
 	owner, err := r.Owner(ctx)
+	if inUse && err != nil && unlessFault(err) == nil {
+		err = ErrNone
+	}
 	if err == nil && owner != cluster {
 		return fmt.Errorf("%s holds the backups of cluster %s: name a place of this cluster's own", r.Target, owner)
 	}

@@ -62,7 +62,7 @@ func (j *Job) sayCarried(carried backup.Carried) {
 		j.Say("The CA and operator credential are those of epoch %d. If that was only a trial, restore into a new folder with --keys-from.", former[len(former)-1].Epoch)
 	}
 	origin := j.backup.Origin
-	if origin != nil && (carried.AsOf.IsZero() || carried.AsOf.Equal(origin.AccessAsOf)) {
+	if origin != nil && origin.Key != nil && (carried.AsOf.IsZero() || carried.AsOf.Equal(origin.AccessAsOf)) {
 		j.Say("Token keys and revocations are the backup's latest, of %s.", origin.AccessAsOf.Format(time.RFC3339))
 	} else if !carried.AsOf.IsZero() {
 		j.Say("Token keys and revocations are those of %s, from an old node's %s.", carried.AsOf.Format(time.RFC3339), cluster.AccessFile)

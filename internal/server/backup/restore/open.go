@@ -37,8 +37,13 @@ func (j *Job) assemble(ctx context.Context, from *backup.Continuous) (b *backup.
 	if err := from.FindKeys(all.Keys, slices.Concat(all.namedFolders(), []string{j.UsualDir, j.Dir})...); err != nil {
 		return nil, err
 	}
-	if j.earlier.Point != "" && !j.At.IsZero() && !j.At.Equal(j.earlier.At) {
+	if j.earlier.Point != "" && (!j.At.IsZero() && !j.At.Equal(j.earlier.At) || all.FromEpoch != j.earlier.FromEpoch) {
 		return nil, fmt.Errorf("%s holds the restore of another point: name a new folder with --dir", j.Dir)
+	}
+	if j.earlier.Point == "" || all.FromEpoch != 0 {
+		if err := from.ChooseEpoch(ctx, all.FromEpoch); err != nil {
+			return nil, err
+		}
 	}
 	from.RecordsSuffice = j.AsNew || j.earlier.RecordsOnly
 	dir := filepath.Join(j.Dir, pointFolder)
@@ -51,9 +56,11 @@ func (j *Job) assemble(ctx context.Context, from *backup.Continuous) (b *backup.
 	if err != nil {
 		return nil, err
 	}
-	j.Point, j.At, j.RecordsOnly = b.Origin.Point, cmp.Or(j.At, j.earlier.At), b.Origin.Key == nil
+	j.Point, j.At, j.RecordsOnly = b.Origin.Point, cmp.Or(j.At, j.earlier.At), b.Origin.RecordsOnly
 	if j.RecordsOnly {
 		j.Warn("Without its %s, only the records and attachments come back. Rules and other settings do not.", chain.KeyFile)
+	} else if b.Origin.Unread != nil {
+		j.Warn("The latest token keys and revocations cannot be read: %v", b.Origin.Unread)
 	}
 	return b, nil
 }
@@ -64,13 +71,26 @@ func (j *Job) saveFolder() error {
 	if err == nil {
 		err = j.save(j.Dir)
 	}
-	if origin := j.backup.Origin; err == nil && origin != nil && !j.unrelated() {
-		err = origin.Key.Save(filepath.Join(j.Dir, chain.KeyFile))
+	if key := j.backupKey(); err == nil && key != nil && !j.unrelated() {
+		err = key.Save(filepath.Join(j.Dir, chain.KeyFile))
 	}
 	if err != nil {
 		return err
 	}
 	return j.authority.Save()
+}
+
+// backupKey returns that of the old cluster's continuous backup, if any is at hand, so that the operator's copy stays good.
+func (j *Job) backupKey() *chain.Key {
+	if j.backup.Origin != nil {
+		return j.backup.Origin.Key
+	}
+	for _, folder := range j.oldFolders {
+		if key, err := chain.ReadKey(filepath.Join(folder, chain.KeyFile)); err == nil {
+			return key
+		}
+	}
+	return nil
 }
 
 // Tidy deletes the copy of the records that Open may have left in a cluster's folder.

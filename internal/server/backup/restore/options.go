@@ -35,6 +35,8 @@ type Options struct {
 	// At, unless it is zero, picks the point of a continuous backup, and Keys are the files of that backup's keys.
 	At   time.Time `json:"at,omitzero"`
 	Keys []string  `json:"keys,omitempty"`
+	// FromEpoch is for chain.Repository.ChooseEpoch.
+	FromEpoch uint64 `json:"from_epoch,omitempty"`
 
 	// The rest is what a run notes for the next. Point is the one that it has picked.
 	Point string `json:"point,omitempty"`
@@ -76,6 +78,7 @@ func (o *Options) carryOver(earlier Options) {
 	if len(o.OldFolders) == 0 {
 		o.OldFolders = earlier.OldFolders
 	}
+	o.FromEpoch = cmp.Or(o.FromEpoch, earlier.FromEpoch)
 	if len(o.Keys) == 0 {
 		o.Keys = earlier.Keys
 	}

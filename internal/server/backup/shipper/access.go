@@ -17,6 +17,9 @@ import (
 // accessTimeout is how long a withdrawal's answer waits for the chain.
 const accessTimeout = 8 * time.Second
 
+// accessLifetime is how often it is written again although nothing has changed, which mends any damage.
+const accessLifetime = time.Hour
+
 var errOffDuty = errors.New("the meta shard is changing its leader")
 
 // SaveAccess is part of cluster.ContinuousBackups. This node must have heard of the changes.
@@ -110,8 +113,10 @@ func (d *duty) saveAccess(ctx context.Context, saved *chain.Access) error {
 	if err != nil {
 		return err
 	}
-	now := chain.Access{AccessState: d.cluster.AccessState(), Authority: c.Authority.Sealed}
-	if now.KeysSum == saved.KeysSum && bytes.Equal(now.Authority, saved.Authority) && maps.EqualFunc(now.Settings, saved.Settings, bytes.Equal) {
+	own, _ := d.cluster.Get(configKey)
+	now := chain.Access{AccessState: d.cluster.AccessState(), Authority: c.Authority.Sealed, Backups: map[string][]byte{configKey: own}}
+	same := now.KeysSum == saved.KeysSum && bytes.Equal(own, saved.Backups[configKey]) && maps.EqualFunc(now.Settings, saved.Settings, bytes.Equal)
+	if same && now.Time.Sub(saved.Time) < accessLifetime {
 		return nil
 	}
 	*saved = chain.Access{} // a write that fails may have happened

@@ -1,9 +1,11 @@
 package shipper
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"path/filepath"
@@ -16,20 +18,33 @@ import (
 
 // This file has the operator's calls.
 
-// Start turns continuous backups on, or changes them. They are sealed for the key in the authority's folder, which gets one if it has none.
+// Start turns continuous backups on, or changes them. They are sealed for the key in the authority's folder, or else for the one
+// in use. If there is neither, or Options.NewKey is set and the folder has none, the folder gets a new one.
 func Start(ctx context.Context, client *admin.Client, authority *pki.Authority, options Options) (done Outcome, _ error) {
-	path := filepath.Join(authority.Dir(), chain.KeyFile)
+	var inUse keyInUse
+	if err := client.Call(ctx, http.MethodGet, authorityPath, nil, &inUse); err != nil {
+		return done, err
+	}
+	path, to := filepath.Join(authority.Dir(), chain.KeyFile), inUse.Recipient
 	key, err := chain.ReadKey(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch absent := errors.Is(err, fs.ErrNotExist); {
+	case err == nil && options.NewKey && bytes.Equal(key.Recipient(), to):
+		return done, fmt.Errorf("move %s away first, and keep it for the earlier points", path)
+	case absent && to != nil && !options.NewKey:
+		err = nil
+	case absent:
 		key, err = chain.NewKey()
 		if err == nil {
-			err = key.Save(path)
+			done.MadeKey, err = true, key.Save(path)
 		}
 	}
 	if err != nil {
 		return done, err
 	}
-	sealed, err := seal(authority, key.Recipient())
+	if key != nil {
+		to = key.Recipient()
+	}
+	sealed, err := seal(authority, to)
 	if err == nil {
 		err = client.Call(ctx, http.MethodPost, startPath, startRequest{options, sealed}, &done)
 	}
@@ -44,15 +59,15 @@ func Stop(ctx context.Context, client *admin.Client) (done Outcome, err error) {
 
 // SaveAuthority returns once they have these keys, or at once if they are off.
 func SaveAuthority(ctx context.Context, client *admin.Client, authority *pki.Authority) error {
-	var to chain.Recipient
-	err := client.Call(ctx, http.MethodGet, authorityPath, nil, &to)
+	var inUse keyInUse
+	err := client.Call(ctx, http.MethodGet, authorityPath, nil, &inUse)
 	if admin.Code(err) == wire.CodeNotFound { // a node of 0.4.0, in an upgrade
 		return nil
 	}
-	if err != nil || to == nil {
+	if err != nil || !inUse.Running {
 		return err
 	}
-	sealed, err := seal(authority, to)
+	sealed, err := seal(authority, inUse.Recipient)
 	if err != nil {
 		return err
 	}

@@ -8,13 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -25,7 +23,7 @@ import (
 const (
 	startPath     = "/admin/v1/backup/start"
 	stopPath      = "/admin/v1/backup/stop"
-	authorityPath = "/admin/v1/backup/authority" // GET gives the chain.Recipient, and POST takes a sealedAuthority
+	authorityPath = "/admin/v1/backup/authority" // GET gives the keyInUse, and POST takes a sealedAuthority
 )
 
 const (
@@ -44,7 +42,6 @@ const (
 const (
 	// longestEvery leaves time to read the entries, which a Raft log may drop after twenty minutes.
 	longestEvery = 10 * time.Minute
-	trialTimeout = 20 * time.Second
 )
 
 // Options are what an operator sets. What is unset stays as it is.
@@ -54,6 +51,8 @@ type Options struct {
 	Keep   time.Duration `json:"keep,omitempty"` // how far back a restore can go
 	// Afresh begins a new chain, as another target or key does too.
 	Afresh bool `json:"afresh,omitempty"`
+	// NewKey allows another key than the one in use, after which the operator's copy of that is of no use.
+	NewKey bool `json:"new_key,omitempty"`
 }
 
 type startRequest struct {
@@ -106,6 +105,8 @@ func (c config) open() (*chain.Chain, error) {
 // Outcome is the answer to a start or a stop.
 type Outcome struct {
 	NewChain bool `json:"new_chain,omitempty"`
+	// MadeKey is set by the operator's side if it has.
+	MadeKey bool `json:"-"`
 	// Unmarked, if set, names a place whose chain could not be marked as ended, and why.
 	Unmarked string `json:"unmarked,omitempty"`
 }
@@ -115,7 +116,7 @@ func (s *Service) Mount(operator *http.ServeMux) {
 	operator.Handle("POST "+startPath, admin.Secret(admin.JSON(s.start)))
 	operator.Handle("POST "+stopPath, admin.JSON(s.stop))
 	operator.Handle("POST "+authorityPath, admin.Secret(admin.Action(s.setAuthority)))
-	operator.Handle("GET "+authorityPath, admin.JSON(s.recipient))
+	operator.Handle("GET "+authorityPath, admin.JSON(s.keyInUse))
 }
 
 func (s *Service) latestConfig(ctx context.Context) (config, error) {
@@ -131,13 +132,13 @@ func (s *Service) start(ctx context.Context, request startRequest) (done Outcome
 		return done, err
 	}
 	next, err := old.with(request)
+	moved := old.Target.String() != next.Target.String()
 	if err == nil {
-		err = s.try(ctx, next.Target)
+		err = s.try(ctx, next, s.runs(old) && !moved)
 	}
 	if err != nil {
 		return done, wire.Refuse(wire.CodeMalformed, "%v", err)
 	}
-	moved := old.Target.String() != next.Target.String()
 	done.NewChain = request.Afresh || !s.runs(old) || moved || !bytes.Equal(old.Authority.Recipient, next.Authority.Recipient) || isGone(ctx, next)
 	if done.NewChain {
 		_, index := s.cluster.AllSettings()
@@ -156,7 +157,10 @@ func (s *Service) start(ctx context.Context, request startRequest) (done Outcome
 	if done.NewChain && (s.runs(old) || moved) { // else a restore finds the new chain beside the old
 		done.Unmarked = s.markEnded(ctx, old)
 	}
-	return done, s.replaceConfig(ctx, old, &next)
+	if err := s.replaceConfig(ctx, old, &next); err != nil {
+		return done, err
+	}
+	return done, s.SaveAccess(ctx)
 }
 
 // isGone reports whether the chain has been deleted, or cannot be told to be there.
@@ -170,11 +174,14 @@ func isGone(ctx context.Context, c config) bool {
 }
 
 func (c config) with(request startRequest) (config, error) {
+	otherKey := c.Chain != "" && !bytes.Equal(c.Authority.Recipient, request.Authority.Recipient)
 	if request.Target != nil {
 		c.Target = *request.Target
 	}
 	c.Every, c.Keep, c.Authority = cmp.Or(request.Every, c.Every, DefaultEvery), cmp.Or(request.Keep, c.Keep, DefaultKeep), request.Authority
 	switch {
+	case otherKey && !request.NewKey:
+		return c, errors.New("the folder's " + chain.KeyFile + " is not the one that the backup is sealed with: move it away, or pass --new-key")
 	case c.Target == chain.Target{}:
 		return c, errors.New("name a folder, or s3://BUCKET/PREFIX")
 	case c.Target.Bucket == nil && !filepath.IsAbs(c.Target.Path):
@@ -202,10 +209,14 @@ func (s *Service) markEnded(ctx context.Context, old config) (failure string) {
 		return ""
 	}
 	if !s.runs(old) {
-		return fmt.Sprintf("%s (it is from before the restore)", old.Target)
+		// That chain may be one that goes on, beside this rehearsal. So the mark is an empty chain of this epoch.
+		old.Chain = chain.NameAt(admin.Position{Epoch: s.cluster.Charter().Epoch})
 	}
 	err := impatiently(ctx, func(ctx context.Context) error {
 		c, err := old.open()
+		if err == nil && !s.runs(old) {
+			err = c.Begin(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -215,20 +226,6 @@ func (s *Service) markEnded(ctx context.Context, old config) (failure string) {
 		return fmt.Sprintf("%s (%v)", old.Target, err)
 	}
 	return ""
-}
-
-// impatiently gives up on a request after trialTimeout, even if that hangs in a file system.
-func impatiently(ctx context.Context, request func(context.Context) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, trialTimeout, fmt.Errorf("the place for backups has not answered in %v", trialTimeout))
-	defer cancel()
-	ended := make(chan error, 1)
-	go func() { ended <- request(ctx) }()
-	select {
-	case err := <-ended:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 var errChanged = errors.New("the backup's setting has been changed meanwhile")
@@ -245,59 +242,15 @@ func (s *Service) replaceConfig(ctx context.Context, old config, next *config) e
 	})
 }
 
-// trial asks a node whether it sees an object that another has written.
-type trial struct {
-	Target chain.Target
-	Name   string
+// keyInUse is the public half of the setting's key, if there is a setting.
+type keyInUse struct {
+	Recipient chain.Recipient `json:"recipient"`
+	Running   bool            `json:"running"`
 }
 
-// try makes sure that a place works, is this cluster's, and is the same one for every node that is up and may get the duty.
-func (s *Service) try(ctx context.Context, target chain.Target) error {
-	return impatiently(ctx, func(ctx context.Context) error {
-		repository, err := chain.Open(target)
-		if target.Bucket == nil {
-			err = jsonfile.MakeDir(target.Path)
-		}
-		if err != nil {
-			return err
-		}
-		err = repository.Try(ctx, func(name string) error {
-			ctx, cancel := context.WithTimeout(ctx, trialTimeout/2)
-			defer cancel()
-			failures, _ := s.askToSee(ctx, trial{target, name})
-			for _, node := range slices.Sorted(maps.Keys(failures)) {
-				if failures[node] != "" {
-					return fmt.Errorf("%s cannot use %s: %s", node, target, failures[node])
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		return repository.Claim(ctx, s.cluster.Charter().ID)
-	})
-}
-
-func (s *Service) serveSees(ctx context.Context, t trial) (failure string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, trialTimeout/3) // the asker takes silence for a node that is down
-	defer cancel()
-	repository, err := chain.Open(t.Target)
-	if err == nil && !s.cluster.Self().Relay {
-		err = repository.Sees(ctx, t.Name)
-	}
-	if err != nil {
-		failure = err.Error()
-	}
-	return failure, nil
-}
-
-func (s *Service) recipient(ctx context.Context, _ struct{}) (chain.Recipient, error) {
+func (s *Service) keyInUse(ctx context.Context, _ struct{}) (keyInUse, error) {
 	c, err := s.latestConfig(ctx)
-	if !s.runs(c) {
-		return nil, err
-	}
-	return c.Authority.Recipient, err
+	return keyInUse{c.Authority.Recipient, s.runs(c)}, err
 }
 
 // checkAuthority refuses keys that are not the latest, since a restore would bring them back.

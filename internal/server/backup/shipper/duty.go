@@ -56,6 +56,9 @@ func (s *Service) startDuty(ctx context.Context, running *sync.WaitGroup, value 
 	running.Go(func() { d.repeat(ctx, "copy a shard", d.awaitPoint, d.copyBases) })
 	running.Go(func() { d.repeat(ctx, "delete old points", d.awaitPruning, d.prune) })
 	running.Go(func() { d.followAccess(ctx) })
+	running.Go(func() {
+		d.repeat(ctx, "make sure that it writes alone", func(ctx context.Context) { loops.Sleep(ctx, d.Every) }, d.checkAlone)
+	})
 	loops.Signal(d.pointAdded) // the last node on duty may have left some
 	return stop
 }
@@ -107,4 +110,9 @@ func (d *duty) refresh(ctx context.Context) (config, error) {
 		err = errChanged
 	}
 	return now, err
+}
+
+func (d *duty) checkAlone(ctx context.Context) error {
+	since := max(d.Started.UnixMilli(), d.cluster.Now().Add(-lateAfter*longestEvery).UnixMilli())
+	return d.chain.CheckAlone(ctx, d.chain.Epoch(), time.UnixMilli(since))
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/grouplog/grouplog/internal/control/cluster"
 )
 
+// lateAfter so many periods without a point, a cluster is not just between two.
+const lateAfter = 3
+
 // Status is part of cluster.ContinuousBackups. It reads only this node's memory.
 func (s *Service) Status() *cluster.BackupStatus {
 	c := s.config()
@@ -21,7 +24,7 @@ func (s *Service) Status() *cluster.BackupStatus {
 	h := s.head(c)
 	status.Newest, status.Age = h.Whole, max(s.cluster.Now().Sub(cmp.Or(h.Whole, c.Started)), 0)
 	status.FilesToCopy, status.Failure = h.Lacking.Listed(), setting[string](s.cluster, failureKey)
-	status.Late = status.Age > 3*c.Every
+	status.Late = status.Age > lateAfter*c.Every
 	status.OldKeys = s.cluster.Identity().Generation > c.Authority.Mark.Generation
 	for _, shard := range s.router.Shards() {
 		if h.Shards[shard].Base.Since == 0 {
