@@ -808,8 +808,9 @@ type Upload struct {
 	FirstVersion bool           `protobuf:"varint,12,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"` // release 0.1.0 sealed it, so its puts and deletes do not overwrite on purpose
 	// The edits, by index and ascending, that come after an unanswered one of their type and id in another region. If such an edit's
 	// record has come here by a move, the two may be of one record, so its call is "out_of_turn". A retry may list others.
-	Behind        []uint32 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
-	Author        *string  `protobuf:"bytes,20,opt,name=author,proto3,oneof" json:"author,omitempty"` // with surrender: who made the edits, if not the token's user. Empty if the device does not know
+	Behind        []uint32             `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Author        *string              `protobuf:"bytes,20,opt,name=author,proto3,oneof" json:"author,omitempty"` // with surrender: who made the edits, if not the token's user. Empty if the device does not know
+	Dependencies  *Upload_Dependencies `protobuf:"bytes,14,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +941,13 @@ func (x *Upload) GetAuthor() string {
 		return *x.Author
 	}
 	return ""
+}
+
+func (x *Upload) GetDependencies() *Upload_Dependencies {
+	if x != nil {
+		return x.Dependencies
+	}
+	return nil
 }
 
 // StagedContent names an upload's content that its writer has sent ahead, as it would a file.
@@ -2857,6 +2865,68 @@ func (x *Upload_Predecessor) GetSum() uint64 {
 	return 0
 }
 
+// Edits that count on edits of the writer's earlier uploads, as three lists of one length. A call is "out_of_turn"
+// if one that it counts on has failed, or has no receipt.
+type Upload_Dependencies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edits         []uint32               `protobuf:"varint,1,rep,packed,name=edits,proto3" json:"edits,omitempty"`         // by index, ascending
+	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"` // of the earlier uploads; at most 16 different ones
+	Indexes       []uint32               `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`     // of the edits there
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upload_Dependencies) Reset() {
+	*x = Upload_Dependencies{}
+	mi := &file_sync_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upload_Dependencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upload_Dependencies) ProtoMessage() {}
+
+func (x *Upload_Dependencies) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upload_Dependencies.ProtoReflect.Descriptor instead.
+func (*Upload_Dependencies) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{7, 1}
+}
+
+func (x *Upload_Dependencies) GetEdits() []uint32 {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+func (x *Upload_Dependencies) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *Upload_Dependencies) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 type Whereabouts_Left struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -2867,7 +2937,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2949,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3060,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bEditList\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
 	"\x05edits\x18\x02 \x03(\v2\x11.grouplog.v1.EditR\x05edits\x12'\n" +
-	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\x99\x04\n" +
+	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xbd\x05\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05types\x18\x02 \x03(\tR\x05types\x12\x16\n" +
@@ -3008,10 +3078,15 @@ const file_sync_proto_rawDesc = "" +
 	"\x06staged\x18\v \x01(\v2\x1a.grouplog.v1.StagedContentR\x06staged\x12#\n" +
 	"\rfirst_version\x18\f \x01(\bR\ffirstVersion\x12\x16\n" +
 	"\x06behind\x18\r \x03(\rR\x06behind\x12\x1b\n" +
-	"\x06author\x18\x14 \x01(\tH\x00R\x06author\x88\x01\x01\x1a;\n" +
+	"\x06author\x18\x14 \x01(\tH\x00R\x06author\x88\x01\x01\x12D\n" +
+	"\fdependencies\x18\x0e \x01(\v2 .grouplog.v1.Upload.DependenciesR\fdependencies\x1a;\n" +
 	"\vPredecessor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sumB\t\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\x1a\\\n" +
+	"\fDependencies\x12\x14\n" +
+	"\x05edits\x18\x01 \x03(\rR\x05edits\x12\x1c\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12\x18\n" +
+	"\aindexes\x18\x03 \x03(\rR\aindexesB\t\n" +
 	"\a_author\";\n" +
 	"\rStagedContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\tR\x06sha256\x12\x12\n" +
@@ -3210,42 +3285,43 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_sync_proto_goTypes = []any{
-	(Codec)(0),                 // 0: grouplog.v1.Codec
-	(Field_Kind)(0),            // 1: grouplog.v1.Field.Kind
-	(Edit_Op)(0),               // 2: grouplog.v1.Edit.Op
-	(*Range)(nil),              // 3: grouplog.v1.Range
-	(*Field)(nil),              // 4: grouplog.v1.Field
-	(*Edit)(nil),               // 5: grouplog.v1.Edit
-	(*Followed)(nil),           // 6: grouplog.v1.Followed
-	(*Import)(nil),             // 7: grouplog.v1.Import
-	(*Call)(nil),               // 8: grouplog.v1.Call
-	(*EditList)(nil),           // 9: grouplog.v1.EditList
-	(*Upload)(nil),             // 10: grouplog.v1.Upload
-	(*StagedContent)(nil),      // 11: grouplog.v1.StagedContent
-	(*Error)(nil),              // 12: grouplog.v1.Error
-	(*Conflict)(nil),           // 13: grouplog.v1.Conflict
-	(*Outcome)(nil),            // 14: grouplog.v1.Outcome
-	(*Receipt)(nil),            // 15: grouplog.v1.Receipt
-	(*Cursor)(nil),             // 16: grouplog.v1.Cursor
-	(*Staged)(nil),             // 17: grouplog.v1.Staged
-	(*TableRequest)(nil),       // 18: grouplog.v1.TableRequest
-	(*Summary)(nil),            // 19: grouplog.v1.Summary
-	(*Reached)(nil),            // 20: grouplog.v1.Reached
-	(*Added)(nil),              // 21: grouplog.v1.Added
-	(*Model)(nil),              // 22: grouplog.v1.Model
-	(*SyncRequest)(nil),        // 23: grouplog.v1.SyncRequest
-	(*RecordRef)(nil),          // 24: grouplog.v1.RecordRef
-	(*Whereabouts)(nil),        // 25: grouplog.v1.Whereabouts
-	(*Hello)(nil),              // 26: grouplog.v1.Hello
-	(*TableStart)(nil),         // 27: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),        // 28: grouplog.v1.SnapshotRun
-	(*Part)(nil),               // 29: grouplog.v1.Part
-	(*Commit)(nil),             // 30: grouplog.v1.Commit
-	(*TableEnd)(nil),           // 31: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil), // 32: grouplog.v1.Upload.Predecessor
-	(*Whereabouts_Left)(nil),   // 33: grouplog.v1.Whereabouts.Left
+	(Codec)(0),                  // 0: grouplog.v1.Codec
+	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
+	(Edit_Op)(0),                // 2: grouplog.v1.Edit.Op
+	(*Range)(nil),               // 3: grouplog.v1.Range
+	(*Field)(nil),               // 4: grouplog.v1.Field
+	(*Edit)(nil),                // 5: grouplog.v1.Edit
+	(*Followed)(nil),            // 6: grouplog.v1.Followed
+	(*Import)(nil),              // 7: grouplog.v1.Import
+	(*Call)(nil),                // 8: grouplog.v1.Call
+	(*EditList)(nil),            // 9: grouplog.v1.EditList
+	(*Upload)(nil),              // 10: grouplog.v1.Upload
+	(*StagedContent)(nil),       // 11: grouplog.v1.StagedContent
+	(*Error)(nil),               // 12: grouplog.v1.Error
+	(*Conflict)(nil),            // 13: grouplog.v1.Conflict
+	(*Outcome)(nil),             // 14: grouplog.v1.Outcome
+	(*Receipt)(nil),             // 15: grouplog.v1.Receipt
+	(*Cursor)(nil),              // 16: grouplog.v1.Cursor
+	(*Staged)(nil),              // 17: grouplog.v1.Staged
+	(*TableRequest)(nil),        // 18: grouplog.v1.TableRequest
+	(*Summary)(nil),             // 19: grouplog.v1.Summary
+	(*Reached)(nil),             // 20: grouplog.v1.Reached
+	(*Added)(nil),               // 21: grouplog.v1.Added
+	(*Model)(nil),               // 22: grouplog.v1.Model
+	(*SyncRequest)(nil),         // 23: grouplog.v1.SyncRequest
+	(*RecordRef)(nil),           // 24: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),         // 25: grouplog.v1.Whereabouts
+	(*Hello)(nil),               // 26: grouplog.v1.Hello
+	(*TableStart)(nil),          // 27: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),         // 28: grouplog.v1.SnapshotRun
+	(*Part)(nil),                // 29: grouplog.v1.Part
+	(*Commit)(nil),              // 30: grouplog.v1.Commit
+	(*TableEnd)(nil),            // 31: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil),  // 32: grouplog.v1.Upload.Predecessor
+	(*Upload_Dependencies)(nil), // 33: grouplog.v1.Upload.Dependencies
+	(*Whereabouts_Left)(nil),    // 34: grouplog.v1.Whereabouts.Left
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -3258,38 +3334,39 @@ var file_sync_proto_depIdxs = []int32{
 	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
 	32, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	4,  // 10: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
-	2,  // 11: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
-	12, // 12: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
-	13, // 13: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
-	14, // 14: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
-	12, // 15: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
-	3,  // 16: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	28, // 17: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 18: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
-	16, // 19: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
-	17, // 20: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	19, // 21: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
-	3,  // 22: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
-	21, // 23: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
-	18, // 24: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 25: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	24, // 26: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	18, // 27: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	33, // 28: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	22, // 29: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	20, // 30: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	3,  // 31: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	28, // 32: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 33: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 34: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	3,  // 35: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.Range
-	20, // 36: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	33, // 10: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
+	4,  // 11: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
+	2,  // 12: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
+	12, // 13: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
+	13, // 14: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
+	14, // 15: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
+	12, // 16: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
+	3,  // 17: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
+	28, // 18: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 19: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
+	16, // 20: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
+	17, // 21: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
+	19, // 22: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
+	3,  // 23: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
+	21, // 24: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
+	18, // 25: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 26: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	24, // 27: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	18, // 28: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
+	34, // 29: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	22, // 30: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	20, // 31: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	3,  // 32: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	28, // 33: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 34: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 35: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	3,  // 36: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.Range
+	20, // 37: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -3308,7 +3385,7 @@ func file_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
