@@ -182,6 +182,12 @@ func (c *Cluster) View() *placement.View { return c.view.Load() }
 // Holders lists the nodes with a replica of the shard. The caller must not change the list.
 func (c *Cluster) Holders(shard replica.ShardID) []peer.NodeID { return c.View().Holders(shard) }
 
+// Site returns the site that a node is in, which may be "", and whether the node is known.
+func (c *Cluster) Site(id peer.NodeID) (string, bool) {
+	n, known := c.View().Node(id)
+	return n.Site(), known
+}
+
 // Leader returns the shard's likely leader.
 func (c *Cluster) Leader(shard replica.ShardID) (peer.NodeID, bool) { return c.host.Leader(shard) }
 

@@ -30,14 +30,15 @@ var (
 
 // link is everything that this node has with one peer. Either end may dial.
 type link struct {
-	t       *Transport
-	node    NodeID
-	kept    atomic.Bool
-	learned atomic.Pointer[string]
-	current atomic.Pointer[session]
-	slowAt  atomic.Pointer[time.Time]
-	kick    chan struct{} // asks for a dial now
-	serving chan struct{} // a lock, held from a session's up notice to its down notice
+	t         *Transport
+	node      NodeID
+	kept      atomic.Bool
+	learned   atomic.Pointer[string]
+	current   atomic.Pointer[session]
+	slowAt    atomic.Pointer[time.Time]
+	roundTrip atomic.Int64  // a time.Duration
+	kick      chan struct{} // asks for a dial now
+	serving   chan struct{} // a lock, held from a session's up notice to its down notice
 
 	others    atomic.Pointer[measurement] // of the other links at its two ends
 	comparing atomic.Bool                 // those are being measured
@@ -239,6 +240,7 @@ func (l *link) serve(s *session) {
 	}
 	t.notify(l.node, true)
 	l.settle(nil)
+	t.wg.Go(s.measureRoundTrips)
 
 	s.close(s.receive())
 

@@ -16,6 +16,7 @@ type session struct {
 	link  *link
 	since time.Time
 	health
+	pacer     pacer
 	bulkToken chan struct{} // holds a token unless a sender waits for room
 	marker    atomic.Uint64 // the latest that it has carried
 

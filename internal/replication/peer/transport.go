@@ -66,6 +66,7 @@ func New(cfg Config) *Transport {
 		messages: map[string]MessageHandler{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.Handle(methodPing, servePing)
 	t.Handle(methodReaches, t.serveReaches)
 	t.HandleMessage(methodPortClosed, t.hearPortClosed)
 	t.HandleMessage(methodMarker, t.markers.hear)

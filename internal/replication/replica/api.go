@@ -88,6 +88,8 @@ type Transport interface {
 	SendBulk(ctx context.Context, to NodeID, method string, msg []byte) error
 	HasRoom(NodeID) bool
 	SlowAt(NodeID) time.Time
+	RoundTrip(NodeID) time.Duration
+	Yielding(ctx context.Context, to NodeID, w io.Writer) (io.WriteCloser, error)
 	Call(ctx context.Context, to NodeID, method string, req []byte) ([]byte, error)
 	Stream(ctx context.Context, to NodeID, method string, req []byte) (io.ReadCloser, error)
 }
@@ -121,6 +123,8 @@ type Config struct {
 	// Linger is how long a busy node gathers work before it writes and sends. The default is 40 ms, and a
 	// negative value turns it off.
 	Linger time.Duration
+	// Site, if set, names the data centre that a node is in. It must not block.
+	Site func(NodeID) (site string, known bool)
 	// Upgraded reports whether no peer runs the last release any more. Nil means that none does.
 	Upgraded func() bool
 	Logger   *slog.Logger

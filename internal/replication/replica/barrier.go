@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// widenAfter is how long a round waits for the chosen peers before it asks all.
+	// widenAfter is how long a round waits for the chosen peers, beyond their round trips, before it asks all.
 	widenAfter = 50 * time.Millisecond
 	// maxAwaited bounds the rounds that wait for entries, which pile up while a shard has no leader.
 	maxAwaited = 64
@@ -207,15 +207,23 @@ func (g *raftGroup) widenRound() {
 
 func (g *raftGroup) tickBarrier() {
 	r := g.reads.asking
-	if r == nil || g.h.now.Sub(r.askedAt) < widenAfter+2*max(g.h.cfg.Linger, 0) {
+	if r == nil {
 		return
 	}
+	late := g.h.now.Sub(r.askedAt) - widenAfter - 2*max(g.h.cfg.Linger, 0)
+	if late < 0 {
+		return
+	}
+	overdue := len(r.asked) == len(r.answered) // too few were in reach
 	for _, node := range r.asked {
-		if !slices.Contains(r.answered, node) {
-			g.h.demote(g.h.remote(node))
+		if p := g.h.remote(node); !slices.Contains(r.answered, node) && late >= p.roundTrip*3/2 {
+			g.h.demote(p)
+			overdue = true
 		}
 	}
-	g.widenRound()
+	if overdue {
+		g.widenRound()
+	}
 }
 
 // preferNeighbours orders the peers by their distance on a ring of node ids. Barriers then spread evenly, and

@@ -56,9 +56,13 @@ type testNode struct {
 
 // newCluster founds shards on the first copies of count nodes, starts them all and waits until they are ready.
 func newCluster(t *testing.T, count, copies, shards int, tune func(*Config)) *testCluster {
+	return newClusterOn(t, peertest.NewNetwork(), count, copies, shards, tune)
+}
+
+func newClusterOn(t *testing.T, network *peertest.Network, count, copies, shards int, tune func(*Config)) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
 	c := &testCluster{
-		t: t, ctx: ctx, network: peertest.NewNetwork(), tune: tune,
+		t: t, ctx: ctx, network: network, tune: tune,
 		disks: map[NodeID]*vfs.MemFS{}, marks: map[NodeID]string{}, running: map[NodeID]*testNode{},
 	}
 	for i := range count {

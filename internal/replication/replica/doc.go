@@ -28,7 +28,8 @@
 //	snapshot.go, catchup.go     replicas that are far behind
 //	handshake.go, identity.go   finding an old disk by what peers remember of it
 //	mark.go, verify.go          proving a disk current, and the way back for one that cannot be
-//	fork.go                     a replica whose history is not its leader's
+//	fork.go, lineage.go         a replica whose history is not its leader's
+//	sites.go                    round trips, and rebuilding within a data centre
 //
 // # Rules
 //

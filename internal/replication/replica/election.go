@@ -28,11 +28,14 @@ type election struct {
 	leaderless time.Time // since when
 }
 
-// electionTimeout is how long an election in progress is left alone. It needs two fsyncs in a row, and grows with each
+// electionTimeout is how long an election in progress is left alone. It needs two round trips and two fsyncs in a row, and grows with each
 // failure in case some other node's disk is the slow one.
 func (g *raftGroup) electionTimeout() time.Duration {
-	return minElectionTimeout<<min(g.election.attempts/2, 4) + 4*min(g.h.writer.syncTime, time.Second)
+	return minElectionTimeout<<min(g.election.attempts/2, 4) + 2*g.farthestVoter() + 4*min(g.h.writer.syncTime, time.Second)
 }
+
+// stagger leaves time for one voter's request to reach the next.
+func (g *raftGroup) stagger() time.Duration { return max(campaignStagger, g.farthestVoter()) }
 
 // scheduleCampaign sets when this replica stands, should it have no leader by then. The live voters take turns
 // in an order that depends on the shard, which spreads a dead node's shards over the others.
@@ -42,9 +45,9 @@ func (g *raftGroup) scheduleCampaign(delay time.Duration) {
 	if i := slices.Index(voters, g.id); i >= 0 && !g.hasBetterVoter() {
 		turn = (i + int(g.shard)) % len(voters)
 	}
-	delay += time.Duration(turn) * campaignStagger
+	delay += time.Duration(turn) * g.stagger()
 	if g.election.attempts > 0 {
-		delay += time.Duration(g.h.rand.Int64N(int64(campaignStagger)))
+		delay += time.Duration(g.h.rand.Int64N(int64(g.stagger())))
 	}
 	g.election.campaignAt = g.h.now.Add(delay)
 }
@@ -132,7 +135,7 @@ func (g *raftGroup) receiveVoteRequest(m *pb.Message) {
 // outranks breaks the tie with an equal rival that stood at the same moment, as two do that differ on who is alive.
 // If each granted the other's pre-vote, they would split the vote. It holds only briefly, since this replica may be unable to win.
 func (g *raftGroup) outranks(m *pb.Message, rival entryID) bool {
-	return g.role == raft.StatePreCandidate && g.h.now.Sub(g.election.stoodAt) < campaignStagger &&
+	return g.role == raft.StatePreCandidate && g.h.now.Sub(g.election.stoodAt) < g.stagger() &&
 		m.GetTerm() == g.term+1 && rival == g.last() && g.id < replicaID(m.GetFrom())
 }
 

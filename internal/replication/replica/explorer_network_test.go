@@ -53,6 +53,15 @@ func (t *simTransport) HandleStream(_ string, h peer.StreamHandler)        { t.s
 func (t *simTransport) HandleMessage(method string, h peer.MessageHandler) { t.messages[method] = h }
 func (t *simTransport) SlowAt(NodeID) time.Time                            { return time.Time{} }
 
+func (t *simTransport) RoundTrip(NodeID) time.Duration { return 0 }
+
+func (t *simTransport) Yielding(_ context.Context, _ NodeID, w io.Writer) (io.WriteCloser, error) {
+	return struct {
+		io.Writer
+		io.Closer
+	}{w, io.NopCloser(nil)}, nil
+}
+
 // HasRoom is false now and then, so that frames go both ways.
 func (t *simTransport) HasRoom(NodeID) (room bool) {
 	t.world.locked(func() { room = t.world.rng.IntN(50) > 0 })

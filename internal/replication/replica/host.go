@@ -227,6 +227,7 @@ func (h *Host) runTicks() {
 
 func (h *Host) tick() {
 	h.tickHealth()
+	h.tickRoundTrips()
 	for _, g := range h.ordered {
 		if g.lead != nil {
 			g.tickLeader()

@@ -17,6 +17,9 @@ func (h *Host) servePrepare(ctx context.Context, _ NodeID, req []byte) ([]byte, 
 		return nil, err
 	}
 	defer leave()
+	if err := h.awaitSite(ctx); err != nil {
+		return nil, err
+	}
 	m, err := h.machine(shard)
 	if err != nil {
 		return nil, err

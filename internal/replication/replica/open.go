@@ -76,6 +76,9 @@ func Open(cfg Config) (*Host, error) {
 	cfg.BufferBytes = cmp.Or(cfg.BufferBytes, defaultBufferBytes)
 	cfg.SnapshotRate = cmp.Or(cfg.SnapshotRate, defaultSnapshotRate)
 	cfg.Linger = cmp.Or(cfg.Linger, defaultLinger)
+	if cfg.Site == nil {
+		cfg.Site = func(NodeID) (string, bool) { return "", true }
+	}
 	h := &Host{
 		cfg:           cfg,
 		self:          cfg.Transport.Self(),

@@ -62,6 +62,8 @@ type raftGroup struct {
 	// download is set from a snapshot's offer, and replacing from when it has a slot, until it is restored or has failed.
 	download  *download
 	replacing bool
+	// triedOwnSite is set from a download within the site until the replica has caught up.
+	triedOwnSite bool
 	// dropping is set once the replica is known to have been removed.
 	dropping bool
 	// forked is set once the replica's history is known to differ from its leader's.
@@ -176,7 +178,7 @@ func (g *raftGroup) receive(m *pb.Message) {
 			g.setAside(replicaID(m.GetFrom()).node())
 		} else if g.replacesPreapplied(m) {
 			g.startDestroy(g.members) // the store cannot be trusted, and the leader will add a new replica
-		} else if !g.overrun && !g.h.overflowing() {
+		} else if !g.overrun && !g.h.overflowing() && !g.fillsFromOwnSite(m) {
 			g.step(m)
 		}
 	case pb.MsgAppResp:

@@ -32,6 +32,7 @@ type remote struct {
 	eligibility eligibility
 	// writeTime is what its log's writes take, and toldWriteTime what it has been told of this node's.
 	writeTime, toldWriteTime time.Duration
+	roundTrip                time.Duration
 	slowLink                 bool
 	catchingUp               []catchUp
 

@@ -25,7 +25,7 @@ const (
 	parallelSnapshots = 4
 	snapshotChunk     = 256 << 10
 	chunkHeaderSize   = 8
-	// A source that sends nothing is given up after sourceTimeout, or after formerSourceTimeout if it no longer leads.
+	// A source that sends nothing is given up after sourceTimeout, or after formerSourceTimeout if it no longer leads or is slow.
 	sourceTimeout       = 20 * time.Second
 	formerSourceTimeout = time.Second
 )
@@ -37,8 +37,9 @@ var errSourceStalled = errors.New("its source has stalled")
 
 // download is a snapshot that is being fetched.
 type download struct {
-	source NodeID
-	cancel context.CancelCauseFunc
+	source  NodeID
+	ownSite bool // the source was chosen for being near, and need not lead
+	cancel  context.CancelCauseFunc
 	// waitingSince is when it began to wait for its next chunk, or nil while the source is not what it waits for.
 	waitingSince atomic.Pointer[time.Time]
 }
@@ -46,7 +47,7 @@ type download struct {
 // tickDownload ends a download whose source has stalled, so that the leader's next offer starts another.
 func (g *raftGroup) tickDownload() {
 	d, timeout := g.download, sourceTimeout
-	if d.source != g.leader.node() {
+	if d.source != g.leader.node() && (!d.ownSite || g.h.remote(d.source).eligibility == ineligible) {
 		timeout = formerSourceTimeout
 	}
 	if since := d.waitingSince.Load(); since != nil && g.h.now.Sub(*since) > timeout {
@@ -65,13 +66,19 @@ func (g *raftGroup) receiveOffer(m *pb.Message) {
 	case g.commit >= start.index:
 		g.reportCommit(leader)
 	default:
-		ctx, cancel := context.WithCancelCause(g.h.ctx)
-		d := &download{source: leader.node(), cancel: cancel}
-		g.download, g.caughtUp, g.goal = d, false, 0
-		g.h.routingStale = true
-		g.restartReads()
-		g.h.wg.Go(func() { g.fetch(ctx, d) })
+		g.startDownload(leader.node())
 	}
+}
+
+func (g *raftGroup) startDownload(leader NodeID) {
+	ctx, cancel := context.WithCancelCause(g.h.ctx)
+	source := g.snapshotSource(leader)
+	d := &download{source: source, ownSite: source != leader, cancel: cancel}
+	g.download, g.caughtUp, g.goal = d, false, 0
+	g.triedOwnSite = g.triedOwnSite || d.ownSite
+	g.h.routingStale = true
+	g.restartReads()
+	g.h.wg.Go(func() { g.fetch(ctx, d) })
 }
 
 // reportCommit tells the leader how far the log is committed, which is Raft's reply to an append from before that.
@@ -214,7 +221,7 @@ func (g *raftGroup) adoptSnapshot(last entryID) {
 	g.commit, g.scanned = max(g.commit, last.index), max(g.scanned, last.index)
 }
 
-func (h *Host) serveSnapshot(ctx context.Context, _ NodeID, req []byte, w io.Writer) error {
+func (h *Host) serveSnapshot(ctx context.Context, from NodeID, req []byte, w io.Writer) error {
 	d := openPayload(req)
 	shard, to := d.shard(), d.replica()
 	if d.Err() != nil {
@@ -225,6 +232,14 @@ func (h *Host) serveSnapshot(ctx context.Context, _ NodeID, req []byte, w io.Wri
 		return err
 	}
 	defer leave()
+	if h.elsewhere(from) {
+		yielding, err := h.cfg.Transport.Yielding(ctx, from, w)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = yielding.Close() }() // it holds no bytes
+		w = yielding
+	}
 	snapshot, header, err := h.takeSnapshot(ctx, shard, to)
 	if err != nil {
 		return err
@@ -248,7 +263,7 @@ func (h *Host) takeSnapshot(ctx context.Context, shard ShardID, to replicaID) (R
 	var g *raftGroup
 	err := h.try(func() error {
 		g = h.raftGroups[shard]
-		if g == nil || g.replacing || g.dropping {
+		if g == nil || g.replacing || g.dropping || g.lead == nil && !g.holds() {
 			return ErrNotHeld
 		}
 		return nil

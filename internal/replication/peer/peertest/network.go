@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/base/memnet"
 	"github.com/grouplog/grouplog/internal/replication/peer"
@@ -20,7 +21,12 @@ type Network struct {
 }
 
 // NewNetwork returns a network with every link up.
-func NewNetwork() *Network { return &Network{TLS(rand.Text()), memnet.New(0)} }
+func NewNetwork() *Network { return NewDistantNetwork(0) }
+
+// NewDistantNetwork returns one on which each write takes from half of the latency to all of it.
+func NewDistantNetwork(latency time.Duration) *Network {
+	return &Network{TLS(rand.Text()), memnet.New(latency)}
+}
 
 func host(node peer.NodeID) string    { return fmt.Sprint("node", uint64(node)) }
 func address(node peer.NodeID) string { return host(node) + ":1" }
