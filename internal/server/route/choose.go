@@ -28,6 +28,18 @@ func (r *Router) anyHolder(id replica.ShardID) peer.NodeID {
 	return 0
 }
 
+// holderAfter is anyHolder, but avoids a node that has just failed to answer. A replica that has been rebuilt may take many seconds to redo a trim.
+func (r *Router) holderAfter(id replica.ShardID, failed peer.NodeID) peer.NodeID {
+	node := r.anyHolder(id)
+	if node != failed {
+		return node
+	}
+	if others := slices.DeleteFunc(r.otherHolders(id), func(other peer.NodeID) bool { return other == failed }); len(others) > 0 {
+		return others[rand.N(len(others))]
+	}
+	return node
+}
+
 func (r *Router) otherHolders(id replica.ShardID) []peer.NodeID {
 	return slices.DeleteFunc(slices.Clone(r.cluster.Holders(id)), func(node peer.NodeID) bool {
 		return node == r.transport.Self() || !r.transport.Alive(node)

@@ -89,8 +89,14 @@ func decode[M proto.Message](data []byte) (m M, err error) {
 // Call runs the operation, and tries again through elections and crashes for as long as Timeout allows.
 func (op *Op[Q, R]) Call(ctx context.Context, id replica.ShardID, request Q) (reply R, err error) {
 	r := op.router
+	var node peer.NodeID
 	err = r.retry(ctx, func() (again bool, err error) {
-		switch node := r.choose(id, op.onLeader); node {
+		if node == 0 || op.onLeader || op.asItIs {
+			node = r.choose(id, op.onLeader)
+		} else {
+			node = r.holderAfter(id, node)
+		}
+		switch node {
 		case 0:
 			err = errElsewhere
 		case r.transport.Self():

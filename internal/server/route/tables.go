@@ -57,9 +57,12 @@ func (r *Router) Tables(ctx context.Context, call *pb.TablesCall, current bool, 
 		}
 	}
 	node := r.reader(id)
+	if current {
+		node = r.holderAfter(id, r.transport.Self())
+	}
 	err = r.retry(ctx, func() (bool, error) {
 		if err != nil {
-			node = r.anyHolder(id)
+			node = r.holderAfter(id, node)
 		}
 		switch node {
 		case 0:
