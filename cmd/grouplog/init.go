@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -73,6 +74,7 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 			if fresh {
 				sayHowToStart(cmd, authority, authority.Members...)
 			}
+			saySites(cmd, &genesis.View)
 			if keysOnly {
 				say(cmd, "Then form the cluster: grouplog init --dir %s", dir)
 				return nil
@@ -90,6 +92,16 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 	flags.StringSliceVar(&relays, "relay", nil, "a further `node` that holds no replicas")
 	flags.BoolVar(&keysOnly, "keys-only", false, "make the keys and stop; run init again to form the cluster")
 	return cmd
+}
+
+func saySites(cmd *cobra.Command, view *placement.View) {
+	mayLose, cannotLose := view.Sites()
+	if len(mayLose) > 0 {
+		say(cmd, "With %d copies of each shard, the cluster will survive the loss of site %s.", view.Copies(), strings.Join(mayLose, " or "))
+	}
+	if len(cannotLose) > 0 {
+		say(cmd, "The cluster will NOT SURVIVE THE LOSS of site %s. That takes three copies or more, on three sites.", strings.Join(cannotLose, " or "))
+	}
 }
 
 // enrolFounders gives a new authority its nodes. One that has some must be given the same or none.

@@ -28,11 +28,12 @@ Each command waits until its work is done. If you interrupt it, the cluster carr
 replicas, and the same command picks up from there.`,
 	}
 	run := withAuthority(cmd)
-	var relay, fewerCopies, noWait, abandonFiles bool
+	var consent cluster.Consent
+	var relay, noWait, abandonFiles bool
 	add := &cobra.Command{
 		Use: "add " + pki.MemberSyntax, Short: "Make a new node's identity file, and give it replicas once it runs", Args: cobra.ExactArgs(1),
 		RunE: run(func(m *membership, args []string) error {
-			name, err := m.add(args[0], relay, "")
+			name, err := m.add(args[0], relay, "", consent)
 			if err != nil || noWait {
 				return err
 			}
@@ -43,20 +44,31 @@ replicas, and the same command picks up from there.`,
 	add.Flags().BoolVar(&noWait, "no-wait", false, "return once the identity file is made")
 	drain := &cobra.Command{
 		Use: "drain NAME", Short: "Move every replica off a node", Args: cobra.ExactArgs(1),
-		RunE: run(func(m *membership, args []string) error { return m.drain(args[0], fewerCopies, cluster.Drained) }),
+		RunE: run(func(m *membership, args []string) error { return m.drain(args[0], consent, cluster.Drained) }),
 	}
 	remove := &cobra.Command{
 		Use: "remove NAME", Short: "Drain a node, running or dead, and shut it out for good", Args: cobra.ExactArgs(1),
 		RunE: run(func(m *membership, args []string) error {
 			if abandonFiles {
-				return m.remove(args[0], fewerCopies, cluster.Abandoned)
+				return m.remove(args[0], consent, cluster.Abandoned)
 			}
-			return m.remove(args[0], fewerCopies, cluster.Drained)
+			return m.remove(args[0], consent, cluster.Drained)
 		}),
 	}
 	remove.Flags().BoolVar(&abandonFiles, "abandon-files", false, "go ahead even if the node is out of reach with the only copy of attachments, which are then lost")
-	for _, c := range []*cobra.Command{drain, remove} {
-		c.Flags().BoolVar(&fewerCopies, "fewer-copies", false, "go ahead even if the other nodes are too few for the present number of copies")
+	undrain := &cobra.Command{
+		Use: "undrain NAME", Short: "Let a drained node take replicas again", Args: cobra.ExactArgs(1),
+		RunE: run(func(m *membership, args []string) error {
+			return m.call("undrain", cluster.NodeRequest{Name: args[0], Consent: consent})
+		}),
+	}
+	replace := &cobra.Command{
+		Use: "replace NAME " + pki.MemberSyntax, Short: "Add a node, then remove another", Args: cobra.ExactArgs(2),
+		RunE: run(func(m *membership, args []string) error { return m.replace(args[0], args[1], consent) }),
+	}
+	for _, c := range []*cobra.Command{add, drain, remove, undrain, replace} {
+		c.Flags().BoolVar(&consent.FewerCopies, "fewer-copies", false, "go ahead even if that lowers the number of copies")
+		dependOnSiteFlag(c, &consent)
 	}
 	var noDiskRestored bool
 	declareAbsent := &cobra.Command{
@@ -77,13 +89,7 @@ So you must say that no disk was restored. The absent node may come back at any 
 		}),
 	}
 	declareAbsent.Flags().BoolVar(&noDiskRestored, "no-disk-was-restored", false, "state that no node's data came back from a copy, a snapshot or an image")
-	cmd.AddCommand(add, drain, remove, declareAbsent, &cobra.Command{
-		Use: "undrain NAME", Short: "Let a drained node take replicas again", Args: cobra.ExactArgs(1),
-		RunE: run(func(m *membership, args []string) error { return m.call("undrain", cluster.NodeRequest{Name: args[0]}) }),
-	}, &cobra.Command{
-		Use: "replace NAME " + pki.MemberSyntax, Short: "Add a node, then remove another", Args: cobra.ExactArgs(2),
-		RunE: run(func(m *membership, args []string) error { return m.replace(args[0], args[1]) }),
-	}, &cobra.Command{
+	cmd.AddCommand(add, drain, remove, declareAbsent, undrain, replace, &cobra.Command{
 		Use: "readdress NAME=HOST[:PORT][/PEERHOST[:PORT][/OPERATORHOST[:PORT]]]...", Short: "Give nodes new addresses, keeping their data; needs no running cluster", Args: cobra.MinimumNArgs(1),
 		RunE: run((*membership).readdress),
 	}, &cobra.Command{
@@ -102,6 +108,10 @@ acknowledged uploads can be lost. It is also the last step in repairing a fork.`
 		}),
 	})
 	return cmd
+}
+
+func dependOnSiteFlag(cmd *cobra.Command, consent *cluster.Consent) {
+	cmd.Flags().BoolVar(&consent.DependOnSite, "depend-on-site", false, "go ahead even if the cluster would no longer survive the loss of some site")
 }
 
 func (m *membership) member(name string) (pki.Member, error) {
@@ -157,7 +167,7 @@ func (m *membership) readdress(args []string) (err error) {
 	})
 }
 
-func (m *membership) add(text string, relay bool, replaces string) (name string, err error) {
+func (m *membership) add(text string, relay bool, replaces string, consent cluster.Consent) (name string, err error) {
 	var member pki.Member
 	err = m.update(func() (err error) {
 		member, err = enrol(m.authority, text, relay)
@@ -168,7 +178,7 @@ func (m *membership) add(text string, relay bool, replaces string) (name string,
 			return fmt.Errorf("that is %s itself: to rebuild a node in place, empty its data folder and start it", replaces)
 		}
 		// The cluster is asked first, so that a refusal leaves the folder as it was.
-		return m.call("add", placement.Node{Member: member, Replaces: replaces})
+		return m.call("add", cluster.AddRequest{Node: placement.Node{Member: member, Replaces: replaces}, Consent: consent})
 	})
 	if err == nil {
 		sayHowToStart(m.cmd, m.authority, member)
@@ -179,14 +189,14 @@ func (m *membership) add(text string, relay bool, replaces string) (name string,
 // drainWait is what a drain waits for.
 type drainWait func(name string) func(*cluster.Status) string
 
-func (m *membership) drain(name string, fewerCopies bool, until drainWait) error {
-	if err := m.call("drain", cluster.NodeRequest{Name: name, FewerCopies: fewerCopies}); err != nil {
+func (m *membership) drain(name string, consent cluster.Consent, until drainWait) error {
+	if err := m.call("drain", cluster.NodeRequest{Name: name, Consent: consent}); err != nil {
 		return err
 	}
 	return m.await(name+" holds no replicas.", until(name))
 }
 
-func (m *membership) remove(name string, fewerCopies bool, until drainWait) error {
+func (m *membership) remove(name string, consent cluster.Consent, until drainWait) error {
 	member, err := m.member(name)
 	if err != nil {
 		return err
@@ -196,7 +206,7 @@ func (m *membership) remove(name string, fewerCopies bool, until drainWait) erro
 	if err := m.connect(); err != nil {
 		return err
 	}
-	err = m.drain(name, fewerCopies, until)
+	err = m.drain(name, consent, until)
 	if err == nil {
 		err = m.call("remove", cluster.NodeRequest{Name: name})
 	}
@@ -211,19 +221,19 @@ func (m *membership) remove(name string, fewerCopies bool, until drainWait) erro
 	return nil
 }
 
-func (m *membership) replace(old, text string) error {
+func (m *membership) replace(old, text string, consent cluster.Consent) error {
 	member, err := m.member(old)
 	if err != nil {
 		return err
 	}
-	name, err := m.add(text, member.Relay, old)
+	name, err := m.add(text, member.Relay, old, consent)
 	if err != nil {
 		return err
 	}
 	if err := m.await(name+" has joined.", cluster.Joined(name)); err != nil {
 		return err
 	}
-	return m.remove(old, false, cluster.Drained)
+	return m.remove(old, consent, cluster.Drained)
 }
 
 func tuneCommand() *cobra.Command {
@@ -242,6 +252,7 @@ func tuneCommand() *cobra.Command {
 	cmd.Flags().IntVar(&tuning.MaxCopies, "copies", 0, "most copies of each shard: 1, 3, 5 or 7")
 	cmd.Flags().DurationVar(&tuning.DeadAfter, "dead-after", 0, "silence after which a node's replicas move to spare nodes")
 	cmd.Flags().BoolVar(&tuning.FewerCopies, "fewer-copies", false, "lower the copies even though storage nodes are down")
+	dependOnSiteFlag(cmd, &tuning.Consent)
 	cmd.MarkFlagsOneRequired("copies", "dead-after")
 	return cmd
 }

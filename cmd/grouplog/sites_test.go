@@ -20,7 +20,7 @@ func TestStatusNamesTheSitesAndZonesThatMayNotFail(t *testing.T) {
 	t.Parallel()
 	shell := inZones(t, 1, "east/1", "east/2", "west/1")
 	shell.Run(`$ grouplog status --wait 2> /dev/null | tail -1
-The cluster can take 1 more failure, but NOT THE LOSS of site east.
+The cluster can take 1 more failure, but NOT THE LOSS of site east. It survives the loss of site west.
 `)
 	if err := shell.Kill(2); err != nil {
 		t.Fatal(err)
@@ -29,6 +29,8 @@ The cluster can take 1 more failure, but NOT THE LOSS of site east.
 ...the cluster works without n3, and would keep only 1 of each shard even after their return...
 "copies":3
 $ grouplog tune --copies 1 --fewer-copies
+...would no longer survive the loss of site west...
+$ grouplog tune --copies 1 --fewer-copies --depend-on-site
 Copies of each shard: 1. Failures that they survive: 0.
 `)
 }
@@ -54,5 +56,23 @@ The cluster can take 2 more failures, but NOT THE LOSS of zone a or zone b.
 	shell.Run(`$ grouplog tune --copies 1 --fewer-copies; grouplog status --json | grep -o '"copies":.'
 ...shards have no quorum, and fewer copies would not give them one...
 "copies":5
+`)
+}
+
+func TestAChangeThatMakesASiteVitalNeedsTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	inZones(t, 4, "a/1", "a/2", "a/3", "b/1", "c/1").Run(`$ grouplog status --wait 2> /dev/null | tail -1
+The cluster can take 1 more failure. It survives the loss of site a or site b or site c.
+$ grouplog node drain n5
+...without n5 the cluster would no longer survive the loss of site a...
+$ grouplog node replace n5 127.0.0.1:26990@a/4
+...with n6 the cluster would no longer survive the loss of site a...
+$ grouplog node drain n5 --depend-on-site 2> /dev/null
+n5 holds no replicas.
+$ grouplog status --wait 2> /dev/null | tail -1
+The cluster can take 1 more failure, but NOT THE LOSS of site a. It survives the loss of site b.
+$ grouplog init --keys-only --dir two 127.0.0.1:26990@a/1 127.0.0.1:26992@a/2 127.0.0.1:26994@b/1 | grep -i loss
+With 3 copies of each shard, the cluster will survive the loss of site b.
+The cluster will NOT SURVIVE THE LOSS of site a. That takes three copies or more, on three sites.
 `)
 }

@@ -148,6 +148,9 @@ func verdict(status *cluster.Status) string {
 	case status.SpareFailures == 1:
 		text = "The cluster can take 1 more failure" + but + "."
 	}
+	if len(status.MayLose) > 0 && status.SpareFailures > 0 {
+		text += " It survives the loss of " + strings.Join(status.MayLose, " or ") + "."
+	}
 	if leaderless > 0 {
 		text += fmt.Sprintf(" %d shards are electing a leader.", leaderless)
 	}

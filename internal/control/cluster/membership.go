@@ -43,17 +43,21 @@ func (c *Cluster) updateView(ctx context.Context, edit func(*placement.View) err
 // TuneRequest changes a running cluster's Tuning.
 type TuneRequest struct {
 	Tuning
-	// FewerCopies allows fewer copies while storage nodes are down.
-	FewerCopies bool `json:"fewer_copies,omitempty"`
+	Consent
 }
 
 func (c *Cluster) tune(ctx context.Context, request TuneRequest) error {
 	return c.updateView(ctx, func(v *placement.View) error {
-		before := v.Copies()
-		if err := request.apply(v); err != nil || v.Copies() >= before {
+		before := protectionOf(v)
+		if err := request.apply(v); err != nil {
 			return err
 		}
-		return request.allowFewerCopies(v, c.gather(ctx, v).up)
+		if v.Copies() < before.copies {
+			if err := request.allowFewerCopies(v, c.gather(ctx, v).up); err != nil {
+				return err
+			}
+		}
+		return request.allowSites(fmt.Sprintf("with --copies %d", v.MaxCopies), before, protectionOf(v))
 	})
 }
 
@@ -78,17 +82,24 @@ func (r TuneRequest) allowFewerCopies(v *placement.View, up func(peer.NodeID) bo
 	return nil
 }
 
-func (c *Cluster) addNode(ctx context.Context, m placement.Node) error {
+// AddRequest describes a new node.
+type AddRequest struct {
+	placement.Node
+	Consent
+}
+
+func (c *Cluster) addNode(ctx context.Context, m AddRequest) error {
 	if m.ID == 0 || m.ID > replica.MaxNodeID || m.Name == "" || m.Address == "" || m.PeerAddress == "" {
 		return wire.Refuse(wire.CodeMalformed, "a node needs an id, a name and both addresses")
 	}
 	return c.updateView(ctx, func(v *placement.View) error {
+		before := protectionOnceJoined(v)
 		for i, n := range v.Nodes {
 			if n.ID == m.ID && n.Name == m.Name && n.Address == m.Address {
 				if n.State == placement.Joining {
 					v.Nodes[i].Replaces = m.Replaces
 				}
-				return nil
+				return m.allow("with "+m.Name, before, protectionOnceJoined(v))
 			}
 			if n.ID == m.ID || n.Name == m.Name || n.Address == m.Address || n.PeerAddress == m.PeerAddress {
 				return wire.Refuse(wire.CodeImpossible, "node %s already has that id, name or address: is this the latest copy of the cluster's folder?", n.Name)
@@ -98,15 +109,14 @@ func (c *Cluster) addNode(ctx context.Context, m placement.Node) error {
 			return wire.Refuse(wire.CodeImpossible, "node id %d belonged to a node that was removed: is this the latest copy of the cluster's folder?", m.ID)
 		}
 		v.Nodes = append(v.Nodes, placement.Node{Member: m.Member, State: placement.Joining, Replaces: m.Replaces})
-		return nil
+		return m.allow("with "+m.Name, before, protectionOnceJoined(v))
 	})
 }
 
 // NodeRequest names the node to drain, undrain or remove.
 type NodeRequest struct {
 	Name string `json:"name"`
-	// FewerCopies allows a drain that leaves too few nodes for the present number of copies.
-	FewerCopies bool `json:"fewer_copies,omitempty"`
+	Consent
 }
 
 // updateNode calls edit with the latest view, the named node in it, and reports on all nodes.
@@ -125,7 +135,7 @@ func (c *Cluster) drainNode(ctx context.Context, request NodeRequest) error {
 		if n.State == placement.Draining {
 			return nil
 		}
-		before := v.Copies()
+		before := protectionOf(v)
 		stores := n.TakesReplicas()
 		n.State = placement.Draining
 		if !stores {
@@ -134,16 +144,13 @@ func (c *Cluster) drainNode(ctx context.Context, request NodeRequest) error {
 		if err := placement.CheckDrain(v, n.ID, seen.up); err != nil {
 			return wire.Refuse(wire.CodeImpossible, "cannot drain %s: %v", n.Name, err)
 		}
-		if v.Copies() < before && !request.FewerCopies {
-			return wire.Refuse(wire.CodeImpossible, "without %s there is room for %d copies, not %d, so fewer failures could be survived: add a node first, or pass --fewer-copies",
-				n.Name, v.Copies(), before)
-		}
-		return nil
+		return request.allow("without "+n.Name, before, protectionOf(v))
 	})
 }
 
 func (c *Cluster) undrainNode(ctx context.Context, request NodeRequest) error {
 	return c.updateNode(ctx, request.Name, func(v *placement.View, n *placement.Node, _ reports) error {
+		before := protectionOnceJoined(v)
 		// Joining is for a node that may never have run. One with replicas has, and must keep them.
 		if n.State == placement.Draining {
 			n.State = placement.Joining
@@ -151,7 +158,7 @@ func (c *Cluster) undrainNode(ctx context.Context, request NodeRequest) error {
 				n.State = placement.Active
 			}
 		}
-		return nil
+		return request.allow("with "+n.Name, before, protectionOnceJoined(v))
 	})
 }
 

@@ -23,6 +23,8 @@ type Status struct {
 	SpareFailures int `json:"spare_failures"`
 	// CannotLose names the sites and zones whose loss would leave some shard without the quorum that it has now.
 	CannotLose []string `json:"cannot_lose,omitempty"`
+	// MayLose names the sites of which any one can be lost now, with every shard still working.
+	MayLose []string `json:"may_lose,omitempty"`
 	// Settled means that every shard has a leader and all its copies, none is moving, and every node
 	// that is up can serve and has checked its stored data.
 	Settled bool `json:"settled"`
@@ -162,7 +164,18 @@ func summarize(view *placement.View, seen reports) *Status {
 	}
 	status.Settled = status.Settled && status.filesPending() == ""
 	status.SpareFailures = status.filesSpare(status.SpareFailures)
+	status.MayLose = status.mayLose()
 	return status
+}
+
+func (s *Status) mayLose() (sites []string) {
+	for _, n := range s.Nodes {
+		if site := "site " + n.Site(); s.SpareFailures >= 0 && n.Site() != "" && n.Up && n.Replicas > 0 && !slices.Contains(s.CannotLose, site) {
+			sites = append(sites, site)
+		}
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
 }
 
 func summarizeShard(view *placement.View, id replica.ShardID, led replica.ShardStatus, seen reports) ShardStatus {

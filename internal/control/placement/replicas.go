@@ -43,6 +43,9 @@ type planner struct {
 	dead    func(peer.NodeID) bool // has been silent for DeadAfter
 	weights []float64
 	margin  float64
+	copies  int
+	// zones has the nodes of each zone that can receive replicas.
+	zones map[string][]peer.NodeID
 
 	nodes          map[peer.NodeID]Node
 	load           map[peer.NodeID]float64
@@ -50,13 +53,16 @@ type planner struct {
 }
 
 func newPlanner(view *View, rates []float64, up, dead func(peer.NodeID) bool) *planner {
-	p := &planner{view: view, up: up, dead: dead, nodes: map[peer.NodeID]Node{}}
+	p := &planner{view: view, up: up, dead: dead, copies: view.Copies(), zones: map[string][]peer.NodeID{}, nodes: map[peer.NodeID]Node{}}
 	for _, n := range view.Nodes {
 		p.nodes[n.ID] = n
+		if p.receives(n.ID) {
+			p.zones[n.Zone] = append(p.zones[n.Zone], n.ID)
+		}
 	}
 	weights, measured := weigh(rates)
 	p.weights = weights
-	p.margin = slack * measured * float64(view.Copies()) / float64(max(1, Count(view.Nodes, Node.TakesReplicas)))
+	p.margin = slack * measured * float64(p.copies) / float64(max(1, Count(view.Nodes, Node.TakesReplicas)))
 	p.tally()
 	return p
 }
@@ -79,7 +85,7 @@ func PlaceAll(view *View) {
 	p := newPlanner(view, make([]float64, len(view.Placement)), func(peer.NodeID) bool { return true }, nil)
 	for shard := range view.Placement {
 		holders := &view.Placement[shard].Holders
-		for range view.Copies() {
+		for range p.copies {
 			id, _ := p.bestAddition(shard, *holders)
 			*holders = append(*holders, id)
 			p.load[id]++
@@ -147,11 +153,23 @@ func (p *planner) start(shard int, target []peer.NodeID) bool {
 	return true
 }
 
-func (p *planner) inZone(holders []peer.NodeID, zone string) int {
-	return Count(holders, func(id peer.NodeID) bool { return p.nodes[id].Zone == zone })
+// crowding counts the other holders that may fail together with a node.
+func (p *planner) crowding(holders []peer.NodeID, id peer.NodeID) (c Crowding) {
+	for _, other := range holders {
+		if other != id {
+			c = c.With(p.nodes[id], p.nodes[other])
+		}
+	}
+	return c
 }
 
-// bestAddition picks the node for one more replica: in the emptiest zone, then the least loaded.
+// spreads is positive if moving a replica leaves its shard better spread, and negative if worse.
+func (p *planner) spreads(holders []peer.NodeID, from, to peer.NodeID) int {
+	rest := without(holders, from)
+	return p.crowding(rest, from).Compare(p.crowding(rest, to))
+}
+
+// bestAddition picks the node for one more replica: in the emptiest site and zone, then the least loaded.
 func (p *planner) bestAddition(shard int, holders []peer.NodeID) (peer.NodeID, bool) {
 	candidates := slices.DeleteFunc(slices.Clone(p.view.Nodes), func(n Node) bool { return !p.receives(n.ID) || slices.Contains(holders, n.ID) })
 	// Ties go a different way for each shard, so that many nodes share the work of a failed one.
@@ -160,11 +178,11 @@ func (p *planner) bestAddition(shard int, holders []peer.NodeID) (peer.NodeID, b
 		return 0, false
 	}
 	return slices.MinFunc(candidates, func(a, b Node) int {
-		return cmp.Or(cmp.Compare(p.inZone(holders, a.Zone), p.inZone(holders, b.Zone)), cmp.Compare(p.load[a.ID], p.load[b.ID]))
+		return cmp.Or(p.crowding(holders, a.ID).Compare(p.crowding(holders, b.ID)), cmp.Compare(p.load[a.ID], p.load[b.ID]))
 	}).ID, true
 }
 
-// worstHolder picks the replica to give up: draining, dead, down, in the fullest zone, most loaded.
+// worstHolder picks the replica to give up: draining, dead, down, in the fullest site and zone, most loaded.
 func (p *planner) worstHolder(holders []peer.NodeID) peer.NodeID {
 	unfit := func(id peer.NodeID) int {
 		return slices.Index([]bool{!p.nodes[id].TakesReplicas(), p.dead(id), !p.up(id), true}, true)
@@ -172,7 +190,7 @@ func (p *planner) worstHolder(holders []peer.NodeID) peer.NodeID {
 	return slices.MaxFunc(holders, func(a, b peer.NodeID) int {
 		return cmp.Or(
 			cmp.Compare(unfit(b), unfit(a)),
-			cmp.Compare(p.inZone(holders, p.nodes[a].Zone), p.inZone(holders, p.nodes[b].Zone)),
+			p.crowding(holders, a).Compare(p.crowding(holders, b)),
 			cmp.Compare(p.load[a], p.load[b]),
 		)
 	})
@@ -183,13 +201,13 @@ func without(holders []peer.NodeID, id peer.NodeID) []peer.NodeID {
 }
 
 // repaired returns holders that are one step nearer to the right number, on the right nodes, in as
-// many zones as can be. It returns nil if there is no such step.
+// many sites and zones as can be. It returns nil if there is no such step.
 func (p *planner) repaired(shard int) []peer.NodeID {
 	holders := p.view.Placement[shard].Holders
 	worst := p.worstHolder(holders)
 	rest := without(holders, worst)
-	if len(holders) > p.view.Copies() {
-		for len(rest) > p.view.Copies() {
+	if len(holders) > p.copies {
+		for len(rest) > p.copies {
 			rest = without(rest, p.worstHolder(rest))
 		}
 		if Count(rest, p.up) >= Majority(len(rest)) {
@@ -201,21 +219,39 @@ func (p *planner) repaired(shard int) []peer.NodeID {
 		}
 		return nil
 	}
-	if len(holders) < p.view.Copies() {
+	if len(holders) < p.copies {
 		if id, ok := p.bestAddition(shard, holders); ok {
 			return append(slices.Clone(holders), id)
 		}
 		return nil
 	}
-	id, ok := p.bestAddition(shard, rest)
-	if !ok || id == worst {
-		return nil
+	leaving := worst
+	if p.nodes[worst].TakesReplicas() && !p.dead(worst) {
+		crowded := slices.DeleteFunc(slices.Clone(holders), func(id peer.NodeID) bool { return !p.crowded(holders, id) })
+		if len(crowded) == 0 || !p.up(worst) {
+			return nil
+		}
+		leaving = p.worstHolder(crowded)
 	}
-	crowded := p.up(worst) && p.inZone(rest, p.nodes[id].Zone) < p.inZone(rest, p.nodes[worst].Zone)
-	if !p.nodes[worst].TakesReplicas() || p.dead(worst) || crowded {
+	rest = without(holders, leaving)
+	if id, ok := p.bestAddition(shard, rest); ok && id != leaving {
 		return append(rest, id)
 	}
 	return nil
+}
+
+// crowded reports whether a holder's replica would be safer in another zone.
+func (p *planner) crowded(holders []peer.NodeID, id peer.NodeID) bool {
+	if p.crowding(holders, id) == (Crowding{}) {
+		return false
+	}
+	for _, nodes := range p.zones {
+		at := slices.IndexFunc(nodes, func(to peer.NodeID) bool { return !slices.Contains(holders, to) })
+		if at >= 0 && p.spreads(holders, id, nodes[at]) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // balanceOne starts the move that evens out load most, and reports whether there was one.
@@ -226,7 +262,7 @@ func (p *planner) balanceOne() bool {
 		from, to peer.NodeID
 	}
 	receivers := Count(p.view.Nodes, func(n Node) bool { return p.receives(n.ID) })
-	most := fullest * float64(len(p.view.Placement)*p.view.Copies()) / float64(max(receivers, 1))
+	most := fullest * float64(len(p.view.Placement)*p.copies) / float64(max(receivers, 1))
 	for shard, placement := range p.view.Placement {
 		if !p.movable(shard) {
 			continue
@@ -237,8 +273,7 @@ func (p *planner) balanceOne() bool {
 			}
 			for _, from := range placement.Holders {
 				gain := evening(p.load[from], p.load[to.ID], p.weights[shard], p.margin)
-				zone := p.nodes[from].Zone
-				if gain > best.gain && p.up(from) && (zone == to.Zone || p.inZone(placement.Holders, to.Zone) < p.inZone(placement.Holders, zone)) {
+				if gain > best.gain && p.up(from) && p.spreads(placement.Holders, from, to.ID) >= 0 {
 					best.gain, best.shard, best.from, best.to = gain, shard, from, to.ID
 				}
 			}

@@ -128,12 +128,21 @@ func (v *View) Addresses() []string {
 
 // Copies is how many replicas each shard should have: the largest odd number that the active storage
 // nodes and MaxCopies allow. An even number survives no more failures than the odd one below it.
+// If so many would put a majority in one site, and fewer would not, it is fewer.
 func (v *View) Copies() int {
 	copies := min(v.MaxCopies, Count(v.Nodes, Node.TakesReplicas))
 	if copies == 0 {
 		return 0
 	}
-	return (copies - 1) | 1
+	copies = (copies - 1) | 1
+	if sizes := v.siteSizes(); sizes[""] == 0 {
+		for fewer := copies; fewer >= 3; fewer -= 2 {
+			if sizes.spread(fewer) {
+				return fewer
+			}
+		}
+	}
+	return copies
 }
 
 // Majority is the size of a quorum.

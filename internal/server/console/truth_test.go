@@ -47,6 +47,7 @@ func TestTheConsoleTellsTheTruth(t *testing.T) {
 			`node.notices = ["DISK NEARLY FULL"]`: "DISK NEARLY FULL",
 			`node.warnings = ["catching up"]`:     "catching up",
 			`node.faults = ["it has expired"]`:    "it has expired",
+			`status.cannot_lose = ["site a"]`:     "not the loss of site a",
 			`status.tablets_held = true`:          "Tablets are held off",
 			`status.backups = {paused: true}`:     "Backups need attention",
 			`status.not_upgraded = ["n3"]`:        "waits for n3",

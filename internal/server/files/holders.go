@@ -21,13 +21,12 @@ func quorum(view *placement.View) int { return view.Copies()/2 + 1 }
 func takesFiles(n placement.Node) bool { return n.State == placement.Active && !n.Relay }
 
 // candidates lists the live nodes that could take a further copy of a file, best first: this node if it is to be preferred,
-// then those in zones that have no copy, in an order that the hash fixes.
+// then those in sites and zones that have no copy, in an order that the hash fixes.
 func (s *Service) candidates(view *placement.View, hash string, holders []peer.NodeID, preferSelf bool) (order []peer.NodeID) {
-	zones := map[string]int{}
-	var rest []placement.Node
+	var held, rest []placement.Node
 	for _, n := range view.Nodes {
 		if slices.Contains(holders, n.ID) {
-			zones[n.Zone]++
+			held = append(held, n)
 		} else if takesFiles(n) && s.alive(n.ID) {
 			rest = append(rest, n)
 		}
@@ -38,11 +37,17 @@ func (s *Service) candidates(view *placement.View, hash string, holders []peer.N
 		}
 		return xxhash.Sum64String(hash + strconv.FormatUint(uint64(n.ID), 10))
 	}
+	crowding := func(n placement.Node) (c placement.Crowding) {
+		for _, other := range held {
+			c = c.With(n, other)
+		}
+		return c
+	}
 	for len(rest) > 0 {
 		best := slices.MinFunc(rest, func(a, b placement.Node) int {
-			return cmp.Or(cmp.Compare(zones[a.Zone], zones[b.Zone]), cmp.Compare(rank(a), rank(b)))
+			return cmp.Or(crowding(a).Compare(crowding(b)), cmp.Compare(rank(a), rank(b)))
 		})
-		zones[best.Zone]++
+		held = append(held, best)
 		order, rest = append(order, best.ID), slices.DeleteFunc(rest, func(n placement.Node) bool { return n.ID == best.ID })
 	}
 	return order

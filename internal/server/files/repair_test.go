@@ -19,7 +19,7 @@ import (
 
 func (s site) drain(node int, fewerCopies bool) {
 	s.t.Helper()
-	must(s.t, s.Admin().Call(s.Ctx, http.MethodPost, "/admin/v1/nodes/drain", cluster.NodeRequest{Name: s.Name(node), FewerCopies: fewerCopies}, nil))
+	must(s.t, s.Admin().Call(s.Ctx, http.MethodPost, "/admin/v1/nodes/drain", cluster.NodeRequest{Name: s.Name(node), Consent: cluster.Consent{FewerCopies: fewerCopies}}, nil))
 }
 
 // awaitStatus returns the first status for which a wait has nothing to report.

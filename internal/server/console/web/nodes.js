@@ -32,6 +32,7 @@ function verdict(status) {
     down > 0 ? `${plural(down, "node")} down.` : "All nodes up.",
     leaderless > 0 ? `${plural(leaderless, "shard")} without a leader.` : "",
     spare < 0 ? "Some shards have no quorum." : spare === 0 ? "No spare failure." : `Can take ${plural(spare, "more failure")}${but}.`,
+    spare > 0 && status.may_lose ? `Survives the loss of ${status.may_lose.join(" or ")}.` : "",
     moving > 0 ? `${plural(moving, "replica")} moving.` : "",
     noted.length > 0 ? `See the health of ${noted.join(", ")}.` : "",
     status.tablets_held ? "Tablets are held off until `grouplog tablets release`." : "",
@@ -40,7 +41,8 @@ function verdict(status) {
     status.published ? `Tablets are told to use ${status.published.join(", ")}.` : "",
   ];
   const bad = spare < 0 || leaderless > 0 || status.tablets_held || status.nodes.some((node) => node.faults);
-  const warn = spare === 0 || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded || backupsAmiss(status.backups);
+  const needsSite = status.cannot_lose?.some((domain) => domain.startsWith("site "));
+  const warn = spare === 0 || needsSite || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded || backupsAmiss(status.backups);
   return [bad ? "bad" : warn ? "warn" : "good", words.filter(Boolean).join(" ")];
 }
 

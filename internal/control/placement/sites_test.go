@@ -1,0 +1,89 @@
+package placement_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/control/placement/placementtest"
+	"github.com/grouplog/grouplog/internal/replication/peer"
+)
+
+func worldIn(shards int, zones ...string) *placementtest.World {
+	w := placementtest.NewWorld(0, 1, placement.DefaultCopies, shards)
+	for _, zone := range zones {
+		w.Add(zone)
+	}
+	placement.PlaceAll(w.View)
+	return w
+}
+
+func setSite(w *placementtest.World, site string, lost bool) {
+	for _, n := range w.View.Nodes {
+		if n.Site() == site {
+			w.Down[n.ID], w.Dead[n.ID] = lost, lost
+		}
+	}
+}
+
+func TestAnyOneOfThreeOrMoreSitesMayBeLost(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		site := rapid.SampledFrom([]string{"a", "a", "b", "c", "d"})
+		zone := rapid.Custom(func(t *rapid.T) string {
+			return fmt.Sprint(site.Draw(t, "site"), "/", rapid.IntRange(1, 4).Draw(t, "zone"))
+		})
+		w := worldIn(12, rapid.SliceOfN(zone, 1, 10).Draw(t, "founders")...)
+		for _, added := range rapid.SliceOfN(zone, 0, 4).Draw(t, "added") {
+			w.Add(added)
+			w.Settle(t)
+		}
+		away := site.Draw(t, "away")
+		for _, lost := range []bool{true, false} {
+			setSite(w, away, lost)
+			w.Settle(t)
+		}
+		mayLose, cannotLose := w.View.Sites()
+		if len(mayLose)+len(cannotLose) >= 3 && len(cannotLose) > 0 {
+			t.Fatalf("%v cannot be lost", cannotLose)
+		}
+		for _, site := range mayLose {
+			for shard, p := range w.View.Placement {
+				if left := placement.Count(p.Holders, func(id peer.NodeID) bool { return w.View.Nodes[id-1].Site() != site }); left < placement.Majority(len(p.Holders)) {
+					t.Fatalf("shard %d is on %v, and needs site %s", shard, p.Holders, site)
+				}
+			}
+		}
+	})
+}
+
+func TestTheSurvivorsOfASiteShareItsLoad(t *testing.T) {
+	for _, zones := range []string{"a/0 a/1 b/2 b/3 c/4 a/0 a/1 b/2 b/3 c/4", "a/1 a/2 a/3 a/4 b/1 b/2 b/3 b/4 c/1 c/2"} {
+		w := worldIn(82, strings.Fields(zones)...)
+		if moves := w.Settle(t); moves > 1 || placementtest.Spread(w.Replicas()) > 1 {
+			t.Errorf("%s: %d moves gave %v", zones, moves, w.Replicas())
+		}
+		for _, site := range []string{"a", "b", "c"} {
+			setSite(w, site, true)
+			leaders, led := placement.UsualLeaders(w.View), map[peer.NodeID]int{}
+			for shard, p := range w.View.Placement {
+				if w.Down[leaders[shard]] {
+					leaders[shard] = p.Holders[slices.IndexFunc(p.Holders, w.Up)]
+				}
+			}
+			for shard, to := range placement.PlanLeaders(w.View, w.Rates, nil, leaders, func(_ int, id peer.NodeID) bool { return w.Up(id) }) {
+				leaders[shard] = to
+			}
+			for _, id := range leaders[placement.FleetShard:] {
+				led[id]++
+			}
+			if placementtest.Spread(led) > 2 {
+				t.Errorf("%s: without site %s, the nodes lead %v", zones, site, led)
+			}
+			setSite(w, site, false)
+		}
+	}
+}
