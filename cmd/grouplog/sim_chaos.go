@@ -44,6 +44,7 @@ func simChaosCommand() *cobra.Command {
 	flags.BoolVar(&o.Strained, "strained", false, "have the nodes act as if short of CPU, add a relay, and "+crowdUsage)
 	flags.BoolVar(&o.Race, "race", false, "run the servers and tablets under the race detector")
 	flags.BoolVar(&o.Restores, "restores", false, "take a backup amid the faults and restore it later, under apps that go on working")
+	flags.BoolVar(&o.Sites, "sites", false, "put the nodes in three distant sites, and add the faults kill-site and silent-site")
 	flags.BoolVar(&o.Continuous, "continuous", false, "like --restores, from the latest point of a continuous backup that runs through all faults")
 	flags.StringVar(&oldTree, "upgrade-from", "", "start on the release whose source is in this `folder`, and upgrade a node between rounds")
 	flags.StringVar(&o.Dir, "dir", os.TempDir(), "the `folder` to work in")

@@ -47,6 +47,8 @@ type Options struct {
 	// Least has a run play its rounds again, up to mostRepeats times, until these counts of its report are so high.
 	Least    map[string]int
 	Lookouts bool // as in check.Options
+	// Sites puts the nodes, six by default, in three sites up to 150 ms apart, and adds the loss of a site to the faults.
+	Sites bool
 	// Cramped leaves each node room for some thirty requests.
 	Cramped bool
 	// Restores takes a backup amid faults, and later replaces the cluster by one restored from it. See check.Options.Restores.
@@ -71,6 +73,7 @@ type run struct {
 	loaded, idle [][]injection
 	backup       *backup.Backup
 	restores     int
+	laterSites   sync.Map   // of the nodes that were added
 	sightings    *sightings // with Continuous
 
 	mu       sync.Mutex // guards each seat's node, the change of cluster at a restore, and the fields below
@@ -158,7 +161,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		Binary: r.Server, Dir: r.clusterDir(), Backup: r.backup, Nodes: r.Servers, Relays: len(r.seats) - r.Servers, Shards: 2, Copies: r.copies,
 		Memory: "192MiB", Partitionable: true, OperatorPorts: r.hasOperatorPorts(), Machines: r.Machines,
 		Node: func(node int) localcluster.NodeOptions {
-			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment(node), Distance: r.distance(node)}
+			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment(node), Distance: r.distance(node), Zone: r.zone(node)}
 		},
 	}
 	if r.copies < r.Servers {

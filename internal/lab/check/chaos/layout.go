@@ -15,6 +15,9 @@ func (r *run) hasOperatorPorts() bool { return r.Restores && r.Seed%3 != 2 }
 
 // distance is the time that bytes take to reach a node or to leave it. It makes the shards give a backup their snapshots at different moments.
 func (r *run) distance(node int) time.Duration {
+	if r.Sites {
+		return siteDistances[r.site(node)]
+	}
 	if !r.Restores || r.Seed%3 == 0 {
 		return 0
 	}

@@ -49,7 +49,7 @@ var faults = []fault{
 	{name: "slow-node", inject: slowNode},
 }
 
-// Faults names every kind of fault.
+// Faults names every kind of fault that needs no sites.
 func Faults() (names []string) {
 	for _, f := range faults {
 		names = append(names, f.name)
@@ -58,12 +58,13 @@ func Faults() (names []string) {
 }
 
 func faultsNamed(names []string) (named []fault, _ error) {
+	all := slices.Concat(faults, siteFaults)
 	for _, name := range names {
-		at := slices.Index(Faults(), name)
+		at := slices.IndexFunc(all, func(f fault) bool { return f.name == name })
 		if at < 0 {
 			return nil, fmt.Errorf("there is no fault %q; choose from %v", name, Faults())
 		}
-		named = append(named, faults[at])
+		named = append(named, all[at])
 	}
 	if named == nil {
 		return faults, nil
@@ -83,6 +84,9 @@ type injection struct {
 // servers keep only three copies.
 func newRun(options Options) (*run, error) {
 	r := &run{Options: options, upgraded: map[int]bool{}}
+	if r.Sites {
+		r.Servers = cmp.Or(r.Servers, len(siteOrder))
+	}
 	r.Servers, r.Deadline = cmp.Or(r.Servers, 5-2*int(r.Seed%2)), cmp.Or(r.Deadline, time.Minute)
 	r.Restores = r.Restores || r.Continuous
 	if r.Servers < 3 {
@@ -94,6 +98,12 @@ func newRun(options Options) (*run, error) {
 	}
 	if r.Machines != nil && r.Faults == nil {
 		kinds = faultsOnMachines()
+	}
+	if r.Sites && r.Faults == nil {
+		kinds = slices.Concat(kinds, slices.Repeat(siteFaults, 4)) // for about one round in three
+	}
+	if !r.Sites && slices.ContainsFunc(siteFaults, func(f fault) bool { return slices.Contains(r.Faults, f.name) }) {
+		return nil, errors.New("a site can be lost only in a run with sites")
 	}
 	random := rand.New(rand.NewPCG(r.Seed, 0))
 	nodes := r.Servers

@@ -57,6 +57,7 @@ func replace(dead bool) func(context.Context, *run, injection) error {
 				return err
 			}
 		}
+		r.laterSites.Store(r.cluster.Size(), r.site(leaving.node))
 		var joined int
 		err := r.await(ctx, "a new node should have joined", func(ctx context.Context) (err error) {
 			joined, err = r.add(ctx, leaving.relay)

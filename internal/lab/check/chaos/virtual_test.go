@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/check"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/lab/memcluster"
 )
 
@@ -15,6 +16,7 @@ var (
 	firstSeed  = flag.Uint64("seed", 1, "the first seed of TestSeedsInVirtualTime")
 	seedCount  = flag.Uint64("seeds", 0, "how many seeds it plays")
 	strained   = flag.Bool("strained", false, "as for grouplog sim chaos")
+	sites      = flag.Bool("sites", false, "likewise")
 	restores   = flag.Bool("restores", false, "likewise")
 	continuous = flag.Bool("continuous", false, "likewise")
 )
@@ -79,6 +81,12 @@ func TestAClusterInOneProcessKeepsEveryPromise(t *testing.T) {
 	requirePass(t, playVirtual(t, options), "fault: kill", "fault: power-loss", "fault: partition", "office receipts", "files compared")
 }
 
+func TestTheLossOfASiteBreaksNoPromise(t *testing.T) {
+	longtest.Only(t)
+	options := Options{Seed: 2, Sites: true, Rounds: 2, Faults: []string{"kill-site", "silent-site"}}
+	requirePass(t, playVirtual(t, options), "fault: kill-site", "fault: silent-site")
+}
+
 // Every other pair of seeds has the wide workload.
 func TestSeedsInVirtualTime(t *testing.T) {
 	if *seedCount == 0 {
@@ -86,7 +94,7 @@ func TestSeedsInVirtualTime(t *testing.T) {
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			report := playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2, Strained: *strained, Restores: *restores, Continuous: *continuous})
+			report := playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2, Strained: *strained, Sites: *sites, Restores: *restores, Continuous: *continuous})
 			if *restores || *continuous {
 				requireRestored(t, report)
 			} else {
