@@ -30,14 +30,16 @@ func (r *Router) anyHolder(id replica.ShardID) peer.NodeID {
 
 // holderAfter is anyHolder, but avoids a node that has just failed to answer. A replica that has been rebuilt may take many seconds to redo a trim.
 func (r *Router) holderAfter(id replica.ShardID, failed peer.NodeID) peer.NodeID {
-	node := r.anyHolder(id)
-	if node != failed {
-		return node
+	return avoid(failed, r.anyHolder(id), r.otherHolders(id))
+}
+
+// avoid returns the preferred node, unless that has failed and there is another.
+func avoid(failed, preferred peer.NodeID, others []peer.NodeID) peer.NodeID {
+	others = slices.DeleteFunc(others, func(other peer.NodeID) bool { return other == failed })
+	if preferred != failed || len(others) == 0 {
+		return preferred
 	}
-	if others := slices.DeleteFunc(r.otherHolders(id), func(other peer.NodeID) bool { return other == failed }); len(others) > 0 {
-		return others[rand.N(len(others))]
-	}
-	return node
+	return others[rand.N(len(others))]
 }
 
 func (r *Router) otherHolders(id replica.ShardID) []peer.NodeID {
