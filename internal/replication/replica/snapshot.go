@@ -263,7 +263,7 @@ func (h *Host) takeSnapshot(ctx context.Context, shard ShardID, to replicaID) (R
 	var g *raftGroup
 	err := h.try(func() error {
 		g = h.raftGroups[shard]
-		if g == nil || g.replacing || g.dropping || g.lead == nil && !g.holds() {
+		if g == nil || g.replacing || g.dropping || g.lead == nil && (!g.mayAnswer() || !g.caughtUp) {
 			return ErrNotHeld
 		}
 		return nil
