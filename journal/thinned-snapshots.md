@@ -29,11 +29,12 @@ A new `Sync` must hold every write before it (P6), and a group whose log is gone
 |---|--:|--:|
 | 4 tables of 90 kB | 200,000 | 2 |
 | 40 tables of 4 kB | 70,000 | 4 |
-| One group of 300 kB, with or without splits; or three records of 120 kB | 50,000 | 8 to 10 |
+| One group of 300 kB, with or without splits; or three records of 120 kB | 50,000 | 9 to 11 |
 
 ## Wrong guesses
 
 - That whole chunks were enough to keep. A record that is larger than a sync is never whole. So a summary names the chunk that it has begun, and the server sends that one first.
+- That any trim would test it. One without a purge spares a begun snapshot, so four of the seven cases passed without the fix.
 - That a count of completed syncs in each group would save the write that clears the marks. Two tablets with the same records then had different groups, which two tests forbid.
 
 ## What no design removes

@@ -2,6 +2,7 @@ package device_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -65,7 +66,7 @@ func TestSyncsThatAreAllCutShortCompleteAcrossTrims(t *testing.T) {
 					site.Merge(tables[0], place(3*round-6))
 				}
 				if round%c.trimEvery == 0 {
-					site.Trim()
+					must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/trim?age=0s", struct{}{}, nil)) // it spares no begun snapshot
 				}
 				tab = open(t, tab.path, config)
 			}
