@@ -32,3 +32,8 @@ Three things make work or waiting that need not be:
 - **Refusals.** In the first minute a tablet opened 3.3 connections.
 - **Forwarding.** At the peak about nine tenths of the CPU for deciding uploads was spent under a peer's call, so few tablets were at their leader. 6.3 GB crossed between sites, against 0.5 GB that was prepared.
 - **A long queue's requests, one after another.** That cohort sets the figure of every minute, and misses the calm limit of 2 s on idle servers.
+
+## The second question
+
+Does a node that sheds only when its queue is longer than the others' shorten the wait? A model says that it halves it. On one machine the servers share their cores, so a lost site frees CPU in place of taking it, and a trial there collapsed with both builds.
+The same 25 machines prepare once, and play the build without that change and then with it.
