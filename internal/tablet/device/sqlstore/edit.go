@@ -60,7 +60,7 @@ func (s *Store) enqueue(region string, edits []*pb.Edit, perCall int) (first int
 func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 	edits = byRegion(edits)
 	return s.write(durable|grows, func(t *tx) {
-		retriable := t.retriable(dismiss)
+		retriable := t.retriable(dismiss, edits)
 		for _, number := range dismiss {
 			t.dismiss(number)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -11,14 +12,21 @@ import (
 // call stands for the old one: its rows in "vacated" name the old call, and it is skipped wherever that one has applied.
 // Only adds and appends need this. Any other edit can apply twice, and has to, since it comes after the edits in between.
 
-// retriable returns those of these problems that a later restore may show to have applied.
-func (t *tx) retriable(numbers []int64) []Problem {
-	if len(numbers) == 0 || t.number("SELECT 1 FROM vacated") == 0 {
+// retriable returns those of these problems that these edits may repeat, and that a later restore may show to have applied.
+func (t *tx) retriable(numbers []int64, edits []Edit) []Problem {
+	if len(numbers) == 0 || !slices.ContainsFunc(edits, Edit.accumulates) {
 		return nil
 	}
-	return slices.DeleteFunc(t.problems(), func(p Problem) bool {
-		return !slices.Contains(numbers, p.Number) || t.number("SELECT 1 FROM vacated WHERE "+vacatedBy, p.Call) == 0
+	problems := slices.DeleteFunc(t.problems(), func(p Problem) bool { return !slices.Contains(numbers, p.Number) })
+	// A call that has failed in its first receipt would vacate its upload only as the epoch ends.
+	uploads := slices.DeleteFunc(t.uploads("retained"), func(u *device.Upload) bool {
+		return u.Outlived() || !slices.ContainsFunc(problems, func(p Problem) bool { return slices.Contains(u.Edits, p.Call) })
 	})
+	t.vacateFailed(uploads)
+	for _, u := range uploads {
+		t.saveUpload(u)
+	}
+	return slices.DeleteFunc(problems, func(p Problem) bool { return t.number("SELECT 1 FROM vacated WHERE "+vacatedBy, p.Call) == 0 })
 }
 
 const vacatedBy = "(vacated.call = ?1 OR vacated.number = ?1)"
@@ -26,7 +34,7 @@ const vacatedBy = "(vacated.call = ?1 OR vacated.number = ?1)"
 // takeRetried returns the failed call that these edits repeat, or 0, and takes their problems off the list.
 // The rest of that call may be repeated in another region.
 func takeRetried(edits []Edit, problems *[]Problem) int64 {
-	if !slices.ContainsFunc(edits, func(e Edit) bool { return e.Op == pb.Edit_ADD || e.Op == pb.Edit_APPEND }) {
+	if !slices.ContainsFunc(edits, Edit.accumulates) {
 		return 0
 	}
 	for _, call := range failedCalls(*problems) {

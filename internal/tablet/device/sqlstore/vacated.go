@@ -86,8 +86,9 @@ func (t *tx) vacateFailed(uploads []*device.Upload) {
 		if u.Outlived() || len(u.Edits) == 0 {
 			continue
 		}
+		u.FailedFirst = nil // a retry may have asked before
 		for r := range t.rows(left, u.ID, asJSON{u.Edits}) {
-			t.exec("INSERT OR IGNORE INTO vacated (number, upload, call, failed) VALUES (?, ?, ?, ?)", r.ColumnInt64(0), u.ID, r.ColumnInt64(1), r.ColumnBool(2))
+			t.exec("REPLACE INTO vacated (number, upload, call, failed) VALUES (?, ?, ?, ?)", r.ColumnInt64(0), u.ID, r.ColumnInt64(1), r.ColumnBool(2))
 			u.FailedFirst = append(u.FailedFirst, r.ColumnInt64(1))
 		}
 	}
