@@ -23,10 +23,20 @@ func (p *FailedPatches) Add(e *pb.Edit) {
 		if p.fields[f.Name] == nil {
 			p.fields[f.Name] = map[uint64]bool{}
 		}
-		p.fields[f.Name][*f.Seen] = true
+		noteChange(p.fields[f.Name], *f.Seen, Field{Kind: f.Kind, Value: f.Value}.Fingerprint())
 	}
 	if e.Place != nil && e.SeenPlace != nil {
-		p.places[*e.SeenPlace] = true
+		noteChange(p.places, *e.SeenPlace, *e.Place)
+	}
+}
+
+// noteChange marks a value as seen, unless its writer saw it only because an earlier edit that has failed had set it.
+func noteChange[T comparable](seen map[T]bool, from, to T) {
+	if _, known := seen[from]; !known {
+		seen[from] = true
+	}
+	if _, known := seen[to]; !known {
+		seen[to] = false
 	}
 }
 

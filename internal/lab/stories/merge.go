@@ -162,7 +162,7 @@ func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch
 	uncovered := record
 	for _, e := range slices.Backward(c.edits) {
 		for s, value := range e.values.each() {
-			if e.id == later.id && e.grows() && s != place && uncovered[s] == held[s] {
+			if e.id == later.id && e.grows() && s != place && uncovered[s] == held[s] && held[s] != "" {
 				record[s] = shrunk(s, record[s], value, e.seen[s] == "")
 			}
 		}

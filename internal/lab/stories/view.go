@@ -98,7 +98,11 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		// "It never reaches another record that has taken the id."
 		may, must = may && !v.synced.has(n) || slices.Contains(m.startsIn(&w.server, c), s.region), false
 	}
-	found := s.base.content.exists() && first.seen.exists() && s.who == w.now[i].at(s.version).owner(c.region) && !v.shows(i, s.region) && !m.awaitsArrival(w.now[i], first)
+	if m.restored.has(n) && o == nil && c.region != s.region && w.now[i].owner(c.region) == 0 {
+		must = false // the restore has ended the trail that it had followed
+	}
+	saw := first.seen.exists() && !slices.ContainsFunc(first.bases, func(b base) bool { return b.who != s.who || !b.content.exists() })
+	found := s.base.content.exists() && saw && s.who == w.now[i].at(s.version).owner(c.region) && !v.shows(i, s.region) && !m.awaitsArrival(w.now[i], first)
 	must = must || found && (v.unsaved&v.synced).has(n) && o == nil && c.edits[0].op != client.OpMove && c.retries&s.holds == 0 && s.content.exists()
 	// A call that another copy of the store has saved is still unsaved in this one.
 	unaware := (v.inherited & v.unsaved).has(n)
@@ -110,7 +114,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		beneath := s.content
 		switch {
 		case e.id != i:
-		case e.grows() && s.counts(e, v, ch):
+		case e.grows() && m.counts(s, e, v, ch):
 			if s.content.exists() && ch.either() {
 				s.content[place] = cmp.Or(e.values[place], s.content[place])
 			}
@@ -138,10 +142,19 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 }
 
 // counts reports whether a record has an add or an append in it already. An unsaved call that is laid over the copy may have replaced the sum.
-func (s *showing) counts(e *edit, v *view, ch *choices) bool {
-	replaced := s.content[number] != s.base.content[number] && e.op == client.OpAdd || s.content[list] != s.base.content[list] && e.op == client.OpAppend
+func (m *model) counts(s showing, e *edit, v *view, ch *choices) bool {
 	c := e.call
-	return ch.allowed(s.holds&(c.retries|one(c.number)) != 0, replaced || !s.base.content.exists() || s.holds&(c.retries&v.sent|one(c.number)) == 0)
+	field := number
+	if e.op == client.OpAppend {
+		field = list
+	}
+	replaced := !s.base.content.exists() || s.content[field] != s.base.content[field]
+	for n := range ((c.after|one(c.number))&v.unsaved | s.laid).each() {
+		replaced = replaced || slices.ContainsFunc(m.calls[n].edits, func(o *edit) bool {
+			return o.id == e.id && o.sets().has(int(field))
+		})
+	}
+	return ch.allowed(s.holds&(c.retries|one(c.number)) != 0, replaced || s.holds&(c.retries&v.sent|one(c.number)) == 0)
 }
 
 // shows reports whether an id is shown in a region other than this one.
@@ -284,7 +297,7 @@ func (m *model) bases(v *view, at ref) (bases []base) {
 			for _, s := range m.showings(&m.worlds[i], v, ref{r, at.id}) {
 				switch {
 				case s.region != at.region:
-				case s.content == shown && (shown.exists() || s.laid != 0):
+				case s.content == shown && (shown.exists() || s.laid != 0 || s.holds&v.live() != 0):
 					bases = addNew(bases, s.base)
 					if !shown.exists() && !v.needs.cover(s.region, s.base.content) {
 						bases = addNew(bases, base{})

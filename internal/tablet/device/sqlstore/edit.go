@@ -286,7 +286,7 @@ func (w *writer) queue(e *editRow) (rejection *pb.Error) {
 		e.goesTo = e.Region // its base may have edits of the other regions, whatever becomes of those that link them now
 		const last = "SELECT goes_to, op FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND " + isShown + " AND " + isUnanswered + " ORDER BY number DESC LIMIT 1"
 		for earlier := range w.rows(last, e.name()) {
-			if before != "" && earlier.ColumnInt(1) != int(pb.Edit_MOVE) { // a sync may have found where its record has gone
+			if op := pb.Edit_Op(earlier.ColumnInt(1)); before != "" && op != pb.Edit_MOVE || op == pb.Edit_DELETE { // a sync may have found where its record has gone
 				e.goesTo = cmp.Or(earlier.ColumnText(0), e.Region)
 			}
 		}

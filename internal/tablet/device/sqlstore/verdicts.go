@@ -373,7 +373,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	reoffered := v.answered.Upload != nil && v.answered.Upload.Reoffered
 	again := e.origin != "" || reoffered
 	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
-	b.stayed = e.origin == "" && e.goesTo == e.MovedTo
+	b.stayed = e.origin == "" && (e.goesTo == e.MovedTo || e.goesTo == e.Region && !v.liesBeneathMove(e))
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.goesTo != "" {
@@ -385,6 +385,17 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		b.Region, b.sent = e.origin, reoffered
 		v.blocked = append(v.blocked, b)
 	}
+}
+
+// liesBeneathMove reports whether the author of a move into an edit's region may have seen the edit on its record.
+func (t *tx) liesBeneathMove(e *editRow) bool {
+	const moves = "SELECT base FROM edits INDEXED BY edits_going WHERE goes_to = ? AND type = ? AND id = ? AND op = ? AND number > ?"
+	for r := range t.rows(moves, e.name(), int(pb.Edit_MOVE), e.number) {
+		if b := t.loadBase(r.ColumnInt64(0)); b == nil || b.includes(e) {
+			return true
+		}
+	}
+	return false
 }
 
 // rejectDependents makes problems of the calls that edit a record whose creation, move or precondition has failed, and so on.
