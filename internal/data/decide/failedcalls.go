@@ -94,8 +94,9 @@ func (r *run) resultsOf(call refusedCall, guilty int, failure record.Result) ([]
 		if err != nil {
 			return nil, err
 		}
-		if origin := r.u.edits[i].Followed.GetOrigin(); origin == failure.Conflicts[0].MovedTo {
-			movedTo = origin // the call goes back whole
+		if origin := r.u.edits[i].Followed.GetOrigin(); origin == failure.Conflicts[0].MovedTo && movedTo != origin {
+			movedTo = origin // the call goes back whole, and so do those that have followed this record behind it
+			put(&r.u.astray, followerOf(r.u.edits[i]), true)
 		}
 		if movedTo != "" {
 			results[i-call.first] = r.movedAway(r.u.edits[i], movedTo, nil)

@@ -172,6 +172,7 @@ func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch
 			for s := range slots {
 				switch {
 				case e.id != later.id || !record.exists() || !held.exists():
+				case !slices.ContainsFunc(e.bases, func(o base) bool { return o.who == b.who }) && e.region != later.region:
 				case e.sets().has(int(s)) || e.op == client.OpPut && s != place:
 					record[s], uncovered[s] = held[s], held[s]
 				case uncovered[s] != held[s]:

@@ -50,7 +50,7 @@ func (q Queue) Guard(session uint64, chain Chain, types []string, covers Cover) 
 }
 
 func guardNonce(session uint64, chain Chain) uint64 {
-	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, session), chain.Writer))
+	return hashPair(session, chain.Writer)
 }
 
 func guardSequence(nonce uint64) uint64 { return nonce>>2 | 1 }
@@ -179,4 +179,8 @@ func (d *Device) disown(id ChainID, covers Cover, refusal *pb.Error) {
 	chain := q.chain(id)
 	chain.Shared = max(chain.Shared, covers.Last)
 	q.setChain(chain)
+}
+
+func hashPair(a, b uint64) uint64 {
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, a), b))
 }

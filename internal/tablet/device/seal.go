@@ -189,7 +189,7 @@ func (u *Upload) freeze(queued []Queued, after Link) (err error) {
 
 // attach has the sum of a large upload, whose content has travelled ahead, cover its predecessor's.
 func (u *Upload) attach(after Link) {
-	u.Link.Sum ^= after.Sum
+	u.Link.Sum = hashPair(u.Link.Sum, after.Sum)
 	u.frame.OriginalSum = u.Link.Sum
 }
 

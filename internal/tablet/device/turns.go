@@ -167,7 +167,7 @@ func (r *run) follows(t, earlier *turn) (waits, blocked bool) {
 	case u == t.upload || !t.restoring() && !earlier.restoring():
 		return false, false
 	case u == nil || u.ID > t.upload.ID: // it has never come first, but a restore may have made their records one
-		return false, earlier.restoring()
+		return false, true
 	case !r.sendsFor(u.Author) && !u.unprobed():
 		return false, true
 	default: // also in one chain: the earlier call may fail, or follow its record

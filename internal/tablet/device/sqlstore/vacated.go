@@ -202,6 +202,8 @@ func (t *tx) voidedOtherwise(a *device.Answer) map[int64]int64 {
 			own = "failed AND call IN (SELECT call FROM hand_ins)"
 		case o.Conflict.GetCode() == record.ConflictMoved && !knownToOffice(o) && t.listedByServer(a.Upload.Edits[o.Edit]):
 			own = "failed AND upload = (SELECT max(upload) FROM vacated WHERE number = ?1)"
+		case device.Failed(o) && knownToOffice(o): // this store took it further
+			own = "failed AND upload < (SELECT max(upload) FROM vacated WHERE number = ?1)"
 		case code != record.CodeGivenUp:
 			continue
 		}
