@@ -15,6 +15,8 @@ After a restore, a put lost the fields that it shared with an earlier edit which
 
 An edit that has settled keeps [an outline](../outlines.md) of that. Before it did, a put kept a field that an overwriting put had removed, if that failed after a restore. Edits behind a failed add or overwrite met needless conflicts.
 
+A put that had followed its record kept nothing for the earlier edits in the region that it had left, and so lost their fields if they failed.
+
 Working a draft out again also dropped the place that an overwriting put had seen, if the edit beneath had failed. The record came back at the empty place.
 
 **Tests.** The scripts in `internal/lab/stories/testdata`, and `TestPutKeepsItsFieldsIfAnEarlierEditFailsAfterARestore`.

@@ -126,7 +126,7 @@ func (h *history) redraft(failedIn record.Sequence) drafts {
 				h.rewrite(e)
 			}
 			seen.lay(e.Edit.Edit)
-			if e.asked != nil && e.decides && !seen.exists() { // on this base it was seen as the create that it was made as
+			if e.asked != nil && e.decides && !record.HasPrecondition(e.asked) && !seen.exists() { // on this base it was seen as the create that it was made as
 				seen.lay(e.asked)
 			}
 			if own && e.Op == pb.Edit_MOVE {

@@ -219,24 +219,27 @@ func (e *editRow) askedFor(name string) *pb.Field {
 
 // leftToEarlier returns what a settled put keeps beside its patch: the fields that the store's own retained edits had set for it.
 func (t *tx) leftToEarlier(put *editRow) *pb.Edit {
-	const previous = `number = (SELECT max(number) FROM (
-		SELECT max(number) AS number FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND settled = 1 AND number < ?4
-		UNION ALL SELECT max(number) FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND id = ?3 AND number < ?4))`
-	kept := &pb.Edit{Op: pb.Edit_PATCH}
-	for e := put; e == put || e.asked == nil; { // an earlier put has kept what lies before it
-		earlier := t.edits(previous, e.name(), e.number)
-		if len(earlier) == 0 || earlier[0].Op == pb.Edit_PUT && earlier[0].decides {
-			break
-		}
-		e = earlier[0]
-		names := slices.Sorted(maps.Keys(t.changes(e)))
-		for _, f := range e.asked.GetFields() {
-			names = append(names, f.Name)
-		}
-		for _, name := range names {
-			if asked := put.askedFor(name); asked != nil && fieldOf(put.Edit.Edit, name) == nil && fieldOf(kept, name) == nil {
-				kept.Fields = append(kept.Fields, asked)
+	const before = "SELECT max(number) AS number FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND number < ?4 AND settled = "
+	const previous = "number = (SELECT max(number) FROM (" + before + "0 UNION ALL " + before + "1))"
+	names, kept := outline{}, &pb.Edit{Op: pb.Edit_PATCH}
+	for _, region := range t.regionsOf(put.name()) {
+		for e := put; e == put || e.asked == nil || e.asked.Op == pb.Edit_PUT; { // a settled put has kept what lies before it
+			earlier := t.edits(previous, in(put.name(), region), e.number)
+			if len(earlier) == 0 || earlier[0].Op == pb.Edit_PUT && earlier[0].decides {
+				break
 			}
+			e = earlier[0]
+			maps.Copy(names, t.changes(e))
+			for _, f := range e.asked.GetFields() {
+				if e.asked.Op != pb.Edit_PUT {
+					names[f.Name] = change{}
+				}
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		if asked := put.askedFor(name); asked != nil && fieldOf(put.Edit.Edit, name) == nil {
+			kept.Fields = append(kept.Fields, asked)
 		}
 	}
 	return kept
