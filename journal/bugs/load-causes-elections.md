@@ -9,4 +9,5 @@ The count of elections was not read, and no large trim was tried. Nothing was ch
 
 **A trim did not show it either.** Three nodes of 512 MiB with eight shards took 290,500 records of 400 bytes in 400 regions, and then `trim 0s`, which ran for 14 s. In that one run, on a busy machine, no node logged anything about a peer during the trim. The count of elections was again not read.
 
-**Test.** None shows it.
+**One cause is fixed.** A write to a table that thousands followed live made all their goroutines ready at once, ahead of Raft's. [A few senders](../live.md) now do that work.
+`TestWritesToALiveCrowdCauseNoElection` has 15,000 readers on three nodes that share a core. It had 22 elections before, and has none. No test shows a flood or a trim causing one.

@@ -153,9 +153,7 @@ func (s *Shard) commitLocked(rows writes) error {
 		if t.changed {
 			s.unsaved[t.Name] = t.resident
 			s.written[t.Name] += t.logBytes
-			for wake := range s.watchers[t.Name] {
-				loops.Signal(wake)
-			}
+			s.changes.add(s.applied, t.Name)
 		}
 		if t.reweigh {
 			s.store.tables.Set(tableKey{t.Name, s.id, s.incarnation}, t.resident) // to weigh it again

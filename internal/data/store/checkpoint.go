@@ -40,6 +40,7 @@ func (s *Shard) loadState() error {
 	})
 	s.format, s.applied, s.counters, s.hasPending = s.saved.format, s.saved.applied, s.saved.counters, true
 	s.durable.Store(s.applied)
+	s.changes.restart(s.applied)
 	s.noMoves.Store(false)
 	s.noTrimOverdue.Store(false)
 	s.forgetUnsavedLocked()

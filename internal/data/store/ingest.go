@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -66,11 +65,6 @@ func (s *Shard) replace(next func() (key, value []byte, err error)) (err error) 
 	s.incarnation++
 	s.trimmedTo.Store(0)
 	clear(s.overgrown)
-	for _, watchers := range s.watchers {
-		for wake := range watchers {
-			loops.Signal(wake)
-		}
-	}
 	return s.loadState()
 }
 

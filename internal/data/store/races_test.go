@@ -125,12 +125,32 @@ func TestAReadersLogIsRightOrGoneAfterARaftSnapshot(t *testing.T) {
 	}
 }
 
+func TestAReplicaNamesEveryChangedTableOrSaysThatItCannot(t *testing.T) {
+	s := decidetest.New(t, 1, 1<<20)
+	var indexes []uint64
+	const writes = 1100
+	for i := range writes {
+		indexes = append(indexes, s.Replicas[0].Applied())
+		put(s, "a", fmt.Sprint(i))
+	}
+	for i, index := range indexes {
+		if changed, _ := s.Replicas[0].ChangedSince(index); changed.Unknown && i > writes-500 || !changed.Unknown && len(changed.Tables) < writes-i {
+			t.Fatalf("since write %d it names %d changes; unknown: %v", i, len(changed.Tables), changed.Unknown)
+		}
+	}
+	if changed, _ := s.Replicas[0].ChangedSince(s.Replicas[0].Applied() + 1); !changed.Unknown {
+		t.Error("it vouches for entries that it lacks")
+	}
+}
+
 func TestAWatcherHearsThatItsReplicaHasGone(t *testing.T) {
-	s, wake := decidetest.New(t, 1, 1<<20), make(chan struct{}, 1)
+	s := decidetest.New(t, 1, 1<<20)
 	put(s, "a", "1")
-	defer s.Replicas[0].Watch(assets, wake)()
+	_, next := s.Replicas[0].ChangedSince(0)
 	s.Check(s.Replicas[0].Destroy())
-	if len(wake) == 0 {
+	select {
+	case <-next:
+	default:
 		t.Error("it was not woken")
 	}
 }

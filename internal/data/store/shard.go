@@ -59,7 +59,7 @@ type Shard struct {
 	overgrown     map[GroupKey]lastGrowth
 	unswept       map[record.Table]struct{} // may have pages, models or groups to let go of
 	written       map[record.Table]uint64
-	watchers      map[record.Table]map[chan<- struct{}]struct{}
+	changes       recentChanges
 }
 
 type tableKey struct {
@@ -83,7 +83,7 @@ func (s *Store) Shard(id uint16) (*Shard, error) {
 	}
 	shard := &Shard{
 		store: s, id: id, overgrown: map[GroupKey]lastGrowth{}, written: map[record.Table]uint64{},
-		unswept: map[record.Table]struct{}{}, watchers: map[record.Table]map[chan<- struct{}]struct{}{},
+		unswept: map[record.Table]struct{}{},
 	}
 	if err := shard.loadState(); err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)
@@ -193,22 +193,4 @@ func (s *Shard) TakeWritten() map[record.Table]uint64 {
 	written := s.written
 	s.written = map[record.Table]uint64{}
 	return written
-}
-
-// Watch sends to wake, without blocking, whenever the table's groups change or the replica is replaced or destroyed, until stop is called.
-func (s *Shard) Watch(name record.Table, wake chan<- struct{}) (stop func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.watchers[name] == nil {
-		s.watchers[name] = map[chan<- struct{}]struct{}{}
-	}
-	s.watchers[name][wake] = struct{}{}
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.watchers[name], wake)
-		if len(s.watchers[name]) == 0 {
-			delete(s.watchers, name)
-		}
-	}
 }

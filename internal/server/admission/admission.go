@@ -30,6 +30,8 @@ type Control struct {
 	Connections Budget
 	// LogReads bounds the plans that read a long log which is not cached. Its size is known only afterwards.
 	LogReads Budget
+	// LiveTurns bounds the live replies that plan a round for themselves, as a whole crowd does after a large write.
+	LiveTurns Budget
 	// Lobby bounds the memory of those that no request accounts for.
 	Lobby *Lobby
 
@@ -81,6 +83,7 @@ func newControl(memory int64, cores int, limits Limits) *Control {
 		longQueue:    cmp.Or(limits.LongQueue, longQueue),
 		Connections:  connectionBudget(),
 		LargeCommits: newBudget(8 * int64(cores)),
+		LiveTurns:    newBudget(64 * int64(cores)),
 		Handshakes:   newBudget(4 * int64(cores)),
 		cores:        cores,
 		maxBuffers:   maxBuffers,

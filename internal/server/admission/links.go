@@ -43,6 +43,13 @@ func (t *Ticket) Watch(link Link) {
 	}
 }
 
+// Unwatch undoes Watch, for a request that has no use for its link for now.
+func (t *Ticket) Unwatch() {
+	t.control.mu.Lock()
+	defer t.control.mu.Unlock()
+	delete(t.control.watched, t)
+}
+
 func (l *watchedLink) check() {
 	bytes, waiting := l.Progress()
 	moved := bytes - l.bytes

@@ -7,7 +7,7 @@ func gauge(name, help string) *prometheus.Desc {
 }
 
 var (
-	sizeGauge     = gauge("size", "Size of an admission budget: a count for connections, handshakes, slots, large commits, log reads, forwards and live replies, and otherwise bytes.")
+	sizeGauge     = gauge("size", "Size of an admission budget: a count for connections, handshakes, slots, large commits, log reads, forwards, live replies and their turns, and otherwise bytes.")
 	usedGauge     = gauge("used", "How much of an admission budget is taken.")
 	waitingGauge  = gauge("waiting", "Requests that wait for a share of an admission budget.")
 	cutOffCounter = prometheus.NewDesc("grouplog_slow_links_cut_total", "Requests that were cut off because their links had stalled, or were the slowest of too many slow ones.", nil, nil)
@@ -21,7 +21,7 @@ func (c *Control) Collector() prometheus.Collector {
 				out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), budget)
 			}
 		}
-		for name, b := range map[string]Budget{"connections": c.Connections, "handshakes": c.Handshakes, "large_commits": c.LargeCommits, "log_reads": c.LogReads} {
+		for name, b := range map[string]Budget{"connections": c.Connections, "handshakes": c.Handshakes, "large_commits": c.LargeCommits, "log_reads": c.LogReads, "live_turns": c.LiveTurns} {
 			emit(name, b.size, b.used.Load(), b.waiting.Load())
 		}
 		c.Lobby.mu.Lock()

@@ -12,7 +12,7 @@ const (
 	requestBytes = 96 << 10
 	smallBody    = 32 << 10
 	// liveBytes is the same for a live reply while it waits for changes.
-	liveBytes = 64 << 10
+	liveBytes = 32 << 10
 	// smallLive of its request are part of that.
 	smallLive = 16 << 10
 
@@ -165,11 +165,11 @@ func (t *Ticket) bulkRefusalLocked() error {
 	return t.bulkRefusal
 }
 
-// GoLive moves a request that has been answered to the limit for live replies, or keeps it there for another round.
-// Its reservations must have been released.
-func (t *Ticket) GoLive() error { return t.GoLiveKeeping(0) }
+// GoLive is GoLiveKeeping for a request that waits in its handler, with all that net/http holds for it.
+func (t *Ticket) GoLive() error { return t.GoLiveKeeping(smallLive + liveBytes) }
 
-// GoLiveKeeping is GoLive for a reply that keeps so many bytes of its request. A large one counts as several.
+// GoLiveKeeping moves a request that has been answered to the limit for live replies. It keeps so many bytes of its
+// request, and a large one counts as several. Its reservations must have been released.
 func (t *Ticket) GoLiveKeeping(bytes int64) error {
 	c := t.control
 	c.mu.Lock()
@@ -177,7 +177,7 @@ func (t *Ticket) GoLiveKeeping(bytes int64) error {
 	units := 1 + (max(bytes-smallLive, 0)+liveBytes-1)/liveBytes
 	switch {
 	case units <= t.liveUnits:
-	case c.live-t.liveUnits+units > c.maxLive || !t.live && c.liveReplies >= c.Connections.size*3/4:
+	case c.live-t.liveUnits+units > c.maxLive || !t.live && c.liveReplies >= c.maxLiveReplies():
 		return overloaded(10*time.Second, "this node has all the live replies that it can hold")
 	case units > 1 && t.device.live-t.liveUnits > c.maxLive/8:
 		return overloaded(10*time.Second, deviceIsFull)
@@ -186,6 +186,16 @@ func (t *Ticket) GoLiveKeeping(bytes int64) error {
 	t.live, t.share = true, c.rounds
 	t.setLiveLocked(units)
 	return nil
+}
+
+// maxLiveReplies leaves connections for other requests.
+func (c *Control) maxLiveReplies() int64 { return c.Connections.size * 3 / 4 }
+
+// LiveFill returns how much of the room for live replies is taken, from 0 to 1.
+func (c *Control) LiveFill() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(float64(c.live)/float64(c.maxLive), float64(c.liveReplies)/float64(c.maxLiveReplies()))
 }
 
 func (t *Ticket) setLiveLocked(units int64) {

@@ -1,5 +1,5 @@
 // Package gateway serves the sync endpoint: it checks the token, passes uploads to their leaders, and streams receipts and tables back.
-// Once the reply has ended, the node keeps only its entry in package synclog.
+// A live reply then stays open for changes (live.go). Once a reply has ended, the node keeps only its entry in package synclog.
 package gateway
 
 import (
@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strconv"
 	"time"
@@ -35,11 +36,16 @@ type Gateway struct {
 	record    *synclog.Record
 	metrics   *Metrics
 	gate      cores.Gate
+	changes   *route.Changes
+	crowd     *crowd
 }
 
-// New returns the endpoint of the node that router belongs to.
+// New returns the endpoint of the node that router belongs to. Call it before the transport starts, and then Run.
 func New(router *route.Router, c *cluster.Cluster, host *replica.Host, transport *peer.Transport, budgets *admission.Control, record *synclog.Record, metrics *Metrics) *Gateway {
-	return &Gateway{router: router, cluster: c, host: host, transport: transport, budgets: budgets, record: record, metrics: metrics, gate: cores.NewGate()}
+	g := &Gateway{router: router, cluster: c, host: host, transport: transport, budgets: budgets, record: record, metrics: metrics, gate: cores.NewGate()}
+	g.changes, g.crowd = route.NewChanges(router), newCrowd(g)
+	transport.Handle(fillMethod, g.tellFill)
+	return g
 }
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -49,11 +55,15 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx would keep a live reply to itself
 
-	s := &session{Gateway: g, observation: observation{http: r, refusals: synclog.Refusals{Counts: g.metrics.refusals}, attempt: synclog.Attempt{Time: clock.Now()}}}
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // a TCP connection's always parses
+	s := &session{Gateway: g, observation: observation{http: r, refusals: synclog.Refusals{Counts: g.metrics.refusals}, attempt: synclog.Attempt{Time: clock.Now(), From: from.Addr()}}}
 	err := s.accept(r, control)
-	if s.ticket != nil {
-		defer s.ticket.Close()
-	}
+	live := false // then the session and its connection outlast the handler
+	defer func() {
+		if !live && s.ticket != nil {
+			s.ticket.Close()
+		}
+	}()
 	if err != nil {
 		refusal := wire.RefusalFor(err)
 		g.metrics.syncs.WithLabelValues(refusal.Code).Inc()
@@ -72,22 +82,47 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	period, _ := heartbeats(r)
-	s.reply = &reply{ctx: ctx, ticket: s.ticket, out: w, control: control, socket: socketOf(r), encoding: contentEncoding{s.encoding.GetPlain()}, hello: s.hello(), period: period}
+	s.reply = &reply{ctx: ctx, ticket: s.ticket, out: w, control: control, socket: socketOf(r), hello: s.hello(), period: period}
 	s.reply.holding = throughProxy(r) // nginx stops sending a request once its reply has begun
-	wasSlow := g.host.SlowDisk()      // then the node passes its reads on
-	s.reply.start(func() {
-		if !HasQuorum(g.cluster, g.transport) {
-			giveUp(errCutOff)
-		}
-		if !wasSlow && g.host.SlowDisk() {
-			giveUp(errSlowDisk)
-			s.reply.abandon(errSlowDisk)
-		}
-	})
+	if s.request.Live {
+		s.reply.closeConnection() // which also sends a device that finds no room here to another node
+	}
+	s.startReply(giveUp)
 	defer s.reply.close()
 
+	wanted, err := s.run(ctx)
+	if err == nil && s.request.Live {
+		err = s.goLive(ctx, wanted)
+		live = err == nil
+	}
+	if !live {
+		s.conclude(ctx, err)
+	}
+	if err != nil {
+		// Neither a reply that stops inside a part nor an unread request may leave the connection open.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// startReply begins the heartbeats, and gives up if one is due on a node that cannot answer.
+func (s *session) startReply(giveUp context.CancelCauseFunc) {
+	reply, wasSlow := s.reply, s.host.SlowDisk() // then the node passes its reads on
+	reply.encoding = contentEncoding{s.dialect.plain}
+	reply.start(func() {
+		if !HasQuorum(s.cluster, s.transport) {
+			giveUp(errCutOff)
+		}
+		if !wasSlow && s.host.SlowDisk() {
+			giveUp(errSlowDisk)
+			reply.abandon(errSlowDisk)
+		}
+	})
+}
+
+// conclude tells the device of the error that has ended its reply, if any, and records the result.
+func (s *session) conclude(ctx context.Context, err error) {
 	result := synclog.Done
-	if err := s.run(ctx); err != nil {
+	if err != nil {
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
@@ -99,12 +134,8 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			s.refusals.Add("sync", refusal)
 		}
 	}
-	g.metrics.syncs.WithLabelValues(result).Inc()
+	s.metrics.syncs.WithLabelValues(result).Inc()
 	s.note(result)
-	if result != synclog.Done {
-		// Neither a reply that stops inside a part nor an unread request may leave the connection open.
-		panic(http.ErrAbortHandler)
-	}
 }
 
 func socketOf(r *http.Request) *socket { return r.Context().Value(socketKey{}).(*socket) }
@@ -160,10 +191,10 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 	if err := s.checkAllowed(request); err != nil {
 		return err
 	}
-	s.request = request
+	s.request, s.attempt.Tables = request, int32(len(request.Tables))
 	s.uploadsSize = r.ContentLength - s.attempt.BytesIn + int64(s.body.Buffered())
 	model := slices.Contains(request.Codecs, pb.Codec_MODEL)
-	s.encoding = &pb.Encoding{Model: model, Plain: !model && acceptsZstd(r.Header), Appends: true}
+	s.dialect = dialect{model: model, plain: !model && acceptsZstd(r.Header), headsOnly: request.HeadsOnly}
 	if s.large() {
 		if err := s.ticket.GoBulk(); err != nil {
 			return err

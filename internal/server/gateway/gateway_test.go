@@ -61,7 +61,7 @@ func (n *node) stream(device string, body io.Reader, size int) *http.Response {
 	request.ContentLength = int64(size)
 	request.Header.Set("Content-Type", wire.ContentType)
 	if device != "" {
-		scopes := []string{auth.RegionScope("north"), auth.RegionScope("east")}
+		scopes := []string{auth.RegionScope("north"), auth.RegionScope("east"), auth.RegionScope("_fleet")}
 		request.Header.Set("Authorization", "Bearer "+must(n.cluster.IssueToken(auth.Claims{Device: device, Read: scopes, Write: scopes})))
 	}
 	response := must(n.client.Do(request))

@@ -19,13 +19,25 @@ type roster struct {
 	generation int // of the keys
 }
 
-// stillHolds reports whether a device that was told this has nothing new to learn.
-func (r *roster) stillHolds(c *cluster.Cluster) bool {
-	view := c.View()
-	if view != r.view && slices.Equal(view.Addresses(), r.view.Addresses()) {
-		r.view = view // so that the old one can be freed
+func rosterOf(c *cluster.Cluster) roster { return roster{c.View(), c.Identity().Generation} }
+
+// servesFor reports whether a device that was told this can wait for its next request to learn of another.
+// While it knows most of the nodes, it finds one whenever most are up. The operator may withdraw a published address at any time.
+func (r roster) servesFor(now roster) bool {
+	if r.view == now.view || r.generation != now.generation {
+		return r == now
 	}
-	return r.view == view && r.generation == c.Identity().Generation
+	told, addresses := r.view.Addresses(), now.view.Addresses()
+	if len(r.view.Published)+len(now.view.Published) > 0 {
+		return slices.Equal(told, addresses)
+	}
+	known := 0
+	for _, address := range addresses {
+		if slices.Contains(told, address) {
+			known++
+		}
+	}
+	return 2*known > len(addresses)
 }
 
 // hello lists the nodes, with those that hold the device's home region first, and their usual leader first of all.

@@ -50,8 +50,10 @@ type socketKey struct{}
 
 // SocketContext tells a connection's requests of the socket beneath its TLS.
 func SocketContext(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, conn.(*tls.Conn).NetConn())
+	return context.WithValue(ctx, socketKey{}, socketBeneath(conn))
 }
+
+func socketBeneath(conn net.Conn) *socket { return conn.(*tls.Conn).NetConn().(*socket) }
 
 // WatchLink has admission control watch the link of a request that came through Gather, and cut it off if that stalls.
 func WatchLink(r *http.Request, ticket *admission.Ticket) {

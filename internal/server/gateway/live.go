@@ -2,123 +2,123 @@ package gateway
 
 import (
 	"context"
-	"math/rand/v2"
+	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/base/loops"
-	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/synclog"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
-const (
-	// liveGather lets changes that come close together share a round.
-	liveGather = 100 * time.Millisecond
-	// livePoll is how often a peer is asked about tables that this node does not hold.
-	livePoll = 500 * time.Millisecond
-	// liveWait is how long a round waits for memory before it refuses its tables, and liveRetry when it then tries them again.
-	liveWait, liveRetry = 30 * time.Second, 2 * time.Second
-	// claimsFactor is the memory of a token's claims and scopes, decoded, for each byte.
-	claimsFactor = 8
-	// renewalSpread keeps the live replies that a change of roster ends from all coming back at once.
-	renewalSpread = 3 * time.Second
-)
+// strayBytes is more than TLS sends to close a connection.
+const strayBytes = 1 << 10
 
-// Only a reply's start can tell a device of new CAs and addresses, and one that never reconnected would be shut out by them.
-var errRosterChanged = wire.Refuse(wire.CodeUnavailable, "the cluster's addresses or keys have changed: connect again to learn them")
+// A liveReply is a sync after its first round. Its tables are in the audiences of feeds (feed.go), which queue updates for the senders
+// (livequeue.go). A table for which that fails has a round of its own, and then joins an audience again (liveround.go).
+// Its one goroutine only waits for the end.
+type liveReply struct {
+	*session
+	ctx           context.Context
+	end           context.CancelCauseFunc
+	unwatch       func()
+	socket        *socket
+	out           hijacked
+	subscriptions []subscription // by the table's number
+	period        time.Duration  // of its heartbeats
+	heartbeat     *time.Timer
+	renewing      atomic.Bool // it is about to end, for a new roster
+	woken         bool        // it is in the senders' queue, whose mutex guards this
 
-// follow sends the tables again whenever one changes. The cursors live only as long as the connection.
-func (s *session) follow(ctx context.Context, numbers []int) error {
-	wake := make(chan struct{}, 1)
-	// A quiet round now and then passes a barrier, and so tells the device if this node has been cut off.
-	// It comes just before the heartbeat would, and takes its place.
-	_, idle := heartbeats(s.http)
-	s.reply.setHeartbeat(idle)
-	watches := make([]func(), len(numbers))
-	defer func() {
-		for _, stop := range watches {
-			if stop != nil {
-				stop()
-			}
-		}
-	}()
-	for {
-		next := idle - idle/16
-		if all, err := s.watchHeld(numbers, watches, wake); err != nil {
-			return err
-		} else if !all {
-			next = livePoll
-		}
-		if s.postponed.Swap(false) {
-			next = min(next, liveRetry)
-		}
-		if err := s.awaitRound(ctx, wake, next); err != nil {
-			return err
-		}
-		if err := s.grant.CheckExpiry(); err != nil {
-			return err
-		}
-		s.lanes = nil
-		if err := s.round(ctx, numbers, true); err != nil {
-			return err
-		}
-		if err := s.goLive(); err != nil { // it may hold more cursors now
-			return err
-		}
-	}
+	// writing is held to use the connection or the session. Whoever gets it checks ctx first.
+	writing longlock.Mutex
+
+	mu       sync.Mutex
+	queue    outgoing
+	behind   []lag // a round is on its way for them
+	refused  []lag
+	retrying *time.Timer // for those
 }
 
-// watchHeld starts a watch, and notes how to stop it, on each table that this node has come to hold. It reports whether it holds all.
-// Replicas come and go, so it is asked before every round.
-func (s *session) watchHeld(numbers []int, watches []func(), wake chan struct{}) (all bool, _ error) {
-	all = true
-	for i, n := range numbers {
-		table := s.request.Tables[n]
-		id := s.router.ShardOf(table.Region)
-		if !s.host.Holds(id) {
-			all = false
-		} else if watches[i] == nil {
-			local, err := s.router.Local(id)
-			if err != nil {
-				return false, err
-			}
-			watches[i] = local.Watch(record.Table{Region: table.Region, Type: table.Type}, wake)
-			loops.Signal(wake) // for what changed before the watch began
-		}
+// goLive takes the connection from its handler, which must return unless this fails. The tables have had their first round.
+func (s *session) goLive(ctx context.Context, wanted []int) error {
+	if err := s.ticket.GoLiveKeeping(s.keptBytes()); err != nil {
+		return err
 	}
-	return all, nil
-}
-
-// awaitRound waits for a change, or for so long. A device may have asked for half an hour, so the roster is looked at meanwhile.
-func (s *session) awaitRound(ctx context.Context, wake <-chan struct{}, left time.Duration) error {
-	for ; left > 0; left -= idleHeartbeat {
-		if !s.told.stillHolds(s.cluster) {
-			loops.Sleep(ctx, rand.N(renewalSpread))
-			return errRosterChanged
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-wake:
-			time.Sleep(liveGather)
-			return nil
-		case <-time.After(min(left, idleHeartbeat)):
-		}
+	s.note(synclog.Live)
+	s.reply.close()
+	if err := ctx.Err(); err != nil { // the reply may have set deadlines
+		return err
 	}
+	out, err := hijack(s.http, s.reply.control)
+	if err != nil {
+		return err
+	}
+	l := &liveReply{session: s, socket: s.reply.socket, out: out, subscriptions: make([]subscription, len(s.request.Tables))}
+	l.writing.Lock()
+	_, l.period = heartbeats(s.http)
+	l.ctx, l.end = context.WithCancelCause(s.crowd.life)
+	l.ctx, l.unwatch = s.cluster.Verifier().Watch(l.ctx, s.grant)
+	l.socket.onBreak.Store(new(context.CancelFunc(func() { l.end(nil) })))
+	context.AfterFunc(l.ctx, l.interrupt)
+	l.heartbeat = time.AfterFunc(l.untilHeartbeat(), l.beat)
+	for _, n := range wanted {
+		l.subscriptions[n] = subscription{reply: l, number: uint32(n), feed: s.crowd.feeds[s.router.ShardOf(s.request.Tables[n].Region)]}
+	}
+	s.http, s.body, s.request = nil, nil, &pb.SyncRequest{Live: true, HeadsOnly: s.request.HeadsOnly, Tables: s.request.Tables}
+	if !s.crowd.add(l) {
+		l.writing.Unlock()
+		l.close()
+		return nil
+	}
+	l.checkRoster(rosterOf(s.cluster))
+	l.endRound(wanted)
+	l.doneWriting()
 	return nil
 }
 
-// goLive charges the reply for all that it keeps between rounds.
-func (s *session) goLive() error {
-	kept := proto.Size(s.request) + len(s.request.UploadsTo)*nameBytes + len(s.request.Codecs)*packedFactor + len(s.grant.ClaimsJSON)*claimsFactor
-	for _, table := range s.request.Tables {
-		kept += tableBytes + (len(table.Needs)+len(table.Cursors)+len(table.Staged)+len(table.Summaries))*cursorBytes + len(table.Models)*packedFactor
+// interrupt ends any wait for the link, but leaves time to say why.
+func (l *liveReply) interrupt() {
+	_ = l.socket.SetReadDeadline(clock.Now()) // they fail only once it is closed
+	_ = l.socket.SetWriteDeadline(clock.Now().Add(probePeriod))
+}
+
+// awaitEnd returns once the device has left or the reply has been ended. It reads beneath TLS, which would answer some
+// messages by itself, and keep the senders waiting while it does.
+func (l *liveReply) awaitEnd() {
+	var err error
+	for buffer, left := make([]byte, 64), strayBytes; err == nil && left > 0; {
+		var n int
+		n, err = l.socket.Read(buffer)
+		left -= n
 	}
-	for name, values := range s.http.Header {
-		for _, value := range values {
-			kept += len(name) + len(value)
+	if err == io.EOF && !l.socket.hinted.Load() {
+		loops.Sleep(l.ctx, halfClosedFor)
+	}
+}
+
+func (l *liveReply) close() {
+	l.end(nil)
+	l.unwatch()
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	for i := range l.subscriptions {
+		if s := &l.subscriptions[i]; s.feed != nil {
+			s.feed.unsubscribe(s)
 		}
 	}
-	return s.ticket.GoLiveKeeping(int64(kept + len(s.http.RequestURI)))
+	l.heartbeat.Stop()
+	l.takeRefused()
+	l.takeQueue().release()
+	l.interrupt()
+	if l.reply == nil {
+		l.openReply()
+	}
+	l.conclude(l.ctx, l.ctx.Err())
+	l.reply.close()
+	_ = l.out.conn.Close() // the device has been told why, if it could be
+	l.ticket.Close()
 }

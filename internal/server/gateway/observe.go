@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"net/http"
-	"net/netip"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -37,8 +36,7 @@ func (s *session) note(result string) {
 	if s.reply != nil {
 		a.BytesOut = s.reply.sent.Load()
 	}
-	from, _ := netip.ParseAddrPort(s.http.RemoteAddr) // a TCP connection's always parses
-	a.From, a.Result, a.Took, a.Tables = from.Addr(), result, clock.Since(a.Time), int32(len(s.request.GetTables()))
+	a.Result, a.Took = result, clock.Since(a.Time)
 	a.Refusals, a.Refused = s.refusals.List()
 	a.Unverified = s.grant == nil
 	if !a.Unverified {

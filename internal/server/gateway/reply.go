@@ -198,13 +198,6 @@ func (r *reply) closeConnection() {
 	r.out.Header().Set("Connection", "close")
 }
 
-func (r *reply) setHeartbeat(period time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.period = period
-	r.heartbeat.Reset(period)
-}
-
 // close ends all use of the response, as the handler must before it returns.
 func (r *reply) close() {
 	r.release()

@@ -11,7 +11,6 @@ import (
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
-	"github.com/grouplog/grouplog/internal/server/synclog"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -24,8 +23,8 @@ type session struct {
 	waited      time.Duration // since the device was first shed
 	grant       *auth.Grant
 	request     *pb.SyncRequest
-	encoding    *pb.Encoding // nil in protocol 1
-	uploadsSize int64        // the frames after the request's own
+	dialect     dialect
+	uploadsSize int64 // the frames after the request's own
 	body        *bufio.Reader
 	reply       *reply
 
@@ -38,9 +37,22 @@ type session struct {
 	buffers    atomic.Pointer[admission.Reservation] // for the reply's buffers, until they have been flushed
 	postponed  atomic.Bool                           // a table of this round was refused for want of room
 	told       roster                                // by its hello
+
+	// The numbers of the tables that this round has refused, and of those that it may leave short of their heads.
+	tablesRefused, tablesShort tableSet
 }
 
-func (s *session) run(ctx context.Context) error {
+type tableSet map[int]bool
+
+func (set *tableSet) add(number int) {
+	if *set == nil {
+		*set = tableSet{}
+	}
+	(*set)[number] = true
+}
+
+// run answers the request up to its first End. It returns the numbers of the tables that the token may read.
+func (s *session) run(ctx context.Context) (wanted []int, _ error) {
 	s.router.Reading(s.grant)
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.workers.Wait()
@@ -52,26 +64,22 @@ func (s *session) run(ctx context.Context) error {
 	}
 	s.reply.resume()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.received.Store(true)
 	s.beginWait()
-	wanted := make([]int, 0, len(s.request.Tables))
+	wanted = make([]int, 0, len(s.request.Tables))
 	for i, table := range s.request.Tables {
 		if s.grant.CanRead(table.Region, table.Type) {
 			wanted = append(wanted, i)
+			if s.request.Live && mayStopShort(table) {
+				s.tablesShort.add(i)
+			}
 		} else if err := s.refuseTable(i, wire.Refuse(wire.CodeForbidden, "the token may not read this region and type")); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if err := s.round(ctx, wanted, false); err != nil || !s.request.Live {
-		return err
-	}
-	if err := s.goLive(); err != nil {
-		return err
-	}
-	s.note(synclog.Live)
-	return s.follow(ctx, wanted)
+	return wanted, s.round(ctx, wanted, false)
 }
 
 func (s *session) lane(id replica.ShardID) *lane {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -37,6 +38,7 @@ type socket struct {
 	reading       atomic.Int32                       // a request's body
 	writeDeadline atomic.Int64                       // the caller's, in Unix nanoseconds; 0 for none
 	onBreak       atomic.Pointer[context.CancelFunc] // called when it is closed or reset, or a write fails
+	onClose       atomic.Pointer[func()]
 
 	mu           sync.Mutex
 	endHandshake func()
@@ -154,6 +156,9 @@ func (s *socket) Close() error {
 	s.broke()
 	s.release()
 	s.visitor.Close()
+	if closed := s.onClose.Swap(nil); closed != nil {
+		(*closed)()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.endHandshakeLocked()
@@ -171,6 +176,28 @@ var gatherBuffers = sync.Pool{New: func() any { return new(make([]byte, 0, maxWr
 
 // gather sends in one piece all that write writes.
 func (s *socket) gather(write func() error) error {
+	return s.collect(write, func(p []byte) error {
+		_, err := s.send(p)
+		return err
+	})
+}
+
+// offer is gather that never waits. It returns what the kernel has no room for, which must be sent before anything else.
+func (s *socket) offer(write func() error) (rest []byte, _ error) {
+	err := s.collect(write, func(p []byte) error {
+		taken := 0
+		if raw := s.raw(); raw != nil && !s.silenced.Load() {
+			_ = raw.Control(func(fd uintptr) { taken, _ = syscall.Write(int(fd), p) }) // send will meet any error again
+		}
+		if taken < len(p) {
+			rest = slices.Clone(p[max(taken, 0):])
+		}
+		return nil
+	})
+	return rest, err
+}
+
+func (s *socket) collect(write func() error, send func([]byte) error) error {
 	buffer := gatherBuffers.Get().(*[]byte)
 	defer gatherBuffers.Put(buffer)
 	s.mu.Lock()
@@ -183,7 +210,7 @@ func (s *socket) gather(write func() error) error {
 	defer s.mu.Unlock()
 	s.gathered = nil
 	if err == nil && len(*buffer) > 0 {
-		_, err = s.send(*buffer)
+		err = send(*buffer)
 	}
 	return err
 }

@@ -151,7 +151,7 @@ func (l *lane) planOnce(ctx context.Context, tables []wantedTable, onlyChanges b
 		return nil, l.err
 	}
 	call := &pb.TablesCall{
-		Shard: uint32(l.shard), HeadsOnly: l.request.HeadsOnly, OnlyChanges: onlyChanges, Live: l.request.Live, Encoding: l.encoding,
+		Shard: uint32(l.shard), HeadsOnly: l.request.HeadsOnly, OnlyChanges: onlyChanges, Live: l.request.Live, Encoding: l.dialect.encoding(),
 		Applied: l.applied,
 		Tables:  make([]*pb.TableRequest, len(tables)), Numbers: make([]uint32, len(tables)),
 	}
@@ -209,6 +209,7 @@ func (s *session) refuseTable(n int, err error) error {
 
 func (s *session) noteRefusal(end *pb.TableEnd) {
 	table := s.request.Tables[end.Table]
+	s.tablesRefused.add(int(end.Table))
 	s.refusals.Add("table "+table.Region+"/"+table.Type, wire.ErrorOf(end.Error))
 	if end.Error.GetCode() != wire.CodeOverloaded {
 		return

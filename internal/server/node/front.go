@@ -184,12 +184,15 @@ func (f *front) serveReady(w http.ResponseWriter, _ *http.Request) {
 	}{ready, health}, nil)
 }
 
-func (f *front) track(_ net.Conn, state http.ConnState) {
+func (f *front) track(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		f.connections.Add(1)
 		f.open.Inc()
-	case http.StateClosed, http.StateHijacked:
+	case http.StateHijacked: // the gateway waits for its live replies itself
+		f.connections.Done()
+		gateway.OnClose(conn, f.open.Dec)
+	case http.StateClosed:
 		f.connections.Done()
 		f.open.Dec()
 	}

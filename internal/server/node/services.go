@@ -63,6 +63,7 @@ func (s *services) start(n *Node) error {
 	record := synclog.New(n.Memory)
 	record.Mount(n.Operator, n.Cluster)
 	syncs := gateway.New(router, n.Cluster, n.Host, n.Transport, n.Budgets, record, n.syncMetrics)
+	n.Go(untilStopped(syncs.Run))
 	n.Public.Handle("POST "+wire.SyncPath, syncs)
 	n.Public.HandleFunc("POST "+wire.FirstSyncPath, gateway.RefuseFirstVersion)
 

@@ -80,15 +80,20 @@ func TestLiveDevicesOnARelayGetEveryChange(t *testing.T) {
 	live.Go(func() { _ = d.Live(ctx) }) // if it ends early, no change arrives
 	defer live.Wait()
 	defer stop()
-	const sent = `grouplog_kept_replies_total{result="sent"}`
+	work := func() float64 {
+		return s.metric(relay, `grouplog_kept_replies_total{result="sent"}`) + s.metric(relay, "grouplog_live_shared_plans_total") + s.metric(relay, "grouplog_live_own_rounds_total")
+	}
 	for version := uint64(1); version <= 3; version++ {
 		s.put(codes, "a")
 		s.Eventually("the change arrives", func() bool {
 			groups := d.Groups(codes)
 			return len(groups) > 0 && groups[0].Version == record.Version(version)
 		})
-		before := s.metric(relay, sent)
-		s.Eventually("its quiet rounds are answered from memory", func() bool { return s.metric(relay, sent) > before })
+		before := work()
+		time.Sleep(2 * time.Second)
+		if more := work() - before; more > 1 { // a feed's first answer has all planned again
+			t.Errorf("the table was looked at %v times while nothing changed", more)
+		}
 	}
 }
 

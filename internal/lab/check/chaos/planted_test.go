@@ -48,6 +48,9 @@ var plantedFaults = map[string]plantedFault{
 	"a stale delete applied": {
 		Patch{"internal/format/record/edit.go", "&& !current.wasSeen(e) {", "&& false {"}, "clock-jump", check.NothingVanishes,
 	},
+	"a live update withheld": {
+		Patch{"internal/server/gateway/livequeue.go", "scratch = d.appendTo(scratch, d.number)", "_ = d"}, "clock-jump", check.Finishes,
+	},
 	"a skipped barrier": {
 		Patch{"internal/server/gateway/lane.go", "return barrier.Wait(ctx, l.shard)", "return nil"},
 		"partition", check.Fresh,

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/cores"
+	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+)
+
+const (
+	checkPeriod = time.Second
+	// cutOffChecks in a row without a quorum end the live replies. Fewer may be connections that are being replaced.
+	cutOffChecks = 4
+	// renewalSpread keeps the live replies that a change of roster ends from all coming back at once.
+	renewalSpread = 16 * time.Second
+)
+
+// Only a reply's start can tell a device of new CAs and addresses, and one that never reconnected would be shut out by them.
+var errRosterChanged = wire.Refuse(wire.CodeUnavailable, "the cluster's addresses or keys have changed: connect again to learn them")
+
+// crowd is a node's live replies, and what serves them.
+type crowd struct {
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+	feeds   map[replica.ShardID]*feed
+	gate    cores.Gate // for the feeds, which need not queue behind new requests
+	senders senders
+
+	mu      sync.Mutex
+	replies map[*liveReply]struct{}
+}
+
+func newCrowd(g *Gateway) *crowd {
+	c := &crowd{feeds: map[replica.ShardID]*feed{}, gate: cores.NewGate(), senders: senders{work: make(chan struct{}, 1)}, replies: map[*liveReply]struct{}{}}
+	c.life, c.end = context.WithCancel(context.Background())
+	for _, id := range g.router.Shards() {
+		c.feeds[id] = &feed{Gateway: g, shard: id, audiences: newAudiences()}
+	}
+	return c
+}
+
+// add starts a reply's goroutine, unless the node has stopped.
+func (c *crowd) add(l *liveReply) (added bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.life.Err() != nil {
+		return false
+	}
+	c.replies[l] = struct{}{}
+	c.running.Go(func() {
+		l.awaitEnd()
+		l.close()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.replies, l)
+	})
+	return true
+}
+
+func (c *crowd) all() []*liveReply {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.replies))
+}
+
+// Run serves the live replies until ctx ends, and then closes them.
+func (g *Gateway) Run(ctx context.Context) {
+	c := g.crowd
+	for range cores.All {
+		c.running.Go(func() { c.senders.run(ctx) })
+	}
+	c.running.Go(func() { loops.Every(ctx, spreadPeriod, nil, g.spread) })
+	cutOff, known := 0, roster{}
+	loops.Every(ctx, checkPeriod, nil, func(context.Context) {
+		for _, f := range c.feeds {
+			f.check()
+		}
+		cutOff++
+		if HasQuorum(g.cluster, g.transport) {
+			cutOff = 0
+		} else if cutOff >= cutOffChecks {
+			for _, l := range c.all() {
+				l.end(errCutOff)
+			}
+		}
+		if now := rosterOf(g.cluster); now != known {
+			known = now
+			for _, l := range c.all() {
+				l.checkRoster(now)
+			}
+		}
+	})
+	c.mu.Lock()
+	c.end()
+	c.mu.Unlock()
+	c.running.Wait()
+}
+
+// checkRoster has the device connect again soon, if it must learn of a change.
+func (l *liveReply) checkRoster(now roster) {
+	if !l.told.servesFor(now) && !l.renewing.Swap(true) {
+		time.AfterFunc(rand.N(renewalSpread), func() { l.end(errRosterChanged) })
+	}
+}

@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/admission"
+)
+
+// deliveryBytes is what a queued update takes besides its payload.
+const deliveryBytes = 128
+
+// A delivery is an update for one of a reply's tables.
+type delivery struct {
+	*update
+	number uint32
+}
+
+// outgoing is a live reply's next round.
+type outgoing struct {
+	due        bool // it is sent even if it has no update
+	deliveries []delivery
+	bytes      int
+	memory     *admission.Reservation // nil without deliveries
+}
+
+func (o outgoing) release() {
+	if o.memory != nil {
+		o.memory.Release()
+	}
+}
+
+// enqueue reports whether there is room for an update. The caller must then wake the reply.
+func (l *liveReply) enqueue(d delivery) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q, bytes := &l.queue, len(d.payload)+len(d.next.encoded)+deliveryBytes
+	if q.memory == nil {
+		q.memory = l.ticket.Reservation()
+	}
+	if q.bytes+bytes > maxWrite || q.memory.Share(&d.payload[0], int64(bytes)) != nil {
+		return false
+	}
+	q.due, q.deliveries, q.bytes = true, append(q.deliveries, d), q.bytes+bytes
+	return true
+}
+
+func (l *liveReply) takeQueue() (q outgoing) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q, l.queue = l.queue, outgoing{}
+	return q
+}
+
+// beat sends an empty round, which is a live reply's heartbeat. The device looks at its token after each.
+func (l *liveReply) beat() {
+	l.mu.Lock()
+	l.queue.due = true
+	l.mu.Unlock()
+	l.crowd.senders.wake(l)
+}
+
+// untilHeartbeat is a little under the period. It ends on a grid, so that the node wakes once for many replies.
+func (l *liveReply) untilHeartbeat() time.Duration {
+	grid := l.period / 32
+	return l.period - grid - time.Duration(clock.Now().UnixNano())%grid
+}
+
+// write sends a round, if the token is still good. scratch may be nil.
+func (l *liveReply) write(q outgoing, scratch []byte) error {
+	if err := cmp.Or(l.ctx.Err(), l.grant.CheckExpiry()); err != nil || !q.due {
+		return err
+	}
+	for _, d := range q.deliveries {
+		scratch = d.appendTo(scratch, d.number)
+	}
+	l.heartbeat.Reset(l.untilHeartbeat())
+	return contentEncoding{l.dialect.plain}.encode(append(scratch, byte(wire.End), 0), func(p []byte) error {
+		l.attempt.BytesOut += int64(len(p))
+		_, err := l.out.Write(p)
+		return err
+	})
+}
+
+// sendWithoutWaiting sends what is queued. What the socket does not take at once is left to a goroutine.
+func (l *liveReply) sendWithoutWaiting(scratch []byte) {
+	if !l.writing.TryLock() {
+		return // doneWriting will wake it again
+	}
+	q := l.takeQueue()
+	rest, err := l.socket.offer(func() error { return l.write(q, scratch) })
+	q.release()
+	if err != nil {
+		l.end(err)
+	}
+	if len(rest) == 0 {
+		l.doneWriting()
+		return
+	}
+	go func() { // close waits for it, by the lock
+		defer l.doneWriting()
+		if err := l.sendRest(rest); err != nil {
+			l.end(err)
+		}
+	}()
+}
+
+func (l *liveReply) sendRest(rest []byte) error {
+	memory := l.ticket.Reservation()
+	defer memory.Release()
+	if err := memory.Take(int64(len(rest))); err != nil {
+		l.socket.Abort() // it has stopped inside a record
+		return err
+	}
+	l.ticket.Watch(l.socket)
+	defer l.ticket.Unwatch()
+	_, err := l.socket.send(rest)
+	return err
+}
+
+func (l *liveReply) doneWriting() {
+	l.writing.Unlock()
+	l.mu.Lock()
+	due := l.queue.due
+	l.mu.Unlock()
+	if due {
+		l.crowd.senders.wake(l)
+	}
+}

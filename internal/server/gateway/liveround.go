@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+const (
+	// liveWait is how long a round waits for memory before it refuses its tables, and liveRetry when it then tries them again.
+	liveWait, liveRetry = 30 * time.Second, 2 * time.Second
+	// claimsFactor is the memory of a token's claims and scopes, decoded, for each byte.
+	claimsFactor = 8
+	// subscriptionBytes is that of a table with an audience of its own, besides its standpoint.
+	subscriptionBytes = 320
+)
+
+// A lag is a table that is in no audience, and where it will stand once the reply has sent what is queued.
+type lag struct {
+	number uint32
+	at     standpoint
+}
+
+// keptBytes is what a live reply keeps of its request, if it shares nothing.
+func (s *session) keptBytes() int64 {
+	return int64(proto.Size(s.request) + len(s.request.Tables)*subscriptionBytes + len(s.grant.ClaimsJSON)*claimsFactor)
+}
+
+// mayStopShort reports whether the reply to a request may leave some group short of the table's head.
+func mayStopShort(request *pb.TableRequest) bool {
+	return len(request.Staged) > 0 || slices.ContainsFunc(request.Cursors, (*pb.Cursor).GetSettled)
+}
+
+// fallBehind has tables catch up in an ordinary round, with a barrier and at the link's pace.
+func (l *liveReply) fallBehind(lags ...lag) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.behind) == 0 && len(lags) > 0 {
+		go l.catchUp() // it does nothing once the reply has ended
+	}
+	l.behind = append(l.behind, lags...)
+}
+
+func (l *liveReply) catchUp() {
+	release, err := l.budgets.LiveTurns.Take(l.ctx, 1)
+	if err != nil {
+		return
+	}
+	defer release()
+	defer time.AfterFunc(overtakeAfter, release).Stop() // by then it waits for a link, a shard or memory, and not for a core
+	l.writing.Lock()
+	defer l.doneWriting()
+	if l.ctx.Err() != nil {
+		return
+	}
+	l.ticket.Watch(l.socket)
+	l.metrics.liveRounds.Inc()
+	l.mu.Lock()
+	lags := l.behind
+	l.behind = nil
+	l.mu.Unlock()
+	numbers := make([]int, len(lags))
+	l.request.Tables = make([]*pb.TableRequest, len(l.subscriptions))
+	for i, lag := range lags {
+		numbers[i], l.request.Tables[lag.number] = int(lag.number), lag.at.request()
+	}
+	slices.Sort(numbers)
+	if err := l.ownRound(numbers); err != nil {
+		l.end(err) // the reply stays, since it knows whether it has stopped inside a frame
+		return
+	}
+	l.reply.close()
+	l.attempt.BytesOut = l.reply.sent.Load()
+	l.endRound(numbers)
+}
+
+func (l *liveReply) ownRound(numbers []int) error {
+	q := l.takeQueue()
+	err := l.write(q, nil)
+	q.release()
+	if err != nil {
+		return err
+	}
+	l.openReply()
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer l.workers.Wait()
+	defer cancel()
+	return l.round(ctx, numbers, true)
+}
+
+func (l *liveReply) openReply() {
+	l.reply = &reply{ctx: l.ctx, ticket: l.ticket, out: l.out, control: http.NewResponseController(l.out), socket: l.socket, period: l.period}
+	l.reply.sent.Store(l.attempt.BytesOut)
+	l.startReply(l.end)
+}
+
+// endRound lets go of all that a round has used, and hands its tables to their feeds.
+func (l *liveReply) endRound(numbers []int) {
+	var refused, short []lag
+	for _, n := range numbers {
+		s, request := &l.subscriptions[n], l.request.Tables[n]
+		switch at := l.dialect.at(request); {
+		case l.tablesRefused[n] || len(request.Summaries) > 0: // with those, the device has been told to ask again
+			refused = append(refused, lag{s.number, at})
+		case l.tablesShort[n]:
+			short = append(short, lag{s.number, at})
+		default:
+			s.feed.subscribe(s, record.Table{Region: request.Region, Type: request.Type}, at)
+		}
+	}
+	l.reply, l.lanes, l.request.Tables, l.tablesRefused, l.tablesShort = nil, nil, nil, nil, nil
+	l.ticket.Unwatch()
+	l.fallBehind(short...)
+	if len(refused) > 0 {
+		l.retryLater(refused)
+	}
+}
+
+func (l *liveReply) retryLater(refused []lag) {
+	refused, wait := append(refused, l.takeRefused()...), l.period
+	if l.postponed.Swap(false) {
+		wait = min(wait, liveRetry)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refused, l.retrying = refused, time.AfterFunc(wait, func() { l.fallBehind(l.takeRefused()...) })
+}
+
+func (l *liveReply) takeRefused() (refused []lag) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.retrying != nil {
+		l.retrying.Stop()
+	}
+	refused, l.refused, l.retrying = l.refused, nil, nil
+	return refused
+}
