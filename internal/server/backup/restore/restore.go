@@ -202,8 +202,6 @@ func (j *Job) finish(ctx context.Context) error {
 	status, err := cluster.ReadStatus(ctx, client)
 	if err == nil && status.Backups != nil && status.Backups.Paused {
 		j.Say("Continuous backups are paused. Unless this is a rehearsal, start them again now:\n  grouplog backup start --profile %s", j.authority.ProfilePath())
-	} else if err == nil && status.Backups == nil && !j.unrelated() {
-		j.Say("This cluster has no continuous backup. If the old one had, name the same place to `grouplog backup start`, or a restore from there would miss later revocations.")
 	}
 	if j.HoldTablets && (err != nil || status.TabletsHeld) {
 		j.Say("Tablets are held off. Once the office has sent its writes again:\n  grouplog tablets release --profile %s", j.authority.ProfilePath())
