@@ -1,7 +1,7 @@
 // Package stories checks the tablet library against its manual, docs/client.md. It plays short stories through the public package client
 // and the office's JSON interface, against a real node in virtual time, and compares all that they show with a model.
 //
-//	go test ./internal/lab/stories -run RandomStories -seed 1000 -seeds 500 -v     # -with and -without choose Ingredients
+//	go test ./internal/lab/stories -run RandomStories -seed 1000 -seeds 500 -v     # or -only 7,42. -with and -without choose Ingredients
 //	go test ./internal/lab/stories -run Scripts -script mine.story -v
 //
 // A story that fails is shrunk, and printed as a script that can be saved in testdata. A seed fixes the story, but not the scheduling.

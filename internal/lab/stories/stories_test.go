@@ -16,7 +16,6 @@ var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed of TestRandomStories")
 	seedCount = flag.Uint64("seeds", 60, "how many seeds it plays")
 	only      = flag.String("only", "", "the seeds that it plays instead, with commas between them")
-	deny      = flag.String("deny", "", "the allowances that the model does without, or all")
 	with      = flag.String("with", strings.Join(Ingredients, ","), "the ingredients that its stories may have")
 	without   = flag.String("without", "", "those that they may not")
 	shrinks   = flag.Int("shrink", 1, "how many failures of each kind it shrinks and shows")
@@ -26,7 +25,6 @@ var (
 func TestRandomStories(t *testing.T) {
 	allowed := slices.DeleteFunc(strings.Split(*with, ","), func(name string) bool { return slices.Contains(strings.Split(*without, ","), name) })
 	counts, failures := map[string]int{}, map[string]int{}
-	Denied = strings.Split(*deny, ",")
 	for seeds := range slices.Chunk(chosenSeeds(t), seedsPerPlan) {
 		var stories []Story
 		for _, seed := range seeds {
@@ -65,7 +63,6 @@ func chosenSeeds(t *testing.T) (seeds []uint64) {
 }
 
 func TestScripts(t *testing.T) {
-	Denied = strings.Split(*deny, ",")
 	paths, err := filepath.Glob(*script)
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("there is no script %s: %v", *script, err)

@@ -187,7 +187,7 @@ func (p *player) complete(s *syncing) {
 // judgeParked checks that only those calls are parked that another copy of the store may have sent, "as may be a saved one after a restore".
 func (p *player) judgeParked(parked set) error {
 	for n := range parked.each() {
-		if !p.copied || !p.tablet.inherited.has(n) && !(p.model.restored.has(n) && (p.tablet.everSaved.has(n) || p.model.calls[n].retries != 0 && allows("parked-retry"))) {
+		if !p.copied || !p.tablet.inherited.has(n) && !(p.model.restored&p.tablet.everSaved).has(n) {
 			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", p.model.calls[n])
 		}
 	}
