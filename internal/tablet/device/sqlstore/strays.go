@@ -10,9 +10,10 @@ import (
 func (s *Store) Strays(ahead bool) (strays []device.Stray, err error) {
 	// A create is left out, with the edits behind it: a redirect from its region is another record's.
 	const records = `SELECT DISTINCT home, type, id, at FROM (
-			SELECT coalesce(origin, region) AS home, coalesce(goes_to, region) AS at, type, id, min(number), op = ?1 AND decides AS creates, upload IS NULL OR author != ?2 AS waits
+			SELECT coalesce(origin, region) AS home, coalesce(goes_to, region) AS at, type, id, min(number), upload IS NULL OR author != ?2 AS waits,
+				op = ?1 AND decides AND NOT EXISTS (SELECT 1 FROM bases b WHERE b.number = base AND length(b.key) > 0) AS creates
 				FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ?3 GROUP BY home, at, type, id
-			UNION SELECT region, coalesce(goes_to, region), type, id, 0, 0, 1 FROM late) e
+			UNION SELECT region, coalesce(goes_to, region), type, id, 0, 1, 0 FROM late) e
 		WHERE (waits OR NOT ?4) AND (at != home OR NOT creates AND EXISTS (SELECT 1 FROM needed WHERE type = e.type AND region != home))`
 	const rows = "SELECT region, body FROM stored INDEXED BY stored_by_id WHERE region IN (SELECT region FROM needed WHERE type = ?1) AND type = ?1 AND id = ?2 AND layer <= 0"
 	err = s.read(func(t *tx) {

@@ -203,7 +203,7 @@ func (t *tx) voidedOtherwise(a *device.Answer) map[int64]int64 {
 		case o.Conflict.GetCode() == record.ConflictMoved && !knownToOffice(o) && t.listedByServer(a.Upload.Edits[o.Edit]):
 			own = "failed AND upload = (SELECT max(upload) FROM vacated WHERE number = ?1)"
 		case device.Failed(o) && knownToOffice(o): // this store took it further
-			own = "failed AND upload < (SELECT max(upload) FROM vacated WHERE number = ?1)"
+			own = "NOT EXISTS (SELECT 1 FROM edits WHERE number = ?1) AND upload < (SELECT max(upload) FROM vacated WHERE number = ?1)"
 		case code != record.CodeGivenUp:
 			continue
 		}

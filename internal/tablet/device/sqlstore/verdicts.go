@@ -100,14 +100,16 @@ func (v *verdicts) report(u *device.Upload, outcomes []*pb.Outcome) {
 		return
 	}
 	told := v.loadReported(u.ID)
-	const decided = "number = ?1 AND (upload = ?2 OR EXISTS (SELECT 1 FROM vacated v WHERE v.number = ?1 AND v.upload = ?2 AND applied))"
+	// A call that has vacated the upload is not sent again if the office has it from there.
+	const decided = `number = ?1 AND (upload = ?2 OR EXISTS (SELECT 1 FROM vacated v WHERE v.number = ?1 AND v.upload = ?2
+		AND (applied OR ?3 AND edits.upload IS NULL AND ` + isUnanswered + ")))"
 	var failed failedCall
 	for o := range wire.EachOutcome(outcomes) {
 		if int(o.Edit) >= len(u.Edits) {
 			v.fail(fmt.Errorf("the receipt of upload %d names edit %d of %d", u.ID, o.Edit, len(u.Edits)))
 			return
 		}
-		for _, e := range v.edits(decided, u.Edits[o.Edit], u.ID) {
+		for _, e := range v.edits(decided, u.Edits[o.Edit], u.ID, device.Failed(o) && knownToOffice(o)) {
 			if e.call != failed.call {
 				v.takeBack(failed)
 				failed = failedCall{e.call, map[int64]*pb.Outcome{}}
