@@ -83,7 +83,10 @@ func (m *model) judgeOfficeConflicts(w *world, listed []string) *Failure {
 func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused []refusedCall) *Failure {
 	var f fates
 	for _, t := range p.tablets {
-		f.unsure |= t.dropped() | t.parked
+		f.unsure |= t.withdrawn
+		for _, problem := range t.problems {
+			f.unsure |= one(problem.call)
+		}
 	}
 	// A put may go as a patch of what it changes, and values that have lost are not offered again.
 	mayLack := func(e *edit, s slot) bool {

@@ -1,6 +1,7 @@
 # An overwrite with a condition is no create, so a sync asks where its record is.
+append x log=1
 user ben
-put y a=1 if:a overwriting
-user ana
+delete x; put y if:a overwriting
+delete y
 office move y C
 sync

@@ -217,12 +217,19 @@ func (t *tx) voidedOtherwise(a *device.Answer) map[int64]int64 {
 // parkVacated is for the calls, by edit, that have left an upload whose number another copy of the store has taken. Its upload may have them.
 func (v *verdicts) parkVacated(calls map[int64]int64, why *pb.Error) {
 	doubted := map[int64]bool{}
+	fresh := map[int64]bool{} // only a copy that was made while the store was open can have saved these there
 	for number, call := range calls {
 		doubted[number], doubted[call] = true, true // a retry's first edit names its call
+		fresh[number] = v.answered.Parked && call > v.lastShared() && slices.Contains(v.answered.Upload.FailedFirst, call)
 	}
 	v.correctProblems(doubted)
 	for _, call := range slices.Sorted(maps.Keys(doubted)) {
-		v.park(v.callRows(call), why)
+		if rows := v.callRows(call); fresh[call] && len(rows) > 0 && !rows[0].saved {
+			v.vacateCall(call) // any upload that it is in has waited for this answer, and would not for the claim's
+			v.suspect([]int64{call})
+		} else {
+			v.park(rows, why)
+		}
 	}
 }
 
