@@ -42,9 +42,9 @@ type Origin struct {
 	// LaterEpoch is set if the cluster has been restored since the point, and has gone on backing up. The authority is that epoch's.
 	LaterEpoch uint64
 
-	repository *chain.Repository // has the attachments
-	later      []*cluster.AccessState
-	// complete means that every withdrawal of access which was reported done is in the settings, or in later.
+	repository *chain.Repository      // has the attachments
+	states     []*cluster.AccessState // the latest of the point's epoch, and of each later one
+	// complete means that every withdrawal of access which was reported done is in one of them.
 	complete bool
 }
 
@@ -183,8 +183,9 @@ func (c *Continuous) readAccess(ctx context.Context, origin *Origin, epoch uint6
 			origin.complete = !ended && origin.Unread == nil && !last.Before(left) // a restore that the chain has outlasted was a rehearsal
 			maps.Copy(saved.Values, access.Backups)
 		}
+		origin.states = append(origin.states, &access.AccessState)
 		if each.Epoch() > epoch {
-			origin.later, origin.LaterEpoch = append(origin.later, &access.AccessState), max(origin.LaterEpoch, each.Epoch())
+			origin.LaterEpoch = max(origin.LaterEpoch, each.Epoch())
 			continue
 		}
 		maps.Copy(saved.Values, access.Settings)

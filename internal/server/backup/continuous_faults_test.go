@@ -1,22 +1,25 @@
 package backup_test
 
 import (
-	"context"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/lab/localbucket"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
@@ -33,28 +36,31 @@ func (b *backups) onDuty() int {
 	return slices.IndexFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == status.Shards[placement.MetaShard].Leader })
 }
 
+// keepMoving makes records that go round seven regions until the test ends.
+func keepMoving(t *testing.T, site *devicetest.Site, records int) {
+	var movers sync.WaitGroup
+	t.Cleanup(movers.Wait)
+	region := func(n int) string { return fmt.Sprint("region-", n%7) }
+	for i := range records {
+		site.Write(region(i), put("order", fmt.Sprint(i), "p"))
+		movers.Go(func() {
+			for at := i; site.Ctx.Err() == nil; at++ {
+				if _, err := site.TryWrite(region(at), &pb.Edit{Op: pb.Edit_MOVE, Type: "order", Id: fmt.Sprint(i), MovedTo: region(at + 1)}); err != nil && site.Ctx.Err() == nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+}
+
 // One node hears of each cut from the third before its own link to the node on duty brings it, while records go round the regions.
 func TestNoPointLosesAMovingRecord(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	const records, regions = 24, 7
+	const records = 24
 	site := devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Nodes: 3, Shards: 6, Copies: 1, Partitionable: true}))
-	ctx, stop := context.WithCancel(site.Ctx)
-	var movers errgroup.Group
-	defer func() {
-		stop()
-		must(t, movers.Wait())
-	}()
-	region := func(n int) string { return fmt.Sprint("region-", n%regions) }
-	for i := range records {
-		site.Write(region(i), put("order", fmt.Sprint(i), "p"))
-		movers.Go(func() (err error) {
-			for at := i; ctx.Err() == nil && err == nil; at++ {
-				_, err = site.TryWrite(region(at), &pb.Edit{Op: pb.Edit_MOVE, Type: "order", Id: fmt.Sprint(i), MovedTo: region(at + 1)})
-			}
-			return err
-		})
-	}
+	keepMoving(t, site, records)
 	b := startBackups(t, site, shipper.Options{})
 	onDuty := b.onDuty()
 	for range 8 {
@@ -155,11 +161,106 @@ func TestABadBucketStopsNoWriteAndConfirmsNoRevocation(t *testing.T) {
 	if err != nil || found.Records != 5 || len(checked.Files) != 3 {
 		t.Errorf("it has %d records and %d files: %v", found.Records, len(checked.Files), err)
 	}
-	last, _, err := b.Latest(site.Ctx, time.Time{})
-	must(t, err)
-	access, err := last.Access(site.Ctx, b.Keys)
-	must(t, err)
-	if barred := cluster.Barred(access.Settings); len(barred) != 3 {
+	if barred := b.barred(); len(barred) != 3 {
 		t.Errorf("it bars %q", barred)
 	}
+}
+
+func TestAPlaceThatLosesItsEndGetsANewChain(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	site := smallSite(t)
+	b := startBackups(t, site, shipper.Options{})
+	before := b.objects()
+	site.Write("north", put("order", "17", "p"))
+	b.await()
+	must(t, errors.Join(site.Admin().Revoke(site.Ctx, "stolen"), site.Stop(0), os.RemoveAll(b.Target.Path)))
+	for name, data := range before {
+		path := filepath.Join(b.Target.Path, name)
+		must(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)))
+	}
+	must(t, site.Start(0))
+	b.await()
+	if ids, err := b.ids(time.Time{}); ids["17"] != 1 || len(b.barred()) != 1 {
+		t.Errorf("it has %v, and bars %q: %v", ids, b.barred(), err)
+	}
+}
+
+func (b *backups) barred() []string {
+	last, _, err := b.Latest(b.Ctx, time.Time{})
+	must(b.t, err)
+	access, err := last.Access(b.Ctx, b.Keys)
+	must(b.t, err)
+	return cluster.Barred(access.Settings)
+}
+
+// refusingBucket returns a bucket that answers the requests which a function picks with an error.
+func refusingBucket(t *testing.T, refuses func(*http.Request) bool) *chain.Target {
+	bucket, _ := localbucket.Start(t)
+	store, err := url.Parse(bucket.Endpoint)
+	must(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refuses(r) {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else {
+			httputil.NewSingleHostReverseProxy(store).ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	bucket.Endpoint = proxy.URL
+	return &chain.Target{Bucket: &bucket}
+}
+
+func TestAFullBucketIsPrunedAndARefusedReadIsNoLostFile(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	var refused atomic.Value
+	target := refusingBucket(t, func(r *http.Request) bool { return refused.Load() == r.Method })
+	site := smallSite(t)
+	ana := officeOf(t, site)
+	photo := uploadPhoto(t, ana)
+	must(t, attach(t, ana, "17", photo))
+	startBackups(t, site, shipper.Options{Target: target})
+	b := startBackups(t, site, shipper.Options{Target: target, Afresh: true})
+	refused.Store(http.MethodPut)
+	authority, err := pki.LoadAuthority(site.Dir())
+	must(t, err)
+	if _, err := shipper.Start(site.Ctx, site.Admin(), authority, shipper.Options{Keep: 10 * time.Second}); err == nil || !strings.Contains(err.Error(), "in force") {
+		t.Errorf("a shorter retention: %v", err)
+	}
+	site.Eventually("the first chain is pruned", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		chains, _ := b.Chains(site.Ctx)
+		return len(chains) == 1
+	})
+
+	must(t, os.Remove(filepath.Join(site.DataDir(0), "files/stored", photo.Hash[:2], photo.Hash)))
+	refused.Store(http.MethodGet)
+	if loaded, err := b.Attachments().LoadFiles(site.Ctx, site.Admin()); err == nil || len(loaded.Lacking) > 0 {
+		t.Errorf("while reads are refused, it says %+v: %v", loaded, err)
+	}
+}
+
+// Each node reaches the bucket through a proxy of its own.
+func TestTheDutyPassesFromANodeThatCannotWrite(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	var unable atomic.Value
+	target := refusingBucket(t, func(r *http.Request) bool {
+		return r.Header.Get("Proxy-Authorization") == "Basic "+base64.StdEncoding.EncodeToString(fmt.Append(nil, unable.Load(), ":"))
+	})
+	site := devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Nodes: 3, Shards: 2, Node: func(i int) localcluster.NodeOptions {
+		return localcluster.NodeOptions{Env: []string{"NO_PROXY=", "no_proxy=", "HTTP_PROXY=" + strings.Replace(target.Bucket.Endpoint, "//", fmt.Sprint("//", i, "@"), 1)}}
+	}}))
+	named := *target.Bucket
+	named.Endpoint = "http://bucket.invalid" // since no proxy is used for a loopback address
+	authority, err := pki.LoadAuthority(site.Dir())
+	must(t, err)
+	_, err = shipper.Start(site.Ctx, site.Admin(), authority, shipper.Options{Target: &chain.Target{Bucket: &named}, Every: time.Second})
+	must(t, err)
+	b := &backups{Site: site, t: t}
+	b.await()
+	unable.Store(b.onDuty())
+	b.await()
+	must(t, site.Admin().Revoke(site.Ctx, "stolen"))
 }

@@ -155,15 +155,7 @@ func TestAMomentHasItsOwnRecordsAndEveryLaterRevocation(t *testing.T) {
 	carry := func() (barred, doubts []string) {
 		point, err := again.Assemble(site.Ctx, moment, t.TempDir())
 		must(t, err)
-		authority, err := point.NewAuthority(t.TempDir(), time.Now())
-		must(t, err)
-		_, err = authority.Enrol(restored.Member(0))
-		must(t, err)
-		genesis, err := point.Genesis(authority)
-		must(t, err)
-		carried, err := point.CarryAccess(genesis, authority, new(backup.Remains))
-		must(t, err)
-		return cluster.Barred(genesis.Settings), carried.Doubts
+		return carryAccess(t, point, restored.Member(0))
 	}
 	if barred, doubts := carry(); fmt.Sprint(barred) != "[lost stolen]" || doubts != nil {
 		t.Errorf("%v are barred, with the doubts %q", barred, doubts)
@@ -323,4 +315,36 @@ func TestErasedValuesAndFilesLeaveTheChain(t *testing.T) {
 	if err != nil || found.Records != 1 || !checked.Files[kept.Hash] || time.Since(checked.First) < 10*time.Second {
 		t.Errorf("%+v and %+v are left: %v", checked, found, err)
 	}
+}
+
+// The command of an earlier release changes the keys without telling the backup.
+func TestKeysThatTheChainLacksAreADoubt(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	site := smallSite(t)
+	b := startBackups(t, site, shipper.Options{})
+	old, err := pki.LoadAuthority(site.Dir())
+	must(t, err)
+	old.RotateOperator()
+	must(t, old.Save())
+	site.Eventually("the node has them", func() bool { return b.status().OldKeys })
+	b.await()
+	point, err := b.Assemble(site.Ctx, time.Time{}, t.TempDir())
+	must(t, err)
+	if _, doubts := carryAccess(t, point, site.Member(0)); !strings.Contains(fmt.Sprint(doubts), "changed after these keys were copied") {
+		t.Errorf("the doubts are %q", doubts)
+	}
+}
+
+// carryAccess returns whom a restore with no other evidence would bar, and its doubts.
+func carryAccess(t *testing.T, point *backup.Backup, node pki.Member) (barred, doubts []string) {
+	authority, err := point.NewAuthority(t.TempDir(), time.Now())
+	must(t, err)
+	_, err = authority.Enrol(node)
+	must(t, err)
+	genesis, err := point.Genesis(authority)
+	must(t, err)
+	carried, err := point.CarryAccess(genesis, authority, new(backup.Remains))
+	must(t, err)
+	return cluster.Barred(genesis.Settings), carried.Doubts
 }

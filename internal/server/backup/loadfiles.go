@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
 	"github.com/grouplog/grouplog/internal/server/files"
 )
 
@@ -54,6 +56,9 @@ func (b *Backup) LoadFiles(ctx context.Context, client *admin.Client) (Loaded, e
 				return err
 			}
 			damage := b.checkAttachment(ctx, e)
+			if _, faulty := errors.AsType[*chain.Fault](damage); damage != nil && !faulty && !isLocal(damage) && !errors.Is(damage, errDamaged) {
+				return damage // a bucket that does not answer says nothing of the file
+			}
 			if damage == nil {
 				if err := b.sendAttachment(ctx, node, path, e); err != nil {
 					return err
@@ -111,9 +116,9 @@ func isStored(ctx context.Context, client *admin.Client, path string, size int64
 }
 
 // MendReferences gives a cluster that was restored from the backup the references that its catalog lacks, where that is safe,
-// and returns the others. Only nodes of 0.2.0 and 0.3.0 let a backup part a record from its reference.
+// and returns the others. Only survivors, and nodes of 0.2.0 and 0.3.0, let a backup part a record from its reference.
 func (b *Backup) MendReferences(ctx context.Context, client *admin.Client) (mended int, others []files.Reference, err error) {
-	if b.Format >= formatFor(cluster.OldestFormat) {
+	if b.Format >= formatFor(cluster.OldestFormat) && !b.Salvaged {
 		return 0, nil, nil
 	}
 	_, census, err := b.verifyShards(ctx)

@@ -50,7 +50,7 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 	backedUp := &cluster.AccessState{Cluster: b.Cluster, Index: saved.Index, Time: b.Time, Settings: saved.Values}
 	latest := backedUp
 	if b.Origin != nil {
-		for _, state := range b.Origin.later {
+		for _, state := range b.Origin.states {
 			remains.nodes = append(remains.nodes, &witness{state: state, backedUp: true})
 		}
 	}

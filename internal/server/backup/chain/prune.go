@@ -59,11 +59,9 @@ func (c *Chain) Prune(ctx context.Context, since time.Time, newest uint64) error
 		}
 		oldest = min(oldest, twin.Oldest)
 	}
-	if err := c.setKept(ctx, horizon.Number); err != nil {
-		return err
-	}
+	unnoted := c.setKept(ctx, horizon.Number) // a place that is full takes it at the next try
 	unneeded := func(name string) (bool, error) { return numberOf(path.Base(name)) < oldest, nil }
-	return errors.Join(c.removeAll(ctx, c.path(pointsFolder), unneeded), c.removeAll(ctx, c.path(dataFolder), unneeded), c.removeOtherChains(ctx, since))
+	return errors.Join(unnoted, c.removeAll(ctx, c.path(pointsFolder), unneeded), c.removeAll(ctx, c.path(dataFolder), unneeded), c.removeOtherChains(ctx, since))
 }
 
 // removeOtherChains deletes those that have had no point since a time. A later one without any may be about to get its first.
@@ -77,9 +75,7 @@ func (c *Chain) removeOtherChains(ctx context.Context, since time.Time) error {
 		if n := len(points); other.Name == c.Name || n == 0 && other.Name > c.Name || n > 0 && untilOf(points[n-1]).After(since) {
 			continue
 		}
-		if err := other.setKept(ctx, math.MaxUint64); err != nil {
-			return err
-		}
+		_ = other.setKept(ctx, math.MaxUint64) // it only spares a check meanwhile a false alarm, and a place that is full refuses it
 		kept := other.path(keptName)
 		if err := c.removeAll(ctx, other.path(), func(name string) (bool, error) { return name != kept, nil }); err != nil {
 			return err

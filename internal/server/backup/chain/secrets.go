@@ -44,6 +44,12 @@ func (c *Chain) SaveAccess(ctx context.Context, to Recipient, access Access) err
 	return err
 }
 
+// HasAccess reports whether the chain has an Access of this index or a later one.
+func (c *Chain) HasAccess(ctx context.Context, index uint64) (bool, error) {
+	names, err := c.names(ctx, c.path(accessFolder))
+	return len(names) > 0 && numberOf(names[len(names)-1]) >= index, err
+}
+
 // sealedAccess returns a sound copy of the latest, if there is one. The error names a copy that is damaged, even so.
 func (c *Chain) sealedAccess(ctx context.Context) (sound []byte, err error) {
 	for range readTries { // a running cluster may replace it meanwhile

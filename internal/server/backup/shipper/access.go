@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/loops"
-	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/server/backup/chain"
@@ -20,7 +19,7 @@ const accessTimeout = 8 * time.Second
 // accessLifetime is how often it is written again although nothing has changed, which mends any damage.
 const accessLifetime = time.Hour
 
-var errOffDuty = errors.New("the meta shard is changing its leader")
+var errOffDuty = errors.New("another node is taking over")
 
 // SaveAccess is part of cluster.ContinuousBackups. This node must have heard of the changes.
 func (s *Service) SaveAccess(ctx context.Context) error {
@@ -36,8 +35,8 @@ func (s *Service) SaveAccess(ctx context.Context) error {
 	defer cancel()
 	failure := []byte(c.Target.String() + " has not answered in time")
 	for {
-		if leader, known := s.host.Leader(placement.MetaShard); known {
-			if answer, err := s.transport.Call(ctx, leader, methodAccess, nil); err == nil {
+		if node := s.onDuty(); node != 0 {
+			if answer, err := s.transport.Call(ctx, node, methodAccess, nil); err == nil {
 				failure = answer
 				break
 			}
@@ -65,14 +64,13 @@ func (s *Service) serveAccess(ctx context.Context, _ peer.NodeID, _ []byte) ([]b
 func (s *Service) saveOwnAccess(ctx context.Context) error {
 	saved := make(chan error, 1)
 	for asks := s.accessSaves; ; {
-		changed := s.host.Changed()
-		if !s.host.Leading(placement.MetaShard) {
+		if s.onDuty() != s.transport.Self() {
 			return errOffDuty
 		}
 		select {
 		case asks <- saved:
 			asks = nil
-		case <-changed:
+		case <-time.After(firstPause):
 		case err := <-saved:
 			return err
 		case <-ctx.Done():
@@ -115,9 +113,11 @@ func (d *duty) saveAccess(ctx context.Context, saved *chain.Access) error {
 	}
 	own, _ := d.cluster.Get(configKey)
 	now := chain.Access{AccessState: d.cluster.AccessState(), Authority: c.Authority.Sealed, Backups: map[string][]byte{configKey: own}}
-	same := now.KeysSum == saved.KeysSum && bytes.Equal(own, saved.Backups[configKey]) && maps.EqualFunc(now.Settings, saved.Settings, bytes.Equal)
+	same := now.Generation == saved.Generation && bytes.Equal(own, saved.Backups[configKey]) && maps.EqualFunc(now.Settings, saved.Settings, bytes.Equal)
 	if same && now.Time.Sub(saved.Time) < accessLifetime {
-		return nil
+		if there, err := d.chain.HasAccess(ctx, saved.Index); there || err != nil {
+			return err
+		}
 	}
 	*saved = chain.Access{} // a write that fails may have happened
 	if _, err := d.chain.Owner(ctx); err != nil {

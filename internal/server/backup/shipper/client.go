@@ -22,7 +22,9 @@ import (
 // in use. If there is neither, or Options.NewKey is set and the folder has none, the folder gets a new one.
 func Start(ctx context.Context, client *admin.Client, authority *pki.Authority, options Options) (done Outcome, _ error) {
 	var inUse keyInUse
-	if err := client.Call(ctx, http.MethodGet, authorityPath, nil, &inUse); err != nil {
+	if err := client.Call(ctx, http.MethodGet, authorityPath, nil, &inUse); admin.Code(err) == wire.CodeNotFound {
+		return done, errors.New("this needs every node to run the new release: `grouplog status` names those that do not")
+	} else if err != nil {
 		return done, err
 	}
 	path, to := filepath.Join(authority.Dir(), chain.KeyFile), inUse.Recipient

@@ -30,6 +30,7 @@ const (
 	configKey  = cluster.BackupPrefix + "config"
 	headKey    = cluster.BackupPrefix + "head"
 	failureKey = cluster.BackupPrefix + "failure"
+	deputyKey  = cluster.BackupPrefix + "deputy"
 	prunedKey  = cluster.BackupPrefix + "pruned"
 )
 
@@ -133,25 +134,15 @@ func (s *Service) start(ctx context.Context, request startRequest) (done Outcome
 	}
 	next, err := old.with(request)
 	moved := old.Target.String() != next.Target.String()
-	if err == nil {
+	// A place that is full must not keep the operator from making room with a shorter retention.
+	if err == nil && (request.Target != nil || request.Afresh || !s.runs(old) || isGone(ctx, next)) {
 		err = s.try(ctx, next, s.runs(old) && !moved)
 	}
 	if err != nil {
 		return done, wire.Refuse(wire.CodeMalformed, "%v", err)
 	}
 	done.NewChain = request.Afresh || !s.runs(old) || moved || !bytes.Equal(old.Authority.Recipient, next.Authority.Recipient) || isGone(ctx, next)
-	if done.NewChain {
-		_, index := s.cluster.AllSettings()
-		next.Chain, next.Started = chain.NameAt(admin.Position{Epoch: s.cluster.Charter().Epoch, Index: index}), s.cluster.Now()
-	}
-	c, err := next.open()
-	if err == nil && done.NewChain {
-		err = c.Begin(ctx)
-	}
-	if err == nil {
-		err = c.SetEnded(ctx, false) // as a stop that failed may have left it
-	}
-	if err != nil {
+	if err := s.prepareChain(ctx, &next, done.NewChain); err != nil {
 		return done, err
 	}
 	if done.NewChain && (s.runs(old) || moved) { // else a restore finds the new chain beside the old
@@ -163,14 +154,30 @@ func (s *Service) start(ctx context.Context, request startRequest) (done Outcome
 	return done, s.SaveAccess(ctx)
 }
 
-// isGone reports whether the chain has been deleted, or cannot be told to be there.
+// prepareChain begins a new chain for a setting, or takes back the end of its own, as a stop that failed may have left it.
+func (s *Service) prepareChain(ctx context.Context, c *config, anew bool) error {
+	if anew {
+		_, index := s.cluster.AllSettings()
+		c.Chain, c.Started = chain.NameAt(admin.Position{Epoch: s.cluster.Charter().Epoch, Index: index}), s.cluster.Now()
+	}
+	own, err := c.open()
+	if err != nil {
+		return err
+	}
+	if anew {
+		return own.Begin(ctx)
+	}
+	return own.SetEnded(ctx, false)
+}
+
+// isGone reports whether the chain has been deleted.
 func isGone(ctx context.Context, c config) bool {
 	own, err := c.open()
 	if err != nil {
 		return true
 	}
-	chains, _ := own.Chains(ctx)
-	return !slices.ContainsFunc(chains, func(listed *chain.Chain) bool { return listed.Name == c.Chain })
+	chains, err := own.Chains(ctx)
+	return err == nil && !slices.ContainsFunc(chains, func(listed *chain.Chain) bool { return listed.Name == c.Chain })
 }
 
 func (c config) with(request startRequest) (config, error) {

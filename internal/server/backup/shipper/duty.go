@@ -56,6 +56,7 @@ func (s *Service) startDuty(ctx context.Context, running *sync.WaitGroup, value 
 	running.Go(func() { d.repeat(ctx, "copy a shard", d.awaitPoint, d.copyBases) })
 	running.Go(func() { d.repeat(ctx, "delete old points", d.awaitPruning, d.prune) })
 	running.Go(func() { d.followAccess(ctx) })
+	running.Go(func() { d.passOnIfUnable(ctx) })
 	running.Go(func() {
 		d.repeat(ctx, "make sure that it writes alone", func(ctx context.Context) { loops.Sleep(ctx, d.Every) }, d.checkAlone)
 	})

@@ -2,10 +2,12 @@ package shipper
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -60,6 +62,9 @@ func (d *duty) increment(ctx context.Context) error {
 		return err
 	}
 	last, bases := d.head(d.config), d.readyBases() // before the cut, which must not be behind any
+	if err := d.checkEnd(ctx, last); err != nil {
+		return err
+	}
 	n := &increment{duty: d, next: last, added: map[string]files.Entry{}}
 	n.point = chain.Point{Number: last.Number + 1, Previous: last.Point, Cluster: d.cluster.Charter(), Format: d.cluster.View().Format}
 	settings, least := d.cluster.SettingsBesideAccess()
@@ -83,6 +88,23 @@ func (d *duty) increment(ctx context.Context) error {
 	d.forgetBases(bases)
 	loops.Signal(d.pointAdded)
 	return d.chain.SetHead(ctx, n.point.Name)
+}
+
+// checkEnd begins a new chain if the place has lost the last point, as it may when it fails over. No later one could be restored.
+func (d *duty) checkEnd(ctx context.Context, last head) error {
+	if last.Point == "" {
+		return nil
+	}
+	_, err := d.chain.Point(ctx, last.Point)
+	if _, lost := errors.AsType[*chain.Fault](err); !lost {
+		return err
+	}
+	slog.Warn("the continuous backup has lost its end, and starts afresh", "error", err)
+	next := d.config
+	if err := d.prepareChain(ctx, &next, true); err != nil {
+		return err
+	}
+	return cmp.Or(d.replaceConfig(ctx, d.config, &next), errChanged)
 }
 
 func (n *increment) fixCut(ctx context.Context) (cut, error) {
@@ -199,7 +221,7 @@ func (n *increment) adopt(bases []chain.Base) {
 
 // copySettings stores them again with each base too, so that they are never older than what pruning keeps.
 func (n *increment) copySettings(ctx context.Context, all, least map[string][]byte) (err error) {
-	for _, key := range []string{headKey, failureKey, prunedKey} {
+	for _, key := range []string{headKey, failureKey, prunedKey, deputyKey} {
 		delete(all, key)
 	}
 	text, _ := json.Marshal(all) // bytes always encode

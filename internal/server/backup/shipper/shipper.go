@@ -1,6 +1,6 @@
 // Package shipper is the nodes' part in continuous backups. Package chain describes what they write.
 //
-// The meta shard's leader is on duty (duty.go). Once a period it fixes a consistent cut through all shards (cut.go), reads the Raft
+// The meta shard's leader is on duty (duty.go, deputy.go). Once a period it fixes a consistent cut through all shards (cut.go), reads the Raft
 // entries up to it from any replica (source.go), and adds them to the chain as a point (increment.go). Beside that it copies whole
 // shards when they are due (bases.go), attachments (attachments.go) and changes of access (access.go). How far the chain has got is
 // a setting (head.go), so the next leader goes on from there.
@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/grouplog/grouplog/internal/control/cluster"
-	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -71,7 +70,11 @@ func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		settings, leaders := s.cluster.Changed(), s.host.Changed()
 		wanted, _ := s.cluster.Get(configKey)
-		if !s.host.Leading(placement.MetaShard) {
+		var recheck <-chan time.Time
+		if _, named := s.cluster.Get(deputyKey); named && wanted != nil {
+			recheck = time.After(time.Second) // it may go down
+		}
+		if s.onDuty() != s.transport.Self() {
 			wanted = nil
 		}
 		if !bytes.Equal(wanted, doing) {
@@ -82,6 +85,7 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-settings:
 		case <-leaders:
+		case <-recheck:
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const trialTimeout = 20 * time.Second
 
-// trial asks a node whether it sees an object that another has written.
+// trial asks a node whether it sees an object that another has written. Without a name, it asks whether the node can write.
 type trial struct {
 	Target chain.Target
 	Name   string
@@ -56,10 +56,19 @@ func (s *Service) try(ctx context.Context, c config, inUse bool) error {
 func (s *Service) serveSees(ctx context.Context, t trial) (failure string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, trialTimeout/3) // the asker takes silence for a node that is down
 	defer cancel()
-	repository, err := chain.Open(t.Target)
-	if err == nil && !s.cluster.Self().Relay {
-		err = repository.Sees(ctx, t.Name)
-	}
+	err := impatiently(ctx, func(ctx context.Context) error {
+		repository, err := chain.Open(t.Target)
+		if err != nil || s.cluster.Self().Relay {
+			return err
+		}
+		if t.Name != "" {
+			return repository.Sees(ctx, t.Name)
+		}
+		if _, err := repository.Owner(ctx); err != nil {
+			return err
+		}
+		return repository.Try(ctx, func(string) error { return nil })
+	})
 	if err != nil {
 		failure = err.Error()
 	}
