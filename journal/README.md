@@ -58,6 +58,8 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Large clusters](large-clusters.md) | What is uneven on many nodes? |
 | [Access](access.md) | How do users differ from devices, and what survives a restore? |
 | [Backup](backup.md) | How is a consistent copy taken, and how do tablets return to it? |
+| [Continuous backups](continuous-backup.md) | What is an increment, and how is it cut with nothing waiting? |
+| [Survivors](survivors.md) | How does one of two sites go on, and the other stop? |
 | [Operating](operator.md) | How are upgrades, full disks, cloned nodes and load balancers handled? |
 | [The console](console.md) | How can it tell of one device, or of 300,000 groups, without slowing syncs? |
 

@@ -70,7 +70,7 @@ func rootCommand() *cobra.Command {
 		certsCommand(),
 		auditCommand(),
 		backupCommand(),
-		restoreCommand(),
+		restoreCommand(), recoverCommand(),
 		trimCommand(),
 		retentionCommand(), filesCommand(),
 		importCommand(),

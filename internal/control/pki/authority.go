@@ -59,7 +59,8 @@ type Authority struct {
 	Roots      Rotating[KeyPair] `json:"roots"`
 	Operator   Rotating[string]  `json:"operator"`
 	// Former are the keys that these took the place of, by a step of a rotation or by a restore, oldest first.
-	Former []Mark `json:"former,omitempty"`
+	Former     []Mark     `json:"former,omitempty"`
+	Succession Succession `json:"succession,omitzero"`
 
 	dir    string
 	stored string // its content when it was last read or written
@@ -176,6 +177,11 @@ func (a *Authority) IdentityPath(name string) string {
 	return filepath.Join(a.dir, "nodes", name+".json")
 }
 
+// Identity reads one that Save has written.
+func (a *Authority) Identity(name string) (*Identity, error) {
+	return loadIdentity(a.IdentityPath(name))
+}
+
 // ProfilePath is where Save writes the operator's profile.
 func (a *Authority) ProfilePath() string { return filepath.Join(a.dir, "operator.json") }
 
@@ -242,6 +248,6 @@ func (a *Authority) saveIdentity(m Member) error {
 			id.Moves[other.ID] = other.Moved
 		}
 	}
-	id.Operators = a.operatorHashes()
+	id.Operators, id.Succession = a.operatorHashes(), a.Succession
 	return jsonfile.Write(a.IdentityPath(m.Name), format, id)
 }

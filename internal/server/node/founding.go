@@ -16,6 +16,7 @@ import (
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -187,7 +188,7 @@ func (n *Node) awaitPeer(ctx context.Context, found func(), listener interruptib
 			defer func() { _ = conn.Close() }()
 			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 			defer cancel()
-			if tls.Server(conn, n.keyring.PeerTLS()).HandshakeContext(ctx) == nil {
+			if secured := tls.Server(conn, n.keyring.PeerTLS()); secured.HandshakeContext(ctx) == nil && !pki.AcrossEpochs(secured.ConnectionState()) {
 				found()
 			}
 		})
