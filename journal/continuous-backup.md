@@ -15,7 +15,7 @@ The figures are from `shift-change` at scale 0.03 with records from three public
 
 `zstd -1` would make them 6.7 MB. That was left out, since a full storm then saves only 170 MB, for CPU at its peak.
 
-A shard's base is renewed once its entries have outgrown it, so a restore replays at most as much as it downloads. It is also renewed after a week, or erased values would never leave. That is the one cost which follows the data.
+A shard's base is renewed once its entries come to a quarter of it, so bases cost four times the entries. It is also renewed after a week, or erased values would never leave. That is the one cost which follows the data.
 Bases are taken one at a time, at any moment, from any replica. A node that fails so costs one shard's copy, where it restarts a backup by hand.
 
 ## The cut
@@ -69,7 +69,7 @@ That chain was restored from a folder to five nodes with five copies, with all p
 Both steps read each byte a fixed number of times, so 60 million records extrapolate to five minutes. That was not run. It scales the fixed costs too, which overstates, and leaves out two things:
 
 - The network. The command sends 6.5 GB to each of five nodes, which takes 260 s at 1 Gbit/s. The download takes up to 104 s more.
-- The age of the bases. Here the entries were 6% of them, and they can be 100%. If all of the first step were replay, that worst case would take 18 minutes on three cores, and 7 on the eight that the command can use.
+- The age of the bases. In three further pairs of runs, replaying 11.6 MB of entries added 1.1, 2.0 and 1.6 s. They were first allowed to grow as large as the bases, which would so have added 14 minutes. At a quarter it is 3.5, and all of this together is under 15.
 
 Attachments follow once the cluster serves, at the speed of the link. In the runbook's test, a cluster destroyed 55 s after a point lost 55.8 s of the office's writes, and no tablet's edit.
 
@@ -83,7 +83,7 @@ A model that had not written the code tried it for a quarter of an hour. Nearly 
 | A rehearsal that started its backups passed for the latest, and pruned the real chain | It is refused while the other writes. Otherwise both say so, neither is pruned, and a restore asks which |
 | A share that lost its last seconds left every later point useless, with a healthy `status` | Each increment reads the last point back, and a new chain begins without it |
 | One damaged object of access blocked every point | It is stored twice and each hour, and its loss is a doubt that other evidence settles |
-| A restored cluster that stopped its backups left the place vouching for every revocation | It marks the place. One restored from an older backup by hand cannot, and is told |
+| A restored cluster that stopped its backups left the place vouching for every revocation | It marks the place. One restored from an older backup learns of the place from the access logs or the nodes' files |
 | `--at` brought back a shorter retention | The backup's own setting travels with the access |
 | Keys rotated by an earlier release's command came back | The nodes' generation is in the chain, and raises a doubt |
 | A leader that alone had lost its mount kept the duty | It names a deputy |

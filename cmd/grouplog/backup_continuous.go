@@ -107,6 +107,11 @@ A FOLDER must be on a file system that all storage nodes share. The command wait
 			return err
 		}
 		warnUnmarked(cmd, done)
+		// Like a rotation, this must be known to a restore of any earlier backup, which is so made to ask for this folder.
+		warnUnlogged(cmd, conn.accessLog().NotePlace(done.Setting))
+		if err := conn.changeAccess(cmd, client, "backup/folders/rotation", struct{}{}); err != nil {
+			return err
+		}
 		return awaitFirstPoint(cmd, client)
 	})
 	place.add(cmd)
@@ -142,7 +147,10 @@ func stopBackupsCommand(conn *connection) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 			done, err := shipper.Stop(cmd.Context(), client)
-			warnUnmarked(cmd, done)
+			if err == nil {
+				warnUnmarked(cmd, done)
+				warnUnlogged(cmd, conn.accessLog().NotePlace(nil))
+			}
 			return err
 		}),
 	}

@@ -130,3 +130,19 @@ func TestAPlaceThatARestoredClusterHasLeftVouchesForNoRevocation(t *testing.T) {
 ...the new cluster could accept ...
 `)
 }
+
+func TestARestoreOfAnOlderBackupKnowsOfTheContinuousOne(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1})
+	shell.Run(`$ (grouplog backup older && grouplog backup start "$PWD/chain") > /dev/null && until grep -q backup/config grouplog-cluster/n1/data/access.json; do sleep 0.1; done` + "\n")
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
+	shell.Run("$ mv grouplog-cluster gone\n")
+	for dir, evidence := range map[string]string{"by-log": "--old-dir gone", "by-node": "--audit gone/n1/data"} {
+		shell.Run("$ grouplog restore older " + localcluster.FreeAddress(t) + "/" + localcluster.FreeAddress(t) + " --keys-only --dir " + dir + " " + evidence + " > /dev/null\n")
+		serveIn(t, shell, dir+"/nodes/n1.json", dir+"-data")
+		shell.Run("$ grouplog restore older --dir " + dir + " && grouplog device revoke stolen --profile " + dir + "/operator.json\n...backups are paused...not in the backup...\n")
+	}
+}

@@ -117,7 +117,7 @@ func TestSurvivorsKeepTheirAttachments(t *testing.T) {
 			devicetest.Must(t, errors.Join(shell.Kill(0), shell.Kill(1), shell.Kill(2)))
 			shell.Run(`$ grouplog recover n4 n5
 ...Formed cluster ...Attachments restored: 0.
-This cluster has no ...identity file.
+When there is time, ...identity file.
 $ for i in $(seq 30); do grouplog office fetch north orders $i photo --out copy$i.jpg --profile recovered/operator.json > /dev/null && cmp $i.jpg copy$i.jpg; done
 `)
 		})

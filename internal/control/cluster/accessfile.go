@@ -62,7 +62,7 @@ func ReadAccessState(path string) (*AccessState, error) {
 }
 
 func governsAccess(key string) bool {
-	return key == accessKey || strings.HasPrefix(key, revokedPrefix) || strings.HasPrefix(key, erasePrefix) || strings.HasPrefix(key, holderPrefix)
+	return key == accessKey || key == BackupKey || strings.HasPrefix(key, revokedPrefix) || strings.HasPrefix(key, erasePrefix) || strings.HasPrefix(key, holderPrefix)
 }
 
 func (u update) changesAccess() bool {

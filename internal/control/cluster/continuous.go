@@ -10,6 +10,10 @@ import (
 // BackupPrefix starts the settings of continuous backups.
 const BackupPrefix = "backup/"
 
+// BackupKey says where they go. It counts as access, since a restored cluster that did not know of that place would withdraw access
+// behind its back. So no restore sets it back.
+const BackupKey = BackupPrefix + "config"
+
 // ContinuousBackups is the service that sends the cluster's history to a folder or a bucket.
 type ContinuousBackups interface {
 	// Status returns nil while they are off.

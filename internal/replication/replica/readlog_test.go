@@ -36,6 +36,7 @@ func TestEntriesAreKeptForAReaderUpToABound(t *testing.T) {
 		}
 		for range 4 * retain / size {
 			c.put(0, "more", size)
+			synctest.Wait() // compaction runs beside the writes, and a busy machine may put it off
 			if held := n.Status().LogBytes; held > 3*retain {
 				t.Fatalf("a reader that stands still keeps %d bytes", held)
 			}

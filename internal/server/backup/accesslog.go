@@ -28,6 +28,7 @@ const (
 	folderNamed     = "backup/folder"    // what the cluster is told that this folder is called
 	othersListed    = "backup/others"    // a cluster.BackupFolder; the position has its epoch
 	holdersFound    = "backup/holders"   // cluster.Holders, of a withdrawal at the same position
+	placeSet        = "backup/place"     // the value of cluster.BackupKey, or nothing
 	keysRotated     = "backup/rotated"   // the generation of the keys
 )
 
@@ -118,6 +119,9 @@ func (l AccessLog) NoteBeginning(id string) error { return l.note(backupBegun, i
 
 // NoteBackup records that the log was being kept when a backup was taken.
 func (l AccessLog) NoteBackup(b *Backup) error { return l.note(backupTaken, b.ID) }
+
+// NotePlace records where continuous backups go from now on, for a restore of a backup that is older than that.
+func (l AccessLog) NotePlace(setting []byte) error { return l.note(placeSet, string(setting)) }
 
 // NoteRotation records that keys of an earlier generation must not come back.
 func (l AccessLog) NoteRotation(generation int) error {

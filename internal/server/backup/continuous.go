@@ -181,7 +181,6 @@ func (c *Continuous) readAccess(ctx context.Context, origin *Origin, epoch uint6
 			}
 			origin.Key, origin.AccessAsOf = access.Key, access.Time
 			origin.complete = !ended && origin.Unread == nil && !last.Before(left) // a restore that the chain has outlasted was a rehearsal
-			maps.Copy(saved.Values, access.Backups)
 		}
 		origin.states = append(origin.states, &access.AccessState)
 		if each.Epoch() > epoch {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
@@ -76,6 +77,22 @@ func (r *Remains) othersSince(b *Backup) (names []string) {
 		}
 	}
 	return names
+}
+
+// carryPlace has the new cluster know of the continuous backup that was last started since a state. It then confirms no withdrawal
+// until it has gone on there, or has marked that place as left.
+func (r *Remains) carryPlace(genesis *cluster.Genesis, since time.Time) {
+	var last admin.AuditEntry
+	for _, w := range r.folders {
+		for _, e := range w.log {
+			if e.Action == placeSet && !e.Time.Before(last.Time) {
+				last = e
+			}
+		}
+	}
+	if last.Request != "" && (genesis.Settings[cluster.BackupKey] == nil || last.Time.After(since)) {
+		genesis.Settings[cluster.BackupKey] = []byte(last.Request)
+	}
 }
 
 // carryBackupFolders puts the new cluster's folder in the place of the restore's own, whose logs are about to refer to it.

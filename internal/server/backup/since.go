@@ -72,6 +72,7 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 			carried.Logs = append(carried.Logs, w.path)
 		}
 	}
+	remains.carryPlace(genesis, latest.Time)
 	standings, err := remains.standings(backedUp, authority.Cluster.Epoch)
 	if err != nil {
 		return carried, err

@@ -14,8 +14,6 @@ type Access struct {
 	cluster.AccessState
 	// Authority is a pki.Authority as JSON. The operator's command seals it by itself, since no node may read it.
 	Authority []byte `json:"authority"`
-	// Backups are the settings of the backup itself. No restore sets those back, or it might shorten the retention.
-	Backups map[string][]byte `json:"backups"`
 	// Key is the one that has opened it.
 	Key *Key `json:"-"`
 }

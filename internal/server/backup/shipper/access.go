@@ -111,9 +111,8 @@ func (d *duty) saveAccess(ctx context.Context, saved *chain.Access) error {
 	if err != nil {
 		return err
 	}
-	own, _ := d.cluster.Get(configKey)
-	now := chain.Access{AccessState: d.cluster.AccessState(), Authority: c.Authority.Sealed, Backups: map[string][]byte{configKey: own}}
-	same := now.Generation == saved.Generation && bytes.Equal(own, saved.Backups[configKey]) && maps.EqualFunc(now.Settings, saved.Settings, bytes.Equal)
+	now := chain.Access{AccessState: d.cluster.AccessState(), Authority: c.Authority.Sealed}
+	same := now.Generation == saved.Generation && maps.EqualFunc(now.Settings, saved.Settings, bytes.Equal)
 	if same && now.Time.Sub(saved.Time) < accessLifetime {
 		if there, err := d.chain.HasAccess(ctx, saved.Index); there || err != nil {
 			return err

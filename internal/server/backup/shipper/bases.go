@@ -37,10 +37,10 @@ func (d *duty) awaitPoint(ctx context.Context) {
 	}
 }
 
-// outdated reports whether a base is to be renewed. Once its entries have outgrown it, that costs about what they did, and it bounds
-// a restore's work. With age it must be, or what has been erased from the shard would never leave the chain.
+// outdated reports whether a base is to be renewed. Entries restore many times slower than a base, so they may come to
+// only a quarter of it. With age it must be, or what has been erased from the shard would never leave the chain.
 func (b baseState) outdated(now time.Time, keep time.Duration) bool {
-	return b.Logged > max(b.Size, leastLogged) || now.Sub(time.Unix(b.Time, 0)) > min(keep, longestBaseAge)
+	return b.Logged > max(b.Size/4, leastLogged) || now.Sub(time.Unix(b.Time, 0)) > min(keep, longestBaseAge)
 }
 
 // dueBases lists the shards that lack a base, or else those whose base is outdated, the oldest first.

@@ -27,7 +27,7 @@ const (
 )
 
 const (
-	configKey  = cluster.BackupPrefix + "config"
+	configKey  = cluster.BackupKey
 	headKey    = cluster.BackupPrefix + "head"
 	failureKey = cluster.BackupPrefix + "failure"
 	deputyKey  = cluster.BackupPrefix + "deputy"
@@ -108,6 +108,8 @@ type Outcome struct {
 	NewChain bool `json:"new_chain,omitempty"`
 	// MadeKey is set by the operator's side if it has.
 	MadeKey bool `json:"-"`
+	// Setting is the value of cluster.BackupKey afterwards, for the operator's access log.
+	Setting []byte `json:"setting,omitempty"`
 	// Unmarked, if set, names a place whose chain could not be marked as ended, and why.
 	Unmarked string `json:"unmarked,omitempty"`
 }
@@ -151,6 +153,7 @@ func (s *Service) start(ctx context.Context, request startRequest) (done Outcome
 	if err := s.replaceConfig(ctx, old, &next); err != nil {
 		return done, err
 	}
+	done.Setting, _ = s.cluster.Get(configKey)
 	return done, s.SaveAccess(ctx)
 }
 
