@@ -41,6 +41,7 @@ type balancer struct {
 	replicaRates    []float64
 	penalty         map[peer.NodeID]penalty
 	pressures       map[peer.NodeID]cpuPressure
+	distances       distances
 }
 
 // balance decides where replicas and leaders go, whenever this node leads the meta shard.
@@ -80,6 +81,7 @@ func (c *Cluster) balanceRound(ctx context.Context, b *balancer) error {
 	now := clock.Now()
 	led := seen.leaders(view)
 	b.observe(view, seen, led, now)
+	farSites := b.distances.observe(view, seen, now, b.probation)
 	if err := c.updateView(ctx, func(v *placement.View) error {
 		for i, n := range v.Nodes {
 			if n.State == placement.Joining && seen.up(n.ID) {
@@ -89,6 +91,9 @@ func (c *Cluster) balanceRound(ctx context.Context, b *balancer) error {
 		dead := func(id peer.NodeID) bool {
 			since, silent := b.silentSince[id]
 			return silent && now.Sub(since) >= v.DeadAfter
+		}
+		if v.Format >= 5 {
+			v.FarSites = farSites
 		}
 		placement.PlanReplicas(v, b.replicaRates, seen.up, dead)
 		return nil
@@ -200,6 +205,9 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 	}
 	moves := b.leaderMoves(view, seen, leaders, func(shard int, id peer.NodeID) bool {
 		n, _ := view.Node(id)
+		if !b.distances.mayLead(view, n, clock.Now()) && c.UsualLeader(replica.ShardID(shard)) != id {
+			return false
+		}
 		// Probation does not apply to nodes that started with this one, or a new cluster would have no leaders.
 		trusted := clock.Since(b.returnedAt[id]) > b.probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < b.probation/2
 		return n.TakesReplicas() && seen.up(id) && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&

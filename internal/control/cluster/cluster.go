@@ -193,6 +193,12 @@ func (c *Cluster) Site(id peer.NodeID) (string, bool) {
 	return n.Site(), known
 }
 
+// InThisSite reports whether a node and this one are in the same named site.
+func (c *Cluster) InThisSite(id peer.NodeID) bool {
+	site, _ := c.Site(id)
+	return site != "" && site == c.Self().Site()
+}
+
 // Leader returns the shard's likely leader.
 func (c *Cluster) Leader(shard replica.ShardID) (peer.NodeID, bool) { return c.host.Leader(shard) }
 

@@ -37,6 +37,7 @@ type report struct {
 	Generation  int
 	CertExpires time.Time
 	Disk        Disk
+	RoundTrips  map[peer.NodeID]time.Duration `json:",omitempty"` // to the nodes of other sites
 }
 
 // work is one replica's load, in bytes.
@@ -144,7 +145,7 @@ func (c *Cluster) leaderless(view *placement.View) (shards int) {
 func (c *Cluster) report() report {
 	id := c.config.Keyring.Identity()
 	r := report{
-		Replicas: c.host.Status(), Started: c.started, Version: c.config.Version, Format: Format, Relay: c.config.Relay,
+		Replicas: c.host.Status(), Started: c.started, Version: c.config.Version, Format: Format, Relay: c.config.Relay, RoundTrips: c.roundTrips(),
 		Busy: c.Busy(c.self), Stopping: c.stopping.Load(), Generation: c.generation(), CertExpires: id.Expires(), Disk: c.Disk(),
 	}
 	r.Health = c.health(r.Replicas)

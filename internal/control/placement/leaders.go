@@ -9,13 +9,17 @@ import (
 )
 
 // A tablet goes first to the node that led its home shard at its last sync, hours or weeks ago. So each shard has a
-// usual leader, which depends on the placement alone, and returns to it after every restart, crash or storm.
+// usual leader, which depends on the view alone, and returns to it after every restart, crash or storm.
 
 // UsualLeaders returns each shard's usual leader. The meta shard has none.
 func UsualLeaders(view *View) []peer.NodeID {
-	staying := func(_ int, id peer.NodeID) bool {
+	near := func(id peer.NodeID) bool {
 		n, _ := view.Node(id)
-		return n.TakesReplicas()
+		return n.TakesReplicas() && !view.Far(n)
+	}
+	staying := func(shard int, id peer.NodeID) bool {
+		n, _ := view.Node(id)
+		return n.TakesReplicas() && (!view.Far(n) || !slices.ContainsFunc(view.Placement[shard].Holders, near))
 	}
 	usual := make([]peer.NodeID, len(view.Placement))
 	for shard := int(FleetShard); shard < len(usual); shard++ {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -84,6 +85,31 @@ func TestTheSurvivorsOfASiteShareItsLoad(t *testing.T) {
 				t.Errorf("%s: without site %s, the nodes lead %v", zones, site, led)
 			}
 			setSite(w, site, false)
+		}
+	}
+}
+
+func TestLeadersSitWhereAMajorityIsNearest(t *testing.T) {
+	w := worldIn(66, "a/1", "a/2", "b/1", "b/2", "c/1")
+	for _, step := range []struct {
+		toC int
+		far bool
+	}{{30, false}, {40, false}, {60, true}, {40, true}, {30, false}} {
+		w.View.FarSites = placement.FarSites(w.View, func(from, to string) time.Duration {
+			switch {
+			case from == to:
+				return 0
+			case from == "c" || to == "c":
+				return time.Duration(step.toC) * time.Millisecond
+			}
+			return 20 * time.Millisecond
+		})
+		led := map[peer.NodeID]int{}
+		for _, id := range placement.UsualLeaders(w.View)[placement.FleetShard:] {
+			led[id]++
+		}
+		if (led[5] == 0) != step.far || placementtest.Spread(led) > 1 {
+			t.Errorf("with site c %d ms away, the nodes lead %v", step.toC, led)
 		}
 	}
 }

@@ -87,6 +87,8 @@ type View struct {
 	MaxCopies    int        `json:"max_copies"`
 	// DeadAfter is how long a node may be silent before its replicas move to spare nodes.
 	DeadAfter time.Duration `json:"dead_after"`
+	// FarSites are so much further from a majority than others that they usually lead nothing.
+	FarSites []string `json:"far_sites,omitempty"`
 	// Published, if set, is where tablets are told to connect, in place of the nodes' own addresses.
 	Published []string `json:"published,omitempty"`
 	// Format is the one that every member is known to read. See cluster.Cluster.AtLeast.

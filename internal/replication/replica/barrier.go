@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -226,7 +227,8 @@ func (g *raftGroup) tickBarrier() {
 	}
 }
 
-// preferNeighbours orders the peers by their distance on a ring of node ids. Barriers then spread evenly, and
+// preferNeighbours orders the peers by how far their sites are, and then by their distance on a ring of node ids.
+// Barriers then spread evenly, and
 // the peers that a node asks are those that ask it, so questions and answers share frames.
 func (h *Host) preferNeighbours() {
 	h.ringAt = h.now
@@ -239,14 +241,17 @@ func (h *Host) preferNeighbours() {
 	slices.Sort(ring)
 	here := slices.Index(ring, h.self)
 	distance := func(r *remote) int {
-		if slices.Contains(h.deprioritized, r.node) {
-			return math.MaxInt32
-		}
 		i, _ := slices.BinarySearch(ring, r.node)
 		ahead := (i - here + len(ring)) % len(ring)
 		return min(2*ahead, 2*(len(ring)-ahead)+1)
 	}
-	slices.SortFunc(h.peers, func(a, b *remote) int { return distance(a) - distance(b) })
+	away := h.siteDistances()
+	for _, node := range h.deprioritized {
+		away[node] = math.MaxInt64
+	}
+	slices.SortFunc(h.peers, func(a, b *remote) int {
+		return cmp.Or(cmp.Compare(away[a.node], away[b.node]), distance(a)-distance(b))
+	})
 }
 
 // Deprioritize makes these nodes the last that barriers ask, in place of those named before.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -31,6 +32,21 @@ func (h *Host) tickRoundTrips() {
 
 // maxRoundTrip is more than any distance explains. A link that takes longer is slow, and should not stretch timeouts.
 const maxRoundTrip = 300 * time.Millisecond
+
+// siteDistances returns the round trip to each peer's site. It is that site's least, so that load does not reorder its nodes.
+func (h *Host) siteDistances() map[NodeID]time.Duration {
+	bySite, byNode := map[string]time.Duration{}, map[NodeID]time.Duration{}
+	for _, r := range h.peers {
+		if site, _ := h.cfg.Site(r.node); h.elsewhere(r.node) {
+			bySite[site] = min(cmp.Or(bySite[site], maxRoundTrip), cmp.Or(r.roundTrip, maxRoundTrip))
+		}
+	}
+	for _, r := range h.peers {
+		site, _ := h.cfg.Site(r.node)
+		byNode[r.node] = bySite[site]
+	}
+	return byNode
+}
 
 // farthestVoter returns the longest round trip to a live voter.
 func (g *raftGroup) farthestVoter() (longest time.Duration) {

@@ -123,3 +123,20 @@ func TestARebuildCopiesFromItsOwnSiteIfItCan(t *testing.T) {
 		})
 	}
 }
+
+func TestABarrierAsksTheNearestMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5, 5, 1, threeSites)
+		for id, oneWay := range map[NodeID]time.Duration{3: 10 * time.Millisecond, 4: 10 * time.Millisecond, 5: 40 * time.Millisecond} {
+			c.network.Distance(id, oneWay)
+		}
+		time.Sleep(30 * time.Second)
+		for _, id := range c.others(5) {
+			began := time.Now()
+			c.must(c.node(id).Barrier(c.ctx, 0))
+			if took := time.Since(began); took > 40*time.Millisecond {
+				t.Errorf("node %d's barrier took %v of virtual time", id, took)
+			}
+		}
+	})
+}

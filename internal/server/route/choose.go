@@ -14,7 +14,17 @@ func (r *Router) choose(id replica.ShardID, leader bool) peer.NodeID {
 		node, _ := r.host.Leader(id)
 		return node
 	}
+	if !r.host.Holds(id) {
+		if near := r.nearHolders(id); len(near) > 0 {
+			return near[rand.N(len(near))]
+		}
+	}
 	return r.anyHolder(id)
+}
+
+// nearHolders is otherHolders within this node's site.
+func (r *Router) nearHolders(id replica.ShardID) []peer.NodeID {
+	return slices.DeleteFunc(r.otherHolders(id), func(node peer.NodeID) bool { return !r.cluster.InThisSite(node) })
 }
 
 // anyHolder returns this node if it has a replica, or else another that does, or 0.

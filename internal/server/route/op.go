@@ -91,7 +91,7 @@ func (op *Op[Q, R]) Call(ctx context.Context, id replica.ShardID, request Q) (re
 	r := op.router
 	var node peer.NodeID
 	err = r.retry(ctx, func() (again bool, err error) {
-		if node == 0 || op.onLeader || op.asItIs {
+		if node == 0 || op.onLeader || op.asItIs && r.host.Holds(id) {
 			node = r.choose(id, op.onLeader)
 		} else {
 			node = r.holderAfter(id, node)

@@ -66,5 +66,10 @@ func (n *Network) Slow(rate int, node peer.NodeID, others ...peer.NodeID) {
 	}
 }
 
+// Distance adds to the latency of all that a node sends or gets.
+func (n *Network) Distance(node peer.NodeID, oneWay time.Duration) {
+	n.links.Distance(host(node), oneWay)
+}
+
 // Heal ends every cut and limit.
 func (n *Network) Heal() { n.links.Heal() }
