@@ -27,17 +27,15 @@ func (t *Transport) RoundTrip(node NodeID) time.Duration {
 	return 0
 }
 
-// pingEach reports the least of the last few round trips after each ping, until ctx or the session ends.
+// pingEach reports the round trip of one ping after another, until ctx or the session ends.
 func (s *session) pingEach(ctx context.Context, pause time.Duration, report func(time.Duration)) {
-	var recent []time.Duration
 	for {
 		began := clock.Now()
 		// The last release lacks the method, and its saying so takes as long.
 		if _, err := s.call(ctx, methodPing, nil); err != nil && !errors.As(err, new(*RemoteError)) {
 			return
 		}
-		recent = append(recent[max(len(recent)+1-keptPings, 0):], clock.Since(began))
-		report(slices.Min(recent))
+		report(clock.Since(began))
 		if !loops.Sleep(ctx, pause) {
 			return
 		}
@@ -45,5 +43,9 @@ func (s *session) pingEach(ctx context.Context, pause time.Duration, report func
 }
 
 func (s *session) measureRoundTrips() {
-	s.pingEach(s.ctx, pingEvery, func(d time.Duration) { s.link.roundTrip.Store(int64(d)) })
+	var recent []time.Duration
+	s.pingEach(s.ctx, pingEvery, func(roundTrip time.Duration) {
+		recent = append(recent[max(len(recent)+1-keptPings, 0):], roundTrip)
+		s.link.roundTrip.Store(int64(slices.Min(recent)))
+	})
 }

@@ -55,16 +55,22 @@ func (t *Transport) Yielding(ctx context.Context, to NodeID, w io.Writer) (io.Wr
 
 func (s *session) pace(ctx context.Context, limiter *rate.Limiter) {
 	least, growth := time.Duration(s.link.roundTrip.Load()), rate.Limit(startGrowth)
+	var previous time.Duration
 	s.pingEach(ctx, yieldPingEvery, func(roundTrip time.Duration) {
 		if least == 0 || roundTrip < least {
 			least = roundTrip
 		}
-		if limited := s.pacer.limited.Swap(false); roundTrip > least+least/4+toleratedQueue {
-			growth = steadyGrowth
-			limiter.SetLimit(max(limiter.Limit()*backOff, leastYieldingRate))
-		} else if limited {
+		usual, limited := least+least/4+toleratedQueue, s.pacer.limited.Swap(false)
+		switch {
+		case roundTrip <= usual && limited:
 			limiter.SetLimit(limiter.Limit() * growth)
+		case usual < previous && previous <= roundTrip: // one late ping may be jitter, and a queue that shrinks needs no help
+			// Pings come more rarely as the queue grows, so each must then count for more.
+			cut := min(max(rate.Limit(usual)/rate.Limit(roundTrip), 0.5), backOff)
+			growth = steadyGrowth
+			limiter.SetLimit(max(limiter.Limit()*cut, leastYieldingRate))
 		}
+		previous = roundTrip
 	})
 }
 
