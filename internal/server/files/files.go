@@ -40,21 +40,22 @@ type Service struct {
 	// Retention is how long the log is kept. Set it before Run. Staged content holds records, so no partial upload outlasts that.
 	Retention func() time.Duration
 
-	router    *route.Router
-	cluster   *cluster.Cluster
-	host      *replica.Host
-	transport *peer.Transport
-	disk      *disk
-	catalog   catalog
-	nodes     nodeCalls
-	buckets   buckets
-	repairs   repairs
-	summing   *chores
-	mending   *chores
-	hailing   *chores
-	deciding  hashLocks
-	readers   readers
-	pulls     sync.Map // a semaphore for each source
+	router      *route.Router
+	cluster     *cluster.Cluster
+	host        *replica.Host
+	transport   *peer.Transport
+	disk        *disk
+	catalog     catalog
+	nodes       nodeCalls
+	buckets     buckets
+	repairs     repairs
+	summing     *chores
+	mending     *chores
+	hailing     *chores
+	deciding    hashLocks
+	readers     readers
+	pulls       sync.Map // a semaphore for each source
+	repairPulls hashLocks
 
 	receivedBytes, servedBytes, copiedBytes prometheus.Counter
 

@@ -106,6 +106,13 @@ func (s *Service) pullTo(ctx context.Context, node peer.NodeID, p *pb.FilePart) 
 
 // pull brings this node's partial up to the source's.
 func (s *Service) pull(ctx context.Context, p *pb.FilePart) error {
+	if p.Uploader == "" { // repairs share a partial, which the first to end would drop under the others
+		unlock, err := s.repairPulls.lock(ctx, []string{p.Hash})
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
 	err := s.pullOnce(ctx, p)
 	if errors.Is(err, errWrongHash) { // the start may have come from an attempt that was wrong
 		err = s.pullOnce(ctx, p)
