@@ -104,7 +104,9 @@ func TestAForkWithinOneTermIsFoundByContent(t *testing.T) {
 			c.start(1)
 			time.Sleep(5 * time.Second)
 			c.node(2).TrustDisk()
-			c.node(aside).TrustDisk()
+			if c.state(3).State == StateForked { // both are, if node 1 has won
+				c.node(3).TrustDisk()
+			}
 			c.put(0, "next", 0)
 			c.waitHealthy(c.ids...)
 			c.expect(2+later, c.ids...)
