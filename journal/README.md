@@ -45,6 +45,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | *[Replication's CPU](replication-cpu.md)* | Where does it go? Entries now go to every follower at once |
 | [Old disks](old-disks.md) | How does a node find out that it has lost what it acknowledged? |
 | [A model and an explorer](checking-replication.md) | How are the rules that go beyond Raft checked? |
+| [Sites](sites.md) | Where do copies, leaders and rebuilds go among data centres? |
 | [Health](health.md) | When is a node or a link too slow to keep? |
 
 ## The cluster

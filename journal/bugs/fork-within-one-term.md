@@ -20,7 +20,7 @@ The replica that is set aside and its leader both tell the meta shard, since eit
 
 | Remainder | Fix |
 |---|---|
-| The leader's log had gone past the returning node's, which took a Raft snapshot in silence. Or the replica had been removed meanwhile, and was deleted | The *lineage*. A leader's first proposal, and its first after a member goes or comes, starts a run with a random id. When entries leave the log, each run keeps its id, its indexes and the checksums of its last eight proposals. A replica shows its commit to each new leader and before it is deleted, and checks a snapshot's lineage |
+| The leader's log had gone past the returning node's, which took a Raft snapshot in silence. Or the replica had been removed meanwhile, and was deleted | The *lineage*. A leader's first proposal, and its first after a member goes or comes, starts a run with a random id. When entries leave the log, each run keeps its id, its indexes and the checksums of its last eight proposals. A replica shows its commit to each new leader and to a present voter before it is deleted, and checks a snapshot's lineage |
 | After a restart or a snapshot the fingerprint was unknown, and replicas went on differing | The lineage is stored, and travels with snapshots |
 | The node had not stored the lost writes' commit, which an idle node put off for ever. Its log dropped them, and its store kept them | A commit is stored within 0.2 s. An entry that the store held at the start is never overwritten: with a proven log that is a fork, and otherwise the replica is rebuilt |
 

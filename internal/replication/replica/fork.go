@@ -105,13 +105,21 @@ func (g *raftGroup) checkCommit(from NodeID, n note) {
 }
 
 // checkOrphan looks for a fork before a replica is deleted that was removed in its absence, and so gets no appends.
-func (g *raftGroup) checkOrphan(newest members) {
+// It returns false while none of the present voters is in reach to be compared with.
+func (g *raftGroup) checkOrphan(newest members) bool {
+	for _, id := range newest.voters {
+		g.h.cfg.Transport.Connect(id.node())
+	}
+	if !slices.ContainsFunc(newest.voters, g.alive) {
+		return false
+	}
 	if g.members.index < newest.index && newest.index <= g.scanned {
 		g.h.recordFork(Fork{g.shard, g.h.self, g.commit}) // it has committed something else where the others changed the members
 	}
 	for _, r := range g.h.peers {
 		g.showCommit(r.node, 0)
 	}
+	return true
 }
 
 // refuseFork stops counting on a follower, and tells it why.

@@ -244,8 +244,9 @@ func (g *raftGroup) takeReports(reports map[NodeID]report) {
 		}
 	}
 	if g.isOrphan(newest) {
-		g.checkOrphan(newest)
-		g.startDestroy(newest)
+		if g.checkOrphan(newest) {
+			g.startDestroy(newest)
+		}
 		return
 	}
 	if newest.index > g.members.index && g.leader == 0 {
