@@ -59,3 +59,9 @@ One server of `shift-change` at 0.02, for each starting record:
 
 The Raft log added up to 0.95 GB at any scale. That comes to about 17 GB at scale 1. A node now keeps 384 MiB less of that log while no member is away, which was not measured at scale. The store now allows 1.5% of it once deleting has died down, and 10% before. The goal of 14 GB is below the live data and the Raft log together.
 `return-after-21-days` is larger because it keeps seven days of log, 388 MB beside 304 MB of chunks at 0.02. Replaced snapshots and the storm's own log added 4% to its store.
+
+## A record that had been large
+
+`TestRepeatsOfALargeConflictStayWithinMemory` now and then took a node of 512 MiB to 13 or 17 GB. A heap profile, taken by a watcher as the node passed 1.5 GB, showed why.
+A snapshot had been built between a put of 3.8 MB and the patch that made the record small. Reading ahead judged the group by its present size, and counted each result by its length, while the result kept memory of the old size.
+A group now counts as large if its snapshot is, and a result that has shrunk is copied. The wrong guesses were shared receipts, a leak in the database's cache, and someone's unfinished change.

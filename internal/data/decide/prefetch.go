@@ -19,8 +19,6 @@ const severalEdits = 4
 // manyEdits is how many make it likely that some are of the same record.
 const manyEdits = 64
 
-const largeRecordBytes = 64 << 10
-
 // speculation is what an edit makes of its record as of one version of a group, without a conflict or a rejection.
 type speculation struct {
 	group         record.GroupID
@@ -55,7 +53,7 @@ func (d *Decider) Prefetch(uploads []*Upload) {
 				continue
 			}
 			g := t.GroupAt(key)
-			if g.RawBytes > g.Records*largeRecordBytes {
+			if g.HasLargeRecords() {
 				continue // any number of callers may be here at once, and the decider reads one record at a time
 			}
 			found, err := d.shard.Find(t, g, key, u.arena)

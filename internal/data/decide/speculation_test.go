@@ -3,6 +3,7 @@ package decide_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -142,5 +143,40 @@ func TestNewGroupsAreEditedWithoutBeingCompacted(t *testing.T) {
 		if got := digest(s); got != want {
 			t.Errorf("seed %d: the digest is %x, and the model's %x", seed, got, want)
 		}
+	}
+}
+
+// The snapshot has the record with its photo, and a patch has since made it small.
+func TestARecordThatWasLargeIsNotReadAheadOrKeptAtItsOldSize(t *testing.T) {
+	s, photo := decidetest.New(t, 1, 64<<20), make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(photo)
+	find := func() (*store.Table, *store.Group) {
+		stored, _, err := s.Replicas[0].Table(table)
+		s.Check(err)
+		return stored, stored.GroupAt(record.MakeKey("", "a"))
+	}
+	s.Edit(table.Region, &pb.Edit{Type: table.Type, Id: "a", Fields: []*pb.Field{{Name: "photo", Kind: pb.Field_BYTES, Value: photo}}})
+	stored, g := find()
+	_, err := s.Replicas[0].Compact(stored, g, g.Version, 0)
+	s.Check(err)
+	patch := &pb.Edit{Op: pb.Edit_PATCH, Type: table.Type, Id: "a", Fields: []*pb.Field{{Name: "photo", Value: []byte("1")}}}
+	s.Edit(table.Region, patch)
+
+	sealed, _ := s.Seal(table.Region, patch)
+	var uploads []*decide.Upload
+	for range 50 {
+		uploads = append(uploads, decide.Decode(&pb.Submission{Upload: sealed}))
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	s.Prefetch(uploads)
+	runtime.ReadMemStats(&after)
+	if mebibytes := (after.TotalAlloc - before.TotalAlloc) >> 20; mebibytes > 20 {
+		t.Errorf("reading ahead took %d MiB", mebibytes)
+	}
+	stored, g = find()
+	found, err := s.Replicas[0].Find(stored, g, record.MakeKey("", "a"), nil)
+	if err != nil || !found.Exists() || cap(found.Body) > 1<<10 {
+		t.Errorf("a record of %d bytes keeps %d (%v)", len(found.Body), cap(found.Body), err)
 	}
 }

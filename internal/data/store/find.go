@@ -55,6 +55,15 @@ type finder struct {
 
 var finders = sync.Pool{New: func() any { return new(finder) }}
 
+// HasLargeRecords reports whether g's records are large on average, or were in the snapshot that they are read from.
+func (g *Group) HasLargeRecords() bool {
+	bytes := g.RawBytes
+	if snapshot := g.Snapshot(g.Version); snapshot != nil {
+		bytes = max(bytes, snapshot.RawBytes)
+	}
+	return bytes/max(g.Records, 1) >= costlyBytes
+}
+
 // Find returns g's record with key's id, if it lies at key or has been put since g's snapshot. Otherwise it returns no record.
 // The arena, which may be nil, holds its body.
 func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (record.Record, error) {
@@ -76,7 +85,7 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 		}
 	}
 	// A zstd chunk takes hundreds of microseconds to open, and a long log tens to search.
-	costly := g.RawBytes/max(g.Records, 1) >= costlyBytes || snapshot != nil && (!snapshot.Coded || g.LogBytes-snapshot.LogBytes >= costlyBytes)
+	costly := g.HasLargeRecords() || snapshot != nil && (!snapshot.Coded || g.LogBytes-snapshot.LogBytes >= costlyBytes)
 	if costly {
 		recall()
 	}
@@ -121,8 +130,9 @@ func (s *Shard) Find(t *Table, g *Group, key record.Key, arena *record.Arena) (r
 		arena = nil // the cache would keep all of it
 	}
 	found.Body = patches.Apply(found.Body, arena)
-	if len(f.patches) == 0 {
-		found.Body = arena.Clone(found.Body) // it may be in f's memory
+	// Without patches it may be in f's memory. With them it is in memory of its old size, which no caller counts.
+	if len(f.patches) == 0 || cap(found.Body)-len(found.Body) >= costlyBytes {
+		found.Body = arena.Clone(found.Body)
 	}
 	if costly {
 		s.store.records.Set(at, recordAt{found, version})
