@@ -40,7 +40,7 @@ func TestARequestLocatesOnlyWhatItsTokenMayRead(t *testing.T) {
 		if told := answer.MovedTo; !slices.Contains([]string{"", "north"}, told[0]) || told[1] == "east" || told[3] != "" || !slices.Contains([]string{"", "east"}, told[4]) {
 			t.Fatalf("the token is told %q", told)
 		}
-		return answer.Stays[0] && answer.MovedTo[1] == "south" && answer.MovedTo[2] == "south"
+		return answer.Stays[0] && slices.Equal(answer.MovedTo, []string{"north", "south", "south", "", "east"})
 	})
 
 	for want, refs := range map[string][]*pb.RecordRef{
