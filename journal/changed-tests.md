@@ -118,3 +118,41 @@ The checker had only just begun to compare probes with retries. For an upload th
 `TestASpareNodeThatJoinsGetsItsShareOfReplicasAndLeaders` failed in 7 of 12 runs: a node led one shard for two minutes, and two are demanded. A log of the balancer's rounds showed the same in each. No node had a penalty, and that one shard had three of the load's eight regions, and a third of all bytes.
 [The manual](../docs/balancing.md#leaders) says that such a shard drives its leader's others away. The test had passed only by catching a moment before the rates were known, so it failed more often on a faster machine.
 It now writes to one region in each shard, with the same limits, and the shares must stay even for five seconds. It passed 20 of 20 runs on a busy machine. The first guess, a penalty for CPU, was wrong.
+
+## Reserved revisions, sites, continuous backups and the stories' tail
+
+A model that wrote none of them read every change to an existing test, checker rule or promise from 95a0a450 to 2165c108. A verdict comes from reading unless it names a run.
+
+| Change | Verdict |
+|---|---|
+| 0a1d7f49, the checker's rules on revisions | As strict, for the promise as it now stands, and stricter for creates: each is compared with the deletes of every id. It judges only what a follower was shown, since receipts no longer tell revisions. A run must count such comparisons. Nothing checks the bound of 2^53. |
+| Its planted bugs | The old patch no longer lowers a revision, so it had to go. In one run each, the checker caught the new one for moves 23 times, and two that the reader planted: a delete with no reservation 37 times, and a pending record's edit that repeats its revision 27 times. |
+| `TestARecordOutranksADeleteThatTheMetaShardMissed` | Stricter: the first create counts. The delete may now be acknowledged, rightly. The floor's catching up beside nodes of 0.4.0 has lost its test, and is not promised. |
+| `TestARecordOutranksADeleteFromBeforeTheRestore` | As strict, since the old cluster's clock is ahead. |
+| `TestDeletesCountAfterTwoUpgrades` | The same promise, but **the time alone now passes** its comparison. `mixed.reuse` tests revisions across an upgrade from 0.4.0. |
+| The office's `moves`, the history's appends | As strict, with the same expected lists. |
+| 8331aff9, `TestASpareNodeThatJoins...` | The old test was wrong: 0.4.0's manual already lets a heavy shard drive its leader's others away. The limits are the same, and must now last. The shares are no longer checked under an uneven load. |
+| The checker's `outlined` | A new case, as the protocol gives it. A value still counts as seen only by a hash of exactly that value. |
+| "a stale delete applied", "entries blanked in the chain" | The same bugs, on rewritten lines. |
+| `TestARequestLocatesOnlyWhatItsTokenMayRead` | **Looser,** and mended. It took either the old answer or the new one, and now demands the new. |
+| `TestStalledMoveHoldsUpOnlyWhatDependsOnIt`, the rolling upgrade's hand-ins, the status of sites | Stricter. |
+| `TestEntriesAreKeptForAReaderUpToABound` | The same bound and load. It no longer sees the moment before a compaction has run, which the code never bounded. A reader that held the log for good would still fail it. |
+| `TestEachDamagedOrMissingObjectIsNamedOrNotNeeded` | As strict for what a restore needs. The check may pass over a missing second copy of the access, and another test removes both. |
+| `TestLiveDevicesOnARelayGetEveryChange` | Stricter: a quiet table must cost no rounds, where they had to be cached. |
+| 380de800, `TestAForkWithinOneTermIsFoundByContent` | The same assertions. Its repair now trusts each node that says it has forked. |
+| `TestExplore` | The same invariants. Clusters of over three nodes are no longer explored on one site. |
+| The parked code `outcome_unknown`, `TestLostProblemsAreReported`, `asFormat2`, the fingerprints, the watcher, the shared bucket and movers | The same assertions. |
+| The deleted scripts of open bugs | Six stories moved unchanged. Two more, and `waiting-move-sets-place-in-target`, were deleted; all three were played again, and pass. The other scripts were not played. |
+| The promises | None is weaker, but for P9's bound on a continuous backup, which is new. 0.4.0's glossary called a revision a position, and the changelog has the step. Cut syncs are promised more than before, though [less than is possible](thinned-snapshots.md#what-no-design-removes). |
+
+The stories' model is stricter on the whole: it has lost most of its allowances. To see what it had gained, the new model played the 97 failed seeds against the library of 95a0a450.
+It still failed 79. Of the other 18, one had passed before, and three had overwhelmed the model. The rest were shrunk with the old model, and read.
+
+| Change | Verdict |
+|---|---|
+| 91877a5f, a retried add on a clone | **Looser, and it hid a bug.** A clone withdraws a call, and retries the add that this aborts, which the other copy has saved. The server counts it twice, and the manual says once. Seed 28207 passed only by this. The clause is to go, and the bug is a known issue until it is fixed. |
+| A withdrawn call aborts only those that were shown on top of it (30352) | Looser, within the manual, which promises that only of a call that fails. Nothing is lost. |
+| A call is decided where its records part (25333); a failed guard from before a restore; a waiting edit whose trail a restore has ended | Looser, where the manual is silent. The first replaces a wider allowance. |
+| What a waiting move or a hidden record shows, and what its author saw (17119, 26319, 27545, 31402, 35438, 40305, 40803, 41207, 52830) | Looser, and the old model was wrong: it demanded what the manual does not. |
+| A listed put may lack a value that has lost, or that its author may have expected | Looser there, and stricter in that it must name the fields that it removes. |
+| A retried add that shows twice (59025); a needless conflict (27612) | These were bugs. The new model misses them in the whole stories, but fails the shrunk ones on the old library. The new library passes both. |

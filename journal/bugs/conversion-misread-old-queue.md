@@ -46,4 +46,12 @@ That harness is not in the repository. Give each copy its own name for the SQLit
 | 0.3.0 released the receipt of an upload that it had offered again, and whose call then followed its record | The next backup is from before the first restore, and holds the call. Or it is from just after that receipt, and lacks it. Both can answer `below_mark` | Parked as `outcome_unknown`. Sending it would double it in the first, and dropping it would lose it in the second |
 | Before 0.3.0, deleted a record that others had taken to a group which had not arrived. Or hid a record whose add was in doubt | The record may as well have been deleted, and the copy may hold the add or not | Until the next sync, the need is not ready, and such an add shows only on the value that its author saw |
 
+A second model, which wrote none of this, checked each row by reading.
+
+1. **Confirmed.** The old queue does not note which download lay beneath an edit, nor the copy when a group came. A conflict with both values is the safe answer.
+2. **Not confirmed.** The store cannot tell, but the two backups are of different epochs, which their manifests name. A restore could pass that on to tablets. Nobody has tried it, so this is a known issue. Parking loses and doubles nothing.
+3. **Confirmed.** The deleted row is gone, and a lost request with another's add of 1,001 leaves the same copy as a lost reply with one of 1,000. Only the first case makes a need not ready. In the second, reads can lack the add until the next sync by any user; parking it would invite a double.
+
+The changelog has a step for the first and the third.
+
 **Leads, not traced.** Of 1,400 stories begun on 0.4.0, 7 disagreed with the model and were not shrunk. One story begun on 0.3.0 missed a conflict that the model expected.
