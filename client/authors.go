@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 )
@@ -125,10 +126,9 @@ func (c *Client) stillOwed(o *opening, hash string) (bool, error) {
 	if err != nil || slices.ContainsFunc(uses, func(use sqlstore.FileUse) bool { return use.Hash == hash }) {
 		return true, err
 	}
-	for r, err := range c.Select(c.open, mayNameFiles) {
-		if err != nil || r.Fields.names(hash) {
-			return true, err
-		}
-	}
-	return false, nil
+	named := false
+	err = o.store.RecordsWithFiles(c.open, func(_ record.Table, r record.Record) {
+		named = named || slices.Contains(slices.Collect(r.Body.Files()), hash)
+	})
+	return named || err != nil, err
 }

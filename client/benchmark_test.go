@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -76,5 +77,40 @@ func BenchmarkTablet(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkPrefetch has an encrypted tablet of 300,000 records. A tenth of them name a file, which is too large for the policy.
+func BenchmarkPrefetch(b *testing.B) {
+	const records = 300_000
+	site := loaded(b, records)
+	config := configFor(site, "ana")
+	config.Key = make([]byte, 32)
+	photos := 0
+	setPhoto := func(id int) *pb.Edit {
+		photos++
+		return devicetest.Edit(pb.Edit_PATCH, "order", fmt.Sprint(id), "", "photo", fmt.Sprintf(`{"$file":"%064x","size":300000}`, photos))
+	}
+	for start := 0; start < records; start += 10_000 {
+		var edits []*pb.Edit
+		for id := start; id < start+10_000; id += 10 {
+			edits = append(edits, setPhoto(id))
+		}
+		site.Write("north", edits...)
+	}
+	a := newApp(b, config, north)
+	must(b, a.SetPrefetch(client.Prefetch{Need: north, MaxBytes: 1000}))
+	must(b, a.Sync(b.Context()))
+	for name, change := range map[string]func(){
+		"nothing new": func() {},
+		"a new photo": func() { site.Write("north", setPhoto(0)) },
+		"a start":     func() { must(b, errors.Join(a.Suspend(), a.Resume())) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				change()
+				must(b, a.Sync(b.Context()))
+			}
+		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/grouplog/grouplog/internal/tablet/device/attach"
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/transfer"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // MaxFileSize is the largest attachment.
@@ -229,13 +230,18 @@ func (c *Client) SetMetered(metered bool) {
 func (f Fields) Files() (files []File) {
 	encoded, _ := f.encode() // a value that cannot be written refers to nothing
 	for _, field := range encoded {
-		hashes := slices.Collect(record.FilesIn(field.Kind, field.Value))
-		var value any
-		if len(hashes) > 0 && json.Unmarshal(field.Value, &value) == nil {
-			files = appendFiles(files, value, hashes)
-		}
+		files = append(files, filesIn(field.Kind, field.Value)...)
 	}
 	return files
+}
+
+func filesIn(kind pb.Field_Kind, text []byte) []File {
+	hashes := slices.Collect(record.FilesIn(kind, text))
+	var value any
+	if len(hashes) == 0 || json.Unmarshal(text, &value) != nil {
+		return nil
+	}
+	return appendFiles(nil, value, hashes)
 }
 
 func appendFiles(files []File, value any, hashes []string) []File {

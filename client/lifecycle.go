@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
@@ -19,6 +20,9 @@ type opening struct {
 	files  *attach.Cache
 	open   context.Context
 	end    context.CancelCauseFunc
+
+	swept      atomic.Pointer[sweep]
+	prefetched atomic.Pointer[prefetched]
 }
 
 var (

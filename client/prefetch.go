@@ -12,6 +12,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/attach"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/transfer"
 )
 
@@ -52,71 +53,85 @@ func (c *Client) Prefetches() (policies []Prefetch, err error) {
 	return policies, err
 }
 
-// mayNameFiles is an SQL condition that few other records meet.
-const mayNameFiles = `instr(fields, CAST('"$file"' AS BLOB))`
+// prefetched is where the last prefetch that ended has left off.
+type prefetched struct {
+	attach.Prefetched
+	policies []Prefetch
+	records  sqlstore.FileMark
+}
 
-func (c *Client) wantedFiles(ctx context.Context) (wanted []attach.Wanted, _ error) {
-	policies, err := c.Prefetches()
-	if err != nil {
+// prefetch looks only at the records that have changed since the last one, and at those whose files it missed, if that is enough.
+func (c *Client) prefetch(ctx context.Context, o *opening, session *attach.Session, live bool, skip func(hash string) bool) (missed []transfer.Source, err error) {
+	last, next := cmp.Or(o.prefetched.Load(), new(prefetched)), new(prefetched)
+	next.policies, err = c.Prefetches()
+	if err != nil || len(next.policies) == 0 {
 		return nil, err
 	}
-	for _, p := range policies {
-		need, _ := p.encode() // it was accepted
-		for r, err := range c.Select(ctx, "region = ? AND type = ? AND "+mayNameFiles, p.Region, p.Type) {
-			if err != nil {
-				return nil, err
-			}
-			if !need.Contains(record.MakeKey(r.Place, r.ID)) {
+	run := func(from *attach.Prefetched, records func(visit func(record.Table, record.Record)) error) error {
+		wanted, err := wantedFiles(next.policies, records)
+		if err == nil {
+			next.Prefetched, err = session.Prefetch(ctx, from, wanted, live, skip)
+		}
+		return err
+	}
+	changed, now, known := o.store.FileChanges(last.records)
+	tables := map[Table]bool{}
+	for _, p := range next.policies {
+		tables[Table{p.Region, p.Type}] = true
+	}
+	changed = slices.DeleteFunc(changed, func(name device.RecordName) bool { return !tables[Table(name.Table)] })
+	next.records, err = now, attach.ErrListAll
+	if known && slices.Equal(last.policies, next.policies) && (len(changed) == 0 || !last.Crowded()) {
+		err = run(&last.Prefetched, func(visit func(record.Table, record.Record)) error {
+			return o.store.RecordsNamed(withRecordsOf(changed, last.Missed), visit)
+		})
+	}
+	if errors.Is(err, attach.ErrListAll) {
+		err = run(nil, func(visit func(record.Table, record.Record)) error { return o.store.RecordsWithFiles(ctx, visit) })
+	}
+	if err == nil {
+		o.prefetched.Store(next)
+	}
+	return next.Missed, err
+}
+
+// wantedFiles returns the files that the policies want of some records, by policy and then by key.
+func wantedFiles(policies []Prefetch, records func(visit func(record.Table, record.Record)) error) ([]attach.Wanted, error) {
+	type ranked struct {
+		attach.Wanted
+		policy int
+		key    record.Key
+	}
+	needs, ofTable := make([]device.Need, len(policies)), map[record.Table][]int{}
+	for i, p := range policies {
+		needs[i], _ = p.encode() // it was accepted
+		ofTable[needs[i].Table] = append(ofTable[needs[i].Table], i)
+	}
+	var found []ranked
+	err := records(func(table record.Table, r record.Record) {
+		for _, i := range ofTable[table] {
+			if !needs[i].Contains(r.Key) {
 				continue
 			}
-			for _, file := range r.Fields.Files() {
-				wanted = append(wanted, attach.Wanted{Source: sourceOf(r.Ref, file.Hash), Size: file.Size, MaxSize: cmp.Or(p.MaxBytes, MaxFileSize)})
+			for field := range r.Body.Fields() {
+				for _, file := range filesIn(field.Kind, field.Value) {
+					source := transfer.Source{Table: table, ID: r.Key.ID(), Hash: file.Hash}
+					found = append(found, ranked{attach.Wanted{Source: source, Size: file.Size, MaxSize: cmp.Or(policies[i].MaxBytes, MaxFileSize)}, i, r.Key})
+				}
 			}
 		}
+	})
+	slices.SortStableFunc(found, func(a, b ranked) int { return cmp.Or(a.policy-b.policy, cmp.Compare(a.key, b.key)) })
+	wanted := make([]attach.Wanted, len(found))
+	for i := range found {
+		wanted[i] = found[i].Wanted
 	}
-	return wanted, nil
+	return wanted, err
 }
 
-// dropUnnamedFiles deletes those of the held files that no record on the device names any longer, so that they leave with their records.
-// The device's own stay while an edit or a problem names them.
-func (c *Client) dropUnnamedFiles(ctx context.Context, o *opening, held []transfer.Source) (err error) {
-	unnamed := map[string]bool{}
-	for _, source := range held {
-		r, err := c.Get(ctx, Ref{source.Table.Region, source.Table.Type, source.ID})
-		if err != nil && !errors.Is(err, ErrNotFound) {
-			return err
-		}
-		if !slices.ContainsFunc(r.Fields.Files(), func(f File) bool { return f.Hash == source.Hash }) {
-			unnamed[source.Hash] = true
-		}
-	}
-	if len(unnamed) == 0 {
-		return nil
-	}
-	for r, err := range c.Select(ctx, mayNameFiles) {
-		for _, file := range r.Fields.Files() {
-			if err == nil && unnamed[file.Hash] {
-				delete(unnamed, file.Hash)
-				err = o.files.NamedBy(sourceOf(r.Ref, file.Hash))
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if len(unnamed) > 0 {
-		if err := o.files.SpareNamed(unnamed); err != nil {
-			return err
-		}
-	}
-	for hash := range unnamed {
-		err = errors.Join(err, o.files.Evict(hash))
-	}
-	return errors.Join(err, o.files.Scrub())
-}
-
-// syncFiles uploads the device's files, and then prefetches those that skip does not name. It returns those that could not be had yet.
-func (c *Client) syncFiles(ctx context.Context, o *opening, live bool, skip func(hash string) bool) (missed []string, err error) {
+// syncFiles uploads the device's files, and then prefetches those that skip does not name. It returns those, and the ones that could not be had yet.
+func (c *Client) syncFiles(ctx context.Context, o *opening, live bool, skip func(hash string) bool) (missed map[string]bool, err error) {
+	missed = map[string]bool{}
 	session := o.files.Session()
 	defer session.Close()
 	user := o.device.User()
@@ -125,24 +140,22 @@ func (c *Client) syncFiles(ctx context.Context, o *opening, live bool, skip func
 			return nil, err
 		}
 	}
-	held, err := o.files.Evictable()
+	finishSweep, err := o.beginSweep(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// This may read every record, so it runs beside the uploads. In short syncs, whichever came first would starve the other.
+	// This may read every record that names a file, so it runs beside the uploads. In short syncs, whichever came first would starve the other.
 	dropping := make(chan error, 1)
-	go func() { dropping <- c.dropUnnamedFiles(ctx, o, held) }()
+	go func() { dropping <- finishSweep() }()
 	dropped := sync.OnceValue(func() error { return <-dropping })
 	for {
 		unsent := session.Send(ctx)
 		if _, some := errors.AsType[*attach.FileError](unsent); dropped() != nil || unsent != nil && !some {
 			return missed, cmp.Or(unsent, dropped())
 		}
-		wanted, err := c.wantedFiles(ctx)
-		if err == nil {
-			var more []string
-			more, err = session.Prefetch(ctx, wanted, live, func(hash string) bool { return slices.Contains(missed, hash) || skip(hash) })
-			missed = append(missed, more...)
+		more, err := c.prefetch(ctx, o, session, live, func(hash string) bool { return missed[hash] || skip(hash) })
+		for _, file := range more {
+			missed[file.Hash] = true
 		}
 		if !errors.Is(err, attach.ErrUploadsWait) {
 			return missed, errors.Join(unsent, err)
@@ -160,7 +173,7 @@ func (c *Client) followFiles(ctx context.Context, o *opening) {
 	var start headStart
 	for records := c.Watch(ctx); ctx.Err() == nil; {
 		began, changed, waiting := time.Now(), o.files.Changed(), map[string]miss{}
-		var missed []string
+		var missed map[string]bool
 		var err error
 		if start.due(o.device.Status(), began) {
 			missed, err = c.syncFiles(ctx, o, true, func(hash string) bool {
@@ -171,8 +184,10 @@ func (c *Client) followFiles(ctx context.Context, o *opening) {
 				waiting[hash] = m
 				return true
 			})
-			for _, hash := range missed {
-				waiting[hash] = miss{cmp.Or(misses[hash].first, began), time.Now()}
+			for hash := range missed {
+				if _, skipped := waiting[hash]; !skipped {
+					waiting[hash] = miss{cmp.Or(misses[hash].first, began), time.Now()}
+				}
 			}
 			misses = waiting
 		} else {
@@ -189,7 +204,11 @@ func (c *Client) followFiles(ctx context.Context, o *opening) {
 		}
 		var retry <-chan time.Time
 		if len(misses) > 0 {
-			retry = time.After(firstRetry)
+			soonest := longestRetry
+			for _, m := range misses {
+				soonest = min(soonest, time.Until(retryAt(m)))
+			}
+			retry = time.After(soonest)
 		}
 		select {
 		case <-time.After(rest):

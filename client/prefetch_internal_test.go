@@ -1,6 +1,10 @@
 package client
 
 import (
+	"fmt"
+	"math"
+	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -26,6 +30,58 @@ func TestRecordsGetOnlyAHeadStartOnFiles(t *testing.T) {
 		}
 		if seconds != c.seconds {
 			t.Errorf("%s: files wait for %d s, not %d", name, seconds, c.seconds)
+		}
+	}
+}
+
+// The files are too large for the policy, so no server is needed. Looking at a record allocates, which counts the work.
+func TestSyncOfFilesCostsWhatHasChanged(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	photo := func(id, number int) Edit {
+		return Put(Ref{"north", "pole", fmt.Sprint(id)}, Fields{"photo": File{Hash: fmt.Sprintf("%064x", number), Size: 100}})
+	}
+	work := func(records int) map[string]uint64 {
+		c, err := Open(filepath.Join(t.TempDir(), "tablet.db"), Config{})
+		check(err)
+		defer c.Close()
+		check(c.SetPrefetch(Prefetch{Need{Region: "north", Type: "pole"}, 1}))
+		var edits []Edit
+		for i := range records {
+			edits = append(edits, photo(i, i))
+		}
+		check(c.Apply(edits...))
+		round := func() uint64 {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			_, err := c.syncFiles(t.Context(), c.current.Load(), false, func(string) bool { return false })
+			runtime.ReadMemStats(&after)
+			check(err)
+			return after.Mallocs - before.Mallocs
+		}
+		round()
+		costs := map[string]uint64{}
+		for name, change := range map[string]func(i int) error{
+			"nothing new": func(int) error { return nil },
+			"a new photo": func(i int) error { return c.Apply(photo(0, records+i)) },
+		} {
+			costs[name] = math.MaxUint64
+			for i := range 5 { // the least, since other goroutines allocate too
+				check(change(i))
+				costs[name] = min(costs[name], round())
+			}
+		}
+		return costs
+	}
+	const many = 1000
+	few := work(1)
+	for name, cost := range work(many) {
+		if cost > few[name]+many/2 {
+			t.Errorf("%s: %d allocations with one record, and %d with %d", name, few[name], cost, many)
 		}
 	}
 }

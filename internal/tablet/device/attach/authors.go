@@ -50,7 +50,7 @@ func (c *Cache) Owe(hash, author string) error {
 func (c *Cache) Acknowledged(hash string) (sent bool, err error) {
 	sent = true
 	err = c.transact(ifAny, func(d *db) {
-		sent = d.number("SELECT 1 FROM uploads WHERE hash = ? AND acknowledged_ms IS NULL", hash) == 0
+		sent = d.number("SELECT 1 FROM uploads WHERE hash = ? AND +acknowledged_ms IS NULL", hash) == 0
 	})
 	return sent, err
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -55,12 +56,19 @@ type Cache struct {
 	config Config
 	file   dbfile.File
 	flow   flow
+	// revision grows when a file leaves the cache or the link changes, after which a prefetch has to look at every wanted file again.
+	revision atomic.Int64
 
-	mu      sync.Mutex
-	conn    *sqlite3.Conn // nil until it is first needed
-	closed  bool
-	pinned  map[int64]int        // by file: its readers and downloads, which eviction spares
-	renewed map[string]time.Time // by user
+	mu         sync.Mutex
+	conn       *sqlite3.Conn // nil until it is first needed
+	statements map[string]*sqlite3.Stmt
+	closed     bool
+	held       int64 // the bytes of all files, if counted
+	counted    bool
+	pinned     map[int64]int        // by file: its readers and downloads, which eviction spares
+	renewed    map[string]time.Time // by user
+	// goneBefore has, by user, a time such that the cache holds none of their files that were acknowledged before it.
+	goneBefore map[string]int64
 }
 
 // New returns the cache of the store at storePath, which the caller must have locked.
@@ -69,7 +77,7 @@ func New(storePath string, config Config) *Cache {
 	if config.Store.Space == nil {
 		config.Store.Space = dbfile.Space
 	}
-	c := &Cache{config: config, file: describeFile(storePath, config.Store), pinned: map[int64]int{}, renewed: map[string]time.Time{}}
+	c := &Cache{config: config, file: describeFile(storePath, config.Store), pinned: map[int64]int{}, renewed: map[string]time.Time{}, goneBefore: map[string]int64{}}
 	c.flow.init()
 	return c
 }
@@ -84,7 +92,8 @@ func (c *Cache) Close() error {
 
 func (c *Cache) disconnect() error {
 	conn := c.conn
-	c.conn = nil
+	c.conn, c.statements, c.counted = nil, nil, false
+	c.revision.Add(1) // a repair may lose files
 	return dbfile.Disconnect(conn)
 }
 
@@ -133,6 +142,7 @@ func (c *Cache) appendChunk(id, start int64, data []byte, keep reserve) error {
 			d.err = cmp.Or(d.err, ErrNotHeld)
 		}
 		d.exec("INSERT INTO chunks VALUES (?, ?, ?)", id, start, data)
+		c.held += int64(len(data))
 	})
 }
 
@@ -216,7 +226,7 @@ func (c *Cache) delete(id int64) error {
 			d.exec("DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks WHERE file = ? ORDER BY start DESC LIMIT ?)", id, chunks)
 			more = d.conn.Changes() > 0
 			if !more {
-				d.exec("DELETE FROM files WHERE id = ?", id)
+				c.held -= d.number("DELETE FROM files WHERE id = ? RETURNING held", id)
 			}
 		})
 		if err != nil {
@@ -226,7 +236,8 @@ func (c *Cache) delete(id int64) error {
 	return nil
 }
 
-const unacknowledged = "EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash AND acknowledged_ms IS NULL)"
+// A plus before a column keeps SQLite, which has no statistics here, from choosing that column's index.
+const unacknowledged = "EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash AND +acknowledged_ms IS NULL)"
 
 // Evict deletes a file, unless it is in use or has yet to be acknowledged.
 func (c *Cache) Evict(hash string) error {
@@ -249,6 +260,7 @@ func (c *Cache) remove(hash string, may func(d *db, id int64) bool) error {
 	err := c.transact(ifAny, func(d *db) {
 		if e := d.entry(hash); may(d, e.id) {
 			id = e.id
+			c.revision.Add(1)
 			d.exec("UPDATE files SET hash = NULL WHERE id = ?", id)
 		}
 	})
@@ -259,81 +271,7 @@ func (c *Cache) remove(hash string, may func(d *db, id int64) bool) error {
 	return c.delete(id)
 }
 
-// makeRoom evicts the files that were used longest ago, until so many more bytes fit in the limit and on the disk. It spares those in keep, and the device's own
-// that a problem or an unsaved edit names. It takes last those that a restored cluster might ask for.
-// If the bytes could not fit whatever it did, it evicts only down to the limit.
-func (c *Cache) makeRoom(size int64, keep map[string]bool) (fits bool, err error) {
-	return c.evictFor(size, forDownloads, keep)
-}
-
-func (c *Cache) evictFor(size int64, free reserve, keep map[string]bool) (fits bool, err error) {
-	var victims []transfer.File
-	var excess, overLimit, spare int64
-	if size > 0 {
-		c.mu.Lock()
-		excess = c.lacking(size, free)
-		c.mu.Unlock()
-	}
-	err = c.transact(ifAny, func(d *db) {
-		overLimit = d.number("SELECT sum(held) FROM files") - c.config.Limit
-		excess = max(excess, overLimit+size)
-	})
-	if err != nil || excess <= 0 {
-		return size <= c.config.Limit, err
-	}
-	unsaved, err := c.named()
-	if err != nil {
-		return false, err
-	}
-	var retained []transfer.File
-	err = c.transact(ifAny, func(d *db) {
-		d.each(`SELECT id, hash, held, `+ownFile+` FROM files WHERE hash IS NOT NULL AND NOT `+unacknowledged+`
-			ORDER BY EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash AND acknowledged_ms > ?), used`, func(s *sqlite3.Stmt) {
-			file, own := transfer.File{Hash: s.ColumnText(1), Size: s.ColumnInt64(2)}, s.ColumnBool(3)
-			needed, named := unsaved[file.Hash]
-			switch {
-			case c.pinned[s.ColumnInt64(0)] > 0 || keep[file.Hash] || own && needed:
-			case own && named:
-				retained, spare = append(retained, file), spare+file.Size
-			default:
-				victims, spare = append(victims, file), spare+file.Size
-			}
-		}, c.retainedSince())
-	})
-	victims = append(victims, retained...)
-	fits = excess <= spare && size <= c.config.Limit
-	if !fits {
-		excess = overLimit
-	}
-	for ; err == nil && excess > 0 && len(victims) > 0; victims = victims[1:] {
-		err, excess = c.Evict(victims[0].Hash), excess-victims[0].Size
-	}
-	return fits, err
-}
-
 func (c *Cache) retainedSince() int64 { return time.Now().Add(-c.config.Retain).UnixMilli() }
-
-// Evictable lists the files that the device need not keep for the cluster's sake, each with the record that was last known to name it.
-func (c *Cache) Evictable() (files []transfer.Source, err error) {
-	err = c.transact(ifAny, func(d *db) {
-		d.exec("DELETE FROM uploads WHERE acknowledged_ms < ? AND NOT EXISTS (SELECT 1 FROM files WHERE hash = uploads.hash)",
-			time.Now().Add(-rememberUploads).UnixMilli())
-		d.each(`SELECT hash, region, type, record FROM files WHERE hash IS NOT NULL
-			AND NOT EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash AND (acknowledged_ms IS NULL OR acknowledged_ms > ?))`, func(s *sqlite3.Stmt) {
-			files = append(files, transfer.Source{Hash: s.ColumnText(0), Table: record.Table{Region: s.ColumnText(1), Type: s.ColumnText(2)}, ID: s.ColumnText(3)})
-		}, c.retainedSince())
-	})
-	return files, err
-}
-
-const rememberUploads = 365 * 24 * time.Hour
-
-// NamedBy notes a record that names a file.
-func (c *Cache) NamedBy(source transfer.Source) error {
-	return c.transact(ifAny, func(d *db) {
-		d.exec("UPDATE files SET region = ?, type = ?, record = ? WHERE hash = ?", source.Table.Region, source.Table.Type, source.ID, source.Hash)
-	})
-}
 
 // Scrub empties the database's log, which may hold the bytes of files that have been deleted.
 func (c *Cache) Scrub() error {

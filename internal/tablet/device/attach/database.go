@@ -26,25 +26,42 @@ const (
 		CREATE TABLE uploads (hash TEXT NOT NULL, author TEXT NOT NULL, acknowledged_ms INTEGER, epoch INTEGER, PRIMARY KEY (hash, author));
 		CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT NOT NULL);
 		PRAGMA user_version = 1; COMMIT`
+	// Indexes change no answer, so they are no part of the format.
+	indexes = `CREATE INDEX IF NOT EXISTS files_by_use ON files (used);
+		CREATE INDEX IF NOT EXISTS files_by_record ON files (record);
+		CREATE INDEX IF NOT EXISTS uploads_by_time ON uploads (acknowledged_ms);
+		CREATE INDEX IF NOT EXISTS uploads_by_epoch ON uploads (epoch)`
 	pragmas = `PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA journal_size_limit = 8388608`
 )
 
 // db is the connection, for the length of one transaction. After its first failure it does nothing, so callers check once.
 type db struct {
-	conn *sqlite3.Conn
-	err  error
+	conn       *sqlite3.Conn
+	statements map[string]*sqlite3.Stmt
+	err        error
 }
 
 // each runs a statement, and calls visit, if that is set, for each row.
 func (d *db) each(query string, visit func(*sqlite3.Stmt), args ...any) {
+	d.while(query, func(s *sqlite3.Stmt) bool {
+		if visit != nil {
+			visit(s)
+		}
+		return true
+	}, args...)
+}
+
+// while runs a statement until visit returns false.
+func (d *db) while(query string, visit func(*sqlite3.Stmt) bool, args ...any) {
+	stmt := d.statements[query]
+	if stmt == nil && d.err == nil {
+		stmt, _, d.err = d.conn.Prepare(query)
+	}
 	if d.err != nil {
 		return
 	}
-	stmt, _, err := d.conn.Prepare(query)
-	d.err = err
-	if err != nil {
-		return
-	}
+	d.statements[query] = stmt
+	var err error
 	for i, arg := range args {
 		switch v := arg.(type) {
 		case string:
@@ -56,12 +73,9 @@ func (d *db) each(query string, visit func(*sqlite3.Stmt), args ...any) {
 		}
 		d.err = cmp.Or(d.err, err)
 	}
-	for d.err == nil && stmt.Step() {
-		if visit != nil {
-			visit(stmt)
-		}
+	for d.err == nil && stmt.Step() && visit(stmt) {
 	}
-	d.err = cmp.Or(d.err, stmt.Err(), stmt.Close())
+	d.err = cmp.Or(d.err, stmt.Err(), stmt.Reset(), stmt.ClearBindings())
 }
 
 func (d *db) exec(query string, args ...any) { d.each(query, nil, args...) }
@@ -104,15 +118,16 @@ func (c *Cache) transactLocked(mode mode, work func(*db)) error {
 
 func (c *Cache) run(mode mode, work func(*db)) (err error) {
 	defer dbfile.Catch(&err)
-	d := &db{conn: c.conn}
+	d := &db{conn: c.conn, statements: c.statements}
 	if mode == durable {
-		d.exec("PRAGMA synchronous = FULL")
+		d.err = c.conn.Exec("PRAGMA synchronous = FULL")                  // it acts as it is prepared, so it cannot be kept
 		defer func() { _ = c.conn.Exec("PRAGMA synchronous = NORMAL") }() // staying at FULL only costs time
 	}
 	d.exec("BEGIN")
 	work(d)
 	committing := d.err == nil
 	d.exec("COMMIT")
+	c.counted = c.counted && d.err == nil
 	if d.err != nil && !c.conn.GetAutocommit() {
 		_ = c.conn.Exec("ROLLBACK") // the first failure is the one to report
 	}
@@ -173,7 +188,8 @@ func (c *Cache) openFile() (err error) {
 	if err != nil {
 		return err
 	}
-	d := &db{conn: c.conn}
+	c.statements = map[string]*sqlite3.Stmt{}
+	d := &db{conn: c.conn, statements: c.statements}
 	if d.number("PRAGMA user_version") == 0 && d.err == nil {
 		d.err = cmp.Or(c.file.Tune(c.conn), c.conn.Exec(schema))
 	}
@@ -195,6 +211,11 @@ func (c *Cache) openFile() (err error) {
 		d.exec("DELETE FROM chunks WHERE file IN (SELECT id FROM files WHERE hash IS NULL)")
 		d.exec("DELETE FROM files WHERE hash IS NULL")
 	})
+	if err == nil && c.lacking(0, forOwn) <= 0 {
+		if err = c.run(lazy, func(d *db) { d.err = cmp.Or(d.err, c.conn.Exec(indexes)) }); dbfile.IsFull(err) {
+			err = nil // files must still be sent, and the next opening tries again
+		}
+	}
 	c.file.KeepSchema(c.conn, "")
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -14,12 +13,7 @@ import (
 // commitEvery bounds what a killed app has to download again.
 const commitEvery = 500 * time.Millisecond
 
-var (
-	errWrongHash = wire.Refuse(wire.CodeWrongHash, "the bytes that the server sent do not have the file's hash")
-	errUnwanted  = errors.New("the file is too large to prefetch")
-	// ErrUploadsWait ends a live prefetch when there is something new to send.
-	ErrUploadsWait = errors.New("uploads go first")
-)
+var errWrongHash = wire.Refuse(wire.CodeWrongHash, "the bytes that the server sent do not have the file's hash")
 
 // Fetch downloads what the device lacks of a file, whatever the link and the cache's limit, and opens it.
 func (s *Session) Fetch(ctx context.Context, source transfer.Source) (*Reader, error) {
@@ -30,70 +24,6 @@ func (s *Session) Fetch(ctx context.Context, source transfer.Source) (*Reader, e
 		_, err := s.cache.makeRoom(missing, nil)
 		return err
 	})
-}
-
-// Wanted is a file that a policy asks for.
-type Wanted struct {
-	transfer.Source
-	Size    int64 // as the reference says
-	MaxSize int64
-}
-
-// Prefetch downloads the files that the link allows, and that fit in the cache beside the others of them. It passes over the
-// device's own, and returns those that could not be had for now.
-// A live one is repeated by its caller, so it waits for no file that is unavailable, and stops for uploads.
-func (s *Session) Prefetch(ctx context.Context, wanted []Wanted, live bool, skip func(hash string) bool) (missed []string, err error) {
-	c, keep := s.cache, map[string]bool{}
-	for _, w := range wanted {
-		keep[w.Hash] = true
-	}
-	preempted := func() bool { return live && s.uploadsWait() }
-	for i := 0; i < len(wanted); i++ {
-		w := wanted[i]
-		var e entry
-		var own bool
-		if err := c.transact(lazy, func(d *db) {
-			e, own = d.entry(w.Hash), d.number("SELECT count(*) FROM uploads WHERE hash = ?", w.Hash) > 0
-		}); err != nil {
-			return missed, err
-		}
-		admit := func(size, missing int64) error {
-			if size > w.MaxSize || c.deferred(size) {
-				return errUnwanted
-			}
-			if fits, err := c.makeRoom(missing, keep); !fits {
-				return cmp.Or(err, errUnwanted)
-			}
-			return nil
-		}
-		size := max(w.Size, e.size)
-		if e.whole || own || skip(w.Hash) || admit(size, size-e.held) != nil {
-			continue
-		}
-		if preempted() {
-			return missed, ErrUploadsWait
-		}
-		err := s.takeTurn(ctx, w.Hash, func() bool { return live || i+1 < len(wanted) }, func(ctx context.Context) error {
-			return c.background(ctx, size, preempted, func(ctx context.Context) error {
-				content, err := s.fetch(ctx, w.Source, admit)
-				if err == nil {
-					content.release()
-				}
-				return err
-			})
-		})
-		switch {
-		case errors.Is(err, errInterrupted):
-			i--
-		case errors.Is(err, errGaveWay) && !live:
-			wanted = append(slices.Clip(wanted), w)
-		case aboutTheFile(err) || errors.Is(err, errUnwanted) || errors.Is(err, errGaveWay):
-			missed = append(missed, w.Hash)
-		case err != nil:
-			return missed, err
-		}
-	}
-	return missed, nil
 }
 
 // fetch calls admit once it has learnt the file's true size.
@@ -120,6 +50,9 @@ func (s *Session) download(ctx context.Context, source transfer.Source, admit fu
 			source.Hash, source.Table.Region, source.Table.Type, source.ID)
 		w.entry = d.entry(source.Hash)
 		c.pinned[w.id]++
+		if d.number("SELECT 1 FROM uploads WHERE hash = ?", source.Hash) == 1 {
+			clear(c.goneBefore)
+		}
 	})
 	if w.id != 0 {
 		defer c.unpin(w.id)

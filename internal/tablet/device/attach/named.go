@@ -22,7 +22,8 @@ func (c *Cache) named() (map[string]bool, error) {
 const (
 	ownFile = "EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash)"
 	// oweAgain takes the user. With an epoch, an upload first asks how much the cluster has.
-	oweAgain = "UPDATE uploads SET acknowledged_ms = NULL WHERE author IN (?, '') AND hash IN (SELECT hash FROM files WHERE whole)"
+	oweAgain  = "UPDATE uploads SET acknowledged_ms = NULL WHERE author IN (?, '') AND " + heldWhole
+	heldWhole = "EXISTS (SELECT 1 FROM files WHERE hash = uploads.hash AND whole)"
 )
 
 // Renew has a user's files shown to the cluster again, however long ago they were acknowledged: all of them after a restore,
@@ -32,9 +33,16 @@ func (c *Cache) Renew(user string) error {
 	epoch := int64(c.config.Epoch())
 	err := c.transact(ifAny, func(d *db) {
 		d.exec(oweAgain+" AND epoch BETWEEN 1 AND ?", user, epoch-1)
-		d.each("SELECT hash FROM uploads JOIN files USING (hash) WHERE author IN (?, '') AND acknowledged_ms <= ?", func(s *sqlite3.Stmt) {
+		if time.Since(c.renewed[user]) < renewEvery {
+			return
+		}
+		until := c.retainedSince()
+		d.each("SELECT hash FROM uploads CROSS JOIN files USING (hash) WHERE author IN (?, '') AND acknowledged_ms BETWEEN ? AND ?", func(s *sqlite3.Stmt) {
 			old = append(old, s.ColumnText(0))
-		}, user, c.retainedSince())
+		}, user, c.goneBefore[user], until)
+		if len(old) == 0 && d.err == nil {
+			c.goneBefore[user] = min(until, time.Now().UnixMilli())
+		}
 	})
 	if len(old) == 0 || err != nil || !c.mayRenew(user) {
 		return err
@@ -52,11 +60,13 @@ func (c *Cache) Renew(user string) error {
 	})
 }
 
-// mayRenew says yes once an hour, so that a short retention does not keep a live device busy.
+// renewEvery keeps a short retention from keeping a live device busy.
+const renewEvery = time.Hour
+
 func (c *Cache) mayRenew(user string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.renewed[user]) < time.Hour {
+	if time.Since(c.renewed[user]) < renewEvery {
 		return false
 	}
 	c.renewed[user] = time.Now()
@@ -73,15 +83,15 @@ func (c *Cache) OweAgain(hash, author string) error {
 	return c.transact(durable, func(d *db) { d.exec(oweAgain+" AND hash = ?", author, hash) })
 }
 
-// SpareNamed takes out of hashes the device's own files that an edit or a problem names.
-func (c *Cache) SpareNamed(hashes map[string]bool) error {
+// Spare takes out of hashes the files that are open, and the device's own that an edit or a problem names.
+func (c *Cache) Spare(hashes map[string]bool) error {
 	named, err := c.named()
 	if err != nil {
 		return err
 	}
 	return c.transact(ifAny, func(d *db) {
-		for hash := range named {
-			if hashes[hash] && d.number("SELECT "+ownFile+" FROM files WHERE hash = ?", hash) == 1 {
+		for hash := range hashes {
+			if _, isNamed := named[hash]; c.pinned[d.entry(hash).id] > 0 || isNamed && d.number("SELECT "+ownFile+" FROM files WHERE hash = ?", hash) == 1 {
 				delete(hashes, hash)
 			}
 		}

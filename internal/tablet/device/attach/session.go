@@ -84,9 +84,8 @@ func (c *Cache) due() (due []owed, err error) {
 	epoch := int64(c.config.Epoch())
 	err = c.transact(ifAny, func(d *db) {
 		d.exec("UPDATE uploads SET epoch = ? WHERE epoch = 0", epoch)
-		d.exec(`UPDATE uploads SET acknowledged_ms = NULL WHERE epoch < ? AND acknowledged_ms > ?
-			AND hash IN (SELECT hash FROM files WHERE whole)`, epoch, c.retainedSince())
-		d.each("SELECT hash, size, author FROM uploads JOIN files USING (hash) WHERE acknowledged_ms IS NULL ORDER BY size, id", func(s *sqlite3.Stmt) {
+		d.exec("UPDATE uploads SET acknowledged_ms = NULL WHERE epoch < ? AND +acknowledged_ms > ? AND "+heldWhole, epoch, c.retainedSince())
+		d.each("SELECT hash, size, author FROM uploads CROSS JOIN files USING (hash) WHERE acknowledged_ms IS NULL ORDER BY size, id", func(s *sqlite3.Stmt) {
 			due = append(due, owed{transfer.File{Hash: s.ColumnText(0), Size: s.ColumnInt64(1)}, s.ColumnText(2)})
 		})
 	})

@@ -162,6 +162,7 @@ type draft struct {
 	record.Record
 	rowid   int64 // 0 if the copy has no such record
 	key     record.Key
+	body    record.Body    // as the copy has it, if that names files
 	patches record.Patches // still to be applied
 }
 
@@ -200,6 +201,9 @@ func (a *applier) read(keys record.Range, id string) *draft {
 	d := new(draft)
 	for r := range a.rows("SELECT rowid, key, body, tangled FROM stored INDEXED BY stored_by_id WHERE "+inRange+" AND id = ? AND layer = 0", a.table, keys, id) {
 		*d = draft{Record: record.Record{Key: r.key(1), Body: r.body(2)}, rowid: r.ColumnInt64(0), key: r.key(1)}
+		if record.MayNameFiles(d.Body) {
+			d.body = r.body(2)
+		}
 		if r.ColumnBool(3) {
 			a.dirty[id] = true
 		}
@@ -210,9 +214,12 @@ func (a *applier) read(keys record.Range, id string) *draft {
 // save writes the drafts and forgets them.
 func (a *applier) save(keys record.Range, drafts map[string]*draft) error {
 	defer clear(drafts)
-	for _, d := range drafts {
+	for id, d := range drafts {
 		a.touch(a.table)
 		d.Body = d.patches.Apply(d.Body, nil)
+		if d.body != nil && d.Key != d.key || !sameFiles(d.body, d.Body) {
+			a.noteFiles(device.RecordName{Table: a.table, ID: id})
+		}
 		if d.rowid != 0 && d.Key == d.key {
 			a.exec("UPDATE stored SET body = ? WHERE rowid = ?", d.Body, d.rowid)
 			continue
@@ -234,6 +241,7 @@ func (a *applier) save(keys record.Range, drafts map[string]*draft) error {
 
 func (a *applier) clear(keys record.Range) {
 	maps.Copy(a.dirty, a.tangled(a.table, keys))
+	a.noteFilesIn(a.table, keys)
 	a.exec("DELETE FROM stored WHERE "+inRange+" AND layer = 0", a.table, keys)
 	if a.conn.Changes() > 0 {
 		a.touch(a.table)

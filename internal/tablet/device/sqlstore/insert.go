@@ -10,6 +10,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/tablet/device"
 )
 
 // rowsAtOnce is how many records one statement inserts. Within a statement SQLite keeps its place in each index.
@@ -103,6 +104,9 @@ func (a *applier) insert(keys record.Range, records []record.Record) error {
 			}
 			if a.filling.note(a.table, id) && a.number(known, a.table, id) == 1 {
 				a.dirty[id] = true
+			}
+			if record.MayNameFiles(r.Body) {
+				a.noteFiles(device.RecordName{Table: a.table, ID: id})
 			}
 			args = append(args, id, r.Key, r.Body)
 		}

@@ -13,6 +13,7 @@ func (t *tx) migrate(version int64) {
 	if version < 3 {
 		t.script(copyOfFormat3)
 	}
+	t.script(filesIndex)
 	switch version {
 	case 1:
 		t.migrateFormat1() // it makes the queue's tables anew

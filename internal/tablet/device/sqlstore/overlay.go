@@ -271,6 +271,7 @@ func (t *tx) heldWithoutRow(e *editRow) bool {
 func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, layer int) {
 	t.touch(name.Table)
 	t.filling.note(name.Table, name.ID)
+	t.noteShownFiles(name, copies, shown, layer)
 	t.exec("DELETE FROM stored WHERE "+ofRecord+" AND layer > 0", name)
 	for i, c := range copies {
 		t.exec("UPDATE stored SET shown = ?1, tangled = ?2 WHERE rowid = ?3 AND (shown, tangled) != (?1, ?2)",

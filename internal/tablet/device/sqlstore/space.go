@@ -110,6 +110,9 @@ func (s *Store) deleteInBatches(table, size, where string, args ...any) (err err
 				}
 			}
 			for _, rowid := range rowids {
+				if table == "stored" {
+					t.noteFilesOf("WHERE rowid = ?", rowid)
+				}
 				t.exec("DELETE FROM "+table+" WHERE rowid = ?", rowid)
 			}
 		})

@@ -145,6 +145,7 @@ func (s *Store) SaveNeeds(needs []device.Need) error {
 				before, was := s.needs[table]
 				if after, is := t.overlayState.needs[table]; was != is || !slices.Equal(before.Ranges, after.Ranges) {
 					t.touch(table)
+					t.noteFilesIn(table, record.Range{})
 					t.refresh(table, t.tangled(table, record.Range{}))
 				}
 			}

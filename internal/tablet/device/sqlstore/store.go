@@ -73,17 +73,18 @@ type Store struct {
 	staging sync.Mutex // taken before mu
 	buffer  *buffer
 
-	mu         sync.Mutex
-	inherited  int64 // the last edit that another copy of the store may have
-	user       string
-	awaited    int64          // the first edit whose author the app has been asked for; 0 if no answer is due
-	erasing    bool           // it is about to be erased
-	learned    device.Cluster // as it was by then
-	adopted    bool           // edits have got their author since the engine last asked
-	conn       *sqlite3.Conn
-	statements map[string]*sqlite3.Stmt
-	syncing    bool
-	filling    *filling
+	mu          sync.Mutex
+	inherited   int64 // the last edit that another copy of the store may have
+	user        string
+	awaited     int64          // the first edit whose author the app has been asked for; 0 if no answer is due
+	erasing     bool           // it is about to be erased
+	learned     device.Cluster // as it was by then
+	adopted     bool           // edits have got their author since the engine last asked
+	conn        *sqlite3.Conn
+	statements  map[string]*sqlite3.Stmt
+	syncing     bool
+	filling     *filling
+	fileChanges fileChanges
 	// openBases has the base that a record's next edit shares with its last, while its overlay has not been worked out again.
 	openBases map[device.RecordName]int64
 	committed func() // brings the fields below up to date, if the open transaction commits
