@@ -56,32 +56,49 @@ func (c *Client) Prefetches() (policies []Prefetch, err error) {
 // prefetched is where the last prefetch that ended has left off.
 type prefetched struct {
 	attach.Prefetched
-	policies []Prefetch
-	records  sqlstore.FileMark
+	basis prefetchBasis
+}
+
+// prefetchBasis is what decides which files are wanted.
+type prefetchBasis struct {
+	Policies []Prefetch
+	Records  sqlstore.FileMark
+}
+
+func (o *opening) lastPrefetch() *prefetched {
+	if last := o.prefetched.Load(); last != nil {
+		return last
+	}
+	var basis prefetchBasis
+	if left, found := o.files.LoadPrefetched(&basis); found {
+		return &prefetched{left, basis}
+	}
+	return new(prefetched)
 }
 
 // prefetch looks only at the records that have changed since the last one, and at those whose files it missed, if that is enough.
 func (c *Client) prefetch(ctx context.Context, o *opening, session *attach.Session, live bool, skip func(hash string) bool) (missed []transfer.Source, err error) {
-	last, next := cmp.Or(o.prefetched.Load(), new(prefetched)), new(prefetched)
-	next.policies, err = c.Prefetches()
-	if err != nil || len(next.policies) == 0 {
+	next := new(prefetched)
+	next.basis.Policies, err = c.Prefetches()
+	if err != nil || len(next.basis.Policies) == 0 {
 		return nil, err
 	}
 	run := func(from *attach.Prefetched, records func(visit func(record.Table, record.Record)) error) error {
-		wanted, err := wantedFiles(next.policies, records)
+		wanted, err := wantedFiles(next.basis.Policies, records)
 		if err == nil {
 			next.Prefetched, err = session.Prefetch(ctx, from, wanted, live, skip)
 		}
 		return err
 	}
-	changed, now, known := o.store.FileChanges(last.records)
+	last := o.lastPrefetch()
+	changed, now, known := o.store.FileChanges(last.basis.Records)
 	tables := map[Table]bool{}
-	for _, p := range next.policies {
+	for _, p := range next.basis.Policies {
 		tables[Table{p.Region, p.Type}] = true
 	}
 	changed = slices.DeleteFunc(changed, func(name device.RecordName) bool { return !tables[Table(name.Table)] })
-	next.records, err = now, attach.ErrListAll
-	if known && slices.Equal(last.policies, next.policies) && (len(changed) == 0 || !last.Crowded()) {
+	next.basis.Records, err = now, attach.ErrListAll
+	if known && slices.Equal(last.basis.Policies, next.basis.Policies) && (len(changed) == 0 || !last.Crowded()) {
 		err = run(&last.Prefetched, func(visit func(record.Table, record.Record)) error {
 			return o.store.RecordsNamed(withRecordsOf(changed, last.Missed), visit)
 		})
@@ -91,6 +108,7 @@ func (c *Client) prefetch(ctx context.Context, o *opening, session *attach.Sessi
 	}
 	if err == nil {
 		o.prefetched.Store(next)
+		o.files.SavePrefetched(next.Prefetched, next.basis)
 	}
 	return next.Missed, err
 }

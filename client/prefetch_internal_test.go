@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -67,6 +68,7 @@ func TestSyncOfFilesCostsWhatHasChanged(t *testing.T) {
 		costs := map[string]uint64{}
 		for name, change := range map[string]func(i int) error{
 			"nothing new": func(int) error { return nil },
+			"a start":     func(int) error { return errors.Join(c.Suspend(), c.Resume()) },
 			"a new photo": func(i int) error { return c.Apply(photo(0, records+i)) },
 		} {
 			costs[name] = math.MaxUint64

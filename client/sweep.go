@@ -16,9 +16,9 @@ import (
 // A sweep deletes the files that no record on the device names any longer, so that they leave with their records.
 // The device's own stay while an edit or a problem names them. It looks only at what has changed since the last one that ended.
 type sweep struct {
-	records sqlstore.FileMark
-	files   attach.Swept
-	spared  []string // no record names them, but they had to stay
+	Records sqlstore.FileMark
+	Files   attach.Swept
+	Spared  []string // no record names them, but they had to stay
 }
 
 // beginSweep chooses the files to look at, and returns the rest of the work.
@@ -26,27 +26,32 @@ func (o *opening) beginSweep(ctx context.Context) (finish func() error, err erro
 	var last, next sweep
 	if ended := o.swept.Load(); ended != nil {
 		last = *ended
+	} else if !o.files.LoadNote(attach.SweepNote, &last) {
+		last = sweep{}
 	}
-	changed, now, known := o.store.FileChanges(last.records)
+	changed, now, known := o.store.FileChanges(last.Records)
 	if !known {
 		last = sweep{}
 	}
-	held, files, err := o.files.Evictable(last.files, changed)
+	held, files, err := o.files.Evictable(last.Files, changed)
 	if err != nil {
 		return nil, err
 	}
-	next.records, next.files = now, files
-	spared, err := o.files.StillEvictable(last.spared)
+	next.Records, next.Files = now, files
+	spared, err := o.files.StillEvictable(last.Spared)
 	return func() error {
 		strays, err := o.notNamedBy(held)
 		for _, hash := range spared {
 			strays[hash] = true
 		}
 		if err == nil && len(strays) > 0 {
-			next.spared, err = o.dropUnnamed(ctx, strays)
+			next.Spared, err = o.dropUnnamed(ctx, strays)
 		}
 		if err == nil {
 			o.swept.Store(&next)
+			if len(held) > 0 || next.Records != last.Records || len(next.Spared) != len(last.Spared) || next.Files.LastFile != last.Files.LastFile {
+				o.files.SaveNote(attach.SweepNote, next)
+			}
 		}
 		return err
 	}, err

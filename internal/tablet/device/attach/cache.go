@@ -56,7 +56,7 @@ type Cache struct {
 	config Config
 	file   dbfile.File
 	flow   flow
-	// revision grows when a file leaves the cache or the link changes, after which a prefetch has to look at every wanted file again.
+	// revision grows when a file leaves the cache, after which a prefetch has to look at every wanted file again.
 	revision atomic.Int64
 
 	mu         sync.Mutex
@@ -260,7 +260,7 @@ func (c *Cache) remove(hash string, may func(d *db, id int64) bool) error {
 	err := c.transact(ifAny, func(d *db) {
 		if e := d.entry(hash); may(d, e.id) {
 			id = e.id
-			c.revision.Add(1)
+			c.revise(d)
 			d.exec("UPDATE files SET hash = NULL WHERE id = ?", id)
 		}
 	})

@@ -46,15 +46,7 @@ func (c *Cache) Changed() <-chan struct{} {
 func (c *Cache) Wake() { c.flow.update(func() {}) }
 
 // SetMetered says whether the link is one that large files are kept off.
-func (c *Cache) SetMetered(metered bool) {
-	c.flow.update(func() {
-		lifted := c.flow.metered && !metered
-		c.flow.metered = metered
-		if lifted {
-			c.revision.Add(1)
-		}
-	})
-}
+func (c *Cache) SetMetered(metered bool) { c.flow.update(func() { c.flow.metered = metered }) }
 
 // LinkUp ends a transfer's wait for the network.
 func (c *Cache) LinkUp() {

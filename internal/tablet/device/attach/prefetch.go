@@ -29,24 +29,57 @@ type Wanted struct {
 type Prefetched struct {
 	Missed []transfer.Source // could not be had for now, or were skipped
 
-	revision  int64           // the cache's, as the prefetch began
-	crowded   bool            // a file was left out for lack of room; the fields below count only then
-	smallest  int64           // of those
-	keep      map[string]bool // all wanted files
-	keptBytes int64           // what the cache holds of them, at least
+	leftOut
+	revision int64           // the cache's, as the prefetch began
+	keep     map[string]bool // all wanted files, if one was left out for lack of room. A start forgets them
+}
+
+// leftOut describes the files that a prefetch has passed over. Each size is that of the smallest, or 0.
+type leftOut struct {
+	Deferred, OverLimit, NoRoom int64
+	KeptBytes                   int64 // what the cache holds of wanted files, at least
+}
+
+func noteSmallest(smallest *int64, size int64) {
+	*smallest = max(min(cmp.Or(*smallest, size), size), 1)
 }
 
 // stands reports whether what a prefetch has fetched is still there, and what it has passed over still cannot be fetched.
 func (c *Cache) stands(last *Prefetched) (bool, error) {
-	if current := last.revision == c.revision.Load(); !current || !last.crowded {
-		return current, nil
+	switch {
+	case last.revision != c.revision.Load(), last.Deferred > 0 && !c.deferred(last.Deferred), last.OverLimit > 0 && last.OverLimit <= c.config.Limit:
+		return false, nil
+	case !last.Crowded():
+		return true, nil
 	}
-	excess, overLimit, err := c.excess(last.smallest, forDownloads)
-	if others := c.config.Limit + overLimit - last.keptBytes; err != nil || excess > others {
+	excess, overLimit, err := c.excess(last.NoRoom, forDownloads)
+	if others := c.config.Limit + overLimit - last.KeptBytes; err != nil || excess > others {
 		return true, err
 	}
 	_, spare, err := c.victims(excess, last.keep)
 	return spare < excess, err
+}
+
+type savedPrefetch struct {
+	leftOut
+	Caller any
+}
+
+// SavePrefetched keeps what a prefetch has left for the next start, with a value of the caller's.
+func (c *Cache) SavePrefetched(p Prefetched, caller any) {
+	c.saveNoteIf(prefetchNote, savedPrefetch{p.leftOut, caller}, func() bool { return p.revision == c.revision.Load() })
+}
+
+// LoadPrefetched returns what SavePrefetched has kept, if that still counts. Every file whose download has begun and not ended counts as missed.
+func (c *Cache) LoadPrefetched(caller any) (p Prefetched, found bool) {
+	p.revision = c.revision.Load()
+	saved := savedPrefetch{Caller: caller}
+	if !c.LoadNote(prefetchNote, &saved) {
+		return p, false
+	}
+	p.leftOut = saved.leftOut
+	err := c.transact(ifAny, func(d *db) { p.Missed = d.sources("whole = 0") })
+	return p, err == nil
 }
 
 // absent leaves out the files that are whole in the cache or the device's own. It also returns the bytes that it holds of all.
@@ -82,10 +115,16 @@ type prefetch struct {
 
 func (p *prefetch) admit(w Wanted, size, missing int64) error {
 	c := p.cache
-	if size > w.MaxSize || size > c.config.Limit || c.deferred(size) {
+	switch {
+	case size > w.MaxSize:
 		return errUnwanted
-	}
-	if p.partial {
+	case size > c.config.Limit:
+		noteSmallest(&p.OverLimit, size)
+		return errUnwanted
+	case c.deferred(size):
+		noteSmallest(&p.Deferred, size)
+		return errUnwanted
+	case p.partial:
 		excess, _, err := c.excess(missing, forDownloads)
 		if excess > 0 {
 			return cmp.Or(err, ErrListAll)
@@ -99,7 +138,7 @@ func (p *prefetch) admit(w Wanted, size, missing int64) error {
 		}
 		p.room = missing - short
 	}
-	p.crowded, p.smallest = true, min(p.smallest, missing)
+	noteSmallest(&p.NoRoom, missing)
 	return errUnwanted
 }
 
@@ -116,7 +155,7 @@ func (s *Session) Prefetch(ctx context.Context, last *Prefetched, wanted []Wante
 		p.Prefetched = *last
 		p.Missed = nil
 	} else {
-		p.Prefetched = Prefetched{revision: c.revision.Load(), smallest: math.MaxInt64, keep: map[string]bool{}}
+		p.Prefetched = Prefetched{revision: c.revision.Load(), keep: map[string]bool{}}
 		for _, w := range wanted {
 			p.keep[w.Hash] = true
 		}
@@ -125,18 +164,18 @@ func (s *Session) Prefetch(ctx context.Context, last *Prefetched, wanted []Wante
 	if err == nil {
 		err = s.prefetch(ctx, p, wanted, held, live, skip)
 	}
-	if !p.crowded {
+	if !p.Crowded() {
 		p.keep = nil
 	} else if !p.partial {
 		for _, bytes := range held {
-			p.keptBytes += bytes
+			p.KeptBytes += bytes
 		}
 	}
 	return p.Prefetched, err
 }
 
 // Crowded reports whether files were left out for lack of room. One that is no longer wanted may then give way to them.
-func (p *Prefetched) Crowded() bool { return p.crowded }
+func (p *Prefetched) Crowded() bool { return p.NoRoom > 0 }
 
 // prefetch keeps held up to date.
 func (s *Session) prefetch(ctx context.Context, p *prefetch, wanted []Wanted, held map[string]int64, live bool, skip func(hash string) bool) error {

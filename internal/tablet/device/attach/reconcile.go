@@ -14,6 +14,7 @@ import (
 // A file that only the device had stays due, so that a sync sends it or reports it.
 func (d *db) reconcile(lost []string) {
 	d.exec(dbfile.EndRepair)
+	d.exec("DELETE FROM settings WHERE name IN (?, ?)", SweepNote, prefetchNote)
 	// Bytes that have lost their row still have their hash.
 	var nameless []int64
 	d.each("SELECT DISTINCT file FROM chunks WHERE file NOT IN (SELECT id FROM files)", func(s *sqlite3.Stmt) { nameless = append(nameless, s.ColumnInt64(0)) })

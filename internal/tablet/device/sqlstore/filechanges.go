@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -23,20 +24,47 @@ const (
 )
 
 // A FileMark is a point in the sequence of notes. The zero mark is before all that are kept.
+// Only the last one outlives an opening. Each opening counts from a random number, so that no mark fits another history of the store.
 type FileMark uint64
 
+const fileMarkSetting = "file_mark"
+
 type fileChanges struct {
-	forgotten FileMark
-	names     []device.RecordName
+	inherited     FileMark // stands for opened
+	opened, first FileMark // the marks before this opening's notes, and before names
+	names         []device.RecordName
+}
+
+func (c *fileChanges) mark() FileMark {
+	if len(c.names) == 0 {
+		return c.inherited
+	}
+	return c.first + FileMark(len(c.names))
+}
+
+func (t *tx) loadFileMark() {
+	start := FileMark(rand.Uint64N(1<<62) + 1)
+	t.fileChanges = fileChanges{inherited: start, opened: start, first: start}
+	t.setting(fileMarkSetting, &t.fileChanges.inherited)
+	t.notedFiles = true
+}
+
+// saveFileMark ends a transaction. One that comes before loadFileMark, such as a repair, leaves the store without a mark.
+func (t *tx) saveFileMark() {
+	if t.fileChanges.opened == 0 {
+		t.exec("DELETE FROM settings WHERE name = ?", fileMarkSetting)
+	} else if t.notedFiles {
+		t.saveSetting(fileMarkSetting, t.fileChanges.mark())
+	}
 }
 
 func (t *tx) noteFiles(name device.RecordName) {
 	c := &t.fileChanges
 	if len(c.names) == 2*keptFileChanges {
-		c.forgotten, c.names = c.forgotten+keptFileChanges, slices.Delete(c.names, 0, keptFileChanges)
+		c.first, c.names = c.first+keptFileChanges, slices.Delete(c.names, 0, keptFileChanges)
 	}
 	name.ID = strings.Clone(name.ID) // it may be part of a whole chunk
-	c.names = append(c.names, name)
+	c.names, t.notedFiles = append(c.names, name), true
 }
 
 // noteFilesOf notes those of some rows that name files.
@@ -89,13 +117,15 @@ func (s *Store) FileChanges(since FileMark) (names []device.RecordName, now File
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := &s.fileChanges
-	first := c.forgotten + 1
-	now = first + FileMark(len(c.names))
-	if since < first || since > now {
+	now = c.mark()
+	if since == c.inherited {
+		since = c.opened
+	}
+	if since < c.first || since > c.first+FileMark(len(c.names)) {
 		return nil, now, false
 	}
 	seen := map[device.RecordName]bool{}
-	for _, name := range c.names[since-first:] {
+	for _, name := range c.names[since-c.first:] {
 		if !seen[name] {
 			seen[name], names = true, append(names, name)
 		}

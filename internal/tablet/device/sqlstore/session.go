@@ -19,6 +19,7 @@ func (s *Store) beginSession() error {
 		var last session
 		t.setting("session", &last)
 		t.setting("user", &t.user)
+		t.loadFileMark()
 		t.saveSetting("session", session{id})
 		s.inherited = t.lastEdit()
 		var unended []device.Unended

@@ -21,6 +21,7 @@ type tx struct {
 	err          error
 	overlayState overlayState          // the needs and groups as the transaction leaves them
 	changed      map[record.Table]bool // what the app can see of these has changed
+	notedFiles   bool
 }
 
 // overlayState is what the overlay must know of the engine's state.
@@ -104,6 +105,7 @@ func (t *tx) run(mode mode, work func(*tx)) (short bool, err error) {
 		work(t)
 	}
 	if mode != readOnly {
+		t.saveFileMark()
 		short = t.checkRoom(mode)
 	}
 	committing := t.err == nil && mode != readOnly
