@@ -62,6 +62,18 @@ func (s *Store) saveHealth() {
 	}
 }
 
+// restamp is called before the store writes, and its result afterwards. If the write has reached the file itself, that renews the stamp,
+// or else an app that is killed would take its own write for another's. The caller holds the store's mutex.
+func (s *Store) restamp() (written func()) {
+	before, err := os.Stat(s.file.Path)
+	return func() {
+		after, afterErr := os.Stat(s.file.Path)
+		if err == nil && afterErr == nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
+			s.saveHealth()
+		}
+	}
+}
+
 func (s *Store) noteDamage() {
 	s.health.once.Do(func() {
 		s.file.NoteDamage()

@@ -83,6 +83,7 @@ func (t *tx) checkRoom(mode mode) (short bool) {
 // If a query is still reading, later writes overwrite the log instead. The caller holds the mutex.
 func (s *Store) emptyLog() {
 	if s.conn != nil {
+		defer s.restamp()()
 		_ = s.explain(dbfile.EmptyLog(s.conn)) // that notes damage; after another failure, the next one tries again
 	}
 }

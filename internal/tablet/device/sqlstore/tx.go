@@ -56,6 +56,9 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 	}
 	t := &tx{Store: s, overlayState: overlayState{s.needs, func(table record.Table) device.Groups { return s.groups[table] }}}
 	user := s.user
+	if mode != readOnly {
+		defer s.restamp()() // a commit may end with a checkpoint
+	}
 	if mode&durable != 0 {
 		s.keepSpare() // something else may have filled the disk
 	}
