@@ -59,14 +59,15 @@ type Cache struct {
 	// revision grows when a file leaves the cache, after which a prefetch has to look at every wanted file again.
 	revision atomic.Int64
 
-	mu         sync.Mutex
-	conn       *sqlite3.Conn // nil until it is first needed
-	statements map[string]*sqlite3.Stmt
-	closed     bool
-	held       int64 // the bytes of all files, if counted
-	counted    bool
-	pinned     map[int64]int        // by file: its readers and downloads, which eviction spares
-	renewed    map[string]time.Time // by user
+	mu            sync.Mutex
+	conn          *sqlite3.Conn // nil until it is first needed
+	statements    map[string]*sqlite3.Stmt
+	closed        bool
+	held          int64 // the bytes of all files, if counted
+	counted       bool
+	uploadChanges int64                // counts the writes to the table of uploads
+	pinned        map[int64]int        // by file: its readers and downloads, which eviction spares
+	renewed       map[string]time.Time // by user
 	// goneBefore has, by user, a time such that the cache holds none of their files that were acknowledged before it.
 	goneBefore map[string]int64
 }

@@ -189,6 +189,12 @@ func (c *Cache) openFile() (err error) {
 	if err != nil {
 		return err
 	}
+	c.uploadChanges++ // it may have been repaired
+	c.conn.UpdateHook(func(_ sqlite3.AuthorizerActionCode, _, table string, _ int64) {
+		if table == "uploads" {
+			c.uploadChanges++
+		}
+	})
 	c.statements = map[string]*sqlite3.Stmt{}
 	d := &db{conn: c.conn, statements: c.statements}
 	if d.number("PRAGMA user_version") == 0 && d.err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type Session struct {
 	turns   map[string]int // by file: how often it has given way
 	stalled time.Duration  // the length of the turns since a transfer last succeeded
 	left    []owed         // what the link allowed, and Send has left all the same
+	leftAt  queueState
 }
 
 // Session returns a session, which connects on first use. The caller must Close it.
@@ -79,11 +81,35 @@ type owed struct {
 	author string
 }
 
+// queueState is what the list of uploads depends on, apart from their own progress. While it stays the same, the list need not be read again.
+type queueState struct {
+	changes int64
+	epoch   uint64
+	metered bool
+}
+
+func (c *Cache) queueState() queueState {
+	state := queueState{epoch: c.config.Epoch(), metered: c.deferred(math.MaxInt64)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	state.changes = c.uploadChanges
+	return state
+}
+
+// noteProgress writes to the row of the upload that is running, which is no change to the queue's state.
+func (c *Cache) noteProgress(work func(*db)) error {
+	return c.transact(lazy, func(d *db) {
+		before := c.uploadChanges
+		work(d)
+		c.uploadChanges = before
+	})
+}
+
 // due lists the uploads, smallest first. After a restore they include those that the cluster may have lost.
 func (c *Cache) due() (due []owed, err error) {
 	epoch := int64(c.config.Epoch())
 	err = c.transact(ifAny, func(d *db) {
-		d.exec("UPDATE uploads SET epoch = ? WHERE epoch = 0", epoch)
+		d.exec("UPDATE uploads SET epoch = ?1 WHERE epoch = 0 AND ?1 != 0", epoch)
 		d.exec("UPDATE uploads SET acknowledged_ms = NULL WHERE epoch < ? AND +acknowledged_ms > ? AND "+heldWhole, epoch, c.retainedSince())
 		d.each("SELECT hash, size, author FROM uploads CROSS JOIN files USING (hash) WHERE acknowledged_ms IS NULL ORDER BY size, id", func(s *sqlite3.Stmt) {
 			due = append(due, owed{transfer.File{Hash: s.ColumnText(0), Size: s.ColumnInt64(1)}, s.ColumnText(2)})
@@ -108,11 +134,13 @@ func (s *Session) send(ctx context.Context, all bool) error {
 	}
 	var failures []error
 	for failed := map[string]bool{}; ; {
+		state := c.queueState()
 		due, err := c.due()
 		if len(due) > 0 && err == nil {
 			_, err = s.presentToken(ctx, false)
 		}
-		user := device.UserOf(s.token)
+		token := s.token
+		user := device.UserOf(token)
 		sendable := func(o owed) bool {
 			return !failed[o.Hash] && (all || (o.author == "" || user.Is(o.author)) && !c.deferred(o.Size))
 		}
@@ -124,29 +152,20 @@ func (s *Session) send(ctx context.Context, all bool) error {
 		}
 		line := inLine(due)
 		if err != nil || len(line) == 0 {
+			s.leftAt = state
 			s.left = slices.DeleteFunc(due, func(o owed) bool { return c.deferred(o.Size) })
 			return errors.Join(append(failures, err)...)
 		}
-		file := line[0]
-		othersWait := func() bool {
+		lineNow := func() []owed {
 			due, _ := c.due() // the next round reports the error
-			return len(inLine(due)) > 1
+			return inLine(due)
 		}
-		if all {
-			err = s.takeTurn(ctx, file.Hash, othersWait, func(ctx context.Context) error {
-				return s.upload(ctx, file, func(ctx context.Context, f transfer.File, content io.ReaderAt, progress func(int64)) error {
-					return s.moves.Surrender(ctx, f, file.author, content, progress)
-				})
-			})
-		} else {
-			// The upload stops if a file that goes ahead of it becomes due, such as a small one behind a video, or if its own file is removed.
-			overtaken := func() bool {
-				due, _ := c.due() // the next round reports the error
-				return slices.Index(inLine(due), file) != 0
+		var file owed
+		for _, file = range line {
+			err = s.sendFirst(ctx, file, all, state, lineNow)
+			if err != nil || c.queueState() != state || s.token != token {
+				break
 			}
-			err = s.takeTurn(ctx, file.Hash, othersWait, func(ctx context.Context) error {
-				return c.background(ctx, file.Size, overtaken, func(ctx context.Context) error { return s.upload(ctx, file, s.uploader(file)) })
-			})
 		}
 		switch {
 		case err == nil || errors.Is(err, errInterrupted) || errors.Is(err, errGaveWay) || errors.Is(err, ErrNotHeld) && !c.owes(file):
@@ -163,8 +182,25 @@ func (s *Session) send(ctx context.Context, all bool) error {
 	}
 }
 
+// sendFirst gives a turn to the file that was first in line when the queue had this state.
+func (s *Session) sendFirst(ctx context.Context, file owed, surrender bool, state queueState, line func() []owed) error {
+	// The upload stops if a file that goes ahead of it becomes due, such as a small one behind a video, or if its own file is removed.
+	overtaken := func() bool { return s.cache.queueState() != state && slices.Index(line(), file) != 0 }
+	return s.takeTurn(ctx, file.Hash, func() bool { return len(line()) > 1 }, func(ctx context.Context) error {
+		if surrender {
+			return s.upload(ctx, file, func(ctx context.Context, f transfer.File, content io.ReaderAt, progress func(int64)) error {
+				return s.moves.Surrender(ctx, f, file.author, content, progress)
+			})
+		}
+		return s.cache.background(ctx, file.Size, overtaken, func(ctx context.Context) error { return s.upload(ctx, file, s.uploader(file)) })
+	})
+}
+
 // uploadsWait reports whether there is more to send than Send has left.
 func (s *Session) uploadsWait() bool {
+	if s.cache.queueState() == s.leftAt {
+		return false
+	}
 	due, _ := s.cache.due() // the next Send reports the error
 	return slices.ContainsFunc(due, func(o owed) bool { return !s.cache.deferred(o.Size) && !slices.Contains(s.left, o) })
 }
@@ -180,7 +216,7 @@ type sendFunc func(ctx context.Context, file transfer.File, content io.ReaderAt,
 func (s *Session) uploader(file owed) sendFunc {
 	var first bool
 	epoch := int64(s.cache.config.Epoch())
-	err := s.cache.transact(lazy, func(d *db) {
+	err := s.cache.noteProgress(func(d *db) {
 		first = d.number("UPDATE uploads SET epoch = ? WHERE hash = ? AND author = ? AND epoch IS NULL RETURNING 1", epoch, file.Hash, file.author) == 1
 	})
 	if first && err == nil {
@@ -205,7 +241,7 @@ func (s *Session) upload(ctx context.Context, file owed, send sendFunc) (err err
 	if err := send(ctx, file.File, content, func(n int64) { progress(n, file.Size) }); err != nil {
 		return err
 	}
-	err = c.transact(lazy, func(d *db) {
+	err = c.noteProgress(func(d *db) {
 		d.exec("UPDATE uploads SET acknowledged_ms = ?, epoch = ? WHERE hash = ? AND author = ?", time.Now().UnixMilli(), epoch, file.Hash, file.author)
 	})
 	content.release()
