@@ -29,7 +29,6 @@ const (
 	// Indexes change no answer, so they are no part of the format.
 	indexes = `CREATE INDEX IF NOT EXISTS files_by_use ON files (used);
 		CREATE INDEX IF NOT EXISTS files_by_record ON files (record);
-		CREATE INDEX IF NOT EXISTS files_in_part ON files (whole) WHERE whole = 0;
 		CREATE INDEX IF NOT EXISTS uploads_by_time ON uploads (acknowledged_ms);
 		CREATE INDEX IF NOT EXISTS uploads_by_epoch ON uploads (epoch)`
 	pragmas = `PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON; PRAGMA journal_size_limit = 8388608`

@@ -61,25 +61,20 @@ func (c *Cache) stands(last *Prefetched) (bool, error) {
 }
 
 type savedPrefetch struct {
-	leftOut
+	Prefetched
 	Caller any
 }
 
 // SavePrefetched keeps what a prefetch has left for the next start, with a value of the caller's.
 func (c *Cache) SavePrefetched(p Prefetched, caller any) {
-	c.saveNoteIf(prefetchNote, savedPrefetch{p.leftOut, caller}, func() bool { return p.revision == c.revision.Load() })
+	c.saveNoteIf(prefetchNote, savedPrefetch{p, caller}, func() bool { return p.revision == c.revision.Load() })
 }
 
-// LoadPrefetched returns what SavePrefetched has kept, if that still counts. Every file whose download has begun and not ended counts as missed.
-func (c *Cache) LoadPrefetched(caller any) (p Prefetched, found bool) {
-	p.revision = c.revision.Load()
-	saved := savedPrefetch{Caller: caller}
-	if !c.LoadNote(prefetchNote, &saved) {
-		return p, false
-	}
-	p.leftOut = saved.leftOut
-	err := c.transact(ifAny, func(d *db) { p.Missed = d.sources("whole = 0") })
-	return p, err == nil
+// LoadPrefetched returns what SavePrefetched has kept, if that still counts.
+func (c *Cache) LoadPrefetched(caller any) (_ Prefetched, found bool) {
+	saved := savedPrefetch{Prefetched{revision: c.revision.Load()}, caller}
+	found = c.LoadNote(prefetchNote, &saved)
+	return saved.Prefetched, found
 }
 
 // absent leaves out the files that are whole in the cache or the device's own. It also returns the bytes that it holds of all.
