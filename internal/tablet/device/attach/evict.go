@@ -46,21 +46,41 @@ func (c *Cache) evictFor(size int64, free reserve, keep map[string]bool) (short 
 
 // victims lists files in the order in which they are evicted, until they have so many bytes or none is left.
 func (c *Cache) victims(bytes int64, keep map[string]bool) (victims []transfer.File, spare int64, err error) {
+	// Reading the queue of edits is dear, and matters only for the device's own files.
+	metOwn := false
+	victims, spare, err = c.listVictims(bytes, keep, func(string) (_, _ bool) {
+		metOwn = true
+		return false, false
+	})
+	if !metOwn || err != nil {
+		return victims, spare, err
+	}
 	unsaved, err := c.named()
 	if err != nil {
 		return nil, 0, err
 	}
+	return c.listVictims(bytes, keep, func(hash string) (needed, named bool) {
+		needed, named = unsaved[hash]
+		return needed, named
+	})
+}
+
+// listVictims asks of each of the device's own files whether an edit or a problem names it, and whether one of those is not saved.
+func (c *Cache) listVictims(bytes int64, keep map[string]bool, use func(hash string) (needed, named bool)) (victims []transfer.File, spare int64, err error) {
 	var stillNamed []transfer.File
 	err = c.transact(ifAny, func(d *db) {
 		const query = `SELECT id, hash, held, ` + ownFile + ` FROM files WHERE +hash IS NOT NULL AND NOT ` + unacknowledged + `
 			AND EXISTS (SELECT 1 FROM uploads u WHERE u.hash = files.hash AND +acknowledged_ms > ?) = ? ORDER BY used`
 		for recent := int64(0); recent <= 1 && spare < bytes; recent++ {
 			d.while(query, func(s *sqlite3.Stmt) bool {
-				file, own := transfer.File{Hash: s.ColumnText(1), Size: s.ColumnInt64(2)}, s.ColumnBool(3)
-				needed, named := unsaved[file.Hash]
+				file := transfer.File{Hash: s.ColumnText(1), Size: s.ColumnInt64(2)}
+				needed, named := c.pinned[s.ColumnInt64(0)] > 0 || keep[file.Hash], false
+				if !needed && s.ColumnBool(3) {
+					needed, named = use(file.Hash)
+				}
 				switch {
-				case c.pinned[s.ColumnInt64(0)] > 0 || keep[file.Hash] || own && needed:
-				case own && named:
+				case needed:
+				case named:
 					stillNamed = append(stillNamed, file)
 				default:
 					victims, spare = append(victims, file), spare+file.Size
