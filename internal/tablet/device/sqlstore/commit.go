@@ -221,7 +221,7 @@ func (a *applier) save(keys record.Range, drafts map[string]*draft) error {
 			a.noteFiles(device.RecordName{Table: a.table, ID: id})
 		}
 		if d.rowid != 0 && d.Key == d.key {
-			a.exec("UPDATE stored SET body = ? WHERE rowid = ?", d.Body, d.rowid)
+			a.exec("UPDATE stored SET body = ?, with_files = ? WHERE rowid = ?", d.Body, record.MayNameFiles(d.Body), d.rowid)
 			continue
 		}
 		if d.rowid != 0 {

@@ -71,7 +71,7 @@ func (t *tx) departures(table record.Table, leaving ids) (waiting []departure) {
 func (t *tx) keepInView(departures []departure) {
 	for _, d := range departures {
 		t.forgetDeparted(d.name)
-		t.exec("INSERT INTO stored VALUES (?, ?, ?, ?, ?, 1, 1, ?)", d.name, d.Key, layerDeparted, d.Body)
+		t.exec("INSERT INTO stored VALUES (?, ?, ?, ?, ?, 1, 1, ?, ?)", d.name, d.Key, layerDeparted, d.Body, record.MayNameFiles(d.Body))
 		t.exec("INSERT INTO departed VALUES (?, ?, ?, ?, ?)", d.name, d.group.Epoch, d.group.Position)
 	}
 }

@@ -15,13 +15,43 @@ import (
 // and each write that changes what a record names notes that record.
 
 const (
-	// namesFiles is record.MayNameFiles in SQL.
-	namesFiles = `instr(body, CAST('$file"' AS BLOB))`
-	filesIndex = "CREATE INDEX IF NOT EXISTS stored_with_files ON stored (region, type, key) WHERE " + namesFiles + ";"
+	// The column is record.MayNameFiles of the body. An index that called a function would make SQLite keep a journal for each statement.
+	filesIndex = `ALTER TABLE stored ADD with_files INTEGER NOT NULL DEFAULT 0;
+		CREATE INDEX stored_with_files ON stored (region, type, key) WHERE with_files;`
+	// unflaggedSetting is there while rows of an earlier format may lack their with_files.
+	unflaggedSetting = "unflagged"
 
 	// keptFileChanges bounds the notes. A caller that is further behind goes through the index.
 	keptFileChanges = 8192
 )
+
+// flagFiles ends a migration. It may rewrite most rows, so it takes small transactions, which fit a full disk.
+func (s *Store) flagFiles() error {
+	var more bool
+	err := s.read(func(t *tx) { t.setting(unflaggedSetting, &more) })
+	for last := int64(0); more && err == nil; {
+		room := s.batch()
+		err = s.write(lazy, func(t *tx) {
+			var rowids []int64
+			for r := range t.rows("SELECT rowid, body FROM stored WHERE rowid > ? AND NOT with_files ORDER BY rowid", last) {
+				if body := r.ColumnRawBlob(1); record.MayNameFiles(body) {
+					last, room = r.ColumnInt64(0), room-int64(len(body))-pageSize
+					rowids = append(rowids, last)
+				}
+				if room <= 0 {
+					break
+				}
+			}
+			for _, rowid := range rowids {
+				t.exec("UPDATE stored SET with_files = 1 WHERE rowid = ?", rowid)
+			}
+			if more = room <= 0; !more {
+				t.exec("DELETE FROM settings WHERE name = ?", unflaggedSetting)
+			}
+		})
+	}
+	return err
+}
 
 // A FileMark is a point in the sequence of notes. The zero mark is before all that are kept.
 // Only the last one outlives an opening. Each opening counts from a random number, so that no mark fits another history of the store.
@@ -69,7 +99,7 @@ func (t *tx) noteFiles(name device.RecordName) {
 
 // noteFilesOf notes those of some rows that name files.
 func (t *tx) noteFilesOf(rows string, args ...any) {
-	for r := range t.rows("SELECT region, type, key FROM stored "+rows+" AND "+namesFiles, args...) {
+	for r := range t.rows("SELECT region, type, key FROM stored "+rows+" AND with_files", args...) {
 		t.noteFiles(device.RecordName{Table: r.table(0), ID: r.key(2).ID()})
 	}
 }
@@ -87,7 +117,7 @@ func (t *tx) noteShownFiles(name device.RecordName, copies []copied, next record
 		}
 	}
 	names, named, differs := record.MayNameFiles(next.Body), false, false
-	for r := range t.rows("SELECT key, body FROM stored INDEXED BY stored_by_id WHERE "+ofRecord+" AND shown AND "+namesFiles, name) {
+	for r := range t.rows("SELECT key, body FROM stored INDEXED BY stored_by_id WHERE "+ofRecord+" AND shown AND with_files", name) {
 		named, differs = true, differs || r.key(0) != next.Key || !sameFiles(r.ColumnRawBlob(1), next.Body)
 	}
 	// Outside the needs, a record leaves the view when its edits are saved.
@@ -153,7 +183,7 @@ func (s *Store) RecordsNamed(names []device.RecordName, visit func(record.Table,
 // RecordsWithFiles visits the records that the app sees and that may name files, by table and key, as of one moment.
 // It reads no others, and holds up no edit. visit must not keep the body.
 func (s *Store) RecordsWithFiles(ctx context.Context, visit func(record.Table, record.Record)) error {
-	const query = `SELECT region, type, key, fields FROM (SELECT region, type, key FROM stored INDEXED BY stored_with_files WHERE ` + namesFiles + `)
+	const query = `SELECT region, type, key, fields FROM (SELECT region, type, key FROM stored INDEXED BY stored_with_files WHERE with_files)
 		CROSS JOIN records USING (region, type, key)`
 	r, err := s.newReader()
 	if err != nil {

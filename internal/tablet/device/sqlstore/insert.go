@@ -17,7 +17,7 @@ import (
 const rowsAtOnce = 64
 
 func insertRows(n int) string {
-	const row = "(?1, ?2, ?, ?, 0, 1, 0, ?)"
+	const row = "(?1, ?2, ?, ?, 0, 1, 0, ?, ?)"
 	// OR FAIL spares a journal for undoing the statement alone: the whole transaction is undone anyway.
 	return "INSERT OR FAIL INTO stored VALUES " + row + strings.Repeat(", "+row, n-1)
 }
@@ -96,7 +96,7 @@ func (a *applier) insert(keys record.Range, records []record.Record) error {
 		if len(records) >= rowsAtOnce {
 			query, n = insertMany, rowsAtOnce
 		}
-		args := append(make([]any, 0, 1+3*n), a.table)
+		args := append(make([]any, 0, 1+4*n), a.table)
 		for _, r := range records[:n] {
 			id := r.Key.ID()
 			if !keys.Contains(r.Key) {
@@ -105,10 +105,11 @@ func (a *applier) insert(keys record.Range, records []record.Record) error {
 			if a.filling.note(a.table, id) && a.number(known, a.table, id) == 1 {
 				a.dirty[id] = true
 			}
-			if record.MayNameFiles(r.Body) {
+			withFiles := record.MayNameFiles(r.Body)
+			if withFiles {
 				a.noteFiles(device.RecordName{Table: a.table, ID: id})
 			}
-			args = append(args, id, r.Key, r.Body)
+			args = append(args, id, r.Key, r.Body, withFiles)
 		}
 		a.exec(query, args...)
 		records = records[n:]

@@ -14,6 +14,7 @@ func (t *tx) migrate(version int64) {
 		t.script(copyOfFormat3)
 	}
 	t.script(filesIndex)
+	t.saveSetting(unflaggedSetting, true)
 	switch version {
 	case 1:
 		t.migrateFormat1() // it makes the queue's tables anew

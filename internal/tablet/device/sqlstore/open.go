@@ -73,6 +73,9 @@ func (s *Store) openFile() error {
 	if err := s.reconcile(); err != nil {
 		return err
 	}
+	if err := s.flagFiles(); err != nil {
+		return err
+	}
 	s.keepSchema()
 	s.readers = sql.OpenDB(connector{s})
 	s.readers.SetMaxOpenConns(maxReaders) // a query leaves its place just before it hands its connection back

@@ -278,7 +278,7 @@ func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, 
 			i == 0 && layer == layerCopy, layer != layerCopy || len(copies) > 1 || c.departed, c.rowid)
 	}
 	if layer != layerCopy && shown.Exists() {
-		t.exec("INSERT INTO stored VALUES (?, ?, ?, ?, ?, 1, 1, ?)", name, shown.Key, layer, shown.Body)
+		t.exec("INSERT INTO stored VALUES (?, ?, ?, ?, ?, 1, 1, ?, ?)", name, shown.Key, layer, shown.Body, record.MayNameFiles(shown.Body))
 	}
 }
 
