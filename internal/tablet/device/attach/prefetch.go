@@ -175,13 +175,22 @@ func (p *Prefetched) Crowded() bool { return p.NoRoom > 0 }
 // prefetch keeps held up to date.
 func (s *Session) prefetch(ctx context.Context, p *prefetch, wanted []Wanted, held map[string]int64, live bool, skip func(hash string) bool) error {
 	preempted := func() bool { return live && s.uploadsWait() }
-	fetched := map[string]bool{} // several records may name one file
+	fetched, missed := map[string]bool{}, map[string]bool{} // several records may name one file
+	ended := func(w Wanted, err error) {
+		if err == nil {
+			fetched[w.Hash], held[w.Hash] = true, w.Size
+		} else if aboutTheFile(err) {
+			missed[w.Hash] = true
+		}
+	}
+	settled := func(hash string) bool { return fetched[hash] || missed[hash] || skip(hash) }
+	laned := 0 // the files before this one have had their chance in lanes
 	for i := 0; i < len(wanted); i++ {
 		w := wanted[i]
 		if fetched[w.Hash] {
 			continue
 		}
-		if skip(w.Hash) {
+		if settled(w.Hash) {
 			p.Missed = append(p.Missed, w.Source)
 			continue
 		}
@@ -213,6 +222,8 @@ func (s *Session) prefetch(ctx context.Context, p *prefetch, wanted []Wanted, he
 			p.Missed = append(p.Missed, w.Source)
 		case err != nil:
 			return err
+		case i+1 >= laned:
+			laned = i + 1 + s.fetchSmall(ctx, p, wanted[i+1:], preempted, settled, ended)
 		}
 	}
 	return nil

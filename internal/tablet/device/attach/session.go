@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -28,6 +29,8 @@ type Session struct {
 	stalled time.Duration  // the length of the turns since a transfer last succeeded
 	left    []owed         // what the link allowed, and Send has left all the same
 	leftAt  queueState
+
+	lanesFailed atomic.Bool
 }
 
 // Session returns a session, which connects on first use. The caller must Close it.
@@ -161,9 +164,10 @@ func (s *Session) send(ctx context.Context, all bool) error {
 			return inLine(due)
 		}
 		var file owed
-		for _, file = range line {
+		for i := range line {
+			file = line[i]
 			err = s.sendFirst(ctx, file, all, state, lineNow)
-			if err != nil || c.queueState() != state || s.token != token {
+			if err != nil || c.queueState() != state || s.token != token || !all && s.sendSmall(ctx, line[i+1:], state) {
 				break
 			}
 		}
