@@ -88,6 +88,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Showing waiting edits](waiting-edits.md) | On which record does an edit without a receipt show, and does the copy hold it already? |
 | [Thinned snapshots](thinned-snapshots.md) | How do syncs that are all cut short complete, if the log is trimmed between them? |
 | [Silent links](silent-links.md) | How is a dead connection told from a slow one? |
+| [A tablet at real size](tablet-size.md) | How does a sync cost only what has changed? |
 | [Bindings](bindings.md) | What crosses from Go to other languages, and on which thread? |
 | [Attachments](attachments.md) | Where do a photo's bytes go? |
 
