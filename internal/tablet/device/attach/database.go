@@ -218,7 +218,8 @@ func (c *Cache) openFile() (err error) {
 		d.exec("DELETE FROM files WHERE hash IS NULL")
 	})
 	if err == nil && c.lacking(0, forOwn) <= 0 {
-		if err = c.run(lazy, func(d *db) { d.err = cmp.Or(d.err, c.conn.Exec(indexes)) }); dbfile.IsFull(err) {
+		err = c.run(lazy, func(d *db) { d.err = cmp.Or(d.err, c.conn.Exec(indexes)) })
+		if dbfile.IsFull(err) {
 			err = nil // files must still be sent, and the next opening tries again
 		}
 	}

@@ -35,7 +35,8 @@ func (c *Cache) evictFor(size int64, free reserve, keep map[string]bool) (short 
 		return excess, err
 	}
 	victims, spare, err := c.victims(excess, keep)
-	if short = excess - spare; short > 0 {
+	short = excess - spare
+	if short > 0 {
 		excess = overLimit
 	}
 	for ; err == nil && excess > 0 && len(victims) > 0; victims = victims[1:] {

@@ -45,7 +45,8 @@ func (s *Store) flagFiles() error {
 			for _, rowid := range rowids {
 				t.exec("UPDATE stored SET with_files = 1 WHERE rowid = ?", rowid)
 			}
-			if more = room <= 0; !more {
+			more = room <= 0
+			if !more {
 				t.exec("DELETE FROM settings WHERE name = ?", unflaggedSetting)
 			}
 		})
