@@ -15,7 +15,6 @@ type queue struct {
 	unsent    set // the unsaved calls that can be withdrawn
 	settled   set // saved by the end of a complete sync
 	synced    set // older than the last sync, if that was complete and nothing happened meanwhile
-	sent      set // all but those that it has ended before any sync of their authors
 	everSaved set
 	listedIn  [maxCalls]region // where Unsaved last had each
 	problems  []problem        // all that have ever been listed

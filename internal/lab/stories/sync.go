@@ -128,11 +128,6 @@ func (p *player) check(complete *syncing) error {
 	}
 	if p.syncing != nil {
 		if records != nil {
-			for n := range (before.live() &^ t.unsent).each() {
-				if m.calls[n].author == t.user {
-					t.sent |= one(n)
-				}
-			}
 			if err := m.send(&before, &t.queue, t.user, due); err != nil {
 				return err
 			}

@@ -154,7 +154,7 @@ func (m *model) counts(s showing, e *edit, v *view, ch *choices) bool {
 			return o.id == e.id && o.sets().has(int(field))
 		})
 	}
-	return ch.allowed(s.holds&(c.retries|one(c.number)) != 0, replaced || s.holds&(c.retries&v.sent|one(c.number)) == 0)
+	return ch.allowed(s.holds&(c.retries|one(c.number)) != 0, replaced)
 }
 
 // shows reports whether an id is shown in a region other than this one.

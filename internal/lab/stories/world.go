@@ -145,8 +145,8 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 			continue
 		}
 		r := merge(e, v.cells[o.region].content, m.expects(e, f), true, ch)
-		// "An add or an append that Resolve makes again counts once". What another copy has made of a call that this one never sent is that copy's own.
-		if e.grows() && c.retries&v.holds != 0 && ch.allowed(true, r.failure != "" || c.retries&v.holds&q.sent == 0) {
+		// "An add or an append that Resolve makes again counts once"
+		if e.grows() && c.retries&v.holds != 0 && (r.failure == "" || ch.either()) {
 			continue
 		}
 		if r.failure == "" && e.op == client.OpMove && o.region != e.to {
