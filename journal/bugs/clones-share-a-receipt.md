@@ -17,3 +17,5 @@ A move's first step noted that and stored no watermark, and its last step stored
 **Lesson.** Stories that only patch hide a double. Read a missing conflict as one until shown otherwise.
 
 **Tests.** `clones-send-one-call-behind-different-ones.story`, `clones-send-large-call-behind-different-ones.story` and `clone-releases-number-of-lost-move.story`.
+
+**A bug in the fix.** A large upload's two sums were first combined by exclusive or. A call that came back to its chain with the same content made that 0, which means no `original_sum`, and it was then not handed in after a restore. They are now hashed.

@@ -1,0 +1,13 @@
+clone
+backup 1
+user ben
+backup 2
+patch y b=1
+sync
+restore 2 # trigger
+user ana
+put y
+sync
+restore 1
+swap
+patch x b=2
