@@ -60,34 +60,69 @@ On the redesign, in the 75 minutes after it landed, it found some 30 causes. Tho
 - When a call failed, later edits in the record's new region were changed as if they had seen it, though reads there had never shown it.
 - On a clone, a call that failed behind a parked one was not passed on, so a put kept a field that it had left out.
 
-The share of stories with all ingredients that fail fell from 18% (106 of 600) on 0.4.0's queue to 1%, 0.2% and then 0.15% (61 of 40,000), through fixes to both the library and the model.
-What was traced and is not fixed is in the README's known issues, each with a story in `internal/lab/openbugs`. Of the rest of that tail, part is the model's: too many worlds, and a call that fails at the first of two regions on its way.
-So **100,000 stories do not pass yet**.
+The share of stories with all ingredients that fail fell from 18% (106 of 600) on 0.4.0's queue to 0.16% (97 of 60,800), through fixes to both the library and the model.
 
-CI plays seeds 0 to 1,999, which do. That range was set before the last five ingredients were let in, and was never changed. But library, model and manual were mended until it passed, so it guards against regressions and is no sample.
-Beyond seed 6,800 about one story in 550 fails, at which rate a fresh range of 2,000 would pass about three times in 100.
+## The tail
 
-The longest run, with the library of `a3395a30`, was stopped after 60,800 stories, of which 97 failed and at most 123 needed the named allowance. Seed 1172 is CI's, and passes since the model [was widened for it](changed-tests.md#release-050).
-Only batches that ended are counted. Seeds 12000 to 12199 timed out in the model, and 32 more batches of 200 were under way; in those, 62611 and 63477 had failed as `view-pending`. The run of 40,000 leaves out 12 failures in the same way.
-A failure's name comes from the last world that was dropped, and can mislead: six of the seven `saved` that were shrunk show an `overwrote` behind the tablet's own failed call.
-Only some of the 97 were shrunk. Two that leave wrong values on the server, 44082 and 53938, are now among the open bugs. Trace these next: the others of that kind, and 48653, which ends at the empty place. 52720 and 59676 list an applied call for the office, and in 27083 a clone is not told of a conflict.
+All 97 were then shrunk. About 40 had [one cause](outlines.md), some 30 were of what reads show, and about a dozen were the model's. 96 now pass, and the other is `clone-doubles-retried-add`.
+The worst had the mildest name: a missing conflict was [an add that counted twice](bugs/clones-share-a-receipt.md). Fresh seeds gave [a family after restores](bugs/restore-lets-calls-overtake.md), and a sync that purged what was needed again.
+
+| Fresh seeds from | Played | Failed | The model |
+|--:|--:|--:|---|
+| 100,000 | 9,000 | 13 | With 19 allowances beyond the manual |
+| 110,000 | 6,900 | 21 | With about half of them |
+| 130,000 | 24,000 | 37 | With nearly none, after the fixes for the 97 |
+| 400,000 | 29,800 | 27 | At `439ba2e0`, where it still let a clone's retry count twice |
+
+So **100,000 stories do not pass yet**, and no run was that long. Nearly every failure now has a cause of its own. Those that are traced are the README's known issues, each with stories in `internal/lab/openbugs`.
+CI plays seeds 0 to 1,999. Library and model were mended until those passed, so they guard against regressions and are no sample.
+
+Trace these next, with `-only SEED`. Seeds 404500 to 404599 timed out in the model's `replay`, and are not counted. The last run had these failures:
 
 | The check that failed | Seeds |
 |---|---|
-| `view-pending` | 1172 11343 16290 17119 21704 21985 23630 27458 28207 28771 31221 31402 33528 35438 35681 37661 38849 38959 41207 47068 47858 48459 59025 9458 9578 |
-| `false-overwrote` | 11998 19433 19446 23984 27612 28173 32047 33222 34156 37038 38057 38669 38670 38680 39211 49148 50190 52830 53925 55498 61424 6808 7143 8696 |
-| `saved` | 13119 17906 21254 22179 26319 30223 30352 32695 36859 37456 40803 46182 49435 56076 60233 |
-| `false-changed` | 20903 22117 32644 35630 40305 57519 7148 |
-| `model` | 11948 14652 35371 51804 52193 9874 |
-| `view-missing` | 11981 21587 36855 41340 44805 |
-| `server` | 12246 27545 44082 48653 53938 |
-| `no-conflict` | 27083 52430 |
-| `false-aborted` | 46755 61822 |
-| `office-twice` | 52720 59676 |
-| `office-conflicts` | 24290 |
-| `false-precondition_failed` | 25333 |
-| `view-saved` | 39027 |
-| `view-synced` | 53910 |
+| `false-aborted` | 404725 |
+| `false-changed` | 422884 |
+| `false-deleted` | 411416 |
+| `false-overwrote` | 400482 407045 416617 420837 425603 |
+| `false-parked` | 419974 |
+| `false-removed` | 411544 |
+| `no-conflict` | 412519 426380 |
+| `office-twice` | 401989 402207 416276 419044 |
+| `saved` | 404179 |
+| `state-saved` | 406557 |
+| `state-synced` | 422079 |
+| `view-pending` | 409319 417173 417977 |
+| `view-problem` | 402520 427451 |
+| `view-synced` | 419639 424173 426574 |
+
+From earlier runs, these still failed in their shrunk form. The verdicts come from reading the scripts alone.
+
+| Likely at fault | Seeds |
+|---|---|
+| Reads leave out a waiting edit, or give the wrong state | 121131 131654 150644 152084 160100 163182 165889 169459 176384 183532 183692 303247 311260 |
+| Two copies judge a dependent call differently | 132238 150168 312904 |
+| A needless conflict, failure or parking | 132252 133982 139724 146144 164652 164955 184103 184414 307472 311052 311916 |
+| An overwrite's place | 182713 |
+| An aborted put that changes nothing is not handed in | 137670 |
+| The model: what an author expects behind a failed call | 112584 124422 145595 166300 185796 306981 312201 |
+| The model: an edit behind a create that saw no record, a gone record's move, or a failure's code | 135114 135522 146432 147362 165924 171421 300274 308179 |
+
+Two of the known issues need a design. A call that a store ends by itself takes no number in its chain, so the other copy is never found out. It can apply that call while this one hands it in, or makes it again.
+Sealing an invalid edit in its place would show that. Parking the retry of any call from before the opening would do less: it helps only if the retry goes to the same chain.
+
+## Where the model was wrong
+
+It demanded these, and the manual does not:
+
+- That a call fails in its first region or its last. It fails where its records part.
+- That a withdrawn call aborts those whose authors never saw it, or that a condition which failed in one history aborts calls in another.
+- That `.At` covers no download if it names the place that was shown, and that a failed put covers the fields that it leaves alone.
+- That a create knows nothing of the tablet's own saved delete, when a restore makes that fail.
+- That the office lists values that had lost before a restore.
+- That the gone record of a pending move shows as its author saw it, and not as it was last known.
+
+Most of its blow-ups ended when conflicts were judged as each call is decided, and not after. That also names a failure after its cause.
 
 ## Wrong guesses
 
@@ -95,34 +130,24 @@ Only some of the 97 were shrunk. Two that leave wrong values on the server, 4408
 - That a failed edit can simply be left out of what later authors saw. A download may have changed the field beneath it, unseen, so the later author still expects what the failed edit's author did.
 - That "the record" of a call is clear. A create that meets a redirect, and an edit made after a restore has undone a move, each needed a rule.
 - That the tail would end. Each round of fixes cut the failures by a half or more, and what is left takes three or four features at once.
+- That a clone's retry is a new call, since the manual lets a clone carry on with new edits. The model was widened so, and a second reading showed that it hid a double. It is strict again.
+- That each allowance stood for a bug. With a switch for each, five were not used once in 9,000 stories, and four stood for rules of the manual that the model had only roughly.
 
 ## What the model allows beyond the manual's words
 
-A model that wrote none of it read the code against the manual. The list comes from reading: no bug was planted to show that it passes.
-Only `clone-hides-waiting-add` is tolerated by name and counted. Nothing counts the others, and `strict` does not turn them off, so the share of stories that fail is a lower bound.
+Nothing counts these, so the share of stories that fail is a lower bound. No bug was planted to show that one passes.
 
-| It accepts | Where | Known issue |
-|---|---|---|
-| On a clone, a waiting add that does not show | `leavesOut` | `clone-hides-waiting-add` |
-| A conflict with the tablet's own edit, which is parked or has failed after a restore | `replay` | `own-edits-conflict` |
-| A create or a move that is aborted for a failed call that was to free its id: in another region, or in its own after a restore or a move | `depends` | `own-edits-conflict`, in part |
-| A waiting edit of a moved record that shows in any region where that has been, or in none | `show`, `mayConcern` | `waiting-edits-shown-on-wrong-record` |
-| A listed put that removes no field | `lists` | None. `TestAPutIsHandedInAsWhatItsAuthorChanged` checks it |
-| An `aborted` call that the office lacks, though it depends on one that could not follow | `judgeFailedCalls` | None |
-| Behind a failed edit, a rival's value that is replaced **with no conflict**, if any read had ever shown it: also on the other copy, or in another record with the id | `uncover`, `hasShown` | None |
-| Behind a failed edit, a delete that applies though the record is a mix of states that its author may have expected | `obstacle`, `thin` | None |
-| A withdrawn call that has applied, on a clone or if it was made before a restore | `withdraw` | None |
-| After a restore, a put that is listed as a patch of any of its fields, or of none | `holds` | None |
-| After a restore, a call that fails as `moved` or `deleted` though its record is there, if that had moved meanwhile | `mayHaveLostTrack` | None |
-| A call of two records that does not follow if either was ever in a third region, even by the same route | `mayHaveParted` | None |
-| A call that is aborted for a failed guard in another region, if the two regions ever shared a record with the id. A call that may be aborted may also fail with any code | `mayFollow`, `judgeEndings` | None |
-| A parked call that no other copy can have sent: behind a parked guard, or made after the cloning and before a reopening or a restore | `judgeParked`, `open` | *clone-parks-new-call*, in part |
-| A put that repeats a field that a failed edit had set, at the price of a listed conflict | `merge` | None |
-| Reads that leave out an edit that the copy tells will fail, or one of two records that come to one name | `layOne`, `fits` | None |
-| On a clone, an inherited call laid over a copy that holds it | `show` | None |
-| A pending move of a record that has gone, shown as any version that its region ever had, even one older than the last read | `show` | None |
+| It accepts | Where |
+|---|---|
+| A conflict with the tablet's own parked edit, which the other copy may or may not have saved. A put may repeat that edit's fields | `replay`, `merge` |
+| Any code for a call that may be aborted | `judgeEndings` |
+| With a clone, a failed call from before a restore that the office lacks | `judgeFailedCalls` |
+| A waiting edit of a moved record that does not show, until a whole sync has run undisturbed. Also one that saw no record, or that waits behind a move | `show` |
+| A delete of a mix of the records that its author may have expected, if those are over 32 | `thin` |
+| Either of two records that come to one name | `fits` |
+| A pending move of a record that has gone, shown as any version since its author's, with or without edits that have failed | `lastKnown` |
+| A parked call that was made after the cloning and before a reopening, since a store cannot tell when it was copied | `open` |
 
-A row without a known issue is a gap in the test, and need not be a bug: which of them the library uses has not been checked. It does park a new call behind a parked create, and that story failed until the model allowed it.
 The stories skip an `Apply` whose outcome the manual leaves open, and never review a refused call or look at the region that lists it.
 
 It plays no `Live`, attachments, scopes, erasure, damage or node faults, and does not read the change feed.
