@@ -5,4 +5,4 @@ package wakeups
 import "time"
 
 // BatchEvents returns at once.
-func BatchEvents(time.Time) {}
+func BatchEvents(time.Time, func() (begins, ends time.Duration)) {}

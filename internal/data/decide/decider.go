@@ -83,6 +83,9 @@ type Propose func(entry []byte) (accepted bool, err error)
 
 // Decider runs one shard's jobs, a batch at a time: whatever arrives while one entry commits goes into the next.
 type Decider struct {
+	// Pace, if set before the first job, returns how long a batch should wait whose oldest job came at a given time.
+	Pace func(since time.Time) time.Duration
+
 	leader  *Leader
 	shard   *store.Shard
 	propose Propose
@@ -112,6 +115,7 @@ type Job struct {
 type job struct {
 	Job
 	ctx     context.Context
+	came    time.Time
 	refusal error
 	done    chan error // errYourTurn, or the result
 
@@ -129,7 +133,7 @@ func (l *Leader) Decider(shard *store.Shard, propose Propose) *Decider {
 // Do returns once the job's outcome is committed. A refusal, too, is only returned after a commit has shown that this node's state was current.
 // A job whose ctx has ended is dropped, unless it is already under way.
 func (d *Decider) Do(ctx context.Context, work Job) error {
-	j := &job{Job: work, ctx: ctx, done: make(chan error, 1)}
+	j := &job{Job: work, ctx: ctx, came: clock.Now(), done: make(chan error, 1)}
 	for range maxAttempts {
 		err := d.await(j)
 		if err != errNoRange {
@@ -156,6 +160,9 @@ func (d *Decider) await(j *job) error {
 		err := <-j.done
 		if err != errYourTurn {
 			return err
+		}
+		if d.Pace != nil {
+			time.Sleep(d.Pace(j.came))
 		}
 		d.runBatch()
 	}

@@ -51,6 +51,8 @@ type reads struct {
 	next    *read   // not yet begun
 	asking  *read   // waits for answers
 	awaited []*read // wait for their targets
+	// nextSince is when next got its first caller.
+	nextSince time.Time
 	// indexed are WaitApplied's, which do not depend on the members.
 	indexed map[uint64]*read
 	// want is the highest index that any of them waits for, and wantSent what the leader was told.
@@ -153,7 +155,7 @@ func (g *raftGroup) mayAnswer() bool {
 
 func (g *raftGroup) nextRead() *read {
 	if g.reads.next == nil {
-		g.reads.next = newRead()
+		g.reads.next, g.reads.nextSince = newRead(), g.h.now
 		g.queueRound()
 	}
 	return g.reads.next
@@ -161,6 +163,9 @@ func (g *raftGroup) nextRead() *read {
 
 func (g *raftGroup) queueRound() {
 	if rs := &g.reads; rs.next != nil && rs.asking == nil && len(rs.awaited) < maxAwaited && !slices.Contains(g.h.asking, g) {
+		if p := &g.h.groupCommit; len(g.h.asking) == 0 || rs.nextSince.Before(p.askedAt) {
+			p.askedAt = rs.nextSince
+		}
 		g.h.asking = append(g.h.asking, g)
 	}
 }

@@ -27,14 +27,15 @@ const (
 	electionRush = 100 * time.Millisecond
 )
 
-// groupCommit decides when gathered work is written and sent. A quiet node does both at once. A busy one does them once
-// each Config.Linger, so that one fsync and one frame per peer serve many proposals and barriers.
+// groupCommit decides when gathered work is written and sent. A quiet node does both at once. A busy one waits gatherTime,
+// and begins new work only on a beat (beat.go), so that one fsync and few frames serve many proposals and barriers.
 type groupCommit struct {
-	timer *time.Timer // wakes the writer when the linger ends
-	armed bool
-	last  time.Time // when the latest batch began
-	flush bool      // send now, whatever the load
-	hot   bool      // a hot shard's entry waits to be written
+	timer   *time.Timer // wakes the writer
+	due     time.Time   // when it will, or zero
+	last    time.Time   // when the latest batch began
+	askedAt time.Time   // since when Host.asking has waited
+	flush   bool        // send now, whatever the load
+	hot     bool        // a hot shard's entry waits to be written
 
 	window    time.Time // when the present load window began
 	active    int       // shards that got entries in it
@@ -42,7 +43,6 @@ type groupCommit struct {
 	askers    []NodeID
 	busyUntil time.Time
 	rushUntil time.Time
-	degraded  bool // most shards lack a voter
 }
 
 func (p *groupCommit) init() {
@@ -108,28 +108,34 @@ func (h *Host) shardsForBusy() int {
 	return min(busyShards, len(h.ordered)/2+1)
 }
 
-// linger is shorter while a node is down. A commit then waits for the slowest of the followers that are left, and the
-// uploads of that node's tablets take another hop.
-func (h *Host) linger() time.Duration {
-	if h.groupCommit.degraded {
-		return h.cfg.Linger / 2
-	}
-	return h.cfg.Linger
+// gathers reports whether work waits for company.
+func (h *Host) gathers() bool {
+	p := &h.groupCommit
+	return h.cfg.Linger > 0 && p.busy(h.now) && !p.hot && h.writer.bytes < eagerBytes
 }
 
-func (h *Host) tickGroupCommit() {
-	lacking := 0
-	for _, g := range h.ordered {
-		lacking += int(bit(slices.ContainsFunc(g.members.voters, func(id replicaID) bool { return !g.alive(id) })))
-	}
-	h.groupCommit.degraded = 2*lacking > len(h.ordered)
+// beginBatch is called as the writer wakes, and reports whether it is to write. Frames wait for its fsync, and then carry the
+// acknowledgements too, unless the disk is slow. But a beat's first frames go ahead, so that one fsync serves every node's entries.
+func (h *Host) beginBatch() (write bool) {
+	p, w := &h.groupCommit, &h.writer
+	opening := h.gathers() && h.phase(h.now) < 2*gatherTime && h.now.Sub(p.last) > h.phase(h.now)
+	write = w.needed && !opening
+	p.begin(h.now)
+	p.flush = !write || w.syncTime > slowSync
+	return write
 }
 
-// begin is called as the writer wakes. Frames wait for its fsync, and then carry the acknowledgements too, unless
-// there is nothing to write or the disk is slow.
-func (p *groupCommit) begin(now time.Time, w *writer) {
-	p.last, p.armed, p.hot = now, false, false
-	p.flush = !w.needed || w.syncTime > slowSync
+func (p *groupCommit) begin(now time.Time) {
+	p.last, p.due, p.hot = now, time.Time{}, false
+	p.timer.Stop()
+}
+
+// wakeBy has the writer woken no later than a given time.
+func (p *groupCommit) wakeBy(at, now time.Time) {
+	if p.due.IsZero() || at.Before(p.due) {
+		p.due = at
+		p.timer.Reset(at.Sub(now))
+	}
 }
 
 // schedule wakes or schedules the writer, and reports whether there are frames to send now.
@@ -140,23 +146,25 @@ func (h *Host) schedule() bool {
 	if !w.needed && len(h.asking) == 0 && !h.framesDue() {
 		return false
 	}
-	writing := !w.since.IsZero()
-	next := p.last.Add(h.linger())
-	eager := !p.busy(h.now) || !h.now.Before(next) || w.bytes >= eagerBytes || p.hot
-	switch {
-	case eager && w.needed:
-		loops.Signal(w.wake)
-	case eager:
-	case !p.armed && !writing && (w.needed || !flush):
-		p.armed = true
-		p.timer.Reset(next.Sub(h.now))
+	if !h.gathers() {
+		if w.needed {
+			loops.Signal(w.wake)
+		}
+		h.startRounds()
+		return h.framesDue()
 	}
-	if !eager && !flush {
-		return false
+	flush = flush || w.age(h.now) > slowSync
+	if w.needed || !flush && h.framesDue() {
+		p.wakeBy(h.now.Add(gatherTime), h.now)
 	}
-	if eager && !w.needed {
-		p.last = h.now // this send counts as a batch
+	if len(h.asking) > 0 {
+		// A round may join a beat until its first frames go.
+		beat := h.nextBeat(p.askedAt.Add(-gatherTime))
+		if flush && !h.now.Before(beat) {
+			h.startRounds()
+		} else {
+			p.wakeBy(beat.Add(gatherTime), h.now)
+		}
 	}
-	h.startRounds()
-	return h.framesDue()
+	return flush && h.framesDue()
 }

@@ -8,9 +8,10 @@ import (
 
 func TestOnlyAHotShardSkipsTheLinger(t *testing.T) {
 	h, now := new(Host), time.Now()
+	h.groupCommit.init()
 	hot, quiet := &raftGroup{h: h}, &raftGroup{h: h}
 	skips := func(g *raftGroup, bytes int) bool {
-		h.groupCommit.begin(now, &h.writer)
+		h.groupCommit.begin(now)
 		h.groupCommit.countEntries(g, bytes, now)
 		return h.groupCommit.hot
 	}

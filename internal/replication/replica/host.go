@@ -241,7 +241,6 @@ func (h *Host) tick() {
 		g.tickBarrier()
 	}
 	h.writer.tick(h.now)
-	h.tickGroupCommit()
 	h.tickCatchUps()
 	h.tickExpiry()
 	if h.now.Sub(h.ringAt) > ringLife {

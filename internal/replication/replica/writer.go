@@ -130,8 +130,7 @@ func (h *Host) write() error {
 	var size int
 	var seal bool
 	err := h.locked(func() {
-		h.groupCommit.begin(h.now, w)
-		if !w.needed {
+		if !h.beginBatch() {
 			return
 		}
 		seal, rolling, w.seal = w.seal, rolling || w.seal, false

@@ -13,7 +13,7 @@ import (
 func (n *Node) governCores(ctx context.Context) {
 	cores.Govern(ctx, cpuTime, func(until time.Time) {
 		if n.Host.Busy() {
-			wakeups.BatchEvents(until)
+			wakeups.BatchEvents(until, n.Host.Lull)
 		}
 	})
 }

@@ -126,5 +126,6 @@ func (r *Router) Local(id replica.ShardID) (*Local, error) {
 		defer cancel()
 		return r.host.Propose(ctx, id, entry)
 	})}
+	r.locals[id].Pace = func(since time.Time) time.Duration { return r.host.UntilBeat(id, since) }
 	return r.locals[id], nil
 }
