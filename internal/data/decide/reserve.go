@@ -116,6 +116,8 @@ func (d *Decider) ReserveAhead(settle bool) func(context.Context) error {
 	m.calls, m.lastCalls = 0, m.calls
 	switch {
 	case !d.leader.AtLeast(5):
+	case !d.revisions.begun && m.ahead.askedAt < position: // a new leader, whose first delete would wait if any record is pending
+		return func(ctx context.Context) error { return d.holdRange(ctx, position) }
 	case m.pending > manyPending:
 		return func(ctx context.Context) error { return d.Settle(ctx, position) }
 	case m.ahead.askedAt < position && (settle && m.pending > 0 || m.lastCalls > 0 && m.left < m.rangeSize()/2):

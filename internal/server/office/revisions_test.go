@@ -194,7 +194,10 @@ func playRevisions(t *testing.T, random *rand.Rand) {
 func TestOnlyTheEndOfANewRecordWaitsForTheMetaShard(t *testing.T) {
 	l := newLonelyShards(t, 1)
 	l.commit(0, callOn(pb.Edit_PUT, "old"))
-	for range 10 { // far more calls than one range covers
+	for round := range 10 { // far more calls than one range covers
+		if round == 5 {
+			l.shards[0].Elect(1)
+		}
 		l.keepUp(0, true)
 		l.floorAway.Store(true)
 		l.commit(0, append(idleCalls(3000), callOn(pb.Edit_DELETE, "old"), callOn(pb.Edit_PUT, "old"), callOn(pb.Edit_PATCH, "old"))...)
