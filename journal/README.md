@@ -26,6 +26,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 
 | Entry | Question |
 |---|---|
+| [One beat](one-beat.md) | How long does a busy node gather work, and what waits for that? |
 | [The floor](floor.md) | How do revisions rise across shards, with no round trip in a write? |
 | [Calls and moves](calls-and-moves.md) | What is atomic, and who carries out a move? |
 | [What the server tells a queue](moved-calls.md) | Which uploads does a download hold, who keeps the order on a moved record, and where does a stranded call end? |

@@ -21,7 +21,7 @@ A shard *reserves* a range of revisions with one commit in the meta shard, which
 Only the feed shows revisions, so a create commits with none. Its record is *pending*, and the history counts its later changes in steps from the first. The entry that takes the shard's next range also writes a *settlement*:
 all records that had been created when the range was asked for start at one revision. A feed that meets a pending record has the leader settle it. Other changes take their position plus an offset, which each range moves up.
 
-A leader renews its range when half is used, and every ten seconds if records are pending. A node's shards share that commit, and the range waits in memory for the shard's next entry, so it costs no entry of its own.
+A leader reserves when it takes a shard over, when its range's first half is used, and every ten seconds if records are pending. A node's shards share that commit, and the range waits in memory for the shard's next entry, so it costs no entry of its own.
 
 A job that would break rule 1, by deleting a pending record or passing the range's end, is taken out of its batch. Its caller reserves a range, and the job runs again, while the shard's other jobs go on.
 The leader sees that where it logs a change, so no caller has to predict what an upload will do. A new leader does not know which records are pending, and treats all as such until its first range.
@@ -73,7 +73,9 @@ Only the last was built. The others are from reasoning.
 
 0.4.0's notes had rejected a reservation ahead, because creates would jump to it and overtake it. That is so only while a create moves its whole shard's count.
 
-## What it costs
+## What it gains and costs
+
+By itself it took a receipt's p99 wait from 404-518 ms to 257-388, and about 7% off a reconnect's CPU. [One beat](one-beat.md#measurements) has the runs.
 
 - Revisions have 16 digits, and are no longer positions. Each upload's history is 9 bytes longer, and a change to a pending record has a note with its id.
 - A feed that is first to meet a pending record waits for a commit in the meta shard, one in the shard, and a barrier.

@@ -120,7 +120,7 @@ type Config struct {
 	BufferBytes int64
 	// SnapshotRate caps the bytes per second that this node receives in snapshots. The default is 100 MiB.
 	SnapshotRate int
-	// Linger is how long a busy node gathers work before it writes and sends. The default is 40 ms, and a
+	// Linger is the time between a busy node's beats (beat.go). The default is 40 ms, and a
 	// negative value turns it off.
 	Linger time.Duration
 	// Site, if set, names the data centre that a node is in. It must not block.

@@ -18,6 +18,7 @@
 // the host supplies the rest:
 //
 //	writer.go, groupcommit.go   one write-ahead log and one fsync for all shards
+//	beat.go                     when busy nodes begin new work
 //	remote.go, frame.go         one frame for each peer, which ends with a coalesced heartbeat for every shard led
 //	election.go, health.go      when to stand, and when a node is too slow to lead
 //	synthetic.go                the messages that take the place of Raft's timers
