@@ -96,7 +96,7 @@ func (a *app) loseRequest(site *devicetest.Site, name string) *app {
 	return a
 }
 
-// The add waits for a create's receipt, so the spare seals a newer call under the number that the original gives to the add.
+// The add waits for a delete's receipt, so the spare seals a newer call under the number that the original gives to the add.
 func TestAbsentUsersAddShowsOnceBehindUploadsWithoutAnAnswer(t *testing.T) {
 	t.Parallel()
 	for _, story := range []string{"the original sends it", "the request is lost", "the receipts are lost"} {
@@ -104,8 +104,8 @@ func TestAbsentUsersAddShowsOnceBehindUploadsWithoutAnAnswer(t *testing.T) {
 			t.Parallel()
 			site := siteWithHours(t)
 			ana, scan := configFor(site, "ana"), order("north", "scan")
-			original := newApp(t, ana, north).sync().apply(client.Put(scan, client.Fields{"page": noise(40_000)}))
-			spare := original.apply(client.Patch(scan, client.Fields{"read": true}), addHours(5)).clone(ana).notes(1, 2, 1)
+			original := newApp(t, ana, north).sync().apply(client.Delete(scan))
+			spare := original.apply(client.Put(scan, client.Fields{"read": true}), addHours(5)).clone(ana).notes(1, 2, 1)
 			if story == "the receipts are lost" {
 				spare = spare.loseReceipts(site, "ana")
 			} else {
@@ -176,6 +176,6 @@ func TestACutSyncShowsAWaitingEditOnItsMovedRecord(t *testing.T) {
 	t.Parallel()
 	site, other := siteWithHours(t), order("north", "other")
 	tablet := newApp(t, configFor(site, "ana"), north, south).apply(client.Put(other, client.Fields{})).sync()
-	tablet.apply(client.Patch(other, client.Fields{"n": 1})).apply(client.Delete(other), addHours(5))
+	tablet.apply(client.Delete(other)).apply(client.Put(other, client.Fields{"n": 1}), addHours(5))
 	tablet.syncOneReply(officeMoves(site, "north", "south"), "ana").want(inTheSouth, `pending p {"hours":15}`)
 }

@@ -10,7 +10,7 @@
 
 **Rejected.** Waiting only behind earlier requests: a link can drop between two uploads of one request. Having the server repeat `moved` for a writer's next uploads would keep the pipeline, but reads receipts for each upload, and needs every node upgraded.
 
-**Cost.** One record's queue goes at one upload, about 16 kB compressed, per round trip. Different records are not affected. The extra request releases a receipt sooner, so a store that is restored from a device backup may park a call for which it would have got the receipt. Not timed.
+**Cost.** One record's queue went at one upload, about 16 kB compressed, per round trip, until [uploads named what they count on](../long-queues.md). Different records are not affected. The extra request releases a receipt sooner, so a store that is restored from a device backup may park a call for which it would have got the receipt. Not timed.
 
 **After a restore** the uploads that were offered again still travelled together. Each now waits for the earlier ones that share a record with it (`TestCallsKeepTheirOrderWhenTheRecordMovesBackAfterARestore`).
 

@@ -258,6 +258,9 @@ func (r *run) applyCalls(next int) (int, error) {
 
 // tryCall applies a call's edits up to the first that fails.
 func (r *run) tryCall(first, end int, handedIn bool) (guilty int, failure record.Result, err error) {
+	if waits, err := r.mustWait(first, end); waits || err != nil {
+		return first, record.Result{Rejection: outOfTurn}, err
+	}
 	if len(r.blocked) > 0 && !r.u.Upload.Surrender {
 		if at := slices.IndexFunc(r.u.edits[first:end], r.isBlocked); at >= 0 {
 			return first + at, record.Result{Rejection: abortedByEarlier}, nil
@@ -265,9 +268,6 @@ func (r *run) tryCall(first, end int, handedIn bool) (guilty int, failure record
 	}
 	if handedIn && !r.u.Upload.Surrender {
 		return first, record.Result{Rejection: givenUp}, nil
-	}
-	if waits, err := r.mustWait(first, end); waits || err != nil {
-		return first, record.Result{Rejection: outOfTurn}, err
 	}
 	if draft, editor := r.seriesOf(first, end); editor != nil {
 		return first, r.applyInSeries(draft, editor, first), nil

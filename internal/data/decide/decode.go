@@ -57,6 +57,7 @@ type Upload struct {
 	step         *moveStep    // set if the upload is the server's own, and carries out part of a move
 
 	astray map[follower]bool // see SendBack
+	unmet  map[int]bool      // see findUnmet
 
 	failedPatches map[recordName]*record.FailedPatches // while its calls are being decided; see corrections.go
 }
@@ -81,8 +82,11 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	if err != nil {
 		return &Upload{Submission: s, refusal: err}
 	}
-	if behind := s.Upload.Behind; !slices.IsSorted(behind) || len(behind) > 0 && (len(list.Calls) == 0 || int(behind[len(behind)-1]) >= len(list.Edits)) {
+	if !namesEdits(s.Upload.Behind, list) {
 		return &Upload{Submission: s, refusal: wire.Refuse(wire.CodeMalformed, "behind must list edits of the upload's calls, in order")}
+	}
+	if err := checkDependencies(s.Upload.Dependencies, list); err != nil {
+		return &Upload{Submission: s, refusal: err}
 	}
 	if len(s.Upload.GetAuthor()) > wire.MaxAuthor {
 		return &Upload{Submission: s, refusal: wire.Refuse(wire.CodeMalformed, "an author may have at most %d bytes", wire.MaxAuthor)}

@@ -15,20 +15,20 @@ import (
 // its life, so no call to another region can be its own. Any other may be the same, and the call is sent back until the earlier one
 // has its answer. That takes no other region, which may be down.
 
-var outOfTurn = &pb.Error{Code: record.CodeOutOfTurn, Message: "an earlier call in another region may be to the same record"}
+var outOfTurn = &pb.Error{Code: record.CodeOutOfTurn, Message: "it has to wait for an earlier call that may be to the same record"}
 
 // mustWait reports whether a call is out of turn, or shares a record with an earlier one of the upload that was.
 func (r *run) mustWait(first, end int) (waits bool, err error) {
-	if len(r.u.Upload.Behind) == 0 && len(r.waiting) == 0 || r.u.Upload.Surrender {
+	if len(r.u.Upload.Behind) == 0 && len(r.waiting) == 0 && r.u.Upload.Dependencies == nil || r.u.Upload.Surrender {
 		return false, nil
 	}
 	for i := first; i < end && !waits && err == nil; i++ {
-		if r.u.rejections[i] != nil {
-			continue
-		}
 		e := r.u.edits[i]
-		waits = r.waiting[nameOf(e)]
-		if _, behind := slices.BinarySearch(r.u.Upload.Behind, uint32(i)); behind && !waits {
+		waits = r.waiting[nameOf(e)] || r.u.unmet[i]
+		if e.Id == "" { // a patch of no record stands for a call that its writer already knows to be out of turn
+			waits = e.Op == pb.Edit_PATCH && r.u.Upload.Dependencies != nil
+		}
+		if _, behind := slices.BinarySearch(r.u.Upload.Behind, uint32(i)); r.u.rejections[i] == nil && behind && !waits {
 			waits, err = r.mayHaveArrived(e)
 		}
 	}

@@ -35,6 +35,9 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 		}
 		from = w.progress(record.Sequence(u.Upload.Sequence))
 	}
+	if err := b.findUnmet(w, u); err != nil {
+		return nil, err
+	}
 	if err := b.readImprints(u); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ const (
 	MaxUploadSize  = 16 << 20 // one upload's content, uncompressed
 	MaxUploadEdits = 50_000
 	MaxUploadTypes = 1024
+	MaxAwaited     = 16 // earlier uploads that one depends on
 	MaxUploads     = 20_000
 	MaxTables      = 4096
 	MaxNeeds       = 16_384 // ranges, in all tables together

@@ -250,7 +250,7 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 		u = &upload{uploadID: id, content: asked, sent: time.Now(), minPosition: h.acked[id.region]}
 		h.uploads[id] = u
 	}
-	u.frame, u.behind = frame, append(u.behind, frame.Behind...)
+	u.frame, u.behind = frame, slices.Concat(u.behind, frame.Behind, frame.Dependencies.GetEdits())
 	if u.receipt == nil && !slices.ContainsFunc(u.predecessors, func(p *pb.Upload_Predecessor) bool { return proto.Equal(p, frame.After) }) {
 		u.predecessors = append(u.predecessors, frame.After)
 	}

@@ -243,13 +243,13 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 		edits, madeMS = edits[call.Edits:], madeMS+call.TimeMs
 		d := draft{r.model, commit{region: u.region, position: u.firstPosition() + uint64(i), madeMS: madeMS}, u, claims}
 		said, failed := slices.Repeat([]string{aborted}, len(own)), true
-		if slices.ContainsFunc(own, func(edit *pb.Edit) bool { return blocked[nameOf(edit)] }) {
+		if u.wasOutOfTurn(len(outcomes), own, waiting) {
+			outcomes = append(outcomes, slices.Repeat([]string{outOfTurn}, len(own))...)
+			continue
+		} else if slices.ContainsFunc(own, func(edit *pb.Edit) bool { return blocked[nameOf(edit)] }) {
 			r.count("dependent calls aborted", 1)
 		} else if call.HandedIn {
 			r.count("calls handed in", 1)
-		} else if u.wasOutOfTurn(len(outcomes), own, waiting) {
-			outcomes = append(outcomes, slices.Repeat([]string{outOfTurn}, len(own))...)
-			continue
 		} else {
 			said, failed = d.evaluateCall(own)
 		}

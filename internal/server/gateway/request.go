@@ -176,6 +176,7 @@ func (s *session) readUpload() (_ *pb.Upload, size int, _ error) {
 	if err := unmarshal(payload, &upload); err != nil {
 		return nil, 0, err
 	}
-	behind := len(upload.Behind) * packedFactor
-	return &upload, len(payload) + decoded + behind, s.ticket.Add(behind)
+	d := upload.Dependencies
+	listed := (len(upload.Behind) + len(d.GetEdits()) + 2*len(d.GetSequences()) + len(d.GetIndexes())) * packedFactor
+	return &upload, len(payload) + decoded + listed, s.ticket.Add(listed)
 }

@@ -30,8 +30,8 @@ type Light struct {
 
 type lightEdit struct {
 	Queued
-	upload record.Sequence
-	saved  bool
+	upload          record.Sequence
+	saved, requeued bool
 }
 
 func (e *lightEdit) answered() bool { return e == nil || e.saved }
@@ -170,7 +170,8 @@ func (l *Light) Calls(last int64) (calls []Call, err error) {
 	l.calls = slices.DeleteFunc(l.calls, func(c Call) bool { return l.edits[c.Edits[0]].answered() })
 	for _, c := range l.calls {
 		if c.Edits[0] <= last {
-			c.Author, c.Upload = l.user, l.edits[c.Edits[0]].upload
+			first := l.edits[c.Edits[0]]
+			c.Author, c.Upload, c.Requeued = l.user, first.upload, first.requeued
 			calls = append(calls, c)
 		}
 	}
@@ -183,7 +184,7 @@ func (l *Light) Edits(u *Upload) ([]Queued, error) {
 	defer l.mu.Unlock()
 	queued := make([]Queued, 0, len(u.Edits))
 	for _, number := range u.Edits {
-		if e := l.edits[number]; e != nil {
+		if e := l.edits[number]; e != nil && e.upload == u.ID {
 			queued = append(queued, e.Queued)
 		}
 	}
@@ -200,32 +201,47 @@ func (l *Light) SaveQueue(change *QueueChange) error {
 		}
 	}
 	for _, c := range change.Parked {
-		l.forget(c.Edits)
+		l.forget(c.Upload, c.Edits...)
+	}
+	for _, c := range change.Recalled {
+		l.putBack(c.Upload, c.Edits...)
 	}
 	for _, a := range change.Answered {
+		u := a.Upload
+		for o := range wire.EachOutcome(a.Receipt.GetOutcomes()) {
+			switch {
+			case int(o.Edit) >= len(u.Edits):
+			case o.Rejection.GetCode() == record.CodeOutOfTurn:
+				l.putBack(u.ID, u.Edits[o.Edit])
+			case Failed(o):
+				l.forget(u.ID, u.Edits[o.Edit])
+			}
+		}
 		if !a.Retain {
-			l.forget(a.Upload.Edits)
+			l.forget(u.ID, u.Edits...)
 			continue
 		}
-		l.retained = append(l.retained, retainedUpload{a.Upload, time.Now()})
-		for _, number := range a.Upload.Edits {
-			if e := l.edits[number]; e != nil {
-				e.saved = true
-			}
-		}
-		for o := range wire.EachOutcome(a.Receipt.Outcomes) {
-			if Failed(o) && int(o.Edit) < len(a.Upload.Edits) {
-				delete(l.edits, a.Upload.Edits[o.Edit])
-			}
-		}
+		l.retained = append(l.retained, retainedUpload{u, time.Now()})
+		l.each(u.ID, u.Edits, func(e *lightEdit) { e.saved = true })
 	}
 	return nil
 }
 
-func (l *Light) forget(numbers []int64) {
+// each visits those of these edits that are still in an upload.
+func (l *Light) each(upload record.Sequence, numbers []int64, visit func(*lightEdit)) {
 	for _, number := range numbers {
-		delete(l.edits, number)
+		if e := l.edits[number]; e != nil && e.upload == upload {
+			visit(e)
+		}
 	}
+}
+
+func (l *Light) forget(upload record.Sequence, numbers ...int64) {
+	l.each(upload, numbers, func(e *lightEdit) { delete(l.edits, e.ID) })
+}
+
+func (l *Light) putBack(upload record.Sequence, numbers ...int64) {
+	l.each(upload, numbers, func(e *lightEdit) { e.upload, e.requeued = 0, true })
 }
 
 // OwnValues implements Store. It names none, since it keeps no records to put them in.
@@ -260,7 +276,7 @@ func (l *Light) Expire(retain time.Duration, deviceTime, _ time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.retained) > 0 && deviceTime.Sub(l.retained[0].since) > retain {
-		l.forget(l.retained[0].upload.Edits)
+		l.forget(l.retained[0].upload.ID, l.retained[0].upload.Edits...)
 		l.retained = l.retained[1:]
 	}
 	return nil

@@ -247,7 +247,7 @@ func (r *run) nextUpload(s *source, backlog bool) (u *Upload, err error) {
 		s.pending = s.pending[1:]
 		return u, nil
 	case len(s.cutter.calls) > 0:
-		u, err = s.cutter.next()
+		u, err = s.cutter.next(r.device.queue.Sequence + 1)
 	case suits(s.large[0]):
 		u, s.large = s.large[0], s.large[1:]
 		u.attach(r.device.queue.chain(s.id).Last)

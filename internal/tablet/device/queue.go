@@ -52,26 +52,27 @@ type Link struct {
 // Upload describes a sealed upload. Its content is made from the store's edits whenever it is needed.
 type Upload struct {
 	ChainID
-	ID          record.Sequence // its first sequence number, which names it in the store even after it is numbered again; random for a guard
-	Types       []string
-	Edits       []int64 // the store's numbers of its edits, in order
-	Nonce       uint64
-	Size        int      // of the content as sent
-	Large       bool     `json:",omitempty"` // its content travels ahead of it; see large.go
-	MovesTo     []string `json:",omitempty"` // the regions that it takes records to
-	Late        bool     `json:",omitempty"` // it has such a call
-	Separate    bool     `json:",omitempty"` // it has no calls: each edit applies or fails by itself
-	Claim       bool     `json:",omitempty"` // of a guard; see copies.go
-	Covers      Cover    `json:",omitzero"`  // of a guard
-	Reoffered   bool     `json:",omitempty"` // it was acknowledged in an earlier epoch
-	SavedIn     []uint64 `json:",omitempty"` // with Reoffered: the cluster's epochs in which it was. Earlier formats noted none
-	Lost        bool     `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
-	Unanswered  bool     `json:",omitempty"` // it was pending when an epoch ended, and may have applied in that
-	Refused     bool     `json:",omitempty"` // a restored cluster has refused it whole, so a store that keeps problems retains it, only to probe for it; see lost.go
-	FailedFirst []int64  `json:",omitempty"` // with Reoffered: the calls that failed in its first receipt, or followed their records from it, and that no copy saved in it in an earlier epoch
-	Writer      uint64
-	Link        Link
-	After       *Link // nil once a restored cluster has lost the predecessor
+	ID           record.Sequence // its first sequence number, which names it in the store even after it is numbered again; random for a guard
+	Types        []string
+	Edits        []int64 // the store's numbers of its edits, in order
+	Nonce        uint64
+	Size         int          // of the content as sent
+	Large        bool         `json:",omitempty"` // its content travels ahead of it; see large.go
+	MovesTo      []string     `json:",omitempty"` // the regions that it takes records to
+	Late         bool         `json:",omitempty"` // it has such a call
+	Separate     bool         `json:",omitempty"` // it has no calls: each edit applies or fails by itself
+	Claim        bool         `json:",omitempty"` // of a guard; see copies.go
+	Covers       Cover        `json:",omitzero"`  // of a guard
+	Reoffered    bool         `json:",omitempty"` // it was acknowledged in an earlier epoch
+	SavedIn      []uint64     `json:",omitempty"` // with Reoffered: the cluster's epochs in which it was. Earlier formats noted none
+	Lost         bool         `json:",omitempty"` // with Reoffered: a probe has found that the cluster lacks it; see lost.go
+	Unanswered   bool         `json:",omitempty"` // it was pending when an epoch ended, and may have applied in that
+	Refused      bool         `json:",omitempty"` // a restored cluster has refused it whole, so a store that keeps problems retains it, only to probe for it; see lost.go
+	FailedFirst  []int64      `json:",omitempty"` // with Reoffered: the calls that failed in its first receipt, or followed their records from it, and that no copy saved in it in an earlier epoch
+	Dependencies []Dependency `json:",omitempty"` // see pipeline.go
+	Writer       uint64
+	Link         Link
+	After        *Link // nil once a restored cluster has lost the predecessor
 
 	frame   *pb.Upload // the content, while the upload is on its way
 	probes  *Upload    // set if it is only a probe for that one

@@ -117,6 +117,12 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	}
 
 	answers := q.change.Answered
+	if slices.Contains(answers, answer) && !answer.Parked {
+		if err := x.run.recall(answer); err != nil {
+			q.stale = true
+			return err
+		}
+	}
 	if err := x.run.device.saveQueue(); err != nil {
 		return err
 	}

@@ -82,8 +82,7 @@ func (r *run) plan() (*plan, error) {
 			continue
 		}
 		uploading[u.Region] = true
-		pending := r.device.queue.pending[u.ChainID]
-		oldest := pending[slices.IndexFunc(pending, u.sameWriter)].Link.Sequence
+		oldest := u.oldestNeeded(r.device.queue.pending[u.ChainID])
 		p.oldest = append(p.oldest, min(oldest, cmp.Or(o.kept, oldest)))
 	}
 	// A live reply sends nothing for what the request leaves out or calls settled, so only a run's first request can stay open.
@@ -206,7 +205,7 @@ func (p *plan) encode() (request exchange.Request, err error) {
 	for i, u := range p.uploads {
 		frame := p.frames[i]
 		frame.Writer, frame.Sequence, frame.After = u.Writer, uint64(u.Link.Sequence), nil
-		frame.FirstVersion, frame.Behind = u.Separate, u.indexesOf(p.behind)
+		frame.FirstVersion, frame.Behind, frame.Dependencies = u.Separate, u.indexesOf(p.behind), u.dependencies()
 		frame.Surrender = p.message.Surrender // a 0.3.0 node that has no order goes by this alone, and would otherwise apply it
 		if u.After != nil {
 			frame.After = &pb.Upload_Predecessor{Sequence: uint64(u.After.Sequence), Sum: u.After.Sum}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -64,32 +65,90 @@ func (f freedIDs) awaitedBy(records []Touch) bool {
 
 // cutter makes uploads of one chain's ready calls.
 //
+// A call follows the cutter's earlier uploads at once, if it can depend on them (pipeline.go). Otherwise it waits for their receipts.
 // A call that waits only because an upload ended before it stops the chain, so that the size of uploads never changes the order of
 // calls. That costs at most a round trip for each upload. Any other call that waits is overtaken: there may be one for each record,
 // and a queue that stopped at each would take as many round trips.
 type cutter struct {
 	device  *Device
-	calls   []Call              // none of them sealed or large
-	budget  int                 // raw bytes for the next upload, guessed from how well the last one compressed
-	sealed  map[RecordName]bool // in an upload that has no answer
-	waiting map[RecordName]bool // their later calls are overtaken
+	calls   []Call                    // none of them sealed or large
+	budget  int                       // raw bytes for the next upload, guessed from how well the last one compressed
+	made    int                       // uploads
+	sealed  map[RecordName]lastSealed // in an upload that has no answer
+	waiting map[RecordName]bool       // their later calls are overtaken
+}
+
+// lastSealed is a record's edits in the last upload that has any.
+type lastSealed struct {
+	edits []Dependency // without the index of the one that depends
+	nth   int          // of the cutter's uploads, or 0 if it was sealed for an earlier request
 }
 
 func newCutter(d *Device) cutter {
-	return cutter{device: d, budget: 2 * uploadBytes, sealed: map[RecordName]bool{}, waiting: map[RecordName]bool{}}
+	return cutter{device: d, budget: 2 * uploadBytes, sealed: map[RecordName]lastSealed{}, waiting: map[RecordName]bool{}}
 }
 
 func (c *cutter) noteSealed(call Call) {
 	for _, t := range call.Records {
-		c.sealed[t.RecordName] = true
+		c.sealed[t.RecordName] = lastSealed{}
 		if t.Decides {
 			c.waiting[t.RecordName] = true
 		}
 	}
 }
 
-// next returns the next upload, without its numbers, or nil.
-func (c *cutter) next() (*Upload, error) {
+// awaits reports whether a call needs the receipt of the last upload with one of its records.
+// One that has been sent before does, or a queue whose calls keep failing would be sent once for each.
+// So does a new call behind an inherited one, which may turn out to be parked.
+func (c *cutter) awaits(call Call, t Touch) bool {
+	last, sealed := c.sealed[t.RecordName]
+	return sealed && (last.nth == 0 || c.made-last.nth >= wire.MaxAwaited || call.Requeued || c.device.cluster.Capability == 0 ||
+		c.device.fresh(call.Edits, call.Late) != c.device.fresh([]int64{last.edits[0].On.Number}, false))
+}
+
+// dependencies returns those of a new upload. A record's later calls there are out of turn with its first.
+func (c *cutter) dependencies(u *Upload, calls []Call) (all []Dependency) {
+	linked := map[RecordName]bool{}
+	for _, call := range calls {
+		for _, t := range call.Records {
+			if linked[t.RecordName] {
+				continue
+			}
+			linked[t.RecordName] = true
+			for _, d := range c.sealed[t.RecordName].edits {
+				all = append(all, Dependency{u.indexOf(t.Edit), d.On, d.Index})
+			}
+		}
+	}
+	return all
+}
+
+// noteMade lets later calls depend on a new upload. Not those behind a delete, whose outcome says whether they create their record,
+// nor those of a record that is known to have moved.
+func (c *cutter) noteMade(u *Upload, id record.Sequence, calls []Call) {
+	c.made++
+	edits, barred := map[RecordName][]Dependency{}, map[RecordName]bool{}
+	for _, call := range calls {
+		c.noteSealed(call)
+		for _, t := range call.Records {
+			edits[t.RecordName] = append(edits[t.RecordName], Dependency{On: sealedEdit{id, t.Edit}, Index: u.indexOf(t.Edit)})
+			barred[t.RecordName] = barred[t.RecordName] || t.Frees || t.Region != u.Region
+		}
+	}
+	for name, edits := range edits {
+		if !barred[name] {
+			c.sealed[name] = lastSealed{edits, c.made}
+		}
+	}
+}
+
+func (u *Upload) indexOf(edit int64) uint32 {
+	at, _ := slices.BinarySearch(u.Edits, edit)
+	return uint32(at)
+}
+
+// next returns the upload that is to have this ID, without its numbers, or nil.
+func (c *cutter) next(id record.Sequence) (*Upload, error) {
 	early := map[int64]bool{}
 	for {
 		calls, passed, raw, end := c.take(early)
@@ -110,16 +169,17 @@ func (c *cutter) next() (*Upload, error) {
 		if len(early) > known {
 			continue
 		}
+		u.Dependencies = c.dependencies(u, calls)
 		if err := u.freeze(queued, c.device.queue.chain(u.ChainID).Last); err != nil {
 			return nil, err
 		}
 		c.budget = min(int(int64(raw)*uploadBytes/int64(u.Size))*15/16, mostRaw)
 		if u.Size <= uploadBytes || len(calls) == 1 {
-			for _, call := range calls {
-				c.noteSealed(call)
-			}
+			c.noteMade(u, id, calls)
 			maps.Copy(c.waiting, passed)
-			c.calls = c.calls[end:]
+			left := slices.DeleteFunc(c.calls[:end], func(call Call) bool { _, taken := slices.BinarySearch(u.Edits, call.Edits[0]); return taken })
+			c.calls = c.calls[end-len(left):]
+			copy(c.calls, left)
 			return u, nil
 		}
 	}
@@ -129,16 +189,16 @@ func (c *cutter) next() (*Upload, error) {
 // or have an early edit, and returns their records. Inherited calls never share an upload with newer ones.
 func (c *cutter) take(early map[int64]bool) (taken []Call, passed map[RecordName]bool, raw, end int) {
 	edits, types, passed := 0, map[string]bool{}, map[RecordName]bool{}
-	waits := func(t Touch) bool { return c.waiting[t.RecordName] || passed[t.RecordName] }
 	for ; end < len(c.calls); end++ {
 		call := c.calls[end]
+		waits := func(t Touch) bool { return c.waiting[t.RecordName] && c.awaits(call, t) || passed[t.RecordName] }
 		if slices.ContainsFunc(call.Records, waits) || slices.ContainsFunc(call.Edits, func(number int64) bool { return early[number] }) {
 			for _, t := range call.Records {
 				passed[t.RecordName] = true
 			}
 			continue
 		}
-		if slices.ContainsFunc(call.Records, func(t Touch) bool { return c.sealed[t.RecordName] }) {
+		if slices.ContainsFunc(call.Records, func(t Touch) bool { return c.awaits(call, t) }) {
 			break
 		}
 		for _, t := range call.Records {
@@ -178,7 +238,7 @@ func (d *Device) gather(calls []Call) (*Upload, []Queued, error) {
 // the two have sent the same all along. Otherwise it could go on to send a call that the original had sent earlier.
 func (u *Upload) freeze(queued []Queued, after Link) (err error) {
 	if len(queued) > 0 {
-		u.Nonce = queued[0].Nonce ^ after.Sum
+		u.Nonce = queued[0].Nonce ^ after.Sum ^ uint64(len(u.Dependencies)) // a copy's upload without them may have applied a call that this one recalls
 	}
 	u.frame, u.Link.Sum, err = u.encode(queued)
 	if err == nil {
@@ -216,6 +276,8 @@ func (u *Upload) encode(queued []Queued) (*pb.Upload, uint64, error) {
 		q := Queued{Call: call, Time: time.UnixMilli(previousTime), Edit: &pb.Edit{Op: pb.Edit_SKIP}}
 		if len(queued) > 0 && queued[0].ID == number {
 			q, queued = queued[0], queued[1:]
+		} else if u.pipelined() { // it must be out of turn, for a delayed copy of an upload that depends on it
+			q.Call, q.Edit = number, Void()
 		}
 		if i == 0 || q.Call != call {
 			calls = append(calls, &pb.Call{TimeMs: q.Time.UnixMilli() - previousTime})

@@ -65,8 +65,11 @@ func TestCallsThatWaitForTheirOwnRecordsShareOneRoundTrip(t *testing.T) {
 	if n := forEach(overwrite, patch); n != 1 {
 		t.Errorf("new records and their patches took %d requests", n)
 	}
-	if n := forEach(patch, remove); n != 2 {
+	if n := forEach(patch, remove); n != 1 {
 		t.Errorf("patches and deletes took %d requests", n)
+	}
+	if n := forEach(overwrite, remove, overwrite); n != 2 {
+		t.Errorf("deletes and new records took %d requests", n)
 	}
 	tab.sameAsFresh(site, orders)
 }

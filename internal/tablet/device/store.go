@@ -82,6 +82,7 @@ type Commit struct {
 
 // QueueChange is one atomic change to the queue.
 type QueueChange struct {
+	Recalled   []Call          // they leave their uploads, and are unsent again; see pipeline.go
 	Sequence   record.Sequence // the last number given to an upload, afterwards
 	Chains     []Chain         // those that have changed
 	Sealed     []*Upload

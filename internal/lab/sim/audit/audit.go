@@ -30,6 +30,7 @@ import (
 // Receipt is an acknowledgement.
 type Receipt struct {
 	Edits     []int // which of its writer's edits it answers, from 0
+	Deferred  []int // others that were out of turn, and that a later receipt must answer
 	Conflicts int   // how many of those met a conflict
 	Aborted   int   // how many failed with another of their call
 	Position  uint64

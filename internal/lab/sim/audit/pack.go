@@ -138,6 +138,7 @@ func (c *codec) copy(held *Copy) {
 // receipt rounds the time up, and trace rounds the link-up down, so that no write seems due that was not.
 func (c *codec) receipt(r *Receipt) {
 	list(c, &r.Edits, func(edit *int) { difference(c, edits, edit) })
+	list(c, &r.Deferred, func(edit *int) { difference(c, edits, edit) })
 	plain(c, counts, &r.Conflicts)
 	plain(c, counts, &r.Aborted)
 	difference(c, receiptPositions, &r.Position)

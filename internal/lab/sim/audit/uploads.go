@@ -25,8 +25,9 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 	name := mapping.Region(region)
 	// deal shares a writer's writes out among its receipts, and reports whether they match.
 	deal := func(tablet int, writes []workload.Write, receipts []Receipt) bool {
-		positions := map[int]uint64{}
+		positions, deferred := map[int]uint64{}, []int{}
 		for _, r := range receipts {
+			deferred = append(deferred, r.Deferred...)
 			u := upload{Receipt: r, tablet: tablet, restates: e.Tablets[tablet] != nil && e.Tablets[tablet].TablesRead > 0}
 			for _, edit := range r.Edits {
 				if _, twice := positions[edit]; twice || edit < 0 || edit >= len(writes) {
@@ -36,7 +37,7 @@ func uploadsTo(w *workload.Workload, region int, e *Evidence, found *violations)
 			}
 			uploads = append(uploads, u)
 		}
-		if tablet != nobody && len(positions) == len(writes) && !inOrder(w, &w.Tablets[tablet], writes, positions) {
+		if tablet != nobody && len(positions) == len(writes) && !inOrder(w, &w.Tablets[tablet], writes, positions, deferred) {
 			found.add("tablet %d: its edits were applied out of order", tablet)
 		}
 		return len(positions) == len(writes)
@@ -84,8 +85,8 @@ func isLarge(w *workload.Workload, call []workload.Write) bool {
 }
 
 // inOrder reports whether a tablet's writes applied in the order in which it made them. Others may overtake only a write
-// that the library holds back: those of a large call, and those after them on their records. Nothing overtakes a write to the same record.
-func inOrder(w *workload.Workload, t *workload.Tablet, writes []workload.Write, positions map[int]uint64) bool {
+// that the library holds back: those of a call that is large or was out of turn, and those after them on their records. Nothing overtakes a write to the same record.
+func inOrder(w *workload.Workload, t *workload.Tablet, writes []workload.Write, positions map[int]uint64, deferred []int) bool {
 	var reached uint64 // by the writes that none may overtake
 	last, heldBack := map[workload.Key]uint64{}, map[workload.Key]bool{}
 	for i, write := range writes {
@@ -93,7 +94,7 @@ func inOrder(w *workload.Workload, t *workload.Tablet, writes []workload.Write, 
 			return false
 		}
 		first, end := t.CallOf(i)
-		waits := isLarge(w, writes[first:end]) || slices.ContainsFunc(writes[first:end], func(other workload.Write) bool { return heldBack[other.Key] })
+		waits := slices.Contains(deferred, i) || isLarge(w, writes[first:end]) || slices.ContainsFunc(writes[first:end], func(other workload.Write) bool { return heldBack[other.Key] })
 		last[write.Key], heldBack[write.Key] = positions[i], waits
 		if !heldBack[write.Key] {
 			reached = positions[i]

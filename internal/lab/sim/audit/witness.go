@@ -39,16 +39,30 @@ func (w *Witness) broke(format string, args ...any) {
 	w.Violations = append(w.Violations, fmt.Sprintf(format, args...))
 }
 
-// Acknowledged notes a receipt for some edits, which are numbered from 1, and checks that none was rejected.
-func (w *Witness) Acknowledged(edits []int64, receipt *pb.Receipt, at time.Duration) {
-	r, err := ReceiptOf(receipt, at)
+// Acknowledged notes a receipt for some edits, which are numbered from 1, and checks that none was rejected. It returns how many it answers.
+// An edit may be out of turn only once an earlier one has met a conflict.
+func (w *Witness) Acknowledged(edits []int64, receipt *pb.Receipt, at time.Duration) int {
+	answers, deferred := &pb.Receipt{Position: receipt.Position}, map[int]bool{}
+	for outcome := range wire.EachOutcome(receipt.Outcomes) {
+		if outcome.Rejection.GetCode() == record.CodeOutOfTurn && slices.ContainsFunc(w.Receipts, func(r Receipt) bool { return r.Conflicts > 0 }) {
+			deferred[int(outcome.Edit)] = true
+		} else {
+			answers.Outcomes = append(answers.Outcomes, outcome)
+		}
+	}
+	r, err := ReceiptOf(answers, at)
 	if err != nil {
 		w.broke("%v", err)
 	}
-	for _, edit := range edits {
-		r.Edits = append(r.Edits, int(edit)-1)
+	for i, edit := range edits {
+		if deferred[i] {
+			r.Deferred = append(r.Deferred, int(edit)-1)
+		} else {
+			r.Edits = append(r.Edits, int(edit)-1)
+		}
 	}
 	w.Receipts = append(w.Receipts, r)
+	return len(r.Edits)
 }
 
 // ReceiptOf reads an acknowledgement, but for its Edits. No write of a workload may be rejected for a fault of its own.

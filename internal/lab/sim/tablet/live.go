@@ -155,8 +155,7 @@ func (l *Live) acknowledged(upload *device.Upload, receipt *pb.Receipt) {
 		return
 	}
 	l.note(func(now time.Duration) {
-		l.witness.Acknowledged(upload.Edits, receipt, now)
-		l.state.Unanswered -= len(upload.Edits)
+		l.state.Unanswered -= l.witness.Acknowledged(upload.Edits, receipt, now)
 		l.state.LastNews, l.result.Time = time.Now(), now
 		if now >= 0 {
 			l.result.ReceiptWait = max(l.result.ReceiptWait, l.link.Turnaround())

@@ -136,6 +136,9 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 	for _, call := range change.Vacated {
 		v.vacateCall(call)
 	}
+	for _, call := range change.Recalled {
+		v.putBack(t.callRows(call.Edits[0]))
+	}
 	for _, a := range change.Answered {
 		v.answer(a)
 	}

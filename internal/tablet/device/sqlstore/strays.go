@@ -9,8 +9,10 @@ import (
 // Strays implements device.Store.
 func (s *Store) Strays(ahead bool) (strays []device.Stray, err error) {
 	// A create is left out, with the edits behind it: a redirect from its region is another record's.
+	// A call that depends on another may turn out to wait, and then learns nothing of its other records.
 	const records = `SELECT DISTINCT home, type, id, at FROM (
-			SELECT coalesce(origin, region) AS home, coalesce(goes_to, region) AS at, type, id, min(number), upload IS NULL OR author != ?2 AS waits,
+			SELECT coalesce(origin, region) AS home, coalesce(goes_to, region) AS at, type, id, min(number), upload IS NULL OR author != ?2
+				OR span > 1 AND upload IN (SELECT number FROM uploads WHERE retained = 0 AND description -> '$.Dependencies' IS NOT NULL) AS waits,
 				op = ?1 AND decides AND NOT EXISTS (SELECT 1 FROM bases b WHERE b.number = base AND length(b.key) > 0) AS creates
 				FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ?3 GROUP BY home, at, type, id
 			UNION SELECT region, coalesce(goes_to, region), type, id, 0, 1, 0 FROM late) e
