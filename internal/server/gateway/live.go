@@ -30,6 +30,7 @@ type liveReply struct {
 	subscriptions []subscription // by the table's number
 	period        time.Duration  // of its heartbeats
 	heartbeat     *time.Timer
+	heartbeatAt time.Time // when that is due; writing guards it
 	renewing      atomic.Bool // it is about to end, for a new roster
 	woken         bool        // it is in the senders' queue, whose mutex guards this
 
@@ -64,7 +65,7 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 	l.ctx, l.unwatch = s.cluster.Verifier().Watch(l.ctx, s.grant)
 	l.socket.onBreak.Store(new(context.CancelFunc(func() { l.end(nil) })))
 	context.AfterFunc(l.ctx, l.interrupt)
-	l.heartbeat = time.AfterFunc(l.untilHeartbeat(), l.beat)
+	l.heartbeat = time.AfterFunc(l.nextHeartbeat(), l.beat)
 	for _, n := range wanted {
 		l.subscriptions[n] = subscription{reply: l, number: uint32(n), feed: s.crowd.feeds[s.router.ShardOf(s.request.Tables[n].Region)]}
 	}

@@ -62,10 +62,12 @@ func (l *liveReply) beat() {
 	l.crowd.senders.wake(l)
 }
 
-// untilHeartbeat is a little under the period. It ends on a grid, so that the node wakes once for many replies.
-func (l *liveReply) untilHeartbeat() time.Duration {
-	grid := l.period / 32
-	return l.period - grid - time.Duration(clock.Now().UnixNano())%grid
+// nextHeartbeat returns the time until then, which is a little under the period. It ends on a grid, so that the node wakes once for many replies.
+func (l *liveReply) nextHeartbeat() time.Duration {
+	now, grid := clock.Now(), l.period/32
+	wait := l.period - grid - time.Duration(now.UnixNano())%grid
+	l.heartbeatAt = now.Add(wait)
+	return wait
 }
 
 // write sends a round, if the token is still good. scratch may be nil.
@@ -76,7 +78,7 @@ func (l *liveReply) write(q outgoing, scratch []byte) error {
 	for _, d := range q.deliveries {
 		scratch = d.appendTo(scratch, d.number)
 	}
-	l.heartbeat.Reset(l.untilHeartbeat())
+	l.heartbeat.Reset(l.nextHeartbeat())
 	return contentEncoding{l.dialect.plain}.encode(append(scratch, byte(wire.End), 0), func(p []byte) error {
 		l.attempt.BytesOut += int64(len(p))
 		_, err := l.out.Write(p)

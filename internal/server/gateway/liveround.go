@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -88,6 +89,7 @@ func (l *liveReply) ownRound(numbers []int) error {
 		return err
 	}
 	l.openReply()
+	l.reply.heartbeat.Reset(clock.Until(l.heartbeatAt)) // the device has been waiting since the last round
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer l.workers.Wait()
 	defer cancel()

@@ -20,6 +20,9 @@ import (
 // largestUpdates bounds the snapshots and log that are planned together. More for one table is streamed to each device at its own pace.
 const largestUpdates = 48 << 10
 
+// largestStandpoints does the same for the requests, of which one may have megabytes of needs.
+const largestStandpoints = 64 << 10
+
 var errTooMuchToShare = errors.New("the changes are too large to be kept in memory")
 
 // An update brings a table from one standpoint to the next. It is the same for every device, but for the table's number.
@@ -47,7 +50,12 @@ func (g *Gateway) planUpdates(ctx context.Context, shard replica.ShardID, applie
 	defer cancel()
 	d := from[0].dialect
 	call := &pb.TablesCall{Shard: uint32(shard), HeadsOnly: d.headsOnly, OnlyChanges: true, Live: true, Encoding: d.encoding(), Applied: applied, Limit: largestUpdates}
+	size := 0
 	for i, s := range from {
+		size += len(s.encoded)
+		if size > largestStandpoints {
+			return nil, errTooMuchToShare
+		}
 		call.Tables, call.Numbers = append(call.Tables, s.request()), append(call.Numbers, uint32(i))
 	}
 	ticket := g.budgets.ForPeer(true)
