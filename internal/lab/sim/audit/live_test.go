@@ -162,3 +162,19 @@ func TestEachChangeIsTimedAtTheFirstCommitThatHoldsIt(t *testing.T) {
 		t.Errorf("%d deliveries too few", due)
 	}
 }
+
+func TestACallMayDeleteAgainOnlyWhatItHasDeletedItself(t *testing.T) {
+	w := liveWorkload(t)
+	key, m := slices.Collect(w.Starting(0))[0].Key, newModel(w, 0, nil)
+	remove, patch := workload.Write{Key: key, Op: workload.Delete}, workload.Write{Key: key, Op: workload.PatchFields}
+	if m.lacksARecord([]workload.Write{remove, remove}) {
+		t.Error("a second delete fails the call")
+	}
+	if !m.lacksARecord([]workload.Write{remove, patch}) {
+		t.Error("a patch finds the record that its call has deleted")
+	}
+	m.written[key] = state{}
+	if !m.lacksARecord([]workload.Write{remove, remove}) {
+		t.Error("a delete finds the record that another call has deleted")
+	}
+}

@@ -197,11 +197,12 @@ func (m *model) applyUpload(u *upload) (o outcome) {
 }
 
 // lacksARecord reports whether a patch or a delete finds none, which fails a call of several edits.
+// A delete of what the call has deleted itself does not: nobody else has changed anything.
 func (m *model) lacksARecord(call []workload.Write) bool {
 	exists := map[workload.Key]bool{}
 	for _, write := range call {
 		there, known := exists[write.Key]
-		if needs := write.Op == workload.PatchFields || write.Op == workload.Delete; needs && !there && (known || m.stateOf(write.Key).hash == 0) {
+		if needs := write.Op == workload.PatchFields || write.Op == workload.Delete && !known; needs && !there && (known || m.stateOf(write.Key).hash == 0) {
 			return true
 		}
 		exists[write.Key] = write.Op != workload.Delete
