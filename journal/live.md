@@ -16,7 +16,7 @@ So work followed connections, and not groups. One write to `_fleet` made every c
 
 ## The design
 
-1. **A feed for each node and shard** makes one long poll: which tables have changed since Raft index N? Every replica remembers its last 512 to 1,024 changes by index, so a new leader goes on where the old one stopped. Otherwise it says "any", and all is planned once.
+1. **A feed for each node and shard** makes one long poll: which tables have changed since Raft index N? Every replica remembers its last 512 to 1,024 changes by index, so a new leader can go on where the old one stopped. After a longer gap or a failed poll, all is planned once.
 2. **Audiences.** Tables of replies that need, hold and decode the same are one audience. A change is planned once for it, by the ordinary planner, and only the table's number is spliced in for each reader. Audiences that reach the same versions merge.
 3. **Senders**, one for each core, yield after 96 writes and never wait: they hand the kernel what it takes, and leave the rest to a goroutine.
 4. **Anything unusual gets an ordinary round** for that reply and those tables, which then join an audience again: over 64 KiB queued, a change of over 48 KiB, a refusal, or a feed that has been stuck for 10 s. Only such a round tells a device of an error. At most 64 for each core compete at a time.
@@ -26,15 +26,32 @@ An update needs no barrier, yet cannot take a device back. A table joins an audi
 
 ## Measurements
 
-The library's engine over the light store, on loopback: nine tables each, and 23 readers for each region. All servers shared two cores, and the tablets two more, on a machine that was busy with other work. Single runs.
+The library's engine over the light store, on loopback: nine tables each, and 23 readers for each region. All servers shared two cores, and the tablets two more, on a machine whose other cores were overloaded.
+Old and new took turns, three times; rows with two figures had two runs. The new build also had half an hour of other changes to the servers.
 
-| | Before | After |
-|---|--:|--:|
-| 12,000 tablets on three nodes: idle, cores | 0.48 | 0.11 |
-| From acknowledgement to readers, p99, s | 0.22 | 0.03 |
-| Two `_fleet` writes a second, cores | 1.94, of 2 | 0.55 |
-| 3,000 tablets on ten nodes: idle, cores | 1.86, of 2 | 0.31 |
-| A node is added: replies ended | 3,000 | none |
+| 12,000 tablets on three nodes | Before | After | Mostly from |
+|---|--:|--:|---|
+| Idle, cores | 0.48, 0.51, 0.55 | 0.11, 0.12, 0.11 | No barrier or plan in a heartbeat |
+| From acknowledgement to readers, p99, s | 0.22, 0.24, 0.23 | 0.033, 0.031, 0.025 | The feed |
+| Two `_fleet` writes a second, cores of 2 | 1.94, 1.91, 1.86 | 0.55, 0.59, 0.55 | Audiences |
+| The same, for each write and reader, CPU-µs | over 58 | 16 to 18 | |
+| The same, acknowledgements' p99, s | 1.9, 2.5, 1.8 | 0.59, 0.36, 0.43 | Senders |
+| The same, to its readers, p99, s | 1.4, 1.5, 1.5 | 0.60, 0.37, 0.49 | |
+| Growth of heap and stacks, kB for each | 75, 75 | 42, 40 | Leaving `net/http` |
+| Growth of resident memory, kB for each | 90, 93, 96 | 55, 59, 59 | |
+| 72 reconnects a second beside them, ms p50 / p99 | 73 / 183, 70 / 184 | 65 / 130, 71 / 137 | |
+| Those that only read | 43 / 103, 46 / 140 | 62 / 130, 66 / 138 | Not traced |
+
+The five parts were built together, so the last column is by reasoning, and no part was timed alone.
+
+**Memory.** That growth includes about 100 MB for each node that does not depend on the connections. With 10,000 on one node it was 27 kB each, and a heap profile gave them 14 kB each, besides 3 kB of stack. Half of the 14 is TLS. With the collector's room that makes 31 kB, and a reply is charged 32 KiB. No node has been run with more than 10,000.
+
+**Ten nodes,** single runs. 3,000 idle tablets took 1.86 cores of the two before, and 0.31 after. With 14,000 it was 0.39, of which the empty cluster takes 0.25: so 10 µs a second for each, or 28 with the nodes' own idling. Changes reached their readers in 0.09 s at p99. An eleventh node ended all of 3,000 replies before, and none after.
+
+**A site's return.** `connected-day` at scale 0.02, with few records and a window of 90 s: 285 and 278 new connections in the two tenths after the return, against about 280 in calm ones, and no election. The old storm's cause was not isolated; [that run](simulator-sites.md)'s servers were short of CPU from polling.
+Changes waited up to 9 s at p99 as the site went dark. That is its tablets' `LiveSilence`, which no server can shorten.
+
+The manual's core for each 15,000 tablets is an estimate: a write to `_fleet` then takes a quarter of a second.
 
 ## Options that were not built
 

@@ -30,7 +30,7 @@ type liveReply struct {
 	subscriptions []subscription // by the table's number
 	period        time.Duration  // of its heartbeats
 	heartbeat     *time.Timer
-	heartbeatAt time.Time // when that is due; writing guards it
+	heartbeatAt   time.Time   // when that is due; writing guards it
 	renewing      atomic.Bool // it is about to end, for a new roster
 	woken         bool        // it is in the senders' queue, whose mutex guards this
 
