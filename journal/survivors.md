@@ -36,3 +36,14 @@ They all send back the 64-bit sum of the addresses. The new cluster puts a 44-bi
 Between nodes, the TLS application protocol does it. Each node also offers "my epoch has ended", which only a successor accepts.
 
 The routes need no quorum, so a node cannot know that an operator credential is still good. They take the CA's signature too.
+
+## Why it is not in the product
+
+It is kept as [a patch](../bench/experiments/survivors.patch). Someone who had not written it found these on the real programs within five minutes. Each passed with its trigger left out.
+
+| What happens | Cause |
+|---|---|
+| If every survivor has restarted since the quorum went, the new cluster has no settings, and a new token key. The command succeeds, and the old meta shard is deleted | `isolate` takes the mirror's settings, which a restarted node refills only through a barrier |
+| A restart does not call it off once the shards are fetched. A cluster that has its quorum back is then stopped, and loses acknowledged writes | The handover does not check that the node is still isolated |
+| A survivor that restarts during the handover stops for good, and tells the operator to empty its folder | `checkPeersEpoch` ends members of the successor too |
+| The lost site, if it is cut off only from tablets, deletes the new cluster's attachments from a bucket after their grace | Both use one prefix |

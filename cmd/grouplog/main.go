@@ -70,7 +70,7 @@ func rootCommand() *cobra.Command {
 		certsCommand(),
 		auditCommand(),
 		backupCommand(),
-		restoreCommand(), recoverCommand(),
+		restoreCommand(),
 		trimCommand(),
 		retentionCommand(), filesCommand(),
 		importCommand(),

@@ -81,9 +81,6 @@ type Cluster struct {
 	usual  atomic.Pointer[func() []peer.NodeID] // the view's usual leaders, worked out when first needed
 	wake   chan struct{}                        // asks for a pull now
 
-	ended     chan struct{} // see ended.go
-	tellEnded func(context.Context, struct{}) (map[string]bool, map[string]error)
-
 	pullMu   sync.Mutex
 	nextPull *pull // the pull that has not begun yet
 
@@ -99,7 +96,7 @@ func Open(config Config) (*Cluster, error) {
 	}
 	config.Probation = cmp.Or(config.Probation, defaultProbation)
 	id := config.Keyring.Identity()
-	c := &Cluster{config: config, self: id.Node.ID, started: clock.Now(), wake: make(chan struct{}, 1), ended: make(chan struct{}, 1), nextPull: newPull()}
+	c := &Cluster{config: config, self: id.Node.ID, started: clock.Now(), wake: make(chan struct{}, 1), nextPull: newPull()}
 	c.applied = make([]atomic.Uint64, int(placement.FirstRegionShard)+id.Cluster.Shards)
 	c.served = make([]atomic.Uint64, len(c.applied))
 	c.disk.Store(new(Disk))
@@ -125,7 +122,7 @@ func Open(config Config) (*Cluster, error) {
 	if err := c.loadView(); err != nil {
 		return nil, err
 	}
-	return c, cmp.Or(c.checkNotEnded(), c.checkOwnRole())
+	return c, c.checkOwnRole()
 }
 
 // Attach registers this package's calls between nodes. Call it before the transport starts.
@@ -134,7 +131,6 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	transport.HandleMessage(methodBusy, c.receiveBusy)
 	transport.HandleMessage(methodCondition, c.hearCondition)
 	c.askSightings = Broadcast(c, methodSightings, checksummed, c.serveSightings)
-	c.tellEnded = Broadcast(c, methodEnded, checksummed, c.hearEnded)
 	handle(c, methodClock, serveClock)
 	handle(c, methodPull, c.servePull)
 	handle(c, methodPropose, c.servePropose)
@@ -146,7 +142,6 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 func (c *Cluster) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.follow(ctx) })
-	group.Go(func() error { return c.stopOnceEnded(ctx) })
 	group.Go(func() error { c.reconcile(ctx); return nil })
 	group.Go(func() error { c.balance(ctx); return nil })
 	group.Go(func() error { c.completeUpgrade(ctx); return nil })
@@ -218,7 +213,7 @@ func (c *Cluster) VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) err
 	if slices.Contains(c.View().Removed, claimed) {
 		return fmt.Errorf("node %d was removed from the cluster", claimed)
 	}
-	if err := cmp.Or(c.checkPeersEpoch(state), pki.VerifyPeer(claimed, state)); err != nil {
+	if err := pki.VerifyPeer(claimed, state); err != nil {
 		return err
 	}
 	if c.diskFull.Load() {

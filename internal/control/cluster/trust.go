@@ -65,9 +65,6 @@ func (c *Cluster) shareTrust(ctx context.Context) {
 }
 
 func (c *Cluster) trustHealth(h *Health) {
-	if c.config.Keyring.FileOutdated() {
-		h.Notices = append(h.Notices, "its identity file is from before `grouplog recover`: copy the new one over it")
-	}
 	if own, latest := c.Identity().Generation, c.config.Keyring.Trust().Generation; own < latest {
 		h.Notices = append(h.Notices, fmt.Sprintf("its identity file is of generation %d, and the cluster's keys are of %d: copy the latest to it", own, latest))
 	}

@@ -59,8 +59,7 @@ type Authority struct {
 	Roots      Rotating[KeyPair] `json:"roots"`
 	Operator   Rotating[string]  `json:"operator"`
 	// Former are the keys that these took the place of, by a step of a rotation or by a restore, oldest first.
-	Former     []Mark     `json:"former,omitempty"`
-	Succession Succession `json:"succession,omitzero"`
+	Former []Mark `json:"former,omitempty"`
 
 	dir    string
 	stored string // its content when it was last read or written
@@ -177,11 +176,6 @@ func (a *Authority) IdentityPath(name string) string {
 	return filepath.Join(a.dir, "nodes", name+".json")
 }
 
-// Identity reads one that Save has written.
-func (a *Authority) Identity(name string) (*Identity, error) {
-	return loadIdentity(a.IdentityPath(name))
-}
-
 // ProfilePath is where Save writes the operator's profile.
 func (a *Authority) ProfilePath() string { return filepath.Join(a.dir, "operator.json") }
 
@@ -248,6 +242,6 @@ func (a *Authority) saveIdentity(m Member) error {
 			id.Moves[other.ID] = other.Moved
 		}
 	}
-	id.Operators, id.Succession = a.operatorHashes(), a.Succession
+	id.Operators = a.operatorHashes()
 	return jsonfile.Write(a.IdentityPath(m.Name), format, id)
 }

@@ -32,7 +32,6 @@ type Identity struct {
 	Authorities profile.Authorities `json:"authorities,omitempty"`
 	Operators   []string            `json:"operators"` // hashes of the operator credentials
 	CA          string              `json:"ca"`
-	Succession  Succession          `json:"succession,omitzero"`
 	KeyPair
 
 	certificate tls.Certificate
@@ -67,10 +66,9 @@ func (id *Identity) Expires() time.Time { return id.certificate.Leaf.NotAfter }
 
 // Keyring is a running node's Identity. It follows the file, so keys change without a restart.
 type Keyring struct {
-	path         string
-	current      atomic.Pointer[Identity]
-	learned      atomic.Pointer[Trust]
-	fileOutdated atomic.Bool // see UseSuccessor
+	path    string
+	current atomic.Pointer[Identity]
+	learned atomic.Pointer[Trust]
 }
 
 // OpenKeyring reads an identity file.
@@ -108,10 +106,7 @@ func followFiles(ctx context.Context, reload func() error) {
 func (k *Keyring) reload() error {
 	old := k.Identity()
 	id, err := loadIdentity(k.path)
-	if err == nil && id.Cluster == old.Cluster {
-		k.fileOutdated.Store(false)
-	}
-	if err != nil || id.Certificate == old.Certificate || k.FileOutdated() {
+	if err != nil || id.Certificate == old.Certificate {
 		return err
 	}
 	if id.Cluster == old.Cluster && id.Node.ID == old.Node.ID && id.Node.Moved > old.Node.Moved {
@@ -170,17 +165,12 @@ func (k *Keyring) PeerTLS() *tls.Config {
 	for _, name := range slices.Backward(peerProtocols) {
 		config.NextProtos = append(config.NextProtos, name+protocol)
 	}
-	accepted := slices.Clone(config.NextProtos)
-	if former := k.Identity().Succession.Former; former != 0 {
-		accepted = append(accepted, endedProtocol(charter.ID, former))
-	}
-	config.NextProtos = append(config.NextProtos, endedProtocol(charter.ID, charter.Epoch))
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &k.Identity().certificate, nil }
 	// The built-in checks fix their roots in the configuration, and ours rotate. So the accepting end
 	// makes a configuration for each connection, and the dialing end does the check itself.
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		accepting := k.ServerTLS()
-		accepting.NextProtos = accepted
+		accepting.NextProtos = config.NextProtos
 		accepting.ClientAuth, accepting.ClientCAs = tls.RequireAndVerifyClientCert, k.Trust().roots
 		return accepting, nil
 	}

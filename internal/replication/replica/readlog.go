@@ -39,12 +39,7 @@ func (h *Host) Entries(ctx context.Context, shard ShardID, after, through, maxBy
 	if err := h.WaitApplied(ctx, shard, through); err != nil {
 		return nil, err
 	}
-	return h.StoredEntries(shard, after, through, maxBytes)
-}
-
-// StoredEntries is Entries for any that the log has, committed or not.
-func (h *Host) StoredEntries(shard ShardID, after, through, maxBytes uint64) ([][]byte, error) {
-	_, leave, err := h.enter(h.ctx)
+	_, leave, err := h.enter(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +47,7 @@ func (h *Host) StoredEntries(shard ShardID, after, through, maxBytes uint64) ([]
 	var slots []slot
 	err = h.try(func() error {
 		g := h.raftGroups[shard]
-		if g == nil || through >= g.log.next() {
+		if g == nil || g.applied.index < through {
 			return ErrNotHeld
 		}
 		if after < g.base.index || after+1 < g.log.first {

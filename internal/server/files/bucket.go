@@ -72,8 +72,8 @@ func (s *Service) bucketNumbered(number uint32) (*bucket, error) {
 }
 
 func (s *Service) openBucket(b Bucket) (*bucket, error) {
-	id := s.cluster.Identity() // a cluster of survivors takes over the former one's objects
-	return b.open(fmt.Sprintf("%s-%d/", id.Cluster.ID, cmp.Or(id.Succession.First, id.Cluster.Epoch)))
+	charter := s.cluster.Charter()
+	return b.open(fmt.Sprintf("%s-%d/", charter.ID, charter.Epoch))
 }
 
 func (b Bucket) open(prefix string) (*bucket, error) {

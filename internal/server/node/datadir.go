@@ -42,9 +42,7 @@ func (n *Node) claimDir() error {
 	path := filepath.Join(n.Dir, labelFile)
 	var found label
 	err := jsonfile.Read(path, dataFormat, &found)
-	survives := err == nil && found.Cluster.ID == own.Cluster.ID && found.Cluster.Epoch == id.Succession.Former && found.Node == own.Node
 	switch {
-	case survives:
 	case errors.Is(err, fs.ErrNotExist):
 		err = checkEmpty(n.Dir)
 	case err == nil && (found.Cluster != own.Cluster || found.Node != own.Node || found.Name != own.Name):
@@ -59,11 +57,6 @@ func (n *Node) claimDir() error {
 		return fmt.Errorf("cannot lock %s; is another grouplog using it? %w", n.Dir, err)
 	}
 	n.OnClose(lock.Close)
-	if survives {
-		if err := n.setFormerAside(); err != nil {
-			return err
-		}
-	}
 	if found != own {
 		return jsonfile.Write(path, dataFormat, own)
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
-	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -188,7 +187,7 @@ func (n *Node) awaitPeer(ctx context.Context, found func(), listener interruptib
 			defer func() { _ = conn.Close() }()
 			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 			defer cancel()
-			if secured := tls.Server(conn, n.keyring.PeerTLS()); secured.HandshakeContext(ctx) == nil && !pki.AcrossEpochs(secured.ConnectionState()) {
+			if tls.Server(conn, n.keyring.PeerTLS()).HandshakeContext(ctx) == nil {
 				found()
 			}
 		})

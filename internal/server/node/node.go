@@ -95,7 +95,6 @@ type Node struct {
 	public       *pki.PublicCertificate // nil without TLSCert
 	syncMetrics  *gateway.Metrics
 	storeMetrics *store.Metrics
-	store        *store.Store
 	storeFiles   int
 	audit        *admin.Audit
 	loops        []func(context.Context) error
@@ -113,20 +112,7 @@ func (n *Node) Go(loop func(ctx context.Context) error) { n.loops = append(n.loo
 func (n *Node) OnClose(closer func() error) { n.closers = append(n.closers, closer) }
 
 // Run serves until ctx ends, then hands over leadership and stops. It returns early if the node fails.
-func Run(ctx context.Context, config Config) error {
-	for {
-		running, restart := context.WithCancelCause(ctx)
-		err := run(running, config, func() { restart(errRestart) })
-		restart(nil)
-		if err != nil || ctx.Err() != nil || !errors.Is(context.Cause(running), errRestart) {
-			return err
-		}
-	}
-}
-
-var errRestart = errors.New("the node has been handed a new identity")
-
-func run(ctx context.Context, config Config, restart func()) (err error) {
+func Run(ctx context.Context, config Config) (err error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
@@ -141,9 +127,6 @@ func run(ctx context.Context, config Config, restart func()) (err error) {
 		}
 	}()
 	n.keyring, err = pki.OpenKeyring(config.Identity)
-	if err == nil {
-		err = n.keyring.UseSuccessor(filepath.Join(n.Dir, successorFile))
-	}
 	if err != nil {
 		return err
 	}
@@ -194,13 +177,9 @@ func run(ctx context.Context, config Config, restart func()) (err error) {
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	if err := n.deleteFormer(); err != nil {
-		return err
-	}
 	if err := n.assemble(peers); err != nil {
 		return err
 	}
-	n.offerToSurvive(front, restart)
 	n.Transport.Start()
 	for _, loop := range n.loops {
 		group.Go(func() error {
@@ -216,11 +195,7 @@ func run(ctx context.Context, config Config, restart func()) (err error) {
 	case <-life.Done():
 		n.Logger.Error("stopping after a failure", "error", context.Cause(life))
 	case <-ctx.Done():
-		if errors.Is(context.Cause(ctx), errRestart) {
-			front.finish(requestGrace) // it has no peers to hand over to
-		} else {
-			n.handOver(life, front)
-		}
+		n.handOver(life, front)
 	}
 	if config.Stuck != nil {
 		stuck.Reset(stopTimeout)
@@ -257,7 +232,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	n.store, n.Cluster.Scrubbed = services.store, services.store.Scrubbed
+	n.Cluster.Scrubbed = services.store.Scrubbed
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
 	transport := peer.Config{
 		Self: n.Cluster.Self().ID, TLS: n.keyring.PeerTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers, Logger: n.Logger,

@@ -73,9 +73,8 @@ type Router struct {
 type Local struct {
 	*store.Shard
 	*decide.Decider
-	outwaited atomic.Uint64 // see awaitBothSites
-	floorDue  atomic.Bool   // see catchUpFloor
-	reserving atomic.Bool   // its upkeep is reserving revisions
+	floorDue  atomic.Bool // see catchUpFloor
+	reserving atomic.Bool // its upkeep is reserving revisions
 }
 
 // New returns a router. Call it before the transport starts.

@@ -28,9 +28,6 @@ var siteFaults = []fault{
 
 // site returns a node's site. One that replaces another takes its site.
 func (r *run) site(node int) byte {
-	if r.Survivors {
-		return map[bool]byte{false: 'a', true: 'b'}[r.survives(node)]
-	}
 	if site, replaces := r.laterSites.Load(node); replaces {
 		return site.(byte)
 	}
@@ -39,7 +36,7 @@ func (r *run) site(node int) byte {
 
 // zone gives each node its own, so that only the sites can keep a shard's copies apart.
 func (r *run) zone(node int) string {
-	if !r.Sites && !r.Survivors {
+	if !r.Sites {
 		return ""
 	}
 	return fmt.Sprintf("%c/%d", r.site(node), node)

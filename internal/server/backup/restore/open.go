@@ -14,14 +14,11 @@ import (
 	"github.com/grouplog/grouplog/internal/server/backup/chain"
 )
 
-// pointFolder, in the new cluster's folder, holds a continuous backup's point, or what survivors have, until the restore has ended.
+// pointFolder, in the new cluster's folder, holds a continuous backup's point until the restore has ended.
 const pointFolder = "point-being-restored"
 
 // Open returns the backup to restore, with its records checked.
 func (j *Job) Open(ctx context.Context) (*backup.Backup, error) {
-	if j.Survivors != nil {
-		return j.salvage(ctx)
-	}
 	b, continuous, err := backup.OpenAny(ctx, j.From)
 	switch {
 	case err != nil:

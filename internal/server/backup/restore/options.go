@@ -40,8 +40,6 @@ type Options struct {
 
 	// The rest is what a run notes for the next. Point is the one that it has picked.
 	Point string `json:"point,omitempty"`
-	// HandedOver is set once survivors may have given up their data.
-	HandedOver bool `json:"handed_over,omitempty"`
 	// RecordsOnly is set if it has gone on without the key.
 	RecordsOnly bool `json:"records_only,omitempty"`
 	// RevokedSum is the namesSum of the list as it was applied.
@@ -84,7 +82,6 @@ func (o *Options) carryOver(earlier Options) {
 	if len(o.Keys) == 0 {
 		o.Keys = earlier.Keys
 	}
-	o.HandedOver = earlier.HandedOver
 	o.Revoked, o.KeysFrom = cmp.Or(o.Revoked, earlier.Revoked), cmp.Or(o.KeysFrom, earlier.KeysFrom)
 	o.AcceptDoubt, o.HoldTablets = o.AcceptDoubt || earlier.AcceptDoubt, o.HoldTablets || earlier.HoldTablets
 }

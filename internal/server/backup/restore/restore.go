@@ -39,8 +39,6 @@ type Founder interface {
 type Job struct {
 	Options
 	From chain.Target
-	// Survivors, if set, take the place of From, and are the new cluster's nodes.
-	Survivors *backup.Survivors
 	// Dir is the new cluster's folder, and UsualDir where the old one's may be.
 	Dir, UsualDir string
 	Copies        int
@@ -73,7 +71,7 @@ func (j *Job) Run(ctx context.Context) (err error) {
 	if j.authority.Formed && (j.authority.Backup == "" || j.earlier.Finished) {
 		return formed
 	}
-	if fresh && j.Survivors == nil { // a mistake in the nodes is reported before the download
+	if fresh { // a mistake in the nodes is reported before the download
 		if err := j.Enrol(j.authority); err != nil {
 			return err
 		}
@@ -94,7 +92,7 @@ func (j *Job) Run(ctx context.Context) (err error) {
 	if j.AsNew && !j.unrelated() || cmp.Or(j.Epoch, a.Cluster.Epoch) != a.Cluster.Epoch || cmp.Or(j.Copies, a.Copies) != a.Copies {
 		return pki.OtherKeys(j.Dir)
 	}
-	if err := cmp.Or(j.enrol(), j.refuseLate(j.earlier)); err != nil {
+	if err := cmp.Or(j.Enrol(a), j.refuseLate(j.earlier)); err != nil {
 		return err
 	}
 	j.Options = j.earlier
@@ -123,11 +121,7 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 		return err
 	}
 	j.Say("Restoring %s under epoch %d.", j.backup, j.authority.Cluster.Epoch)
-	if j.Survivors != nil {
-		if err := j.handOver(ctx); err != nil {
-			return err
-		}
-	} else if fresh {
+	if fresh {
 		j.SayHowToStart(j.authority)
 	}
 	if j.KeysOnly {
@@ -171,7 +165,7 @@ func (j *Job) settleKeys(fresh bool) (err error) {
 		return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", a.Cluster.Epoch)
 	}
 	a.Cluster.Epoch, a.Copies = cmp.Or(j.Epoch, a.Cluster.Epoch), cmp.Or(j.Copies, a.Copies)
-	return j.enrol()
+	return j.Enrol(a)
 }
 
 func (j *Job) makeKeys(chosen uint64) (err error) {
@@ -208,9 +202,6 @@ func (j *Job) finish(ctx context.Context) error {
 	status, err := cluster.ReadStatus(ctx, client)
 	if err == nil && status.Backups != nil && status.Backups.Paused {
 		j.Say("Continuous backups are paused. Unless this is a rehearsal, start them again now:\n  grouplog backup start --profile %s", j.authority.ProfilePath())
-	}
-	if j.Survivors != nil {
-		j.Say("When there is time, copy each of %s over its node's identity file.", j.authority.IdentityPath("*"))
 	}
 	if j.HoldTablets && (err != nil || status.TabletsHeld) {
 		j.Say("Tablets are held off. Once the office has sent its writes again:\n  grouplog tablets release --profile %s", j.authority.ProfilePath())
