@@ -12,7 +12,7 @@ import (
 // An attempt edits a record on behalf of a conflict or a refused call that another region lists. office/claims.go describes its steps.
 
 // NewAttempt returns a number that no other attempt has, and never 0.
-func NewAttempt() uint64 { return rand.Uint64() | 1 }
+func NewAttempt() uint64 { return max(rand.Uint64(), 1) }
 
 // attemptRow holds whether an attempt has succeeded. It stays for good, since a claim may wait any time for its next resolver.
 func attemptRow(attempt uint64) string { return fmt.Sprintf("resolved/%016x", attempt) }
