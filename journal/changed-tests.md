@@ -121,7 +121,7 @@ It now writes to one region in each shard, with the same limits, and the shares 
 
 ## Reserved revisions, sites, continuous backups and the stories' tail
 
-A model that wrote none of them read every change to an existing test, checker rule or promise from 95a0a450 to 2165c108. A verdict comes from reading unless it names a run.
+A model that wrote none of them read every change to an existing test, checker rule or promise from 95a0a450 to 109c0e62. A verdict comes from reading unless it names a run.
 
 | Change | Verdict |
 |---|---|
@@ -140,6 +140,11 @@ A model that wrote none of them read every change to an existing test, checker r
 | `TestEachDamagedOrMissingObjectIsNamedOrNotNeeded` | As strict for what a restore needs. The check may pass over a missing second copy of the access, and another test removes both. |
 | `TestLiveDevicesOnARelayGetEveryChange` | Stricter: a quiet table must cost no rounds, where they had to be cached. |
 | 380de800, `TestAForkWithinOneTermIsFoundByContent` | The same assertions. Its repair now trusts each node that says it has forked. |
+| a80e93c0, the checker's `out_of_turn` | **Looser.** It takes the receipt's word for any edit that names a dependency, without checking that one has failed. A needless refusal would pass, at the cost of a request. The call must still apply once, and in order. |
+| a80e93c0, the audit's `Deferred` | **Looser,** within the manual. After any conflict of a tablet, any of its edits may be out of turn and be overtaken by those to other records. Each must still be answered once, in its record's order. |
+| a80e93c0, three tests that need a call to wait | As strict. It now waits behind a delete. |
+| 5fccf872, the audit's `lacksARecord` | As exact, and the old rule was wrong: 0.4.0 too lets a call delete one record twice. |
+| 6e79f84a, the tests of `recover` | They went with the command, which no release had. |
 | `TestExplore` | The same invariants. Clusters of over three nodes are no longer explored on one site. |
 | The parked code `outcome_unknown`, `TestLostProblemsAreReported`, `asFormat2`, the fingerprints, the watcher, the shared bucket and movers | The same assertions. |
 | The deleted scripts of open bugs | Six stories moved unchanged. Two more, and `waiting-move-sets-place-in-target`, were deleted; all three were played again, and pass. The other scripts were not played. |
@@ -150,7 +155,7 @@ It still failed 79. Of the other 18, one had passed before, and three had overwh
 
 | Change | Verdict |
 |---|---|
-| 91877a5f, a retried add on a clone | **Looser, and it hid a bug.** A clone withdraws a call, and retries the add that this aborts, which the other copy has saved. The server counts it twice, and the manual says once. Seed 28207 passed only by this. The clause is to go, and the bug is a known issue until it is fixed. |
+| 91877a5f, a retried add on a clone | **Looser, and it hid a bug.** A clone withdraws a call, and retries the add that this aborts, which the other copy has saved. The server counts it twice, and the manual says once. Seed 28207 passed only by this. 3e24d9c2 takes the clause out, and the bug is the known issue `clone-doubles-retried-add`. |
 | A withdrawn call aborts only those that were shown on top of it (30352) | Looser, within the manual, which promises that only of a call that fails. Nothing is lost. |
 | A call is decided where its records part (25333); a failed guard from before a restore; a waiting edit whose trail a restore has ended | Looser, where the manual is silent. The first replaces a wider allowance. |
 | What a waiting move or a hidden record shows, and what its author saw (17119, 26319, 27545, 31402, 35438, 40305, 40803, 41207, 52830) | Looser, and the old model was wrong: it demanded what the manual does not. |
