@@ -17,4 +17,5 @@ Refusing the second put would take a directory of all ids, and would break ids t
 
 Revisions that earlier releases have given stay as they are, and a cluster keeps 0.4.0's way until its last node is upgraded.
 
-**Tests.** `TestARecordOutranksADeleteThatHasOnlyBeenRead`, `TestARecordOutranksADeleteThatTheMetaShardMissed`, `TestARecordOutranksTheDeleteOfItsIDInAnyRegion`, `TestAnIDsRevisionsRiseWhateverItsShardsDo`, `TestDeletesCountAfterTwoUpgrades`, and `TestAMirrorEqualsTheServerThoughIDsAreUsedAgain` for the recipe.
+**Tests.** `TestARecordOutranksADeleteThatTheMetaShardMissed`, `TestARecordOutranksTheDeleteOfItsIDInAnyRegion`, `TestAnIDsRevisionsRiseWhateverItsShardsDo`, `TestDeletesCountAfterTwoUpgrades`, and `TestAMirrorEqualsTheServerThoughIDsAreUsedAgain` for the recipe.
+The first forces the race, by taking the meta shard away. A test in which 1,500 deleters hung up passed without the fix too, and was dropped.

@@ -1,7 +1,6 @@
 package route_test
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -91,44 +90,6 @@ func TestARecordOutranksADeleteThatTheMetaShardMissed(t *testing.T) {
 			t.Errorf("the new record has the revision %d, and the delete %d", created, deleted)
 		}
 		s.Write(quiet, order(pb.Edit_DELETE, "1"))
-	}
-}
-
-// Each deleter hangs up at another moment, and the id is used again as soon as a read shows it to be free.
-func TestARecordOutranksADeleteThatHasOnlyBeenRead(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	const tries = 1500
-	s := story{writer: newSite(t, localcluster.Options{Nodes: 1, Shards: 16}).writer()}
-	var records []*pb.Edit
-	for id := range tries {
-		records = append(records, order(pb.Edit_PUT, fmt.Sprint(id)))
-	}
-	s.Write("south", records...)
-	s.Revision("south", "0") // which settles them, so that a delete commits at once
-	for id := range tries {
-		s.hurry("south")
-		path := fmt.Sprint("/v1/tables/south/order/records/", id)
-		deleter, err := tls.Dial("tcp", s.Addrs()[0], s.TLS())
-		must(t, err)
-		_, err = fmt.Fprintf(deleter, "DELETE %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", path, s.token)
-		time.Sleep(time.Duration(id%10) * 200 * time.Microsecond)
-		must(t, errors.Join(err, deleter.Close()))
-		for range 20 {
-			if strings.Contains(s.ask(http.MethodGet, path, ""), "not_found") {
-				s.Write("north", records[id])
-				break
-			}
-		}
-	}
-	creates, deletes := s.Revisions("north"), s.Revisions("south")
-	if len(creates) == 0 {
-		t.Skip("every deleter hung up too early")
-	}
-	for id, created := range creates {
-		if created <= deletes[id] {
-			t.Errorf("record %s has the revision %d, and the delete before it %d", id, created, deletes[id])
-		}
 	}
 }
 
