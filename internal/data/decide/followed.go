@@ -69,7 +69,10 @@ func (r *run) strayed(table record.Table, e *pb.Edit) (bool, error) {
 		return false, nil
 	}
 	if r.u.astray[followerOf(e)] {
-		return true, nil
+		// The record may have moved on while its trail was read. The edit is then checked where the redirect leads.
+		if to, err := r.movedTo(e); to == "" || err != nil {
+			return true, err
+		}
 	}
 	// The shard does not show this batch's deletes and arrivals yet.
 	if slices.Contains(r.tombstones[table], e.Id) {
