@@ -39,7 +39,7 @@ The routes need no quorum, so a node cannot know that an operator credential is 
 
 ## Why it is not in the product
 
-It is kept as [a patch](../bench/experiments/survivors.patch). Someone who had not written it found these on the real programs within five minutes. Each passed with its trigger left out.
+It is kept as [a patch](../bench/experiments/survivors.patch). Someone who had not written it found these on the real programs within ten minutes. The patch has a script for each, which passes with its trigger left out.
 
 | What happens | Cause |
 |---|---|
@@ -47,3 +47,6 @@ It is kept as [a patch](../bench/experiments/survivors.patch). Someone who had n
 | A restart does not call it off once the shards are fetched. A cluster that has its quorum back is then stopped, and loses acknowledged writes | The handover does not check that the node is still isolated |
 | A survivor that restarts during the handover stops for good, and tells the operator to empty its folder | `checkPeersEpoch` ends members of the successor too |
 | The lost site, if it is cut off only from tablets, deletes the new cluster's attachments from a bucket after their grace | Both use one prefix |
+| Another operator's revocation is undone if the survivor lagged | It does not read the continuous backup |
+| If a survivor dies during the handover, the command refuses the others | The members are fixed |
+| With a survivor from an old disk, it says that no write is missing | `hadEveryCommit` counts names, not confirmed disks |
