@@ -1895,7 +1895,7 @@ func (x *Reached) GetGuarded() bool {
 type Added struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`                // it covers the uploads after this one
-	Marks         []uint64               `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`        // of each: the XXH64 of its type, a zero byte and its id, plus its call's time in milliseconds
+	Marks         []uint64               `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`        // of each: its call's time in milliseconds, plus for each field the XXH64 of type, id, op, name and value, joined by zero bytes
 	Positions     []uint64               `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"` // of each one's receipt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
