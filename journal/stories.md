@@ -108,6 +108,8 @@ From earlier runs, these still failed in their shrunk form. The verdicts come fr
 | The model: what an author expects behind a failed call | 112584 124422 145595 166300 185796 306981 312201 |
 | The model: an edit behind a create that saw no record, a gone record's move, or a failure's code | 135114 135522 146432 147362 165924 171421 300274 308179 |
 
+Seed 300622 fails only with uploads cut at 100 bytes: a call then applies though it depends on a failed condition. Its cause is not confirmed.
+
 Two of the known issues need a design. A call that a store ends by itself takes no number in its chain, so the other copy is never found out. It can apply that call while this one hands it in, or makes it again.
 Sealing an invalid edit in its place would show that. Parking the retry of any call from before the opening would do less: it helps only if the retry goes to the same chain.
 

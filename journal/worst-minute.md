@@ -37,3 +37,24 @@ Three things make work or waiting that need not be:
 
 Does a node that sheds only when its queue is longer than the others' shorten the wait? A model says that it halves it. On one machine the servers share their cores, so a lost site frees CPU in place of taking it, and a trial there collapsed with both builds.
 The same 25 machines prepare once, and play the build without that change and then with it.
+
+## Every run
+
+All but the first share machines, a preparation and the seed, and took 98 core-hours together. Each is a single run. Waits are p99, in seconds. *Stolen* is the most that a survivor lost to other tenants over about the peak's minute.
+
+| Build | Worst minute: ordinary cohorts | `long_queue` | Calm minute | CPU-ms a reconnect | Connections for each tablet, first minute | Stolen | Links' lateness, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1. `f6661b73` | 17.6 | 25.7 | 5.0 | 9.0 | 3.3 | About 35% | 306 |
+| 2. `c0dd0754`, with [the new floor](floor.md), and [shedding by excess](shedding.md) | 2.6 | 7.4 | 2.3 | 8.7 | 1.06 | 16% | 79 |
+| 3. `c0dd0754` alone | 3.4 | 9.3 | | | 1.22 | 13% | |
+| 4. `a80e93c0`, with [the beat](one-beat.md), [long queues](long-queues.md) and [near reads](sites.md), and shedding by excess | 3.6 | 7.4 | 1.4 | 9.0 | 1.07 | 14% | 63 |
+| 5. `f40f9fa0`, which has those but not that shedding | | | | | | | |
+| 6. The same | **14.6** | **26.7** | **1.4** | 8.9 | 1.9 | 30% | 444 |
+
+- Runs 1, 2 and 6 were checked in full: no promise broke, and no tablet failed.
+- Run 3 lost one of its twelve records, so it counts the others, and was not checked.
+- Run 4 **failed**: the 2,400 tablets with SQLite copies had stores from a commit between releases, which lacked a column. Its waits leave them out, and a hundredth of it was checked. So runs 5 and 6 took [that change](tablet-size.md) out of the tablets.
+- Run 5 gave nothing, since a network machine was lost in its third minute.
+
+**The product's own build misses the limit of 15 s,** and meets the calm one. Run 6 had the worst machines of the series, and its simulator was late, so it does not show whether the beat or long queues made the overload worse. That is not ruled out.
+CPU a reconnect has not moved. The survivors are about full at the peak, so a slow machine decides the result. Cut that CPU first, and then repeat runs 4 and 6 in turn.
