@@ -39,12 +39,26 @@ A new `Sync` must hold every write before it (P6), and a group whose log is gone
 
 ## What no design removes
 
-- A sync must carry the records that have changed since the last, here with their spans. A link that never does can complete nothing without breaking P6.
+- A sync must carry the records that have changed since the last, here with their fine spans. A summary has at most 1,024, so those grow if a large group has hundreds of scattered changes. A link that never does can complete nothing without breaking P6.
 - Releases to 0.4.0 make no offer, and all that the server has of a trimmed group is a snapshot. Release 0.3.0 also cannot bring a table to one position. If a record has changed groups, the server can only take it to the head, which may outrun its link, or let it complete without the record, which breaks P5.
   Both lie in those releases' own code, lose nothing, and end when the app is upgraded.
 
 A second model, which wrote none of this, checked both claims.
 
 - **The first holds for the changed records, and not for their spans,** which are this design's own cost. It gave the test's group of 300 kB 40 scattered changes between two syncs, which is 12 kB of records, with 50,000 bytes to a sync.
-  With the trims none of 40 syncs completed, and without them the 13th did, in both of two runs. A span there has 2 kB. Finer summaries of the spans that differ would come nearer the bound, so this stays a known issue.
+  With the trims none of 40 syncs completed, and without them the 13th did, in both of two runs. A span there has 2 kB. That led to the second summary, below.
 - **The second is confirmed,** by reading. Such a tablet tells the server only its versions, and the log that led from them is gone. Its sync ends in an error and loses nothing, so a refusal would gain nothing. The changelog has the step.
+
+## Scattered changes
+
+| Option | Why not, or why |
+|---|---|
+| A short hash of every record | Two bytes would match falsely about once in 200 such syncs, which costs a repair. Four are 4% of a group of small records, in every sync |
+| Only the records whose revisions are later than the span's latest | Deletes would still cost their spans, and the server cannot check the rest without the old values |
+| **A second summary, with finer spans where the first differs** | Chosen. It costs one request, which the server asks for only if it may spare 4 kB. The server still keeps nothing |
+
+| Between two syncs | Bytes in a sync | The sync that completes, with one summary | With two |
+|---|--:|--:|--:|
+| 40 changes in a group of 300 kB | 50,000 | None of 20 | 12 |
+| The same, with splits and merges | 50,000 | 17 | 12 |
+| 20 in each of three tables of 150 kB | 70,000 | None of 20 | 9 |

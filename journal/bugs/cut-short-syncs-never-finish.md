@@ -8,6 +8,6 @@
 
 **Fix.** [Thinned snapshots](../thinned-snapshots.md). The second sync completes.
 
-**Cost.** A sync that took snapshots ends with one small write for each of their tables. A thinned snapshot costs a request, and two scans of its group on the server.
+**Cost.** A sync that took snapshots ends with one small write for each of their tables. A thinned snapshot costs one or two requests, and two or three scans of its group on the server.
 
 **Test.** `TestSyncsThatAreAllCutShortCompleteAcrossTrims`.

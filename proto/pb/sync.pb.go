@@ -1744,6 +1744,7 @@ type Summary struct {
 	Spans         []byte                 `protobuf:"bytes,2,opt,name=spans,proto3" json:"spans,omitempty"`
 	PartialSize   uint64                 `protobuf:"varint,3,opt,name=partial_size,json=partialSize,proto3" json:"partial_size,omitempty"` // bytes that the device has of a chunk
 	PartialSum    uint64                 `protobuf:"fixed64,4,opt,name=partial_sum,json=partialSum,proto3" json:"partial_sum,omitempty"`   // their XXH64
+	Coarse        bool                   `protobuf:"varint,5,opt,name=coarse,proto3" json:"coarse,omitempty"`                              // the device would cut the spans that differ into finer ones, if it were asked to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1806,6 +1807,66 @@ func (x *Summary) GetPartialSum() uint64 {
 	return 0
 }
 
+func (x *Summary) GetCoarse() bool {
+	if x != nil {
+		return x.Coarse
+	}
+	return false
+}
+
+// SummaryWanted asks for a Summary.
+type SummaryWanted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *Range                 `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Matched       []byte                 `protobuf:"bytes,2,opt,name=matched,proto3" json:"matched,omitempty"` // after a coarse one: the keys that need no finer spans, coded as SnapshotRun.thinning
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummaryWanted) Reset() {
+	*x = SummaryWanted{}
+	mi := &file_sync_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummaryWanted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummaryWanted) ProtoMessage() {}
+
+func (x *SummaryWanted) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummaryWanted.ProtoReflect.Descriptor instead.
+func (*SummaryWanted) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SummaryWanted) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *SummaryWanted) GetMatched() []byte {
+	if x != nil {
+		return x.Matched
+	}
+	return nil
+}
+
 // Reached says which of a writer's uploads to a region a table holds. It is empty if the writer has sent none.
 type Reached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1821,7 +1882,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1894,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[17]
+	mi := &file_sync_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1907,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{17}
+	return file_sync_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reached) GetSequence() uint64 {
@@ -1903,7 +1964,7 @@ type Added struct {
 
 func (x *Added) Reset() {
 	*x = Added{}
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1976,7 @@ func (x *Added) String() string {
 func (*Added) ProtoMessage() {}
 
 func (x *Added) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[18]
+	mi := &file_sync_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1989,7 @@ func (x *Added) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Added.ProtoReflect.Descriptor instead.
 func (*Added) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{18}
+	return file_sync_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Added) GetAfter() uint64 {
@@ -1963,7 +2024,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2036,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[19]
+	mi := &file_sync_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2049,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{19}
+	return file_sync_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Model) GetId() uint32 {
@@ -2027,7 +2088,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2100,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[20]
+	mi := &file_sync_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2113,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{20}
+	return file_sync_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SyncRequest) GetEpoch() uint64 {
@@ -2158,7 +2219,7 @@ type RecordRef struct {
 
 func (x *RecordRef) Reset() {
 	*x = RecordRef{}
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2231,7 @@ func (x *RecordRef) String() string {
 func (*RecordRef) ProtoMessage() {}
 
 func (x *RecordRef) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[21]
+	mi := &file_sync_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2244,7 @@ func (x *RecordRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRef.ProtoReflect.Descriptor instead.
 func (*RecordRef) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{21}
+	return file_sync_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordRef) GetRegion() string {
@@ -2219,7 +2280,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2292,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[22]
+	mi := &file_sync_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2305,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{22}
+	return file_sync_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Whereabouts) GetStays() []bool {
@@ -2285,7 +2346,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2358,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[23]
+	mi := &file_sync_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2371,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{23}
+	return file_sync_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hello) GetEpoch() uint64 {
@@ -2390,7 +2451,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2463,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[24]
+	mi := &file_sync_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2476,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{24}
+	return file_sync_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TableStart) GetTable() uint32 {
@@ -2502,7 +2563,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2575,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[25]
+	mi := &file_sync_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2588,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{25}
+	return file_sync_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -2585,7 +2646,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2658,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[26]
+	mi := &file_sync_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2671,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{26}
+	return file_sync_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -2702,7 +2763,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2775,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[27]
+	mi := &file_sync_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2788,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{27}
+	return file_sync_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -2757,14 +2818,14 @@ type TableEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Summarize     []*Range               `protobuf:"bytes,3,rep,name=summarize,proto3" json:"summarize,omitempty"` // with the error "unavailable": groups that are left out until a request has their summaries
+	Summarize     []*SummaryWanted       `protobuf:"bytes,3,rep,name=summarize,proto3" json:"summarize,omitempty"` // with the error "unavailable": groups that are left out until a request has their summaries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[28]
+	mi := &file_sync_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2837,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[28]
+	mi := &file_sync_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2850,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{28}
+	return file_sync_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -2806,7 +2867,7 @@ func (x *TableEnd) GetError() *Error {
 	return nil
 }
 
-func (x *TableEnd) GetSummarize() []*Range {
+func (x *TableEnd) GetSummarize() []*SummaryWanted {
 	if x != nil {
 		return x.Summarize
 	}
@@ -2823,7 +2884,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2896,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[29]
+	mi := &file_sync_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2939,7 @@ type Upload_Dependencies struct {
 
 func (x *Upload_Dependencies) Reset() {
 	*x = Upload_Dependencies{}
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2951,7 @@ func (x *Upload_Dependencies) String() string {
 func (*Upload_Dependencies) ProtoMessage() {}
 
 func (x *Upload_Dependencies) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +2998,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3010,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3023,7 @@ func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts_Left.ProtoReflect.Descriptor instead.
 func (*Whereabouts_Left) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{22, 0}
+	return file_sync_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Whereabouts_Left) GetRegion() string {
@@ -3164,13 +3225,17 @@ const file_sync_proto_rawDesc = "" +
 	" \x03(\x06R\awriters\x12!\n" +
 	"\fguard_writer\x18\x0e \x01(\x06R\vguardWriter\x12\x16\n" +
 	"\x06guards\x18\x0f \x03(\x06R\x06guards\x122\n" +
-	"\tsummaries\x18\x14 \x03(\v2\x14.grouplog.v1.SummaryR\tsummaries\"\x8d\x01\n" +
+	"\tsummaries\x18\x14 \x03(\v2\x14.grouplog.v1.SummaryR\tsummaries\"\xa5\x01\n" +
 	"\aSummary\x12(\n" +
 	"\x05range\x18\x01 \x01(\v2\x12.grouplog.v1.RangeR\x05range\x12\x14\n" +
 	"\x05spans\x18\x02 \x01(\fR\x05spans\x12!\n" +
 	"\fpartial_size\x18\x03 \x01(\x04R\vpartialSize\x12\x1f\n" +
 	"\vpartial_sum\x18\x04 \x01(\x06R\n" +
-	"partialSum\"\xb2\x01\n" +
+	"partialSum\x12\x16\n" +
+	"\x06coarse\x18\x05 \x01(\bR\x06coarse\"S\n" +
+	"\rSummaryWanted\x12(\n" +
+	"\x05range\x18\x01 \x01(\v2\x12.grouplog.v1.RangeR\x05range\x12\x18\n" +
+	"\amatched\x18\x02 \x01(\fR\amatched\"\xb2\x01\n" +
 	"\aReached\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\aR\x03sum\x12\x14\n" +
@@ -3263,11 +3328,11 @@ const file_sync_proto_rawDesc = "" +
 	"\x06Commit\x12\x14\n" +
 	"\x05apply\x18\x01 \x03(\x04R\x05apply\x12\x12\n" +
 	"\x04keep\x18\x02 \x03(\x04R\x04keep\x12(\n" +
-	"\x05clear\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\x05clear\"|\n" +
+	"\x05clear\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\x05clear\"\x84\x01\n" +
 	"\bTableEnd\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\x05error\x120\n" +
-	"\tsummarize\x18\x03 \x03(\v2\x12.grouplog.v1.RangeR\tsummarize*\x1c\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.grouplog.v1.ErrorR\x05error\x128\n" +
+	"\tsummarize\x18\x03 \x03(\v2\x1a.grouplog.v1.SummaryWantedR\tsummarize*\x1c\n" +
 	"\x05Codec\x12\b\n" +
 	"\x04ZSTD\x10\x00\x12\t\n" +
 	"\x05MODEL\x10\x01B'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
@@ -3285,7 +3350,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                  // 0: grouplog.v1.Codec
 	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
@@ -3307,21 +3372,22 @@ var file_sync_proto_goTypes = []any{
 	(*Staged)(nil),              // 17: grouplog.v1.Staged
 	(*TableRequest)(nil),        // 18: grouplog.v1.TableRequest
 	(*Summary)(nil),             // 19: grouplog.v1.Summary
-	(*Reached)(nil),             // 20: grouplog.v1.Reached
-	(*Added)(nil),               // 21: grouplog.v1.Added
-	(*Model)(nil),               // 22: grouplog.v1.Model
-	(*SyncRequest)(nil),         // 23: grouplog.v1.SyncRequest
-	(*RecordRef)(nil),           // 24: grouplog.v1.RecordRef
-	(*Whereabouts)(nil),         // 25: grouplog.v1.Whereabouts
-	(*Hello)(nil),               // 26: grouplog.v1.Hello
-	(*TableStart)(nil),          // 27: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),         // 28: grouplog.v1.SnapshotRun
-	(*Part)(nil),                // 29: grouplog.v1.Part
-	(*Commit)(nil),              // 30: grouplog.v1.Commit
-	(*TableEnd)(nil),            // 31: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil),  // 32: grouplog.v1.Upload.Predecessor
-	(*Upload_Dependencies)(nil), // 33: grouplog.v1.Upload.Dependencies
-	(*Whereabouts_Left)(nil),    // 34: grouplog.v1.Whereabouts.Left
+	(*SummaryWanted)(nil),       // 20: grouplog.v1.SummaryWanted
+	(*Reached)(nil),             // 21: grouplog.v1.Reached
+	(*Added)(nil),               // 22: grouplog.v1.Added
+	(*Model)(nil),               // 23: grouplog.v1.Model
+	(*SyncRequest)(nil),         // 24: grouplog.v1.SyncRequest
+	(*RecordRef)(nil),           // 25: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),         // 26: grouplog.v1.Whereabouts
+	(*Hello)(nil),               // 27: grouplog.v1.Hello
+	(*TableStart)(nil),          // 28: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),         // 29: grouplog.v1.SnapshotRun
+	(*Part)(nil),                // 30: grouplog.v1.Part
+	(*Commit)(nil),              // 31: grouplog.v1.Commit
+	(*TableEnd)(nil),            // 32: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil),  // 33: grouplog.v1.Upload.Predecessor
+	(*Upload_Dependencies)(nil), // 34: grouplog.v1.Upload.Dependencies
+	(*Whereabouts_Left)(nil),    // 35: grouplog.v1.Whereabouts.Left
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -3332,9 +3398,9 @@ var file_sync_proto_depIdxs = []int32{
 	6,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
 	5,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	32, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	33, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	33, // 10: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
+	34, // 10: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
 	4,  // 11: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 12: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
 	12, // 13: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
@@ -3342,31 +3408,32 @@ var file_sync_proto_depIdxs = []int32{
 	14, // 15: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	12, // 16: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	3,  // 17: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	28, // 18: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	29, // 18: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	3,  // 19: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	16, // 20: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	17, // 21: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
 	19, // 22: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
 	3,  // 23: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
-	21, // 24: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
-	18, // 25: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 26: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	24, // 27: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	18, // 28: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	34, // 29: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	22, // 30: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	20, // 31: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	3,  // 32: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	28, // 33: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 34: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 35: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	3,  // 36: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.Range
-	20, // 37: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	3,  // 24: grouplog.v1.SummaryWanted.range:type_name -> grouplog.v1.Range
+	22, // 25: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
+	18, // 26: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 27: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	25, // 28: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	18, // 29: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
+	35, // 30: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	23, // 31: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	21, // 32: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	3,  // 33: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	29, // 34: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	3,  // 35: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	12, // 36: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	20, // 37: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
+	21, // 38: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -3378,14 +3445,14 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[7].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[10].OneofWrappers = []any{}
-	file_sync_proto_msgTypes[24].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,8 @@ type part struct {
 
 	resumes, keepsPartial bool
 	derived               bool // starts from what its parents leave on the device
-	awaitsSummary         bool // it is not sent, and its unit does not commit
+
+	awaits *pb.SummaryWanted // if set, the part is not sent, and its unit does not commit
 }
 
 func (p *part) size() uint64 {

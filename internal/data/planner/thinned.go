@@ -19,6 +19,9 @@ import (
 // leastThinnedBytes is the smallest snapshot that is worth a summary.
 const leastThinnedBytes = 512
 
+// leastSpareBytes are worth another request, with a finer summary.
+const leastSpareBytes = 4 << 10
+
 // thinned returns what to send in place of a fresh snapshot.
 func (p *Plan) thinned(fresh *part) (*part, error) {
 	g, offered := fresh.group, false
@@ -35,15 +38,18 @@ func (p *Plan) thinned(fresh *part) (*part, error) {
 	if !offered {
 		return fresh, nil
 	}
-	return &part{group: g, awaitsSummary: true}, nil
+	return &part{group: g, awaits: &pb.SummaryWanted{Range: g.Range.Proto()}}, nil
 }
 
 func (p *Plan) thinnedPart(g *store.Group, summary *pb.Summary) (*part, error) {
-	omitted, err := p.unchanged(g, summary)
+	omitted, spare, err := p.unchanged(g, summary)
 	if err != nil {
 		return nil, err
 	}
 	thinning := wire.Thinning{Omitted: omitted}
+	if summary.Coarse && spare >= leastSpareBytes {
+		return &part{group: g, awaits: &pb.SummaryWanted{Range: g.Range.Proto(), Matched: thinning.Encode()}}, nil
+	}
 	chunks, err := p.thinnedChunks(g, g.Version, thinning)
 	if err != nil {
 		return nil, err
@@ -88,26 +94,35 @@ func joinChunks(chunks [][]byte, first uint64) []byte {
 	return bytes.Join(slices.Concat(chunks[first:first+1], chunks[:first], chunks[first+1:]), nil)
 }
 
-// unchanged returns the ranges in which the device has exactly the group's records.
-func (p *Plan) unchanged(g *store.Group, summary *pb.Summary) (ranges []record.Range, _ error) {
+// unchanged returns the ranges in which the device has exactly the group's records, and about how many more bytes finer spans might spare.
+func (p *Plan) unchanged(g *store.Group, summary *pb.Summary) (ranges []record.Range, spare int, _ error) {
 	spans, err := wire.DecodeSpans(summary.Spans)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	type tally struct {
+		digest         uint64
+		bytes, largest int
+	}
+	ours := map[record.Key]tally{}
 	err = p.options.Build(p.ctx, func() error {
 		return p.shard.Scan(p.table, g, g.Range, func(r record.Record) error {
-			wire.SpanOf(spans, r.Key).Digest -= r.Hash()
+			low := wire.SpanOf(spans, r.Key).Low
+			t := ours[low]
+			ours[low] = tally{t.digest + r.Hash(), t.bytes + r.Size(), max(t.largest, r.Size())}
 			return nil
 		})
 	})
 	high := g.Range.High
 	for _, s := range slices.Backward(spans) {
-		if s.Digest == 0 {
+		if t := ours[s.Low]; t.digest == s.Digest {
 			ranges = append(ranges, record.Range{Low: s.Low, High: high})
+		} else if s.Digest != 0 { // the device has records there
+			spare += t.bytes - t.largest
 		}
 		high = s.Low
 	}
-	return record.Union(ranges), err
+	return record.Union(ranges), spare, err
 }
 
 // thinnedChunks leaves their size set aside in the plan's memory.
@@ -133,14 +148,14 @@ func (p *Plan) thinnedChunks(g *store.Group, version record.Version, thinning wi
 	return chunks, err
 }
 
-// awaited returns the ranges of the groups that are left out until the device has summarized them.
-func (p *Plan) awaited() (ranges []*pb.Range) {
+// awaited returns the summaries for want of which groups are left out.
+func (p *Plan) awaited() (wanted []*pb.SummaryWanted) {
 	for _, u := range p.units {
 		for _, part := range u.parts {
-			if part.awaitsSummary {
-				ranges = append(ranges, part.group.Range.Proto())
+			if part.awaits != nil {
+				wanted = append(wanted, part.awaits)
 			}
 		}
 	}
-	return ranges[:min(len(ranges), wire.MaxSummaries/2)]
+	return wanted[:min(len(wanted), wire.MaxSummaries/2)]
 }

@@ -71,7 +71,7 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	for _, u := range p.units {
 		whole := true
 		for _, part := range u.parts {
-			if part.awaitsSummary {
+			if part.awaits != nil {
 				whole = false
 			} else if err := p.writePart(w, part, u.commit != nil, &frame); err != nil {
 				return err

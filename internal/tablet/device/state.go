@@ -69,8 +69,8 @@ type Table struct {
 	Models []*pb.Model // the light store keeps only their ids
 	Stages []*Stage
 
-	dropping    []record.Range // while a commit deletes their records, which readers may see before Groups changes
-	toSummarize []*pb.Range    // as the last reply has asked
+	dropping    []record.Range      // while a commit deletes their records, which readers may see before Groups changes
+	toSummarize []*pb.SummaryWanted // as the last reply has asked
 }
 
 // Group is a range of records at one version.

@@ -74,11 +74,15 @@ func (r *run) summarize(p *plan) error {
 			request.Summaries = append(request.Summaries, &pb.Summary{Range: keys.Proto()})
 		}
 		for ; len(t.toSummarize) > 0 && size < summaryBytes && held < summarizedBytes; t.toSummarize = t.toSummarize[1:] {
-			h, err := t.holding(store, record.RangeOf(t.toSummarize[0]), r.device.cluster.Epoch)
+			wanted := t.toSummarize[0]
+			h, err := t.holding(store, record.RangeOf(wanted.Range), r.device.cluster.Epoch)
 			if err != nil {
 				return err
 			}
-			summary := h.summary()
+			summary, err := h.summary(wanted.Matched)
+			if err != nil {
+				return err
+			}
 			request.Summaries, p.holdings[t.Name] = append(request.Summaries, summary), append(p.holdings[t.Name], h)
 			size, held = size+len(summary.Spans), held+h.size()+len(h.partial)
 		}
@@ -172,26 +176,54 @@ func (h *holding) size() (size int) {
 }
 
 // summary cuts the range into spans. Their size makes one changed span cost about as much as the digests of all.
-func (h *holding) summary() *pb.Summary {
-	const bytesOfDigest = 16 // with its key
+// Once the server has said which of those match, the others are cut again by the same rule.
+func (h *holding) summary(matched []byte) (*pb.Summary, error) {
+	thinning, err := wire.DecodeThinning(matched)
+	if err != nil {
+		return nil, err
+	}
+	coarse := len(matched) == 0
+	bounds, cuts, most := []record.Key{h.keys.Low}, h.edges, spanBytes(h.size())
+	if !coarse {
+		most = spanBytes(most)
+	}
+	for _, r := range thinning.Omitted {
+		bounds = append(bounds, r.Low, r.High)
+	}
 	size := 0
-	lows, most := slices.DeleteFunc(h.edges, func(k record.Key) bool { return !h.keys.Contains(k) }), int(math.Sqrt(float64(h.size())*bytesOfDigest))
 	for _, r := range h.records {
-		if size+r.Size() > most {
-			lows, size = append(lows, r.Key), 0
+		if size+r.Size() > most && !thinning.Omits(r.Key) {
+			cuts, size = append(cuts, r.Key), 0
 		}
 		size += r.Size()
 	}
-	slices.Sort(lows)
-	lows = slices.Compact(lows)
-	spans := make([]wire.Span, min(len(lows), wire.MaxSpans))
-	for i := range spans {
-		spans[i].Low = lows[i*len(lows)/len(spans)]
+	bounds = h.pick(bounds, wire.MaxSpans)
+	var spans []wire.Span
+	for _, low := range h.pick(append(bounds, h.pick(cuts, wire.MaxSpans-len(bounds))...), wire.MaxSpans) {
+		spans = append(spans, wire.Span{Low: low})
 	}
 	for _, r := range h.records {
 		wire.SpanOf(spans, r.Key).Digest += r.Hash()
 	}
-	return &pb.Summary{Range: h.keys.Proto(), Spans: wire.EncodeSpans(spans), PartialSize: uint64(len(h.partial)), PartialSum: xxhash.Sum64(h.partial)}
+	return &pb.Summary{
+		Range: h.keys.Proto(), Spans: wire.EncodeSpans(spans), Coarse: coarse,
+		PartialSize: uint64(len(h.partial)), PartialSum: xxhash.Sum64(h.partial),
+	}, nil
+}
+
+func spanBytes(total int) int {
+	const bytesOfDigest = 16 // with its key
+	return int(math.Sqrt(float64(total) * bytesOfDigest))
+}
+
+// pick returns at most n of the keys that lie in the range, in order and evenly spread.
+func (h *holding) pick(keys []record.Key, n int) []record.Key {
+	keys = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(k record.Key) bool { return !h.keys.Contains(k) })
+	picked := make([]record.Key, min(len(keys), n))
+	for i := range picked {
+		picked[i] = keys[i*len(keys)/len(picked)]
+	}
+	return picked
 }
 
 // stageKept begins the stage of a thinned snapshot with what the server has left out of it.

@@ -2,6 +2,7 @@ package device_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 
@@ -15,16 +16,19 @@ func TestSyncsThatAreAllCutShortCompleteAcrossTrims(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		tables, records, size, link, syncs int
-		trimEvery                          int
+		trimEvery, scattered               int
 		regroups, zstd                     bool
 	}{
-		"each brings two tables of four":         {tables: 4, records: 100, size: 900, link: 200_000, syncs: 3, trimEvery: 1},
-		"many small tables":                      {tables: 40, records: 40, size: 100, link: 70_000, syncs: 6, trimEvery: 1},
-		"each brings a piece of one group":       {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 1},
-		"without models":                         {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 1, zstd: true},
-		"some resume where the last was cut":     {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 2},
-		"groups split and merge":                 {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 1, regroups: true},
-		"each brings a piece of one huge record": {tables: 1, records: 3, size: 120_000, link: 50_000, syncs: 12, trimEvery: 1},
+		"each brings two tables of four":                   {tables: 4, records: 100, size: 900, link: 200_000, syncs: 3, trimEvery: 1},
+		"many small tables":                                {tables: 40, records: 40, size: 100, link: 70_000, syncs: 6, trimEvery: 1},
+		"each brings a piece of one group":                 {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 1},
+		"without models":                                   {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 1, zstd: true},
+		"some resume where the last was cut":               {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 2},
+		"groups split and merge":                           {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 12, trimEvery: 1, regroups: true},
+		"scattered changes":                                {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 20, trimEvery: 1, scattered: 40},
+		"scattered changes in several tables":              {tables: 3, records: 500, size: 300, link: 70_000, syncs: 20, trimEvery: 1, scattered: 20},
+		"scattered changes in groups that split and merge": {tables: 1, records: 1000, size: 300, link: 50_000, syncs: 20, trimEvery: 1, scattered: 40, regroups: true},
+		"each brings a piece of one huge record":           {tables: 1, records: 3, size: 120_000, link: 50_000, syncs: 12, trimEvery: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,6 +51,9 @@ func TestSyncsThatAreAllCutShortCompleteAcrossTrims(t *testing.T) {
 				var edits []*pb.Edit
 				for _, table := range tables {
 					edits = append(edits, devicetest.Noise(table.Type, "busy", "a", 10), edit(pb.Edit_DELETE, table.Type, fmt.Sprint("old", round), ""))
+					for _, i := range rand.New(rand.NewPCG(1, uint64(round))).Perm(c.records)[:c.scattered] {
+						edits = append(edits, devicetest.Noise(table.Type, fmt.Sprint(i), place(i), c.size))
+					}
 				}
 				site.Write("north", edits...)
 			}
