@@ -330,6 +330,7 @@ type Edit struct {
 	// The hash of the record as its writer saw it. A delete applies only to that record. In a put, 0 says that the writer saw none,
 	// so the put merges with a record that exists. Unset, the edit overwrites on purpose.
 	SeenHash      *uint64   `protobuf:"fixed64,10,opt,name=seen_hash,json=seenHash,proto3,oneof" json:"seen_hash,omitempty"`
+	Salt          uint32    `protobuf:"fixed32,11,opt,name=salt,proto3" json:"salt,omitempty"`                        // in a tablet's add or append: it differs between copies of a store, so that equal adds have different marks in Added
 	Import        *Import   `protobuf:"bytes,15,opt,name=import,proto3" json:"import,omitempty"`                      // in a put, outside a call
 	ByImport      bool      `protobuf:"varint,16,opt,name=by_import,json=byImport,proto3" json:"by_import,omitempty"` // in a move: a file's row asks for it, so that a later row may move the record again
 	Row           []byte    `protobuf:"bytes,17,opt,name=row,proto3" json:"row,omitempty"`                            // in a move: an EditList of the imported row that is to follow. The target takes the record only if it would accept that
@@ -434,6 +435,13 @@ func (x *Edit) GetMovedTo() string {
 func (x *Edit) GetSeenHash() uint64 {
 	if x != nil && x.SeenHash != nil {
 		return *x.SeenHash
+	}
+	return 0
+}
+
+func (x *Edit) GetSalt() uint32 {
+	if x != nil {
+		return x.Salt
 	}
 	return 0
 }
@@ -1956,7 +1964,7 @@ func (x *Reached) GetGuarded() bool {
 type Added struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`                // it covers the uploads after this one
-	Marks         []uint64               `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`        // of each: its call's time in milliseconds, plus for each field the XXH64 of type, id, op, name and value, joined by zero bytes
+	Marks         []uint64               `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`        // of each: its call's time in milliseconds, plus its salt times 2^32, plus for each field the XXH64 of type, id, op, name and value, joined by zero bytes
 	Positions     []uint64               `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"` // of each one's receipt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3061,7 +3069,7 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bAPPENDED\x10\x03B\a\n" +
-	"\x05_seen\"\xe4\x04\n" +
+	"\x05_seen\"\xf8\x04\n" +
 	"\x04Edit\x12$\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x14.grouplog.v1.Edit.OpR\x02op\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -3074,7 +3082,8 @@ const file_sync_proto_rawDesc = "" +
 	"\frequire_hash\x18\b \x01(\x06H\x02R\vrequireHash\x88\x01\x01\x12\x19\n" +
 	"\bmoved_to\x18\t \x01(\tR\amovedTo\x12 \n" +
 	"\tseen_hash\x18\n" +
-	" \x01(\x06H\x03R\bseenHash\x88\x01\x01\x12+\n" +
+	" \x01(\x06H\x03R\bseenHash\x88\x01\x01\x12\x12\n" +
+	"\x04salt\x18\v \x01(\aR\x04salt\x12+\n" +
 	"\x06import\x18\x0f \x01(\v2\x13.grouplog.v1.ImportR\x06import\x12\x1b\n" +
 	"\tby_import\x18\x10 \x01(\bR\bbyImport\x12\x10\n" +
 	"\x03row\x18\x11 \x01(\fR\x03row\x121\n" +
