@@ -2339,17 +2339,18 @@ func (x *Whereabouts) GetLeft() []*Whereabouts_Left {
 
 // Hello is a reply's first frame.
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Roster        uint64                 `protobuf:"fixed64,2,opt,name=roster,proto3" json:"roster,omitempty"`
-	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`       // every node, sent only if the device's roster is out of date
-	Home          uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`                // how many of the first addresses hold the device's home region; the very first usually leads it
-	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`         // names the cluster together with its restores
-	TimeS         int64                  `protobuf:"varint,7,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"` // the node's Unix time
-	Authorities   [][]byte               `protobuf:"bytes,8,rep,name=authorities,proto3" json:"authorities,omitempty"`   // with addresses: the cluster's CAs in DER, once they have been rotated
-	Capability    uint32                 `protobuf:"varint,9,opt,name=capability,proto3" json:"capability,omitempty"`    // as in SyncRequest, for what every node of the cluster does
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Roster         uint64                 `protobuf:"fixed64,2,opt,name=roster,proto3" json:"roster,omitempty"`
+	Addresses      []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`                                  // every node, sent only if the device's roster is out of date
+	Home           uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`                                           // how many of the first addresses hold the device's home region; the very first usually leads it
+	Cluster        uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`                                    // names the cluster together with its restores
+	TimeS          int64                  `protobuf:"varint,7,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"`                            // the node's Unix time
+	Authorities    [][]byte               `protobuf:"bytes,8,rep,name=authorities,proto3" json:"authorities,omitempty"`                              // with addresses: the cluster's CAs in DER, once they have been rotated
+	Capability     uint32                 `protobuf:"varint,9,opt,name=capability,proto3" json:"capability,omitempty"`                               // as in SyncRequest, for what every node of the cluster does
+	RequestedTypes []string               `protobuf:"bytes,10,rep,name=requested_types,json=requestedTypes,proto3" json:"requested_types,omitempty"` // with addresses: the types that PostgreSQL owns, whose edits the device is to send as requests
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -2436,6 +2437,13 @@ func (x *Hello) GetCapability() uint32 {
 		return x.Capability
 	}
 	return 0
+}
+
+func (x *Hello) GetRequestedTypes() []string {
+	if x != nil {
+		return x.RequestedTypes
+	}
+	return nil
 }
 
 // TableStart opens a table's parts. Tables do not interleave.
@@ -3289,7 +3297,7 @@ const file_sync_proto_rawDesc = "" +
 	"\x04left\x18\x03 \x03(\v2\x1d.grouplog.v1.Whereabouts.LeftR\x04left\x1aN\n" +
 	"\x04Left\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12.\n" +
-	"\areached\x18\x02 \x03(\v2\x14.grouplog.v1.ReachedR\areached\"\xda\x01\n" +
+	"\areached\x18\x02 \x03(\v2\x14.grouplog.v1.ReachedR\areached\"\x83\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -3300,7 +3308,9 @@ const file_sync_proto_rawDesc = "" +
 	"\vauthorities\x18\b \x03(\fR\vauthorities\x12\x1e\n" +
 	"\n" +
 	"capability\x18\t \x01(\rR\n" +
-	"capability\"\xf9\x02\n" +
+	"capability\x12'\n" +
+	"\x0frequested_types\x18\n" +
+	" \x03(\tR\x0erequestedTypes\"\xf9\x02\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
