@@ -66,7 +66,7 @@ $ grouplog office consumer set billing > /dev/null
 $ for try in $(seq 600); do grouplog office consumer list | grep -q expired && break; sleep 0.1; done 2> /dev/null; grouplog office consumer list | cut -d' ' -f1-3
 billing  expired
 $ grouplog office feed --cursor "$(cat cursor)"
-...has forked, and its history starts afresh...
+...may have forked, and its history starts afresh...
 $ grouplog office feed --cursor now > /dev/null
 `)
 }

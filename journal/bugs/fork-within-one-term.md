@@ -27,9 +27,16 @@ The replica that is set aside and its leader both tell the meta shard, since eit
 Runs end at a member's loss because a leader that is restored with its memory keeps its term. It does notice that the node with the lost writes is gone. The eight checksums cover what it proposes until then; on dead connections nothing commits, so that is little.
 Rejected: a table of terms (blind to that leader); every entry's checksum while a member is away (hundreds of megabytes a day); what each node has sent to each peer (says nothing once the restored node is replaced, and nothing of which shards differ); an entry of its own for each run (a change of members stalls proposals for a round trip, just when a site is lost).
 
-**What stays unseen.**
-- A node that died before it had stored any lost write's commit: at most 0.8 s after the first. Its disk is then exactly that of a node whose leader crashed before a majority had the entry, which is an ordinary fault. Telling them apart takes a second round of replication before every acknowledgement.
-- The lineage is bounded: 512 runs while a member is away, of which the oldest 448 stay, and 64 otherwise, also once the absent replica has been replaced. Past that the replica is rebuilt in silence.
+**The lineage is bounded,** and a commit that it had forgotten passed for a match. So the office was not told if the lost history reached past the 448 runs kept for an absent member, or after 64 runs once that member's replica had been replaced.
+Now a replica whose data is about to be replaced or deleted counts as forked unless its commit is known. It is still rebuilt, since it is far more likely to be only behind, and a plain return must need no operator.
+
+A false alarm makes the office read everything again, so two rules keep it rare:
+- Runs are kept while any storage node of the cluster is away, and for a minute after, and not only while it is the shard's member. Otherwise five rolling restarts during a machine's repair would raise it.
+- A disk that the handshake finds old raises none. Its node has been in touch since, and was compared then or had been emptied, which is as if it had never returned.
+
+It remains for a second node that goes after 448 runs of the first one's absence, and stays away for 64 more. Never to forget would take 60 bytes for each run in every segment, which a flapping link makes 5 MB a day for each shard. No shorter summary can say of any past run whether it is an ancestor.
+
+**What stays unseen** is a node that died before it had stored any lost write's commit: at most 0.8 s after the first. Its disk is then exactly that of a node whose leader crashed before a majority had the entry, which is an ordinary fault. Telling them apart takes a second round of replication before every acknowledgement.
 
 **Cost.** Nine more bytes in an append and in an acknowledgement, and a look at the last entry at each end. No checksum is computed, except of entries that arrive twice. A quiet node has one more fsync after a write, which nothing waits for. A lineage takes up to 4 kB for each shard in each segment of the log, and 30 kB after a long absence. Not timed.
 

@@ -138,13 +138,7 @@ func (c *Cluster) readClocks(ctx context.Context) {
 
 // clockVoters returns this node and the storage nodes that have joined. Relays come in any number, and must not outvote those.
 func (c *Cluster) clockVoters(view *placement.View) []peer.NodeID {
-	ids := []peer.NodeID{c.self}
-	for _, n := range view.Nodes {
-		if n.ID != c.self && !n.Relay && n.State != placement.Joining {
-			ids = append(ids, n.ID)
-		}
-	}
-	return ids
+	return append([]peer.NodeID{c.self}, slices.DeleteFunc(view.StorageNodes(), func(id peer.NodeID) bool { return id == c.self })...)
 }
 
 func (c *Cluster) clockHealth(h *Health) {

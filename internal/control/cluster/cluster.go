@@ -182,6 +182,9 @@ func (c *Cluster) View() *placement.View { return c.view.Load() }
 // Holders lists the nodes with a replica of the shard. The caller must not change the list.
 func (c *Cluster) Holders(shard replica.ShardID) []peer.NodeID { return c.View().Holders(shard) }
 
+// StorageNodes is that of the latest view.
+func (c *Cluster) StorageNodes() []peer.NodeID { return c.View().StorageNodes() }
+
 // Site returns the site that a node is in, which may be "", and whether the node is known.
 func (c *Cluster) Site(id peer.NodeID) (string, bool) {
 	n, known := c.View().Node(id)

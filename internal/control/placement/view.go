@@ -114,6 +114,16 @@ func (v *View) Node(id peer.NodeID) (Node, bool) {
 	return Node{}, false
 }
 
+// StorageNodes lists the nodes that may hold replicas, draining ones included.
+func (v *View) StorageNodes() (ids []peer.NodeID) {
+	for _, n := range v.Nodes {
+		if !n.Relay && n.State != Joining {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
 // Addresses lists where tablets should connect: the published addresses, or else the active nodes, relays included.
 func (v *View) Addresses() []string {
 	if len(v.Published) > 0 {

@@ -125,6 +125,8 @@ type Config struct {
 	Linger time.Duration
 	// Site, if set, names the data centre that a node is in. It must not block.
 	Site func(NodeID) (site string, known bool)
+	// Nodes, if set, lists the nodes that may hold replicas, or return with one that has been replaced. It must not block.
+	Nodes func() []NodeID
 	// Upgraded reports whether no peer runs the last release any more. Nil means that none does.
 	Upgraded func() bool
 	Logger   *slog.Logger
@@ -168,7 +170,7 @@ const (
 	StateForked = "forked"
 )
 
-// Fork names a replica that was set aside with another history than its leader's.
+// Fork names a replica whose history is not its leader's, or is too old to compare.
 type Fork struct {
 	Shard ShardID
 	Node  NodeID

@@ -207,7 +207,7 @@ func (g *raftGroup) setApplied(e entryID) {
 
 func (g *raftGroup) checkCaughtUp() {
 	if !g.caughtUp && g.goal != 0 && g.applied.index >= g.goal {
-		g.caughtUp, g.triedOwnSite, g.h.routingStale = true, false, true
+		g.caughtUp, g.triedOwnSite, g.oldDisk, g.h.routingStale = true, false, false, true
 		g.h.updates++
 	}
 }

@@ -92,14 +92,14 @@ func (g *raftGroup) followerNeeds(segment uint64) bool {
 // compact forgets the flushed entries before the segment cut, and has the segments dropped that no shard needs.
 func (h *Host) compact(cut uint64, flushed map[*raftGroup]entryID, overrun bool) {
 	h.compacting = false
-	needed := cut
+	needed, nodeAway := cut, h.nodeAway()
 	for _, g := range h.ordered {
 		through := min(flushed[g].index, g.scanned, g.log.firstIn(cut)-1)
 		if through > g.base.index {
 			term, _ := g.termAt(through)
 			g.base = entryID{term, through}
 			g.log.dropThrough(through)
-			g.log.past, g.lineageUnsaved = g.log.past.bounded(g.memberAway()), true
+			g.log.past, g.lineageUnsaved = g.log.past.bounded(nodeAway || g.memberAway()), true
 			g.save()
 		}
 		if g.log.firstIn(cut) == g.log.first {

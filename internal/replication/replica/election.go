@@ -164,7 +164,7 @@ func (g *raftGroup) setRole(role raft.StateType, leader replicaID) {
 	g.h.routingStale = true
 	g.reads.wantSent = 0
 	g.sendWant()
-	g.showCommit(leader.node(), g.id)
+	g.showCommit(leader.node(), noteCommit, g.id)
 }
 
 // peerLost is called when messages can no longer pass to a node.

@@ -65,7 +65,7 @@ func (p *process) checkStep(h *Host) {
 			seen = new(groupCheck)
 			p.checked[g] = seen
 		}
-		w.expectLocked(!g.forked, "node %d is told that shard %d has forked", h.self, g.shard)
+		w.expectLocked(!g.forked && len(h.forks) == 0, "node %d takes shard %d for forked, or knows of the forks %v", h.self, g.shard, h.forks)
 		w.checkLogLocked(g, seen)
 		w.checkCommitLocked(g, seen)
 		w.checkLeaderLocked(g, seen)

@@ -16,6 +16,9 @@ import (
 //
 // Both histories hold acknowledged writes, so neither is thrown away. The replica that disagrees with the leader keeps its
 // data, and stays out of Raft. After a restart it is found out again.
+//
+// A lineage is bounded. If it no longer has a returning replica's commit, nothing can tell, and most likely the replica is only behind.
+// So that is rebuilt, but counts as a fork for those who have read the shard.
 
 // stamp describes the entry that an append follows, or that an acknowledgement names, in fields that Raft uses only in a rejection.
 func (g *raftGroup) stamp(m *pb.Message) {
@@ -81,11 +84,11 @@ func (g *raftGroup) replacesPreapplied(m *pb.Message) bool {
 }
 
 // showCommit has a node compare this replica's committed history with its own.
-func (g *raftGroup) showCommit(to NodeID, as replicaID) {
+func (g *raftGroup) showCommit(to NodeID, kind noteKind, as replicaID) {
 	// A run also shows that no peer is of the last release, which would refuse the note.
 	index := g.knownCommitted()
 	if f := g.log.fingerprint(index); f.run != 0 {
-		g.h.note(to, note{kind: noteCommit, shard: g.shard, replica: as, number: f.pack(), last: entryID{g.term, index}})
+		g.h.note(to, note{kind: kind, shard: g.shard, replica: as, number: f.pack(), last: entryID{g.term, index}})
 	}
 }
 
@@ -95,8 +98,10 @@ func (g *raftGroup) checkCommit(from NodeID, n note) {
 	if g.forked || index > g.commit && !complete {
 		return
 	}
-	switch {
-	case index <= g.last().index && !g.log.fingerprint(index).contradicts(unpackFingerprint(n.number)):
+	switch own := g.log.fingerprint(index); {
+	case n.kind == noteUnseenCommit && own.unknown():
+		g.suspectFork(from, index)
+	case index <= g.last().index && !own.contradicts(unpackFingerprint(n.number)):
 	case n.replica == 0:
 		g.h.recordFork(Fork{g.shard, from, index})
 	case complete && n.replica.node() == from:
@@ -116,10 +121,34 @@ func (g *raftGroup) checkOrphan(newest members) bool {
 	if g.members.index < newest.index && newest.index <= g.scanned {
 		g.h.recordFork(Fork{g.shard, g.h.self, g.commit}) // it has committed something else where the others changed the members
 	}
-	for _, r := range g.h.peers {
-		g.showCommit(r.node, 0)
-	}
+	g.showLastCommit()
 	return true
+}
+
+// showLastCommit has every peer compare this replica's history, before its data is discarded.
+func (g *raftGroup) showLastCommit() {
+	kind := noteUnseenCommit
+	if g.oldDisk {
+		kind = noteCommit
+	}
+	for _, r := range g.h.peers {
+		g.showCommit(r.node, kind, 0)
+	}
+}
+
+// checkForgotten suspects a fork if this replica is about to be replaced by a snapshot whose lineage has forgotten its commit.
+func (g *raftGroup) checkForgotten(snapshot entryID, past lineage) {
+	index := min(g.knownCommitted(), snapshot.index)
+	if !g.oldDisk && g.log.fingerprint(index).run != 0 && past.fingerprint(index).unknown() {
+		g.suspectFork(g.h.self, index)
+		g.showLastCommit() // in case this node stops before it has told the cluster
+	}
+}
+
+func (g *raftGroup) suspectFork(node NodeID, commit uint64) {
+	g.h.logger.Warn("a node has been away for too long to compare its history with the shard's, so readers are told that the shard may have forked",
+		"shard", g.shard, "peer", node, "commit", commit)
+	g.h.recordFork(Fork{g.shard, node, commit})
 }
 
 // refuseFork stops counting on a follower, and tells it why.
@@ -147,7 +176,7 @@ func (h *Host) recordFork(f Fork) {
 	}
 }
 
-// Forks lists the replicas that have been set aside since this host started: its own, and those that it led.
+// Forks lists the forks that this host has found or suspected since it started.
 func (h *Host) Forks() []Fork {
 	h.mu.Lock()
 	defer h.mu.Unlock()

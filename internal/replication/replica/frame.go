@@ -67,9 +67,11 @@ const (
 	// noteLost says that the sender does not have the replica. If that is the receiver's, the sender leads, and has another history.
 	// A replica that has been set aside gives the end of its log in last.
 	noteLost
-	// noteCommit gives the sender's term and commit in last, and its fingerprint there in number. Its replica is zero if that is
-	// about to be deleted.
+	// noteCommit gives the sender's term and commit in last, and its fingerprint there in number. Its replica is zero if its data is
+	// about to be discarded.
 	noteCommit
+	// noteUnseenCommit is the same, for data that is about to be discarded with a commit that no peer may have compared yet.
+	noteUnseenCommit
 )
 
 // note is a message of the host's own about one shard.
@@ -153,7 +155,7 @@ func decodeFrame(b []byte) (frame, error) {
 		case itemMessage:
 			f.messages = append(f.messages, d.message())
 		case itemNote:
-			f.notes = append(f.notes, note{noteKind(d.atMost(uint64(noteCommit))), d.shard(), d.replica(), d.Uvarint(), d.entryID()})
+			f.notes = append(f.notes, note{noteKind(d.atMost(uint64(noteUnseenCommit))), d.shard(), d.replica(), d.Uvarint(), d.entryID()})
 		case itemHeartbeats:
 			f.hasHeartbeats, f.eligibility = true, eligibility(d.atMost(uint64(ineligible)))
 			f.heartbeats = make([]heartbeat, d.count())

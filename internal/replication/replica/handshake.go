@@ -38,7 +38,7 @@ func (h *Host) handshake(r *remote, in header) bool {
 
 // gain starts the exchange of messages with a peer.
 func (h *Host) gain(r *remote) {
-	r.ready, r.due = true, true
+	r.ready, r.readyAt, r.due = true, h.now, true
 	h.routingStale = true
 	h.preferNeighbours()
 	for _, g := range h.ordered {
@@ -77,6 +77,7 @@ func (h *Host) rejoin(witness NodeID, seen logPosition) {
 		h.logger.Warn("this disk is older than a peer remembers; every replica rejoins as a learner", "peer", witness)
 	}
 	for _, g := range h.ordered {
+		g.oldDisk = true
 		g.rejoin()
 	}
 	h.identity.forgiven = max(h.identity.forgiven, seen.boot.count, h.identity.boot.count)

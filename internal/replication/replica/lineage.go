@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -19,9 +20,11 @@ const (
 
 	// tailLength covers what a restored leader proposes before it notices that its connections are dead.
 	tailLength = 8
-	// keptRuns is how many runs a replica remembers, and maxRuns how many while a member is away.
+	// keptRuns is how many runs a replica remembers, and maxRuns how many while a node is away.
 	keptRuns = 64
 	maxRuns  = 512
+	// comparedWithin is how long a node that has returned may take to have its replicas compared.
+	comparedWithin = time.Minute
 )
 
 // splitEntry returns what an entry holds for the state machine, and the run that it starts, if any.
@@ -67,9 +70,11 @@ func (f fingerprint) pack() uint64 { return uint64(f.run)<<32 | uint64(f.sum) }
 
 func unpackFingerprint(v uint64) fingerprint { return fingerprint{uint32(v >> 32), uint32(v)} }
 
-// contradicts is false if either is the zero value, which stands for an index that nothing is known of.
+// unknown reports whether f is that of an index that nothing is known of.
+func (f fingerprint) unknown() bool { return f == fingerprint{} }
+
 func (f fingerprint) contradicts(other fingerprint) bool {
-	if f == (fingerprint{}) || other == (fingerprint{}) {
+	if f.unknown() || other.unknown() {
 		return false
 	}
 	return f.run != other.run || f.sum != 0 && other.sum != 0 && f.sum != other.sum
@@ -134,9 +139,17 @@ func (p lineage) extended(first uint64, slots []*slot) lineage {
 	return p
 }
 
-// bounded forgets the oldest runs. A member that is away will be compared with those, so then the later ones go instead.
-func (p lineage) bounded(memberAway bool) lineage {
-	if !memberAway {
+// nodeAway reports whether some node may yet come to be compared, be it only with a replica that has been replaced.
+func (h *Host) nodeAway() bool {
+	return slices.ContainsFunc(h.cfg.Nodes(), func(node NodeID) bool {
+		r := h.readyRemote(node)
+		return node != h.self && (r == nil || h.now.Sub(r.readyAt) < comparedWithin)
+	})
+}
+
+// bounded forgets the oldest runs. A node that is away will be compared with those, so then the later ones go instead.
+func (p lineage) bounded(nodeAway bool) lineage {
+	if !nodeAway {
 		return p[max(len(p)-keptRuns, 0):]
 	}
 	if len(p) <= maxRuns {

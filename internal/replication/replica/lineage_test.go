@@ -26,9 +26,11 @@ func (c *testCluster) outliveLogs(ids ...NodeID) {
 
 func (c *testCluster) expectFork() {
 	c.t.Helper()
-	c.eventually("a node knows of the fork", func() bool {
-		return slices.ContainsFunc(c.nodes(), func(n *testNode) bool { return len(n.Forks()) > 0 })
-	})
+	c.eventually("a node knows of the fork", c.knowsOfFork)
+}
+
+func (c *testCluster) knowsOfFork() bool {
+	return slices.ContainsFunc(c.nodes(), func(n *testNode) bool { return len(n.Forks()) > 0 })
 }
 
 func TestAForkIsFoundWhenItsEntriesHaveLeftTheLogs(t *testing.T) {
@@ -160,5 +162,72 @@ func TestALineageKeepsTheRunsThatAnAbsentMemberNeeds(t *testing.T) {
 	}
 	if kept := past.bounded(false); len(kept) != keptRuns || kept.fingerprint(2*maxRuns).run != 2*maxRuns {
 		t.Errorf("with nobody away, %d runs are kept", len(kept))
+	}
+}
+
+// startRuns hands the shard to and fro, with a write in each term, and waits until only the lineage tells of that.
+func (c *testCluster) startRuns(count int, among ...NodeID) {
+	c.t.Helper()
+	for i := range count {
+		next := among[i%len(among)]
+		c.must(c.node(next).TransferLeader(c.ctx, 0, next))
+		c.put(0, fmt.Sprint("run", i), 0)
+	}
+	c.outliveLogs(among...)
+}
+
+func (c *testCluster) replaceReplica(old, spare NodeID) {
+	c.t.Helper()
+	c.must(c.node(3).AddReplica(c.ctx, 0, spare))
+	c.must(c.node(3).RemoveReplica(c.ctx, 0, old))
+}
+
+func TestAForkIsToldWhenTheLineageHasForgottenIt(t *testing.T) {
+	runVirtual(t, "its replica was replaced", func(t *testing.T) {
+		c := newCluster(t, 4, 3, 1, briefEntries)
+		c.fork(3, 3)
+		c.replaceReplica(1, 4)
+		c.startRuns(2*keptRuns, 2, 3, 4)
+		c.start(1)
+		c.expectFork()
+	})
+	runVirtual(t, "its commit lies between the oldest runs and the newest", func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1, briefEntries)
+		c.fork(2*maxRuns, 1) // a run takes two entries
+		c.startRuns(maxRuns+2*keptRuns, 2, 3)
+		c.start(1)
+		c.eventually("the others know of the fork", func() bool { return len(c.node(3).Forks()) > 0 })
+	})
+}
+
+func TestALongAbsenceIsNotTakenForAFork(t *testing.T) {
+	for _, oldDisk := range []bool{false, true} {
+		for _, replaced := range []bool{false, true} {
+			runVirtual(t, fmt.Sprint("old disk ", oldDisk, ", replaced ", replaced), func(t *testing.T) {
+				c := newCluster(t, 4, 3, 1, func(cfg *Config) {
+					briefEntries(cfg)
+					cfg.Nodes = func() []NodeID { return []NodeID{1, 2, 3, 4} }
+				})
+				c.put(0, "common", 0)
+				c.outliveLogs(1, 2, 3)
+				disk := c.copyDisk(1)
+				if oldDisk {
+					c.must(c.node(3).AddReplica(c.ctx, 0, 4))
+					time.Sleep(comparedWithin)
+					c.startRuns(2*keptRuns, c.ids...)
+				}
+				c.kill(1)
+				if oldDisk {
+					c.setDisk(1, disk)
+				}
+				if replaced {
+					c.replaceReplica(1, 4)
+				}
+				c.startRuns(2*keptRuns, 2, 3)
+				c.start(1)
+				c.eventually("node 1 is rebuilt or emptied", func() bool { return c.node(1).Status().Snapshots > 0 || len(c.node(1).Status().Shards) == 0 })
+				c.never("a fork is reported", c.knowsOfFork)
+			})
+		}
 	}
 }

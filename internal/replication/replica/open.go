@@ -79,6 +79,9 @@ func Open(cfg Config) (*Host, error) {
 	if cfg.Site == nil {
 		cfg.Site = func(NodeID) (string, bool) { return "", true }
 	}
+	if cfg.Nodes == nil {
+		cfg.Nodes = func() []NodeID { return nil }
+	}
 	h := &Host{
 		cfg:           cfg,
 		self:          cfg.Transport.Self(),

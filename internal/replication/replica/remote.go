@@ -26,7 +26,8 @@ type remote struct {
 	checked logPosition
 	// ready is set once each has found its disk to cover the other's memory. Until then frames carry only their
 	// header.
-	ready bool
+	ready   bool
+	readyAt time.Time
 
 	heartbeats  []heartbeat // by shard
 	eligibility eligibility
@@ -334,7 +335,7 @@ func (h *Host) onNote(r *remote, n note) {
 		g.onAnswer(r, n)
 	case n.kind == noteWant:
 		g.onWant(r, n.number)
-	case n.kind == noteCommit:
+	case n.kind == noteCommit || n.kind == noteUnseenCommit:
 		g.checkCommit(r.node, n)
 	case n.kind == noteWake:
 		g.peerBack(r.node)

@@ -183,6 +183,7 @@ func (g *raftGroup) intendRestore(source NodeID, last entryID, current members, 
 		if last.index <= g.commit || g.lead != nil || g.forked {
 			return errors.New("it is no longer needed")
 		}
+		g.checkForgotten(last, past)
 		g.restoring, g.restoringLineage, g.lineageUnsaved = last, past, true
 		g.save()
 		g.adoptMembers(current)

@@ -257,7 +257,8 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	n.Host, err = replica.Open(replica.Config{
 		Dir: n.raftDir(), FS: n.FS, MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
 		Transport: n.Transport, Logger: n.Logger, Copied: origin.Copied,
-		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Upgraded: func() bool { return n.Cluster.AtLeast(5) },
+		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes,
+		Upgraded: func() bool { return n.Cluster.AtLeast(5) },
 	})
 	if err != nil {
 		return err

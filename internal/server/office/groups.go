@@ -131,7 +131,7 @@ func (s *Server) readGroup(ctx context.Context, r *request) (any, error) {
 }
 
 func (s *Server) epochChanged() error {
-	return &wire.Refusal{Code: wire.CodeEpochChanged, Message: "the cluster was restored from a backup or has forked, and its history starts afresh", Epoch: s.epoch()}
+	return &wire.Refusal{Code: wire.CodeEpochChanged, Message: "the cluster was restored from a backup or may have forked, and its history starts afresh", Epoch: s.epoch()}
 }
 
 func (s *Server) groupOn(shard *store.Shard, q groupQuery) (Catchup, error) {
