@@ -7,10 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/server/origins"
 )
 
 func tabletsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "tablets", Short: "Say where tablets connect, and let them in after a restore"}
+	cmd := &cobra.Command{Use: "tablets", Short: "Say where tablets connect and from which web apps, and let them in after a restore"}
 	conn := connectionFlags(cmd)
 	var none bool
 	publish := &cobra.Command{
@@ -25,7 +26,7 @@ func tabletsCommand() *cobra.Command {
 		}),
 	}
 	publish.Flags().BoolVar(&none, "none", false, "tell tablets the nodes' own addresses again")
-	cmd.AddCommand(publish, &cobra.Command{
+	cmd.AddCommand(publish, originsCommand(conn), &cobra.Command{
 		Use:   "admit DEVICE...",
 		Short: "Let an office program that syncs with its own token through the hold of a restore",
 		Args:  cobra.MinimumNArgs(1),
@@ -40,5 +41,29 @@ func tabletsCommand() *cobra.Command {
 			return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/tablets/release", nil, nil)
 		}),
 	})
+	return cmd
+}
+
+func originsCommand(conn *connection) *cobra.Command {
+	var none bool
+	cmd := &cobra.Command{
+		Use:     "origins [ORIGIN]...",
+		Short:   "Show or replace the origins of the web apps that may sync from a browser",
+		Example: "  grouplog tablets origins https://field.example.com https://dispatch.example.com",
+		Args:    cobra.ArbitraryArgs,
+		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, list []string) error {
+			if none && len(list) > 0 {
+				return errors.New("give either origins or --none")
+			} else if none || len(list) > 0 {
+				return client.Call(cmd.Context(), http.MethodPut, origins.Path, list, nil)
+			}
+			err := client.Call(cmd.Context(), http.MethodGet, origins.Path, nil, &list)
+			for _, origin := range list {
+				say(cmd, "%s", origin)
+			}
+			return err
+		}),
+	}
+	cmd.Flags().BoolVar(&none, "none", false, "allow no web app")
 	return cmd
 }

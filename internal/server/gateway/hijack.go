@@ -18,7 +18,7 @@ func hijack(r *http.Request, control *http.ResponseController) (hijacked, error)
 	if err == nil {
 		socketOf(r).visitor.Close() // or the handler's return would put it back in the lobby
 	}
-	return hijacked{conn, r.ProtoAtLeast(1, 1)}, err
+	return hijacked{conn, !endsByClosing(r)}, err
 }
 
 func (hijacked) Header() http.Header { return http.Header{} }

@@ -49,6 +49,7 @@ type reply struct {
 	hello     *pb.Hello     // until there is something to send with it
 	buffer    *bufio.Writer // nil while there is nothing to flush, so that a waiting reply holds no memory
 	whole     bool          // the buffer holds all of the response
+	unchunked bool          // unless it is whole, the response ends with its connection
 	holding   bool          // output goes to held, until resume
 	held      []byte
 	err       error // once set, nothing more is sent
@@ -97,6 +98,8 @@ func (r *reply) writeEncoded(p []byte) (err error) {
 	if r.whole {
 		// Without it, the end of the chunks would be a system call and a packet of its own.
 		r.out.Header().Set("Content-Length", strconv.Itoa(len(p)))
+	} else if r.unchunked && r.sent.Load() == 0 {
+		r.out.Header().Set("Transfer-Encoding", "identity")
 	}
 	start := clock.Now()
 	for len(p) > 0 && err == nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
 	"github.com/grouplog/grouplog/internal/server/gateway"
+	"github.com/grouplog/grouplog/internal/server/origins"
 )
 
 const (
@@ -189,7 +190,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return nil
 		})
 	}
-	front.route(n.Public, n.Cluster.GuardOperator(n.Operator), n.Cluster.Health)
+	front.route(origins.List{Settings: n.Cluster}.Guard(n.Public), n.Cluster.GuardOperator(n.Operator), n.Cluster.Health)
 
 	select {
 	case <-life.Done():

@@ -15,6 +15,7 @@ import (
 	"github.com/grouplog/grouplog/internal/server/files"
 	"github.com/grouplog/grouplog/internal/server/gateway"
 	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/internal/server/origins"
 	"github.com/grouplog/grouplog/internal/server/regroup"
 	"github.com/grouplog/grouplog/internal/server/retention"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -66,6 +67,8 @@ func (s *services) start(n *Node) error {
 	n.Go(untilStopped(syncs.Run))
 	n.Public.Handle("POST "+wire.SyncPath, syncs)
 	n.Public.HandleFunc("POST "+wire.FirstSyncPath, gateway.RefuseFirstVersion)
+	n.Public.HandleFunc("GET "+wire.SyncPath, gateway.AnswerPing)
+	origins.List{Settings: n.Cluster}.Mount(n.Operator)
 
 	leader.LimitMemory(n.Memory / 4)
 	n.Go(untilStopped(router.Run))
