@@ -27,7 +27,7 @@ import (
 const (
 	// A file this small is sent without asking first what has arrived, which would take longer than repeating it.
 	askAbove = 32 << 10
-	// Requests are cut into pieces only for a proxy that limits their size, or holds each back until it is whole.
+	// Requests are cut into pieces only for a browser, or a proxy that limits their size, or holds each back until it is whole.
 	firstPiece, leastPiece = 512 << 10, 16 << 10
 )
 
@@ -60,6 +60,9 @@ type Client struct {
 
 // New returns a client that uses these connections.
 func New(nodes *exchange.Client) *Client {
+	if exchange.WholeRequests { // each is held in memory, and shows no progress
+		return &Client{nodes: nodes, piece: firstPiece / 4, ceiling: 2 * firstPiece}
+	}
 	return &Client{nodes: nodes, piece: record.MaxFileSize, ceiling: record.MaxFileSize}
 }
 

@@ -42,7 +42,7 @@ func fileSize(path string) int64 {
 // keepSpare holds some disk space in a file of its own while there is plenty, and gives it up when there is none.
 // Then a store still opens and uploads after something else has filled the disk.
 func (s *Store) keepSpare() {
-	const size = 512 << 10
+	const size = dbfile.SpareSize
 	switch free, total, err := s.space(); {
 	case err != nil || total == 0:
 	case free < editReserve:

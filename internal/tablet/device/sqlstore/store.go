@@ -14,9 +14,9 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
-	"github.com/gofrs/flock"
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -64,7 +64,7 @@ type Store struct {
 	models  openModels // used only while writing
 	options Options
 	file    dbfile.File
-	lock    *flock.Flock
+	lock    io.Closer
 	session uint64
 	health  health
 	readers *sql.DB

@@ -1,0 +1,19 @@
+//go:build !js
+
+package dbfile
+
+import (
+	"io"
+
+	"github.com/gofrs/flock"
+)
+
+// SpareSize is the space that a store needs to open and upload.
+const SpareSize = 512 << 10
+
+// TryLock locks the file at this path against other processes, until the result is closed.
+func TryLock(path string) (_ io.Closer, locked bool, err error) {
+	lock := flock.New(path)
+	locked, err = lock.TryLock()
+	return lock, locked, err
+}

@@ -1,0 +1,42 @@
+//go:build !js
+
+package exchange
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/tablet/profile"
+)
+
+// WholeRequests says that a request is taken in one piece, and that nothing is heard of it until all of it has crossed the link.
+const WholeRequests = false
+
+var defaultDial = dialThrough(http.ProxyFromEnvironment)
+
+// secure makes the TLS handshake on a connection that has been dialled.
+func (c *Client) secure(ctx context.Context, dialled *conn) (net.Conn, error) {
+	config := new(tls.Config)
+	if current := c.options.CurrentTLS(); current != nil {
+		config = current.Clone()
+	}
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(dialled.address)
+	}
+	config.NextProtos = []string{"http/1.1", wire.AdmissionHint(c.waited())}
+	if config.RootCAs == nil {
+		config.NextProtos = append(config.NextProtos, profile.SystemRootsProtocol)
+	}
+	session := tls.Client(dialled.link, config)
+	if err := session.HandshakeContext(ctx); err != nil {
+		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+			dialled.turnedAway = wire.Notice(notTLS.RecordHeader).Refusal()
+		}
+		return nil, nameClock(err, config)
+	}
+	return session, nil
+}
