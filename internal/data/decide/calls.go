@@ -9,6 +9,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -63,6 +64,7 @@ type run struct {
 	failed   []uint32                 // the premises of calls that failed
 	blocked  map[recordName]*pb.Error // and their records, with the calls' reasons if the office is shown them
 	waiting  map[recordName]bool      // the records of calls that were out of turn
+	sentBack map[follower]bool        // see noteSentBack
 	refusals []refusedCall            // for the office, in an upload without calls
 	writer   *rules.Writer
 
@@ -83,6 +85,9 @@ func (b *Batch) applyEdits(u *Upload, from *pb.Progress) (_ *pb.Receipt, err err
 	r.outcomes = newOutcomes(from.GetReceipt())
 	r.recallBlocked()
 	r.recallWaiting()
+	for o := range wire.EachOutcome(r.receipt.Outcomes) {
+		r.noteSentBack(u.edits[o.Edit], o.Conflict)
+	}
 	b.applied = store.Applied{
 		Position: b.Entry.Position + 1, Region: u.Upload.Region, Device: u.machine(), User: u.user(),
 		Made: b.applied.Made[:0], Versions: b.applied.Versions[:0], Revision: b.nextRevision(), Creating: b.applied.Creating[:0],

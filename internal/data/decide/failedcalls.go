@@ -66,6 +66,9 @@ func (r *run) abort(call refusedCall, guilty int, failure record.Result) error {
 		if hasMoved(result) && r.listed {
 			result.Conflicts[0].Id = fmt.Sprint("refused-", number) // no tablet follows a conflict that has an id
 		}
+		if hasMoved(result) {
+			r.noteSentBack(e, result.Conflicts[0])
+		}
 		r.fail(i, result)
 		// Later calls depend on this one only if it has failed for good.
 		sentAgain := hasMoved(result) && follows || failure.Rejection == outOfTurn
@@ -94,9 +97,8 @@ func (r *run) resultsOf(call refusedCall, guilty int, failure record.Result) ([]
 		if err != nil {
 			return nil, err
 		}
-		if origin := r.u.edits[i].Followed.GetOrigin(); origin == failure.Conflicts[0].MovedTo && movedTo != origin {
-			movedTo = origin // the call goes back whole, and so do those that have followed this record behind it
-			put(&r.u.astray, followerOf(r.u.edits[i]), true)
+		if origin := r.u.edits[i].Followed.GetOrigin(); origin == failure.Conflicts[0].MovedTo {
+			movedTo = origin // the call goes back whole
 		}
 		if movedTo != "" {
 			results[i-call.first] = r.movedAway(r.u.edits[i], movedTo, nil)

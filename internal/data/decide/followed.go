@@ -63,10 +63,20 @@ func (u *Upload) SendBack(origin record.Table, ids []string) {
 	}
 }
 
+// noteSentBack has the edits that have followed a record go back behind one that does. They would otherwise overtake it.
+func (r *run) noteSentBack(e *pb.Edit, c *pb.Conflict) {
+	if e.Followed != nil && c.GetMovedTo() == e.Followed.Origin {
+		put(&r.sentBack, followerOf(e), true)
+	}
+}
+
 // strayed reports whether an edit has followed a redirect that may no longer lead to its record.
 func (r *run) strayed(table record.Table, e *pb.Edit) (bool, error) {
 	if e.Followed == nil || len(r.u.calls) == 0 {
 		return false, nil
+	}
+	if r.sentBack[followerOf(e)] {
+		return true, nil
 	}
 	if r.u.astray[followerOf(e)] {
 		// The record may have moved on while its trail was read. The edit is then checked where the redirect leads.

@@ -161,17 +161,16 @@ func (h *history) baseOf(v *view) *base {
 	for _, e := range open {
 		b.beneath = append(b.beneath, e.number)
 	}
-	last := len(open) - 1
-	for last > 0 && open[last].createsByMerging() && open[last-1].Op != pb.Edit_DELETE { // its author has not seen this record
-		last--
-	}
-	previous := h.loadBase(open[last].base)
+	previous := h.loadBase(open[len(open)-1].base)
 	if previous == nil {
 		return b
 	}
 	before, same := editing{whole: previous.Record}, true
 	for _, e := range h.rows {
 		was, is := previous.includes(e), b.includes(e)
+		if is && !was { // they were made apart, on what the app took for two records, so no one base lay beneath them all
+			return nil
+		}
 		if was && !is {
 			before.lay(e.Edit.Edit)
 		}

@@ -282,11 +282,12 @@ func (w *writer) queue(e *editRow) (rejection *pb.Error) {
 	}
 	e.key, r.base = cmp.Or(r.key(), before, record.MakeKey(e.GetSeenPlace(), e.Id)), e.base
 	const travels = "SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ?2 AND id = ?3 AND (region, goes_to, origin) IS NOT (?1, ?1, NULL)"
-	if e.base != 0 && e.goesTo == "" && w.number(travels, e.name()) == 1 {
-		e.goesTo = e.Region // its base may have edits of the other regions, whatever becomes of those that link them now
-		const last = "SELECT goes_to, op FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND " + isShown + " AND " + isUnanswered + " ORDER BY number DESC LIMIT 1"
+	if w.forApp && e.goesTo == "" && w.number(travels, e.name()) == 1 {
+		e.goesTo = e.Region // its author may have seen edits of the other regions, whatever becomes of those that link them now
+		const last = "SELECT goes_to, op, number, base FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND " + isShown + " AND " + isUnanswered + " ORDER BY number DESC LIMIT 1"
 		for earlier := range w.rows(last, e.name()) {
-			if op := pb.Edit_Op(earlier.ColumnInt(1)); before != "" && op != pb.Edit_MOVE || op == pb.Edit_DELETE { // a sync may have found where its record has gone
+			op, row := pb.Edit_Op(earlier.ColumnInt(1)), &editRow{number: earlier.ColumnInt64(2), base: earlier.ColumnInt64(3)}
+			if before != "" && op != pb.Edit_MOVE || op == pb.Edit_DELETE && (e.base == 0 || w.loadBase(e.base).includes(row)) { // a sync may have found where its record has gone
 				e.goesTo = cmp.Or(earlier.ColumnText(0), e.Region)
 			}
 		}

@@ -58,6 +58,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 			v.undo(r, heirs)
 		}
 	}
+	sealed := map[record.Sequence]bool{}
 	for _, e := range heirs {
 		// A base that has a removed edit in its record would bring that edit's values back.
 		if e.seen != nil && slices.ContainsFunc(removed, e.sawFrozen) {
@@ -66,7 +67,12 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 		if e.changed {
 			v.reportKept(e)
 			v.rewrite(e.editRow)
-			v.dirty[e.name()] = true
+			v.dirty[e.name()], sealed[e.upload] = true, e.open && e.upload != 0
+		}
+	}
+	for upload, open := range sealed {
+		if open { // its later calls must not count on what an edit has taken over
+			v.keepShared(upload)
 		}
 	}
 }

@@ -21,6 +21,7 @@ type unsure struct {
 	premise  bool // one that is sent as a patch, so that only the store knows of it
 	replaced bool // by an overwriting put whose author saw the record
 	deleted  bool
+	placed   bool
 	frozen   bool            // an overwriting put without an outline has replaced it
 	computed map[string]bool // the fields that they add or append to
 	made     map[string]bool // those that they set where their writer saw none
@@ -32,7 +33,14 @@ type unsure struct {
 func share(upload []*editRow) (changed []*editRow, early map[int64]bool) {
 	records, noted, carried := map[device.RecordName]*unsure{}, 0, 0
 	early = map[int64]bool{}
+	origins := map[device.RecordName]string{}
 	for _, e := range upload {
+		// The server may send an edit back to the region that it was made for. Only those from the same region go with it.
+		if origin := origins[e.name()]; origin != "" && origin != e.Followed.GetOrigin() {
+			early[e.number] = true
+		} else if e.Followed != nil {
+			origins[e.name()] = e.Followed.Origin
+		}
 		for ; upload[noted].call != e.call; noted++ {
 			if earlier := upload[noted]; !record.IsPremise(earlier.Edit.Edit) || records[earlier.name()] != nil {
 				if records[earlier.name()] == nil {
@@ -73,7 +81,7 @@ func (u *unsure) note(e *editRow) {
 	if !premise {
 		u.premise = u.premise || e.decides && e.Op != pb.Edit_PUT
 		u.replaced, u.deleted = u.replaced || e.overwrites() && !e.decides && e.outline != nil, u.deleted || e.Op == pb.Edit_DELETE
-		u.frozen = u.frozen || e.overwrites() && e.outline == nil
+		u.frozen, u.placed = u.frozen || e.overwrites() && e.outline == nil, u.placed || e.Place != nil && *e.Place != e.GetSeenPlace()
 		u.noteComputed(e)
 	}
 }
@@ -101,8 +109,8 @@ func (u *unsure) holdsUp(e *editRow) bool {
 		return true
 	case e.asked != nil, e.Op == pb.Edit_PUT && e.decides:
 		return u.replaced || u.frozen && e.asked != nil || u.deleted || len(u.computed) > 0
-	case e.Op == pb.Edit_PUT: // whether it creates its record is not known yet
-		return u.deleted && e.base != 0
+	case e.Op == pb.Edit_PUT: // whether it creates its record is not known yet, nor where
+		return u.deleted && e.base != 0 || u.placed && e.Place == nil && e.outline != nil
 	case e.Op == pb.Edit_DELETE:
 		return e.GetSeenHash() != 0
 	}

@@ -41,6 +41,7 @@ type blocked struct {
 	after  int64
 	sent   bool // also those in uploads, which have waited for this outcome since a restore
 	stayed bool // others are not known to have moved the record, so a move into its region brings another
+	made   bool // only those that were made for its region: the record never came, so one that leads there is another
 	only   bool // only those that would take the record away from another region
 }
 
@@ -259,10 +260,10 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 }
 
 // learnMoved tells a record's later edits what an edit's receipt says of it, and returns the region. A receipt names only the next one,
-// so what a sync has found further on holds for as long as the copy has the record there.
+// so what a sync has found further on holds.
 func (v *verdicts) learnMoved(e *editRow, target string) string {
-	if e.Op != pb.Edit_MOVE && e.goesTo != e.Region && len(v.copies(in(e.name(), e.goesTo))) > 0 {
-		target = e.goesTo
+	if e.Op != pb.Edit_MOVE && e.goesTo != e.Region {
+		target = cmp.Or(e.goesTo, target)
 	}
 	if v.told[e.name()] != target { // an earlier edit of the upload has told them all
 		v.told[e.name()] = target
@@ -379,7 +380,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.goesTo != "" {
-		b.Region = e.goesTo
+		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !again && !parked
 		v.blocked = append(v.blocked, b)
 	}
 	if e.origin != "" && !parked {
@@ -402,7 +403,7 @@ func (t *tx) liesBeneathMove(e *editRow) bool {
 
 // rejectDependents makes problems of the calls that edit a record whose creation, move or precondition has failed, and so on.
 func (v *verdicts) rejectDependents() {
-	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + `
+	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + ` AND (NOT ?10 OR coalesce(origin, region) = ?1)
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
 		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6 OR NOT ?9) AND ` + waiting +
@@ -418,7 +419,7 @@ func (v *verdicts) rejectDependents() {
 				continue
 			}
 			searched[kind] = b.after
-			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed) {
+			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed, b.made) {
 				call := r.ColumnInt64(0)
 				if at, found := slices.BinarySearch(calls, call); !found {
 					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName

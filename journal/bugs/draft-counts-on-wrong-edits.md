@@ -1,0 +1,12 @@
+# A draft counted on edits that it should not have
+
+**Found by** [the stories](../stories.md). Each row has one in `internal/lab/stories/testdata`.
+
+| How it showed | Cause | Fix | Story |
+|---|---|---|---|
+| A create removed fields of a record that its author never saw, with no conflict (426380). A put replaced an unseen value in silence (412519) | The app had edited one record under two names, and a sync brought both sets of edits together. A new base was worked out from the last edit's alone | An edit on top of edits that never saw each other is frozen. This replaced a special case for creates | `create-behind-blind-delete-merges`, `put-on-edits-made-apart` |
+| That frozen put then lost a failed edit's field | Only an edit with a base kept the link between the two regions | Every edit does | The same |
+| A delete of the tablet's own new record was `changed` (422884) | A create went along with an earlier delete to the old record's region, though reads had shown that delete only there | It goes along only if its base has the delete | `create-stays-when-its-author-saw-no-delete` |
+| An overwrite made its record again at the place of a failed edit (182713) | It shared an upload with that edit, as if it were right either way. But the place that it saw is where it creates | It goes in the next upload, which depends on the first | `overwrite-behind-two-failed-places` |
+| A failed move aborted an edit of the record that had taken the id in its target (404725) | Whatever was queued for the target counted as made on the arrival | Not what has followed its own record there, unless the move had once applied | `failed-move-spares-record-that-took-the-id` |
+| An add met `removed` after a restore (411544) | A sealed put took over a failed edit's field, and then failed too. The add in its upload still claimed that the field existed | The upload's edits are fitted to each other again | `sealed-add-behind-put-that-takes-over` |
