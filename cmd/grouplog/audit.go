@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
@@ -33,8 +34,8 @@ func auditCommand() *cobra.Command {
 		if asJSON {
 			return writeJSON(cmd.OutOrStdout(), all)
 		}
-		sayTable(cmd, "TIME\tNODE\tFROM\tSTATUS\tACTION\tREQUEST", all, func(e admin.AuditEntry) []any {
-			return []any{e.Time.Format(time.RFC3339), e.Node, e.From, e.Status, e.Action, oneLine(e.Request)}
+		sayTable(cmd, "TIME\tNODE\tWHO\tFROM\tSTATUS\tACTION\tREQUEST", all, func(e admin.AuditEntry) []any {
+			return []any{e.Time.Format(time.RFC3339), e.Node, cmp.Or(oneLine(e.Who), "(shared)"), e.From, e.Status, e.Action, oneLine(e.Request)}
 		})
 		return nil
 	})

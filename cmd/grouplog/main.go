@@ -62,6 +62,7 @@ func rootCommand() *cobra.Command {
 		devCommand(),
 		initCommand(),
 		serveCommand(),
+		loginCommand(),
 		statusCommand(),
 		tokenCommand(),
 		nodeCommand(),

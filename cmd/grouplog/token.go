@@ -149,6 +149,7 @@ func tokenProviderCommand(conn *connection) *cobra.Command {
 	var caPath string
 	var none bool
 	var reads, writes []string
+	var operators auth.Operators
 	cmd := &cobra.Command{
 		Use:   "provider",
 		Short: "Accept the tokens of an identity provider, beside the cluster's own",
@@ -181,6 +182,13 @@ One {} in a role stands for any text, and puts that text in its scope.`,
 				}
 				config.CA = ca
 			}
+			if operators.Client != "" || len(operators.Admins)+len(operators.Viewers) > 0 {
+				endpoints, err := config.Discover(cmd.Context())
+				if err != nil {
+					return err
+				}
+				operators.Endpoints, config.Operators = endpoints, &operators
+			}
 			return conn.changeAccess(cmd, client, "provider", config)
 		}),
 	}
@@ -196,6 +204,10 @@ One {} in a role stands for any text, and puts that text in its scope.`,
 	flags.StringArrayVar(&config.RoleClaims, "role-claim", nil, "a `claim` that lists roles or groups; repeat for more (default roles and groups)")
 	flags.StringArrayVar(&reads, "role-reads", nil, "let a role read a scope, as `ROLE=SCOPE`; repeat for more")
 	flags.StringArrayVar(&writes, "role-writes", nil, "let a role write a scope, as `ROLE=SCOPE`; repeat for more")
+	flags.StringVar(&operators.Client, "operator-client", "", "the `id` of the provider's client through which operators sign in")
+	flags.StringSliceVar(&operators.Scopes, "operator-scopes", []string{"openid"}, "the OAuth `scopes` that it asks for")
+	flags.StringArrayVar(&operators.Admins, "admins", nil, "a `role` that may do all that the operator credential does; repeat for more")
+	flags.StringArrayVar(&operators.Viewers, "viewers", nil, "a `role` that may see how the cluster is, and change nothing; repeat for more")
 	flags.BoolVar(&none, "none", false, "stop accepting any provider's tokens")
 	cmd.MarkFlagsRequiredTogether("jwks", "issuer", "audience")
 	cmd.MarkFlagsOneRequired("jwks", "none")

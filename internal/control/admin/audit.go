@@ -35,6 +35,7 @@ const auditReadWait = 10 * time.Second
 type AuditEntry struct {
 	Time    time.Time `json:"time"`
 	Node    string    `json:"node"`
+	Who     string    `json:"who,omitempty"` // empty for the shared credential
 	From    string    `json:"from"`
 	Action  string    `json:"action"`
 	Request string    `json:"request,omitempty"`
@@ -96,7 +97,7 @@ func (a *Audit) record(entry AuditEntry) {
 		now = *agreed
 	}
 	entry.Time, entry.Node = now().UTC(), a.Node
-	slog.Info("operator action", "from", entry.From, "action", entry.Action, "request", entry.Request, "status", entry.Status)
+	slog.Info("operator action", "who", entry.Who, "from", entry.From, "action", entry.Action, "request", entry.Request, "status", entry.Status)
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)

@@ -48,6 +48,11 @@ func NewClient(p *profile.Profile) (*Client, error) {
 	if p.Operator == "" {
 		return nil, errors.New("this command needs the operator's profile, and this profile holds no operator credential")
 	}
+	return ClientOf(p), nil
+}
+
+// ClientOf is NewClient for a profile that may have no credential yet.
+func ClientOf(p *profile.Profile) *Client {
 	dial := (&net.Dialer{Timeout: 2 * time.Second}).DialContext
 	if p.Dial != nil {
 		dial = func(ctx context.Context, _, address string) (net.Conn, error) { return p.Dial(ctx, address) }
@@ -58,7 +63,7 @@ func NewClient(p *profile.Profile) (*Client, error) {
 		TLSHandshakeTimeout: 3 * time.Second,
 		// A new connection for each call finds a paused node in the handshake, before anything is sent.
 		DisableKeepAlives: true,
-	}}}, nil
+	}}}
 }
 
 // At returns a client that calls only the node at address.

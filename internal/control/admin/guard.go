@@ -2,9 +2,12 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"io"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,19 +15,21 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 // Guard keeps the operator's routes from others, and records what is done through them.
 type Guard struct {
 	audit  *Audit
+	tokens func() *auth.Verifier
 	denied prometheus.Counter
 	warn   rate.Sometimes
 }
 
-// NewGuard returns a guard that counts wrong credentials in metrics.
-func NewGuard(audit *Audit, metrics prometheus.Registerer) *Guard {
-	return &Guard{audit: audit, warn: rate.Sometimes{Interval: 10 * time.Second}, denied: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+// NewGuard returns a guard that counts wrong credentials in metrics. tokens returns nil while the node is starting.
+func NewGuard(audit *Audit, tokens func() *auth.Verifier, metrics prometheus.Registerer) *Guard {
+	return &Guard{audit: audit, tokens: tokens, warn: rate.Sometimes{Interval: 10 * time.Second}, denied: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 		Name: "grouplog_operator_denied_total", Help: "Requests to operator routes with a wrong credential.",
 	})}
 }
@@ -32,43 +37,88 @@ func NewGuard(audit *Audit, metrics prometheus.Registerer) *Guard {
 // ErrNotOperator refuses a wrong credential.
 var ErrNotOperator = wire.Refuse(wire.CodeUnauthorized, "this needs the cluster's operator credential")
 
-// Credential returns what a request gives as its bearer token or, for browsers, as the password of basic authentication.
+var (
+	errNoCredential = wire.Refuse(wire.CodeUnauthorized, "%s", ErrNotOperator.Message)
+	errStarting     = wire.Refuse(wire.CodeUnavailable, "this node cannot check a sign-in now. The shared operator credential needs no quorum")
+)
+
+// Credential returns what a request gives as its bearer token or, for browsers, in the cookies of a sign-in or as a password.
 func Credential(r *http.Request) string {
 	credential, bearer := auth.Bearer(r.Header.Get("Authorization"))
 	if !bearer {
 		_, credential, _ = r.BasicAuth()
+		credential = cmp.Or(tokenIn(r), credential)
 	}
 	return credential
 }
 
-// Protect lets through only requests with an accepted Credential. It records every request that is not a read.
+// Protect lets through only requests whose Credential is accepted, or is the token of a Person who may make them.
+// It records every request that is not a read.
 func (g *Guard) Protect(accepts func(credential string) bool, routes http.Handler) http.Handler {
 	// A browser sends a remembered password with any site's requests.
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if credential := Credential(r); !accepts(credential) {
-			// A browser asks without a password first, which is no cause for alarm.
-			if credential != "" {
-				g.denied.Inc()
-				g.warn.Do(func() { slog.Warn("refused a request to an operator route", "from", r.RemoteAddr) })
-			}
-			w.Header().Set("WWW-Authenticate", `Basic realm="grouplog operator"`)
-			Reply(w, nil, ErrNotOperator)
+		w.Header().Set("Cache-Control", "no-store")
+		person, err := g.identify(Credential(r), accepts)
+		if err != nil {
+			g.refuse(w, r, err)
 			return
 		}
-		w.Header().Set("Cache-Control", "no-store")
-		if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		r, routes := r.WithContext(context.WithValue(r.Context(), personKey{}, person)), routes
+		if !person.may(r) {
+			routes = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				Reply(w, nil, wire.Refuse(record.CodeForbidden, "%s is a viewer, and this takes an admin", person.Name))
+			})
+		}
+		if isRead(r) {
 			routes.ServeHTTP(w, r)
 			return
 		}
 		recorder := &recorder{ResponseWriter: w, body: r.Body, status: http.StatusOK}
 		r.Body = recorder
 		routes.ServeHTTP(recorder, r)
-		entry := AuditEntry{From: r.RemoteAddr, Action: r.Method + " " + r.URL.RequestURI(), Status: recorder.status, Position: recorder.position}
+		entry := AuditEntry{Who: person.Name, From: r.RemoteAddr, Action: r.Method + " " + r.URL.RequestURI(), Status: recorder.status, Position: recorder.position}
 		if !recorder.secret {
 			entry.Request = recorder.request.String()
 		}
 		g.audit.record(entry)
 	}))
+}
+
+func (g *Guard) identify(credential string, accepts func(string) bool) (Person, error) {
+	tokens := g.tokens()
+	switch isToken := strings.Count(credential, ".") == 2; {
+	case accepts(credential):
+		return Person{}, nil
+	case credential == "":
+		return Person{}, errNoCredential
+	case isToken && tokens == nil:
+		return Person{}, errStarting
+	case !isToken || tokens.SignIn() == nil && tokens.Current():
+		return Person{}, ErrNotOperator
+	}
+	return personOf(tokens, credential)
+}
+
+func (g *Guard) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	// A browser asks without a password first, which is no cause for alarm.
+	if Refused(err) && Credential(r) != "" {
+		g.denied.Inc()
+		g.warn.Do(func() { slog.Warn("refused a request to an operator route", "from", r.RemoteAddr) })
+	}
+	signIn, _ := g.signIn()
+	page, signedIn := r.URL.Path == consolePath, tokenIn(r) != ""
+	// This header makes a browser ask for the shared credential.
+	if offersChoice := page && signIn != nil && !r.URL.Query().Has("shared"); !signedIn && !offersChoice {
+		w.Header().Set("WWW-Authenticate", `Basic realm="grouplog operator"`)
+	}
+	if !page {
+		Reply(w, nil, err)
+		return
+	}
+	if signedIn { // or the token would hide the shared credential
+		setToken(w, "")
+	}
+	g.showSignIn(w, err)
 }
 
 // Secret marks a route whose request body must stay out of the audit log.

@@ -70,7 +70,11 @@ func (m *Mapping) grant(body map[string]any) (*Grant, error) {
 	device, deviceErr := name(body, m.DeviceClaim)
 	read, readErr := list(body, cmp.Or(m.ReadClaim, "read"))
 	write, writeErr := list(body, cmp.Or(m.WriteClaim, "write"))
-	held, rolesErr := m.rolesIn(body)
+	var held []string
+	var rolesErr error
+	if len(m.Roles) > 0 {
+		held, rolesErr = m.rolesIn(body)
+	}
 	if err := cmp.Or(subjectErr, userErr, deviceErr, readErr, writeErr, rolesErr); err != nil {
 		return nil, err
 	}
@@ -90,9 +94,6 @@ func (m *Mapping) grant(body map[string]any) (*Grant, error) {
 }
 
 func (m *Mapping) rolesIn(body map[string]any) (held []string, _ error) {
-	if len(m.Roles) == 0 {
-		return nil, nil
-	}
 	claims := m.RoleClaims
 	if len(claims) == 0 {
 		claims = []string{"roles", "groups"}

@@ -2,17 +2,14 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +21,6 @@ import (
 )
 
 const (
-	maxKeySetBytes = 1 << 20
 	// refetchEvery bounds how long a key that the provider has withdrawn is still accepted, and how long its outage goes unreported.
 	refetchEvery = 30 * time.Second
 	// retryAfter is the wait after a fetch that failed.
@@ -40,6 +36,7 @@ type ProviderConfig struct {
 	URL      string `json:"url"`          // of its JSON Web Key Set
 	CA       string `json:"ca,omitempty"` // PEM roots for URL; default: the system's
 	Mapping
+	Operators *Operators `json:"operators,omitempty"`
 }
 
 // sameSource reports whether both get the same keys.
@@ -73,23 +70,15 @@ func NewProvider(config ProviderConfig) (*Provider, error) {
 	if config.Issuer == "" || config.Audience == "" {
 		return nil, errors.New("an identity provider needs an issuer and an audience, or tokens meant for other services would be accepted")
 	}
-	if u, err := url.Parse(config.URL); err != nil || u.Scheme != "https" || u.Host == "" {
+	if !isHTTPS(config.URL) {
 		return nil, fmt.Errorf("the key set's address must start with https://, not %q", config.URL)
 	}
-	if err := config.check(); err != nil {
+	if err := cmp.Or(config.check(), config.Operators.check()); err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
-	if config.CA != "" {
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(config.CA)) {
-			return nil, errors.New("the identity provider's CA file holds no certificate")
-		}
-	}
-	client := &http.Client{
-		Transport:     transport,
-		Timeout:       10 * time.Second,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	client, err := providerClient(config.CA)
+	if err != nil {
+		return nil, err
 	}
 	return &Provider{config: config, http: client, wanted: make(chan struct{}, 1), next: &fetch{done: make(chan struct{})}}, nil
 }
@@ -208,19 +197,7 @@ func (p *Provider) Failure() error {
 
 // download returns the key set.
 func (p *Provider) download(ctx context.Context) (json.RawMessage, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.config.URL, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := p.http.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answered %s", p.config.URL, response.Status)
-	}
-	set, err := io.ReadAll(io.LimitReader(response.Body, maxKeySetBytes))
+	set, err := get(ctx, p.http, p.config.URL)
 	if err != nil {
 		return nil, err
 	}

@@ -87,8 +87,8 @@ func (c *Cluster) GuardOperator(routes http.Handler) http.Handler {
 				return
 			}
 		}
-		// The credential was checked before the node had heard.
-		if !c.config.Keyring.IsOperator(admin.Credential(r)) {
+		// The shared credential was checked before the node had heard.
+		if admin.PersonIn(r.Context()).Name == "" && !c.config.Keyring.IsOperator(admin.Credential(r)) {
 			admin.Reply(w, nil, admin.ErrNotOperator)
 			return
 		}

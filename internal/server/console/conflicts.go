@@ -14,10 +14,14 @@ import (
 const writer = "operator-console"
 
 // withToken passes an operator's request to the JSON interface, with a token made for it that never leaves the cluster.
+// Viewers keep their own, since that role gives no records to read.
 func withToken(c *cluster.Cluster, office http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		all := []string{auth.Everything}
-		token, err := c.IssueToken(r.Context(), auth.Claims{Device: writer, Read: all, Write: all, Lifetime: time.Hour})
+		person, all := admin.PersonIn(r.Context()), []string{auth.Everything}
+		token, err := admin.Credential(r), error(nil)
+		if !person.Viewer {
+			token, err = c.IssueToken(r.Context(), auth.Claims{Device: writer, User: person.Name, Read: all, Write: all, Lifetime: time.Hour})
+		}
 		if err != nil {
 			admin.Reply(w, nil, err)
 			return

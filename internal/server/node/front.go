@@ -78,8 +78,9 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 		ReadHeaderTimeout: 30 * time.Second,
 		// Routes with long bodies put this off as they make progress. It is for the others, and for
 		// refused requests, whose bodies net/http reads after the handler has returned.
-		ReadTimeout:    2 * time.Minute,
-		IdleTimeout:    time.Minute,
+		ReadTimeout: 2 * time.Minute,
+		// A balancer must be the first to close, and Google's waits ten minutes. The lobby bounds how many connections idle.
+		IdleTimeout:    620 * time.Second,
 		MaxHeaderBytes: auth.MaxTokenBytes + 16<<10,
 		// Tablets drop in mid-handshake all day, and net/http reports each one.
 		ErrorLog: slog.NewLogLogger(quietHandshakes{n.Logger.Handler(), failedHandshakes}, slog.LevelWarn),
@@ -145,19 +146,18 @@ func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {
 		entries, err := audit.LastInTime(last)
 		admin.Reply(w, entries, err)
 	})
-	guard := admin.NewGuard(audit, n.Metrics)
+	operator.HandleFunc("GET "+admin.WhoPath, func(w http.ResponseWriter, r *http.Request) { admin.Reply(w, admin.PersonIn(r.Context()), nil) })
+	guard := admin.NewGuard(audit, func() *auth.Verifier {
+		if !f.routes.Load().started {
+			return nil
+		}
+		return n.Cluster.Verifier()
+	}, n.Metrics)
 	protect := func(accepts func(credential string) bool, routes http.Handler) http.Handler {
-		guarded := guard.Protect(accepts, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		return onOperatorsPort(guard.Protect(accepts, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			gateway.LeaveLobby(r)
 			routes.ServeHTTP(w, r)
-		}))
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Context().Value(forOperators{}) != true {
-				admin.Reply(w, nil, wire.Refuse(wire.CodeNotFound, admin.WrongPort))
-				return
-			}
-			guarded.ServeHTTP(w, r)
-		})
+		})))
 	}
 
 	mux := http.NewServeMux()
@@ -165,10 +165,23 @@ func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {
 	for _, prefix := range []string{"/admin/", "/console/", "/debug/"} {
 		mux.Handle(prefix, protect(n.keyring.IsOperator, operator))
 	}
+	for pattern, route := range guard.SignInRoutes() {
+		mux.Handle(pattern, onOperatorsPort(route))
+	}
 	mux.Handle("GET /metrics", protect(n.keyring.MayScrape, promhttp.HandlerFor(n.gatherer(), promhttp.HandlerOpts{})))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { admin.Reply(w, map[string]bool{"alive": true}, nil) })
 	mux.HandleFunc("GET /readyz", f.serveReady)
 	return mux
+}
+
+func onOperatorsPort(routes http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Context().Value(forOperators{}) != true {
+			admin.Reply(w, nil, wire.Refuse(wire.CodeNotFound, admin.WrongPort))
+			return
+		}
+		routes.ServeHTTP(w, r)
+	})
 }
 
 func (f *front) serveReady(w http.ResponseWriter, _ *http.Request) {

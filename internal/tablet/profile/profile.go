@@ -13,7 +13,8 @@ import (
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 )
 
-const format = 1
+// Format is that of the file.
+const Format = 1
 
 // A client lists one of these among its application protocols, so that a node with two certificates shows the right one.
 const (
@@ -35,7 +36,7 @@ type Profile struct {
 // Load reads a profile.
 func Load(path string) (*Profile, error) {
 	p := new(Profile)
-	err := jsonfile.Read(path, format, p)
+	err := jsonfile.Read(path, Format, p)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no connection profile at %s: name one with --profile, or start a cluster with `grouplog dev`", path)
 	}
@@ -52,7 +53,7 @@ func Load(path string) (*Profile, error) {
 }
 
 // Save writes the profile so that only its owner can read it.
-func (p *Profile) Save(path string) error { return jsonfile.Write(path, format, p) }
+func (p *Profile) Save(path string) error { return jsonfile.Write(path, Format, p) }
 
 // ForDevice returns a profile for the same cluster that holds token and no operator credential.
 func (p *Profile) ForDevice(token string) *Profile {

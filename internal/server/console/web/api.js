@@ -28,7 +28,7 @@ async function call(path, options, timeoutMs) {
     throw new Error(`The answer, with status ${response.status}, was not the console's. A proxy may be in the way.`);
   }
   if (response.ok) return answer;
-  const cause = response.status === 401 ? "the password is no longer accepted: reload the page" : answer.error ?? answer.message;
+  const cause = response.status === 401 ? "your sign-in or password is no longer accepted: reload the page" : answer.error ?? answer.message;
   throw Object.assign(new Error(sentence(cause ?? `the node answered with status ${response.status}`)), { code: answer.code });
 }
 

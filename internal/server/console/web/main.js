@@ -1,3 +1,4 @@
+import "./who.js";
 import "./nodes.js";
 import "./traffic.js";
 import "./groups.js";

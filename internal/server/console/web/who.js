@@ -1,0 +1,17 @@
+// The name of an operator who has signed in as themselves, and the way out.
+
+import { get } from "./api.js";
+import { element, link } from "./dom.js";
+
+async function signOut() {
+  await fetch(`${location.origin}/console/sign-out`, { method: "POST" });
+  location.reload();
+}
+
+function show({ name, viewer }) {
+  if (!name) return;
+  document.getElementById("who").append(element("bdi", {}, name), viewer ? ", viewer " : ", admin ", link("Sign out", signOut));
+}
+
+const ask = () => get("who").then(show, () => setTimeout(ask, 2000));
+ask();
