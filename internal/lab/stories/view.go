@@ -98,6 +98,9 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		// "It never reaches another record that has taken the id."
 		may, must = may && !v.synced.has(n) || slices.Contains(m.startsIn(&w.server, c), s.region), false
 	}
+	if m.restored.has(n) && c.region != s.region && v.unsaved.has(n) && !s.holds.has(n) && s.version > c.since[i] && w.now[i].at(s.version).leadsTo(c.region) == c.region {
+		must = false // reads are "as fresh as the last sync", and at that version a restore has undone the move that it had followed
+	}
 	if m.restored.has(n) && o == nil && c.region != s.region && w.now[i].owner(c.region) == 0 {
 		must = false // the restore has ended the trail that it had followed
 	}

@@ -47,6 +47,7 @@ func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 	for i, s := range r.strays[:min(len(r.strays), len(x.message.Locate))] {
 		if i < len(answer.MovedTo) && answer.MovedTo[i] != "" && answer.MovedTo[i] != s.At {
 			r.moved[s] = answer.MovedTo[i]
+			r.fetchAgain(s.Type)
 		}
 		r.located[s.RecordName], r.progressed = s.Rows, true
 	}
@@ -54,11 +55,23 @@ func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 	return r.noteMoved()
 }
 
+// fetchAgain is for a record that may have moved since the run fetched its tables. The copy would have it in neither region of its edits.
+func (r *run) fetchAgain(typ string) {
+	for table := range r.targets {
+		if table.Type == typ {
+			delete(r.targets, table)
+			delete(r.levelling, table)
+			delete(r.done, table)
+		}
+	}
+}
+
 // noteMoved tells the store where records have gone. It knows one such region for an edit, so it keeps the last for as long as its row is in view.
 func (r *run) noteMoved() error {
 	for s, target := range r.moved {
 		stale := func(n Need) bool { return n.Table.Region == s.At && n.Table.Type == s.Type && !r.settled(n.Table) }
 		if s.Held && s.At != s.Region && slices.ContainsFunc(r.wanted, stale) {
+			delete(r.located, s.RecordName) // the answer may be out of date by then
 			continue
 		}
 		if err := r.device.store.NoteMoved(s, target); err != nil {

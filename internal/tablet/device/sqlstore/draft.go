@@ -187,6 +187,9 @@ func (h *history) baseOf(v *view) *base {
 // so a later edit must not claim to have, even if the edit that covered them fails.
 func unseenLeftOut(now, before record.Record, edits []*editRow) record.Record {
 	if !now.Exists() {
+		if edits[0].overwrites() {
+			return before
+		}
 		return now
 	}
 	covered, whole := map[string]*pb.Field{}, false

@@ -195,6 +195,10 @@ func (t *tx) noteLate(number int64) {
 	t.exec("UPDATE edits SET hops = 1, contested = 1 WHERE number = ?", number)
 }
 
+func (t *tx) setHeldIn(e *editRow, epoch uint64) {
+	t.exec("UPDATE edits SET held_in = ? WHERE number = ?", epoch, e.number)
+}
+
 // noteHeld is for the end of an epoch. It marks the settled edits, and these others, as held by that epoch's copy.
 // A saved edit may be sent again now, and those that lay beneath it may have settled. So it is frozen, and its base lists it for the later ones.
 func (t *tx) noteHeld(epoch uint64, others []int64) {

@@ -47,7 +47,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	v.history(name).redraft(first.upload)
 	var heirs []*heir
 	var seen *base
-	for _, e := range v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, cmp.Or(v.told[name], first.goesTo)).edits {
+	for _, e := range v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, cmp.Or(v.told[name], first.goesTo), v.sentTo(first.editRow)...).edits {
 		if seen == nil || seen.number != e.base {
 			seen = v.loadBase(e.base)
 		}
@@ -80,6 +80,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 // undo takes one edit out of what the later ones expect.
 func (v *verdicts) undo(r removal, heirs []*heir) {
 	undone, placed, deleted := v.changes(r.editRow), r.Place != nil && r.SeenPlace != nil && !r.parked, r.Op == pb.Edit_DELETE && !r.parked
+	maps.DeleteFunc(undone, func(_ string, c change) bool { return c.Before != nil && c.After != nil && *c.Before == *c.After })
 	for _, e := range heirs {
 		if e.number < r.number {
 			continue

@@ -14,10 +14,18 @@ type history struct {
 	name    device.RecordName
 	regions []string
 	rows    []*editRow // in order
+	lost    int64      // the first that a restore has lost, if any
 }
 
-// history loads the edits that are shown.
-func (t *tx) history(name device.RecordName) *history { return t.historyWhere(name, isShown) }
+// history loads the edits that are shown. Behind one that a restore has lost, those include the ones that had settled.
+func (t *tx) history(name device.RecordName) *history {
+	h := t.historyWhere(name, isShown)
+	if at := slices.IndexFunc(h.rows, func(e *editRow) bool { return e.heldIn != 0 && !e.saved }); at >= 0 {
+		h = t.historyWhere(name, "("+isShown+" OR held_in != 0 AND number > ?)", h.rows[at].number)
+		h.lost = h.rows[at].number
+	}
+	return h
+}
 
 func (t *tx) historyWhere(name device.RecordName, condition string, args ...any) *history {
 	h := &history{tx: t, name: name, regions: t.regionsOf(name)}
@@ -56,6 +64,15 @@ func in(name device.RecordName, region string) device.RecordName {
 	return name
 }
 
+// sentTo returns the regions that an edit is known to have been sent to before it followed its record.
+func (t *tx) sentTo(e *editRow) []string {
+	regions := []string{e.origin}
+	for r := range t.rows("SELECT description ->> '$.Region' FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = ?", e.number) {
+		regions = append(regions, r.ColumnText(0))
+	}
+	return regions
+}
+
 // trail is the edits of one record from some moment on.
 type trail struct {
 	edits []*editRow
@@ -63,8 +80,8 @@ type trail struct {
 	shown string // where it is as far as the store knows, with the moves of others
 }
 
-// trail follows a record from an edit's number on. shown is empty unless others are known to have moved it by then.
-func (h *history) trail(from int64, region, shown string) trail {
+// trail follows a record from an edit's number on. shown is empty unless others are known to have moved it by then. It may have left other regions before.
+func (h *history) trail(from int64, region, shown string, left ...string) trail {
 	tr := trail{at: region, shown: cmp.Or(shown, region)}
 	for _, e := range h.rows {
 		switch n := len(tr.edits); {
@@ -77,7 +94,7 @@ func (h *history) trail(from int64, region, shown string) trail {
 		case e.Op != pb.Edit_MOVE && e.goesTo == tr.shown:
 		case e.origin == tr.at:
 			tr.shown = e.Region
-		case e.Region != tr.at && e.Region != tr.shown:
+		case e.Region != tr.at && e.Region != tr.shown && !slices.Contains(left, e.Region):
 			continue
 		}
 		tr.edits = append(tr.edits, e)

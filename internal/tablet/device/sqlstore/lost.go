@@ -19,8 +19,9 @@ func (t *tx) epoch() uint64 {
 
 func (t *tx) endEpoch() {
 	held := []int64{}
-	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE NOT settled AND NOT " + isUnanswered) {
-		for _, e := range t.history(name).overlay(nil).held {
+	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE NOT settled AND (applied_in OR NOT " + isUnanswered + ")") {
+		o := t.history(name).overlay(nil)
+		for _, e := range slices.Concat(o.held, o.added) {
 			held = append(held, e.number)
 		}
 	}

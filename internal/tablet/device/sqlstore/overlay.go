@@ -94,8 +94,13 @@ func (t *tx) recompute(name device.RecordName) {
 	for _, e := range o.held {
 		// An older row shows again if the record moves on before that row's group catches up.
 		older := slices.ContainsFunc(o.views[e.Region].copies, func(c copied) bool { return !e.heldBy(c.group) })
-		if !older && !awaited && !drafts.needed[e.number] {
+		behindLost := h.lost != 0 && e.number > h.lost && e.heldIn != 0
+		switch {
+		case older:
+		case !awaited && !behindLost && !drafts.needed[e.number]:
 			t.settle(e)
+		case e.heldIn < e.epoch: // reads are done with it all the same
+			t.setHeldIn(e, e.epoch)
 		}
 	}
 	for region, v := range o.views {
@@ -124,10 +129,13 @@ func (v *view) restart(r record.Record, through int64) {
 	v.start, v.laid, v.through, v.here, v.blurred, v.group, v.movedTo = r, nil, through, r.Exists(), false, device.Group{}, nil
 }
 
+// holds reports whether the view's row in the copy includes an edit.
+func (v *view) holds(e *editRow) bool { return len(v.copies) > 0 && e.heldBy(v.copies[0].group) }
+
 // lacking returns as much of an edit as the view lacks. An add that has applied without a receipt may be in the copy, and is then laid
 // only on the fields that earlier edits set anew. One that only may have is laid on the value that its author saw, or a list without its item.
 func (v *view) lacking(e *editRow) *editRow {
-	held := v.group.Epoch <= e.applied.Epoch && v.group.Position >= e.applied.Position && e.applied.Epoch != 0
+	held := e.appliedIn(v.group)
 	if e.saved || !v.exists() || !held && (!e.contested || !e.accumulates()) {
 		return e
 	}
@@ -149,6 +157,7 @@ func (v *view) lacking(e *editRow) *editRow {
 type overlay struct {
 	views map[string]*view           // by region
 	held  []*editRow                 // the saved edits that the copy holds
+	added []*editRow                 // likewise the adds without a receipt
 	moved map[*editRow]record.Record // the arrivals whose records are not as they have stored them
 }
 
@@ -170,14 +179,20 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 		// So is the record of a move that a restore has undone, once its source has it again.
 		source := leaving[e.number]
 		begun[v] = begun[v] || !e.saved && source.exists()
-		held := len(v.copies) > 0 && e.heldBy(v.copies[0].group) || len(v.copies) == 0 && !begun[v] && h.heldWithoutRow(e)
+		held := v.holds(e) || len(v.copies) == 0 && !begun[v] && h.heldWithoutRow(e)
 		if held && e.saved {
 			o.held = append(o.held, e)
 			continue
 		}
+		if !e.saved && e.appliedIn(v.group) {
+			o.added, held = append(o.added, e), held && len(v.laid) == 0
+		}
 		v.layer, begun[v] = max(v.layer, layerSaved), begun[v] || !held
 		if !e.saved {
 			v.layer = layerPending
+			if listed := o.views[e.Region]; listed.holds(e) {
+				listed.layer = layerPending
+			}
 		}
 		switch {
 		case held || e.number <= v.through && e.Op != opArrival && e.Op != opDeparture:
@@ -206,7 +221,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 // viewOf returns the view that has an edit's record: where that was last known to be, or where the edit was made, if the copy still has it there.
 // A move follows no further than its target.
 func (o overlay) viewOf(e *editRow) *view {
-	if e.Op == pb.Edit_MOVE || e.hops == hopsOfArrivedMove {
+	if e.Op == pb.Edit_MOVE || e.hops == hopsOfArrivedMove || e.hops == hopsOfGrounded {
 		return o.views[e.Region]
 	}
 	first, second := o.views[e.Region], o.views[cmp.Or(e.goesTo, e.Region)]
@@ -223,15 +238,21 @@ func (o overlay) viewOf(e *editRow) *view {
 	if e.goesTo != e.origin { // it may have followed its record further, unless the trail has ended
 		views = append(views, o.views[e.Region])
 	}
+	var old *view // has it from before a restore, so another may need it more
 	for _, v := range views {
 		for hops := 0; v.movedTo != nil && !v.exists() && e.SeenPlace != nil && hops < maxHops; hops++ {
 			v = v.movedTo
 		}
-		if v.here || v.exists() {
+		switch {
+		case !v.here && !v.exists():
+		case !v.exists() && e.Op == pb.Edit_PUT && v != o.views[e.Region] && v.laid[len(v.laid)-1].call != e.call: // the delete will end the trail
+		case !e.saved && v.holds(e):
+			old = cmp.Or(old, v)
+		default:
 			return v
 		}
 	}
-	return first
+	return cmp.Or(old, first)
 }
 
 // arrive shows the record of a move in its target: as the source has it, or else as well as it is known. It returns that record if it is news.
@@ -258,6 +279,11 @@ func (e *editRow) heldBy(g device.Group) bool {
 	return e.heldIn != 0 && g.Epoch <= e.heldIn || e.saved && g.Holds(e.epoch, e.position)
 }
 
+// appliedIn is heldBy for an add that has applied without a receipt.
+func (e *editRow) appliedIn(g device.Group) bool {
+	return e.applied.Epoch != 0 && g.Epoch != 0 && (g.Epoch <= e.heldIn || g.Epoch == e.applied.Epoch && g.Position >= e.applied.Position)
+}
+
 // heldWithoutRow reports whether a copy that lacks an edit's record holds the edit, or never will.
 // A key that is needed but has no group yet is still to catch up, or a new record would vanish until the first download.
 func (t *tx) heldWithoutRow(e *editRow) bool {
@@ -265,7 +291,7 @@ func (t *tx) heldWithoutRow(e *editRow) bool {
 		// Until the table is whole, the record may have gone on to a group that is still to come.
 		return e.heldBy(group) && !(group.Early && e.saved)
 	}
-	return e.saved && !t.overlayState.needed(e.table(), e.key)
+	return e.saved && (e.heldIn >= e.epoch || !t.overlayState.needed(e.table(), e.key))
 }
 
 func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, layer int) {

@@ -8,18 +8,16 @@ import (
 
 // Strays implements device.Store.
 func (s *Store) Strays(ahead bool) (strays []device.Stray, err error) {
-	// A create is left out, with the edits behind it: a redirect from its region is another record's.
 	// A call that depends on another may turn out to wait, and then learns nothing of its other records.
 	const records = `SELECT DISTINCT home, type, id, at FROM (
-			SELECT coalesce(origin, region) AS home, coalesce(goes_to, region) AS at, type, id, min(number), upload IS NULL OR author != ?2
-				OR span > 1 AND upload IN (SELECT number FROM uploads WHERE retained = 0 AND description -> '$.Dependencies' IS NOT NULL) AS waits,
-				op = ?1 AND decides AND NOT EXISTS (SELECT 1 FROM bases b WHERE b.number = base AND length(b.key) > 0) AS creates
-				FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ?3 GROUP BY home, at, type, id
-			UNION SELECT region, coalesce(goes_to, region), type, id, 0, 1, 0 FROM late) e
-		WHERE (waits OR NOT ?4) AND (at != home OR NOT creates AND EXISTS (SELECT 1 FROM needed WHERE type = e.type AND region != home))`
+			SELECT coalesce(origin, region) AS home, coalesce(goes_to, region) AS at, type, id, max(upload IS NULL OR author != ?1 OR decides AND op != ?4
+				OR span > 1 AND upload IN (SELECT number FROM uploads WHERE retained = 0 AND description -> '$.Dependencies' IS NOT NULL)) AS waits
+				FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ?2 GROUP BY home, at, type, id
+			UNION SELECT region, coalesce(goes_to, region), type, id, 1 FROM late) e
+		WHERE (waits OR NOT ?3) AND (at != home OR EXISTS (SELECT 1 FROM needed WHERE type = e.type AND region != home))`
 	const rows = "SELECT region, body FROM stored INDEXED BY stored_by_id WHERE region IN (SELECT region FROM needed WHERE type = ?1) AND type = ?1 AND id = ?2 AND layer <= 0"
 	err = s.read(func(t *tx) {
-		for r := range t.rows(records, int(pb.Edit_PUT), t.user, int(pb.Edit_MOVE), ahead) {
+		for r := range t.rows(records, t.user, int(pb.Edit_MOVE), ahead, int(pb.Edit_PUT)) {
 			stray := device.Stray{RecordName: r.name(0), At: r.ColumnText(3), Rows: 1}
 			listed := ahead || stray.At != stray.Region
 			for row := range t.rows(rows, stray.Type, stray.ID) {
