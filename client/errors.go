@@ -24,6 +24,8 @@ var (
 	ErrSent      = sqlstore.ErrSent    // it is too late to withdraw the call
 	ErrEditsWait = device.ErrEditsWait // the sync is done, but some of the user's edits wait for another user's token
 	ErrErased    = sqlstore.ErrErased  // the sync has obeyed an order to erase, which also ends open rows
+	ErrNoIndex   = sqlstore.ErrNoIndex // a search needs IndexText or IndexLocation first
+	ErrInvalid   = sqlstore.ErrInvalid // an index, a search or a circle makes no sense
 )
 
 // Code returns the stable code of a refused edit or sync, such as "precondition_failed", "too_large",

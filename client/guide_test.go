@@ -61,6 +61,18 @@ func guideRead(ctx context.Context, tablet *client.Client, screen io.Writer) err
 	return nil
 }
 
+func guideSearch(ctx context.Context, tablet *client.Client, screen io.Writer) error {
+	if err := errors.Join(tablet.IndexText("order", "title", "log"), tablet.IndexLocation("order", "lat", "lon")); err != nil {
+		return err
+	}
+	here := client.Circle{Latitude: 42.36, Longitude: -71.06, Radius: 2000}
+	found, err := tablet.Search(ctx, client.Search{Text: "fuse repl", Near: &here, Limit: 20})
+	for _, f := range found {
+		fmt.Fprintf(screen, "%s is %.0f m away\n", f.ID, f.Distance)
+	}
+	return err
+}
+
 func guideWatch(ctx context.Context, tablet *client.Client, redraw func([]client.Table)) {
 	for tables := range tablet.Watch(ctx) {
 		redraw(tables)
@@ -96,6 +108,12 @@ func TestGuide(t *testing.T) {
 	ana.apply(client.Patch(seventeen, client.Fields{"status": "blocked"})).sync()
 	must(t, guideProblems(ana.Client, func(_, _ client.Fields) bool { return false }))
 	ana.sync().want(seventeen, `synced feeder-12/pole-3 {"hours":1.5,"log":["fuse replaced"],"status":"done"}`)
+
+	screen.Reset()
+	must(t, guideSearch(site.Ctx, ana.apply(client.Patch(seventeen, client.Fields{"lat": 42.361, "lon": -71.06})).Client, screen))
+	if screen.String() != "17 is 111 m away\n" {
+		t.Errorf("the screen shows %q", screen)
+	}
 
 	watching, stop := context.WithCancel(site.Ctx)
 	go guideWatch(watching, ana.Client, func([]client.Table) { stop() })

@@ -52,6 +52,9 @@ func (c *Client) openStore() error {
 	}
 	o := &opening{store: store}
 	o.device, err = device.New(signingIn{store, o}, c.config.forEngine())
+	if earlier := c.current.Load(); earlier != nil && err == nil {
+		err = store.InheritSearchIndexes(earlier.store)
+	}
 	if err == nil {
 		o.files, err = c.openFiles(o)
 	}

@@ -192,13 +192,3 @@ func (c *Client) Query(ctx context.Context, query string, args ...any) (rows *sq
 	})
 	return rows, err
 }
-
-// Index speeds up queries that compare or sort by field(fields, 'name'). The index stays in the store, so calling it again is cheap.
-func (c *Client) Index(name string) error {
-	return c.use(func(o *opening) error { return o.store.Index(name) })
-}
-
-// DropIndex undoes Index.
-func (c *Client) DropIndex(name string) error {
-	return c.use(func(o *opening) error { return o.store.DropIndex(name) })
-}

@@ -134,7 +134,7 @@ func (t *trial) round(drivers map[string][]string, writer *app, round int) {
 		timed("sync of 1,000 changes, ms", 1e6, object{"do": "sync"})
 	}
 	grown("peak memory over idle after those, MiB")
-	everyone(object{"do": "index", "field": "crew"})
+	everyone(object{"do": "index", "fields": []string{"crew"}})
 	warmed("indexed query of 100 records, µs", 30, 300, object{"do": "repeatSelect", "sql": "field(fields, 'crew') = ?", "among": t.records / perCrew})
 	warmed("get, µs", 300, 15_000, object{"do": "repeatGet", "among": t.records})
 	warmed("edit, µs", 50, 3000, object{"do": "repeatEdit", "among": t.records})

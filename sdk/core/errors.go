@@ -34,6 +34,8 @@ var codes = []coded{
 	{"not_found", client.ErrNotFound},
 	{"sent", client.ErrSent},
 	{"edits_wait", client.ErrEditsWait},
+	{"no_index", client.ErrNoIndex},
+	{"invalid_request", client.ErrInvalid},
 	{"file_not_held", client.ErrFileNotHeld},
 }
 

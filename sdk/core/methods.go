@@ -8,8 +8,10 @@ import (
 )
 
 type method struct {
-	writes bool // it runs in its turn, and to its end even if it is cancelled
-	run    func(context.Context, *tablet, []byte) Reply
+	writes   bool // it runs in its turn, and to its end even if it is cancelled
+	builds   bool // it changes an index: like a write, but it holds up only other builds, and searches
+	searches bool
+	run      func(context.Context, *tablet, []byte) Reply
 }
 
 func reads[Request any](body func(*tablet, context.Context, Request) Reply) method {
@@ -22,6 +24,14 @@ func writes[Request any](body func(*tablet, Request) error) method {
 	m := reads(func(t *tablet, _ context.Context, r Request) Reply { return done(body(t, r)) })
 	m.writes = true
 	return m
+}
+
+func builds[Request any](body func(*tablet, Request) error) method {
+	return method{builds: true, run: writes(body).run}
+}
+
+func searches(body func(*tablet, context.Context, searchRequest) Reply) method {
+	return method{searches: true, run: reads(body).run}
 }
 
 type none struct{}
@@ -72,8 +82,14 @@ var methods = map[string]method{
 	"watchSelect": reads(func(t *tablet, ctx context.Context, q queryRequest) Reply { return t.watchQuery(ctx, q.ofRecords()) }),
 	"watchQuery":  reads((*tablet).watchQuery),
 	"changes":     reads((*tablet).changes),
-	"index":       writes((*tablet).Index),
-	"dropIndex":   writes((*tablet).DropIndex),
+
+	"index":         builds(func(t *tablet, fields fieldNames) error { return t.Index(fields...) }),
+	"dropIndex":     builds(func(t *tablet, fields fieldNames) error { return t.DropIndex(fields...) }),
+	"indexText":     builds(func(t *tablet, r typeFields) error { return t.IndexText(r.Type, r.Fields...) }),
+	"indexLocation": builds(func(t *tablet, r typeFields) error { return t.IndexLocation(r.Type, r.Fields...) }),
+	"search":        searches((*tablet).search),
+	"watchSearch":   searches((*tablet).watchSearch),
+	"needsAround":   reads((*tablet).needsAround),
 
 	"sync":        reads(func(t *tablet, ctx context.Context, _ none) Reply { return done(t.Sync(ctx)) }),
 	"syncRecords": reads(func(t *tablet, ctx context.Context, _ none) Reply { return done(t.SyncRecords(ctx)) }),

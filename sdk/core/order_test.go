@@ -23,6 +23,21 @@ func TestStartedPiecesAreStoredInOrder(t *testing.T) {
 	}
 }
 
+func TestOnlySearchesWaitForAnIndex(t *testing.T) {
+	handle := newTablet(t)
+	opened, _ := objects.Load(handle)
+	_, endBuild := opened.(*tablet).builds.take()
+	start(handle, "index", `"n"`, 0)
+	start(handle, "indexText", `{"type": "order", "fields": ["n"]}`, 0)
+	succeed(t, handle, "apply", put)
+	succeed(t, handle, "get", getOrder)
+	search := start(handle, "search", `{"text": "1.5"}`, 0)
+	endBuild()
+	if found := <-search; !strings.Contains(string(found.Data), `"id":"17"`) {
+		t.Errorf("the search gives %s", found.Data)
+	}
+}
+
 const (
 	attachPhoto = `{"name": %q, "field": "photo", "ref": {"region": "north", "type": "order", "id": "17"}}`
 	getOrder    = `{"region": "north", "type": "order", "id": "17"}`

@@ -30,6 +30,8 @@ func (q queryRequest) ofRecords() queryRequest {
 	return q
 }
 
+func (q queryRequest) values() []any { return each(q.Args, func(a argument) any { return a.value }) }
+
 type argument struct{ value any }
 
 func (a *argument) UnmarshalJSON(text []byte) error {
@@ -61,7 +63,7 @@ type cursor struct {
 }
 
 func (t *tablet) query(ctx context.Context, q queryRequest) (*cursor, error) {
-	rows, err := t.Query(ctx, q.SQL, each(q.Args, func(a argument) any { return a.value })...)
+	rows, err := t.Query(ctx, q.SQL, q.values()...)
 	if err != nil {
 		return nil, err
 	}
@@ -186,8 +188,18 @@ func (t *tablet) firstPage(ctx context.Context, q queryRequest) Reply {
 	return reply
 }
 
-// watchQuery returns a stream of a query's whole result: at once, and then whenever it differs.
 func (t *tablet) watchQuery(_ context.Context, q queryRequest) Reply {
+	return t.watch(func(ctx context.Context) (Reply, error) {
+		c, err := t.query(ctx, q)
+		if err != nil {
+			return failure(err), err
+		}
+		return c.page(math.MaxInt), c.Err()
+	})
+}
+
+// watch returns a stream of a read's whole result: at once, and then whenever it differs. read also returns the cause of a failure.
+func (t *tablet) watch(read func(context.Context) (Reply, error)) Reply {
 	s := t.newStream()
 	changed := t.Watch(s.life) // before the first run, so that no change is missed
 	var shown [sha256.Size]byte
@@ -203,11 +215,7 @@ func (t *tablet) watchQuery(_ context.Context, q queryRequest) Reply {
 			}
 			stale = false
 			closings := t.closings.Load()
-			c, err := t.query(s.life, q)
-			reply := done(err)
-			if err == nil {
-				reply, err = c.page(math.MaxInt), c.Err()
-			}
+			reply, err := read(s.life)
 			switch {
 			case errors.Is(err, client.ErrSuspended), errors.Is(err, client.ErrClosed), errors.Is(err, client.ErrErased):
 				continue // opening the store again counts as a change

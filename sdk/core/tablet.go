@@ -19,6 +19,7 @@ type tablet struct {
 	progress broadcast[client.Progress]
 	files    broadcast[client.FileStatus]
 	writes   turns
+	builds   turns
 	closings atomic.Int64 // odd while the store is being suspended, and from when it is being closed
 }
 
@@ -126,24 +127,30 @@ func (t *tablet) bind(name string, request []byte) action {
 	if !ok {
 		return noSuchMethod(name)
 	}
-	if !m.writes {
-		before := t.writes.taken()
-		if name == "answerToken" && t.tokens.anonymous() { // the write whose turn it is may be waiting to learn its author
-			before = noWait
+	written, built := t.writes.taken(), noWait
+	var end func()
+	switch {
+	case m.writes:
+		written, end = t.writes.take()
+	case m.builds:
+		built, end = t.builds.take()
+	case m.searches:
+		built = t.builds.taken()
+	case name == "answerToken" && t.tokens.anonymous(): // the write whose turn it is may be waiting to learn its author
+		written = noWait
+	}
+	return func(ctx context.Context) Reply {
+		if end != nil {
+			defer end()
+			ctx = context.WithoutCancel(ctx)
 		}
-		return func(ctx context.Context) Reply {
+		for _, earlier := range [...]<-chan struct{}{written, built} {
 			select {
-			case <-before:
-				return m.run(ctx, t, request)
+			case <-earlier:
 			case <-ctx.Done():
 				return failure(ctx.Err())
 			}
 		}
-	}
-	before, end := t.writes.take()
-	return func(ctx context.Context) Reply {
-		defer end()
-		<-before
 		return m.run(ctx, t, request)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/grouplog/grouplog/internal/format/flat"
+	"github.com/grouplog/grouplog/internal/format/geo"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -95,8 +96,8 @@ func (c coordinates) point(body record.Body) ([]byte, error) {
 	if text == [2]string{} {
 		return nil, nil
 	}
-	latitude, latitudeOK := flat.Degrees(text[0])
-	longitude, longitudeOK := flat.Degrees(text[1])
+	latitude, latitudeOK := geo.Degrees(text[0])
+	longitude, longitudeOK := geo.Degrees(text[1])
 	if !latitudeOK || !longitudeOK || math.Abs(latitude) > 90 || math.Abs(longitude) > 180 {
 		return nil, fmt.Errorf("%.40q and %.40q are not degrees of latitude and longitude", text[0], text[1])
 	}
@@ -115,7 +116,7 @@ func (c coordinates) mark(point []byte) []byte {
 // geometryOf returns a field's GeoJSON geometry, if it is one, and whether that has the field's very bytes.
 func geometryOf(f record.Field) (geometry []byte, asStored bool) {
 	text := jsontext.Value(f.Value)
-	if f.Kind != pb.Field_JSON || text.Kind() != '{' || !text.IsValid() || flat.Positions(text, func(_, _ float64) {}) != nil ||
+	if f.Kind != pb.Field_JSON || text.Kind() != '{' || !text.IsValid() || geo.Positions(text, func(_, _ float64) {}) != nil ||
 		!bytes.Contains(text, []byte(`"coordinates"`)) && !bytes.Contains(text, []byte(`"geometries"`)) {
 		return nil, false
 	}

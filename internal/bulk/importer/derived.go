@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/grouplog/grouplog/internal/format/flat"
+	"github.com/grouplog/grouplog/internal/format/geo"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -49,7 +50,7 @@ func (v *values) hasPositions(at []float64, mark []byte) bool {
 		if stored.Name == flat.Geometry && slices.EqualFunc(at, positionsOf(stored.Value), sameDegrees) {
 			return true
 		}
-		degrees, ok := flat.DegreesIn(stored.Value)
+		degrees, ok := geo.DegreesIn(stored.Value)
 		for axis := range has {
 			if ok && len(at) == 2 && sameDegrees(degrees, at[axis]) && (anyField || named && stored.Name == source.Fields[axis]) {
 				has[axis] = true
@@ -61,7 +62,7 @@ func (v *values) hasPositions(at []float64, mark []byte) bool {
 
 // positionsOf returns a geometry's longitudes and latitudes by turns, or none if it is not one.
 func positionsOf(geometry []byte) (at []float64) {
-	if flat.Positions(geometry, func(longitude, latitude float64) { at = append(at, longitude, latitude) }) != nil {
+	if geo.Positions(geometry, func(longitude, latitude float64) { at = append(at, longitude, latitude) }) != nil {
 		return nil
 	}
 	return at

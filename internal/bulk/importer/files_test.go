@@ -18,7 +18,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 
-	"github.com/grouplog/grouplog/internal/format/flat"
+	"github.com/grouplog/grouplog/internal/format/geo"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -234,7 +234,7 @@ func TestEveryGeometryIsPlacedWhereItLies(t *testing.T) {
 		`{"coordinates":[[[-180,-90],[180,-90],[180,90],[-180,90]]]}`: {0, 0},
 		`{"coordinates":[[-120,40],[10,50],[140,35]]}`:                {50, 10},
 	} {
-		at, known, err := flat.MiddleOf([]byte(geometry))
+		at, known, err := geo.MiddleOf([]byte(geometry))
 		if err != nil || !known || math.Hypot(at.Latitude-want[0], at.Longitude-want[1]) > 1e-9 {
 			t.Errorf("%s: %v %v", geometry, at, err)
 		}
@@ -243,7 +243,7 @@ func TestEveryGeometryIsPlacedWhereItLies(t *testing.T) {
 		`{"geometries":[]}`: "<nil>", `{"coordinates":[]}`: "<nil>", `{"coordinates":[1]}`: "no latitude", `{"coordinates":[1,null]}`: "not a number",
 		`"POINT (1 2)"`: "not a GeoJSON object", `{"coordinates":[[-500,1],[500,1]]}`: "not WGS 84",
 	} {
-		if _, known, err := flat.MiddleOf([]byte(geometry)); known || !strings.Contains(fmt.Sprint(err), want) {
+		if _, known, err := geo.MiddleOf([]byte(geometry)); known || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: %v", geometry, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/grouplog/grouplog/internal/format/flat"
+	"github.com/grouplog/grouplog/internal/format/geo"
 )
 
 // DefaultGeohash gives cells of about 20 by 40 metres.
@@ -17,13 +18,13 @@ func (m *Mapping) place(v *values) (_ *string, fields []string, err error) {
 		place, err := v.label(m.PlaceColumn)
 		return &place, nil, err
 	}
-	var at flat.Point
+	var at geo.Point
 	var known bool
 	if m.Latitude != "" {
 		at, known, err = m.coordinates(v)
 		fields = []string{m.Latitude, m.Longitude}
 	} else if v.geometry != nil {
-		at, known, err = flat.MiddleOf(v.geometry)
+		at, known, err = geo.MiddleOf(v.geometry)
 		fields = []string{flat.Geometry}
 	}
 	err = cmp.Or(err, at.Check())
@@ -33,7 +34,7 @@ func (m *Mapping) place(v *values) (_ *string, fields []string, err error) {
 	return new(at.Geohash(cmp.Or(m.Geohash, DefaultGeohash))), fields, nil
 }
 
-func (m *Mapping) coordinates(v *values) (at flat.Point, known bool, err error) {
+func (m *Mapping) coordinates(v *values) (at geo.Point, known bool, err error) {
 	var degrees [2]float64
 	var empty []string
 	for i, column := range [2]string{m.Latitude, m.Longitude} {
@@ -45,7 +46,7 @@ func (m *Mapping) coordinates(v *values) (at flat.Point, known bool, err error) 
 			empty = append(empty, column)
 			continue
 		}
-		degrees[i], known = flat.Degrees(text)
+		degrees[i], known = geo.Degrees(text)
 		if !known {
 			return at, false, fmt.Errorf("%q holds %.40q, which is not degrees written like -71.0587", column, text)
 		}
@@ -53,5 +54,5 @@ func (m *Mapping) coordinates(v *values) (at flat.Point, known bool, err error) 
 	if len(empty) == 1 {
 		return at, false, fmt.Errorf("%q is empty and the other coordinate is not", empty[0])
 	}
-	return flat.Point{Latitude: degrees[0], Longitude: degrees[1]}, known, nil
+	return geo.Point{Latitude: degrees[0], Longitude: degrees[1]}, known, nil
 }

@@ -2,9 +2,7 @@ package flat
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -30,22 +28,4 @@ func FindName(names []string, flag string) (string, error) {
 		return "", fmt.Errorf("%q could mean %q or %q: write it exactly", flag, alike[0], alike[1])
 	}
 	return append(alike, flag)[0], nil
-}
-
-var (
-	// A comma cannot be a thousands separator in a number of degrees.
-	degreeSpellings = strings.NewReplacer(",", ".", "\u2212", "-")
-	decimal         = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
-)
-
-// Degrees reads a latitude or a longitude, with a decimal point or comma.
-func Degrees(text string) (degrees float64, ok bool) {
-	if strings.Trim(text, "-.0123456789") != "" || strings.Contains(text, ",") {
-		text = degreeSpellings.Replace(strings.TrimSpace(text))
-		if !decimal.MatchString(text) {
-			return 0, false
-		}
-	}
-	degrees, err := strconv.ParseFloat(text, 64)
-	return degrees, err == nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/format/geo"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -15,8 +16,8 @@ func FuzzCells(f *testing.F) {
 	f.Add("_a:json", []byte(`{"type":"Polygon","coordinates":[[[1,2]]]}`), false)
 	f.Add("photo", []byte{0, 255}, true)
 	f.Fuzz(func(t *testing.T, name string, value []byte, isBytes bool) {
-		_ = Positions(value, func(_, _ float64) {})
-		Degrees(string(value))
+		_ = geo.Positions(value, func(_, _ float64) {})
+		geo.Degrees(string(value))
 		ParseStamp(string(value)).BaselineFor("t", name).Index()
 		ParseStamp(string(value)).SourcesOf(name)
 		Resaved(name, string(value))

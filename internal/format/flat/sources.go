@@ -1,14 +1,12 @@
 package flat
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/mmcloughlin/geohash"
 
+	"github.com/grouplog/grouplog/internal/format/geo"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -21,30 +19,16 @@ type Source [2]uint32
 const (
 	// A shorter place may be a geohash, and surround two of the record's numbers, by chance.
 	shortestGeohash = 4
-	longestGeohash  = 12
-	longestDegrees  = 100 // bytes, which saves parsing each note of each record
 	// sourceMark starts the entries of a baseline that hold a Source. They come last, and are not sent to the server.
 	sourceMark = 0
 )
 
 var geometrySource = Source{NameMark([]byte(Geometry)), NameMark([]byte(Geometry))}
 
-// DegreesIn reads a JSON number or string as Degrees does.
-func DegreesIn(value []byte) (float64, bool) {
-	value = bytes.TrimSpace(value)
-	if len(value) > longestDegrees || !bytes.ContainsAny(value, "0123456789") {
-		return 0, false
-	}
-	if value[0] == '"' {
-		value, _ = jsontext.AppendUnquote(nil, value) // what is not text is no number either
-	}
-	return Degrees(string(value))
-}
-
 // withSources adds the record's geometry, and its only pair of coordinates, if its place is their geohash.
 func (b Baseline) withSources(r record.Record) Baseline {
 	place := r.Key.Place()
-	if len(place) < shortestGeohash || len(place) > longestGeohash || geohash.Validate(place) != nil {
+	if len(place) < shortestGeohash || len(place) > geo.LongestGeohash || geohash.Validate(place) != nil {
 		return b
 	}
 	cell := geohash.BoundingBox(place)
@@ -57,7 +41,7 @@ func (b Baseline) withSources(r record.Record) Baseline {
 		if string(f.Name) == Geometry {
 			sources = append(sources, geometrySource)
 		}
-		degrees, ok := DegreesIn(f.Value)
+		degrees, ok := geo.DegreesIn(f.Value)
 		if ok && cell.MinLat <= degrees && degrees <= cell.MaxLat {
 			latitudes = append(latitudes, NameMark(f.Name))
 		}
@@ -127,31 +111,9 @@ func (s Source) in(body record.Body) []record.Field {
 
 // Geohash returns the place of a geometry, or of a latitude and a longitude. It returns "" if one is missing or empty.
 func Geohash(fields []record.Field, characters int) (string, error) {
-	characters = min(characters, longestGeohash)
-	var degrees []float64
-	for _, f := range fields {
-		if text := string(f.Value); f.Kind != pb.Field_JSON || text == "null" || text == `""` {
-			continue
-		}
-		if len(fields) == 1 {
-			at, known, err := MiddleOf(f.Value)
-			if !known || err != nil {
-				return "", err
-			}
-			return at.Geohash(characters), nil
-		}
-		value, ok := DegreesIn(f.Value)
-		if !ok {
-			return "", fmt.Errorf("%q holds %.40s, which is not degrees written like -71.0587", f.Name, f.Value)
-		}
-		degrees = append(degrees, value)
-	}
-	if len(degrees) != 2 {
-		return "", nil
-	}
-	at := Point{degrees[0], degrees[1]}
-	if err := at.Check(); err != nil {
+	at, known, err := geo.PointOf(fields)
+	if !known {
 		return "", err
 	}
-	return at.Geohash(characters), nil
+	return at.Geohash(min(characters, geo.LongestGeohash)), nil
 }

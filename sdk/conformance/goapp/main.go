@@ -15,10 +15,11 @@ import (
 )
 
 type command struct {
-	Do, Path, Field, SQL, Token string
-	Times, Among, First         int
-	Needs                       []client.Need
-	Config                      struct {
+	Do, Path, SQL, Token string
+	Fields               []string
+	Times, Among, First  int
+	Needs                []client.Need
+	Config               struct {
 		Servers   []string
 		CA, Token string
 	}
@@ -60,7 +61,7 @@ func (a *app) run(ctx context.Context, c command) (any, error) {
 	case "sync":
 		return nil, a.Sync(ctx)
 	case "index":
-		return nil, a.Index(c.Field)
+		return nil, a.Index(c.Fields...)
 	}
 	hours := 0
 	for i := range c.Times {

@@ -77,6 +77,15 @@ internal fun needOf(json: Any?) = with(json.members()) {
 internal fun encodeQuery(sql: String, args: Array<out Any?>) =
     mapOf("sql" to sql, "args" to args.map { if (it is ByteArray) mapOf("bytes" to base64(it)) else it })
 
+internal fun GeoCircle.encode() = mapOf("latitude" to latitude, "longitude" to longitude, "radius" to radius)
+
+internal fun Search.encode() = mapOf(
+    "region" to region, "type" to type, "text" to text, "near" to near?.encode(), "where" to encodeQuery(where, args.toTypedArray()),
+    "box" to box?.run { mapOf("south" to south, "west" to west, "north" to north, "east" to east) }, "limit" to limit,
+)
+
+internal fun foundOf(json: Any?) = with(json.members()) { Found(recordOf(get("record")), (get("distance") as Number).toDouble()) }
+
 internal fun recordOf(json: Any?) = with(json.members()) { LocalRecord(ref(), text("place"), enum("state"), fieldsOf(get("fields"))) }
 
 internal fun rowOf(json: Any?): Row = json.members().mapValues { (_, cell) ->

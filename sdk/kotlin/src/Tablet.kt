@@ -109,10 +109,26 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
     /** Emits the tables whose records, states or problems have changed since the last item. */
     public fun changes(): Flow<List<Table>> = follow("changes") { eachOf(it, ::tableOf) }
 
-    /** Speeds up queries that compare or sort by `field(fields, 'name')`. The index stays in the store. */
-    public suspend fun index(field: String): Unit = perform("index", field)
+    /** Speeds up queries that compare or sort by `field(fields, 'name')`. The index stays in the store, and edits go on while it is built. */
+    public suspend fun index(field: String, vararg more: String): Unit = perform("index", listOf(field, *more))
 
-    public suspend fun dropIndex(field: String): Unit = perform("dropIndex", field)
+    public suspend fun dropIndex(field: String, vararg more: String): Unit = perform("dropIndex", listOf(field, *more))
+
+    /** Says in which fields of a type a search looks for words. Other fields replace the index, and none drop it. */
+    public suspend fun indexText(type: String, vararg fields: String): Unit = perform("indexText", mapOf("type" to type, "fields" to fields))
+
+    /** The same for a type's location: a latitude's field and a longitude's, or one with a GeoJSON geometry. */
+    public suspend fun indexLocation(type: String, vararg fields: String): Unit = perform("indexLocation", mapOf("type" to type, "fields" to fields))
+
+    /** The records with some words or in an area: the nearest first, or else the best matches. */
+    public suspend fun search(search: Search): List<Found> = eachOf(ask("search", search.encode()), ::foundOf)
+
+    /** Emits the result of a search at once, and then whenever it differs. */
+    public fun watchSearch(search: Search): Flow<List<Found>> = follow("watchSearch", search.encode()) { eachOf(it, ::foundOf) }
+
+    /** Needs that cover a circle, in a table whose places are geohashes of at least so many characters. */
+    public suspend fun needsAround(region: String, type: String, circle: GeoCircle, characters: Int = 8): List<Need> =
+        eachOf(ask("needsAround", mapOf("region" to region, "type" to type, "circle" to circle.encode(), "characters" to characters)), ::needOf)
 
     /** Uploads the user's edits, brings every need up to date, and then transfers files. It rides out dropped links and failed servers. */
     public suspend fun sync() {

@@ -28,6 +28,29 @@ public data class LocalRecord(val ref: Ref, val place: String, val state: State,
     public enum class State { SYNCED, PENDING, SAVED, PROBLEM }
 }
 
+/** An area in WGS 84 degrees, with its edges. It crosses the 180th meridian if `west` is greater than `east`. */
+public data class GeoBox(val south: Double, val west: Double, val north: Double, val east: Double)
+
+/** A point in WGS 84 degrees, and a radius in metres. */
+public data class GeoCircle(val latitude: Double, val longitude: Double, val radius: Double)
+
+/** The records that meet all the conditions that are given. With no word and no area there are none. */
+public data class Search(
+    val region: String? = null,
+    val type: String? = null,
+    /** What a user has typed. Each word must start a word of the record. Words in double quotes must be whole, and follow each other. */
+    val text: String? = null,
+    val box: GeoBox? = null,
+    val near: GeoCircle? = null,
+    /** SQL over the columns of `records`. */
+    val where: String = "",
+    val args: List<Any?> = emptyList(),
+    val limit: Int? = null,
+)
+
+/** A record that a search has found, and its metres from the centre of the search's circle. */
+public data class Found(val record: LocalRecord, val distance: Double)
+
 /** An edit that needs the app's attention. It stays in the store until it is resolved. */
 public data class Problem(
     val id: Long,

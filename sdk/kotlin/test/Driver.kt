@@ -26,6 +26,20 @@ private fun need(data: Any?) = with(data as Fields) {
     Need(text("region"), text("type"), get("under") as String?, get("from") as String?, get("to") as String?)
 }
 
+private fun Fields.names() = (get("fields") as List<String>).toTypedArray()
+
+private fun Fields.real(name: String) = (get(name) as Number).toDouble()
+
+private fun circle(data: Any?) = with(data as Fields) { GeoCircle(real("latitude"), real("longitude"), real("radius")) }
+
+private fun search(data: Any?, args: List<Any?>) = with(data as Fields) {
+    val box = (get("box") as Fields?)?.run { GeoBox(real("south"), real("west"), real("north"), real("east")) }
+    Search(
+        get("region") as String?, get("type") as String?, get("text") as String?, box, get("near")?.let(::circle),
+        get("where") as String? ?: "", args, (get("limit") as Long?)?.toInt(),
+    )
+}
+
 private fun file(data: Any?) = with(data as Fields) { Attachment(text("\$file"), get("size") as Long) }
 
 private fun value(data: Any?): Any? = when {
@@ -122,8 +136,13 @@ private suspend fun run(c: Fields, seen: MutableCollection<Any?>): Any? {
         "watchSelect" -> follow(tablet.watchSelect(c.text("sql"), *args))
         "watchQuery" -> follow(tablet.watchQuery(c.text("sql"), *args))
         "changes" -> follow(tablet.changes())
-        "index" -> tablet.index(c.text("field"))
-        "dropIndex" -> tablet.dropIndex(c.text("field"))
+        "index" -> c.names().let { tablet.index(it[0], *it.copyOfRange(1, it.size)) }
+        "dropIndex" -> c.names().let { tablet.dropIndex(it[0], *it.copyOfRange(1, it.size)) }
+        "indexText" -> tablet.indexText(c.text("type"), *c.names())
+        "indexLocation" -> tablet.indexLocation(c.text("type"), *c.names())
+        "search" -> tablet.search(search(c["search"], args.asList()))
+        "watchSearch" -> follow(tablet.watchSearch(search(c["search"], args.asList())))
+        "needsAround" -> need(c["table"]).let { tablet.needsAround(it.region, it.type, circle(c["circle"])) }
         "sync" -> tablet.sync()
         "syncRecords" -> tablet.syncRecords()
         "syncFirst" -> c.each("needs").map(::need).let { tablet.syncFirst(it) { seen.add(tablet.ready(it[0])) } }

@@ -7,11 +7,13 @@ import {
   type Changes,
   type Edit,
   type Fields,
+  type Found,
   type LocalRecord,
   type Problem,
   type Progress,
   type Ref,
   type Row,
+  type Search,
   type SqlValue,
   type Status,
 } from "./types.js";
@@ -75,6 +77,14 @@ export function encodeQuery(sql: string, args: readonly SqlValue[]): unknown {
 export function decodeRecord(record: LocalRecord): LocalRecord {
   (record as { fields: Changes }).fields = decodeFields(record.fields);
   return record;
+}
+
+export function encodeSearch({ where = "", args = [], ...search }: Search): unknown {
+  return { ...search, where: encodeQuery(where, args) };
+}
+
+export function decodeFound(found: Found[]): Found[] {
+  return found.map(({ record, distance }) => ({ record: decodeRecord(record), distance }));
 }
 
 export function decodeRow(row: Row): Row {

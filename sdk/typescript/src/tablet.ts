@@ -4,6 +4,7 @@ import {
   base64,
   decodeCall,
   decodeError,
+  decodeFound,
   decodeProblem,
   decodeProgress,
   decodeRecord,
@@ -12,6 +13,7 @@ import {
   encodeEdit,
   encodeQuery,
   encodeRef,
+  encodeSearch,
 } from "./shapes.js";
 import type {
   Attachment,
@@ -19,6 +21,8 @@ import type {
   Config,
   Edit,
   FileStatus,
+  Found,
+  GeoCircle,
   LocalRecord,
   Need,
   Prefetch,
@@ -26,6 +30,7 @@ import type {
   Progress,
   Ref,
   Row,
+  Search,
   SqlValue,
   Status,
   Table,
@@ -189,13 +194,38 @@ export class Tablet implements AsyncDisposable {
     return this.#allSync<Row>("query", encodeQuery(sql, args)).map(decodeRow);
   }
 
-  /** Speeds up queries that compare or sort by `field(fields, 'name')`. The index stays in the store. */
-  index(field: string): Promise<void> {
-    return this.#call("index", field);
+  /** Speeds up queries that compare or sort by `field(fields, 'name')`. The index stays in the store, and edits go on while it is built. */
+  index(...fields: readonly string[]): Promise<void> {
+    return this.#call("index", fields);
   }
 
-  dropIndex(field: string): Promise<void> {
-    return this.#call("dropIndex", field);
+  dropIndex(...fields: readonly string[]): Promise<void> {
+    return this.#call("dropIndex", fields);
+  }
+
+  /** Says in which fields of a type a search looks for words. Other fields replace the index, and none drop it. */
+  indexText(type: string, ...fields: readonly string[]): Promise<void> {
+    return this.#call("indexText", { type, fields });
+  }
+
+  /** The same for a type's location: a latitude's field and a longitude's, or one with a GeoJSON geometry. */
+  indexLocation(type: string, ...fields: readonly string[]): Promise<void> {
+    return this.#call("indexLocation", { type, fields });
+  }
+
+  /** The records with some words or in an area: the nearest first, or else the best matches. */
+  async search(search: Search, options?: Cancellable): Promise<Found[]> {
+    return decodeFound(await this.#call<Found[]>("search", encodeSearch(search), options));
+  }
+
+  /** Yields the result of `search` at once, and then whenever it differs. */
+  watchSearch(search: Search, options?: Cancellable): AsyncGenerator<Found[], void> {
+    return this.#follow("watchSearch", encodeSearch(search), decodeFound, options);
+  }
+
+  /** Needs that cover a circle, in a table whose places are geohashes of at least so many characters. */
+  needsAround({ region, type }: Table, circle: GeoCircle, characters = 8): Promise<Need[]> {
+    return this.#call("needsAround", { region, type, circle, characters });
   }
 
   /** Uploads the user's edits, brings every need up to date, and then transfers files. It rides out dropped links and failed servers. */

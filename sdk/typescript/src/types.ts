@@ -39,6 +39,39 @@ export type SqlValue = null | boolean | string | number | bigint | Uint8Array;
 /** A row by column name. The column `fields` holds `Fields`. */
 export type Row = { readonly [column: string]: Exclude<SqlValue, boolean> | Fields };
 
+/** An area in WGS 84 degrees, with its edges. It crosses the 180th meridian if `west` is greater than `east`. */
+export interface GeoBox {
+  readonly south: number;
+  readonly west: number;
+  readonly north: number;
+  readonly east: number;
+}
+
+/** A point in WGS 84 degrees, and a radius in metres. */
+export interface GeoCircle {
+  readonly latitude: number;
+  readonly longitude: number;
+  readonly radius: number;
+}
+
+/** The records that meet all the conditions that are given. With no word and no area there are none. */
+export interface Search extends Partial<Table> {
+  /** What a user has typed. Each word must start a word of the record. Words in double quotes must be whole, and follow each other. */
+  readonly text?: string;
+  readonly box?: GeoBox;
+  readonly near?: GeoCircle;
+  /** SQL over the columns of `records`. */
+  readonly where?: string;
+  readonly args?: readonly SqlValue[];
+  readonly limit?: number;
+}
+
+/** A record that a search has found, and its metres from the centre of the search's circle. */
+export interface Found {
+  readonly record: LocalRecord;
+  readonly distance: number;
+}
+
 export interface EditOptions {
   /** Also sets the record's place. */
   readonly place?: string;

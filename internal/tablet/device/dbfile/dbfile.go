@@ -55,6 +55,8 @@ type File struct {
 	OwnWork []string
 	// Essential has, by table, a condition for the rows that a repair keeps if the disk has no room for all. Other tables keep every row.
 	Essential map[string]string
+	// Derived names the tables that a rebuilt file has empty, for its owner to fill again. Its other rows get new rowids.
+	Derived []string
 }
 
 // Header is what a database says of itself.

@@ -12,7 +12,7 @@ import (
 	"github.com/ncruces/go-sqlite3/vfs"
 )
 
-// logGuard is a file system whose write-ahead logs are guardedLogs.
+// logGuard is a file system whose write-ahead logs are guardedLogs, and whose databases are scrubbed.
 type logGuard struct {
 	vfs.VFS
 	encrypted bool
@@ -23,6 +23,8 @@ func (g logGuard) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.File
 	if err == nil && flags&vfs.OPEN_WAL != 0 {
 		path := strings.TrimSuffix(name.String(), logSuffix)
 		file = &guardedLog{File: file, encrypted: g.encrypted, path: path, sums: acquireSums(path)}
+	} else if err == nil && flags&vfs.OPEN_MAIN_DB != 0 {
+		file = scrubbed{unmapped{file}}
 	}
 	return file, flags, err
 }

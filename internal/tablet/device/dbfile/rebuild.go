@@ -99,7 +99,7 @@ func (f File) fill(c *copier, im *image) (err error) {
 	// a hole, if the cache has spilled past it, which fails its checksum once it is decrypted.
 	var tables []object
 	for _, o := range s.Objects {
-		if o.Kind == "table" {
+		if o.Kind == "table" && !slices.Contains(f.Derived, o.Name) {
 			tables = append(tables, o)
 		}
 		if o.Name != sequenceTable {

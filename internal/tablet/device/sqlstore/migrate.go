@@ -13,7 +13,7 @@ func (t *tx) migrate(version int64) {
 	if version < 3 {
 		t.script(copyOfFormat3)
 	}
-	t.script(filesIndex)
+	t.script(filesIndex + searchSchema)
 	t.saveSetting(unflaggedSetting, true)
 	switch version {
 	case 1:

@@ -2,7 +2,6 @@ package sqlstore
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"strconv"
@@ -14,8 +13,11 @@ import (
 )
 
 // restrict lets a connection select from the view and nothing else, so that an app cannot come to depend on the tables beneath it.
-func restrict(conn *sqlite3.Conn) error {
-	return conn.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, _, overlayState string) sqlite3.AuthorizerReturnCode {
+func (r *reader) restrict() error {
+	return r.conn.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, _, overlayState string) sqlite3.AuthorizerReturnCode {
+		if r.unrestricted {
+			return sqlite3.AUTH_OK
+		}
 		switch action {
 		case sqlite3.AUTH_SELECT, sqlite3.AUTH_FUNCTION, sqlite3.AUTH_RECURSIVE:
 			return sqlite3.AUTH_OK
@@ -68,24 +70,4 @@ func field(out sqlite3.Context, args ...sqlite3.Value) {
 			out.ResultFloat(x)
 		}
 	}
-}
-
-const indexPrefix = "field_"
-
-func indexName(field string) string { return indexPrefix + hex.EncodeToString([]byte(field)) }
-
-// Index makes queries that compare field(fields, name) fast. It does nothing if the index exists.
-func (s *Store) Index(field string) error {
-	if err := record.CheckName("field name", field); err != nil {
-		return err
-	}
-	return s.write(grows, func(t *tx) {
-		t.fail(s.conn.Exec("CREATE INDEX IF NOT EXISTS " + indexName(field) + " ON stored (field(body, " + sqlite3.Quote(field) + "), type, region) WHERE shown"))
-	})
-}
-
-// DropIndex undoes Index.
-func (s *Store) DropIndex(field string) error {
-	defer s.keepSchema() // the last root page takes the index's place
-	return s.write(lazy, func(t *tx) { t.fail(s.conn.Exec("DROP INDEX IF EXISTS " + indexName(field))) })
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/grouplog/grouplog/internal/base/eventloop"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
 
@@ -89,7 +90,7 @@ func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.call(ctx, func() error { return restrict(r.conn) }); err != nil {
+	if err := r.call(ctx, r.restrict); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
@@ -106,15 +107,17 @@ func (s *Store) newReader() (*reader, error) {
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	r := &reader{store: s, conn: conn}
+	r := &reader{store: s, conn: conn, statements: map[string]*sqlite3.Stmt{}}
 	q.readers[r] = true
 	return r, nil
 }
 
 // reader is one connection that reads.
 type reader struct {
-	store  *Store
-	broken bool
+	store        *Store
+	broken       bool
+	unrestricted bool                     // it runs the store's own statements
+	statements   map[string]*sqlite3.Stmt // those that it has run
 
 	mu   sync.Mutex
 	conn *sqlite3.Conn // nil once it is closed
@@ -159,7 +162,7 @@ func (r *reader) call(ctx context.Context, work func() error) error {
 		if r.conn == nil {
 			return ErrClosed
 		}
-		r.conn.SetInterrupt(ctx)
+		r.conn.SetInterrupt(eventloop.Yielding(ctx))
 		return work()
 	}()
 	switch {
@@ -176,27 +179,35 @@ func (r *reader) QueryContext(ctx context.Context, query string, args []driver.N
 	result := &rows{reader: r}
 	result.ctx, result.release = r.store.untilClose(ctx)
 	err := r.call(result.ctx, func() (err error) {
-		var rest string
-		result.stmt, rest, err = r.conn.Prepare(query)
+		result.stmt, err = r.prepare(query, args, 0)
 		if err != nil {
 			return err
-		}
-		if result.stmt == nil || strings.Trim(rest, "; \t\r\n") != "" {
-			return errReadOnly
-		}
-		if wanted := result.stmt.BindCount(); wanted != len(args) {
-			return fmt.Errorf("the query has %d parameters, and %d values are given", wanted, len(args))
 		}
 		for i := range result.stmt.ColumnCount() {
 			result.columns = append(result.columns, result.stmt.ColumnName(i))
 		}
-		return result.bind(args)
+		return nil
 	})
 	if err != nil {
 		result.finish()
 		return nil, err
 	}
 	return result, nil
+}
+
+// prepare takes the app's SQL, which ends with some parameters of the store's own. The caller closes the statement, also after an error.
+func (r *reader) prepare(query string, args []driver.NamedValue, own int) (*sqlite3.Stmt, error) {
+	stmt, rest, err := r.conn.Prepare(query)
+	if err != nil {
+		return nil, err
+	}
+	if stmt == nil || strings.Trim(rest, "; \t\r\n") != "" {
+		return stmt, errReadOnly
+	}
+	if wanted := stmt.BindCount() - own; wanted != len(args) {
+		return stmt, fmt.Errorf("the query has %d parameters, and %d values are given", wanted, len(args))
+	}
+	return stmt, bindArguments(stmt, args)
 }
 
 // rows is one open query.
@@ -208,19 +219,19 @@ type rows struct {
 	columns []string
 }
 
-func (r *rows) bind(args []driver.NamedValue) (err error) {
+func bindArguments(stmt *sqlite3.Stmt, args []driver.NamedValue) (err error) {
 	for i := 0; i < len(args) && err == nil; i++ {
 		n := args[i].Ordinal
 		if name := args[i].Name; name != "" {
-			n = max(r.stmt.BindIndex(":"+name), r.stmt.BindIndex("@"+name), r.stmt.BindIndex("$"+name))
+			n = max(stmt.BindIndex(":"+name), stmt.BindIndex("@"+name), stmt.BindIndex("$"+name))
 		}
 		switch v := args[i].Value.(type) {
 		case float64:
-			err = r.stmt.BindFloat(n, v)
+			err = stmt.BindFloat(n, v)
 		case time.Time:
-			err = r.stmt.BindText(n, v.Format(time.RFC3339Nano))
+			err = stmt.BindText(n, v.Format(time.RFC3339Nano))
 		default:
-			err = bind(r.stmt, n, v)
+			err = bind(stmt, n, v)
 		}
 	}
 	return err

@@ -85,6 +85,7 @@ type Store struct {
 	syncing     bool
 	filling     *filling
 	fileChanges fileChanges
+	indexing    indexing
 	// openBases has the base that a record's next edit shares with its last, while its overlay has not been worked out again.
 	openBases map[device.RecordName]int64
 	committed func() // brings the fields below up to date, if the open transaction commits
@@ -116,6 +117,7 @@ func (o Options) Open(path string) (*Store, error) {
 func (o Options) open(path string) (*Store, error) {
 	s := &Store{options: o, groups: map[record.Table]device.Groups{}, openBases: map[device.RecordName]int64{}}
 	s.health.damaged = make(chan struct{})
+	s.indexing.turn = make(chan struct{}, 1)
 	s.queries.places = make(chan struct{}, maxReaders)
 	s.queries.readers = map[*reader]bool{}
 	s.queries.open, s.queries.end = context.WithCancelCause(context.Background())

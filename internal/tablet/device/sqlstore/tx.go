@@ -22,6 +22,7 @@ type tx struct {
 	overlayState overlayState          // the needs and groups as the transaction leaves them
 	changed      map[record.Table]bool // what the app can see of these has changed
 	notedFiles   bool
+	rowsBefore   map[int64]indexedRow // by rowid, the changed rows as the search indexes still have them
 }
 
 // overlayState is what the overlay must know of the engine's state.
@@ -103,11 +104,13 @@ func (t *tx) run(mode mode, work func(*tx)) (short bool, err error) {
 	} else {
 		// A query's connection can hold the write lock for a moment, and so can a killed app. SQLite waits for it only before the first read.
 		t.exec("BEGIN IMMEDIATE")
+		t.followRows()
 	}
 	if t.err == nil {
 		work(t)
 	}
 	if mode != readOnly {
+		t.updateSearchIndexes()
 		t.saveFileMark()
 		short = t.checkRoom(mode)
 	}

@@ -128,13 +128,35 @@ public final class Tablet: Sendable {
   /// The tables whose records, states or problems have changed since the last item.
   public var changes: Results<[Table]> { follow("changes") { try $0.list { Table(wire: try $0.value()) } } }
 
-  /// Speeds up queries that compare or sort by `field(fields, 'name')`. The index stays in the store.
-  public func index(_ field: String, isolation: isolated (any Actor)? = #isolation) async throws {
-    try await handle.write("index", .string(field), isolation)
+  /// Speeds up queries that compare or sort by `field(fields, 'name')`. The index stays in the store, and edits go on while it is built.
+  public func index(_ fields: String..., isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("index", .list(fields.map(Value.string)), isolation)
   }
 
-  public func dropIndex(_ field: String, isolation: isolated (any Actor)? = #isolation) async throws {
-    try await handle.write("dropIndex", .string(field), isolation)
+  public func dropIndex(_ fields: String..., isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("dropIndex", .list(fields.map(Value.string)), isolation)
+  }
+
+  /// Says in which fields of a type a search looks for words. Other fields replace the index, and none drop it.
+  public func indexText(type: String, fields: [String], isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("indexText", ["type": .string(type), "fields": .list(fields.map(Value.string))], isolation)
+  }
+
+  /// The same for a type's location: a latitude's field and a longitude's, or one with a GeoJSON geometry.
+  public func indexLocation(type: String, fields: [String], isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("indexLocation", ["type": .string(type), "fields": .list(fields.map(Value.string))], isolation)
+  }
+
+  /// The records with some words or in an area: the nearest first, or else the best matches.
+  public func search(_ search: Search) async throws -> [Found] { try await handle.call("search", search.wire).read { try $0.found() } }
+
+  /// The result of a search at once, and then whenever it differs.
+  public func watchSearch(_ search: Search) -> Results<[Found]> { follow("watchSearch", search.wire) { try $0.found() } }
+
+  /// Needs that cover a circle, in a table whose places are geohashes of at least so many characters.
+  public func needs(region: String, type: String, around circle: GeoCircle, characters: Int = 8) async throws -> [Need] {
+    let request: Value = ["region": .string(region), "type": .string(type), "circle": circle.wire, "characters": Value(characters)]
+    return try await ask("needsAround", request).list!.map(Need.init)
   }
 
   /// Uploads the user's edits, brings every need up to date, and then transfers files. It rides out dropped links and failed servers.

@@ -25,6 +25,18 @@ func need(_ data: Value) -> Need {
     to: data["to"].string)
 }
 
+func circle(_ data: Value) -> GeoCircle? {
+  data["radius"].double.map { GeoCircle(latitude: data["latitude"].double!, longitude: data["longitude"].double!, radius: $0) }
+}
+
+func search(_ data: Value, _ args: [Value]) -> Search {
+  let edges = data["box"].object?.mapValues { $0.double! }
+  return Search(
+    region: data["region"].string, type: data["type"].string, text: data["text"].string,
+    box: edges.map { GeoBox(south: $0["south"]!, west: $0["west"]!, north: $0["north"]!, east: $0["east"]!) }, near: circle(data["near"]),
+    where: data["where"].string ?? "", args: args, limit: data["limit"].int.map { Int($0) })
+}
+
 func value(_ data: Value) -> Value {
   data["$absent"] == true ? .absent : data["$bytes"].string.map { .bytes(Data(base64Encoded: $0)!) } ?? data
 }
@@ -58,6 +70,7 @@ func shown(_ item: Any) -> Value {
   case let text as String: return .string(text)
   case let flag as Bool where type(of: item) == Bool.self: return .bool(flag)
   case let number as any BinaryInteger: return Value(number)
+  case let number as Double: return Value(number)
   case let date as Date: return Value(date.timeIntervalSince1970 * 1000)
   case let file as Attachment: return Value(file)
   case let named as any RawRepresentable: return shown(named.rawValue)
@@ -97,6 +110,7 @@ func run(_ c: Value, on tablet: Tablet, seen: Log) async throws -> Any {
   var path: URL { URL(fileURLWithPath: c["path"].string!) }
   var file: Attachment { Attachment(c["file"])! }
   let (times, among) = (c["times"].int ?? 0, c["among"].int ?? 0)
+  var names: [String] { c["fields"].list!.map { $0.string! } }
   var hours: Int64 = 0
   switch c["do"].string! {
   case "close": try await tablet.close()
@@ -124,8 +138,14 @@ func run(_ c: Value, on tablet: Tablet, seen: Log) async throws -> Any {
   case "watchSelect": try await seen.follow(tablet.watchSelect(sql, args))
   case "watchQuery": try await seen.follow(tablet.watchQuery(sql, args))
   case "changes": try await seen.follow(tablet.changes)
-  case "index": try await tablet.index(c["field"].string!)
-  case "dropIndex": try await tablet.dropIndex(c["field"].string!)
+  case "index": try await names.count == 1 ? tablet.index(names[0]) : tablet.index(names[0], names[1])
+  case "dropIndex": try await names.count == 1 ? tablet.dropIndex(names[0]) : tablet.dropIndex(names[0], names[1])
+  case "indexText": try await tablet.indexText(type: c["type"].string!, fields: names)
+  case "indexLocation": try await tablet.indexLocation(type: c["type"].string!, fields: names)
+  case "search": return try await tablet.search(search(c["search"], args))
+  case "watchSearch": try await seen.follow(tablet.watchSearch(search(c["search"], args)))
+  case "needsAround":
+    return try await tablet.needs(region: need(c["table"]).region, type: need(c["table"]).type, around: circle(c["circle"])!)
   case "sync": try await tablet.sync()
   case "syncRecords": try await tablet.syncRecords()
   case "syncFirst": try await tablet.sync(first: needs) { await seen.add(.bool(try await tablet.isReady(needs[0]))) }

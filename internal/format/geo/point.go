@@ -1,11 +1,16 @@
-package flat
+// Package geo reads positions on the globe from records' fields, and relates them to geohashes, boxes and circles.
+package geo
 
 import (
 	"cmp"
 	"fmt"
 	"math"
+)
 
-	"github.com/mmcloughlin/geohash"
+// A geohash has up to 64 bits, of which each character spells some.
+const (
+	BitsPerCharacter = 5
+	LongestGeohash   = 64 / BitsPerCharacter
 )
 
 // Point is a position in degrees.
@@ -13,42 +18,39 @@ type Point struct{ Latitude, Longitude float64 }
 
 // Check refuses a point that is not on the globe.
 func (p Point) Check() error {
-	if math.Abs(p.Latitude) > 90 || math.Abs(p.Longitude) > 180 {
+	if !(math.Abs(p.Latitude) <= 90 && math.Abs(p.Longitude) <= 180) {
 		return fmt.Errorf("latitude %v and longitude %v are not WGS 84 degrees: check their order and the file's projection", p.Latitude, p.Longitude)
 	}
 	return nil
 }
 
 // Geohash returns the place of a point that has passed Check.
-func (p Point) Geohash(characters int) string {
-	// The encoder's ranges leave out their upper ends.
-	return geohash.EncodeWithPrecision(min(p.Latitude, 90-1e-9), min(p.Longitude, 180-1e-9), uint(characters))
-}
+func (p Point) Geohash(characters int) string { return spell(p.Hash(), characters) }
 
-// box surrounds points.
-type box struct {
+// extent surrounds points.
+type extent struct {
 	low, high Point
 	filled    bool
 }
 
-func (b *box) add(p Point) {
+func (b *extent) add(p Point) {
 	if !b.filled {
-		*b = box{p, p, true}
+		*b = extent{p, p, true}
 	}
 	b.low = Point{min(b.low.Latitude, p.Latitude), min(b.low.Longitude, p.Longitude)}
 	b.high = Point{max(b.high.Latitude, p.Latitude), max(b.high.Longitude, p.Longitude)}
 }
 
-func (b *box) middle() Point {
+func (b *extent) middle() Point {
 	return Point{(b.low.Latitude + b.high.Latitude) / 2, (b.low.Longitude + b.high.Longitude) / 2}
 }
 
-func (b *box) width() float64 { return b.high.Longitude - b.low.Longitude }
+func (b *extent) width() float64 { return b.high.Longitude - b.low.Longitude }
 
 // MiddleOf returns the middle of the box around a geometry. One that crosses the 180th meridian has its box on the far side of the
 // world, so its longitudes are counted eastwards from 0 to 360 instead.
 func MiddleOf(geometry []byte) (at Point, known bool, err error) {
-	var plain, eastward box
+	var plain, eastward extent
 	err = Positions(geometry, func(longitude, latitude float64) {
 		plain.add(Point{latitude, longitude})
 		eastward.add(Point{latitude, math.Mod(longitude+360, 360)})

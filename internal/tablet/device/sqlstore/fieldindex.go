@@ -1,0 +1,204 @@
+package sqlstore
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+)
+
+// CREATE INDEX would hold the write lock while it reads and sorts every row, and SQLite has no way to build an index in steps.
+// But an index's entries are only its values and a rowid, whichever table they came from (https://sqlite.org/fileformat2.html).
+// So a build makes an index of a small table, the feeder, and passes the values of "stored" through that, under the same rowids.
+// Its last step redefines the index as one of "stored". The rows come sorted from a connection that only reads, so each page is written once.
+
+// indexPrefix starts the names of the objects whose definitions name the app's fields.
+const indexPrefix = "field_"
+
+const feeder, feederIndex = indexPrefix + "feeder", indexPrefix + "unfinished"
+
+// fieldIndex is the fields of one, in order.
+type fieldIndex []string
+
+func (x fieldIndex) join(separator string, format func(i int, field string) string) string {
+	parts := make([]string, len(x))
+	for i, field := range x {
+		parts[i] = format(i, field)
+	}
+	return strings.Join(parts, separator)
+}
+
+func (x fieldIndex) name() string {
+	return indexPrefix + x.join("_", func(_ int, field string) string { return hex.EncodeToString([]byte(field)) })
+}
+
+// values lists the expressions for the fields of a body.
+func (x fieldIndex) values(body string) string {
+	return x.join(", ", func(_ int, field string) string { return "field(" + body + ", " + sqlite3.Quote(field) + ")" })
+}
+
+func (x fieldIndex) feederColumns() string {
+	return x.join(", ", func(i int, _ string) string { return fmt.Sprint("value", i) }) + ", type, region"
+}
+
+// Index makes queries fast that compare or sort by these fields. It does nothing if the index exists. Edits and syncs go on meanwhile.
+func (s *Store) Index(fields ...string) error {
+	if err := checkIndexedFields(fields); err != nil {
+		return err
+	}
+	if exists, err := s.hasIndex(fields); exists || err != nil {
+		return err
+	}
+	s.indexing.turn <- struct{}{}
+	defer func() { <-s.indexing.turn }()
+	if exists, err := s.hasIndex(fields); exists || err != nil {
+		return err
+	}
+	defer s.keepSchema()
+	b := &fieldBuild{Store: s, fields: fields, stale: map[int64]indexedRow{}}
+	err := b.run()
+	s.mu.Lock()
+	s.indexing.building = nil
+	s.mu.Unlock()
+	if err != nil {
+		_ = s.write(lazy, (*tx).dropFeeder) // or else the next opening does
+	}
+	return err
+}
+
+func (s *Store) hasIndex(x fieldIndex) (exists bool, err error) {
+	err = s.read(func(t *tx) { exists = t.number("SELECT 1 FROM sqlite_schema WHERE name = ?", x.name()) == 1 })
+	return exists, err
+}
+
+// DropIndex undoes Index.
+func (s *Store) DropIndex(fields ...string) error {
+	s.indexing.turn <- struct{}{}
+	defer func() { <-s.indexing.turn }()
+	defer s.keepSchema() // the last root page takes the index's place
+	return s.write(lazy, func(t *tx) { t.script("DROP INDEX IF EXISTS " + fieldIndex(fields).name()) })
+}
+
+func (t *tx) dropFeeder() { t.script("DROP TABLE IF EXISTS " + feeder) }
+
+// fieldBuild is an index that is being built.
+type fieldBuild struct {
+	*Store
+	fields fieldIndex
+	stale  map[int64]indexedRow // by rowid, the rows that have changed, as they were when the build read them
+	left   int                  // how many were stale after the last step
+}
+
+type indexEntry struct {
+	rowid int64
+	indexedRow
+}
+
+func (b *fieldBuild) run() error {
+	if err := b.load(); err != nil {
+		return err
+	}
+	return b.inSteps(grows, func(t *tx) (done bool) {
+		b.catchUp(t)
+		if len(b.stale) > 0 {
+			return false
+		}
+		t.redefineUnfinished(b.fields.name(), "stored", b.fields.values("body")+", type, region", "shown")
+		t.dropFeeder()
+		return true
+	})
+}
+
+// load fills the index with the rows as of the moment from which changes are noted.
+func (b *fieldBuild) load() error {
+	r, err := b.newReader()
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	ctx := b.queries.open
+	var sorted *sqlite3.Stmt
+	err = b.write(grows, func(t *tx) {
+		t.dropFeeder()
+		t.script(fmt.Sprintf("CREATE TABLE %[1]s (%[3]s); CREATE INDEX %[2]s ON %[1]s (%[3]s) WHERE 0", feeder, feederIndex, b.fields.feederColumns()))
+		t.indexing.building = b
+		t.fail(r.call(ctx, func() error { return r.conn.Exec("BEGIN; SELECT 1 FROM stored LIMIT 1") }))
+	})
+	if err == nil {
+		err = r.call(ctx, func() (err error) {
+			// The sort need not carry the other fields.
+			created := r.conn.CreateFunction("indexed_fields", 1, sqlite3.DETERMINISTIC, func(out sqlite3.Context, args ...sqlite3.Value) {
+				out.ResultBlob(blob(only(args[0].RawBlob(), b.fields)))
+			})
+			sorted, _, err = r.conn.Prepare("SELECT rowid, region, type, indexed_fields(body) FROM stored NOT INDEXED WHERE shown ORDER BY " +
+				b.fields.values("body") + ", type, region, rowid")
+			return cmp.Or(created, err)
+		})
+	}
+	for more := true; more && err == nil; giveWay() {
+		var entries []indexEntry
+		err = r.call(ctx, func() error {
+			for size, next := 0, (row{Stmt: sorted}); size < stepBytes && len(entries) < stepEntries; {
+				more = sorted.Step()
+				if !more {
+					break
+				}
+				entries = append(entries, indexEntry{next.ColumnInt64(0), indexedRow{next.table(1), next.body(3)}})
+				size += len(entries[len(entries)-1].body)
+			}
+			return sorted.Err()
+		})
+		if err == nil {
+			err = b.write(grows, func(t *tx) { b.replace(t, nil, entries) })
+		}
+	}
+	return err
+}
+
+// catchUp brings the entries of some stale rows up to date. It takes more than have been added since its last step, so it gains on any download.
+func (b *fieldBuild) catchUp(t *tx) {
+	var old, current []indexEntry
+	enough := stepEntries + len(b.stale) - cmp.Or(b.left, len(b.stale))
+	for rowid, before := range b.stale {
+		if len(old) == enough {
+			break
+		}
+		delete(b.stale, rowid)
+		old = append(old, indexEntry{rowid, before})
+		current = append(current, indexEntry{rowid, t.indexedRow(rowid, func(record.Table) []string { return b.fields })})
+	}
+	b.left = len(b.stale)
+	b.replace(t, old, current)
+}
+
+// replace takes entries out of the index and puts others in. The feeder is empty before and after.
+func (b *fieldBuild) replace(t *tx, old, current []indexEntry) {
+	columns := b.fields.feederColumns()
+	insert := "INSERT OR FAIL INTO " + feeder + " (rowid, " + columns + ") VALUES (?1, " + b.fields.values("?2") + ", ?4, ?3)"
+	feed := func(entries []indexEntry) {
+		for _, e := range entries {
+			if e.table != (record.Table{}) {
+				t.exec(insert, e.rowid, e.body, e.table)
+			}
+		}
+	}
+	const empty = "DELETE FROM " + feeder + " WHERE rowid > 0" // without a condition, it would empty the index too
+	feed(old)
+	t.redefineUnfinished(feederIndex, feeder, columns, "1")
+	t.exec(empty)
+	feed(current)
+	t.redefineUnfinished(feederIndex, feeder, columns, "0")
+	t.exec(empty)
+}
+
+// redefineUnfinished changes the definition of the index that is being built, and leaves its entries. https://sqlite.org/lang_altertable.html has the steps.
+func (t *tx) redefineUnfinished(name, table, columns, condition string) {
+	definition := fmt.Sprintf("CREATE INDEX %s ON %s (%s) WHERE %s", name, table, columns, condition)
+	t.script(fmt.Sprintf(`PRAGMA writable_schema = ON; UPDATE sqlite_schema SET name = '%s', tbl_name = '%s', sql = %s WHERE name = '%s';
+		PRAGMA schema_version = %d`, name, table, sqlite3.Quote(definition), feederIndex, t.number("PRAGMA schema_version")+1))
+	t.fail(t.conn.Exec("PRAGMA writable_schema = RESET"))
+}
