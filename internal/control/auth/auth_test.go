@@ -130,7 +130,7 @@ func TestRevocationEndsOnlyThatDevicesStreams(t *testing.T) {
 	kept, stopKept := v.Watch(t.Context(), &Grant{Device: "kept"})
 	defer stopKept()
 	v.SetPolicy(&Policy{Revoked: NewBars("lost")})
-	if context.Cause(lost) != ErrRevoked || kept.Err() != nil {
+	if !errors.Is(context.Cause(lost), ErrRevoked) || kept.Err() != nil {
 		t.Fatalf("lost: %v, kept: %v", context.Cause(lost), kept.Err())
 	}
 }

@@ -37,8 +37,23 @@ func (g *Grant) userNames() []string {
 	return slices.Compact([]string{g.UserID, g.Subject, g.User, cmp.Or(oid, g.User)})
 }
 
-func (p *Policy) revokes(g *Grant) bool {
-	return len(p.Revoked) > 0 && (p.Revoked.Has(g.Device) || p.Revoked.Has(g.userNames()...))
+// revocation is an ErrRevoked that says whose.
+type revocation string
+
+func (r revocation) Error() string { return string(r) + " has been revoked" }
+func (revocation) Unwrap() error   { return ErrRevoked }
+
+func (p *Policy) checkRevoked(g *Grant) error {
+	switch {
+	case len(p.Revoked) == 0:
+	case g.Device != g.User && p.Revoked.Has(g.userNames()...):
+		return revocation("the user " + g.User)
+	case p.Revoked.Has(g.Device) && g.Device != g.User:
+		return revocation("the device " + g.Device)
+	case p.Revoked.Has(g.userNames()...): // one name stands for both
+		return revocation(g.User)
+	}
+	return nil
 }
 
 // ordersErase goes by the user if the token names no device.

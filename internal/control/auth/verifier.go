@@ -170,8 +170,8 @@ func (v *Verifier) checkStillAllowed(g *Grant) error {
 	case ordered:
 		return ErrEraseOrdered
 	}
-	if policy.revokes(g) {
-		return ErrRevoked
+	if err := policy.checkRevoked(g); err != nil {
+		return err
 	}
 	return policy.trusts(g.signer)
 }

@@ -157,6 +157,11 @@ func (c *Cluster) report() report {
 	if r.Unchecked {
 		r.Health.Warnings = append(r.Health.Warnings, "checking its stored data for damage")
 	}
+	if c.Refusing != nil {
+		if warning := c.Refusing(); warning != "" {
+			r.Health.Warnings = append(r.Health.Warnings, warning)
+		}
+	}
 	for i := range c.applied {
 		r.Work = append(r.Work, work{c.applied[i].Load(), c.served[i].Load()})
 	}

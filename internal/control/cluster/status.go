@@ -28,6 +28,8 @@ type Status struct {
 	// Settled means that every shard has a leader and all its copies, none is moving, and every node
 	// that is up can serve and has checked its stored data.
 	Settled bool `json:"settled"`
+	// Unsettled says why not.
+	Unsettled string `json:"unsettled,omitempty"`
 	// MovesDue means that replicas will move to repair shards or to fill a node that has none.
 	MovesDue bool `json:"moves_due"`
 	// Upgraded says that the cluster has this release's format. Until then, NotUpgraded names the nodes that are down or run an earlier release.
@@ -116,6 +118,7 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 	status := summarize(view, c.gather(ctx, view))
 	status.Cluster, status.SeenFrom = c.Charter(), c.Self().Name
 	status.TabletsHeld, status.Published = c.TabletsHeld(), view.Published
+	status.Unsettled = Unsettled(status)
 	status.FolderGaps = c.folderGaps(c.withdrawers()...)
 	if c.Backups != nil {
 		status.Backups = c.Backups.Status()

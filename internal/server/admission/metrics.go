@@ -45,6 +45,7 @@ func (c *Control) Collector() prometheus.Collector {
 		emit("live_rounds", c.rounds.size, c.rounds.used, waiting)
 		emit("bodies", c.maxBodies, c.bodies, 0)
 		emit("live", c.maxLive, c.live, 0)
+		emit("live_replies", c.maxLiveReplies(), c.liveReplies, 0)
 		out <- prometheus.MustNewConstMetric(cutOffCounter, prometheus.CounterValue, float64(c.cutOff))
 	})
 }

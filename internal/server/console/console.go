@@ -36,6 +36,7 @@ func Mount(operator *http.ServeMux, c *cluster.Cluster, public *http.ServeMux, m
 
 	conflicts := http.StripPrefix("/admin", withToken(c, public))
 	operator.Handle("GET /admin/v1/conflicts", conflicts)
+	operator.Handle("GET /admin/v1/conflicts/count", conflicts)
 	operator.Handle("GET /admin/v1/conflicts/{region}/{id}", unmarkRegion(conflicts))
 	operator.Handle("POST /admin/v1/conflicts/{region}/{id}/resolve", unmarkRegion(conflicts))
 }

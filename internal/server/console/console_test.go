@@ -119,7 +119,7 @@ func TestAnOperatorUsesThePage(t *testing.T) {
 	b.await("#groups", "Split at", "Closed", "2 groups in "+markup)
 	b.clickCell(1)
 	b.await("#group", "Group 3 of", "split of 1", `" to end`)
-	b.click("#group [name=merge]")
+	b.click("#group [name=before]")
 	b.await("#groups", "Merged at", "1 group in "+markup)
 	b.clickCell(0)
 	b.await("#group", "Group 4 of", "merge of 2, 3", "the first")

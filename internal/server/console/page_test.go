@@ -47,7 +47,7 @@ func TestThePageInABrowser(t *testing.T) {
 		b.await("#group", "2 records")
 		b.do(chromedp.Reload())
 		b.await("#group", "Group 1 of "+region, "2 records")
-		b.holds(`document.querySelector("[name=merge]").disabled && !document.querySelector("[name=split]").disabled`)
+		b.holds(`document.querySelector("[name=before]").disabled && document.querySelector("[name=after]").disabled && !document.querySelector("[name=split]").disabled`)
 		b.submit("#device input", device+"\t")
 		b.await("#device", "epoch_changed")
 	})

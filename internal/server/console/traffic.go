@@ -24,6 +24,7 @@ type sample struct {
 	Waited   uint64             `json:"waited"` // all waits, with those above the last bucket
 	Prepared float64            `json:"prepared_bytes"`
 	Served   float64            `json:"served_bytes"`
+	Live     float64            `json:"live"` // replies that are open now
 }
 
 // bucket counts the waits of up to so many seconds.
@@ -56,6 +57,10 @@ func takeSample(metrics prometheus.Gatherer, started time.Time) (sample, error) 
 				s.Prepared += count
 			case "grouplog_served_bytes_total":
 				s.Served += count
+			case "grouplog_budget_used":
+				if m.Label[0].GetValue() == "live_replies" {
+					s.Live = m.Gauge.GetValue()
+				}
 			case "grouplog_sync_wait_seconds":
 				s.Waited = m.Histogram.GetSampleCount()
 				for _, b := range m.Histogram.Bucket {

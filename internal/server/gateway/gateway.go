@@ -66,7 +66,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}()
 	if err != nil {
 		refusal := wire.RefusalFor(err)
-		g.metrics.syncs.WithLabelValues(refusal.Code).Inc()
+		g.metrics.ended(refusal.Code)
 		s.refusals.Add("sync", refusal)
 		s.note(refusal.Code)
 		// It also bounds what net/http reads before it closes, which it does so that no reset overtakes the refusal.
@@ -134,7 +134,7 @@ func (s *session) conclude(ctx context.Context, err error) {
 			s.refusals.Add("sync", refusal)
 		}
 	}
-	s.metrics.syncs.WithLabelValues(result).Inc()
+	s.metrics.ended(result)
 	s.note(result)
 }
 

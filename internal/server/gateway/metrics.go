@@ -10,6 +10,7 @@ type Metrics struct {
 	syncs, refusals       *prometheus.CounterVec
 	waits                 prometheus.Histogram
 	livePlans, liveRounds prometheus.Counter
+	recent                recentResults
 }
 
 // NewMetrics registers them.

@@ -233,7 +233,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	n.Cluster.Scrubbed = services.store.Scrubbed
+	n.Cluster.Scrubbed, n.Cluster.Refusing = services.store.Scrubbed, n.syncMetrics.Refusing
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
 	transport := peer.Config{
 		Self: n.Cluster.Self().ID, TLS: n.keyring.PeerTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers, Logger: n.Logger,

@@ -76,7 +76,7 @@ func jsonPaths(tablet, desk user) {
 		"GET /v1/feed": `"note":"new"`, "GET /v1/feed?limit=1": `plain text`, "GET /v1/feed?region=" + hidden: `[]`, "GET /v1/feed?type=pay": `[]`,
 		"GET /v1/conflicts": `plain text`, "GET /v1/conflicts?limit=1": `"next"`, "GET /v1/conflicts?region=" + hidden: `[]`, "GET /v1/consumers": `[]`,
 		"GET /v1/tables/mine/job/records?limit=3": `"next"`, "GET /v1/tables/mine/job/groups/1?from=0": `"note":"new"`,
-		"GET /v1/tables/_fleet/any/records": `[]`,
+		"GET /v1/tables/_fleet/any/records": `[]`, "GET /v1/conflicts/count?region=" + hidden: `"count":0`, "GET /v1/conflicts/count?type=pay": `"count":0`,
 	} {
 		tablet.shows(want, request, "")
 		tablet.tellsNothing(request, tablet.ok(request, ""))

@@ -6,10 +6,13 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -18,6 +21,11 @@ import (
 type Conflicts struct {
 	Conflicts []Conflict `json:"conflicts"`
 	Next      string     `json:"next,omitzero"`
+}
+
+// ConflictCount is how many conflicts the same list would have in all its pages.
+type ConflictCount struct {
+	Count int `json:"count"`
 }
 
 type conflictName struct {
@@ -30,21 +38,59 @@ type conflictQuery struct {
 	After conflictName
 	Limit int
 	Probe bool `json:",omitzero"` // only the size is wanted
+	// Count wants only their number. Record and Writer, if set, narrow them; a writer is a device or a user.
+	Count          bool   `json:",omitzero"`
+	Record, Writer string `json:",omitzero"`
 }
 
 type shardConflicts struct {
-	Conflicts []Conflict
-	Size      int
+	Conflicts   []Conflict
+	Size, Count int
+}
+
+func (s *Server) conflictQuery(r *request, count bool) (conflictQuery, error) {
+	filter, err := r.filter()
+	q := conflictQuery{
+		View: tableScope{Filter: filter, Token: r.token}, After: conflictName{Region: filter.Region},
+		Count: count, Record: r.query.Get("record"), Writer: r.query.Get("writer"),
+	}
+	if (count || q.Record+q.Writer != "") && !s.cluster.AtLeast(5) {
+		return q, wire.Refuse(wire.CodeImpossible, "conflicts can be searched and counted once every node has been upgraded")
+	}
+	return q, err
+}
+
+func (q conflictQuery) matches(c *pb.Conflict) bool {
+	return (q.Record == "" || q.Record == c.Record) && (q.Writer == "" || q.Writer == c.Device || q.Writer == c.User)
+}
+
+func (s *Server) countConflicts(ctx context.Context, r *request) (any, error) {
+	q, err := s.conflictQuery(r, true)
+	if err != nil {
+		return nil, err
+	}
+	var total atomic.Int64
+	shards, ctx := errgroup.WithContext(ctx)
+	shards.SetLimit(8)
+	for _, shard := range s.shardsOf(q.View.Filter) {
+		shards.Go(func() error {
+			found, err := s.conflicts(ctx, shard, q)
+			total.Add(int64(found.Count))
+			return err
+		})
+	}
+	err = shards.Wait()
+	return ConflictCount{int(total.Load())}, err
 }
 
 func (s *Server) listConflicts(ctx context.Context, r *request) (any, error) {
-	filter, filterErr := r.filter()
+	q, filterErr := s.conflictQuery(r, false)
 	limit, limitErr := r.limit()
 	after, afterErr := r.after()
 	if err := cmp.Or(filterErr, limitErr, afterErr); err != nil {
 		return nil, err
 	}
-	q, shards := conflictQuery{View: tableScope{Filter: filter, Token: r.token}, After: conflictName{Region: filter.Region}}, s.shardsOf(filter)
+	filter, shards := q.View.Filter, s.shardsOf(q.View.Filter)
 	if len(after) > 0 {
 		id, region, _ := strings.Cut(string(after), " ")
 		parsed, ok := store.ParseConflictID(id)
@@ -73,9 +119,14 @@ func (s *Server) conflictsOn(shard *store.Shard, q conflictQuery) (found shardCo
 		return found, err
 	}
 	err = shard.Conflicts(q.After.Region, q.After.ID, q.View.Region != "", func(region string, c *pb.Conflict) error {
-		if shows(region, c.Type) {
-			found.Conflicts, found.Size = append(found.Conflicts, conflictOf(region, c)), found.Size+proto.Size(c)
+		if !shows(region, c.Type) || !q.matches(c) {
+			return nil
 		}
+		if q.Count {
+			found.Count++
+			return nil
+		}
+		found.Conflicts, found.Size = append(found.Conflicts, conflictOf(region, c)), found.Size+proto.Size(c)
 		if len(found.Conflicts) == q.Limit || found.Size >= pageBytes {
 			return io.EOF
 		}

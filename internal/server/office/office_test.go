@@ -254,6 +254,8 @@ func conflicts(u user) {
 	if want := []string{`overwrote ana {"note":"office"}`, `kept_server ana {"status":"done"}`, `moved desk {"n":1}south`, `deleted desk {"a":1}`}; !slices.Equal(got, want) {
 		u.Fatalf("%q", got)
 	}
+	u.shows(`"count":4`, "GET /v1/conflicts/count?type=job", "")
+	u.shows(`"count":2`, "GET /v1/conflicts/count?type=job&writer=ana", "")
 	resolve := func(i int) string { return "POST /v1/conflicts/" + found[i].Region + "/" + found[i].ID + "/resolve" }
 	u.refused("400 malformed", resolve(0), `{}`)
 	u.refused("412 precondition_failed", resolve(0), `{"fields":{"note":"both"},"require_hash":"1"}`)

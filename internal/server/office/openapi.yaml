@@ -252,12 +252,28 @@ paths:
       parameters:
         - $ref: "#/components/parameters/regionFilter"
         - $ref: "#/components/parameters/typeFilter"
+        - &conflictRecord {name: record, in: query, description: Only those of records with this id., schema: {type: string}}
+        - &conflictWriter {name: writer, in: query, description: Only those that an edit by this device or user met., schema: {type: string}}
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
           description: One page. Each region's are oldest first.
           content: {application/json: {schema: {$ref: "#/components/schemas/Conflicts"}}}
+        default: *refusal
+  /v1/conflicts/count:
+    get:
+      operationId: countConflicts
+      summary: Count unresolved conflicts
+      parameters:
+        - $ref: "#/components/parameters/regionFilter"
+        - $ref: "#/components/parameters/typeFilter"
+        - *conflictRecord
+        - *conflictWriter
+      responses:
+        "200":
+          description: How many the list has in all its pages.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConflictCount"}}}
         default: *refusal
   /v1/conflicts/{region}/{id}:
     get:
@@ -636,6 +652,11 @@ components:
       additionalProperties: false
       required: [conflicts]
       properties: {conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}, next: *next}
+    ConflictCount:
+      type: object
+      additionalProperties: false
+      required: [count]
+      properties: {count: {type: integer}}
     RefusedList:
       type: object
       additionalProperties: false

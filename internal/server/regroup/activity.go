@@ -12,6 +12,9 @@ import (
 // rateWindow is the time constant of a group's write rate. A burst must be large, or last, to make a group hot.
 const rateWindow = time.Minute
 
+// shownWindow is that of the rate which operators see. They want to find a busy region at once.
+const shownWindow = 10 * time.Second
+
 // Looking at a table costs as much as deciding a small upload, and a storm writes thousands of tables a little at a time.
 // So a table that has been looked at is next looked at once it has gained this many log bytes, or after at most this long.
 const (
@@ -55,7 +58,13 @@ type rates struct{ written, rewritten, shown float64 }
 
 func (r rates) after(passed time.Duration) rates {
 	left := math.Exp(-passed.Seconds() / rateWindow.Seconds())
-	return rates{r.written * left, r.rewritten * left, r.shown * left}
+	return rates{r.written * left, r.rewritten * left, r.shown * math.Exp(-passed.Seconds()/shownWindow.Seconds())}
+}
+
+// shownRate is what bytes add to a shown rate, if they were written evenly over the time that has just passed.
+func shownRate(bytes float64, passed time.Duration) float64 {
+	seconds := min(max(passed, time.Microsecond), trickleTime).Seconds() // none waits longer to be noted
+	return bytes / seconds * -math.Expm1(-seconds/shownWindow.Seconds())
 }
 
 // note brings a table's rates up to date, given the log bytes written since the last note. It reports whether the
@@ -83,7 +92,7 @@ func (a *activity) note(name record.Table, groups []Group, written float64, now 
 	before := t.cursor()
 	next := make([]groupActivity, len(groups))
 	// What the groups that were known do not account for is shared among the others, by size.
-	unplaced, unknown, unknownBytes := written/rateWindow.Seconds(), []int{}, 0.0
+	unplaced, unknown, unknownBytes := shownRate(written, now.Sub(t.at)), []int{}, 0.0
 	for i := range t.groups {
 		unplaced += t.groups[i].after(now.Sub(t.at)).shown
 	}
@@ -93,7 +102,7 @@ func (a *activity) note(name record.Table, groups []Group, written float64, now 
 		if old := before(i, g.ID); old != nil {
 			logged, grown := max(g.LogBytes-old.logBytes, 0), max(g.RawBytes-old.rawBytes, 0)
 			r := old.after(now.Sub(t.at))
-			next[i].rates = rates{r.written + logged/rateWindow.Seconds(), r.rewritten + max(logged-grown, 0)/rateWindow.Seconds(), r.shown + logged/rateWindow.Seconds()}
+			next[i].rates = rates{r.written + logged/rateWindow.Seconds(), r.rewritten + max(logged-grown, 0)/rateWindow.Seconds(), r.shown + shownRate(logged, now.Sub(t.at))}
 			unplaced -= next[i].shown
 		} else {
 			unknown, unknownBytes = append(unknown, i), unknownBytes+g.RawBytes+1
@@ -137,6 +146,7 @@ func (a *activity) rates(name record.Table, groups []Group, now time.Time) []rat
 		for i := range groups {
 			if g := find(i, groups[i].ID); g != nil {
 				all[i] = g.after(now.Sub(t.at))
+				all[i].shown += shownRate(max(groups[i].LogBytes-g.logBytes, 0), now.Sub(t.at))
 			}
 		}
 	}

@@ -21,10 +21,10 @@ func TestNoWriteIsMissingFromTheRatesThatAreShown(t *testing.T) {
 		written float64
 		want    []float64
 	}{
-		{"an idle table's first burst", []Group{group(1, 9000), group(2, 9000)}, 6000, []float64{50, 50}},
-		{"a write to one group", []Group{group(1, 9000), group(2, 15000)}, 6000, []float64{50, 150}},
-		{"its split", []Group{group(1, 9000), group(3, 0), group(4, 0)}, 0, []float64{50, 75, 75}},
-		{"a merge, and a write", []Group{group(5, 600), group(4, 0)}, 600, []float64{135, 75}},
+		{"an idle table's first burst", []Group{group(1, 9000), group(2, 9000)}, 6000, []float64{300, 300}},
+		{"a write to one group", []Group{group(1, 9000), group(2, 15000)}, 6000, []float64{300, 900}},
+		{"its split", []Group{group(1, 9000), group(3, 0), group(4, 0)}, 0, []float64{300, 450, 450}},
+		{"a merge, and a write", []Group{group(5, 600), group(4, 0)}, 600, []float64{810, 450}},
 	} {
 		a.note(orders, step.groups, step.written, now)
 		for i, r := range a.rates(orders, step.groups, now) {

@@ -30,6 +30,8 @@ type Order struct {
 	Request string `json:"request"`
 	// Group, if set, names the group by its number, in place of Place and ID. The order is refused if that group has closed.
 	Group record.GroupID `json:"group,omitempty"`
+	// With, if set in a merge, is the neighbour's number. The default is the one that costs least.
+	With record.GroupID `json:"with,omitempty"`
 }
 
 // Bound is a boundary between groups, as text: the start of a place, or an id within it.

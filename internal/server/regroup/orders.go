@@ -127,8 +127,12 @@ func (s *Service) serveMerge(ctx context.Context, _ replica.ShardID, o Order) (O
 		if len(v.table) == 1 {
 			return nil, nil, wire.Refuse(wire.CodeImpossible, "no neighbour: %s is one group, and a group never spans two regions or types", v.name)
 		}
+		partner := slices.IndexFunc(v.groups, func(g Group) bool { return g.ID == o.With })
+		if o.With != 0 && (partner < 0 || partner != group-1 && partner != group+1) {
+			return nil, nil, wire.Refuse(wire.CodeImpossible, "group %d of %s has no live neighbour %d", v.groups[group].ID, v.name, o.With)
+		}
 		for i := 1; i < len(v.table); i++ {
-			v.table[i].KeepLow = v.pinned(i-1) || v.pinned(i)
+			v.table[i].KeepLow = v.pinned(i-1) || v.pinned(i) || o.With != 0 && i != max(group, partner)
 		}
 		sample, _ := v.sample()
 		survey, err := v.survey(ctx, sample, func(int) bool { return false })

@@ -15,7 +15,7 @@ type RegionInfo struct {
 	Groups    int     `json:"groups"`
 	Bytes     uint64  `json:"bytes"`
 	WriteRate float64 `json:"write_bytes_per_s"`
-	// Subscribers adds up those of the groups, so a sync counts once for each group that it asked for.
+	// Subscribers counts the sampled syncs, once for each table that they asked for.
 	Subscribers float64 `json:"subscribers"`
 }
 
@@ -68,7 +68,7 @@ func (s *Service) serveRegions(ctx context.Context, shard replica.ShardID, r Lis
 		if i == 0 || name.Region != names[i-1].Region {
 			part.Regions = append(part.Regions, RegionInfo{Region: name.Region})
 		}
-		if err := s.addTable(ctx, &part.Regions[len(part.Regions)-1], name); err != nil {
+		if err := s.addTable(&part.Regions[len(part.Regions)-1], name); err != nil {
 			return part, err
 		}
 	}
@@ -79,10 +79,16 @@ func (s *Service) serveRegions(ctx context.Context, shard replica.ShardID, r Lis
 	return part, nil
 }
 
-func (s *Service) addTable(ctx context.Context, sum *RegionInfo, name record.Table) error {
-	groups, err := s.describe(ctx, name, false)
-	for _, g := range groups {
-		sum.Groups, sum.Bytes, sum.WriteRate, sum.Subscribers = sum.Groups+1, sum.Bytes+g.Bytes, sum.WriteRate+g.WriteRate, sum.Subscribers+g.Subscribers
+func (s *Service) addTable(sum *RegionInfo, name record.Table) error {
+	v, err := s.tableView(name)
+	if err != nil {
+		return err
 	}
-	return err
+	sample, _ := v.sample()
+	sum.Subscribers += sample.Syncs()
+	for i := range v.groups {
+		g := v.info(i)
+		sum.Groups, sum.Bytes, sum.WriteRate = sum.Groups+1, sum.Bytes+g.Bytes, sum.WriteRate+g.WriteRate
+	}
+	return nil
 }

@@ -23,7 +23,7 @@ async function call(path, options, timeoutMs) {
   }
   let answer;
   try {
-    answer = JSON.parse(text, path.startsWith("conflicts") ? keepDigits : undefined);
+    answer = JSON.parse(text, /^conflicts(?!\/count)/.test(path) ? keepDigits : undefined);
   } catch {
     throw new Error(`The answer, with status ${response.status}, was not the console's. A proxy may be in the way.`);
   }

@@ -1,7 +1,7 @@
 // One conflict: the values that lost beside the record's own, each with its writer.
 
 import { get, post } from "./api.js";
-import { busy, element, span } from "./dom.js";
+import { ask, busy, element, span } from "./dom.js";
 import { time } from "./format.js";
 
 const stories = {
@@ -94,7 +94,7 @@ export function conflictCard(conflict) {
 
   // The hash is of the record as it is shown, so a newer edit is never overwritten unseen.
   async function resolve(keep, label, hash) {
-    if (!confirm(`${label}: ${name}?`)) return;
+    if (!ask(`${label}: ${name}?`)) return;
     outcome.replaceChildren();
     try {
       await post(`${path}/resolve`, { keep, require_hash: hash });

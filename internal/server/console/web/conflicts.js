@@ -3,8 +3,8 @@
 import { get } from "./api.js";
 import { conflictCard } from "./conflict.js";
 import { busy, onSubmit, typed } from "./dom.js";
-import { plural } from "./format.js";
-import { loader } from "./section.js";
+import { count, plural } from "./format.js";
+import { loader, persist } from "./section.js";
 
 const section = document.querySelector("#conflicts");
 const form = section.querySelector("form");
@@ -12,12 +12,16 @@ const [summary, list] = [section.querySelector(".summary"), section.querySelecto
 const pageSize = 20;
 const loadsAtOnce = 3;
 
-let query = {};
+let search = {};
+let total; // of its conflicts. Nodes cannot count them while an upgrade is under way
+let trail = []; // what each page after the first, up to this one, starts after
 let next;
 
 function show(page) {
-  next = page.next;
-  summary.textContent = `${plural(page.conflicts.length, "conflict")}${next ? " and more" : ""}${query.after ? " on this page" : ""}${query.region ? ` in ${query.region}` : ""}.`;
+  [next, total] = [page.next, page.total];
+  const number = total === undefined ? `${plural(page.conflicts.length, "conflict")} on this page` : plural(total, "conflict");
+  summary.textContent = `${number}${search.region ? ` in ${search.region}` : ""}.${next || trail.length > 0 ? ` Page ${count(trail.length + 1)}.` : ""}`;
+  offerPages();
   const cards = page.conflicts.map(conflictCard);
   list.replaceChildren(...cards.map((card) => card.element));
   // Finding a value's writer may search much history.
@@ -27,34 +31,46 @@ function show(page) {
   });
 }
 
+async function countAll() {
+  try {
+    return (await get("conflicts/count", search)).count;
+  } catch (error) {
+    if (error.code !== "impossible") throw error;
+  }
+}
+
 // A full page has a next, whether or not any conflict follows.
 async function load() {
-  const asked = query;
-  const page = await get("conflicts", { ...asked, limit: pageSize });
+  const asked = { ...search, ...(trail.length > 0 && { after: trail.at(-1) }) };
+  const [page, counted] = await Promise.all([get("conflicts", { ...asked, limit: pageSize }), asked.after ? total : countAll()]);
   if (page.next) {
     const following = await get("conflicts", { ...asked, after: page.next, limit: 1 });
     if (following.conflicts.length === 0 && !following.next) delete page.next;
   }
-  return page;
+  return { ...page, total: counted };
 }
 
 const refresh = loader(section, load, show);
 
-async function turnTo(page) {
-  [query, next] = [page, undefined];
-  summary.textContent = "";
-  list.replaceChildren();
-  refresh.forget();
-  await refresh();
+function offerPages() {
+  form.elements.back.disabled = trail.length === 0;
+  form.elements.next.disabled = !next;
 }
 
-const offerNext = () => (form.elements.next.disabled = !next);
+function turnTo(pages) {
+  [trail, next] = [pages, undefined];
+  summary.textContent = "";
+  list.replaceChildren();
+  offerPages();
+  refresh.forget();
+  return persist(refresh, () => trail === pages);
+}
 
-onSubmit(form, async () => {
-  const region = typed(form.elements.region);
-  form.elements.next.disabled = true;
-  await turnTo(region ? { region } : {});
-  offerNext();
+onSubmit(form, () => {
+  search = Object.fromEntries([...form.querySelectorAll("input")].map((input) => [input.name, typed(input)]).filter(([, value]) => value));
+  return turnTo([]);
 });
-form.elements.next.onclick = () => busy(form.elements.next, () => turnTo({ ...query, after: next })).then(offerNext);
-refresh().then(offerNext);
+for (const [button, pages] of [[form.elements.back, () => trail.slice(0, -1)], [form.elements.next, () => [...trail, next]]]) {
+  button.onclick = () => busy(button, () => turnTo(pages())).then(offerPages);
+}
+turnTo([]);

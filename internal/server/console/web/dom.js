@@ -10,6 +10,26 @@ export const span = (className, ...children) => element("span", { className }, .
 
 export const link = (text, onclick) => element("button", { type: "button", className: "link", onclick }, text);
 
+// These characters reorder the text after them, so a name could pass for another, or turn a heading round. They are shown as their codes.
+const visible = (text) => text.replace(/[\u202A-\u202E\u2066-\u2069]/g, (control) => `<U+${control.charCodeAt(0).toString(16).toUpperCase()}>`);
+
+new MutationObserver((changes) => {
+  for (const added of changes.flatMap((change) => [...change.addedNodes])) {
+    const texts = document.createNodeIterator(added, NodeFilter.SHOW_TEXT);
+    for (let text = texts.nextNode(); text; text = texts.nextNode()) text.data = visible(text.data);
+  }
+}).observe(document.body, { childList: true, subtree: true });
+
+export const ask = (question) => confirm(visible(question));
+
+// keepingFocus redraws a part of the page. If that replaces the element with the focus, the one in its position gets it.
+export function keepingFocus(part, redraw) {
+  const stops = () => [...part.querySelectorAll("a, button, canvas, pre")];
+  const [focused, at] = [document.activeElement, stops().indexOf(document.activeElement)];
+  redraw();
+  if (at >= 0 && !focused.isConnected) stops()[at]?.focus({ preventScroll: true });
+}
+
 // table takes columns as {heading: cell(row)}. A heading that starts with # is of numbers.
 export function table(rows, columns) {
   if (rows.length === 0) return "";
@@ -27,7 +47,7 @@ export function table(rows, columns) {
 
 // busy shows on a button that its request is under way. It and the others given take no click until that has ended.
 export async function busy(button, work, others = []) {
-  const buttons = [button, ...others];
+  const [buttons, focused] = [[button, ...others], document.activeElement === button];
   button.ariaBusy = "true";
   for (const each of buttons) each.disabled = true;
   try {
@@ -35,6 +55,7 @@ export async function busy(button, work, others = []) {
   } finally {
     button.ariaBusy = null;
     for (const each of buttons) each.disabled = false;
+    if (focused && document.activeElement === document.body) button.focus();
   }
 }
 

@@ -2,13 +2,14 @@
 
 import { goTo, readAddress } from "./address.js";
 import { get, post } from "./api.js";
-import { busy, link, span, table } from "./dom.js";
+import { ask, busy, link, span, table } from "./dom.js";
 import { bound, byteRate, bytes, plural, range, time } from "./format.js";
 import { loader, repeat } from "./section.js";
 
 const panel = document.querySelector("#group");
 const outcome = panel.querySelector(".outcome");
-const [split, merge] = ["split", "merge"].map((name) => panel.querySelector(`[name=${name}]`));
+const buttons = ["split", "before", "after"].map((name) => panel.querySelector(`[name=${name}]`));
+const [split, ...merges] = buttons;
 
 let open; // {region, type, group}
 let lineage; // of that, once it is known
@@ -43,8 +44,10 @@ export function showFigures() {
     : info ? `${plural(info.records, "record")}, ${figures(info)}, ${bytes(info.wasted_bytes)} wasted${info.pinned ? ", pinned" : ""}` : "";
   if (ordering) return;
   split.disabled = !live || info?.records < 2;
-  merge.disabled = !live || !(lineage[0].low || lineage[0].high);
+  for (const merge of merges) merge.disabled = !live || !partner(merge);
 }
+
+const partner = (merge) => map.find(open) && map.beside(map.find(open), merge.name === "before" ? -1 : 1);
 
 const links = (groups) =>
   span("", ...groups.flatMap((group, i) => [link(`${group}${i < groups.length - 1 ? "," : ""}`, () => goToGroup({ ...open, group })), " "]));
@@ -69,10 +72,10 @@ function show(answer) {
 const refresh = loader(panel, () => get("groups/lineage", open), show);
 
 // The order names the group by number, so it is refused if the map is out of date, and a second click does nothing more.
-async function order(verb, target) {
+async function order(verb, target, neighbour) {
   let said;
   try {
-    const { boundary } = await post(`groups/${verb}`, { ...target, request: `console-${crypto.randomUUID()}` });
+    const { boundary } = await post(`groups/${verb}`, { ...target, with: neighbour?.group, request: `console-${crypto.randomUUID()}` });
     said = span("good", `${verb === "split" ? "Split" : "Merged"} at ${bound(boundary)}.`);
   } catch (error) {
     said = span("bad", error.message);
@@ -83,13 +86,14 @@ async function order(verb, target) {
   await refresh();
 }
 
-for (const button of [split, merge]) {
+for (const button of buttons) {
   button.onclick = async () => {
     const name = `group ${open.group} of ${open.region}/${open.type}`;
-    if (!confirm(button === split ? `Split ${name}?` : `Merge ${name} with the neighbour that costs least, which may not be the one it was split from?`)) return;
+    const neighbour = button === split ? undefined : partner(button);
+    if (!ask(neighbour ? `Merge ${name} with group ${neighbour.group}, ${range(neighbour)}?` : `Split ${name}?`)) return;
     ordering = true;
     outcome.replaceChildren();
-    await busy(button, () => order(button.name, open), [split, merge]);
+    await busy(button, () => order(neighbour ? "merge" : "split", open, neighbour), buttons);
     ordering = false;
     showFigures();
   };

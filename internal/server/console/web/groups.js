@@ -2,7 +2,7 @@
 
 import { goTo, readAddress } from "./address.js";
 import { get } from "./api.js";
-import { busy, element, link, onSubmit, span, table, typed } from "./dom.js";
+import { busy, element, keepingFocus, link, onSubmit, span, table, typed } from "./dom.js";
 import { byteRate, bytes, count, plural, range, rounded } from "./format.js";
 import { figures, goToGroup, isOpen, openGroup, showFigures } from "./group.js";
 import { cellSize, heatMap, shader, swatches } from "./heatmap.js";
@@ -52,6 +52,8 @@ let shown; // {level, measure, items}, with the hottest items first
 
 const findGroup = ({ type, group }) => shown?.items.find((item) => item.type === type && item.group === group);
 
+const beside = ({ type, index }, step) => shown?.items.find((item) => item.type === type && item.index === index + step);
+
 async function load() {
   const [level, sort] = [scope.region ? groups : regions, form.elements.measure.value];
   return { level, measure: measures[sort], answer: await get(level.route, { ...scope, sort, limit: maxCells }) };
@@ -81,7 +83,7 @@ function draw() {
   const cells = items.toSorted(level.order);
   const parts = Map.groupBy(cells, level.heading);
   maps.replaceChildren(...(parts.size > maxHeadings ? [["", cells]] : [...parts]).flatMap(([heading, part]) =>
-    [heading && element("h3", {}, heading), heatMap(part, style)]));
+    [heading && element("h3", {}, heading), heatMap(part, { ...style, label: heading })]));
   section.querySelector(".scale").replaceChildren(...(high > 0 ? [`${measure.format(low)} `, ...swatches(), ` ${measure.format(high)}`] : []));
   section.querySelector(".hottest").replaceChildren(table(items.slice(0, hottest), {
     Hottest: (item) => span("wrap", link(level.name(item), () => level.choose(item))),
@@ -103,8 +105,8 @@ function follow() {
     for (const part of section.querySelectorAll(".summary, .maps, .pointed, .scale, .hottest")) part.replaceChildren();
     refresh.forget();
   }
-  openGroup(group && { region, ...group }, { find: findGroup, changed: refresh });
-  draw();
+  openGroup(group && { region, ...group }, { find: findGroup, beside, changed: refresh });
+  keepingFocus(section, draw);
   return moved;
 }
 
@@ -121,4 +123,4 @@ addEventListener("hashchange", () => follow() && refresh());
 follow();
 addEventListener("resize", draw);
 // A listing looks at every group in scope, so a large cluster is asked less often.
-repeat(refresh, (tookMs) => Math.max(5000, 30 * tookMs));
+repeat(refresh, (tookMs) => Math.max(3000, 5 * tookMs));

@@ -28,11 +28,13 @@ export function swatches() {
 // cellSize returns the side at which so many cells fit about one screen.
 export const cellSize = (cells, width) => Math.min(Math.max(Math.floor(Math.sqrt((width * 300) / cells)), smallest), largest);
 
-// heatMap draws items row by row. point and choose get the item under the pointer; point also gets undefined.
-export function heatMap(items, { width, size, colour, chosen, point, choose }) {
+let cursor = 0; // the cell that the keyboard is on. It outlives each drawing
+
+// heatMap draws items row by row. point and choose get the item under the pointer or the keyboard's cursor; point also gets undefined.
+export function heatMap(items, { width, size, colour, chosen, point, choose, label }) {
   const columns = Math.max(Math.floor(width / size), 1);
   const height = Math.ceil(items.length / columns) * size;
-  const canvas = element("canvas", { width: width * devicePixelRatio, height: height * devicePixelRatio });
+  const canvas = element("canvas", { width: width * devicePixelRatio, height: height * devicePixelRatio, tabIndex: 0 });
   Object.assign(canvas.style, { width: `${width}px`, height: `${height}px` });
   const pen = canvas.getContext("2d");
   pen.scale(devicePixelRatio, devicePixelRatio);
@@ -50,5 +52,22 @@ export function heatMap(items, { width, size, colour, chosen, point, choose }) {
   canvas.onmousemove = (event) => point(itemAt(event));
   canvas.onmouseleave = () => point(undefined);
   canvas.onclick = (event) => itemAt(event) && choose(itemAt(event));
-  return canvas;
+
+  const mark = element("i", { className: "cursor" });
+  function moveTo(at) {
+    cursor = Math.min(Math.max(at, 0), items.length - 1);
+    Object.assign(mark.style, { left: `${(cursor % columns) * size}px`, top: `${Math.floor(cursor / columns) * size}px`, width: `${side}px`, height: `${side}px` });
+    point(items[cursor]);
+  }
+  canvas.ariaLabel = `Map ${label}. The arrow keys move, and Enter opens a cell.`;
+  canvas.onfocus = () => moveTo(cursor);
+  canvas.onkeydown = (event) => {
+    const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columns, ArrowDown: columns }[event.key];
+    if (event.key === "Enter") choose(items[cursor]);
+    if (!step) return;
+    event.preventDefault();
+    moveTo(cursor + step);
+    mark.scrollIntoView({ block: "nearest" });
+  };
+  return element("div", { className: "map" }, canvas, mark);
 }

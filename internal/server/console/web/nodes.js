@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { element, span, table } from "./dom.js";
-import { count, plural, time } from "./format.js";
+import { count, plural, sentence, time } from "./format.js";
 import { loader, repeat } from "./section.js";
 
 const section = document.querySelector("#nodes");
@@ -25,7 +25,7 @@ function verdict(status) {
   const down = status.nodes.filter((node) => !node.up).length;
   const leaderless = status.shards.filter((shard) => !shard.leader).length;
   const moving = status.shards.filter((shard) => shard.moving_to).length;
-  const noted = status.nodes.filter((node) => troubles(node).length > 0).map((node) => node.name);
+  const noted = status.nodes.filter((node) => troubles(node).length > 0);
   const spare = status.spare_failures;
   const but = status.cannot_lose ? `, but not the loss of ${status.cannot_lose.join(" or ")}` : "";
   const words = [
@@ -34,7 +34,8 @@ function verdict(status) {
     spare < 0 ? "Some shards have no quorum." : spare === 0 ? "No spare failure." : `Can take ${plural(spare, "more failure")}${but}.`,
     spare > 0 && status.may_lose ? `Survives the loss of ${status.may_lose.join(" or ")}.` : "",
     moving > 0 ? `${plural(moving, "replica")} moving.` : "",
-    noted.length > 0 ? `See the health of ${noted.join(", ")}.` : "",
+    noted.length > 0 ? `See the health of ${noted.map((node) => node.name).join(", ")}: ${troubles(noted[0])[0]}.` : "",
+    status.unsettled && down + leaderless + moving + noted.length === 0 ? sentence(status.unsettled) : "",
     status.tablets_held ? "Tablets are held off until `grouplog tablets release`." : "",
     backups(status.backups),
     status.not_upgraded ? `The upgrade is not complete: it waits for ${status.not_upgraded.join(", ")}.` : "",
@@ -60,7 +61,8 @@ function show(status) {
     Node: (node) => span("name", node.name),
     Health: health,
     Address: (node) => element("a", { href: `https://${node.operator_address ?? node.address}/console/${location.hash}` }, node.address),
-    Role: (node) => [node.relay ? "relay" : "storage", node.state, node.zone].filter((word) => word && word !== "active").join(", "),
+    "Site and zone": (node) => node.zone ?? "",
+    Role: (node) => [node.relay ? "relay" : "storage", node.state].filter((word) => word && word !== "active").join(", "),
     "#Replicas": (node) => count(node.replicas),
     "#Leads": (node) => count(node.leaders),
     "#Lag": (node) => count(node.lag),

@@ -1,5 +1,6 @@
 // Loading a section of the page, so that nothing stale passes for current.
 
+import { keepingFocus } from "./dom.js";
 import { age } from "./format.js";
 
 // Older than this, what a section shows is marked with its age.
@@ -32,7 +33,7 @@ export function loader(section, load, show) {
     try {
       const answer = await load();
       if (turn !== latest) return true;
-      show(answer);
+      keepingFocus(section, () => show(answer));
       askedAt = start;
     } catch (cause) {
       failure = cause.message;
@@ -49,12 +50,22 @@ export function loader(section, load, show) {
   return refresh;
 }
 
-// repeat refreshes while the page is in view. The pause is a function of how long the last refresh took, unless that failed.
+const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+// persist refreshes a section that is not repeated, until that works or a newer request has taken its place.
+export async function persist(refresh, wanted) {
+  while (wanted() && !(await refresh())) await sleep(retryMs);
+}
+
+// repeat refreshes while the page is in view. The pause is a function of how long a refresh takes, unless the last one failed.
+// That is the shorter of the last two, since one may have waited for a node that was paused.
 export async function repeat(refresh, pauseMs) {
-  for (;;) {
+  for (let tookMs = 0; ;) {
     const start = performance.now();
     const worked = await refresh();
-    await new Promise((wake) => setTimeout(wake, worked ? pauseMs(performance.now() - start) : retryMs));
+    const beforeMs = tookMs;
+    tookMs = worked ? performance.now() - start : 0;
+    await sleep(worked ? pauseMs(Math.min(tookMs, beforeMs)) : retryMs);
     if (document.hidden) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
   }
 }

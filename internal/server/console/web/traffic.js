@@ -14,6 +14,7 @@ const plots = {
   syncs: { title: "Reconnects a second", format: rounded, least: 2, missing: 0 },
   waits: { title: "Wait on the server", format: seconds, least: 0.002 },
   refusals: { title: "Refusals a second", format: rounded, least: 2, missing: 0 },
+  live: { title: "Live tablets", format: rounded, least: 2 },
   bytes: { title: "Bytes served and prepared", format: byteRate, least: 1000, missing: 0 },
 };
 
@@ -22,11 +23,12 @@ let previous = {};
 
 // measure compares each node with itself, so that one which restarts or falls silent makes no jump.
 function measure(before, after) {
-  const point = { syncs: { done: 0, cut: 0, refused: 0 }, refusals: {}, bytes: { served: 0, prepared: 0 } };
+  const point = { syncs: { done: 0, cut: 0, refused: 0 }, refusals: {}, live: { connected: 0 }, bytes: { served: 0, prepared: 0 } };
   const buckets = new Map();
   let waited = 0;
   for (const [name, now] of Object.entries(after)) {
     const then = before[name];
+    point.live.connected += now.live ?? 0;
     if (then?.started !== now.started) continue;
     const add = (series, key, a, b = 0) => (series[key] = (series[key] ?? 0) + (a - b) / (now.seconds - then.seconds));
     for (const [result, n] of Object.entries(now.syncs)) {
