@@ -19,10 +19,16 @@ type Stray struct {
 	Rows uint64 // a hash of the copy's rows with its type and id
 }
 
+// sighting is a stray without its rows.
+type sighting struct {
+	RecordName
+	at string
+}
+
 // findStrays reports whether the next request has any records to ask about.
 func (r *run) findStrays(ahead bool) (bool, error) {
 	strays, err := r.device.store.Strays(ahead)
-	strays = slices.DeleteFunc(strays, func(s Stray) bool { return r.surrender || r.located[s.RecordName] == s.Rows })
+	strays = slices.DeleteFunc(strays, func(s Stray) bool { return r.surrender || r.located[sighting{s.RecordName, s.At}] == s.Rows })
 	r.strays = strays[:min(len(strays), wire.MaxLocated)]
 	return len(strays) > 0, err
 }
@@ -49,7 +55,7 @@ func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 			r.moved[s] = answer.MovedTo[i]
 			r.fetchAgain(s.Type)
 		}
-		r.located[s.RecordName], r.progressed = s.Rows, true
+		r.located[sighting{s.RecordName, s.At}], r.progressed = s.Rows, true
 	}
 	r.strays = nil
 	return r.noteMoved()
@@ -71,13 +77,13 @@ func (r *run) noteMoved() error {
 	for s, target := range r.moved {
 		stale := func(n Need) bool { return n.Table.Region == s.At && n.Table.Type == s.Type && !r.settled(n.Table) }
 		if s.Held && s.At != s.Region && slices.ContainsFunc(r.wanted, stale) {
-			delete(r.located, s.RecordName) // the answer may be out of date by then
 			continue
 		}
 		if err := r.device.store.NoteMoved(s, target); err != nil {
 			return err
 		}
 		delete(r.moved, s)
+		delete(r.located, sighting{s.RecordName, target}) // the run's own uploads may have moved it since
 	}
 	return nil
 }

@@ -143,9 +143,9 @@ type run struct {
 	wholeValues map[record.Table]bool // requests name none of the device's own values in them
 	outages     map[record.Table]outage
 
-	strays  []Stray               // that the next request asks about; see strays.go
-	located map[RecordName]uint64 // their Rows when they were last asked about
-	moved   map[Stray]string      // the answers that the store is yet to be told
+	strays  []Stray             // that the next request asks about; see strays.go
+	located map[sighting]uint64 // their Rows when they were last asked about
+	moved   map[Stray]string    // the answers that the store is yet to be told
 
 	doubted map[ChainID]bool // chains whose last uploads the cluster may have lost; see forks.go
 	forked  bool             // it has met a fork, and not caught up since
@@ -169,7 +169,7 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
 	r.wholeValues, r.outages, r.declined = map[record.Table]bool{}, map[record.Table]outage{}, map[int64]bool{}
 	r.doubted, r.barred, r.sought = map[ChainID]bool{}, map[ChainID]bool{}, map[record.Sequence]sought{}
-	r.located, r.moved = map[RecordName]uint64{}, map[Stray]string{}
+	r.located, r.moved = map[sighting]uint64{}, map[Stray]string{}
 	err := r.loop(ctx)
 	d.report(func(s *Status) {
 		s.Phase, s.Until = Idle, time.Time{}
