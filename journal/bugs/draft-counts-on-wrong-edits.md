@@ -10,3 +10,7 @@
 | An overwrite made its record again at the place of a failed edit (182713) | It shared an upload with that edit, as if it were right either way. But the place that it saw is where it creates | It goes in the next upload, which depends on the first | `overwrite-behind-two-failed-places` |
 | A failed move aborted an edit of the record that had taken the id in its target (404725) | Whatever was queued for the target counted as made on the arrival | Not what has followed its own record there, unless the move had once applied | `failed-move-spares-record-that-took-the-id` |
 | An add met `removed` after a restore (411544) | A sealed put took over a failed edit's field, and then failed too. The add in its upload still claimed that the field existed | The upload's edits are fitted to each other again | `sealed-add-behind-put-that-takes-over` |
+| After a restore, a put lacked the field of a failed edit, or conflicted with it (407045, 425603) | The office had moved the record between the two, when the first was saved already. No receipt tells of that | If the copy has lost the failed edit's record, its id's edits in every region inherit from it. Fingerprints keep most strangers out, and the worst for one is a listed conflict or a repeated field | `put-in-new-region-behind-edit-that-restore-fails`, `put-in-new-region-behind-append-that-restore-fails` |
+| A frozen put conflicted with a list that it had seen (416617) | It expected what the failed append had found, without the items that others had added since | It expects its own value, less that append | `frozen-put-behind-list-that-a-rival-grew`, `frozen-put-behind-list-that-a-copy-grew` |
+| A frozen put conflicted with the tablet's own adds (420837) | They were drafted again first, so the chain of fingerprints to the put was broken | They are drafted again last | `frozen-put-behind-add-that-is-drafted-again` |
+| An append made a removed list again, with no conflict (601429) | It took the list for the work of a failed append, though its fingerprint showed more | It does so only if the fingerprints agree or are unknown | `frozen-append-saw-more-than-failed-one-made` |

@@ -25,6 +25,7 @@ type removal struct {
 type heir struct {
 	*editRow
 	seen    *base
+	exact   bool // it is about to be drafted again, as are all those behind it
 	open    bool // it is undecided, so that what it sends can still change
 	own     int  // the fields after so many are taken over
 	changed bool
@@ -44,14 +45,22 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 			v.freeze(e)
 		}
 	}
-	v.history(name).redraft(first.upload)
 	var heirs []*heir
 	var seen *base
-	for _, e := range v.historyWhere(name, "number > ?", first.number).trail(first.number, name.Region, cmp.Or(v.told[name], first.goesTo), v.sentTo(first.editRow)...).edits {
+	for _, e := range v.editsBehind(name, first.editRow) {
 		if seen == nil || seen.number != e.base {
 			seen = v.loadBase(e.base)
 		}
 		heirs = append(heirs, &heir{editRow: e, seen: seen, open: v.undecided(e), own: len(e.Fields)})
+	}
+	exact := true
+	for _, e := range slices.Backward(heirs) {
+		// A base that has a removed edit in its record would bring that edit's values back.
+		if e.seen == nil || slices.ContainsFunc(removed, e.sawFrozen) {
+			v.freeze(e.editRow)
+			exact = false
+		}
+		e.exact = exact && e.unsent()
 	}
 	for _, r := range slices.Backward(removed) {
 		if !r.parked || !r.accumulates() { // the other copy may yet send an add, on top of a put that had repeated it
@@ -60,10 +69,6 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	}
 	sealed := map[record.Sequence]bool{}
 	for _, e := range heirs {
-		// A base that has a removed edit in its record would bring that edit's values back.
-		if e.seen != nil && slices.ContainsFunc(removed, e.sawFrozen) {
-			v.freeze(e.editRow)
-		}
 		if e.changed {
 			v.reportKept(e)
 			v.rewrite(e.editRow)
@@ -75,6 +80,18 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 			v.keepShared(upload)
 		}
 	}
+	v.history(name).redraft(first.upload) // only now, since a frozen edit expects what the drafts before it were
+}
+
+// editsBehind returns the later edits of a record. Nobody tells the store where the record of a saved edit goes. So if the copy
+// has lost that record, those with its id in other regions count too, and only the fingerprints keep a stranger's apart.
+func (v *verdicts) editsBehind(name device.RecordName, e *editRow) []*editRow {
+	regions, left := v.regionsOf(name), v.sentTo(e)
+	if e.heldIn != 0 && v.overlayState.needed(name.Table, e.key) && len(v.copies(name)) == 0 {
+		regions = v.editedIn(name)
+		left = regions
+	}
+	return v.historyIn(name, regions, "number > ?", e.number).trail(e.number, name.Region, cmp.Or(v.told[name], e.goesTo), left...).edits
 }
 
 // undo takes one edit out of what the later ones expect.
@@ -85,7 +102,7 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 		if e.number < r.number {
 			continue
 		}
-		inherits := e.seen == nil || e.seen.includes(r.editRow) && !e.unsent() || e.sawFrozen(r)
+		inherits := e.seen == nil || e.seen.includes(r.editRow) && !e.exact || e.sawFrozen(r)
 		if inherits && deleted && e.createsByMerging() && !v.replaceUndeleted(e, r) {
 			return
 		}
@@ -149,11 +166,14 @@ func (e *heir) takeOver(r removal, undone, own outline) {
 		case r.parked && (!e.open || e.asked == nil || slices.Contains(e.Fields[:e.own], f)):
 			continue
 		case f == nil && asked != nil && was.mayHaveLeft(asked):
+			if r.accumulates() && (was.Before == nil || was.After == nil || *was.After != fingerprintOf(asked)) { // the put has seen others' parts too
+				was = changeFrom(r.without(asked)).to(new(fingerprintOf(asked)), true)
+			}
 			asked.Seen = cmp.Or(was.Before, new(fingerprintOf(asked)))
 			e.Fields, own[name] = append(e.Fields, asked), was
 		case f != nil && e.accumulates():
 			undone[name] = change{}.to(c.After, true)
-			if !expected && (!was.creates() || !f.Existed) {
+			if known := c.Before != nil && was.After != nil; !expected && (known || !was.creates() || !f.Existed) {
 				continue
 			}
 			f.Existed = f.Existed && !was.creates()
@@ -229,7 +249,7 @@ func (t *tx) leftToEarlier(put *editRow) *pb.Edit {
 	const before = "SELECT max(number) AS number FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND number < ?4 AND settled = "
 	const previous = "number = (SELECT max(number) FROM (" + before + "0 UNION ALL " + before + "1))"
 	names, kept := outline{}, &pb.Edit{Op: pb.Edit_PATCH}
-	for _, region := range t.regionsOf(put.name()) {
+	for _, region := range t.editedIn(put.name()) {
 		for e := put; e == put || e.asked == nil || e.asked.Op == pb.Edit_PUT; { // a settled put has kept what lies before it
 			earlier := t.edits(previous, in(put.name(), region), e.number)
 			if len(earlier) == 0 || earlier[0].Op == pb.Edit_PUT && earlier[0].decides {

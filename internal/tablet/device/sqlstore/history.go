@@ -28,7 +28,11 @@ func (t *tx) history(name device.RecordName) *history {
 }
 
 func (t *tx) historyWhere(name device.RecordName, condition string, args ...any) *history {
-	h := &history{tx: t, name: name, regions: t.regionsOf(name)}
+	return t.historyIn(name, t.regionsOf(name), condition, args...)
+}
+
+func (t *tx) historyIn(name device.RecordName, regions []string, condition string, args ...any) *history {
+	h := &history{tx: t, name: name, regions: regions}
 	for _, region := range h.regions {
 		h.rows = append(h.rows, t.edits(ofRecord+" AND "+condition, append([]any{in(name, region)}, args...)...)...)
 	}
@@ -54,6 +58,19 @@ func (t *tx) regionsOf(name device.RecordName) []string {
 	}
 	if add(travelled) { // an edit may have been shown in any region, and be part of a base there
 		add("SELECT DISTINCT region FROM edits INDEXED BY edits_drafted WHERE type = ? AND id = ? AND base IS NOT NULL")
+	}
+	return regions
+}
+
+// editedIn is regionsOf with every other region in which the store has an edit of the type and id.
+func (t *tx) editedIn(name device.RecordName) []string {
+	const query = `WITH RECURSIVE regions(name) AS (SELECT '' UNION ALL SELECT (SELECT min(region) FROM edits WHERE region > name) FROM regions WHERE name IS NOT NULL)
+		SELECT name FROM regions WHERE EXISTS (SELECT 1 FROM edits INDEXED BY edits_by_id WHERE region = name AND type = ? AND id = ?)`
+	regions := t.regionsOf(name)
+	for r := range t.rows(query, name.Type, name.ID) {
+		if !slices.Contains(regions, r.ColumnText(0)) {
+			regions = append(regions, r.ColumnText(0))
+		}
 	}
 	return regions
 }

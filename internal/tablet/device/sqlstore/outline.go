@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -95,6 +96,27 @@ func (e *editRow) sum(f *pb.Field, held record.Field) record.Field {
 	r := editing{whole: record.Record{Key: record.MakeKey("", e.Id), Body: record.MakeBody([]*pb.Field{{Name: f.Name, Kind: held.Kind, Value: held.Value}})}}
 	r.apply(&pb.Edit{Op: e.Op, Fields: []*pb.Field{{Name: f.Name, Kind: f.Kind, Value: f.Value}}})
 	return r.fields().Get(f.Name)
+}
+
+// without is the reverse of sum. It returns a value that lacks the edit's part as it is.
+func (e *editRow) without(total *pb.Field) record.Field {
+	held, part := record.Field{Kind: total.Kind, Value: total.Value}, bytes.TrimSpace(fieldOf(e.Edit.Edit, total.Name).GetValue())
+	if e.Op == pb.Edit_ADD {
+		negated, wasNegative := bytes.CutPrefix(part, []byte("-"))
+		if !wasNegative {
+			negated = append([]byte("-"), part...)
+		}
+		return e.sum(&pb.Field{Name: total.Name, Value: negated}, held)
+	}
+	var items []json.RawMessage
+	_ = json.Unmarshal(held.Value, &items) // another value has none
+	for i, item := range slices.Backward(items) {
+		if record.SameValue(record.Field{Value: item}, record.Field{Value: part}) {
+			held.Value, _ = json.Marshal(slices.Delete(items, i, i+1)) // they were valid
+			break
+		}
+	}
+	return held
 }
 
 // grow is sum for the value that a change starts from. It returns a change from the result, which is empty if that cannot be known.

@@ -39,10 +39,12 @@ type blocked struct {
 	device.RecordName
 	origin string // the region that the call was made for, if it has followed its record since
 	after  int64
-	sent   bool // also those in uploads, which have waited for this outcome since a restore
-	stayed bool // others are not known to have moved the record, so a move into its region brings another
-	made   bool // only those that were made for its region: the record never came, so one that leads there is another
-	only   bool // only those that would take the record away from another region
+	edit   int64 // the one that decides. Those whose authors saw it depend on it, wherever they are
+	base   int64 // of that edit
+	sent   bool  // also those in uploads, which have waited for this outcome since a restore
+	stayed bool  // others are not known to have moved the record, so a move into its region brings another
+	made   bool  // only those that were made for its region: the record never came, so one that leads there is another
+	only   bool  // only those that would take the record away from another region
 }
 
 func (t *tx) newVerdicts() *verdicts {
@@ -374,8 +376,8 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		return
 	}
 	reoffered := v.answered.Upload != nil && v.answered.Upload.Reoffered
-	again := e.origin != "" || reoffered
-	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, sent: e.saved || again && !parked, only: parked}
+	again := e.origin != "" || reoffered || v.number("SELECT 1 FROM vacated WHERE number = ? AND upload != ?", e.number, e.upload) == 1
+	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, edit: e.number, base: e.base, sent: e.saved || again && !parked, only: parked}
 	b.stayed = e.origin == "" && (e.goesTo == e.MovedTo || e.goesTo == e.Region && !v.liesBeneathMove(e))
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
@@ -405,8 +407,10 @@ func (t *tx) liesBeneathMove(e *editRow) bool {
 func (v *verdicts) rejectDependents() {
 	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + ` AND (NOT ?10 OR coalesce(origin, region) = ?1)
 		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
+	const saw = "(base = ?12 OR EXISTS (SELECT 1 FROM bases b, json_each(beneath) WHERE b.number = base AND value = ?11))"
 	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
 		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6 OR NOT ?9) AND ` + waiting +
+		` UNION SELECT call FROM edits INDEXED BY edits_drafted WHERE base IS NOT NULL AND region != ?1 AND NOT ?6 AND ` + saw + ` AND ` + waiting +
 		// Before a restore, they may have followed the record elsewhere.
 		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
 	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
@@ -414,12 +418,12 @@ func (v *verdicts) rejectDependents() {
 	for v.err == nil {
 		for _, b := range v.blocked {
 			kind := b
-			kind.after = 0
+			kind.after, kind.edit = 0, 0
 			if after, found := searched[kind]; found && after <= b.after {
 				continue
 			}
 			searched[kind] = b.after
-			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed, b.made) {
+			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed, b.made, b.edit, b.base) {
 				call := r.ColumnInt64(0)
 				if at, found := slices.BinarySearch(calls, call); !found {
 					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName
