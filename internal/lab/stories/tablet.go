@@ -23,6 +23,7 @@ type tablet struct {
 	watched  bool        // Watch has been listening since the last reading, with the same needs
 	unlisted set         // retries that have needed no sending, so that the app has not learned their numbers
 	lastIn   [ids]region // where each id was last shown
+	words    []string    // in the records of the last reading
 }
 
 func (p *player) open(t *tablet) (err error) {
@@ -35,6 +36,7 @@ func (p *player) open(t *tablet) (err error) {
 	})
 	if err == nil {
 		t.changes, t.watched = t.Watch(context.Background()), false
+		err = t.IndexText(recordType, searchedFields...)
 	}
 	return err
 }
@@ -127,10 +129,12 @@ func (p *player) announced(t *tablet) (named set) {
 func (p *player) readRecords(t *tablet) error {
 	records, states, announced := t.records, t.states, p.announced(t)
 	t.records, t.states = table{}, [ids][regions]client.State{}
+	var shown []client.Record
 	for record, err := range t.Select(context.Background(), "true") {
 		if err != nil {
 			return err
 		}
+		shown = append(shown, record)
 		i, r := idOf(record.ID), p.regionOf(record.Region)
 		if i < 0 {
 			continue
@@ -161,7 +165,7 @@ func (p *player) readRecords(t *tablet) error {
 		}
 	}
 	t.watched = true
-	return nil
+	return t.search(shown)
 }
 
 // shownIn returns the region in which an id is shown. Of two it prefers the one that has been edited, as a user would.
