@@ -16,9 +16,15 @@ import (
 func (c *Client) Attach(ref Ref, field, name string, content io.Reader) (File, error) {
 	var patch sqlstore.Late
 	var author string
+	var requested bool
 	target := device.RecordName{Table: record.Table{Region: ref.Region, Type: ref.Type}, ID: ref.ID}
 	err := c.asAuthor(func(user string) error {
 		return c.use(func(o *opening) (err error) {
+			requested, err = o.store.Requested(ref.Type)
+			if requested || err != nil {
+				author = user
+				return err
+			}
 			patch, err = o.store.BeginLate(user, target, field)
 			if err == nil {
 				author, err = o.store.LateAuthor(patch)
@@ -28,6 +34,9 @@ func (c *Client) Attach(ref Ref, field, name string, content io.Reader) (File, e
 	})
 	if err != nil {
 		return File{}, fmt.Errorf("%s: %w", ref, err)
+	}
+	if requested {
+		return c.attachByRequest(author, ref, field, name, content)
 	}
 	file, err := c.copyFile(name, content, author)
 	if err == nil {

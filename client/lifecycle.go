@@ -46,7 +46,7 @@ func (o *opening) close(cause error) error {
 }
 
 func (c *Client) openStore() error {
-	store, err := sqlstore.Options{Changed: c.watchers.changed, Key: c.config.Key}.Open(c.path)
+	store, err := sqlstore.Options{Changed: c.watchers.changed, Key: c.config.Key, AppVersion: c.config.AppVersion}.Open(c.path)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -111,6 +112,7 @@ func (f *Fields) Scan(column any) error {
 	for field := range record.Body(bytes.Clone(body)).Fields() {
 		(*f)[string(field.Name)] = valueOf(field.Kind, field.Value)
 	}
+	delete(*f, request.MarksField)
 	return nil
 }
 

@@ -121,8 +121,10 @@ func (c *Client) syncRecords(ctx context.Context, o *opening, current func(recor
 			return err
 		}
 		// An author may have been named too late for the run to send their edits. Any that is named after that is of newer ones.
-		if late, err := c.checkUserSince(o, answers); !late || again {
-			return err
+		late, err := c.checkUserSince(o, answers)
+		awaits, awaitsErr := o.store.AwaitsRecords()
+		if !late && !awaits || again {
+			return cmp.Or(err, awaitsErr)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 )
 
 // Table is one region and type.
@@ -35,6 +36,9 @@ func (c *Client) Watch(ctx context.Context) <-chan []Table {
 }
 
 func (w *watchers) changed(table record.Table) {
+	if table.Type == request.VerdictType {
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, changes := range w.channels {

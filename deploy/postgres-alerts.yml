@@ -21,6 +21,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} rows cannot be published. The table grouplog.bad_row lists them"}
+      - alert: GrouplogPostgresRequestWaits
+        expr: grouplog_postgres_request_wait_seconds > 300 and grouplog_postgres_active == 1
+        labels: {severity: warning}
+        annotations: {summary: "A tablet's request has waited for {{ $value | humanizeDuration }}. The table grouplog.waiting says why"}
       - alert: GrouplogPostgresSlotHoldsWAL
         expr: grouplog_postgres_slot_bytes > 10 * 2^30 and grouplog_postgres_active == 1
         for: 15m

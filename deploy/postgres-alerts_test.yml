@@ -31,10 +31,12 @@ tests:
       - {series: 'grouplog_postgres_lag_seconds{job="grouplog-postgres", instance="a"}', values: '0+60x30'}
       - {series: 'grouplog_postgres_bad_rows{job="grouplog-postgres", instance="a"}', values: '2x30'}
       - {series: 'grouplog_postgres_slot_bytes{job="grouplog-postgres", instance="a"}', values: '20000000000x30'}
+      - {series: 'grouplog_postgres_request_wait_seconds{job="grouplog-postgres", instance="a"}', values: '0+60x30'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="GrouplogPostgresLagging"}', value: 1}
           - {labels: '{alertname="GrouplogPostgresBadRows"}', value: 1}
+          - {labels: '{alertname="GrouplogPostgresRequestWaits"}', value: 1}
           - {labels: '{alertname="GrouplogPostgresSlotHoldsWAL"}', value: 1}

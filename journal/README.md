@@ -107,7 +107,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Exports that a spreadsheet has saved](resaved-exports.md) | How is a clerk's edit told from a spreadsheet's rewrite? |
 | [Renamed users](renamed-users.md) | How do revocations and unsent edits follow a user whose name changes? |
 | [Rows from PostgreSQL](postgres-rows.md) | What is the replication stream for, how is an old connector shut out, and how is a restore noticed? |
-| [Requests to PostgreSQL](postgres-requests.md) | How does a tablet know that a row includes its request? |
+| [Requests to PostgreSQL](postgres-requests.md) | How does an edit become a request, and how does a tablet know that a row includes it? |
 | [Access after a restore](access-after-a-restore.md) | How are revocations ordered without a clock? |
 
 ## Checking and measuring

@@ -1,7 +1,6 @@
 # Requests to PostgreSQL
 
-[Published rows](postgres-rows.md) are read-only, so a technician's edit travels as a request, which the customer's SQL function applies. The connector's half is built and tested with plain puts.
-The library's half is not, so no configuration file can turn requests on: `mapping.Mapping.Requests` has no TOML name.
+[Published rows](postgres-rows.md) are read-only, so a technician's edit travels as a request, which the customer's SQL function applies. The app must see its effect at once, and once only.
 
 ## The records
 
@@ -9,12 +8,26 @@ The library's half is not, so no configuration file can turn requests on: `mappi
 
 | Record | Table | Id, place | Fields |
 |---|---|---|---|
-| Request | `HOME/_request`, which tablets write and do not read | Random; the stream and the number | `format`, `author`, `stream`, `number`, `made`, `app_version`, `after`, `edits`, `key` |
-| Verdict | `HOME/_verdict` | A hash of the sender and that id; the sender | `sealed`: empty, or PostgreSQL's SQLSTATE and message |
-| A published row | | | Also `_requests`: by sender, the highest number that has been applied to it |
+| Request | `_requests-NN/_request`, which tablets write and do not read | Random; the sender and the number | `format`, `author`, `stream`, `number`, `made`, `app_version`, `after`, `edits`, `key` |
+| Verdict | `_requests-NN/_verdict` | A hash of the sender and that id; the sender | `sealed`: empty, or PostgreSQL's SQLSTATE and message |
+| A published row | | | Also its *marks*: by sender, the highest number that has been applied to it |
 
-A *stream* is one author's requests from one tablet to one region. Its *sender* is a hash of those three, so nobody can mark rows in another's name. The home region does not depend on any assignment, so neither a reassignment nor the end of a loan refuses a request.
-The function is `(id text, author text, made timestamptz, app_version text, edits jsonb)`, and refuses by raising an error. The connector reads only each edit's `type` and `id`.
+A *stream* is one store's requests, under a random name. Its *sender* is a hash of that name, so a reader of marks cannot write in the stream.
+
+## What the app has to do
+
+| Option | New interface | Against |
+|---|---|---|
+| `Request(edits...)` beside `Apply`, with a home region | In five languages: a method, a second `Resolve` and `Attach`, and two settings. Flags for every edit command | An app that calls the wrong one learns of it as a problem, days later |
+| `Apply`, with the published types in the app's settings | Three settings | To publish another table takes a release of the app |
+| **`Apply`, with the types from the server** | `AppVersion` | Chosen. An edit that is made before the tablet has heard is refused by the rule, and `Resolve` then makes it a request |
+
+The connector lists the types on its rule of requests. `Hello` carries them with the addresses, so only when they change. A 0.4.0 library would store the new sum and drop the types, and never be told after its upgrade, so it gets the old sum.
+
+**Wrong guess:** that requests belong in the technician's home district. The scope `north/*` would then read every neighbour's request, with its key. A change of district would need a setting, and a hand-over between two feeds.
+Now the sender's hash chooses one of 64 regions, for good. The one scope `*/_request` also reads verdicts.
+
+An edit of a record that the tablet lacks is accepted. Otherwise a live sync that takes an order away, while its form is open, would refuse the technician's work.
 
 ## Who wrote it
 
@@ -24,25 +37,39 @@ Only the feed names a record's author, and the feed is trimmed after days, or re
 |---|---|
 | A consumer that holds the log | At most 30 days, and not past a shard's size limit or a restore |
 | The connector copies each request, with its author, to a second table | Two more writes for each, and a request that it has not yet read still has no author |
-| **The request names its author, and a rule holds that to the token** | Chosen. A request's record is whole, so a lost cursor costs only a listing. The same rule forbids changing or deleting one |
+| The tablet names the author, and a rule checks that | Under `--user-claim` only the server knows the name, and it would come in the reply to the upload that needs it. An edit may also get its author after it is queued |
+| **The leader fills in the author, and the rule refuses any other** | Chosen. A request's record is whole, so a lost cursor costs only a listing |
 
 ## Exactly once, in order
 
-A request's effect, its row in `grouplog.request`, its marks and the feed's cursor commit together. That row is never deleted, so a replay at any time gets the first verdict. The table is also the history of who asked what.
-A region's feed is in order, and a listing sorts by stream and number. Between tablets, a listing loses the order of arrival.
+To the queue a request is one put, of a new record. Puts of different records may overtake each other, so the store tells the engine that a request also touches a record for its author, and those that it edits.
+The leader knows nothing of these, and would let the rest of a pipelined upload pass a call that is out of turn. So each 16 kB of requests waits for the last one's receipt.
+
+A request's effect, its row in `grouplog.request`, its marks and the feed's cursor commit together. That row is never deleted, so a replay at any time gets the first verdict.
+A region's feed is in order, and a listing sorts by sender and number. Between tablets, a listing loses the order of arrival.
 
 Fifty requests share a transaction, each in a subtransaction, which stays below the 64 that slow every snapshot. Deferred constraints are checked after each, or they would fail all fifty.
-Deadlocks, lock timeouts, lack of resources and a missing function are tried again. Every other error is a refusal, a bug in the function too: to wait would let one request stop a fleet, and the tablet keeps what was refused.
-An error's detail is dropped, since "Failing row contains" shows the phone number.
+Every lasting error is a refusal, a bug in the function too: the tablet keeps what was refused. An error's detail is dropped, since "Failing row contains" shows the phone number.
+A request names the open ones that created its records or had conditions, and is aborted unless they have applied.
+
+| A request meets a lock, or is slow | |
+|---|---|
+| Wait for it, as at first | One dispatcher's open transaction stops the fleet |
+| Skip its sender, and let the cursor lag | Memory and the replay after a crash grow with the wait |
+| **Set it aside in `grouplog.waiting`, with its sender's later ones** | Chosen. The cursor moves on in the same commit. Others lose 5 ms to a lock, and 4 s to a slow request. A second connection retries |
+
+A restored PostgreSQL could apply a request that it had refused, and then also the retry that its author had made: 18 hours for 9. So `resync` reads the lost verdicts from the cluster, and keeps the refusals.
+The reverse cannot be helped, so a tablet keeps its keys as long as saved edits, and reports a verdict that changes.
 
 ## Who reads a verdict
 
-A table for each author would be 100,000 tables, and an identity provider's roles cannot name the user in a scope. So verdicts share a table, and each is sealed with a key that came in its request.
+A table for each author would be 100,000 tables, and an identity provider's roles cannot name the user in a scope. So verdicts share tables, and each is sealed with a key that came in its request.
 Neighbours can tell that a sender has a verdict, and by its length that it is a refusal. The nonce follows from the content, so that `check` and `resync` can treat verdicts as ordinary rows.
+A tablet needs its place for as long as it keeps any request. To drop the need in between would cost a snapshot for each.
 
 ## Does this row include my request?
 
-The row and the verdict are in different tables, and either can reach the tablet first. The overlay must count the request once throughout.
+The row and the verdict are in different tables, and either can reach the tablet first.
 
 | Option | |
 |---|---|
@@ -50,30 +77,18 @@ The row and the verdict are in different tables, and either can reach the tablet
 | The row lists the requests' ids | Exact, but it grows with every request |
 | **The row has the highest number of each sender** | Chosen. It is read in the same snapshot as the values, needs no column of the customer's, and follows the row to any region |
 
-The race test checks on every download, through restores of both sides, that an order's hours are exactly those of the requests that its marks name.
-Verdicts are sent only after the rows before them have been acknowledged, and `resync` applies lost requests before it copies.
+A request is laid over each row of its type and id that lacks its mark. Numbers follow the clock, so that a store which is restored from a backup does not fall below its own marks.
 
-## Retention
+Marks expire with their requests, so a request cannot stay in the overlay. Verdicts are published after rows, so any sync that begins after the verdict brings rows that include it. That sync first notes the hashes of the rows that lack the request, and shows it on no others.
+To drop it at the start would flicker, and at the end would count twice for a moment. After 30 days without a verdict the same is done, and the request is put again.
 
-`Keep` after its verdict, a request's record is deleted, and its verdict and marks leave. It must exceed both 21 days and the age of the oldest backup of PostgreSQL that may be restored; 35 days would be a sound default.
-
-## What the library must do
-
-1. **`Request(edits...)`** queues one ordinary put with `Overwrite`, since a token that cannot read may state no condition. In the same transaction it stores the request in a table of its own. The queue gains no state.
-   Each edit is `{op, region, type, id, fields, seen}`, where `seen` has the values that the user saw. `app_version` and `made` are fixed then. `after` names the stream's open requests that created one of its records.
-2. **Streams.** A store starts a new one for each author and home region, and whenever it changes its writer, as a clone does. It sends to a new home only once the old stream's verdicts are in. It needs the place `Sender` of `_verdict` while it has open requests.
-3. **The overlay.** Show an open request on a record of its type and id, in whichever region, unless the record's `_requests[sender]` is at least its number. Hide that field from the app.
-4. **Closing.** On a refusal, drop the request, and make a problem with its edits and the message. On success, drop it when each of its records has shown the mark, or is absent after a sync of its table that began after the verdict came. Note a mark once seen, so that a created row which then leaves does not come back.
-5. **No verdict.** If a request was saved longer ago than the retention, put it again. It gets its first verdict and its marks back. Until then its row may include it without a mark, so do not show it.
-6. **A restored PostgreSQL** may give a request another verdict, after the tablet has dropped it. To report that, keep keys as long as saved edits.
-7. **The author** must be the token's `user`, which under `--user-claim` is not its subject. The tablet can learn that only from the server, so `Hello` needs a field for it.
-
-Needs from the office can be a published type, such as a table of assignments with a place for each user. The library would follow one record of it.
+**Found by the race test:** during `resync`, the stream published verdicts before the copy had deleted the records from before the restore. A live tablet then showed 1 of its 2 hours on such a record. Verdicts now wait for their own copy, which comes last.
 
 ## Open
 
-- The file needs `[requests]`, `check` a count of waiting requests, and the alerts their age.
-- A request that waits for a lock holds up those of other tablets. Skipping its stream would need a cursor that can lag.
-- One that runs for 30 s twice is refused. That has no test.
+- Two live copies of one store share a stream. While both have requests for one row, the later one's mark hides the other's until that has applied.
+- A restored cluster shows its backup's rows until `resync`, unless tablets are held off. Requests that have ended are missing from those.
+- A copy of the verdicts alone, as after `VACUUM FULL grouplog.request`, can publish one a moment before its row.
+- A row has a mark of 40 bytes for each tablet that has edited it in `keep_days`. A counter that the whole fleet adds to should be a table of entries.
 - The connector may read every table. So a request that names a file's hash, and a function that copies it to a row, give its author that file without the bytes having been shown.
 - A reference to a file counts only while the request's record, or the last region's, is known to the servers. A row that is first published long after its request has expired was not tried.

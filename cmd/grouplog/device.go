@@ -14,10 +14,11 @@ import (
 
 // commandTablet holds the flags that the subcommands of `grouplog device` share.
 type commandTablet struct {
-	conn     *connection
-	store    string
-	keyFile  string
-	patience time.Duration
+	conn       *connection
+	store      string
+	keyFile    string
+	appVersion string
+	patience   time.Duration
 }
 
 func deviceCommand() *cobra.Command {
@@ -31,6 +32,7 @@ func deviceCommand() *cobra.Command {
 	t := &commandTablet{conn: connectionFlags(cmd)}
 	cmd.PersistentFlags().StringVar(&t.store, "store", "tablet.db", "the tablet's SQLite `file`")
 	cmd.PersistentFlags().StringVar(&t.keyFile, "key-file", "", "encrypt the store with the 32 bytes in this `file`")
+	cmd.PersistentFlags().StringVar(&t.appVersion, "app-version", "", "the `version` that PostgreSQL gets with edits of its types")
 	cmd.AddCommand(t.syncCommand(), t.needCommand(), t.statusCommand())
 	cmd.AddCommand(t.readCommands()...)
 	cmd.AddCommand(t.editCommands()...)
@@ -89,6 +91,7 @@ func (t *commandTablet) open(config client.Config, cmd *cobra.Command, args []st
 			return err
 		}
 	}
+	config.AppVersion = t.appVersion
 	c, err := client.Open(t.store, config)
 	if err != nil {
 		return err

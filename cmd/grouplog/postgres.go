@@ -140,6 +140,8 @@ func showReport(cmd *cobra.Command, r *connector.Report) error {
 		return fmt.Errorf("the connector is behind by %s of WAL, so drift cannot be told from lag yet", pending)
 	case r.Behind:
 		return fmt.Errorf("no connector is streaming, and %s of WAL wait for one: start `grouplog postgres run`, or see its log", pending)
+	case r.Undecided > 0:
+		return fmt.Errorf("%d requests have no verdict yet: the table grouplog.waiting or the connector's log says why", r.Undecided)
 	case r.BadRows > 0:
 		return errors.New("some rows cannot be published: the table grouplog.bad_row lists them")
 	}

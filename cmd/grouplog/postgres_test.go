@@ -34,7 +34,7 @@ $ grouplog postgres check utility.toml --profile connector.json --wait 1ms; echo
 $ grouplog postgres run utility.toml --profile connector.json --metrics ` + metrics + ` > connector.log 2>&1 &
 $ grouplog postgres check utility.toml --wait 2m; echo $?
 bad row  order  18  the region is empty
-Records: 2. Lagging: 0. Drifted: 0. Bad rows: 1.
+Records: 5. Lagging: 0. Drifted: 0. Bad rows: 1.
 grouplog: some rows cannot be published...
 1
 $ curl -s http://` + metrics + `/metrics | grep -E '^grouplog_postgres_(active|bad_rows|lag_seconds|slot_bytes|failures_total) '
@@ -47,10 +47,12 @@ $ psql -qc "DROP PUBLICATION grouplog"; wait $!; echo $?; tail -n 1 connector.lo
 1
 grouplog: ...grouplog postgres resync...
 $ grouplog postgres resync utility.toml
-...Records published: 2.
+...Records published: 5.
 Rows that cannot be published: 1. ...
-$ printf '[requests]\nfunction = "f"\n' >> utility.toml; grouplog postgres init utility.toml
-grouplog: utility.toml: line ...: there is no setting requests
+$ echo 'keep = 7' >> utility.toml; grouplog postgres init utility.toml
+grouplog: utility.toml: line ...: there is no setting requests.keep
+$ sed 's/^keep/keep_days/' utility.toml > short.toml; grouplog postgres init short.toml
+grouplog: short.toml: keep_days must be from 31 to 3650
 `)
 }
 

@@ -170,6 +170,8 @@ func (p *play) stage(step object) any {
 			fmt.Fprintf(&rows, `{"id": "%d", "noise": %q}`+"\n", i, base64.StdEncoding.EncodeToString(p.random(integer("noise"))))
 		}
 		p.operator(rows.Bytes(), "import", "-", "--region", "north", "--type", step["type"].(string))
+	case "startPostgres":
+		p.startPostgres(step["sql"].(string), step["mapping"].(string))
 	case "killServer":
 		must(p.t, p.Kill(integer("server")))
 	case "startServer":

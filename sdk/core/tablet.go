@@ -31,6 +31,7 @@ type openRequest struct {
 	Token         string   `json:"token"`
 	Refreshes     bool     `json:"refreshes"`
 	User          string   `json:"user"`
+	AppVersion    string   `json:"appVersion"`
 	Key           *[]byte  `json:"key"`
 	PatienceMs    int64    `json:"patienceMs"`
 	RetainMs      int64    `json:"retainMs"`
@@ -95,7 +96,7 @@ func (r openRequest) config(ctx context.Context) (config client.Config, token st
 		}
 	}
 	token = cmp.Or(r.Token, token)
-	config.User = cmp.Or(r.User, client.UserOf(token))
+	config.User, config.AppVersion = cmp.Or(r.User, client.UserOf(token)), r.AppVersion
 	config.Patience, config.Retain, config.LiveSilence = duration(r.PatienceMs), duration(r.RetainMs), duration(r.LiveSilenceMs)
 	config.Files.CacheBytes, config.Files.MeteredBytes = r.CacheBytes, r.MeteredBytes
 	return config, token, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/format/request"
 )
 
 // Limits on what a token holds.
@@ -118,9 +119,9 @@ func (g *Grant) CheckExpiry() error {
 	return g.time.checkExpiry(g.Expires)
 }
 
-// CanRead reports whether the device may receive records of this region and type.
+// CanRead reports whether the device may receive records of this region and type. Verdicts are sealed, and go with the right to ask.
 func (g *Grant) CanRead(region, typ string) bool {
-	return region == fleetRegion && !g.Surrender || covers(g.read, region, typ)
+	return region == fleetRegion && !g.Surrender || covers(g.read, region, typ) || typ == request.VerdictType && g.CanWrite(region, request.Type)
 }
 
 // CanWrite reports whether the device may edit records of this region and type.

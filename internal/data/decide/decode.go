@@ -2,10 +2,12 @@ package decide
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/data/merge"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -103,7 +105,7 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 		whole := list.Whole(i)
 		u.rejections[i] = u.check(whole)
 		if u.rejections[i] == nil && replaces(e) {
-			u.prepared[i].body, e.Fields = u.arena.MakeBody(whole.Fields), nil
+			u.prepared[i].body, e.Fields = u.signed(e, u.arena.MakeBody(whole.Fields)), nil
 		}
 		if place := placeHint(e); place != nil {
 			u.prepared[i].hint = record.MakeKey(*place, e.Id)
@@ -114,6 +116,15 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 		}
 	}
 	return u
+}
+
+// signed gives a request to PostgreSQL its author, if it names none. Only the server knows which of a token's claims that is.
+func (u *Upload) signed(put *pb.Edit, body record.Body) record.Body {
+	if put.Type != request.Type || body.Get(request.AuthorField).Kind != pb.Field_ABSENT {
+		return body
+	}
+	author, _ := json.Marshal(cmp.Or(u.User, u.Device)) // a string always encodes
+	return body.Patched(record.MakeBody([]*pb.Field{{Name: request.AuthorField, Value: author}}))
 }
 
 func newUpload(s *pb.Submission, edits []*pb.Edit, calls []*pb.Call) *Upload {

@@ -33,6 +33,8 @@ type Rule struct {
 	Name    string `json:"name"`
 	Check   string `json:"check"`
 	Message string `json:"message"` // what the writer of a refused edit is told
+	// Requested is set on the connector's rule of requests: the types whose edits tablets are to send as such.
+	Requested []string `json:"requested,omitempty"`
 }
 
 // Set is one type's rules, compiled. It may be used concurrently.

@@ -29,7 +29,7 @@ func recordOf(t testing.TB, object string) record.Record {
 func compileAll(t testing.TB, checks ...string) *Set {
 	var list []Rule
 	for _, check := range checks {
-		list = append(list, Rule{"order", "r", check, "no"})
+		list = append(list, Rule{Type: "order", Name: "r", Check: check, Message: "no"})
 	}
 	set, err := Compile(list...)
 	if err != nil {
@@ -88,13 +88,13 @@ func TestRulesSeeTheChangeAndItsWriter(t *testing.T) {
 
 func TestABadRuleIsRefusedWithItsCause(t *testing.T) {
 	for want, rule := range map[string]Rule{
-		"Syntax error":            {"order", "r", "new.a ==", "m"},
-		"undeclared reference to": {"order", "r", "status == 1", "m"},
-		"true or false":           {"order", "r", "1 + 1", "m"},
-		"invalid matches":         {"order", "r", `new.a.matches("(")`, "m"},
-		"its message":             {"order", "r", "true", " "},
-		"up to 2048":              {"order", "r", strings.Repeat("true && ", 300) + "true", "m"},
-		"the type is empty":       {"", "r", "true", "m"},
+		"Syntax error":            {"order", "r", "new.a ==", "m", nil},
+		"undeclared reference to": {"order", "r", "status == 1", "m", nil},
+		"true or false":           {"order", "r", "1 + 1", "m", nil},
+		"invalid matches":         {"order", "r", `new.a.matches("(")`, "m", nil},
+		"its message":             {"order", "r", "true", " ", nil},
+		"up to 2048":              {"order", "r", strings.Repeat("true && ", 300) + "true", "m", nil},
+		"the type is empty":       {"", "r", "true", "m", nil},
 	} {
 		if _, err := Compile(rule); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q in it", err, want)

@@ -5,14 +5,20 @@
 package request
 
 import (
+	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 const (
@@ -20,18 +26,26 @@ const (
 	Type        = "_request"
 	VerdictType = "_verdict"
 	// MarksField is the field of a published record that says which requests it includes: by Sender, the highest Number applied to it.
-	MarksField = "_requests"
+	MarksField = "_grouplog_requests"
+	// AuthorField is the name of Request.Author.
+	AuthorField = "author"
+	// RegionPrefix starts the name of each region that has requests and verdicts.
+	RegionPrefix = "_requests-"
+	// Patience is how long a tablet takes the lack of a verdict to mean that there has been none. Verdicts are kept for longer.
+	Patience = 30 * 24 * time.Hour
 	// Format is the version of a request's fields.
 	Format = 1
 	// KeySize is the size of a request's key.
 	KeySize = 16
+	// MaxSize leaves a request's record room for its author, and for the margin that the leader keeps from a writer who cannot read.
+	MaxSize = 3 << 20
 )
 
 // Request is the fields of a request's record. The record's id is random, so that nobody else can take it first.
 type Request struct {
 	Format int    `json:"format"`
-	Author string `json:"author"` // a rule holds it to the token's user
-	// Stream is a random name for a run of one author's requests from one tablet to one region, which Number counts from 1.
+	Author string `json:"author,omitempty"` // the leader fills in the token's user, and a rule refuses any other
+	// Stream is a tablet's secret name for a run of its requests, in which Number rises.
 	Stream     string          `json:"stream"`
 	Number     int64           `json:"number"`
 	Made       time.Time       `json:"made"`            // by the tablet's clock
@@ -42,12 +56,65 @@ type Request struct {
 }
 
 // Place is the place of the request's record. A table so lists each stream's requests in order.
-func (r *Request) Place() string { return fmt.Sprintf("%s/%019d", r.Stream, r.Number) }
+func (r Request) Place() string { return fmt.Sprintf("%s/%019d", Sender(r.Stream), r.Number) }
 
-// Sender names a stream to other readers, without naming its author. It is the place of the stream's verdicts.
-func Sender(region, author, stream string) string {
-	sum := sha256.Sum256(record.AppendBytes(record.AppendBytes(record.AppendBytes(nil, region), author), stream))
+// Next starts the request after this one, or after the zero request a new stream.
+// Its number follows the clock, so that a store which is restored from a backup does not use a number again.
+func (r Request) Next(now time.Time, appVersion string) Request {
+	key := make([]byte, KeySize)
+	_, _ = rand.Read(key) // documented never to fail
+	return Request{
+		Format: Format, Stream: cmp.Or(r.Stream, rand.Text()), Number: max(r.Number+1, now.UnixMilli()),
+		Made: now.UTC().Truncate(time.Millisecond), AppVersion: appVersion, Key: key,
+	}
+}
+
+// Put returns the edit that makes the request's record, with these edits in it.
+func (r Request) Put(edits []Edit) (_ *pb.Edit, err error) {
+	r.Edits, err = json.Marshal(edits)
+	text, textErr := json.Marshal(r)
+	var fields map[string]json.RawMessage
+	if err := cmp.Or(err, textErr, json.Unmarshal(text, &fields), checkVersion(r.AppVersion)); err != nil {
+		return nil, wire.Refuse(record.CodeInvalid, "%v", err)
+	}
+	put := &pb.Edit{Op: pb.Edit_PUT, Type: Type, Id: rand.Text(), Place: new(r.Place())}
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		put.Fields = append(put.Fields, &pb.Field{Name: name, Value: fields[name]})
+	}
+	if rejection := record.Validate(put); rejection != nil {
+		return nil, wire.ErrorOf(rejection)
+	}
+	if len(text) > MaxSize {
+		return nil, wire.Refuse(wire.CodeTooLarge, "it has %d bytes as JSON, and may have %d", len(text), MaxSize)
+	}
+	return put, nil
+}
+
+// Of undoes Put.
+func Of(put *pb.Edit) (r Request) {
+	text, _ := json.Marshal(valuesOf(put.Fields))
+	_ = json.Unmarshal(text, &r) // Put has made it of JSON
+	return r
+}
+
+// Sender names a stream to other readers, who cannot then write in it. It is the place of the stream's verdicts.
+func Sender(stream string) string {
+	sum := sha256.Sum256([]byte(stream))
 	return hex.EncodeToString(sum[:12])
+}
+
+// Region is that of a sender's requests and verdicts. It depends on no assignment, and no district's scope covers it.
+// There are enough of them to spread over the shards, and few enough for verdicts to share uploads.
+func Region(sender string) string {
+	sum := sha256.Sum256([]byte(sender))
+	return fmt.Sprintf("%s%02d", RegionPrefix, sum[0]%64)
+}
+
+// Marks reads a published record's MarksField.
+func Marks(body record.Body) map[string]int64 {
+	marks := map[string]int64{}
+	_ = json.Unmarshal(body.Get(MarksField).Value, &marks) // most records have none
+	return marks
 }
 
 // VerdictID is the id of the verdict on a sender's request.
@@ -76,7 +143,11 @@ func Parse(fields []byte) (r Request, err error) {
 	return r, r.check()
 }
 
-func (r *Request) check() error {
+func checkVersion(version string) error {
+	return record.CheckName("app's version", cmp.Or(version, "none"))
+}
+
+func (r Request) check() error {
 	if r.Format != Format || r.Number < 1 || len(r.Key) != KeySize {
 		return fmt.Errorf("a request needs the format %d, a number from 1, and a key of %d bytes", Format, KeySize)
 	}
@@ -84,7 +155,7 @@ func (r *Request) check() error {
 	if json.Unmarshal(r.Edits, &edits) != nil || len(edits) == 0 {
 		return errors.New("a request needs a list of edits, each with the type and the id of a record")
 	}
-	err := errors.Join(record.CheckName("author", r.Author), record.CheckName("stream", r.Stream), record.CheckName("app's version", r.AppVersion))
+	err := errors.Join(record.CheckName("author", r.Author), record.CheckName("stream", r.Stream), checkVersion(r.AppVersion))
 	for i := 0; i < len(edits) && err == nil; i++ {
 		err = errors.Join(record.CheckName("type of an edit", edits[i].Type), record.CheckName("id of an edit", edits[i].ID))
 	}

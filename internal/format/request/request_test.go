@@ -10,7 +10,7 @@ const sound = `{"format":1,"author":"ana","stream":"s","number":7,"made":"2026-0
 "edits":[{"type":"order","id":"17"}],"key":"AAECAwQFBgcICQoLDA0ODw=="}`
 
 func TestAMalformedRequestCanStillBeAnswered(t *testing.T) {
-	if r, err := Parse([]byte(sound)); err != nil || r.Place() != "s/0000000000000000007" {
+	if r, err := Parse([]byte(sound)); err != nil || r.Place() != Sender("s")+"/0000000000000000007" {
 		t.Fatal(r, err)
 	}
 	for _, change := range [][2]string{{`"format":1`, `"format":2`}, {":7", ":0"}, {"2026-01", "soon"}, {`"id":"17"`, `"id":17`}, {`"order"`, `""`}, {`"2"`, "2"}} {

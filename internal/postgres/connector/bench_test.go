@@ -202,10 +202,10 @@ func BenchmarkCommitToTablet(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 }
 
-// A backlog of requests from 1,000 tablets in 50 regions, each of which adds to one order and files a timesheet. The time runs until rows and verdicts are published.
+// A backlog of requests from 1,000 tablets, each of which adds to one order and files a timesheet. The time runs until rows and verdicts are published.
 func BenchmarkRequests(b *testing.B) {
 	const tablets, each = 1000, 50
-	s := benchSite(b, false).withRequests(time.Hour).init()
+	s := benchSite(b, false).withRequests().init()
 	uploads := sender.New(b.Context(), sender.Options{Options: s.access("ana")})
 	for i := range tablets {
 		a := &technician{user: "ana", stream: fmt.Sprint(i), version: "2"}
@@ -219,7 +219,7 @@ func BenchmarkRequests(b *testing.B) {
 			}
 			edits = append(edits, edit)
 		}
-		must(b, uploads.Send(fmt.Sprint("district-", i%50), edits, nil))
+		must(b, uploads.Send(request.Region(a.sender()), edits, nil))
 	}
 	must(b, uploads.Close())
 	s.measure(b, s.spawn().Pid, tablets*each, func() {

@@ -30,6 +30,8 @@ type Report struct {
 	BadRows      int
 	FirstBadRows []BadRow
 	Notes        []string
+	// Undecided counts the requests that the cluster had at the start, and that did not get their verdicts in time.
+	Undecided int
 }
 
 // MaxListed bounds a report's lists.
@@ -65,6 +67,11 @@ func (c *Connector) Check(ctx context.Context, patience time.Duration) (*Report,
 		return nil, err
 	}
 	k := &checking{session: s, patience: patience}
+	if s.state.Mapping.Requests != nil {
+		if err := k.awaitRequests(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := k.catchUp(ctx); err != nil {
 		return nil, err
 	}
@@ -91,6 +98,30 @@ CREATE TEMPORARY TABLE suspect (id text COLLATE "C", region text COLLATE "C", PR
 		return nil
 	})
 	return &k.Report, err
+}
+
+// awaitRequests waits until the requests that the cluster has now are decided, or sets Undecided.
+func (k *checking) awaitRequests(ctx context.Context) error {
+	var cursor string
+	if err := k.conn.QueryRow(ctx, "SELECT cursor FROM grouplog.feed").Scan(&cursor); err != nil {
+		return err
+	}
+	if _, err := k.conn.Exec(ctx, "CREATE TEMPORARY TABLE asked AS SELECT verdict_id FROM grouplog.waiting"); err != nil {
+		return err
+	}
+	err := k.readRequests(ctx, cursor, false, func(p page) error {
+		_, err := k.conn.Exec(ctx, "INSERT INTO pg_temp.asked SELECT unnest($1::text[])", verdictIDs(p.submissions))
+		return err
+	})
+	const undecided = "SELECT count(DISTINCT verdict_id) FROM pg_temp.asked a WHERE NOT EXISTS (SELECT FROM grouplog.request r WHERE r.verdict_id = a.verdict_id)"
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(k.patience)
+	return k.poll(ctx, "", func() (bool, error) {
+		err := k.conn.QueryRow(ctx, undecided).Scan(&k.Undecided)
+		return k.Undecided == 0 || time.Now().After(deadline), err
+	})
 }
 
 // catchUp waits until the connector has published all that is committed now, or sets Behind.

@@ -22,11 +22,13 @@ type Connector struct {
 	cluster exchange.Options
 	log     *slog.Logger
 	metrics *metrics
+
+	longestRequest time.Duration
 }
 
 // New returns a connector. It does not use the network.
 func New(config *mapping.Config, cluster exchange.Options, log *slog.Logger) *Connector {
-	return &Connector{config: config, cluster: cluster, log: log, metrics: newMetrics()}
+	return &Connector{config: config, cluster: cluster, log: log, metrics: newMetrics(), longestRequest: longestRequest}
 }
 
 // stopError is a failure that only an operator can mend.

@@ -29,16 +29,20 @@ var decidingSettings = map[string]string{
 	"client_encoding":               "UTF8",
 	"default_transaction_isolation": "read committed",
 	"synchronous_commit":            "on",
-	"lock_timeout":                  "400ms", // it gives way before PostgreSQL looks for a deadlock, which might fail a dispatcher
-	"statement_timeout":             "30s",
+	"lock_timeout":                  "5ms", // see waiting.go
+	"statement_timeout":             "2s",
 }
+
+// longestRequest is how long the function may take for one request, before that is refused.
+const longestRequest = 30 * time.Second
 
 // decider has the customer's function apply requests.
 type decider struct {
 	*Connector
-	conn  *pgx.Conn
-	types []string
-	keep  time.Duration
+	conn     *pgx.Conn
+	types    []string
+	keep     time.Duration
+	retrying bool // it decides the requests that wait
 }
 
 // submission is a request as decide.sql takes it. One with a code is refused without being tried.
@@ -56,13 +60,14 @@ type submission struct {
 	Key        []byte   `json:"key,omitempty"`
 	Code       string   `json:"code,omitempty"`
 	Message    string   `json:"message,omitempty"`
+	Slow       bool     `json:"slow,omitempty"`
 }
 
 // readSubmission reads a request's record. author is from the feed, or empty if only the record tells.
 func readSubmission(region, id, author string, fields []byte) submission {
 	r, err := request.Parse(fields)
 	author = cmp.Or(author, r.Author)
-	s := submission{ID: id, Region: region, Author: asText(author), Sender: request.Sender(region, author, r.Stream), Edits: string(r.Edits)}
+	s := submission{ID: id, Region: region, Author: asText(author), Sender: request.Sender(r.Stream), Edits: string(r.Edits)}
 	s.VerdictID = request.VerdictID(s.Sender, id)
 	if len(r.Key) == request.KeySize {
 		s.Key = r.Key
@@ -97,10 +102,13 @@ WHERE oid = to_regprocedure($1) AND prokind = 'f' AND has_function_privilege(oid
 	return qualified, err
 }
 
-func (c *Connector) openDecider(ctx context.Context, m *mapping.Mapping) (*decider, error) {
+func (c *Connector) openDecider(ctx context.Context, m *mapping.Mapping, retrying bool) (*decider, error) {
 	config, err := c.databaseConfig(decidingSettings)
 	if err != nil {
 		return nil, err
+	}
+	if retrying {
+		config.RuntimeParams["statement_timeout"] = fmt.Sprint(c.longestRequest.Milliseconds())
 	}
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
@@ -115,8 +123,7 @@ func (c *Connector) openDecider(ctx context.Context, m *mapping.Mapping) (*decid
 		disconnect(conn)
 		return nil, err
 	}
-	types := slices.DeleteFunc(m.Types(), func(name string) bool { return name == request.VerdictType })
-	return &decider{Connector: c, conn: conn, types: types, keep: m.Requests.Keep}, nil
+	return &decider{Connector: c, conn: conn, types: m.Published(), keep: m.Requests.Keep(), retrying: retrying}, nil
 }
 
 // decide gives requests their verdicts, in order. It stores a cursor that is not empty along with the last.
@@ -133,30 +140,22 @@ func (d *decider) decide(ctx context.Context, submissions []submission, cursor s
 	return d.decideTogether(ctx, submissions, cursor)
 }
 
-// decideTogether falls back on one request at a time, which holds fewer locks, and shows which of them is slow.
+// decideTogether falls back on one request at a time, which shows which of them is slow.
 func (d *decider) decideTogether(ctx context.Context, submissions []submission, cursor string) error {
-	err := d.call(ctx, submissions, cursor)
-	if code := codeOf(err); !contended(code) && code != queryCanceled {
-		return err
-	}
-	for _, s := range submissions {
-		if err := d.decideAlone(ctx, s); err != nil {
-			return fmt.Errorf("request %q of %s: %w", s.ID, s.Author, err)
-		}
-	}
-	return d.call(ctx, nil, cursor)
-}
-
-func (d *decider) decideAlone(ctx context.Context, s submission) error {
-	for tries := 1; ; tries++ {
-		err := d.call(ctx, []submission{s}, "")
-		switch code := codeOf(err); {
-		case code == queryCanceled && s.Code == "" && ctx.Err() == nil:
-			s.Code, s.Message = code, "applying the request took too long"
-		case !contended(code) || !loops.Sleep(ctx, 20*time.Millisecond):
+	for {
+		_, err := d.call(ctx, submissions, cursor)
+		switch slow := codeOf(err) == queryCanceled && ctx.Err() == nil; {
+		case slow && len(submissions) > 1:
+			for i := range submissions {
+				if err := d.decideTogether(ctx, submissions[i:i+1], ""); err != nil {
+					return err
+				}
+			}
+			submissions = nil
+		case slow && len(submissions) == 1 && !submissions[0].Slow:
+			submissions[0].Slow = true
+		case !contended(codeOf(err)) || !loops.Sleep(ctx, 20*time.Millisecond): // a lock on the connector's own tables
 			return err
-		case tries == 10:
-			d.log.Warn("requests are waiting for a lock", "request", s.ID, "author", s.Author, "cause", err)
 		}
 	}
 }
@@ -172,12 +171,13 @@ func codeOf(err error) string {
 	return ""
 }
 
-func (d *decider) call(ctx context.Context, submissions []submission, cursor string) error {
+// call returns the number of new verdicts.
+func (d *decider) call(ctx context.Context, submissions []submission, cursor string) (int, error) {
 	type verdict struct {
 		ID            string
 		Code, Message *string
 	}
-	rows, _ := d.conn.Query(ctx, "SELECT * FROM pg_temp.decide($1, $2, $3, $4)", submissions, d.types, d.keep, cursor)
+	rows, _ := d.conn.Query(ctx, "SELECT * FROM pg_temp.decide($1, $2, $3, $4, $5)", submissions, d.types, d.keep, cursor, d.retrying)
 	verdicts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[verdict])
 	for _, v := range verdicts {
 		if v.Code == nil {
@@ -188,5 +188,5 @@ func (d *decider) call(ctx context.Context, submissions []submission, cursor str
 		s := submissions[slices.IndexFunc(submissions, func(s submission) bool { return s.VerdictID == v.ID })]
 		d.log.Info("a request has been refused", "request", s.ID, "author", s.Author, "code", *v.Code, "cause", *v.Message)
 	}
-	return err
+	return len(verdicts), err
 }

@@ -57,12 +57,12 @@ func (s *site) restoreDatabase() {
 	s.db.Start()
 }
 
-// dropSlot ends the slot's reader first, which may come back sooner.
+// dropSlot ends the slot's reader first, which may come back sooner. It then ends whoever has the slot, so each try takes a new connection.
 func (s *site) dropSlot() {
 	s.t.Helper()
-	conn := s.connect()
-	defer disconnect(conn)
 	s.eventually("the slot to go", func() bool {
+		conn := s.connect()
+		defer disconnect(conn)
 		_, err := conn.Exec(s.t.Context(), "SELECT pg_terminate_backend(active_pid, 1000), pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
 		return err == nil
 	})

@@ -216,6 +216,9 @@ func (f *follower) publishChanges(ctx context.Context, changes *stream.Changes) 
 	if err := f.markOutdated(ctx, whole); err != nil {
 		return err
 	}
+	if f.recopy[request.VerdictType] { // they are copied last, once no record is left over from before a restore
+		verdicts = nil
+	}
 	if err := f.publish(ctx, verdicts); err != nil {
 		return err
 	}

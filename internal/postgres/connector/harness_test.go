@@ -315,16 +315,26 @@ func (s *site) office() *office.Client {
 // tablet opens a new store whose token has these scopes.
 func (s *site) tablet(user string, read, write []string, needs ...client.Need) *client.Client {
 	s.t.Helper()
-	path := filepath.Join(s.t.TempDir(), "tablet.db")
+	return s.openTablet(s.tabletPath(), s.tabletConfig(user, read, write), needs...)
+}
+
+func (s *site) tabletPath() string { return filepath.Join(s.t.TempDir(), "tablet.db") }
+
+func (s *site) tabletConfig(user string, read, write []string) client.Config {
 	token := s.token(auth.Claims{Device: "tablet-of-" + user, User: user, Read: read, Write: write})
-	c, err := client.Open(path, client.Config{Servers: s.addresses, Dial: s.dial, TLS: s.cluster.TLS(), Token: client.FixedToken(token), Patience: patience})
+	return client.Config{Servers: s.addresses, Dial: s.dial, TLS: s.cluster.TLS(), Token: client.FixedToken(token), Patience: patience}
+}
+
+func (s *site) openTablet(path string, config client.Config, needs ...client.Need) *client.Client {
+	s.t.Helper()
+	c, err := client.Open(path, config)
 	must(s.t, err)
 	s.t.Cleanup(func() { _ = c.Close() }) // the test may have closed it
 	must(s.t, c.SetNeeds(needs...))
 	return c
 }
 
-// held syncs a tablet, and lists its records as "region/type/id place fields". It leaves out the connector's own field.
+// held syncs a tablet, and lists its records as "region/type/id place fields".
 func (s *site) held(c *client.Client) (lines []string) {
 	s.t.Helper()
 	must(s.t, c.SyncRecords(s.t.Context()))
@@ -334,7 +344,7 @@ func (s *site) held(c *client.Client) (lines []string) {
 		for _, name := range slices.Sorted(maps.Keys(r.Fields)) {
 			if raw, ok := r.Fields[name].([]byte); ok {
 				members = append(members, fmt.Sprintf("%q:<%x>", name, raw))
-			} else if name[0] != '_' {
+			} else {
 				members = append(members, fmt.Sprintf("%q:%s", name, r.Fields[name]))
 			}
 		}

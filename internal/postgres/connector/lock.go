@@ -10,7 +10,7 @@ import (
 // These are keys of advisory locks, which belong to one database. They spell "grouplo" and a digit.
 const (
 	publishingLock = 0x67726f75706c6f31
-	decidingLock   = 0x67726f75706c6f32
+	decidingLock   = 0x67726f75706c6f32 // and the next, for the requests that wait
 )
 
 // idleTimeout is how long PostgreSQL lets a silent connector keep the lock, as when it is paused or its machine has gone.

@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	registry                 *prometheus.Registry
 	active, badRows, heldWAL prometheus.Gauge
+	requestWait              prometheus.Gauge
 	failures                 prometheus.Counter
 	records, requests        *prometheus.CounterVec
 	// oldest is the time of the oldest commit that is known to be unpublished, in Unix microseconds, or 0.
@@ -31,6 +32,7 @@ func newMetrics() *metrics {
 	m.active = gauge("active", "1 while this connector publishes; 0 while it stands by or cannot work.")
 	m.badRows = gauge("bad_rows", "Rows that cannot be published.")
 	m.heldWAL = gauge("slot_bytes", "WAL that PostgreSQL keeps for the replication slot.")
+	m.requestWait = gauge("request_wait_seconds", "Age of the oldest request that waits, as for a lock.")
 	m.failures = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Times that the connector has had to start again."})
 	m.records = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "records_total", Help: "Edits that the cluster has acknowledged."}, []string{"op"})
 	m.requests = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests that have been decided."}, []string{"verdict"})

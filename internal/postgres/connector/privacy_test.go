@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
@@ -115,7 +114,7 @@ func TestAPlantedPhoneNumberIsInNoByteThatAContractorCanFetch(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+`
 INSERT INTO work_order (id, district, crew, contractor, hours, phone) SELECT n, 'north', 'x', n % 2 = 0, n, '`+phone+`' FROM generate_series(1, 3000) n;
 INSERT INTO step SELECT n, n, 'dig' FROM generate_series(1, 100) n`, utilityMapping)
-	s.withRequests(time.Hour).init().run()
+	s.withRequests().init().run()
 	s.sql("UPDATE work_order SET contractor = NOT contractor WHERE id <= 500")
 	ana := s.technician("ana", nil)
 	ana.ask(1, `{"status":"lost"}`) // PostgreSQL's error has the whole row in its detail

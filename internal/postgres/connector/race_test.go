@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -26,12 +27,16 @@ var (
 
 const raceOrders = 60
 
+var raceNeeds = []client.Need{{Region: "north", Type: "order"}, {Region: "crew-a", Type: "order"}}
+
 // race is dispatchers and technicians at work, and two connectors between them.
 type race struct {
 	*site
 	random     *rand.Rand
 	connectors [2]*process
 	working    sync.RWMutex // read-locked for each piece of work, so that all of it can be held off
+	apps       []*app
+	restored   atomic.Bool // the cluster has been, so tablets may have its backup's rows
 
 	mu    sync.Mutex
 	asked map[string][]int // by sender, the order of each request. Each adds an hour
@@ -45,7 +50,7 @@ func TestBothSidesRaceUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			orders := fmt.Sprintf("INSERT INTO work_order (id, district, crew) SELECT n, 'north', 'a' FROM generate_series(1, %d) n", raceOrders)
 			s := siteWith(t, localcluster.Options{Nodes: 3}, utilitySchema+applyFunction+orders, utilityMapping, "synchronous_commit=off")
-			r := &race{site: s.withRequests(time.Hour).init(), random: rand.New(rand.NewPCG(seed, 0)), asked: map[string][]int{}}
+			r := &race{site: s.withRequests().init(), random: rand.New(rand.NewPCG(seed, 0)), asked: map[string][]int{}}
 			r.play(seed)
 		})
 	}
@@ -58,8 +63,10 @@ func (r *race) play(seed uint64) {
 	defer workers.Wait()
 	defer stop()
 	var technicians []*technician
+	r.apps = []*app{r.app("syncing", share, false), r.app("live", share*share, true)}
 	for i := range uint64(2) {
-		a := r.technician(fmt.Sprint("technician-", i), []string{"north/*", "crew-a/*"}, client.Need{Region: "north", Type: "order"}, client.Need{Region: "crew-a", Type: "order"})
+		workers.Go(func() { r.apps[i].work(ctx, rand.New(rand.NewPCG(seed, 21+i))) })
+		a := r.technician(fmt.Sprint("technician-", i), []string{"north/*", "crew-a/*"}, raceNeeds...)
 		technicians = append(technicians, a)
 		workers.Go(func() { r.dispatch(ctx, rand.New(rand.NewPCG(seed, 1+i))) })
 		workers.Go(func() { r.work(ctx, a, rand.New(rand.NewPCG(seed, 11+i))) })
@@ -94,6 +101,13 @@ func (r *race) verify(technicians []*technician) {
 	r.working.Lock()
 	defer r.working.Unlock()
 	hours := make([]int, raceOrders)
+	for _, a := range r.apps {
+		must(r.t, a.SyncRecords(r.t.Context()))
+		r.awaitSQL(fmt.Sprintf("SELECT count(*) >= %d FROM timesheet WHERE author = '%s'", len(a.orders), a.user))
+		for i := range hours {
+			hours[i] += a.weight * a.added[strconv.Itoa(i+1)]
+		}
+	}
 	for _, a := range technicians {
 		must(r.t, a.SyncRecords(r.t.Context())) // a restored cluster gets the last of its requests again
 		r.awaitSQL(fmt.Sprintf("SELECT count(*) >= %d FROM timesheet WHERE author = '%s'", len(a.ids), a.user))
@@ -109,6 +123,10 @@ func (r *race) verify(technicians []*technician) {
 	if report := r.check(); len(report.Drift)+report.BadRows > 0 {
 		r.t.Errorf("%+v", report)
 	}
+	for _, a := range r.apps {
+		a.verify(r.texts(utilityRecords + " AND line ~ '^(north|crew-a)/order/'"))
+	}
+	r.restored.Store(false)
 }
 
 func (r *race) pause() { time.Sleep(time.Duration(r.random.IntN(1000)) * time.Millisecond) }
@@ -195,6 +213,7 @@ func (r *race) faults() []fault {
 		fault{"restore the cluster", func() {
 			b := r.backUpCluster()
 			r.awaitProgress()
+			r.restored.Store(true)
 			r.restoreCluster(b)
 			for i, p := range r.connectors { // they need the new addresses
 				p.kill()
@@ -267,24 +286,25 @@ func (r *race) askAndSync(ctx context.Context, a *technician, random *rand.Rand)
 	if err := a.SyncRecords(ctx); err != nil {
 		return err
 	}
-	for order, err := range a.Select(r.t.Context(), "type = 'order'") {
-		if got, want := fmt.Sprintf("%s", order.Fields["hours"]), r.markedHours(order); err != nil || got != want {
-			r.t.Errorf("order %s has %s hours, and marks for %s: %v", order.ID, got, want, err)
+	for ref, order := range r.markedOrders(a.Client) {
+		hours, err := strconv.Atoi(order.hours)
+		if got, want := hours%share, r.markedHours(ref, order.marks); err != nil || got != want {
+			r.t.Errorf("order %s has %d hours, and marks for %d: %v", ref.ID, got, want, err)
 		}
 	}
 	return nil
 }
 
-func (r *race) markedHours(order client.Record) string {
+func (r *race) markedHours(order client.Ref, marks map[string]int64) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	hours := 0
-	for sender, through := range marksOf(r.t, order) {
-		for _, id := range r.asked[sender][:through] {
+	for sender, asked := range r.asked {
+		for _, id := range asked[:marks[sender]] {
 			if strconv.Itoa(id) == order.ID {
 				hours++
 			}
 		}
 	}
-	return strconv.Itoa(hours)
+	return hours
 }

@@ -39,15 +39,16 @@ func (s *session) applyRequests(ctx context.Context) {
 }
 
 // decideRequests decides the requests that the cluster has, and with follow those that come later. It reads one page ahead,
-// and has a connection to PostgreSQL of its own.
+// and has connections to PostgreSQL of its own.
 func (s *session) decideRequests(ctx context.Context, follow bool) error {
-	d, err := s.openDecider(ctx, &s.state.Mapping)
+	d, err := s.openDecider(ctx, &s.state.Mapping, false)
 	if err != nil {
 		return err
 	}
 	defer disconnect(d.conn)
 	var cursor string
-	if err := d.conn.QueryRow(ctx, "SELECT cursor FROM grouplog.feed").Scan(&cursor); err != nil {
+	var restored bool // a resync has begun, and not ended
+	if err := d.conn.QueryRow(ctx, "SELECT cursor, survey FROM grouplog.feed, grouplog.connector").Scan(&cursor, &restored); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -63,9 +64,17 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 			}
 		})
 	})
+	if follow {
+		group.Go(func() error { return s.retryWaiting(ctx, func(bool) bool { return false }) })
+	}
 	group.Go(func() error {
 		var expired time.Time
 		for p := range pages {
+			if restored {
+				if err := s.keepRefusals(ctx, d.conn, p.submissions); err != nil {
+					return err
+				}
+			}
 			if err := d.decide(ctx, p.submissions, p.cursor); err != nil {
 				return err
 			}
@@ -77,7 +86,11 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 				}
 			}
 		}
-		return nil
+		if follow {
+			return nil
+		}
+		deadline := time.Now().Add(idleTimeout)
+		return s.retryWaiting(ctx, func(idle bool) bool { return idle || time.Now().After(deadline) })
 	})
 	return group.Wait()
 }

@@ -26,6 +26,19 @@ CREATE TABLE grouplog.mark (
   PRIMARY KEY (id, type, sender)
 );
 
+-- The requests that could not be decided at once, and their senders' later ones.
+CREATE TABLE grouplog.waiting (
+  verdict_id text COLLATE "C" PRIMARY KEY,
+  turn       bigint GENERATED ALWAYS AS IDENTITY,
+  id         text NOT NULL,
+  author     text NOT NULL,
+  sender     text NOT NULL,
+  since      timestamptz NOT NULL DEFAULT now(),
+  cause      text NOT NULL,
+  request    json NOT NULL
+);
+CREATE INDEX ON grouplog.waiting (sender, turn);
+
 CREATE TABLE grouplog.feed (cursor text NOT NULL);
 ALTER TABLE grouplog.feed REPLICA IDENTITY FULL;
 INSERT INTO grouplog.feed VALUES ('');

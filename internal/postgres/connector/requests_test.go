@@ -29,12 +29,12 @@ BEGIN
   END LOOP;
 END $$;`
 
-func (s *site) withRequests(keep time.Duration) *site {
-	s.config.Requests = &mapping.Requests{Function: "apply", Keep: keep}
+func (s *site) withRequests() *site {
+	s.config.Requests = &mapping.Requests{Function: "apply"}
 	return s
 }
 
-// technician makes requests as the library is to, with plain puts.
+// technician makes requests with plain puts, and so can make any that the library would not.
 type technician struct {
 	*client.Client
 	s            *site
@@ -44,7 +44,7 @@ type technician struct {
 	ids          []string
 }
 
-const home = "home"
+const home = request.RegionPrefix + "00"
 
 func (s *site) technician(user string, read []string, needs ...client.Need) *technician {
 	a := &technician{s: s, user: user, stream: rand.Text(), version: "2"}
@@ -53,7 +53,7 @@ func (s *site) technician(user string, read []string, needs ...client.Need) *tec
 	return a
 }
 
-func (a *technician) sender() string { return request.Sender(home, a.user, a.stream) }
+func (a *technician) sender() string { return request.Sender(a.stream) }
 
 var madeAt = time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)
 
@@ -126,18 +126,37 @@ func (a *technician) wantCodes(want string) {
 	}
 }
 
-func marksOf(t testing.TB, r client.Record) (marks map[string]int64) {
-	if field, found := r.Fields[request.MarksField].(json.RawMessage); found {
-		if err := json.Unmarshal(field, &marks); err != nil {
-			t.Error(err)
-		}
+type markedOrder struct {
+	hours string
+	marks map[string]int64
+}
+
+// markedOrders reads the field that the library hides, as of one moment.
+func (s *site) markedOrders(c *client.Client) map[client.Ref]markedOrder {
+	const query = "SELECT region, id, field_json(fields, 'hours'), coalesce(field_json(fields, ?), '{}') FROM records WHERE type = 'order'"
+	rows, err := c.Query(s.t.Context(), query, request.MarksField)
+	if err != nil {
+		s.t.Error(err)
+		return nil
 	}
-	return marks
+	defer rows.Close()
+	orders := map[client.Ref]markedOrder{}
+	for err == nil && rows.Next() {
+		var region, id, marks string
+		var order markedOrder
+		err = rows.Scan(&region, &id, &order.hours, &marks)
+		err = errors.Join(err, json.Unmarshal([]byte(marks), &order.marks))
+		orders[orderIn(region, id)] = order
+	}
+	if err := errors.Join(err, rows.Err()); err != nil {
+		s.t.Error(err)
+	}
+	return orders
 }
 
 func TestOfflineRequestsToReassignedOrdersAllArriveInOrder(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+"INSERT INTO work_order (id, crew, contractor) SELECT n, 'x', true FROM generate_series(1, 100) n", utilityMapping)
-	s.withRequests(time.Hour).init().run()
+	s.withRequests().init().run()
 	ana := s.technician("ana", []string{"crew-x/*"}, client.Need{Region: "crew-x", Type: "order"})
 	s.held(ana.Client)
 	for n := range 300 {
@@ -159,9 +178,7 @@ func TestOfflineRequestsToReassignedOrdersAllArriveInOrder(t *testing.T) {
 	// The verdicts have come, so the rows are there with their marks.
 	ben := s.tablet("ben", []string{"crew-y/*"}, nil, client.Need{Region: "crew-y", Type: "order"})
 	s.wantLines(s.held(ben), s.texts(utilityRecords))
-	order, err := ben.Get(t.Context(), client.Ref{Region: "crew-y", Type: "order", ID: "7"})
-	must(t, err)
-	if marks := marksOf(t, order); len(marks) != 1 || marks[ana.sender()] != 207 {
+	if marks := s.markedOrders(ben)[orderIn("crew-y", 7)].marks; len(marks) != 1 || marks[ana.sender()] != 207 {
 		t.Error("the marks are ", marks)
 	}
 	if report := s.check(); len(report.Drift) > 0 {
@@ -171,7 +188,7 @@ func TestOfflineRequestsToReassignedOrdersAllArriveInOrder(t *testing.T) {
 
 func TestABadRequestIsRefusedToItsAuthorAndStopsNoOther(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+someOrders+"UPDATE work_order SET phone = '555-0199'", utilityMapping)
-	s.withRequests(time.Hour).init().run()
+	s.withRequests().init().run()
 	ana := s.technician("ana", nil)
 	spoil := func(change func(*request.Request)) {
 		r := ana.draft(1, `{"hours":100}`)
@@ -219,7 +236,7 @@ func TestABadRequestIsRefusedToItsAuthorAndStopsNoOther(t *testing.T) {
 
 func TestARequestWaitsForALockAndForAMissingFunction(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
-	s.withRequests(time.Hour).init().run()
+	s.withRequests().init().run()
 	ana := s.technician("ana", nil)
 	dispatcher := s.connect()
 	defer disconnect(dispatcher)
@@ -244,7 +261,7 @@ func TestARequestWaitsForALockAndForAMissingFunction(t *testing.T) {
 
 func TestRequestsOutliveRestoresOfBothSides(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
-	s.withRequests(time.Hour).init()
+	s.withRequests().init()
 	b := s.backUpCluster()
 	s.snapshotDatabase()
 	r := s.run()
@@ -276,7 +293,7 @@ func TestRequestsOutliveRestoresOfBothSides(t *testing.T) {
 
 func TestOldRequestsLeaveWithTheirVerdictsAndMarks(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
-	s.withRequests(time.Hour).init()
+	s.withRequests().init()
 	r := s.run()
 	orders := client.Need{Region: "north", Type: "order"}
 	ana := s.technician("ana", []string{"north/*"}, orders)
@@ -292,9 +309,7 @@ func TestOldRequestsLeaveWithTheirVerdictsAndMarks(t *testing.T) {
 		s.held(ana.Client)
 		var requests office.Records
 		must(t, s.office().Do(t.Context(), office.Call{Path: []string{"tables", home, request.Type, "records"}}, &requests))
-		order, err := ana.Get(t.Context(), client.Ref{Region: "north", Type: "order", ID: "1"})
-		must(t, err)
-		return fmt.Sprint(len(requests.Records), ana.sealed(0) != nil, ana.sealed(1) != nil, len(marksOf(t, order)))
+		return fmt.Sprint(len(requests.Records), ana.sealed(0) != nil, ana.sealed(1) != nil, len(s.markedOrders(ana.Client)[orderIn("north", 1)].marks))
 	}
 	if got := left(); got != "1 false true 0" {
 		t.Error("the requests, verdicts and marks are ", got)
@@ -313,7 +328,7 @@ func TestAPhotoThatARequestNamesReachesTheNextCrew(t *testing.T) {
 	s := newSite(t, `CREATE TABLE t (id int PRIMARY KEY, crew text, photo jsonb); INSERT INTO t VALUES (1, 'x');
 CREATE FUNCTION apply(text, text, timestamptz, text, edits jsonb) RETURNS void LANGUAGE sql AS $$ UPDATE t SET photo = edits->0->'fields'->'photo' $$`,
 		strings.Replace(plain("photo"), `"'r'"`, "'crew'", 1))
-	s.withRequests(time.Hour).init().run()
+	s.withRequests().init().run()
 	ana := s.technician("ana", nil)
 	file, err := ana.AddFile("pole.jpg", strings.NewReader("a leaning pole"))
 	must(t, err)
@@ -325,12 +340,16 @@ CREATE FUNCTION apply(text, text, timestamptz, text, edits jsonb) RETURNS void L
 	s.caughtUp()
 	ben := s.tablet("ben", []string{"y/*"}, nil, client.Need{Region: "y", Type: "t"})
 	s.held(ben)
-	s.eventually("the photo", func() bool {
-		content, err := ben.Fetch(t.Context(), client.Ref{Region: "y", Type: "t", ID: "1"}, file)
+	s.awaitFile(ben, client.Ref{Region: "y", Type: "t", ID: "1"}, file)
+}
+
+func (s *site) awaitFile(c *client.Client, ref client.Ref, file client.File) {
+	s.eventually("the file", func() bool {
+		content, err := c.Fetch(s.t.Context(), ref, file)
 		if client.Code(err) == "not_uploaded" { // the servers note references in the background
 			return false
 		}
-		must(t, err)
+		must(s.t, err)
 		defer content.Close()
 		return content.Size() == file.Size
 	})
@@ -339,7 +358,7 @@ CREATE FUNCTION apply(text, text, timestamptz, text, edits jsonb) RETURNS void L
 func TestARowsMarksAreReadAtTheSameMomentAsItsValues(t *testing.T) {
 	s := newSite(t, applyFunction[strings.Index(applyFunction, "CREATE FUNCTION"):]+`CREATE TABLE t (id int PRIMARY KEY, v int, hours int); INSERT INTO t VALUES (1, 0, 0);
 CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT pg_advisory_xact_lock_shared(id) IS NOT NULL'`, plain("v", "hours")+"where = 'gate(id)'")
-	s.withRequests(time.Hour).init().run()
+	s.withRequests().init().run()
 	s.caughtUp()
 	gate := s.connect()
 	defer disconnect(gate)

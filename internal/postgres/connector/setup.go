@@ -161,7 +161,10 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 		s.state.Cluster, s.state.Epoch = int64(hello.Cluster), int64(hello.Epoch)
 		witnessed, err = s.readWitness(ctx)
 		if err == nil && !resync {
-			err = s.checkTypesAreFree(ctx)
+			err = s.checkTypesAreFree(ctx, s.config.Types()...)
+		}
+		if err == nil && !resync && s.config.Requests != nil {
+			err = s.checkRequestsAreFree(ctx, operator)
 		}
 		if err == nil && resync {
 			err = s.findRetired(ctx, operator)
@@ -195,8 +198,8 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 }
 
 // checkTypesAreFree keeps a new mapping from taking over records that someone else has written, such as another database's connector.
-func (s *session) checkTypesAreFree(ctx context.Context) error {
-	for _, typ := range s.config.Types() {
+func (s *session) checkTypesAreFree(ctx context.Context, types ...string) error {
+	for _, typ := range types {
 		if _, ours := s.state.Copied[typ]; ours {
 			continue
 		}
@@ -237,6 +240,25 @@ func (s *session) readOnlyMessage() string {
 	return fmt.Sprintf("These records come from PostgreSQL, and can be changed only there (connector %x).", s.state.Writer)
 }
 
+func (s *session) requestsMessage() string {
+	return fmt.Sprintf("A request must be its author's own, and cannot be changed (connector %x).", s.state.Writer)
+}
+
+// checkRequestsAreFree keeps two databases from both taking the requests, and this one from trusting any that no rule has checked.
+func (s *session) checkRequestsAreFree(ctx context.Context, operator *admin.Client) error {
+	var all []rules.Rule
+	if err := operator.Call(ctx, http.MethodGet, rulebook.Path, nil, &all); err != nil {
+		return err
+	}
+	switch at := slices.IndexFunc(all, func(r rules.Rule) bool { return r.Type == request.Type && r.Name == ruleName }); {
+	case at < 0:
+		return s.checkTypesAreFree(ctx, request.Type)
+	case len(all[at].Requested) > 0 && all[at].Message != s.requestsMessage():
+		return needsResync("another database takes this cluster's requests, and only one can. To take them over")
+	}
+	return nil
+}
+
 func (s *session) addRules(ctx context.Context, operator *admin.Client) error {
 	isConnector := fmt.Sprintf("user == %q && device == %[1]q", Name)
 	var all []rules.Rule
@@ -245,9 +267,11 @@ func (s *session) addRules(ctx context.Context, operator *admin.Client) error {
 	}
 	if s.config.Requests != nil {
 		all = append(all, rules.Rule{
-			Type: request.Type, Name: ruleName, Check: isConnector + " || old == null && new.author == user",
-			Message: "A request must name its author, and cannot be changed.",
+			Type: request.Type, Name: ruleName, Message: s.requestsMessage(), Requested: s.config.Published(),
+			Check: fmt.Sprintf("%s || old == null && new.author == user && region.startsWith(%q)", isConnector, request.RegionPrefix),
 		})
+	} else if s.state.Mapping.Requests != nil {
+		all = append(all, rules.Rule{Type: request.Type, Name: ruleName, Check: isConnector, Message: "PostgreSQL no longer takes edits from tablets."})
 	}
 	for _, rule := range all {
 		if err := operator.Call(ctx, http.MethodPost, rulebook.Path, rule, nil); err != nil {

@@ -28,9 +28,8 @@ type Config struct {
 
 // Mapping is the part that all of a database's connectors must agree on. So it is stored there, as JSON.
 type Mapping struct {
-	Publish []Publish `toml:"publish" json:"publish"`
-	// Requests cannot be set in a file, because the tablet library does not make requests. See journal/postgres-requests.md.
-	Requests *Requests `toml:"-" json:"requests,omitempty"`
+	Publish  []Publish `toml:"publish" json:"publish"`
+	Requests *Requests `toml:"requests" json:"requests,omitempty"`
 }
 
 // Publish gives the rows of a table to one audience. Region and Place are SQL expressions over a row.
@@ -58,8 +57,29 @@ type Rows struct {
 
 // Requests says how tablets' requests are applied.
 type Requests struct {
-	Function string        `json:"function"`
-	Keep     time.Duration `json:"keep"` // how long a request and its verdict stay in the cluster
+	Function string `toml:"function" json:"function"`
+	KeepDays *int   `toml:"keep_days" json:"keep_days,omitempty"`
+}
+
+const day = 24 * time.Hour
+
+// Keep is how long a request and its verdict stay in the cluster.
+func (r *Requests) Keep() time.Duration {
+	if r.KeepDays == nil {
+		return 35 * day
+	}
+	return time.Duration(*r.KeepDays) * day
+}
+
+func (r *Requests) check() error {
+	const fewestDays, mostDays = int(request.Patience/day) + 1, 3650
+	switch {
+	case r.Function == "":
+		return errors.New("[requests] needs the name of the function that applies them")
+	case r.KeepDays != nil && (*r.KeepDays < fewestDays || *r.KeepDays > mostDays):
+		return fmt.Errorf("keep_days must be from %d to %d", fewestDays, mostDays)
+	}
+	return nil
 }
 
 // Load reads and checks a configuration file.
@@ -115,22 +135,32 @@ func (m *Mapping) All() iter.Seq[*Rows] {
 	}
 }
 
-// Types lists the types that only the connector may write.
-func (m *Mapping) Types() (types []string) {
+// Published lists the types that rows become.
+func (m *Mapping) Published() (types []string) {
 	for rows := range m.All() {
 		if rows.Type != "" && !slices.Contains(types, rows.Type) {
 			types = append(types, rows.Type)
 		}
 	}
-	if m.Requests != nil {
-		types = append(types, request.VerdictType)
-	}
 	return types
+}
+
+// Types lists the types that only the connector may write.
+func (m *Mapping) Types() []string {
+	if m.Requests == nil {
+		return m.Published()
+	}
+	return append(m.Published(), request.VerdictType)
 }
 
 func (m *Mapping) check() error {
 	if len(m.Publish) == 0 {
 		return errors.New("there is no [[publish]] section")
+	}
+	if m.Requests != nil {
+		if err := m.Requests.check(); err != nil {
+			return err
+		}
 	}
 	for _, p := range m.Publish {
 		if p.Region == "" {

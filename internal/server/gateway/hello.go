@@ -8,6 +8,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/rulebook"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -16,15 +17,25 @@ func clusterSum(c *cluster.Cluster) uint64 { return xxhash.Sum64String(c.Charter
 // roster is what a device needs to find the cluster again, and to trust it.
 type roster struct {
 	view       *placement.View
-	generation int // of the keys
+	generation int    // of the keys
+	requests   uint64 // changes with the types that PostgreSQL owns
 }
 
-func rosterOf(c *cluster.Cluster) roster { return roster{c.View(), c.Identity().Generation} }
+func rosterOf(c *cluster.Cluster) roster {
+	return roster{c.View(), c.Identity().Generation, sumOf(rulebook.RequestsOf(c))}
+}
+
+func sumOf(requests rulebook.Requests) uint64 {
+	if requests == nil {
+		return 0
+	}
+	return xxhash.Sum64(requests)
+}
 
 // servesFor reports whether a device that was told this can wait for its next request to learn of another.
 // While it knows most of the nodes, it finds one whenever most are up. The operator may withdraw a published address at any time.
 func (r roster) servesFor(now roster) bool {
-	if r.view == now.view || r.generation != now.generation {
+	if r.view == now.view || r.generation != now.generation || r.requests != now.requests {
 		return r == now
 	}
 	told, addresses := r.view.Addresses(), now.view.Addresses()
@@ -74,13 +85,18 @@ func (s *session) hello() *pb.Hello {
 		hello.Roster = hello.Roster*31 + xxhash.Sum64String(address)
 	}
 	// The roster covers the CAs too, by the count of changes to the keys, so that they are sent only after one.
-	identity := s.cluster.Identity()
-	s.told = roster{view, identity.Generation}
+	identity, requests := s.cluster.Identity(), rulebook.RequestsOf(s.cluster)
+	s.told = roster{view, identity.Generation, sumOf(requests)}
+	if s.request.Capability > 0 { // an older library would keep the sum without the types, and not be told them after its upgrade
+		hello.Roster += s.told.requests
+	}
 	if len(identity.Authorities) > 0 {
 		hello.Roster, hello.Authorities = hello.Roster*31+uint64(identity.Generation), identity.Authorities
 	}
 	if hello.Roster == s.request.Roster {
 		hello.Addresses, hello.Home, hello.Authorities = nil, 0, nil
+	} else if requests != nil {
+		hello.RequestedTypes = requests.Types()
 	}
 	return hello
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/data/rules"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -66,6 +67,25 @@ func (b *Book) Rules(t record.Table) *rules.Set {
 	}
 	b.compiled.Store(t.Type, &compiled{stored, set})
 	return set
+}
+
+// Requests is the rules of requests as they are stored, which is cheap to get and to compare.
+type Requests []byte
+
+// RequestsOf returns a cluster's, or nil if it takes no requests.
+func RequestsOf(c *cluster.Cluster) Requests {
+	stored, _ := c.Get(settingPrefix + request.Type)
+	return stored
+}
+
+// Types returns those whose edits tablets are to send as requests.
+func (r Requests) Types() (types []string) {
+	var list []rules.Rule
+	_ = json.Unmarshal(r, &list) // rules that cannot be read refuse every request
+	for _, rule := range list {
+		types = append(types, rule.Requested...)
+	}
+	return types
 }
 
 func compile(stored []byte) (*rules.Set, error) {
@@ -122,6 +142,9 @@ func (b *Book) change(ctx context.Context, typ string, edit func([]rules.Rule) (
 
 // add replaces a rule of the same name in one step, so that the type is never without it.
 func (b *Book) add(ctx context.Context, rule rules.Rule) error {
+	if err := b.cluster.Require(5); err != nil && len(rule.Requested) > 0 {
+		return err
+	}
 	return b.change(ctx, rule.Type, func(list []rules.Rule) ([]rules.Rule, error) {
 		if at := slices.IndexFunc(list, func(r rules.Rule) bool { return r.Name == rule.Name }); at >= 0 {
 			list[at] = rule

@@ -156,6 +156,9 @@ func (l *Light) SignIn(user User) (bool, error) {
 	return false, nil
 }
 
+// BeginSync implements Store.
+func (*Light) BeginSync(time.Time) ([]Need, error) { return nil, nil }
+
 // LastEdit implements Store.
 func (l *Light) LastEdit() (int64, error) {
 	l.mu.Lock()

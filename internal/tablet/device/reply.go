@@ -127,6 +127,7 @@ func (x *reading) hello(h *pb.Hello) error {
 	cluster.ID, cluster.Epoch, cluster.Capability = h.Cluster, h.Epoch+cluster.Forks, h.Capability
 	if len(h.Addresses) > 0 {
 		cluster.Roster, cluster.Addresses, cluster.Home = h.Roster, h.Addresses, int(h.Home)
+		cluster.Requested = h.RequestedTypes
 		cluster.Authorities = cluster.Authorities.Follow(x.run.device.config.TLS, h.Authorities)
 	}
 	if err := x.run.device.store.SaveCluster(cluster); err != nil {

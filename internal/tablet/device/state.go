@@ -30,6 +30,8 @@ type Cluster struct {
 	Home      int // how many of the first addresses hold the device's home region
 
 	Capability uint32 `json:",omitempty"` // as in its last Hello
+	// Requested is the types that PostgreSQL owns, whose edits become requests.
+	Requested []string `json:",omitempty"`
 
 	Forks uint64          `json:",omitempty"` // how many the device has met; see forks.go
 	Began record.Sequence `json:",omitempty"` // the last number given to an upload before this epoch
@@ -43,6 +45,8 @@ type Need struct {
 	Table  record.Table
 	Ranges []record.Range // none: the whole table
 }
+
+func (n Need) sameTable(other Need) bool { return n.Table == other.Table }
 
 // Overlaps reports whether the need shares a key with r.
 func (n Need) Overlaps(r record.Range) bool {

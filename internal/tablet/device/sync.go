@@ -130,7 +130,8 @@ type run struct {
 	stalledUntil time.Time
 	transfers    transfers
 
-	wanted    []Need
+	own       []Need                           // the store's
+	wanted    []Need                           // those, and then the app's
 	seen      int                              // the revision of wanted
 	targets   map[record.Table]record.Position // the first position learned
 	receipts  map[string]record.Position       // each region's highest
@@ -187,6 +188,10 @@ func (r *run) begin() (err error) {
 	r.device.mu.Unlock()
 	r.forgetPositions()
 	r.began, r.refused, r.current = time.Now(), map[record.Table]error{}, false
+	r.own, err = r.device.store.BeginSync(r.began)
+	if err != nil {
+		return err
+	}
 	r.takeUpNeeds()
 	for table, g := range r.givenUp {
 		if r.began.Before(g.until) {
@@ -297,6 +302,11 @@ func (r *run) takeUpNeeds() {
 	defer r.device.mu.Unlock()
 	if !r.surrender {
 		r.wanted = r.device.needs
+		for _, own := range r.own {
+			if !slices.ContainsFunc(r.wanted, own.sameTable) {
+				r.wanted = append([]Need{own}, r.wanted...)
+			}
+		}
 	}
 	if r.seen != r.device.revision {
 		// New needs often come with a new token.
@@ -369,7 +379,8 @@ func (r *run) finish() error {
 func (r *run) refusals() error {
 	var all []error
 	for _, n := range r.wanted {
-		if err := r.refused[n.Table]; err != nil {
+		// On a shared tablet, a user who may make no requests goes without the others' verdicts.
+		if err := r.refused[n.Table]; err != nil && (!slices.ContainsFunc(r.own, n.sameTable) || wire.RefusalFor(err).Code != wire.CodeForbidden) {
 			all = append(all, &TableError{n.Table, err})
 		}
 	}

@@ -26,7 +26,7 @@ private fun bytesOf(json: Any?) = Base64.getDecoder().decode(json as String)
 internal fun Config.encode(path: String) = mapOf(
     "path" to path, "profile" to profile, "servers" to servers, "ca" to ca, "token" to token, "user" to user,
     "refreshes" to (refreshToken != null), "key" to key?.let(::base64), "patienceMs" to patience?.inWholeMilliseconds,
-    "retainMs" to retain?.inWholeMilliseconds, "liveSilenceMs" to liveSilence?.inWholeMilliseconds,
+    "retainMs" to retain?.inWholeMilliseconds, "liveSilenceMs" to liveSilence?.inWholeMilliseconds, "appVersion" to appVersion,
     "cacheBytes" to cacheBytes, "meteredBytes" to meteredBytes,
 )
 

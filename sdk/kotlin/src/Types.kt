@@ -143,6 +143,8 @@ public class Config(
     public val cacheBytes: Long? = null,
     /** The largest file that is uploaded or prefetched on a metered link: 1 MiB by default. */
     public val meteredBytes: Long? = null,
+    /** Goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued. */
+    public val appVersion: String? = null,
     /** Gets a token when there is none, or the server says that it has expired. If it throws, the sync fails with "no_token". */
     public val refreshToken: (suspend () -> String)? = null,
 )

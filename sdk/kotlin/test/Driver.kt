@@ -98,7 +98,7 @@ private fun config(data: Fields): Config {
     return Config(
         servers = data["servers"] as List<String>, ca = data.text("ca"), token = data["token"] as String?, user = data["user"] as String?,
         key = value(data["key"]) as ByteArray?, patience = (data["patienceMs"] as Long?)?.milliseconds,
-        refreshToken = refresh.takeIf { "refresh" in data },
+        appVersion = data["appVersion"] as String?, refreshToken = refresh.takeIf { "refresh" in data },
     )
 }
 

@@ -195,6 +195,8 @@ export interface Config {
   readonly refreshToken?: () => string | Promise<string>;
   /** Who is signed in, if there is no token to say so. */
   readonly user?: string;
+  /** Goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued. */
+  readonly appVersion?: string;
   /** 32 random bytes that encrypt the store. */
   readonly key?: Uint8Array;
   /** A sync gives up after this long without progress. By default it never does. */

@@ -90,6 +90,9 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 			t.exec("DELETE FROM stages WHERE "+ofStage, table, group)
 			t.exec("DELETE FROM staged WHERE "+ofStage, table, group)
 		}
+		if len(c.Apply) > 0 {
+			t.noteDownload(table)
+		}
 		if c.Purge {
 			t.purge(table, c.Denied, a.dirty)
 		} else {

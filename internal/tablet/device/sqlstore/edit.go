@@ -58,7 +58,6 @@ func (s *Store) enqueue(region string, edits []*pb.Edit, perCall int) (first int
 // It refuses an edit that does not apply to what the app sees, and notes in each what its writer saw. A put or a delete asks for that
 // by having a SeenHash of any value; without one it overwrites. An empty user stands for the one who was last signed in.
 func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
-	edits = byRegion(edits)
 	return s.write(durable|grows, func(t *tx) {
 		retriable := t.retriable(dismiss, edits)
 		for _, number := range dismiss {
@@ -66,6 +65,7 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 		}
 		w := t.newWriter(user)
 		w.forApp = true
+		edits = byRegion(w.request(edits))
 		var retries []*editRow
 		for len(edits) > 0 && t.err == nil {
 			end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })

@@ -13,7 +13,7 @@ func (t *tx) migrate(version int64) {
 	if version < 3 {
 		t.script(copyOfFormat3)
 	}
-	t.script(filesIndex + searchSchema)
+	t.script(filesIndex + searchSchema + requestsSchema)
 	t.saveSetting(unflaggedSetting, true)
 	switch version {
 	case 1:

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -295,6 +296,13 @@ func (t *tx) heldWithoutRow(e *editRow) bool {
 }
 
 func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, layer int) {
+	if name.Type == request.Type {
+		t.notePut(name)
+		return
+	}
+	if layer == layerCopy {
+		shown, layer = t.withRequests(name, shown)
+	}
 	t.touch(name.Table)
 	t.filling.note(name.Table, name.ID)
 	t.noteShownFiles(name, copies, shown, layer)

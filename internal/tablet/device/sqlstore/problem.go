@@ -22,7 +22,7 @@ type Problem struct {
 }
 
 func (v *verdicts) addProblem(e *editRow, outcome *pb.Outcome, parked bool) {
-	if e.Op == opArrival {
+	if e.Op == opArrival || v.failRequest(e, outcome, parked) {
 		return
 	}
 	v.touch(e.table())

@@ -43,6 +43,9 @@ func (t *tx) calls(last int64) (calls []device.Call) {
 			Type: r.ColumnText(3), ID: r.ColumnText(4), Op: pb.Edit_Op(r.ColumnInt(5)), Size: r.ColumnInt(6), Decides: r.ColumnBool(7), GoesTo: r.ColumnText(8),
 		})
 	}
+	for i := range calls {
+		t.orderRequest(&calls[i])
+	}
 	return calls
 }
 
@@ -122,6 +125,7 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 	for _, u := range change.Sealed {
 		t.exec("INSERT INTO uploads (number, description) VALUES (?, ?)", u.ID, asJSON{u})
 		t.seal(u)
+		t.noteRequestsSent(u)
 		if len(u.Edits) > 1 {
 			t.keepShared(u.ID)
 		}
@@ -209,6 +213,7 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 	err := s.write(durable, func(t *tx) {
 		t.saveSetting("synced", deviceTime)
 		t.filling = nil
+		t.expireRequests(retain, deviceTime)
 		if serverTime.IsZero() {
 			return
 		}

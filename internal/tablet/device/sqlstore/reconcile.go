@@ -34,6 +34,7 @@ func (s *Store) reconcile() error {
 		lost = append(lost, t.dropUndecodable("edit_values", "edit", "asked")...)
 		lost = append(lost, t.dropUndecodable("problems", "edit")...)
 		lost = append(lost, t.dropUndecodable("late", "edit")...)
+		lost = append(lost, t.recheckRequests()...)
 		t.script("UPDATE edits SET base = NULL; UPDATE late SET base = NULL; DELETE FROM bases") // any may have lost an edit that lay on it
 		t.recheckCopy()
 		t.recheckQueue(lost)
@@ -78,7 +79,7 @@ func (t *tx) recomputeAll() {
 // reportLoss adds a problem that names no record, if work may be gone of which no row is left to say what it was.
 func (t *tx) reportLoss(tables []string) {
 	has := func(table string) bool { return slices.Contains(tables, table) }
-	if has(dbfile.Anything) || has("problems") || has("late") || has("edits") && has("edit_values") {
+	if has(dbfile.Anything) || has("problems") || has("late") || has("requests") || has("requested") || has("edits") && has("edit_values") {
 		why := &pb.Error{Code: CodeDamaged, Message: "the store was damaged, and some of its edits or problems may be gone: check the work since the last sync"}
 		t.newVerdicts().addProblem(&editRow{Edit: Edit{Edit: new(pb.Edit)}}, &pb.Outcome{Rejection: why}, true)
 	}

@@ -39,7 +39,9 @@ var (
 	editsSchema string
 	//go:embed drafts.sql
 	draftsSchema string
-	queueSchema  = editsSchema + draftsSchema
+	//go:embed requests.sql
+	requestsSchema string
+	queueSchema    = editsSchema + draftsSchema
 )
 
 // Errors of a store as a whole.
@@ -55,6 +57,8 @@ type Options struct {
 	Changed func(record.Table) // told after each transaction that the app can see; it must not call the store
 	Key     []byte             // encrypts the file. A store that has none yet is encrypted as it is opened
 	VFS     string             // a registered SQLite file system, in place of the operating system's
+	// AppVersion goes in the requests that are queued.
+	AppVersion string
 	// Space returns the free and total bytes of a folder's disk, for a VFS that has its own.
 	Space func(dir string) (free, total int64, err error)
 }

@@ -23,6 +23,7 @@ type tx struct {
 	changed      map[record.Table]bool // what the app can see of these has changed
 	notedFiles   bool
 	rowsBefore   map[int64]indexedRow // by rowid, the changed rows as the search indexes still have them
+	redrawn      map[device.RecordName]bool
 }
 
 // overlayState is what the overlay must know of the engine's state.
@@ -108,6 +109,7 @@ func (t *tx) run(mode mode, work func(*tx)) (short bool, err error) {
 	}
 	if t.err == nil {
 		work(t)
+		t.finishRedrawing()
 	}
 	if mode != readOnly {
 		t.updateSearchIndexes()

@@ -26,7 +26,13 @@ func (s *Store) Unsaved() (calls []Call, err error) {
 				calls = append(calls, Call{Number: e.call, Author: e.author, Time: e.time, Sent: t.mayBeHeld(e)})
 			}
 			last := &calls[len(calls)-1]
-			last.Edits = append(last.Edits, e.made())
+			edits := t.requestedEdits(e)
+			if edits == nil {
+				edits = []*editRow{e}
+			}
+			for _, each := range edits {
+				last.Edits = append(last.Edits, each.made())
+			}
 		}
 	})
 	return calls, err
@@ -35,7 +41,7 @@ func (s *Store) Unsaved() (calls []Call, err error) {
 // mayBeHeld reports whether the cluster, or a backup, may have an edit from this store. It cannot have an unsent retry of a call that has only ever failed here.
 func (t *tx) mayBeHeld(e *editRow) bool {
 	const sent = "EXISTS (" + vacatedUploads + " AND NOT (v.call != edits.call AND " + failedFirst + "))"
-	return !e.unsent() || t.number("SELECT 1 FROM edits WHERE number = ? AND "+sent, e.number) == 1
+	return !e.unsent() || t.repeatsRequest(e) || t.number("SELECT 1 FROM edits WHERE number = ? AND "+sent, e.number) == 1
 }
 
 // Withdraw takes back a call that has not been sent. Later calls that depend on it become problems.
@@ -58,6 +64,7 @@ func (t *tx) withdraw(rows []*editRow) {
 	v := t.newVerdicts()
 	for _, e := range rows {
 		v.remove(e, false)
+		v.withdrawRequest(e)
 	}
 	v.finish()
 }

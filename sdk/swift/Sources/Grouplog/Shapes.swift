@@ -80,7 +80,7 @@ extension Config {
       "ca": ca.map(Value.string), "token": token.map(Value.string), "refreshes": .bool(refreshToken != nil),
       "user": user.map(Value.string), "key": key.map(Value.base64), "patienceMs": patience.map(Value.milliseconds),
       "retainMs": retain.map(Value.milliseconds), "liveSilenceMs": liveSilence.map(Value.milliseconds),
-      "cacheBytes": cacheBytes.map(Value.int), "meteredBytes": meteredBytes.map(Value.int),
+      "cacheBytes": cacheBytes.map(Value.int), "meteredBytes": meteredBytes.map(Value.int), "appVersion": appVersion.map(Value.string),
     ])
   }
 }

@@ -168,6 +168,8 @@ public struct Config: Sendable {
   public var refreshToken: (@Sendable () async throws -> String)?
   /// Who is signed in, if there is no token to say so.
   public var user: String?
+  /// Goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued.
+  public var appVersion: String?
   /// 32 random bytes that encrypt the store.
   public var key: Data?
   /// A sync gives up after this long without progress. By default it never does.

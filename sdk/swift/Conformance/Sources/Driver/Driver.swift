@@ -94,6 +94,7 @@ func open(_ c: Value, refreshes: Log) async throws -> Tablet {
   let data = c["config"]
   var config = Config(servers: data["servers"].list!.map { $0.string! }, ca: data["ca"].string, token: data["token"].string)
   (config.key, config.user, config.patience) = (value(data["key"]).bytes, data["user"].string, data["patienceMs"].double.map { $0 / 1000 })
+  config.appVersion = data["appVersion"].string
   if let token = data["refresh"].string {
     config.refreshToken = {
       await refreshes.add(.null)

@@ -1,0 +1,319 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/data/rules"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/server/rulebook"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
+	"github.com/grouplog/grouplog/internal/tablet/exchange"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// judge stands in for PostgreSQL's connector, and publishes rows and verdicts when the test says so.
+type judge struct {
+	*devicetest.Site
+	t *testing.T
+}
+
+// newJudge returns one that has published order 17 with an hour, and Ana's tablet, which has that.
+func newJudge(t *testing.T) (judge, *app) {
+	t.Parallel()
+	j := judge{devicetest.NewSite(t, 1), t}
+	rule := rules.Rule{Type: request.Type, Name: "postgres", Check: "true", Message: "no", Requested: []string{"order"}}
+	must(t, j.Admin().Call(j.Ctx, http.MethodPost, rulebook.Path, rule, nil))
+	j.publish(seventeen, "1")
+	return j, newApp(t, j.user("ana"), north, south).sync()
+}
+
+func (j judge) user(name string) client.Config {
+	return only(j.Site, name, "north/*", "south/*", "*/"+request.Type)
+}
+
+type asked struct {
+	ID     string
+	Fields request.Request
+}
+
+// requests returns those that the cluster has been given, in order.
+func (j judge) requests() []asked {
+	var feed struct{ Changes []asked }
+	must(j.t, json.Unmarshal([]byte(j.Office("/v1/feed?limit=10000&type="+request.Type)), &feed))
+	return feed.Changes
+}
+
+func (a asked) sender() string { return request.Sender(a.Fields.Stream) }
+
+func (j judge) publish(ref client.Ref, hours string, included ...asked) {
+	pairs := []string{"hours", hours}
+	for _, a := range included {
+		pairs = append(pairs, request.MarksField, fmt.Sprintf(`{%q:%d}`, a.sender(), a.Fields.Number))
+	}
+	j.Write(ref.Region, devicetest.Edit(pb.Edit_PUT, ref.Type, ref.ID, "p", pairs...))
+}
+
+func (j judge) remove(ref client.Ref) {
+	j.Write(ref.Region, devicetest.Edit(pb.Edit_DELETE, ref.Type, ref.ID, ""))
+}
+
+func (j judge) decide(a asked, code string) {
+	put := devicetest.Edit(pb.Edit_PUT, request.VerdictType, request.VerdictID(a.sender(), a.ID), a.sender())
+	put.Fields = []*pb.Field{{Name: request.SealedField, Kind: pb.Field_BYTES, Value: request.Verdict{Code: code, Message: code}.Seal(a.Fields.Key)}}
+	j.Write(request.Region(a.sender()), put)
+}
+
+func TestARequestCountsOnceWhetherItsRowOrItsVerdictComesFirst(t *testing.T) {
+	j, a := newJudge(t)
+	a.apply(addHours(2)).apply(addHours(4)).want(seventeen, `pending p {"hours":7}`)
+	a = a.as(j.user("ana")).sync()
+	a.want(seventeen, `saved p {"hours":7}`)
+	sent := j.requests()
+
+	j.publish(seventeen, "11") // somebody else's
+	a.sync().want(seventeen, `saved p {"hours":17}`)
+	j.publish(seventeen, "13", sent[0])
+	a.sync().sync().want(seventeen, `saved p {"hours":17}`)
+	j.decide(sent[0], "")
+	j.decide(sent[1], "")
+	a.sync().want(seventeen, `saved p {"hours":17}`)
+	a = a.as(offline(j.user("ana")))
+	if a.Sync(t.Context()) == nil {
+		t.Fatal("it synced without a link")
+	}
+	a.want(seventeen, `saved p {"hours":17}`)
+	j.publish(seventeen, "17", sent[1])
+	a = a.as(j.user("ana")).sync()
+	a.want(seventeen, `synced p {"hours":17}`)
+	j.publish(seventeen, "17") // the mark has expired
+	a.sync().want(seventeen, `synced p {"hours":17}`)
+	if n := a.count("SELECT count(*) FROM records"); n != 1 || len(a.Needs()) != 2 {
+		t.Errorf("the app sees %d records, and the needs %v", n, a.Needs())
+	}
+}
+
+func TestARequestIsShownOnItsRowInEveryRegion(t *testing.T) {
+	j, a := newJudge(t)
+	a.apply(addHours(2)).sync()
+	j.publish(inTheSouth, "1")
+	a.sync().want(inTheSouth, `saved p {"hours":3}`)
+	a.apply(client.Add(inTheSouth, client.Fields{"hours": 4})).want(seventeen, `pending p {"hours":7}`)
+	j.publish(inTheSouth, "3", j.requests()[0])
+	a.sync().want(inTheSouth, `saved p {"hours":7}`)
+	a.want(seventeen, `saved p {"hours":7}`)
+	j.remove(seventeen)
+	j.remove(inTheSouth)
+	a.sync().apply(addHours(8)).sync().want(seventeen, "none")
+	if sent := j.requests(); len(sent) != 3 {
+		t.Error(sent)
+	}
+}
+
+func TestARequestSaysWhatItsAuthorAskedAndSaw(t *testing.T) {
+	j, a := newJudge(t)
+	old, next := j.user("ana"), j.user("ana")
+	old.AppVersion, next.AppVersion = "1", "2"
+	a = a.as(old).apply(
+		client.Put(seventeen, client.Fields{"hours": 1, "note": "<b>", "scan": []byte{0, 255}}),
+		client.Patch(seventeen, client.Fields{"hours": json.RawMessage("0.10000000000000000001"), "note": client.Absent}).If(client.Fields{"hours": 1}),
+		client.Put(order("south", 18), client.Fields{}).At("q").IfNew(),
+		client.Delete(seventeen))
+	a.as(next).sync()
+	const want = `[{"op":"patch","region":"north","type":"order","id":"17","fields":{"note":"\u003cb\u003e","scan":"\\x00ff"},"seen":{}},` +
+		`{"op":"patch","region":"north","type":"order","id":"17","fields":{"hours":0.10000000000000000001,"note":null},"seen":{"hours":1,"note":"\u003cb\u003e"},"require":{"hours":1}},` +
+		`{"op":"put","region":"south","type":"order","id":"18","place":"q","fields":{},"if_new":true},` +
+		`{"op":"delete","region":"north","type":"order","id":"17","fields":{},"seen":{"hours":0.10000000000000000001,"scan":"\\x00ff"}}]`
+	if sent := j.requests(); len(sent) != 1 || string(sent[0].Fields.Edits) != want || sent[0].Fields.Author != "ana" || sent[0].Fields.AppVersion != "1" {
+		t.Errorf("%s", jsonOf(t, sent))
+	}
+}
+
+func TestEditsThatCanMakeNoRequestQueueNothing(t *testing.T) {
+	_, a := newJudge(t)
+	for code, edits := range map[string][]client.Edit{
+		"precondition_failed": {addHours(1), client.Patch(seventeen, client.Fields{"a": 1}).If(client.Fields{"hours": 1})},
+		"wrong_kind":          {client.Append(seventeen, client.Fields{"hours": 1})},
+		"too_large":           {client.Patch(seventeen, client.Fields{"scan": noise(1600 << 10)})},
+		"invalid_edit":        {client.Move(seventeen, "south")},
+		"invalid_edit ":       {addHours(1), client.Put(client.Ref{Region: "north", Type: "note", ID: "1"}, client.Fields{})},
+	} {
+		if err := a.Apply(edits...); client.Code(err) != strings.TrimSpace(code) || a.status().Unsaved > 0 {
+			t.Error(code, ": ", err)
+		}
+		a.want(seventeen, `synced p {"hours":1}`)
+	}
+}
+
+func TestARefusedRequestIsAProblemThatCanBeMadeAgain(t *testing.T) {
+	j, a := newJudge(t)
+	a.apply(addHours(2), client.Patch(seventeen, client.Fields{"note": "x"})).apply(addHours(4)).sync()
+	sent := j.requests()
+	j.decide(sent[0], "P0001")
+	a.sync().sync().want(seventeen, `problem p {"hours":5}`)
+	problems := a.wantProblems(`rejected P0001 {"hours":2} null`, `rejected P0001 {"note":"x"} null`)
+	if p := problems[0]; p.Author != "ana" || p.Message != "P0001" || p.Call != problems[1].Call {
+		t.Errorf("%+v", p)
+	}
+	must(t, a.ResolveAll([]int64{problems[0].ID, problems[1].ID}, problems[0].Edit))
+	a.sync().want(seventeen, `saved p {"hours":7}`)
+
+	// A restored PostgreSQL may refuse what it had applied.
+	j.publish(seventeen, "5", sent[1])
+	j.decide(sent[1], "")
+	a.sync().sync().wantProblems()
+	j.publish(seventeen, "1")
+	j.decide(sent[1], "23503")
+	a.sync().wantProblems(`rejected 23503 {"hours":4} null`)
+	a.want(seventeen, `problem p {"hours":3}`)
+}
+
+func TestARequestThatIsWithdrawnOrForbiddenIsNotShown(t *testing.T) {
+	j, a := newJudge(t)
+	calls, err := a.apply(addHours(2)).apply(addHours(4)).Unsaved()
+	if err != nil || len(calls) != 2 || jsonOf(t, calls[0].Edits) != jsonOf(t, []client.Edit{addHours(2)}) {
+		t.Fatal(calls, err)
+	}
+	a.withdrawFirst().want(seventeen, `pending p {"hours":5}`)
+	a = a.as(configFor(j.Site, "ana", "north/*", "south/*")).sync()
+	a.want(seventeen, `problem p {"hours":1}`)
+	if p := a.wantProblems(`rejected forbidden {"hours":4} null`)[0]; !strings.Contains(p.Message, "*/_request") {
+		t.Error(p.Message)
+	}
+}
+
+func TestARecordThatARequestCreatesStaysOnlyIfItIsPublished(t *testing.T) {
+	j, a := newJudge(t)
+	create := func(id int) client.Edit { return client.Put(order("north", id), client.Fields{"hours": 0}).At("p") }
+	a.apply(create(1), create(2), create(3)).apply(client.Add(order("north", 1), client.Fields{"hours": 2})).sync()
+	sent := j.requests()
+	if after := sent[1].Fields.After; len(after) != 1 || after[0] != sent[0].ID {
+		t.Error("the add comes after ", after)
+	}
+	j.publish(order("north", 1), "0", sent[0])
+	j.publish(order("south", 2), "0", sent[0])
+	a.sync().want(order("north", 1), `saved p {"hours":2}`)
+	a.want(order("north", 2), "none")
+	a.want(order("north", 3), `saved p {"hours":0}`)
+	j.remove(order("north", 1))
+	a.sync().want(order("north", 1), "none")
+	j.decide(sent[0], "")
+	a.sync().want(order("north", 3), "none")
+
+	stop := a.live()
+	a.apply(create(4))
+	j.Eventually("it is saved", func() bool { return a.status().Unsaved == 0 && a.status().Activity == client.UpToDate })
+	j.decide(j.requests()[2], "")
+	j.Eventually("it has gone", func() bool { return a.sees(order("north", 4)) == "none" })
+	if err := stop(); !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
+}
+
+func TestRequestsLeaveInTheirAuthorsOrder(t *testing.T) {
+	j, a := newJudge(t)
+	for n := range 400 {
+		a.apply(client.Put(order("north", 100+n), client.Fields{"scan": noise(10 + 200_000*max(n%150-148, 0))}))
+	}
+	a = a.as(j.user("ben")).apply(addHours(1)).apply(client.Delete(order("north", 100))).apply(addHours(1))
+	if err := a.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) || len(j.requests()) != 1 {
+		t.Fatal("an edit of a record has not waited for its creation: ", err)
+	}
+	a = a.as(j.user("ana"))
+	must(t, a.Sync(t.Context()))
+	a.as(j.user("ben")).sync()
+	sent := j.requests()[1:]
+	for i := range 401 {
+		if sent[i].Fields.Number >= sent[i+1].Fields.Number {
+			t.Fatalf("request %d has overtaken the next", i)
+		}
+	}
+}
+
+// afterAMonth has the closed store begin a sync as it would after that long.
+func (a *app) afterAMonth(config client.Config) *app {
+	must(a.t, a.Close())
+	store, err := sqlstore.Open(a.path)
+	must(a.t, err)
+	_, err = store.BeginSync(time.Now().Add(request.Patience + time.Hour))
+	must(a.t, errors.Join(err, store.Close()))
+	return reopen(a.t, a.path, config)
+}
+
+func TestARequestWhoseMarkAndVerdictHaveExpiredCountsOnceAndIsSentAgain(t *testing.T) {
+	j, a := newJudge(t)
+	a = a.apply(addHours(2)).sync().apply(addHours(4)).loseReceipts(j.Site, "ana")
+	sent := j.requests()
+	for _, each := range sent {
+		j.remove(client.Ref{Region: request.Region(each.sender()), Type: request.Type, ID: each.ID})
+	}
+	j.publish(seventeen, "7")
+	config := j.user("ana")
+	config.Progress = func(client.Progress) {
+		if got := a.sees(seventeen); !strings.HasSuffix(got, `{"hours":7}`) {
+			t.Error("during the sync, it is ", got)
+		}
+	}
+	a = a.afterAMonth(config)
+	calls, err := a.Unsaved()
+	must(t, err)
+	if !errors.Is(a.Withdraw(calls[1].ID), client.ErrSent) {
+		t.Error("a request that has applied can be withdrawn")
+	}
+	a.sync().want(seventeen, `synced p {"hours":7}`)
+	if again := j.requests()[4:]; jsonOf(t, again) != jsonOf(t, sent) {
+		t.Error(again)
+	}
+}
+
+func TestAVerdictEndsTheDoubtAboutARequestThatACopyOfTheStoreHasSent(t *testing.T) {
+	j, a := newJudge(t)
+	restored := a.apply(addHours(2)).clone(j.user("ana"))
+	reopen(t, a.path, j.user("ana")).apply(addHours(4)).sync()
+	sent := j.requests()
+	j.publish(seventeen, "7", sent[1])
+	restored.apply(addHours(8)).sync()
+	j.decide(sent[0], "")
+	restored.sync().want(seventeen, `saved p {"hours":15}`)
+	restored.wantProblems()
+}
+
+func TestATabletThatIsUpgradedLearnsWhichTypesTakeRequests(t *testing.T) {
+	j, _ := newJudge(t)
+	config := j.Config("ana")
+	nodes := exchange.New(exchange.Options{Addresses: config.Addresses, TLS: config.TLS, Token: config.Token})
+	defer nodes.Close()
+	var roster uint64
+	var told []int
+	for _, capability := range []uint32{0, 0, wire.Capability, wire.Capability} {
+		frames, err := wire.AppendFrame(nil, wire.SyncRequest, &pb.SyncRequest{Roster: roster, Capability: capability})
+		must(t, err)
+		reply, err := nodes.Sync(t.Context(), frames)
+		must(t, err)
+		reply.Close()
+		roster, told = reply.Hello.Roster, append(told, len(reply.Hello.RequestedTypes))
+	}
+	if fmt.Sprint(told) != "[1 0 1 0]" {
+		t.Error(told)
+	}
+}
+
+func TestRequestsSurviveARepairOfTheStore(t *testing.T) {
+	j, a := newJudge(t)
+	j.Write("south", devicetest.Edit(pb.Edit_PUT, "order", "1", "", "note", `"`+strings.Repeat("x", 9000)+`marker"`))
+	a.sync().apply(addHours(2))
+	must(t, a.Close())
+	flip(t, a.path, textAt("marker"))
+	a = reopen(t, a.path, j.user("ana"))
+	must(t, a.Sync(t.Context()))
+	a.want(seventeen, `saved p {"hours":3}`)
+}

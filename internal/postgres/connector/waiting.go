@@ -1,0 +1,87 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
+)
+
+// A request that meets a lock, or is slow, must hold up only its own tablet's. So it is set aside in grouplog.waiting,
+// and tried again on a connection that has more patience.
+
+const (
+	retryPeriod = 100 * time.Millisecond
+	// longestLockWait gives way before PostgreSQL looks for a deadlock, which might fail a dispatcher.
+	longestLockWait = 400 * time.Millisecond
+	// roundOfLockWaits is shared by the senders that wait, so that one whose lock is free does not wait long for its turn.
+	roundOfLockWaits = time.Second
+)
+
+// retryWaiting tries the waiting requests until ctx ends, or until done says so after a round. That is told whether any was waiting.
+func (s *session) retryWaiting(ctx context.Context, done func(idle bool) bool) error {
+	d, err := s.openDecider(ctx, &s.state.Mapping, true)
+	if err != nil {
+		return err
+	}
+	defer disconnect(d.conn)
+	for reported := ""; ; {
+		type first struct {
+			Sender, ID, Author, Cause string
+			Age                       time.Duration
+		}
+		const firsts = `SELECT * FROM (SELECT DISTINCT ON (sender) sender, id, author, cause, clock_timestamp() - since AS age
+FROM grouplog.waiting ORDER BY sender, turn) firsts ORDER BY age DESC`
+		rows, _ := d.conn.Query(ctx, firsts)
+		waiting, err := pgx.CollectRows(rows, pgx.RowToStructByPos[first])
+		if err != nil {
+			return err
+		}
+		var oldest first
+		if len(waiting) > 0 {
+			oldest = waiting[0]
+			wait := min(max(roundOfLockWaits/time.Duration(len(waiting)), time.Millisecond), longestLockWait)
+			_, err = d.conn.Exec(ctx, fmt.Sprint("SET lock_timeout = ", wait.Milliseconds()))
+		}
+		s.metrics.requestWait.Set(oldest.Age.Seconds())
+		if oldest.Age > 5*time.Second && oldest.ID != reported {
+			reported = oldest.ID
+			s.log.Warn("a request waits, and so do its tablet's later ones", "request", oldest.ID, "author", oldest.Author, "cause", oldest.Cause)
+		}
+		for i := 0; i < len(waiting) && err == nil; i++ {
+			err = d.retry(ctx, waiting[i].Sender)
+		}
+		if err != nil || done(len(waiting) == 0) {
+			return err
+		}
+		if !loops.Sleep(ctx, retryPeriod) {
+			return ctx.Err()
+		}
+	}
+}
+
+// retry decides a sender's waiting requests, up to the first that has to go on waiting. Each commits alone, and so holds few locks.
+func (d *decider) retry(ctx context.Context, sender string) error {
+	rows, _ := d.conn.Query(ctx, "SELECT verdict_id FROM grouplog.waiting WHERE sender = $1 ORDER BY turn LIMIT $2", sender, 10*perTransaction)
+	ids, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for i, decided := 0, 1; i < len(ids) && decided > 0 && err == nil; i++ {
+		var next []submission // none if another connector has just decided it
+		rows, _ := d.conn.Query(ctx, "SELECT request FROM grouplog.waiting WHERE verdict_id = $1", ids[i])
+		next, err = pgx.CollectRows(rows, pgx.RowTo[submission])
+		if len(next) == 0 {
+			break
+		}
+		decided, err = d.call(ctx, next, "")
+		if codeOf(err) == queryCanceled && ctx.Err() == nil {
+			next[0].Code, next[0].Message = queryCanceled, "applying the request took too long"
+			decided, err = d.call(ctx, next, "")
+		}
+	}
+	if contended(codeOf(err)) {
+		return nil
+	}
+	return err
+}

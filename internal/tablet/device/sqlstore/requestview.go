@@ -1,0 +1,128 @@
+package sqlstore
+
+import (
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A request is laid over each row of its records that lacks it, in whichever region. A row's marks say which requests it includes,
+// so each counts once, whether its row or its verdict comes first.
+
+const shownRequests = "requested INDEXED BY requested_shown CROSS JOIN requests ON requests.number = request WHERE shown"
+
+// lackedEdit is a request's edit that a row does not include.
+type lackedEdit struct {
+	*pb.Edit
+	number int64
+	saved  bool
+}
+
+// lackedBy returns the edits to lay over a record as the copy has it, which may be not at all. It notes those that the record includes.
+func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lackedEdit) {
+	const query = "SELECT requested.number, request, sender, region, marked, stale, saved, edit, requested.tail FROM " + shownRequests +
+		" AND type = ? AND requested.id = ? ORDER BY requested.number"
+	var marks map[string]int64
+	var included []int64
+	for r := range t.rows(query, name.Type, name.ID) {
+		if marks == nil {
+			marks = request.Marks(held.Body)
+		}
+		var stale []uint64
+		if !r.null(5) {
+			r.json(5, &stale)
+		}
+		switch marked := r.ColumnBool(4); {
+		case marks[r.ColumnText(2)] >= r.ColumnInt64(1):
+			if !marked {
+				included = append(included, r.ColumnInt64(0))
+			}
+		case !held.Exists() && (marked || r.ColumnText(3) != name.Region): // a record that was created and has left must not come back
+		case r.null(5) || slices.Contains(stale, held.Hash()):
+			lacked = append(lacked, lackedEdit{r.put(7), r.ColumnInt64(0), r.ColumnBool(6)})
+		}
+	}
+	for _, number := range included {
+		for _, madeFor := range t.names("UPDATE requested SET marked = 1 WHERE number = ? RETURNING region, type, id", number) {
+			if madeFor != name {
+				t.redraw(madeFor)
+			}
+		}
+	}
+	return lacked
+}
+
+// withRequests returns what the app is to see of a record of the copy, and in which layer.
+func (t *tx) withRequests(name device.RecordName, held record.Record) (record.Record, int) {
+	view, layer := editing{whole: held}, layerCopy
+	for _, e := range t.lackedBy(name, held) {
+		view.lay(e.Edit)
+		layer = max(layer, layerSaved)
+		if !e.saved {
+			layer = layerPending
+		}
+	}
+	return view.record(), layer
+}
+
+// namesakes returns a record, and those of its type and id that the copy has in other regions.
+func (t *tx) namesakes(name device.RecordName) []device.RecordName {
+	names := []device.RecordName{name}
+	for table := range t.groups {
+		other := device.RecordName{Table: table, ID: name.ID}
+		if table.Type == name.Type && other != name && t.number("SELECT 1 FROM stored WHERE "+ofRecord, other) == 1 {
+			names = append(names, other)
+		}
+	}
+	return names
+}
+
+// redraw has a record worked out again as the transaction ends, once for however many of its requests have changed.
+func (t *tx) redraw(name device.RecordName) {
+	if t.redrawn == nil {
+		t.redrawn = map[device.RecordName]bool{}
+	}
+	t.redrawn[name] = true
+}
+
+// redrawAll takes a statement that returns edits' records.
+func (t *tx) redrawAll(query string, args ...any) {
+	for _, name := range t.names(query, args...) {
+		for _, each := range t.namesakes(name) {
+			t.redraw(each)
+		}
+	}
+}
+
+func (t *tx) finishRedrawing() {
+	for len(t.redrawn) > 0 && t.err == nil {
+		names := t.redrawn
+		t.redrawn = nil
+		for name := range names {
+			t.recompute(name)
+		}
+	}
+}
+
+// notePut takes the place of showing a request's own record. Once the queue is done with its put, the request counts as saved.
+func (t *tx) notePut(name device.RecordName) {
+	if t.number("SELECT 1 FROM edits INDEXED BY edits_by_id WHERE "+ofRecord+" AND "+isUnanswered, name) == 0 {
+		number := t.number("UPDATE requests SET saved = 1 WHERE id = ? AND NOT saved AND NOT failed RETURNING number", name.ID)
+		t.redrawAll("SELECT region, type, id FROM requested WHERE request = ?", number)
+	}
+}
+
+// noteDownload is for a commit that has brought records. A row that is new in its table is not tangled yet, so the commit has passed it over.
+func (t *tx) noteDownload(table record.Table) {
+	if table.Type == request.VerdictType {
+		t.takeVerdicts(table)
+	}
+	const arrived = `SELECT DISTINCT stored.region, type, id FROM requested INDEXED BY requested_shown CROSS JOIN stored USING (type, id)
+		WHERE requested.shown AND stored.region = ? AND type = ? AND NOT tangled`
+	for _, name := range t.names(arrived, table) {
+		t.redraw(name)
+	}
+}
