@@ -130,13 +130,8 @@ func (b *fieldBuild) load() error {
 	})
 	if err == nil {
 		err = r.call(ctx, func() (err error) {
-			// The sort need not carry the other fields.
-			created := r.conn.CreateFunction("indexed_fields", 1, sqlite3.DETERMINISTIC, func(out sqlite3.Context, args ...sqlite3.Value) {
-				out.ResultBlob(blob(only(args[0].RawBlob(), b.fields)))
-			})
-			sorted, _, err = r.conn.Prepare("SELECT rowid, region, type, indexed_fields(body) FROM stored NOT INDEXED WHERE shown ORDER BY " +
-				b.fields.values("body") + ", type, region, rowid")
-			return cmp.Or(created, err)
+			sorted, err = b.sort(r.conn)
+			return err
 		})
 	}
 	for more := true; more && err == nil; giveWay() {
@@ -157,6 +152,22 @@ func (b *fieldBuild) load() error {
 		}
 	}
 	return err
+}
+
+// sort ends the connection's transaction as soon as it has read the rows. While that lasts the log cannot be emptied, and the first
+// edit after the build would have to wait while the whole index is copied out of it.
+func (b *fieldBuild) sort(conn *sqlite3.Conn) (*sqlite3.Stmt, error) {
+	err := cmp.Or(
+		conn.CreateFunction("indexed_fields", 1, sqlite3.DETERMINISTIC, func(out sqlite3.Context, args ...sqlite3.Value) {
+			out.ResultBlob(blob(only(args[0].RawBlob(), b.fields)))
+		}),
+		conn.Exec("CREATE TEMP TABLE sorted AS SELECT rowid AS source, region, type, indexed_fields(body) FROM stored NOT INDEXED WHERE shown ORDER BY "+
+			b.fields.values("body")+", type, region, rowid; COMMIT"))
+	if err != nil {
+		return nil, err
+	}
+	sorted, _, err := conn.Prepare("SELECT * FROM sorted")
+	return sorted, err
 }
 
 // catchUp brings the entries of some stale rows up to date. It takes more than have been added since its last step, so it gains on any download.
