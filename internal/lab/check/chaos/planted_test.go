@@ -117,7 +117,7 @@ var widePlantedFaults = map[string]plantedFault{
 		"clock-jump", check.Review,
 	},
 	"a revocation ignored": {
-		Patch{"internal/control/auth/verifier.go", "if policy.revokes(g) {", "if false {"}, "clock-jump", check.Revoked,
+		Patch{"internal/control/auth/verifier.go", "policy.checkRevoked(g); err != nil {", "policy.checkRevoked(g); false {"}, "clock-jump", check.Revoked,
 	},
 }
 
