@@ -245,6 +245,9 @@ func (c *call) note(body []byte) error {
 				c.uploads = append(c.uploads, c.history.probing(id))
 				continue
 			}
+			if m.OriginalSum != 0 && !slices.ContainsFunc(list.Edits, func(e *pb.Edit) bool { return !standsIn(e) }) {
+				id.sum = m.OriginalSum
+			}
 			u := c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user})
 			c.uploads = append(c.uploads, u)
 		}

@@ -196,8 +196,16 @@ type draft struct {
 	failed failedClaims
 }
 
+// standsIn reports whether an edit is a delete of no record, which an app sends in place of a call that it has aborted.
+func standsIn(edit *pb.Edit) bool {
+	return edit.Op == pb.Edit_DELETE && edit.Type == "" && edit.Id == ""
+}
+
 // evaluate judges an edit on top of the draft's earlier ones.
 func (d *draft) evaluate(edit *pb.Edit, inCall bool) verdict {
+	if standsIn(edit) {
+		return verdict{outcome: "given_up", failed: true}
+	}
 	t := d.table(table{d.region, edit.Type})
 	i := slices.IndexFunc(d.effects, func(e effect) bool { return e.recordName == nameOf(edit) })
 	if i < 0 {

@@ -80,7 +80,7 @@ func (r *run) outbox() (*outbox, error) {
 		return nil, err
 	}
 	for id, pending := range r.device.queue.pending {
-		if sources[id] == nil && r.sendsFor(id.Author) {
+		if sources[id] == nil && (r.sendsFor(id.Author) || !r.barred[id] && anyoneMaySend(pending)) {
 			sources[id] = r.pendingSource(o, order, pending)
 		} else if sources[id] == nil && order.emptied[id] != nil {
 			sources[id] = r.pendingSource(o, order, order.emptied[id])

@@ -61,6 +61,8 @@ type Upload struct {
 	MovesTo      []string     `json:",omitempty"` // the regions that it takes records to
 	Late         bool         `json:",omitempty"` // it has such a call
 	Separate     bool         `json:",omitempty"` // it has no calls: each edit applies or fails by itself
+	StandIn      bool         `json:",omitempty"` // its Edits are the first of calls that were aborted unsent; see standins.go
+	Followed     bool         `json:",omitempty"` // of a stand-in: one of those had followed its records into the chain
 	Claim        bool         `json:",omitempty"` // of a guard; see copies.go
 	Covers       Cover        `json:",omitzero"`  // of a guard
 	Reoffered    bool         `json:",omitempty"` // it was acknowledged in an earlier epoch

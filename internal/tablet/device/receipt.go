@@ -85,7 +85,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		return nil
 	case endsRequest(wire.RefusalFor(refusal)):
 		return refusal
-	case !x.run.sendsFor(u.Author): // it was emptied, and is left to its author; see turns.go
+	case !x.run.sendsFor(u.Author) && !(u.StandIn && outOfTurn): // it was emptied, and is left to its author; see turns.go
 		x.run.barred[u.ChainID] = true
 	case u.isGuard():
 		q.answer(answer)

@@ -36,6 +36,8 @@ type Restoring struct {
 	Turns []Turn // oldest first; none unless an upload has outlived its epoch, or a displaced call has no answer
 	// Kept is the oldest upload that a call has vacated, or 0. Its receipt must stay, since a released one passes for a success.
 	Kept record.Sequence
+	// StandIns have no numbers yet. The rest holds only if there are none.
+	StandIns []*Upload
 }
 
 // Outlived reports whether the upload was sealed before the latest restore, so that a backup may hold it.
@@ -65,6 +67,12 @@ func (r *run) restoreOrder() (restoreOrder, error) {
 		outlived = outlived || slices.ContainsFunc(pending, (*Upload).Outlived)
 	}
 	restoring, err := r.device.store.Restoring(outlived)
+	if err == nil && len(restoring.StandIns) > 0 {
+		if err := r.device.sealStandIns(restoring.StandIns); err != nil {
+			return restoreOrder{}, err
+		}
+		return r.restoreOrder()
+	}
 	if err != nil || len(restoring.Turns) == 0 {
 		return restoreOrder{kept: restoring.Kept}, err
 	}
@@ -143,7 +151,7 @@ func (r *run) orderTurns(restoring Restoring, uploads map[record.Sequence]*Uploa
 	return order
 }
 
-// uploadsToEmpty returns, by chain, the absent users' lost uploads that the user's calls wait for, and those before them.
+// uploadsToEmpty returns, by chain, the absent users' lost uploads and stand-ins that the user's calls wait for, and those before them.
 func (r *run) uploadsToEmpty(turns []Turn, uploads map[record.Sequence]*Upload) map[ChainID][]*Upload {
 	emptied := map[ChainID][]*Upload{}
 	for _, t := range turns {
@@ -151,9 +159,14 @@ func (r *run) uploadsToEmpty(turns []Turn, uploads map[record.Sequence]*Upload) 
 		if awaited == nil || !r.sendsFor(t.Author) || r.sendsFor(awaited.Author) || r.barred[awaited.ChainID] {
 			continue
 		}
-		chain := slices.DeleteFunc(slices.Clone(r.device.queue.pending[awaited.ChainID]), func(u *Upload) bool { return u.isGuard() || u.ID > awaited.ID })
+		chain := slices.DeleteFunc(slices.Clone(r.device.queue.pending[awaited.ChainID]), func(u *Upload) bool {
+			if u.isGuard() {
+				return awaited.Lost // a new stand-in must not go ahead of it
+			}
+			return u.ID > awaited.ID
+		})
 		// Without a predecessor, the cluster would not take an upload for its author's.
-		if len(chain) > len(emptied[awaited.ChainID]) && !slices.ContainsFunc(chain, func(u *Upload) bool { return !u.Lost || u.After == nil }) {
+		if len(chain) > len(emptied[awaited.ChainID]) && !slices.ContainsFunc(chain, func(u *Upload) bool { return !u.Lost && !u.StandIn || u.After == nil }) {
 			emptied[awaited.ChainID] = chain
 		}
 	}

@@ -66,7 +66,7 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 		w := t.newWriter(user)
 		w.forApp = true
 		edits = byRegion(w.request(edits))
-		var retries []*editRow
+		var retries []retry
 		for len(edits) > 0 && t.err == nil {
 			end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
 			if end < 0 {
@@ -74,15 +74,14 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 			}
 			retried := takeRetried(edits[:end], &retriable)
 			w.applyCall(edits[:end])
-			if retried != 0 {
-				retries = append(retries, w.noteRetry(retried)...)
+			if retried.calls != nil {
+				retried.edits = w.noteRetry(retried)
+				retries = append(retries, retried)
 			}
 			edits = edits[end:]
 		}
 		w.flush()
-		for _, e := range retries {
-			t.recompute(e.name())
-		}
+		t.settleRetries(retries)
 	})
 }
 

@@ -19,6 +19,7 @@ ALTER TABLE edits ADD held_in INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edits ADD contested INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edits ADD applied_in INTEGER; ALTER TABLE edits ADD applied_at INTEGER; ALTER TABLE edits ADD pinned BLOB;
 ALTER TABLE vacated ADD held_in INTEGER NOT NULL DEFAULT 0; ALTER TABLE vacated ADD failed INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE vacated ADD mixed INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE edit_values RENAME overwritten TO moving_through;
 UPDATE edit_values SET moving = NULL WHERE moving IS NOT NULL AND number IN (SELECT number FROM edits WHERE op != -1); -- it would pass for an outline
 DROP INDEX problems_moving; ALTER TABLE problems DROP moving;

@@ -18,8 +18,15 @@ type Problem struct {
 	Outcome *pb.Outcome
 	Parked  bool // another copy of the store may have saved the edit
 
-	epoch uint64 // of its outcome
+	epoch   uint64 // of its outcome
+	inDoubt bool   // see parkedInDoubt
 }
+
+// The values of a problem's column "parked", besides 0.
+const (
+	parkedPlainly = 1
+	parkedInDoubt = 2 // it was first listed as failed, which the app may still believe, and no receipt will tell whether it has applied
+)
 
 func (v *verdicts) addProblem(e *editRow, outcome *pb.Outcome, parked bool) {
 	if e.Op == opArrival || v.failRequest(e, outcome, parked) {
@@ -55,7 +62,7 @@ func (t *tx) problems() (problems []Problem) {
 	for r := range t.rows("SELECT number, time_ms, region, edit, outcome, parked, call, author, tail, epoch FROM problems ORDER BY number") {
 		p := Problem{
 			Number: r.ColumnInt64(0), Time: time.UnixMilli(r.ColumnInt64(1)), Edit: Edit{r.ColumnText(2), new(pb.Edit)}, Outcome: new(pb.Outcome),
-			Parked: r.ColumnBool(5), Call: r.ColumnInt64(6), Author: r.ColumnText(7), epoch: r.unsigned(9),
+			Parked: r.ColumnBool(5), Call: r.ColumnInt64(6), Author: r.ColumnText(7), epoch: r.unsigned(9), inDoubt: r.ColumnInt(5) == parkedInDoubt,
 		}
 		r.checkTail(8)
 		r.message(3, p.Edit.Edit)

@@ -89,7 +89,7 @@ func (t *tx) loadQueue() (q device.Queue) {
 		chain.Author = r.ColumnText(0)
 		q.Chains = append(q.Chains, chain)
 	}
-	q.Pending = t.uploads("NOT retained")
+	q.Pending = t.uploads("NOT retained AND NOT " + isUnnumbered)
 	return q
 }
 
@@ -124,6 +124,10 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 	}
 	for _, u := range change.Sealed {
 		t.exec("INSERT INTO uploads (number, description) VALUES (?, ?)", u.ID, asJSON{u})
+		if u.StandIn {
+			t.renameStandIn(u)
+			continue
+		}
 		t.seal(u)
 		t.noteRequestsSent(u)
 		if len(u.Edits) > 1 {
@@ -191,8 +195,11 @@ func (t *tx) signIn(user string) {
 	}
 	if t.user == "" {
 		// Another copy of the store may give these edits to another user, and must still send them under the same writers.
-		q := t.loadQueue()
-		for _, call := range t.calls(math.MaxInt64) {
+		q, calls := t.loadQueue(), t.calls(math.MaxInt64)
+		for _, u := range t.uploads(isUnnumbered) {
+			calls = append(calls, device.Call{ChainID: u.ChainID})
+		}
+		for _, call := range calls {
 			t.exec("INSERT OR IGNORE INTO chains VALUES (?, ?, ?, ?)", call.Author, call.Region, call.Moves, asJSON{q.NewChain(call.ChainID)})
 		}
 		t.reserveAwaited()
@@ -243,7 +250,7 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 // Summary counts what is outstanding.
 type Summary struct {
 	Unsaved  map[string]int // edits without a receipt, by author
-	HandIns  map[string]int // failed calls that the office is still to be given, likewise
+	HandIns  map[string]int // failed calls that the office is still to be given, or that another user's retry waits for, likewise
 	Problems int
 	User     string    // who was signed in last
 	Synced   time.Time // when a sync last ran to its end
@@ -257,7 +264,7 @@ func (s *Store) Summary() (summary Summary, err error) {
 		for r := range t.rows("SELECT author, count(*) FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered + " AND " + isMade + " GROUP BY author") {
 			summary.Unsaved[idOf(r.ColumnText(0))] += r.ColumnInt(1)
 		}
-		for r := range t.rows("SELECT author, count(*) FROM hand_ins WHERE retained = 0 GROUP BY author") {
+		for r := range t.rows("SELECT author, count(*) FROM (SELECT author, call FROM hand_ins WHERE retained = 0 UNION " + retriedStandIns + ") GROUP BY author") {
 			summary.HandIns[idOf(r.ColumnText(0))] += r.ColumnInt(1)
 		}
 		summary.Problems, summary.User = int(t.number("SELECT count(*) FROM problems")), idOf(t.user)

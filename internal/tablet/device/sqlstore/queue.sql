@@ -56,6 +56,7 @@ CREATE TABLE vacated (
   failed INTEGER NOT NULL DEFAULT 0, -- it left as a problem, and not to be sent again
   inherited INTEGER NOT NULL DEFAULT 0, -- the edit left under format 2, so the upload's receipt may not tell
   held_in INTEGER NOT NULL DEFAULT 0, -- as in edits, for its retry
+  mixed INTEGER NOT NULL DEFAULT 0, -- it is of a retry that does more than the call did, and so never counts as applied
   PRIMARY KEY (number, upload)
 ) WITHOUT ROWID;
 CREATE INDEX vacated_by_upload ON vacated (upload);

@@ -2,17 +2,22 @@ package sqlstore
 
 import (
 	"bytes"
+	"maps"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // A call may fail after one restore, and be in the backup that is restored next. If the app has made it again meanwhile, the new
 // call stands for the old one: its rows in "vacated" name the old call, and it is skipped wherever that one has applied.
+// The same holds if another copy of the store saves the old call. A retry that also makes new edits cannot be skipped, so it is parked.
 // Only adds and appends need this. Any other edit can apply twice, and has to, since it comes after the edits in between.
 
-// retriable returns those of these problems that these edits may repeat, and that a later restore may show to have applied.
+// retriable returns those of these problems that these edits may repeat, and that may yet turn out to have applied.
 func (t *tx) retriable(numbers []int64, edits []Edit) []Problem {
 	if len(numbers) == 0 || !slices.ContainsFunc(edits, Edit.accumulates) {
 		return nil
@@ -26,18 +31,39 @@ func (t *tx) retriable(numbers []int64, edits []Edit) []Problem {
 	for _, u := range uploads {
 		t.saveUpload(u)
 	}
-	return slices.DeleteFunc(problems, func(p Problem) bool { return t.number("SELECT 1 FROM vacated WHERE "+vacatedBy, p.Call) == 0 })
+	inNoUpload := func(p Problem) bool { return t.number("SELECT 1 FROM vacated WHERE "+vacatedBy, p.Call) == 0 }
+	v := t.newVerdicts()
+	for _, p := range problems {
+		// An upload that was refused whole has taken no number, so another copy of the store may have sent the call since.
+		if !p.Parked && p.Outcome.Rejection != nil && p.repeatedBy(edits) && inNoUpload(p) {
+			v.standInAt(&editRow{Edit: p.Edit, number: p.Call, call: p.Call, author: p.Author, nonce: rand.Uint64()}, p.Edit.Region)
+		}
+	}
+	v.saveStandIns()
+	return slices.DeleteFunc(problems, func(p Problem) bool { return !p.inDoubt && inNoUpload(p) })
 }
 
-const vacatedBy = "(vacated.call = ?1 OR vacated.number = ?1)"
+// repeatedBy reports whether the problem is of an add or an append that is among these edits.
+func (p Problem) repeatedBy(edits []Edit) bool {
+	return p.Edit.accumulates() && slices.ContainsFunc(edits, p.Edit.sameEffect)
+}
 
-// takeRetried returns the failed call that these edits repeat, or 0, and takes their problems off the list.
-// The rest of that call may be repeated in another region.
-func takeRetried(edits []Edit, problems *[]Problem) int64 {
-	if !slices.ContainsFunc(edits, Edit.accumulates) {
-		return 0
-	}
+const vacatedBy = "(vacated.call = ?1 AND NOT mixed OR vacated.number = ?1)"
+
+// retry says which failed calls' adds or appends a new call makes again.
+type retry struct {
+	calls   []int64
+	mixed   bool // no one of them has all of its edits
+	inDoubt bool // one of them is, so the new call is parked
+	edits   []*editRow
+}
+
+// takeRetried takes the problems of the call that these edits repeat off the list. The rest of that call may be repeated in another region.
+func takeRetried(edits []Edit, problems *[]Problem) (r retry) {
 	for _, call := range failedCalls(*problems) {
+		if !slices.ContainsFunc(call, func(p Problem) bool { return p.repeatedBy(edits) }) {
+			continue
+		}
 		left, repeated := slices.Clone(edits), map[int64]bool{}
 		for _, p := range call {
 			if at := slices.IndexFunc(left, p.Edit.sameEffect); at >= 0 {
@@ -46,10 +72,11 @@ func takeRetried(edits []Edit, problems *[]Problem) int64 {
 		}
 		if len(left) == 0 {
 			*problems = slices.DeleteFunc(*problems, func(p Problem) bool { return repeated[p.Number] })
-			return call[0].Call
+			return retry{calls: []int64{call[0].Call}, inDoubt: call[0].inDoubt}
 		}
+		r = retry{calls: append(r.calls, call[0].Call), mixed: true, inDoubt: r.inDoubt || call[0].inDoubt}
 	}
-	return 0
+	return r
 }
 
 func (e Edit) sameEffect(o Edit) bool {
@@ -59,14 +86,54 @@ func (e Edit) sameEffect(o Edit) bool {
 	return e.Op == o.Op && e.Type == o.Type && e.Id == o.Id && e.GetPlace() == o.GetPlace() && slices.EqualFunc(e.Fields, o.Fields, sameField)
 }
 
-// noteRetry links the call that has just been queued to the uploads that a failed one has left.
-// If the cluster is known to hold that one, the new call is saved with it. A copy that holds that one holds both. It returns the new edits.
-func (w *writer) noteRetry(failed int64) []*editRow {
-	w.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, applied) SELECT edits.number, vacated.upload, vacated.call, applied FROM vacated, edits
-		WHERE edits.number >= ?2 AND `+vacatedBy, failed, w.call)
-	w.exec("UPDATE edits SET held_in = (SELECT max(held_in) FROM vacated WHERE "+vacatedBy+") WHERE number >= ?2", failed, w.call)
-	for _, e := range w.edits("number >= ? AND "+appliedElsewhere, w.call) {
-		w.acknowledgeElsewhere(e, w.epoch(), 0)
+// noteRetry links the call that has just been queued to the uploads that the failed ones have left.
+// If the cluster is known to hold one, the new call is saved with it, or parked. A copy that holds that one holds both. It returns the new edits.
+func (w *writer) noteRetry(r retry) []*editRow {
+	for _, failed := range r.calls {
+		w.exec(`INSERT INTO vacated (number, upload, call, applied, mixed) SELECT edits.number, vacated.upload, vacated.call, applied, mixed OR ?3 FROM vacated, edits
+			WHERE edits.number >= ?2 AND `+vacatedBy+" ON CONFLICT DO UPDATE SET applied = max(applied, excluded.applied)", failed, w.call, r.mixed)
+	}
+	if w.number("SELECT mixed FROM vacated WHERE number = ? AND mixed", w.call) == 0 {
+		w.exec("UPDATE edits SET held_in = (SELECT coalesce(max(held_in), 0) FROM vacated WHERE "+vacatedBy+") WHERE number >= ?2", r.calls[0], w.call)
+		for _, e := range w.edits("number >= ? AND "+appliedElsewhere, w.call) {
+			w.acknowledgeElsewhere(e, w.epoch(), 0)
+		}
 	}
 	return w.edits("number >= ?", w.call)
+}
+
+var mayDouble = &pb.Error{Code: wire.CodeSequenceReused, Message: "the call repeats an add or an append that may have applied after all"}
+
+// settleRetries is for new calls once they show.
+func (t *tx) settleRetries(retries []retry) {
+	if len(retries) == 0 {
+		return
+	}
+	v := t.newVerdicts()
+	for _, r := range retries {
+		for _, e := range r.edits {
+			v.dirty[e.name()] = true
+		}
+		if r.inDoubt && len(r.edits) > 0 && !r.edits[0].saved {
+			v.park(r.edits, mayDouble)
+		}
+	}
+	v.parkMixed(0)
+	v.finish()
+}
+
+// parkMixed parks the mixed retries that are linked to an upload in which a failed call has applied. To make one again is then the app's choice.
+func (v *verdicts) parkMixed(answered record.Sequence) {
+	calls := map[int64]bool{}
+	const doubling = "SELECT number FROM vacated WHERE mixed AND upload IN (SELECT upload FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE applied AND (retained OR upload = ?))"
+	for r := range v.rows("DELETE FROM vacated WHERE mixed AND number IN ("+doubling+") RETURNING number", answered) {
+		calls[r.ColumnInt64(0)] = true
+	}
+	if len(calls) == 0 {
+		return
+	}
+	v.correctProblems(calls, parkedInDoubt)
+	for _, call := range slices.Sorted(maps.Keys(calls)) {
+		v.park(v.callRows(call), mayDouble)
+	}
 }

@@ -42,9 +42,7 @@ func (s *Store) beginSession() error {
 func (t *tx) guard(session uint64) {
 	types, first := map[device.ChainID][]string{}, map[device.ChainID]int64{}
 	for _, call := range t.calls(math.MaxInt64) {
-		if call.Author == Undecided {
-			call.Author = t.user // the likeliest, and a chain of its own would never be sent
-		}
+		call.Author = t.likeliest(call.Author)
 		first[call.ChainID] = cmp.Or(first[call.ChainID], call.Edits[0])
 		if typ := call.Records[0].Type; len(types[call.ChainID]) < 16 && !slices.Contains(types[call.ChainID], typ) {
 			types[call.ChainID] = append(types[call.ChainID], typ)

@@ -31,7 +31,8 @@ const CodeOutcomeUnknown = "outcome_unknown"
 // Restoring implements device.Store.
 func (s *Store) Restoring(outlived bool) (restoring device.Restoring, err error) {
 	err = s.read(func(t *tx) {
-		restoring.Kept = record.Sequence(t.number("SELECT min(upload) FROM vacated"))
+		restoring.StandIns = t.uploads("retained = 0 AND " + isUnnumbered)
+		restoring.Kept = record.Sequence(t.number("SELECT min(upload) FROM vacated WHERE upload > 0"))
 		const displaced = "SELECT 1 FROM edits INDEXED BY edits_unanswered WHERE position IS NULL AND number IN (SELECT number FROM vacated)"
 		if outlived || restoring.Kept != 0 && t.number(displaced) == 1 {
 			restoring.Turns = t.turns()
@@ -143,7 +144,7 @@ func (t *tx) tellSeenTotals(e *editRow, u *device.Upload) {
 func (v *verdicts) settleVacated(a *device.Answer) {
 	u, calls, inherited, applied := a.Upload, map[int64]int64{}, map[int64]bool{}, map[int64]bool{}
 	released := a.Receipt.GetError() != nil
-	for r := range v.rows("SELECT number, call, inherited, applied FROM vacated WHERE upload = ?", u.ID) {
+	for r := range v.rows("SELECT number, call, inherited, applied FROM vacated WHERE upload = ? AND (? OR NOT mixed)", u.ID, a.Parked) {
 		call := r.ColumnInt64(1)
 		calls[r.ColumnInt64(0)], inherited[call] = call, r.ColumnBool(2)
 		// A receipt that has been released is one that the store has had.
@@ -186,7 +187,11 @@ func (v *verdicts) settleVacated(a *device.Answer) {
 			v.lose(rows) // it had applied here in the last history
 		}
 	}
-	v.correctProblems(applied)
+	v.correctProblems(applied, parkedPlainly)
+	v.parkMixed(u.ID)
+	if u.StandIn && !u.Outlived() { // vacateFailed notes them again if need be, and meanwhile receipts can be released
+		v.exec("DELETE FROM vacated WHERE upload = ? AND failed", u.ID)
+	}
 }
 
 // voidedOtherwise returns the calls, by edit, for which another copy of the store has sent the other kind of Void, or that it has been told to take elsewhere.
@@ -222,7 +227,7 @@ func (v *verdicts) parkVacated(calls map[int64]int64, why *pb.Error) {
 		doubted[number], doubted[call] = true, true // a retry's first edit names its call
 		fresh[number] = v.answered.Parked && call > v.lastShared() && slices.Contains(v.answered.Upload.FailedFirst, call)
 	}
-	v.correctProblems(doubted)
+	v.correctProblems(doubted, parkedInDoubt)
 	for _, call := range slices.Sorted(maps.Keys(doubted)) {
 		if rows := v.callRows(call); fresh[call] && len(rows) > 0 && !rows[0].saved {
 			v.vacateCall(call) // any upload that it is in has waited for this answer, and would not for the claim's
@@ -248,15 +253,15 @@ func (v *verdicts) settleElsewhere(rows []*editRow, a *device.Answer) {
 }
 
 // correctProblems parks the problems of calls that failed, and that a restore has brought back or let another copy of the store save.
-func (v *verdicts) correctProblems(applied map[int64]bool) {
+func (v *verdicts) correctProblems(applied map[int64]bool, parked int) {
 	v.dropHandIns(applied)
 	for _, p := range v.problems() {
 		if applied[p.Call] && device.Failed(p.Outcome) {
 			why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed after a restore, but the backup that was restored next holds it"}}
-			if v.answered.Parked || slices.Contains(v.answered.Upload.FailedFirst, p.Call) {
-				why.Rejection.Message = "the edit failed, but another copy of this store may have saved it since a restore"
+			if u := v.answered.Upload; v.answered.Parked || u != nil && slices.Contains(u.FailedFirst, p.Call) {
+				why.Rejection.Message = "the edit failed, but another copy of this store may have saved it"
 			}
-			v.exec("UPDATE problems SET parked = 1, outcome = ? WHERE number = ?", why, p.Number)
+			v.exec("UPDATE problems SET parked = iif(parked, parked, ?), outcome = ? WHERE number = ?", parked, why, p.Number)
 			v.touch(record.Table{Region: p.Edit.Region, Type: p.Edit.Type})
 		}
 	}

@@ -32,6 +32,7 @@ type verdicts struct {
 	reviewed map[[2]string]bool         // by type and id: the office has such a call, and so is to have those that depend on it
 	removed  map[device.RecordName][]removal
 	unmoved  map[device.RecordName]failedMove // by the name in the target
+	standIns []*device.Upload                 // not stored yet
 }
 
 // blocked is a record whose edits after a number depend on a call that has failed.
@@ -169,6 +170,9 @@ func (v *verdicts) takeBack(f failedCall) {
 		v.putBack(rows)
 	case target == "" && (at < 0 || f.outcome(rows[at]).Conflict.GetCode() != record.ConflictDeleted):
 		stranded := !known && slices.ContainsFunc(rows, func(e *editRow) bool { return f.outcome(e).Conflict.GetCode() == record.ConflictMoved })
+		if to := f.outcome(rows[0]).Conflict.GetMovedTo(); stranded && to != "" { // another copy of the store may follow the record
+			v.standInAt(rows[0], to)
+		}
 		if stranded && v.handIn(rows) {
 			for _, o := range f.outcomes {
 				o.Listed = true
@@ -176,6 +180,9 @@ func (v *verdicts) takeBack(f failedCall) {
 		}
 		v.reject(rows, f.outcome)
 	case at >= 0:
+		if target != "" {
+			v.standInAt(rows[0], target)
+		}
 		v.rejectDependent(rows, rows[at].name(), known)
 	default:
 		v.requeue(rows, target)
@@ -432,6 +439,7 @@ func (v *verdicts) rejectDependents() {
 		}
 		v.blocked = nil
 		if len(calls) == 0 {
+			v.saveStandIns()
 			return
 		}
 		v.rejectDependent(v.callRows(calls[0]), causes[calls[0]], false)
@@ -449,6 +457,7 @@ func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName, kno
 			v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call + e.span - 1})
 		}
 	}
+	v.standIn(rows)
 	v.reject(rows, func(*editRow) *pb.Outcome { return why })
 }
 

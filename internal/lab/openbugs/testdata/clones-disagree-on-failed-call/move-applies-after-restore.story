@@ -1,8 +1,0 @@
-move x C
-backup 1
-delete x
-clone
-office move x B
-sync
-swap
-restore 1 # trigger
