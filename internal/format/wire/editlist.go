@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"unicode/utf8"
 	"unsafe"
 
@@ -14,7 +15,7 @@ import (
 
 // A tag is a field's number times eight, plus its wire type.
 const (
-	varint, fixed64, delimited = 0, 1, 2
+	varint, fixed64, delimited, fixed32 = 0, 1, 2, 5
 
 	tagNonce, tagEdit, tagCall = 1<<3 | fixed64, listEdits<<3 | delimited, 3<<3 | delimited
 	tagCallEdits, tagCallTime  = 1<<3 | varint, 2<<3 | varint
@@ -22,6 +23,7 @@ const (
 	tagOp, tagType, tagID  = 1<<3 | varint, 2<<3 | delimited, 3<<3 | delimited
 	tagPlace, tagSeenPlace = 4<<3 | delimited, 5<<3 | delimited
 	tagField, tagSeenHash  = editFields<<3 | delimited, 10<<3 | fixed64
+	tagSalt                = 11<<3 | fixed32
 
 	tagName, tagValue, tagKind, tagSeen = 1<<3 | delimited, 2<<3 | delimited, 3<<3 | varint, 4<<3 | fixed64
 )
@@ -112,6 +114,10 @@ func (p *listParser) edit(encoded []byte) (*pb.Edit, error) {
 			e.seenPlace, e.SeenPlace = string(readText(&s)), &e.seenPlace
 		case tagSeenHash:
 			e.seenHash, e.SeenHash = s.Uint64(), &e.seenHash
+		case tagSalt:
+			if salt := s.Take(4); len(salt) == 4 {
+				e.Salt = binary.LittleEndian.Uint32(salt)
+			}
 		case tagField:
 			if len(p.fields) == 0 || !p.fields[0].parse(s.Bytes()) {
 				s.Fail()

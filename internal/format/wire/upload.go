@@ -93,7 +93,7 @@ func EachField(message []byte, visit func(protowire.Number, []byte)) {
 
 // AddMark names an add or an append in pb.Added, whichever upload it is sent in.
 func AddMark(e *pb.Edit, madeMS int64) uint64 {
-	mark := uint64(madeMS)
+	mark := uint64(madeMS) + uint64(e.Salt)<<32
 	for _, f := range e.Fields {
 		mark += xxhash.Sum64String(e.Type + "\x00" + e.Id + "\x00" + e.Op.String() + "\x00" + f.Name + "\x00" + string(f.Value))
 	}
