@@ -103,6 +103,9 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 			continue
 		}
 		inherits := e.seen == nil || e.seen.includes(r.editRow) && !e.exact || e.sawFrozen(r)
+		if r.Op == pb.Edit_DELETE && e.Op == pb.Edit_DELETE { // in any other region, its author would have seen no record anyway
+			inherits = inherits && slices.Contains(r.names(), in(r.name(), cmp.Or(e.origin, e.Region)))
+		}
 		if inherits && deleted && e.createsByMerging() && !v.replaceUndeleted(e, r) {
 			return
 		}
