@@ -188,7 +188,7 @@ func (m *model) judgeView(w *world, v *view) *Failure {
 			all = append(all, m.showings(w, v, ref{r, i})...)
 		}
 		for r := range region(regions) {
-			if f := m.judgeRecord(v, ref{r, i}, all); f != nil {
+			if f := m.judgeRecord(w, v, ref{r, i}, all); f != nil {
 				return f
 			}
 		}
@@ -224,7 +224,7 @@ func (v *view) fits(i id, s showing, sources []region) bool {
 }
 
 // judgeRecord checks a record that is shown, and its state.
-func (m *model) judgeRecord(v *view, at ref, all []showing) *Failure {
+func (m *model) judgeRecord(w *world, v *view, at ref, all []showing) *Failure {
 	shown, state := v.records[at.id][at.region], v.states[at.id][at.region]
 	if !shown.exists() {
 		return nil
@@ -237,7 +237,7 @@ func (m *model) judgeRecord(v *view, at ref, all []showing) *Failure {
 	for _, s := range all {
 		if s.region == at.region && s.content == shown {
 			explained = true
-			if m.mayBe(state, v, at, s) {
+			if m.mayBe(state, w, v, at, s) {
 				return nil
 			}
 		}
@@ -249,11 +249,15 @@ func (m *model) judgeRecord(v *view, at ref, all []showing) *Failure {
 }
 
 // mayBe reports whether a record can have a state.
-func (m *model) mayBe(state client.State, v *view, at ref, s showing) bool {
+func (m *model) mayBe(state client.State, w *world, v *view, at ref, s showing) bool {
 	var here set
 	concerned := m.touching(v.live(), at.id)
 	for n := range concerned.each() {
-		if v.listedIn[n] == at.region && m.calls[n].edits[0].op != client.OpMove {
+		// A call that has followed its record "never reaches another record that has taken the id".
+		c := m.calls[n]
+		reaches := func(e *edit) bool { return e.id == at.id && slices.Contains(w.touched(e), s.who) }
+		stranger := c.region != at.region && s.who != 0 && !s.laid.has(n) && !slices.ContainsFunc(c.edits, reaches)
+		if v.listedIn[n] == at.region && c.edits[0].op != client.OpMove && !stranger {
 			here |= one(n)
 		}
 	}
