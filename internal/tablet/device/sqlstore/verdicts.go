@@ -388,7 +388,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	b.stayed = e.origin == "" && (e.goesTo == e.MovedTo || e.goesTo == e.Region && !v.liesBeneathMove(e))
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
-	if e.goesTo != "" {
+	if e.goesTo != "" && (e.Op != pb.Edit_PUT || e.SeenPlace != nil) { // the record that a create would have merged with does not depend on it
 		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !again && !parked
 		v.blocked = append(v.blocked, b)
 	}
