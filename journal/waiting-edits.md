@@ -16,6 +16,16 @@ An edit that is sent gets a receipt, which says where its record is and at which
 A sync asks before its tables, and again only if they change a row with the id. So a tablet with a waiting edit makes no further request while nothing happens to that record, also under `Live`.
 An edit notes one other region. When the record moves on from there, the answer is kept back until that table has come. Otherwise a cut sync would show the old row without the edit.
 
+An answer and the tables are of different moments, and either can be the older.
+
+| Option | Why not, or why |
+|---|---|
+| Lay the edit on every row with its id | Needs no answer at all, but shows it on other records that have the id |
+| Stamp each answer with positions, to compare with the rows' | Exact also for a cut sync, but an edit would keep a list of regions and ranges. Not built |
+| **Go on until they agree: a new answer fetches the type's tables again, and is then asked for once more** | Chosen. It stores nothing, and costs requests only in a sync that finds a move |
+
+After a restore the copy may have a record twice: an old row that holds a lost edit, and a restored one that lacks it. The edit is laid on the second, and the first is `pending` too.
+
 ## Whether the copy holds an add
 
 No value tells. If the author saw 10 and added 5, a download of 20 may come from the other copy's add and a patch, or from the patch alone. The watermark differs only by a hash of an upload that this store has never seen.
@@ -36,8 +46,16 @@ The list takes about 5 bytes in a watermark and 13 for each add, by the encoding
 
 The old guess, to lay an add only on the value that its author saw, is left for a sealed add whose probe gets no answer and of which the list says nothing.
 
+## The tail
+
+Of 23 more stories that failed on reads, 21 were the library's fault. Four of those were wrong drafts, which would have reached the server.
+In the other two the model demanded an edit where it had followed its record before a restore. One was listed as a known issue, but its tablet had not synced since a second restore. Played on without that restore, the edit ends as `deleted`, so reads were right.
+
 ## Wrong guesses
 
+- That a create need not be asked after, since a redirect from its region is another record's. The server sends it along all the same, and a lost put looked like one. Once it was located, its failure aborted the calls on that record, but only in the copy of a store that had asked.
+- That asking again until the store has taken an answer would end. An edit behind a lost move takes none, and the sync spun. Seeds 0 to 5,999 had not shown that.
+- That a copy of an earlier epoch holds an add if its position is past the add's. Positions of different epochs do not compare.
 - That a call's time names it. One `Apply` makes a call for each region, all at one time. The mark is now of the time, type and id, and equal marks are matched in order.
 - That a list without positions would do. A table says what it holds before its groups commit, so the add vanished in between.
 - That a table's own region is enough to ask. An add whose receipt was lost showed twice, with no clone at all, once its record had moved and the old region was no longer needed. A story written for the purpose found that, and 60,000 random ones had not.

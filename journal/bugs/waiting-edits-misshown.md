@@ -12,6 +12,11 @@
 | Between the tables of a sync after a restore, a saved edit or a moved record was missing, or a retried add showed twice | The overlay overlooked the copy of the earlier epoch |
 | After a restore, a record showed for a moment without a saved edit that had followed it | The table of the region that the edit was made for did not wait for its upload |
 | A record was missing when a dropped need came back during a cut sync | It had left for a group that was still held, and was not kept in view |
+| An edit was missing from a record that moved during the sync, or that the sync's own upload moved | The answer and the tables were of different moments |
+| A create, or a lost put and the edits behind it, stayed in a region that its record had left | Creates were not asked after |
+| Between the probes after a restore, a lost create showed without the later edits | Those had settled |
+| A saved record came back when its region was needed again | Its edit was kept for a later draft, and nothing said that reads were done with it |
+| An add was missing after a second restore | Positions of two epochs were compared |
 | A new call was parked behind a create that a restore had lost | Any parked edit of this opening was taken as proof of a copy of the open store |
 
 **Fix.** [The server says where an edit would end up, and which adds have applied](../waiting-edits.md).
