@@ -50,6 +50,9 @@ The old guess, to lay an add only on the value that its author saw, is left for 
 
 Of 23 more stories that failed on reads, 21 were the library's fault. Four of those were wrong drafts, which would have reached the server.
 In the other two the model demanded an edit where it had followed its record before a restore. One was listed as a known issue, but its tablet had not synced since a second restore. Played on without that restore, the edit ends as `deleted`, so reads were right.
+The model also missed that a put which takes over a failed edit's field replaces a sum, where the two values happened to be equal.
+
+Of 26,000 fresh stories, three then failed on reads. One was the library's and one the model's. Seed 5692 is open: behind a delete that fails after a restore, a create that was made in another region replaces the record's fields, and the model wants it to merge. The manual can be read either way.
 
 ## Wrong guesses
 

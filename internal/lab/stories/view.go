@@ -152,7 +152,13 @@ func (m *model) counts(s showing, e *edit, v *view, ch *choices) bool {
 		field = list
 	}
 	replaced := !s.base.content.exists() || s.content[field] != s.base.content[field]
-	for n := range ((c.after|one(c.number))&v.unsaved | s.laid).each() {
+	laid := (c.after|one(c.number))&v.unsaved | s.laid
+	for n := range laid.each() { // "A put gives the record its fields even if an earlier edit fails"
+		if slices.ContainsFunc(m.calls[n].edits, func(o *edit) bool { return o.id == e.id && o.op == client.OpPut }) {
+			laid |= m.calls[n].after & v.dropped()
+		}
+	}
+	for n := range laid.each() {
 		replaced = replaced || slices.ContainsFunc(m.calls[n].edits, func(o *edit) bool {
 			return o.id == e.id && o.sets().has(int(field))
 		})
