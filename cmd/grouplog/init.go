@@ -20,7 +20,8 @@ func initCommand() *cobra.Command {
 	var dir string
 	var shards, copies int
 	var epoch uint64
-	var names, relays []string
+	var names []string
+	var nodes founders
 	var deadAfter time.Duration
 	var keysOnly bool
 	cmd := &cobra.Command{
@@ -32,6 +33,7 @@ Each NODE is ` + pki.MemberSyntax + `. Tablets use PORT (default 7400), and
 other nodes the next one. If init is interrupted, run it again: it keeps the keys.`,
 		Example: "  grouplog init sync1.example.com@east sync2.example.com@west sync3.example.com@north",
 		RunE: func(cmd *cobra.Command, args []string) error {
+			nodes.storage = args
 			authority, err := pki.LoadAuthority(dir)
 			fresh := errors.Is(err, pki.ErrNoAuthority)
 			if fresh {
@@ -53,7 +55,7 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 				changed("epoch") && epoch != authority.Cluster.Epoch || changed("tls-name") && !slices.Equal(names, authority.Names) {
 				return pki.OtherKeys(dir)
 			}
-			if err := enrolFounders(authority, args, relays, dir); err != nil {
+			if err := nodes.enrol(authority); err != nil {
 				return err
 			}
 			copies, deadAfter = cmp.Or(copies, authority.Copies), cmp.Or(deadAfter, authority.DeadAfter)
@@ -89,7 +91,8 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 	flags.DurationVar(&deadAfter, "dead-after", 0, "silence after which a node's replicas move to spare nodes (default 5m)")
 	flags.Uint64Var(&epoch, "epoch", 1, "the data's epoch; above every earlier one if tablets have used another cluster")
 	flags.StringSliceVar(&names, "tls-name", nil, "further host `name` for every node's certificate, such as a load balancer's")
-	flags.StringSliceVar(&relays, "relay", nil, "a further `node` that holds no replicas")
+	flags.StringSliceVar(&nodes.relays, "relay", nil, "a further `node` that holds no replicas")
+	nodes.tieBreakerFlag(cmd)
 	flags.BoolVar(&keysOnly, "keys-only", false, "make the keys and stop; run init again to form the cluster")
 	return cmd
 }
@@ -100,33 +103,42 @@ func saySites(cmd *cobra.Command, view *placement.View) {
 		say(cmd, "With %d copies of each shard, the cluster will survive the loss of site %s.", view.Copies(), strings.Join(mayLose, " or "))
 	}
 	if len(cannotLose) > 0 {
-		say(cmd, "The cluster will NOT SURVIVE THE LOSS of site %s. That takes three copies or more, on three sites.", strings.Join(cannotLose, " or "))
+		say(cmd, "The cluster will NOT SURVIVE THE LOSS of site %s. That takes three copies or more, on three sites, of which one may be only a --tie-breaker.", strings.Join(cannotLose, " or "))
 	}
 }
 
-// enrolFounders gives a new authority its nodes. One that has some must be given the same or none.
-func enrolFounders(authority *pki.Authority, storage, relays []string, dir string) error {
-	known, nodes := len(authority.Members), slices.Concat(storage, relays)
-	if known+len(storage) == 0 {
+// founders are the descriptions of a new cluster's nodes, by role.
+type founders struct{ storage, relays, tieBreakers []string }
+
+func (f *founders) tieBreakerFlag(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.tieBreakers, "tie-breaker", nil, "a further `node`, in a third site, that votes but serves no tablets")
+}
+
+// enrol gives a new authority its nodes. One that has some must be given the same or none.
+func (f *founders) enrol(authority *pki.Authority) error {
+	known, nodes := len(authority.Members), slices.Concat(f.storage, f.relays, f.tieBreakers)
+	if known+len(f.storage) == 0 {
 		return errors.New("name the cluster's nodes, as " + pki.MemberSyntax)
 	}
 	for i, text := range nodes {
-		if _, err := enrol(authority, text, i >= len(storage)); err != nil {
+		breaksTies := i >= len(nodes)-len(f.tieBreakers)
+		if _, err := enrol(authority, text, pki.Member{Relay: i >= len(f.storage) && !breaksTies, TieBreaker: breaksTies}); err != nil {
 			return err
 		}
 	}
 	if known > 0 && (len(authority.Members) != known || len(nodes) > 0 && len(nodes) != known) {
-		return pki.OtherKeys(dir)
+		return pki.OtherKeys(authority.Dir())
 	}
 	return nil
 }
 
-func enrol(authority *pki.Authority, text string, relay bool) (pki.Member, error) {
+// enrol adds the node that text describes, in the same role as like.
+func enrol(authority *pki.Authority, text string, like pki.Member) (pki.Member, error) {
 	m, err := pki.ParseMember(text)
 	if err != nil {
 		return m, err
 	}
-	m.Relay = relay
+	m.Relay, m.TieBreaker = like.Relay, like.TieBreaker
 	return authority.Enrol(m)
 }
 

@@ -29,18 +29,21 @@ replicas, and the same command picks up from there.`,
 	}
 	run := withAuthority(cmd)
 	var consent cluster.Consent
-	var relay, noWait, abandonFiles bool
+	var role pki.Member
+	var noWait, abandonFiles bool
 	add := &cobra.Command{
 		Use: "add " + pki.MemberSyntax, Short: "Make a new node's identity file, and give it replicas once it runs", Args: cobra.ExactArgs(1),
 		RunE: run(func(m *membership, args []string) error {
-			name, err := m.add(args[0], relay, "", consent)
+			name, err := m.add(args[0], role, "", consent)
 			if err != nil || noWait {
 				return err
 			}
 			return m.await(name+" has joined.", cluster.Joined(name), cluster.Balanced)
 		}),
 	}
-	add.Flags().BoolVar(&relay, "relay", false, "the node holds no replicas")
+	add.Flags().BoolVar(&role.Relay, "relay", false, "the node holds no replicas")
+	add.Flags().BoolVar(&role.TieBreaker, "tie-breaker", false, "the node votes, but serves no tablets")
+	add.MarkFlagsMutuallyExclusive("relay", "tie-breaker")
 	add.Flags().BoolVar(&noWait, "no-wait", false, "return once the identity file is made")
 	drain := &cobra.Command{
 		Use: "drain NAME", Short: "Move every replica off a node", Args: cobra.ExactArgs(1),
@@ -167,10 +170,10 @@ func (m *membership) readdress(args []string) (err error) {
 	})
 }
 
-func (m *membership) add(text string, relay bool, replaces string, consent cluster.Consent) (name string, err error) {
+func (m *membership) add(text string, like pki.Member, replaces string, consent cluster.Consent) (name string, err error) {
 	var member pki.Member
 	err = m.update(func() (err error) {
-		member, err = enrol(m.authority, text, relay)
+		member, err = enrol(m.authority, text, like)
 		if err != nil {
 			return err
 		}
@@ -226,7 +229,7 @@ func (m *membership) replace(old, text string, consent cluster.Consent) error {
 	if err != nil {
 		return err
 	}
-	name, err := m.add(text, member.Relay, old, consent)
+	name, err := m.add(text, member, old, consent)
 	if err != nil {
 		return err
 	}

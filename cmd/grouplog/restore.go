@@ -11,6 +11,7 @@ import (
 func restoreCommand() *cobra.Command {
 	job := restore.Job{UsualDir: defaultDir, Office: officeDevice}
 	var place placeFlags
+	var nodes founders
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP NODE...",
 		Short: "Form a new cluster from a backup, under a new epoch",
@@ -26,11 +27,13 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err != nil {
 				return err
 			}
-			job.Console, job.Founder = console{cmd}, founder{cmd, args[1:], sayWaiting(cmd)}
+			nodes.storage = args[1:]
+			job.Console, job.Founder = console{cmd}, founder{cmd, nodes, sayWaiting(cmd)}
 			return job.Run(cmd.Context())
 		},
 	}
 	place.add(cmd)
+	nodes.tieBreakerFlag(cmd)
 	pointFlags(cmd, &job.At, &job.FromEpoch, &job.Keys)
 	flags := cmd.Flags()
 	flags.StringVar(&job.Dir, "dir", defaultDir, "new `folder` for the cluster's keys")
@@ -53,11 +56,11 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 // founder lends a restore the steps of init.
 type founder struct {
 	cmd     *cobra.Command
-	nodes   []string
+	nodes   founders
 	waiting func(pki.Member, error) error
 }
 
-func (f founder) Enrol(a *pki.Authority) error          { return enrolFounders(a, f.nodes, nil, a.Dir()) }
+func (f founder) Enrol(a *pki.Authority) error          { return f.nodes.enrol(a) }
 func (f founder) SayHowToStart(a *pki.Authority)        { sayHowToStart(f.cmd, a, a.Members...) }
 func (f founder) Waiting(m pki.Member, why error) error { return f.waiting(m, why) }
 func (f founder) Form(a *pki.Authority, genesis *cluster.Genesis) error {

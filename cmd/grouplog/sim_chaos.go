@@ -44,12 +44,14 @@ func simChaosCommand() *cobra.Command {
 	flags.BoolVar(&o.Strained, "strained", false, "have the nodes act as if short of CPU, add a relay, and "+crowdUsage)
 	flags.BoolVar(&o.Race, "race", false, "run the servers and tablets under the race detector")
 	flags.BoolVar(&o.Restores, "restores", false, "take a backup amid the faults and restore it later, under apps that go on working")
-	flags.BoolVar(&o.Sites, "sites", false, "put the nodes in three distant sites, and add the faults kill-site and silent-site")
+	flags.BoolVar(&o.Sites, "sites", false, "put the nodes in three distant sites, and add the faults kill-site and silent-site; lose-every-site may then be named too")
+	flags.BoolVar(&o.TieBreaker, "tie-breaker", false, "like --sites, with a tie-breaker as the third site")
 	flags.BoolVar(&o.Continuous, "continuous", false, "like --restores, from the latest point of a continuous backup that runs through all faults")
 	flags.StringVar(&oldTree, "upgrade-from", "", "start on the release whose source is in this `folder`, and upgrade a node between rounds")
 	flags.StringVar(&o.Dir, "dir", os.TempDir(), "the `folder` to work in")
 	cmd.MarkFlagsMutuallyExclusive("restores", "continuous", "strained")
 	cmd.MarkFlagsMutuallyExclusive("restores", "continuous", "upgrade-from")
+	cmd.MarkFlagsMutuallyExclusive("tie-breaker", "upgrade-from")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if seeds < 1 || parallel < 1 || o.Rounds < 1 {
 			return errors.New("--seeds, --parallel and --rounds must be 1 or more")

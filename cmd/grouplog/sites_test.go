@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -73,6 +74,42 @@ $ grouplog status --wait 2> /dev/null | tail -1
 The cluster can take 1 more failure, but NOT THE LOSS of site a. It survives the loss of site b.
 $ grouplog init --keys-only --dir two 127.0.0.1:26990@a/1 127.0.0.1:26992@a/2 127.0.0.1:26994@b/1 | grep -i loss
 With 3 copies of each shard, the cluster will survive the loss of site b.
-The cluster will NOT SURVIVE THE LOSS of site a. That takes three copies or more, on three sites.
+The cluster will NOT SURVIVE THE LOSS of site a. That takes three copies or more, on three sites, of which one may be only a --tie-breaker.
 `)
+}
+
+func TestATieBreakerLetsEitherSiteGoOnAndServesNoTablets(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 3, Shards: 4, Node: func(i int) localcluster.NodeOptions {
+		return localcluster.NodeOptions{Zone: []string{"cloud/1", "east/1", "west/1"}[i], TieBreaker: i == 0}
+	}})
+	tieBreaker := shell.Addrs()[0]
+	shell.Run(`$ grouplog status --wait 2> /dev/null | tr -s ' ' | grep -o 'tie-breaker up 6 0\|It survives.*'
+tie-breaker up 6 0
+It survives the loss of site cloud or site east or site west.
+$ curl -s --cacert grouplog-cluster/ca.pem -X POST https://` + tieBreaker + `/v2/sync; echo
+...this node only breaks ties...
+$ grouplog token issue ana --read '*/*' --write '*/*' --out ana.json && grep -c ` + tieBreaker + ` ana.json
+0
+$ grouplog node add 127.0.0.1:26990@east/2 --tie-breaker
+...the tie-breaker n4 and the storage node n2 are both in site east...
+$ grouplog node drain n1 --fewer-copies
+...would no longer survive the loss of site east or west...
+$ grouplog init --keys-only --dir other 127.0.0.1:26990@a/1 127.0.0.1:26992@b/1 --tie-breaker 127.0.0.1:26994@c/1 | grep -i loss
+With 3 copies of each shard, the cluster will survive the loss of site a or b or c.
+`)
+	for node := 1; node <= 2; node++ {
+		if err := shell.Kill(node); err != nil {
+			t.Fatal(err)
+		}
+		shell.Run(fmt.Sprintf(`$ as() { grouplog device --profile ana.json --store ana.db "$@"; }; grouplog office put north notes %d '{}' > /dev/null
+$ as put north orders %[1]d hours=1 && as sync north/orders > /dev/null && grouplog office list north orders | grep -c hours
+%[1]d
+$ cat ana.db* | grep -ac %s
+0
+`, node, tieBreaker))
+		if err := errors.Join(shell.Start(node), shell.WaitSettled(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

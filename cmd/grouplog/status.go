@@ -112,6 +112,8 @@ func nodeRow(n cluster.NodeStatus) []any {
 	role, state := "storage", "up"
 	if n.Relay {
 		role = "relay"
+	} else if n.TieBreaker {
+		role = "tie-breaker"
 	}
 	if !n.Up {
 		state = "DOWN"

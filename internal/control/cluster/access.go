@@ -139,7 +139,7 @@ func (c *Cluster) describeAccess(ctx context.Context, _ struct{}) (Access, error
 	settings, err := c.latestAccess(ctx)
 	view := c.View()
 	described := Access{Provider: settings.Provider}
-	if len(view.Published) > 0 || slices.ContainsFunc(view.Nodes, func(n placement.Node) bool { return n.OperatorAddress != "" }) {
+	if len(view.Published) > 0 || slices.ContainsFunc(view.Nodes, func(n placement.Node) bool { return n.OperatorAddress != "" || n.TieBreaker }) {
 		described.Addresses = view.Addresses()
 	}
 	for _, key := range settings.Keys {

@@ -210,7 +210,7 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 		}
 		// Probation does not apply to nodes that started with this one, or a new cluster would have no leaders.
 		trusted := clock.Since(b.returnedAt[id]) > b.probation || b.returnedAt[id].Sub(seen[c.Self().ID].Started) < b.probation/2
-		return n.TakesReplicas() && seen.up(id) && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
+		return n.Leads() && seen.up(id) && len(seen[id].Health.Faults) == 0 && seen[id].Replicas.Slow == "" && trusted &&
 			slices.ContainsFunc(led[shard].Members, func(m replica.Member) bool { return m.Node == id && m.Voter && m.Alive && m.Lag <= leaderLag })
 	})
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)

@@ -247,6 +247,9 @@ func (c *Cluster) checkOwnRole() error {
 	if n, ok := view.Node(c.self); ok && n.State != placement.Joining && !n.Relay && c.config.Relay {
 		return fmt.Errorf("node %s is a storage node: start it without --relay", n.Name)
 	}
+	if n, ok := view.Node(c.self); ok && n.TieBreaker != c.Self().TieBreaker { // an earlier release drops that field
+		return fmt.Errorf("the cluster and the identity file disagree on whether %s is a tie-breaker: remove it, and add it again with this release", n.Name)
+	}
 	return nil
 }
 

@@ -52,7 +52,7 @@ func (d *distances) observe(view *placement.View, seen reports, now time.Time, p
 	var down, busy bool
 	for _, n := range view.Nodes {
 		down = down || n.TakesReplicas() && !seen.up(n.ID)
-		busy = busy || n.TakesReplicas() && !view.Far(n) && seen.busy(n.ID) > busyFrom
+		busy = busy || n.Leads() && !view.Far(n) && seen.busy(n.ID) > busyFrom
 	}
 	if down || busy {
 		d.neededUntil = now.Add(penaltyKept * probation)

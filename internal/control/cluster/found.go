@@ -65,11 +65,14 @@ func newGenesis(authority *pki.Authority, defaults Tuning) (*Genesis, error) {
 	if err := (Tuning{authority.Copies, authority.DeadAfter}).apply(&view); err != nil {
 		return nil, err
 	}
+	if err := view.CheckTieBreakers(); err != nil {
+		return nil, err
+	}
 	if shards := authority.Cluster.Shards; shards < 1 || shards > placement.MaxShards {
 		return nil, fmt.Errorf("a cluster has 1 to %d shards, not %d", placement.MaxShards, shards)
 	}
 	if copies := max(authority.Copies, 1); view.Copies() < copies {
-		return nil, fmt.Errorf("%d storage nodes are too few for %d copies", placement.Count(view.Nodes, placement.Node.TakesReplicas), copies)
+		return nil, fmt.Errorf("%d storage nodes are too few for %d copies", placement.Count(view.Nodes, placement.Node.Leads), copies)
 	}
 	view.Placement = make([]placement.Replicas, int(placement.FirstRegionShard)+authority.Cluster.Shards)
 	placement.PlaceAll(&view)
@@ -104,6 +107,9 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 			}
 			if prepared.Format < needed {
 				return fmt.Errorf("node %s runs a release that is too old for this backup: start it with this one", m.Name)
+			}
+			if prepared.Format < 5 && slices.ContainsFunc(authority.Members, func(m pki.Member) bool { return m.TieBreaker }) {
+				return fmt.Errorf("node %s runs a release that knows no tie-breakers: start it with this one", m.Name)
 			}
 			format = min(format, prepared.Format)
 		}

@@ -40,7 +40,7 @@ func pressures(view *placement.View, up func(peer.NodeID) bool, busy func(peer.N
 	var total float64
 	shares := map[peer.NodeID]float64{}
 	for _, n := range view.Nodes {
-		if n.TakesReplicas() && up(n.ID) {
+		if n.Leads() && up(n.ID) {
 			shares[n.ID] = busy(n.ID)
 			total += shares[n.ID]
 		}
@@ -56,7 +56,7 @@ func (r reports) busy(id peer.NodeID) float64 { return r[id].Busy }
 
 // saturated reports whether most of the storage nodes that are up have no CPU to spare.
 func (r reports) saturated(view *placement.View) bool {
-	working := func(n placement.Node) bool { return n.TakesReplicas() && r.up(n.ID) }
+	working := func(n placement.Node) bool { return n.Leads() && r.up(n.ID) }
 	return placement.Count(view.Nodes, func(n placement.Node) bool { return working(n) && r.busy(n.ID) > saturatedFrom }) >= placement.Majority(placement.Count(view.Nodes, working))
 }
 

@@ -29,6 +29,8 @@ type Member struct {
 	// Zone names nodes that may fail together, as ZONE or SITE/ZONE. So two sites' zones never share a name.
 	Zone  string `json:"zone,omitempty"`
 	Relay bool   `json:"relay,omitempty"` // holds no replicas
+	// TieBreaker votes and stores replicas, but serves no tablets, and leads only to bring another node up to date.
+	TieBreaker bool `json:"tie_breaker,omitempty"`
 	// Moved is the generation of the keys at which the node last got new addresses.
 	Moved int `json:"moved,omitempty"`
 }

@@ -15,12 +15,14 @@ func (v *View) Far(n Node) bool { return len(v.FarSites) > 0 && slices.Contains(
 
 // FarSites returns what View.FarSites should be, given the round trips between sites.
 func FarSites(view *View, roundTrip func(from, to string) time.Duration) (far []string) {
-	sizes, reach := view.siteSizes(), map[string]time.Duration{}
-	if sizes[""] > 0 {
+	if view.siteSizes()[""] > 0 {
 		return nil
 	}
-	for site := range sizes {
-		reach[site] = timeToMajority(view, func(to string) time.Duration { return roundTrip(site, to) })
+	reach := map[string]time.Duration{}
+	for _, n := range view.Nodes {
+		if _, done := reach[n.Site()]; n.Leads() && !done {
+			reach[n.Site()] = timeToMajority(view, func(to string) time.Duration { return roundTrip(n.Site(), to) })
+		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(reach)) {
 		extra := reach[site] - slices.Min(slices.Collect(maps.Values(reach)))

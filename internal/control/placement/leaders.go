@@ -15,11 +15,11 @@ import (
 func UsualLeaders(view *View) []peer.NodeID {
 	near := func(id peer.NodeID) bool {
 		n, _ := view.Node(id)
-		return n.TakesReplicas() && !view.Far(n)
+		return n.Leads() && !view.Far(n)
 	}
 	staying := func(shard int, id peer.NodeID) bool {
 		n, _ := view.Node(id)
-		return n.TakesReplicas() && (!view.Far(n) || !slices.ContainsFunc(view.Placement[shard].Holders, near))
+		return n.Leads() && (!view.Far(n) || !slices.ContainsFunc(view.Placement[shard].Holders, near))
 	}
 	usual := make([]peer.NodeID, len(view.Placement))
 	for shard := int(FleetShard); shard < len(usual); shard++ {
@@ -39,7 +39,7 @@ func UsualLeaders(view *View) []peer.NodeID {
 // and able says whether a node could lead a shard now. penalty is counted on top of a node's load, in shares of the mean.
 func PlanLeaders(view *View, rates []float64, penalty map[peer.NodeID]float64, leaders []peer.NodeID, able func(shard int, id peer.NodeID) bool) map[int]peer.NodeID {
 	weights, measured := weigh(rates)
-	mean := measured / float64(max(1, Count(view.Nodes, Node.TakesReplicas)))
+	mean := measured / float64(max(1, Count(view.Nodes, Node.Leads)))
 	margin := slack * mean
 	// It is in proportion to the measured load, since shards that are idle relieve nobody by moving.
 	extra := map[peer.NodeID]float64{}

@@ -55,6 +55,9 @@ type planner struct {
 func newPlanner(view *View, rates []float64, up, dead func(peer.NodeID) bool) *planner {
 	p := &planner{view: view, up: up, dead: dead, copies: view.Copies(), zones: map[string][]peer.NodeID{}, nodes: map[peer.NodeID]Node{}}
 	for _, n := range view.Nodes {
+		if n.TieBreaker && p.copies < 3 {
+			n.State = Draining // there is no tie to break
+		}
 		p.nodes[n.ID] = n
 		if p.receives(n.ID) {
 			p.zones[n.Zone] = append(p.zones[n.Zone], n.ID)
@@ -136,6 +139,12 @@ func (p *planner) someoneAway() bool {
 
 func (p *planner) receives(id peer.NodeID) bool { return p.nodes[id].TakesReplicas() && p.up(id) }
 
+// fits reports whether a node may hold a shard beside these. With one tie-breaker at most, every majority has a node that can lead.
+func (p *planner) fits(holders []peer.NodeID, id peer.NodeID) bool {
+	breaksTies := func(id peer.NodeID) bool { return p.nodes[id].TieBreaker }
+	return !slices.Contains(holders, id) && (!breaksTies(id) || !slices.ContainsFunc(holders, breaksTies))
+}
+
 func (p *planner) movable(shard int) bool {
 	placement := p.view.Placement[shard]
 	return placement.Target == nil && Count(placement.Holders, p.up) >= Majority(len(placement.Holders))
@@ -171,7 +180,7 @@ func (p *planner) spreads(holders []peer.NodeID, from, to peer.NodeID) int {
 
 // bestAddition picks the node for one more replica: in the emptiest site and zone, then the least loaded.
 func (p *planner) bestAddition(shard int, holders []peer.NodeID) (peer.NodeID, bool) {
-	candidates := slices.DeleteFunc(slices.Clone(p.view.Nodes), func(n Node) bool { return !p.receives(n.ID) || slices.Contains(holders, n.ID) })
+	candidates := slices.DeleteFunc(slices.Clone(p.view.Nodes), func(n Node) bool { return !p.receives(n.ID) || !p.fits(holders, n.ID) })
 	// Ties go a different way for each shard, so that many nodes share the work of a failed one.
 	rand.New(rand.NewPCG(uint64(shard), 0)).Shuffle(len(candidates), reflect.Swapper(candidates))
 	if len(candidates) == 0 {
@@ -246,7 +255,7 @@ func (p *planner) crowded(holders []peer.NodeID, id peer.NodeID) bool {
 		return false
 	}
 	for _, nodes := range p.zones {
-		at := slices.IndexFunc(nodes, func(to peer.NodeID) bool { return !slices.Contains(holders, to) })
+		at := slices.IndexFunc(nodes, func(to peer.NodeID) bool { return to != id && p.fits(without(holders, id), to) })
 		if at >= 0 && p.spreads(holders, id, nodes[at]) > 0 {
 			return true
 		}
@@ -273,7 +282,7 @@ func (p *planner) balanceOne() bool {
 			}
 			for _, from := range placement.Holders {
 				gain := evening(p.load[from], p.load[to.ID], p.weights[shard], p.margin)
-				if gain > best.gain && p.up(from) && p.spreads(placement.Holders, from, to.ID) >= 0 {
+				if gain > best.gain && p.up(from) && p.fits(without(placement.Holders, from), to.ID) && p.spreads(placement.Holders, from, to.ID) >= 0 {
 					best.gain, best.shard, best.from, best.to = gain, shard, from, to.ID
 				}
 			}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -26,13 +27,15 @@ func (c Crowding) Compare(other Crowding) int {
 }
 
 // siteSizes counts the nodes that take replicas, by site. Those in no named site are under "".
+// All tie-breakers count as one, since no shard has more.
 type siteSizes map[string]int
 
 func (v *View) siteSizes() siteSizes {
-	sizes := siteSizes{}
+	sizes, hasTieBreaker := siteSizes{}, false
 	for _, n := range v.Nodes {
-		if n.TakesReplicas() {
+		if n.Leads() || n.TakesReplicas() && !hasTieBreaker {
 			sizes[n.Site()]++
+			hasTieBreaker = hasTieBreaker || n.TieBreaker
 		}
 	}
 	return sizes
@@ -60,4 +63,16 @@ func (v *View) Sites() (mayLose, cannotLose []string) {
 		}
 	}
 	return mayLose, cannotLose
+}
+
+// CheckTieBreakers refuses one that shares a site with a storage node, and so would be lost with it.
+func (v *View) CheckTieBreakers() error {
+	for _, n := range v.Nodes {
+		for _, other := range v.Nodes {
+			if n.TieBreaker && !other.TieBreaker && !other.Relay && n.Site() != "" && n.Site() == other.Site() {
+				return fmt.Errorf("the tie-breaker %s and the storage node %s are both in site %s: a tie-breaker needs a site of its own", n.Name, other.Name, n.Site())
+			}
+		}
+	}
+	return nil
 }

@@ -113,3 +113,42 @@ func TestLeadersSitWhereAMajorityIsNearest(t *testing.T) {
 		}
 	}
 }
+
+func TestTieBreakersLetEitherOfTwoSitesBeLost(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := placementtest.NewWorld(0, 1, placement.DefaultCopies, 12)
+		add := func(sites ...string) {
+			for _, site := range sites {
+				w.Add(fmt.Sprint(site, "/", len(w.View.Nodes)))
+				w.View.Nodes[len(w.View.Nodes)-1].TieBreaker = site > "b"
+			}
+		}
+		sites := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "a", "b", "b", "c", "d"}), 0, 6)
+		add(append(sites.Draw(t, "founders"), "a", "b")...)
+		placement.PlaceAll(w.View)
+		add(append(sites.Draw(t, "added"), "c")...)
+		w.View.MaxCopies = rapid.SampledFrom([]int{1, 3, 5, 7}).Draw(t, "copies")
+		away := rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "away")
+		for _, lost := range []bool{false, true, false} {
+			setSite(w, away, lost)
+			w.Settle(t)
+		}
+		copies := w.View.Copies()
+		if _, cannotLose := w.View.Sites(); w.View.MaxCopies > 1 && len(cannotLose) > 0 {
+			t.Fatalf("%v cannot be lost", cannotLose)
+		}
+		if usual := placement.UsualLeaders(w.View)[placement.FleetShard:]; slices.ContainsFunc(usual, w.View.BreaksTies) || slices.Contains(usual, 0) {
+			t.Fatalf("the usual leaders are %v", usual)
+		}
+		for shard, p := range w.View.Placement {
+			if len(p.Holders) != copies || placement.Count(p.Holders, w.View.BreaksTies) > min(copies/2, 1) {
+				t.Fatalf("shard %d is on %v", shard, p.Holders)
+			}
+			for _, site := range []string{"a", "b"} {
+				if copies > 1 && placement.Count(p.Holders, func(id peer.NodeID) bool { return w.View.Nodes[id-1].Site() == site }) > copies/2 {
+					t.Fatalf("shard %d is on %v, and needs site %s", shard, p.Holders, site)
+				}
+			}
+		}
+	})
+}

@@ -57,6 +57,12 @@ type Node struct {
 // TakesReplicas reports whether the node may be given replicas.
 func (n Node) TakesReplicas() bool { return n.State == Active && !n.Relay }
 
+// Leads reports whether the node may be given shards to lead.
+func (n Node) Leads() bool { return n.TakesReplicas() && !n.TieBreaker }
+
+// ServesTablets reports whether tablets may be sent to the node.
+func (n Node) ServesTablets() bool { return n.State == Active && !n.TieBreaker }
+
 // Replicas says where a shard's replicas are. The shard's leader makes Raft's own list agree.
 type Replicas struct {
 	Holders []peer.NodeID `json:"holders"`
@@ -106,6 +112,12 @@ func (v *View) Holders(shard replica.ShardID) []peer.NodeID {
 	return v.Placement[shard].Holders
 }
 
+// BreaksTies reports whether a node is a tie-breaker.
+func (v *View) BreaksTies(id peer.NodeID) bool {
+	n, _ := v.Node(id)
+	return n.TieBreaker
+}
+
 // Node finds a node by id.
 func (v *View) Node(id peer.NodeID) (Node, bool) {
 	if at := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.ID == id }); at >= 0 {
@@ -124,14 +136,14 @@ func (v *View) StorageNodes() (ids []peer.NodeID) {
 	return ids
 }
 
-// Addresses lists where tablets should connect: the published addresses, or else the active nodes, relays included.
+// Addresses lists where tablets should connect: the published addresses, or else the nodes that serve them.
 func (v *View) Addresses() []string {
 	if len(v.Published) > 0 {
 		return v.Published
 	}
 	var addresses []string
 	for _, n := range v.Nodes {
-		if n.State == Active {
+		if n.ServesTablets() {
 			addresses = append(addresses, n.Address)
 		}
 	}
@@ -142,8 +154,9 @@ func (v *View) Addresses() []string {
 // nodes and MaxCopies allow. An even number survives no more failures than the odd one below it.
 // If so many would put a majority in one site, and fewer would not, it is fewer.
 func (v *View) Copies() int {
-	copies := min(v.MaxCopies, Count(v.Nodes, Node.TakesReplicas))
-	if copies == 0 {
+	leading := Count(v.Nodes, Node.Leads)
+	copies := min(v.MaxCopies, Count(v.Nodes, Node.TakesReplicas), leading+1) // a shard has one tie-breaker at most
+	if copies == 0 || leading == 0 {
 		return 0
 	}
 	copies = (copies - 1) | 1

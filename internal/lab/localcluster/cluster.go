@@ -62,8 +62,9 @@ type NodeOptions struct {
 	Args   []string // added to the serve command
 	CPUs   []int    // the cores that it may run on (Linux); default: all
 	// Distance delays all that it sends to other nodes or gets from them. It needs Partitionable.
-	Distance time.Duration
-	Zone     string // read once, when the node is created
+	Distance   time.Duration
+	Zone       string // read once, when the node is created
+	TieBreaker bool   // likewise
 }
 
 // Cluster is a running cluster. Its methods may be called concurrently.

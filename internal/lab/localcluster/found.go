@@ -64,7 +64,8 @@ func (c *Cluster) genesis() (*cluster.Genesis, error) {
 }
 
 func (c *Cluster) enrol(i int, relay bool) (m pki.Member, err error) {
-	m = pki.Member{Relay: relay, Zone: c.options.Node(i).Zone}
+	node := c.options.Node(i)
+	m = pki.Member{Relay: relay, Zone: node.Zone, TieBreaker: node.TieBreaker && !relay}
 	if c.options.Machines != nil {
 		var forOperators string
 		m.Address, m.PeerAddress, forOperators = c.options.Machines.Addresses(int(c.authority.LastID) + 1)

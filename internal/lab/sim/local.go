@@ -154,7 +154,7 @@ func (l *local) startCluster(ctx context.Context, relocate bool) (err error) {
 		Node: func(i int) localcluster.NodeOptions {
 			o := localcluster.NodeOptions{CPUs: l.options.ServerCPUs, Args: slices.Concat(l.serverArgs, l.via[i])}
 			if l.hasZones() {
-				o.Zone = l.Scenario.Sites.ZoneName(i)
+				o.Zone, o.TieBreaker = l.Scenario.Sites.ZoneName(i), l.Scenario.Sites.BreaksTies(i)
 			}
 			return o
 		},

@@ -54,6 +54,9 @@ func (o *operator) members(ctx context.Context, sites scenario.Sites) (members [
 		if sites.Zones != nil && m.Zone != sites.ZoneName(i) {
 			return nil, fmt.Errorf("the scenario puts server %d in the zone %s, but %s is in %q: make the keys with %s@%s", i, sites.ZoneName(i), m.Name, m.Zone, m.Address, sites.ZoneName(i))
 		}
+		if m.TieBreaker != sites.BreaksTies(i) {
+			return nil, fmt.Errorf("the scenario and the cluster disagree on whether server %d, %s, is a tie-breaker", i, m.Name)
+		}
 		members = append(members, m)
 	}
 	return members, err

@@ -123,6 +123,8 @@ type Config struct {
 	// Linger is the time between a busy node's beats (beat.go). The default is 40 ms, and a
 	// negative value turns it off.
 	Linger time.Duration
+	// TieBreaker makes this node take no proposals. It wins an election only if others lack entries, and hands over once one has them.
+	TieBreaker bool
 	// Site, if set, names the data centre that a node is in. It must not block.
 	Site func(NodeID) (site string, known bool)
 	// Nodes, if set, lists the nodes that may hold replicas, or return with one that has been replaced. It must not block.

@@ -40,7 +40,7 @@ func (g *raftGroup) stagger() time.Duration { return max(campaignStagger, g.fart
 // scheduleCampaign sets when this replica stands, should it have no leader by then. The live voters take turns
 // in an order that depends on the shard, which spreads a dead node's shards over the others.
 func (g *raftGroup) scheduleCampaign(delay time.Duration) {
-	voters := g.liveVoters()
+	voters := slices.DeleteFunc(g.liveVoters(), func(id replicaID) bool { return g.h.breaksTies(id.node()) })
 	turn := len(voters)
 	if i := slices.Index(voters, g.id); i >= 0 && !g.hasBetterVoter() {
 		turn = (i + int(g.shard)) % len(voters)

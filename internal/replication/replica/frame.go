@@ -100,6 +100,8 @@ const (
 	// unfit can lead, though not serve everyone.
 	unfit
 	ineligible
+	// breaksTies leads only until another voter has its entries.
+	breaksTies
 )
 
 type shardMessage struct {
@@ -157,7 +159,7 @@ func decodeFrame(b []byte) (frame, error) {
 		case itemNote:
 			f.notes = append(f.notes, note{noteKind(d.atMost(uint64(noteUnseenCommit))), d.shard(), d.replica(), d.Uvarint(), d.entryID()})
 		case itemHeartbeats:
-			f.hasHeartbeats, f.eligibility = true, eligibility(d.atMost(uint64(ineligible)))
+			f.hasHeartbeats, f.eligibility = true, eligibility(d.atMost(uint64(breaksTies)))
 			f.heartbeats = make([]heartbeat, d.count())
 			for i := range f.heartbeats {
 				f.heartbeats[i] = heartbeat{d.shard(), d.replica(), d.Uvarint(), d.entryID()}

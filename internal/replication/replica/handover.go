@@ -67,6 +67,8 @@ func (g *raftGroup) tickHandover() {
 
 func (h *Host) eligibility() eligibility {
 	switch {
+	case h.cfg.TieBreaker:
+		return breaksTies
 	case h.draining || h.health.slow != "":
 		return ineligible
 	case h.unfit != "":
@@ -75,10 +77,17 @@ func (h *Host) eligibility() eligibility {
 	return eligible
 }
 
+func (h *Host) breaksTies(node NodeID) bool {
+	if node == h.self {
+		return h.cfg.TieBreaker
+	}
+	return h.remote(node).eligibility == breaksTies
+}
+
 // yieldsTo reports whether a peer would be a better leader. It never holds both ways, so no shard is passed to and fro.
 func (h *Host) yieldsTo(r *remote) bool {
 	// A node stays ineligible for a while after it was slow, and must not keep a shard on a disk that hangs now.
-	return r.eligibility < h.eligibility() || h.health.slowDisk && h.health.writeTime > peersFactor*r.writeTime
+	return r.eligibility < h.eligibility() || r.eligibility != breaksTies && h.health.slowDisk && h.health.writeTime > peersFactor*r.writeTime
 }
 
 // hasBetterVoter reports whether this node yields to one of the shard's live voters.
@@ -98,7 +107,8 @@ func (h *Host) shedLeaders() {
 		return cmp.Or(cmp.Compare(a.eligibility, b.eligibility), cmp.Compare(load(a), load(b))) < 0
 	}
 	for _, g := range slices.Backward(h.ordered) {
-		if g.lead == nil || g.lead.handover.to != 0 || h.now.Before(g.lead.handover.retryAt) {
+		// The pause after a failure is for proposals, and a tie-breaker takes none.
+		if g.lead == nil || g.lead.handover.to != 0 || h.now.Before(g.lead.handover.retryAt) && !h.cfg.TieBreaker {
 			continue
 		}
 		var best *remote

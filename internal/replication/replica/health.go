@@ -87,7 +87,9 @@ func (h *Host) judgeLinks() {
 	})
 	h.health.quickLinks = !slow
 	// If most peers are slow too, the whole network is saturated, and giving up leadership would not help.
-	h.health.slowLinks = slow && !h.mostPeers(func(r *remote) (counts, agrees bool) { return r.ready, r.eligibility == ineligible })
+	h.health.slowLinks = slow && !h.mostPeers(func(r *remote) (counts, agrees bool) {
+		return r.ready && r.eligibility != breaksTies, r.eligibility == ineligible
+	})
 }
 
 // hasUsableLeader is false also for a leader whose link is slow while this node's others are not. Such a leader cannot hand

@@ -80,7 +80,7 @@ func (h *Host) Propose(ctx context.Context, shard ShardID, data []byte) (accepte
 	peersKnowRuns := h.cfg.Upgraded == nil || h.cfg.Upgraded()
 	err = h.until(ctx, func() (bool, error) {
 		g := h.raftGroups[shard]
-		if g == nil || g.lead == nil || g.lead.handover.to != 0 {
+		if g == nil || g.lead == nil || g.lead.handover.to != 0 || h.cfg.TieBreaker {
 			return false, ErrNotLeader
 		}
 		if !g.mayChange() {

@@ -38,7 +38,7 @@ func (h *Host) publishRouting() {
 		if g.term > v.term || g.term == v.term && g.leader != 0 {
 			v.leader = g.leader.node()
 		}
-		v.leading = g.lead != nil && g.applied.term == g.term && g.lead.handover.to == 0
+		v.leading = g.lead != nil && g.applied.term == g.term && g.lead.handover.to == 0 && !h.cfg.TieBreaker
 		v.holds, v.cutOff = g.holds(), g.cutOff()
 		shards[g.shard] = v
 	}

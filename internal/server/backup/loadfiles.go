@@ -38,7 +38,7 @@ func (b *Backup) LoadFiles(ctx context.Context, client *admin.Client) (Loaded, e
 	// The node that takes a file keeps a copy, so those within reach take turns. A file is too large to be forwarded.
 	var nodes []*admin.Client
 	for _, n := range status.Nodes {
-		if direct := client.At(n.AdminAddress()); n.Up && direct.Answers(ctx) {
+		if direct := client.At(n.AdminAddress()); n.Up && !n.TieBreaker && direct.Answers(ctx) {
 			nodes = append(nodes, direct)
 		}
 	}

@@ -18,7 +18,32 @@ import (
 // quorum is how many nodes must have a file for any minority of a shard's copies to be lost without it.
 func quorum(view *placement.View) int { return view.Copies()/2 + 1 }
 
-func takesFiles(n placement.Node) bool { return n.State == placement.Active && !n.Relay }
+// takesFiles is true of a tie-breaker only while a new file could not be stored without it. Repairs later move its copies off.
+func (s *Service) takesFiles(view *placement.View, n placement.Node) bool {
+	return n.Leads() || n.TakesReplicas() && s.needsTieBreaker(view)
+}
+
+func (s *Service) needsTieBreaker(view *placement.View) bool {
+	return placement.Count(view.Nodes, func(n placement.Node) bool { return n.Leads() && s.alive(n.ID) }) < quorum(view)
+}
+
+// confined reports whether several copies are all in one site although another could take one, as after that one has been down.
+func (s *Service) confined(view *placement.View, holders []peer.NodeID) bool {
+	if len(holders) < 2 {
+		return false
+	}
+	first, _ := view.Node(holders[0])
+	room := false
+	for _, n := range view.Nodes {
+		if n.Site() != first.Site() {
+			if slices.Contains(holders, n.ID) {
+				return false
+			}
+			room = room || n.Leads() && s.alive(n.ID)
+		}
+	}
+	return room && quorum(view) > 1
+}
 
 // candidates lists the live nodes that could take a further copy of a file, best first: this node if it is to be preferred,
 // then those in sites and zones that have no copy, in an order that the hash fixes.
@@ -27,7 +52,7 @@ func (s *Service) candidates(view *placement.View, hash string, holders []peer.N
 	for _, n := range view.Nodes {
 		if slices.Contains(holders, n.ID) {
 			held = append(held, n)
-		} else if takesFiles(n) && s.alive(n.ID) {
+		} else if s.takesFiles(view, n) && s.alive(n.ID) {
 			rest = append(rest, n)
 		}
 	}

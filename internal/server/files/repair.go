@@ -44,8 +44,11 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 	sources := s.holding(ctx, file, &pb.FileCheck{Hashes: []string{hash}, Pin: true})
 	staying := slices.DeleteFunc(slices.Clone(sources), func(id peer.NodeID) bool {
 		n, _ := view.Node(id)
-		return !takesFiles(n)
+		return !s.takesFiles(view, n)
 	})
+	if len(staying) >= quorum(view) && s.confined(view, staying) {
+		staying = staying[:quorum(view)-1]
+	}
 	if bucket == nil && len(staying) >= quorum(view) {
 		return nil
 	}
@@ -212,10 +215,10 @@ func (s *Service) situation() (counted []peer.NodeID, text string) {
 			delete(r.downSince, n.ID)
 		case !down:
 			r.downSince[n.ID] = clock.Now()
-		case clock.Since(since) > view.DeadAfter:
+		case clock.Since(since) > view.DeadAfter && !s.needsTieBreaker(view): // which has no room for every file
 			continue
 		}
-		if takesFiles(n) {
+		if s.takesFiles(view, n) {
 			counted = append(counted, n.ID)
 		}
 	}
@@ -433,14 +436,14 @@ func (s *Service) shortOfCopies(ctx context.Context, page []*pb.FileAnswer, coun
 	for _, a := range page {
 		staying, reachable := seen[a.Hash]+presumed[a.Hash], seen[a.Hash]
 		for _, holder := range convert[peer.NodeID](a.File.Holders) {
-			if n, member := view.Node(holder); member && !takesFiles(n) {
+			if n, member := view.Node(holder); member && !s.takesFiles(view, n) {
 				staying = seen[a.Hash] // a copy is never given up for one on a node that may not return
 				if s.alive(holder) {
 					reachable++
 				}
 			}
 		}
-		if staying < quorum(view) {
+		if staying < quorum(view) || s.confined(view, convert[peer.NodeID](a.File.Holders)) {
 			short = append(short, shortFile{a, reachable})
 		}
 	}

@@ -67,7 +67,7 @@ func (s *session) hello() *pb.Hello {
 		home := s.router.ShardOf(region)
 		leader := s.cluster.UsualLeader(home)
 		for _, id := range view.Holders(home) {
-			if node, ok := view.Node(id); ok {
+			if node, ok := view.Node(id); ok && !node.TieBreaker {
 				hello.Addresses = append(hello.Addresses, node.Address)
 				if last := len(hello.Addresses) - 1; id == leader {
 					hello.Addresses[0], hello.Addresses[last] = hello.Addresses[last], hello.Addresses[0]

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
@@ -46,7 +45,7 @@ func (g *Gateway) meanFill(ctx context.Context) float64 {
 	defer cancel()
 	sum, count := g.budgets.LiveFill(), 1.0
 	for _, node := range g.cluster.View().Nodes {
-		if node.State != placement.Active || node.ID == g.transport.Self() || !g.transport.Alive(node.ID) {
+		if !node.ServesTablets() || node.ID == g.transport.Self() || !g.transport.Alive(node.ID) {
 			continue
 		}
 		answer, _ := g.transport.Call(ctx, node.ID, fillMethod, nil) // after a failure there is nothing to parse

@@ -122,11 +122,21 @@ func (n *Node) listenForClients(self pki.Member) ([]net.Listener, error) {
 func (f *front) route(public, operator http.Handler, health func() cluster.Health) {
 	started := public != nil
 	if !started {
-		public = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			wire.Refuse(wire.CodeUnavailable, "this node is starting").Write(w)
-		})
+		public = unavailable("this node is starting")
 	}
 	f.routes.Store(&routes{public, operator, health, started})
+}
+
+// unavailable sends every caller on to another node.
+func unavailable(reason string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { wire.Refuse(wire.CodeUnavailable, "%s", reason).Write(w) })
+}
+
+func (n *Node) publicRoutes() http.Handler {
+	if n.Cluster.Self().TieBreaker {
+		return unavailable("this node only breaks ties: connect to another")
+	}
+	return n.Public
 }
 
 func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {

@@ -143,6 +143,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	self := n.keyring.Identity().Node
 	n.Relay = n.Relay || self.Relay
+	if n.Relay && self.TieBreaker {
+		return fmt.Errorf("node %s is a tie-breaker: start it without --relay", self.Name)
+	}
 	n.audit = &admin.Audit{Path: filepath.Join(n.Dir, admin.AuditFile), Node: self.Name}
 	if err := n.claimDir(); err != nil {
 		return err
@@ -190,7 +193,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return nil
 		})
 	}
-	front.route(origins.List{Settings: n.Cluster}.Guard(n.Public), n.Cluster.GuardOperator(n.Operator), n.Cluster.Health)
+	front.route(origins.List{Settings: n.Cluster}.Guard(n.publicRoutes()), n.Cluster.GuardOperator(n.Operator), n.Cluster.Health)
 
 	select {
 	case <-life.Done():
@@ -257,7 +260,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	}
 	n.Host, err = replica.Open(replica.Config{
 		Dir: n.raftDir(), FS: n.FS, MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
-		Transport: n.Transport, Logger: n.Logger, Copied: origin.Copied,
+		Transport: n.Transport, Logger: n.Logger, Copied: origin.Copied, TieBreaker: n.Cluster.Self().TieBreaker,
 		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes,
 		Upgraded: func() bool { return n.Cluster.AtLeast(5) },
 	})

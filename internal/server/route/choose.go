@@ -54,6 +54,6 @@ func avoid(failed, preferred peer.NodeID, others []peer.NodeID) peer.NodeID {
 
 func (r *Router) otherHolders(id replica.ShardID) []peer.NodeID {
 	return slices.DeleteFunc(slices.Clone(r.cluster.Holders(id)), func(node peer.NodeID) bool {
-		return node == r.transport.Self() || !r.transport.Alive(node)
+		return node == r.transport.Self() || !r.transport.Alive(node) || r.cluster.View().BreaksTies(node)
 	})
 }

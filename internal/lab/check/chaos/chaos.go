@@ -49,6 +49,8 @@ type Options struct {
 	Lookouts bool // as in check.Options
 	// Sites puts the nodes, six by default, in three sites up to 150 ms apart, and adds the loss of a site to the faults.
 	Sites bool
+	// TieBreaker is Sites with only tie-breakers in the farthest one.
+	TieBreaker bool
 	// Cramped leaves each node room for some thirty requests.
 	Cramped bool
 	// Restores takes a backup amid faults, and later replaces the cluster by one restored from it. See check.Options.Restores.
@@ -161,7 +163,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		Binary: r.Server, Dir: r.clusterDir(), Backup: r.backup, Nodes: r.Servers, Relays: len(r.seats) - r.Servers, Shards: 2, Copies: r.copies,
 		Memory: "192MiB", Partitionable: true, OperatorPorts: r.hasOperatorPorts(), Machines: r.Machines,
 		Node: func(node int) localcluster.NodeOptions {
-			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment(node), Distance: r.distance(node), Zone: r.zone(node)}
+			return localcluster.NodeOptions{Binary: r.binary(node), Env: r.environment(node), Distance: r.distance(node), Zone: r.zone(node), TieBreaker: r.breaksTies(node)}
 		},
 	}
 	if r.copies < r.Servers {
@@ -192,7 +194,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	return nil
 }
 
-// addresses lists the nodes that belong to the cluster.
+// addresses lists the nodes that belong to the cluster, and serve tablets.
 func (r *run) addresses() []string { return r.membersOf((*localcluster.Cluster).Addrs) }
 
 func (r *run) operatorAddresses() []string {
@@ -209,7 +211,9 @@ func (r *run) membersOf(list func(*localcluster.Cluster) []string) (addresses []
 	r.mu.Unlock()
 	all := list(cluster)
 	for _, node := range nodes {
-		addresses = append(addresses, all[node])
+		if !cluster.Member(node).TieBreaker {
+			addresses = append(addresses, all[node])
+		}
 	}
 	return addresses
 }

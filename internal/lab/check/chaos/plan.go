@@ -58,7 +58,7 @@ func Faults() (names []string) {
 }
 
 func faultsNamed(names []string) (named []fault, _ error) {
-	all := slices.Concat(faults, siteFaults)
+	all := slices.Concat(faults, siteFaults, []fault{everySite})
 	for _, name := range names {
 		at := slices.IndexFunc(all, func(f fault) bool { return f.name == name })
 		if at < 0 {
@@ -84,6 +84,7 @@ type injection struct {
 // servers keep only three copies.
 func newRun(options Options) (*run, error) {
 	r := &run{Options: options, upgraded: map[int]bool{}}
+	r.Sites = r.Sites || r.TieBreaker
 	if r.Sites {
 		r.Servers = cmp.Or(r.Servers, len(siteOrder))
 	}
@@ -102,7 +103,7 @@ func newRun(options Options) (*run, error) {
 	if r.Sites && r.Faults == nil {
 		kinds = slices.Concat(kinds, slices.Repeat(siteFaults, 4)) // for about one round in three
 	}
-	if !r.Sites && slices.ContainsFunc(siteFaults, func(f fault) bool { return slices.Contains(r.Faults, f.name) }) {
+	if !r.Sites && slices.ContainsFunc(append([]fault{everySite}, siteFaults...), func(f fault) bool { return slices.Contains(r.Faults, f.name) }) {
 		return nil, errors.New("a site can be lost only in a run with sites")
 	}
 	random := rand.New(rand.NewPCG(r.Seed, 0))

@@ -26,6 +26,23 @@ var siteFaults = []fault{
 	{name: "silent-site", inject: loseSite(true), alone: true},
 }
 
+// everySite is played only if it is named. It loses each site in turn, in both ways.
+var everySite = fault{name: "lose-every-site", alone: true, inject: func(ctx context.Context, r *run, in injection) error {
+	for first := range 3 { // those seats are in different sites
+		for _, loss := range siteFaults {
+			in.victims = r.seats[first:]
+			r.work.Count("fault: " + loss.name)
+			if err := loss.inject(ctx, r, in); err != nil {
+				return err
+			}
+			if err := r.settle(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}}
+
 // site returns a node's site. One that replaces another takes its site.
 func (r *run) site(node int) byte {
 	if site, replaces := r.laterSites.Load(node); replaces {
@@ -33,6 +50,8 @@ func (r *run) site(node int) byte {
 	}
 	return siteOrder[node%len(siteOrder)]
 }
+
+func (r *run) breaksTies(node int) bool { return r.TieBreaker && r.site(node) == 'c' }
 
 // zone gives each node its own, so that only the sites can keep a shard's copies apart.
 func (r *run) zone(node int) string {
@@ -65,13 +84,13 @@ func loseSite(silent bool) func(context.Context, *run, injection) error {
 	}
 }
 
-// expectService requires these nodes to lead every shard soon.
+// expectService requires these nodes, but for tie-breakers, to lead every shard soon.
 func (r *run) expectService(ctx context.Context, nodes []int) {
 	limited, cancel := context.WithTimeout(ctx, leaveSiteWithin)
 	defer cancel()
 	err := cluster.Await(limited, r.cluster.Admin().At(r.cluster.Member(nodes[0]).AdminAddress()), func(status *cluster.Status) string {
 		for _, shard := range status.Shards {
-			if shard.SpareFailures < 0 || !slices.ContainsFunc(nodes, func(node int) bool { return r.cluster.Name(node) == shard.Leader }) {
+			if shard.SpareFailures < 0 || !slices.ContainsFunc(nodes, func(node int) bool { return r.cluster.Name(node) == shard.Leader && !r.breaksTies(node) }) {
 				return fmt.Sprintf("shard %d, on %v, has no leader or no quorum", shard.Shard, shard.Holders)
 			}
 		}

@@ -17,6 +17,7 @@ var (
 	seedCount  = flag.Uint64("seeds", 0, "how many seeds it plays")
 	strained   = flag.Bool("strained", false, "as for grouplog sim chaos")
 	sites      = flag.Bool("sites", false, "likewise")
+	tieBreaker = flag.Bool("tie-breaker", false, "likewise")
 	restores   = flag.Bool("restores", false, "likewise")
 	continuous = flag.Bool("continuous", false, "likewise")
 )
@@ -87,6 +88,12 @@ func TestTheLossOfASiteBreaksNoPromise(t *testing.T) {
 	requirePass(t, playVirtual(t, options), "fault: kill-site", "fault: silent-site")
 }
 
+func TestTwoSitesWithATieBreakerSurviveTheLossOfEach(t *testing.T) {
+	longtest.Only(t)
+	options := Options{Seed: 2, TieBreaker: true, Servers: 5, Wide: true, Rounds: 1, Faults: []string{everySite.name}}
+	requirePass(t, playVirtual(t, options), "fault: kill-site", "fault: silent-site", "files compared")
+}
+
 // Every other pair of seeds has the wide workload.
 func TestSeedsInVirtualTime(t *testing.T) {
 	if *seedCount == 0 {
@@ -94,7 +101,7 @@ func TestSeedsInVirtualTime(t *testing.T) {
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			report := playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2, Strained: *strained, Sites: *sites, Restores: *restores, Continuous: *continuous})
+			report := playVirtual(t, Options{Seed: seed, Wide: seed%4 >= 2, Strained: *strained, Sites: *sites, TieBreaker: *tieBreaker, Restores: *restores, Continuous: *continuous})
 			if *restores || *continuous {
 				requireRestored(t, report)
 			} else {

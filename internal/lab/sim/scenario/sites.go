@@ -16,7 +16,8 @@ type Sites struct {
 	Zones        map[string][]int   `toml:"zones"`
 	RTTMillis    map[string]float64 `toml:"rtt_ms"` // by two names and a hyphen
 	JitterMillis float64            `toml:"jitter_ms"`
-	Mbit         float64            `toml:"mbit"` // 0 is no limit
+	Mbit         float64            `toml:"mbit"`        // 0 is no limit
+	TieBreaker   string             `toml:"tie_breaker"` // the site whose servers only break ties
 }
 
 // Of returns the site that a server is at, or that a region is nearest to.
@@ -28,6 +29,9 @@ func (s Sites) Of(number int) string {
 	}
 	return ""
 }
+
+// BreaksTies reports whether a server is a tie-breaker.
+func (s Sites) BreaksTies(server int) bool { return s.TieBreaker != "" && s.Of(server) == s.TieBreaker }
 
 // ZoneName is a server's zone, as the cluster is told it.
 func (s Sites) ZoneName(server int) string {
@@ -91,6 +95,7 @@ func (s Sites) LinkBetween(from, to, servers int, faults []Event) ServerLink {
 var siteName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,31}$`)
 
 func (s Sites) check(p *problems) {
+	p.require(s.TieBreaker == "" || s.Zones[s.TieBreaker] != nil && len(s.Zones) > 1, "sites.tie_breaker must name one of several sites of sites.zones, not %q", s.TieBreaker)
 	if s.Zones == nil {
 		p.require(s.RTTMillis == nil && s.JitterMillis == 0 && s.Mbit == 0, "sites.zones is required in [sites]")
 		return

@@ -15,8 +15,10 @@ func (s *Service) onDuty() peer.NodeID {
 	if deputy, known := s.cluster.View().Node(setting[peer.NodeID](s.cluster, deputyKey)); known && s.transport.Alive(deputy.ID) {
 		return deputy.ID
 	}
-	leader, _ := s.host.Leader(placement.MetaShard)
-	return leader
+	if leader, _ := s.host.Leader(placement.MetaShard); !s.cluster.View().BreaksTies(leader) {
+		return leader
+	}
+	return 0
 }
 
 // passOnIfUnable names a deputy when a point is overdue, and the place works for that node but not for this one.
@@ -29,7 +31,7 @@ func (d *duty) passOnIfUnable(ctx context.Context) {
 		failures, _ := d.askToSee(asking, trial{Target: d.Target})
 		cancel()
 		for _, n := range d.cluster.View().Nodes {
-			if failure, answered := failures[n.Name]; failures[d.cluster.Self().Name] != "" && answered && failure == "" && n.TakesReplicas() {
+			if failure, answered := failures[n.Name]; failures[d.cluster.Self().Name] != "" && answered && failure == "" && n.Leads() {
 				value, _ := json.Marshal(n.ID)           // a number always encodes
 				_ = d.cluster.Set(ctx, deputyKey, value) // the next round tries again
 				break

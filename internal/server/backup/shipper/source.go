@@ -41,6 +41,8 @@ func (s *Service) holders(shard replica.ShardID) []peer.NodeID {
 			return 0
 		case id != self.ID && n.Site() == self.Site():
 			return 1
+		case n.TieBreaker:
+			return 3
 		}
 		return 2
 	}

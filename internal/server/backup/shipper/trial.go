@@ -58,7 +58,7 @@ func (s *Service) serveSees(ctx context.Context, t trial) (failure string, _ err
 	defer cancel()
 	err := impatiently(ctx, func(ctx context.Context) error {
 		repository, err := chain.Open(t.Target)
-		if err != nil || s.cluster.Self().Relay {
+		if err != nil || s.cluster.Self().Relay || s.cluster.Self().TieBreaker {
 			return err
 		}
 		if t.Name != "" {

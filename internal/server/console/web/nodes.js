@@ -62,7 +62,7 @@ function show(status) {
     Health: health,
     Address: (node) => element("a", { href: `https://${node.operator_address ?? node.address}/console/${location.hash}` }, node.address),
     "Site and zone": (node) => node.zone ?? "",
-    Role: (node) => [node.relay ? "relay" : "storage", node.state].filter((word) => word && word !== "active").join(", "),
+    Role: (node) => [node.relay ? "relay" : node.tie_breaker ? "tie-breaker" : "storage", node.state].filter((word) => word && word !== "active").join(", "),
     "#Replicas": (node) => count(node.replicas),
     "#Leads": (node) => count(node.leaders),
     "#Lag": (node) => count(node.lag),
