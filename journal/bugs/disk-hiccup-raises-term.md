@@ -12,3 +12,6 @@ A copy of the test that printed every node's terms showed it: in each failure th
 **Cost.** None.
 
 **Test.** The same. It passed 1,500 of 1,500 runs, ten at a time on a loaded machine.
+
+**A second cause, in the system.** Later the same test failed in 23 of 200 runs, with a real hand-over. A disk that had been late once was given a write at every tick, to judge it sooner, even if it had plenty. Those brought on the next hiccup before the last was forgiven.
+Now only an idle or overdue disk gets them. In 40 runs each, the disk's worst score fell from 40 points to 16, of the 24 that count as slow.

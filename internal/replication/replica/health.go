@@ -24,6 +24,7 @@ const (
 // health is a node's judgement of itself.
 type health struct {
 	points              int
+	gathering           uint64 // the writer's batch at the last tick
 	slowDisk, slowLinks bool
 	quickLinks          bool // to at least half of the peers
 	// slow says what was slow within slowMemory of slowAt, or is empty.
@@ -70,9 +71,11 @@ func (h *Host) judgeDisk() {
 		s.points = max(s.points-1, 0)
 	}
 	s.slowDisk = s.points >= slowPoints || s.slowDisk && s.points > 0
-	if s.points > 0 {
-		h.writer.need() // a suspect disk is kept writing, so that a quiet node is judged as soon as a busy one
+	// A suspect disk is kept writing, so that a quiet node is judged as soon as a busy one. One that has work of its own is spared that.
+	if s.points > 0 && (age > overdueWrite || h.writer.gathering == s.gathering) {
+		h.writer.need()
 	}
+	s.gathering = h.writer.gathering
 }
 
 // outpacedByPeers reports whether most peers in reach write several times sooner than this.
