@@ -11,6 +11,8 @@ build_core() {
 	rm -f "${2%.*}.h" # cgo's own header, in whose place there is c/include/grouplog.h
 }
 
+jdk_home() { echo "${JAVA_HOME:-$(java -XshowSettings:properties -version 2>&1 | sed -n 's/^ *java.home = //p')}"; }
+
 # build_jar FILE compiles the Kotlin library, against the Java 8 API.
 build_jar() {
 	"${KOTLIN_HOME:?must name the folder that has bin/kotlinc and lib}/bin/kotlinc" -Werror -Wextra -Xexplicit-api=strict -Xjdk-release=8 -module-name grouplog \

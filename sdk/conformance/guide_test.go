@@ -20,6 +20,9 @@ var (
 // TestGuides installs each package in an empty folder as its guide says, and compares what the example prints with the guide.
 func TestGuides(t *testing.T) {
 	for _, language := range bindings(t) {
+		if language == "browser" {
+			continue // its example is examples/webapp, which a case plays
+		}
 		t.Run(language, func(t *testing.T) {
 			t.Parallel()
 			page, err := os.ReadFile(filepath.Join(root, "docs", language+".md"))

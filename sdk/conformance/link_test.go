@@ -17,12 +17,14 @@ type link struct {
 	left        int64 // bytes until it drops; it is down at 0
 	carried     int64
 	connections []net.Conn
+	alarmAt     int64
+	alarm       func(node int)
 }
 
 func newLink(t testing.TB, nodes []string) *link {
 	l := &link{left: math.MaxInt64}
 	t.Cleanup(func() { l.allow(0) })
-	for _, node := range nodes {
+	for i, node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
 		t.Cleanup(func() { listener.Close() })
@@ -33,16 +35,16 @@ func newLink(t testing.TB, nodes []string) *link {
 				if err != nil {
 					return
 				}
-				go l.carry(near, node)
+				go l.carry(near, i, node)
 			}
 		}()
 	}
 	return l
 }
 
-func (l *link) carry(near net.Conn, node string) {
+func (l *link) carry(near net.Conn, node int, address string) {
 	defer near.Close()
-	far, err := net.Dial("tcp", node)
+	far, err := net.Dial("tcp", address)
 	if err != nil {
 		return
 	}
@@ -52,9 +54,9 @@ func (l *link) carry(near net.Conn, node string) {
 	l.mu.Unlock()
 	go func() {
 		defer far.Close()
-		_, _ = io.Copy(metered{l, far}, near)
+		_, _ = io.Copy(metered{l, node, far}, near)
 	}()
-	_, _ = io.Copy(metered{l, near}, far)
+	_, _ = io.Copy(metered{l, node, near}, far)
 }
 
 // allow has the link drop after this many more bytes, in either direction.
@@ -70,6 +72,13 @@ func (l *link) allow(bytes int64) {
 	}
 }
 
+// restoreUntil restores the link, and calls alarm with the node that is in use once it has carried so many bytes.
+func (l *link) restoreUntil(bytes int64, alarm func(node int)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.left, l.carried, l.alarmAt, l.alarm = math.MaxInt64, 0, bytes, alarm
+}
+
 func (l *link) state() object {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -78,7 +87,8 @@ func (l *link) state() object {
 
 type metered struct {
 	*link
-	to net.Conn
+	node int
+	to   net.Conn
 }
 
 func (m metered) Write(data []byte) (int, error) {
@@ -86,6 +96,10 @@ func (m metered) Write(data []byte) (int, error) {
 	passed := min(int64(len(data)), m.left)
 	m.left -= passed
 	m.carried += passed
+	if m.alarm != nil && m.carried >= m.alarmAt {
+		m.alarm(m.node)
+		m.alarm = nil
+	}
 	m.mu.Unlock()
 	n, err := m.to.Write(data[:passed])
 	if err == nil && n < len(data) {

@@ -21,17 +21,24 @@ import (
 )
 
 func TestConformance(t *testing.T) {
-	files, err := filepath.Glob("cases/*.jsonl")
-	must(t, err)
 	for _, language := range bindings(t) {
 		driver := driverOf(language)
 		if driver == nil {
 			continue
 		}
+		files, err := filepath.Glob("cases/*.jsonl")
+		must(t, err)
+		if language == "browser" {
+			files = forBrowser(t, files)
+		}
 		for _, file := range files {
 			t.Run(language+"/"+strings.TrimSuffix(filepath.Base(file), ".jsonl"), func(t *testing.T) {
 				t.Parallel()
-				newPlay(t, driver).run(file)
+				p := newPlay(t, driver)
+				if language == "browser" {
+					p.serveWeb()
+				}
+				p.run(file)
 			})
 		}
 	}
@@ -43,6 +50,7 @@ type play struct {
 	driver []string
 	dir    string
 	link   *link
+	web    *link // between a browser and its pages
 	apps   map[string]*app
 	saved  object
 	noise  *rand.ChaCha8
@@ -184,6 +192,19 @@ func (p *play) stage(step object) any {
 		p.link.allow(int64(integer("after")))
 	case "restoreLink":
 		p.link.allow(math.MaxInt64)
+	case "dropWeb":
+		p.web.allow(0)
+	case "restoreWeb":
+		p.web.allow(math.MaxInt64)
+	case "restoreLinkAndKill":
+		killed := make(chan error, 1)
+		p.link.restoreUntil(int64(integer("after")), func(node int) { killed <- p.Kill(node) })
+		select {
+		case err := <-killed:
+			must(p.t, err)
+		case <-time.After(patience):
+			p.t.Fatal("the link has carried too little")
+		}
 	case "link":
 		return p.link.state()
 	case "makeFile":

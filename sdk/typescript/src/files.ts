@@ -1,9 +1,11 @@
+import { platform } from "#platform";
 import { type Cancellable, invoke, invokeSync, library, release } from "./native.js";
+import type { Bytes } from "./platform.js";
 import { encodeFields } from "./shapes.js";
 import type { Attachment, Changes } from "./types.js";
 
-/** A file's bytes, whole or as a stream such as `fs.createReadStream` gives. */
-export type Content = Uint8Array | AsyncIterable<Uint8Array> | Iterable<Uint8Array>;
+/** A file's bytes, whole, in a `Blob` or `File`, or as a stream such as `fs.createReadStream` gives. */
+export type Content = Uint8Array | Blob | AsyncIterable<Uint8Array> | Iterable<Uint8Array>;
 
 const pieceSize = 1 << 20;
 
@@ -47,7 +49,7 @@ export async function writeFile(
       for (const piece of piecesOf(content)) writes.push(invoke(writer, "write", piece));
     } else {
       if (writer !== 0) streaming.add(writer);
-      await Promise.race([feed(writer, content), aborted]);
+      await Promise.race([feed(writer, content instanceof Blob ? slicesOf(content) : content), aborted]);
       if (writer === 0) throw refused;
     }
     // If a piece fails, so does `finish`.
@@ -71,12 +73,16 @@ async function feed(writer: number, content: AsyncIterable<Uint8Array> | Iterabl
   }
 }
 
+async function* slicesOf(blob: Blob): AsyncGenerator<Uint8Array> {
+  for (let at = 0; at < blob.size; at += pieceSize) yield new Uint8Array(await blob.slice(at, at + pieceSize).arrayBuffer());
+}
+
 function* piecesOf(bytes: Uint8Array): Generator<Uint8Array> {
   for (let at = 0; at < bytes.length; at += pieceSize) yield bytes.subarray(at, at + pieceSize);
 }
 
 /** Reads an attachment, which stays on the device until the reader is closed. Iterating gives all of it, in pieces. */
-export class FileReader implements AsyncIterable<Buffer>, Disposable {
+export class FileReader implements AsyncIterable<Bytes>, Disposable {
   readonly #handle: number;
   readonly size: number;
 
@@ -87,19 +93,21 @@ export class FileReader implements AsyncIterable<Buffer>, Disposable {
   }
 
   /** Returns fewer bytes than asked only at the file's end. */
-  async read(offset = 0, length = this.size): Promise<Buffer> {
-    const pieces: Buffer[] = [];
+  async read(offset = 0, length = this.size): Promise<Bytes> {
+    const pieces: Bytes[] = [];
     for await (const piece of this.#pieces(offset, Math.min(offset + length, this.size))) pieces.push(piece);
-    return Buffer.concat(pieces);
+    const bytes = platform.allocate(pieces.reduce((size, piece) => size + piece.length, 0));
+    for (const [i, piece] of pieces.entries()) bytes.set(piece, i * pieceSize);
+    return bytes;
   }
 
-  [Symbol.asyncIterator](): AsyncGenerator<Buffer, void> {
+  [Symbol.asyncIterator](): AsyncGenerator<Bytes, void> {
     return this.#pieces(0, this.size);
   }
 
-  async *#pieces(start: number, end: number): AsyncGenerator<Buffer, void> {
+  async *#pieces(start: number, end: number): AsyncGenerator<Bytes, void> {
     for (let offset = start; offset < end; offset += pieceSize) {
-      yield (await invoke<Buffer>(this.#handle, "read", { offset, size: Math.min(end - offset, pieceSize) })).value;
+      yield (await invoke<Bytes>(this.#handle, "read", { offset, size: Math.min(end - offset, pieceSize) })).value;
     }
   }
 

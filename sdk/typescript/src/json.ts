@@ -1,5 +1,3 @@
-import { randomUUID } from "node:crypto";
-
 /** A number that neither `number` nor `bigint` can hold exactly. Pass its text to a decimal library to compute with it. */
 export class Decimal {
   readonly text: string;
@@ -44,7 +42,7 @@ function exactNumber(text: string): number | bigint | Decimal {
 // A double keeps any 15 digits, so most documents need nothing but JSON.parse.
 const mayRound = /(?:^|[:,[])\s*-?\d(?:[\d.]{15}|[\d.]*[eE])/;
 const stringOrLongNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d(?:[\d.]{15,}(?:[eE][+-]?\d+)?|[\d.]*[eE][+-]?\d+)/g;
-const marker = randomUUID(); // no stored text can start with it
+const marker = `${crypto.getRandomValues(new Uint32Array(4)).join("-")}:`; // no stored text can start with it
 
 /** `JSON.parse` that rounds no number. */
 export function parse(text: string): Json {

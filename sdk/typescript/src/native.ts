@@ -1,6 +1,6 @@
-import { createRequire } from "node:module";
-import { isMainThread } from "node:worker_threads";
+import { platform } from "#platform";
 import { parse, stringify } from "./json.js";
+import { Kind, type Raw } from "./platform.js";
 
 /** A failure of the library, or a refusal by the cluster. */
 export class GrouplogError extends Error {
@@ -31,51 +31,32 @@ export interface Reply<T> {
   readonly ended: boolean;
 }
 
-type Raw = [status: number, handle: number, payload: string | Buffer | undefined];
-
-interface Addon {
-  start(handle: number, method: string, request: Uint8Array, id: number, canceller: number): void;
-  canceller(): number;
-  call(handle: number, method: string, request: Uint8Array): Raw;
-  release(handle: number): void;
-  own(tablet: number): object;
-  keepAlive(on: 0 | 1): void;
-  /** Makes the signal handlers that have appeared since safe for the library's stacks. */
-  protect(): void;
-}
-
 export const library = 0;
-const [failed, end] = [2, 3];
-const nothing = Buffer.alloc(0);
+const { failed, end } = Kind;
+const nothing = platform.allocate(0);
 
 const waiting = new Map<number, (reply: Raw) => void>();
 let lastId = 0;
 let inForeground = 0;
 
-const addon: Addon = createRequire(import.meta.url)(`../native/${process.platform}-${process.arch}/grouplog.node`).connect(
-  (id: number, ...reply: Raw) => {
-    waiting.get(id)?.(reply);
-    waiting.delete(id);
-  },
-);
+const core = platform.connect((id, ...reply) => {
+  waiting.get(id)?.(reply);
+  waiting.delete(id);
+});
 
-// Node's own listener, which comes first, has just installed a signal's handler. A worker is not told, so it keeps looking.
-if (isMainThread) process.on("newListener", addon.protect);
-else setInterval(addon.protect, 50).unref();
-
-export const release = addon.release;
+export const release = core.release;
 
 const owners = new Map<number, object>();
 
 /** Has a tablet closed if its worker thread ends first. Returns the function to call once it is closed. */
 export function own(tablet: number): () => void {
-  owners.set(tablet, addon.own(tablet));
+  owners.set(tablet, core.own(tablet));
   return () => owners.delete(tablet);
 }
 
 function encode(request: unknown): Uint8Array {
   if (request === undefined) return nothing;
-  return request instanceof Uint8Array ? request : Buffer.from(stringify(request));
+  return request instanceof Uint8Array ? request : platform.fromText(stringify(request));
 }
 
 function decode<T>([status, handle, payload]: Raw): Reply<T> {
@@ -90,7 +71,7 @@ function decode<T>([status, handle, payload]: Raw): Reply<T> {
 
 /** Runs a method on this thread. */
 export function invokeSync<T>(handle: number, method: string, request?: unknown): Reply<T> {
-  return decode(addon.call(handle, method, encode(request)));
+  return decode(core.call(handle, method, encode(request)));
 }
 
 /** Starts a method before it returns, so the core sees calls in the order in which they were made. */
@@ -101,13 +82,13 @@ export async function invoke<T>(
   { signal, background }: Options = {},
 ): Promise<Reply<T>> {
   signal?.throwIfAborted();
-  const [id, bytes, canceller] = [++lastId, encode(request), signal ? addon.canceller() : 0];
-  addon.start(handle, method, bytes, id, canceller);
+  const [id, bytes, canceller] = [++lastId, encode(request), signal ? core.canceller() : 0];
+  core.start(handle, method, bytes, id, canceller);
   const cancel = signal && (() => release(canceller));
   if (cancel) signal.addEventListener("abort", cancel);
-  if (!background && inForeground++ === 0) addon.keepAlive(1);
+  if (!background && inForeground++ === 0) core.keepAlive(1);
   const raw = await new Promise<Raw>((resolve) => waiting.set(id, resolve));
-  if (!background && --inForeground === 0) addon.keepAlive(0);
+  if (!background && --inForeground === 0) core.keepAlive(0);
   if (cancel) signal.removeEventListener("abort", cancel);
   cancel?.();
   if (signal?.aborted) {

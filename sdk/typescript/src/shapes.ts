@@ -1,4 +1,5 @@
 // Converts between the package's types and the JSON of docs/c.md, where the two differ.
+import { platform } from "#platform";
 import { Decimal, type Json, membersOf } from "./json.js";
 import { GrouplogError } from "./native.js";
 import {
@@ -24,9 +25,7 @@ interface Kinds {
   absent?: string[];
 }
 
-export function base64(bytes: Uint8Array): string {
-  return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.byteLength).toString("base64");
-}
+export const base64 = platform.toBase64;
 
 export function encodeFields(fields: Changes): Kinds {
   const kinds: Kinds = { json: Object.create(null) };
@@ -44,7 +43,7 @@ function decodeFields(encoded: unknown): Changes {
   if (!kinds.bytes && !kinds.absent) return kinds.json;
   return Object.fromEntries([
     ...Object.entries(kinds.json),
-    ...Object.entries(kinds.bytes ?? {}).map(([name, text]) => [name, Buffer.from(text, "base64")]),
+    ...Object.entries(kinds.bytes ?? {}).map(([name, text]) => [name, platform.fromBase64(text)]),
     ...(kinds.absent ?? []).map((name) => [name, absent]),
   ]);
 }
@@ -94,7 +93,7 @@ export function decodeRow(row: Row): Row {
       cells[column] = Number(cell.text); // SQL's infinity
     else if (typeof cell !== "object" || cell === null) continue;
     else if ("json" in cell) cells[column] = decodeFields(cell) as Fields;
-    else cells[column] = Buffer.from((cell as { bytes: string }).bytes, "base64");
+    else cells[column] = platform.fromBase64((cell as { bytes: string }).bytes);
   }
   return row;
 }

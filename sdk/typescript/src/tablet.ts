@@ -1,3 +1,4 @@
+import { platform } from "#platform";
 import { type Content, FileReader, writeFile } from "./files.js";
 import { type Cancellable, GrouplogError, invoke, invokeSync, itemsOf, library, own, type Reply, release } from "./native.js";
 import {
@@ -53,7 +54,7 @@ export class Tablet implements AsyncDisposable {
     this.#disown = own(handle);
   }
 
-  /** Opens the store in this file, or creates it. It does not use the network. */
+  /** Opens the store in this file, or creates it. In a browser, the path is only a name. It does not use the network. */
   static async open(path: string, config: Config = {}): Promise<Tablet> {
     const { refreshToken, key, ...rest } = config;
     if ("key" in config && !(key instanceof Uint8Array)) throw new TypeError("the key must be a Uint8Array");
@@ -80,6 +81,11 @@ export class Tablet implements AsyncDisposable {
 
   resume(): Promise<void> {
     return this.#call("resume");
+  }
+
+  /** False if a browser may delete the store, with its unsent edits, when the device runs short of space. */
+  persistent(): Promise<boolean> {
+    return platform.persistent();
   }
 
   /** Replaces the token. Later edits belong to its user. */
@@ -176,7 +182,7 @@ export class Tablet implements AsyncDisposable {
     return this.#follow("changes", undefined, (tables: Table[]) => tables, options);
   }
 
-  /** `apply` on this thread, which it blocks until the edits are on disk. The `Sync` forms save two switches of thread. */
+  /** `apply` on this thread, which it blocks until the edits are on disk. The `Sync` forms save two switches of thread, and need Node. */
   applySync(...edits: readonly Edit[]): void {
     this.#callSync("apply", edits.map(encodeEdit));
   }
@@ -334,7 +340,12 @@ export class Tablet implements AsyncDisposable {
 
   async #all<T>(method: string, query: unknown, decode: (item: T) => T, options?: Cancellable): Promise<T[]> {
     const pages: T[][] = [];
-    for await (const page of this.#pages<T>(method, query, options)) pages.push(page.map(decode));
+    try {
+      for await (const page of this.#pages<T>(method, query, options)) pages.push(page.map(decode));
+    } catch (error) {
+      if (error instanceof GrouplogError && error.code === "interrupted") return this.#all(method, query, decode, options);
+      throw error;
+    }
     return ([] as T[]).concat(...pages);
   }
 
@@ -387,7 +398,7 @@ export class Tablet implements AsyncDisposable {
       try {
         await this.#call("answerToken", { request, token: await refresh() });
       } catch (error) {
-        await this.#call("answerToken", { request, error: Buffer.from(String(error)).toString() });
+        await this.#call("answerToken", { request, error: new TextDecoder().decode(platform.fromText(String(error))) });
       }
     };
     for await (const request of this.#follow("tokenRequests", undefined, Number, { background: true })) answer(request).catch(ignoreClosed);

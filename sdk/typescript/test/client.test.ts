@@ -7,7 +7,8 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { Worker } from "node:worker_threads";
-import { add, append, Decimal, type Fields, parse, patch, put, stringify, Tablet } from "../src/index.js";
+import * as browser from "../src/browser/immediate.js";
+import { add, append, Decimal, type Fields, filesIn, parse, patch, put, stringify, Tablet, userOf } from "../src/index.js";
 
 const ref = { region: "north", type: "order", id: "17" };
 const entry = JSON.stringify(new URL("../src/index.js", import.meta.url).href);
@@ -185,4 +186,25 @@ test("an abort ends an attach whose stream has stalled, and one that rejects has
   const fields = tablet.getSync(ref)?.fields;
   late.abort();
   assert.deepEqual(fields, { photo: await attached });
+});
+
+test("a page finds the same users and files as the library", () => {
+  const part = (value: unknown) => Buffer.from(JSON.stringify(value)).toString("base64url");
+  const names = [undefined, 7, "", "ana", "åna???>>>@example.com", "00u1", "\n00u"];
+  const tokens = names.flatMap((sub) => names.map((uid) => ` ${part({ alg: "EdDSA" })}.${part({ sub, uid })}.AA\n`));
+  for (const token of [...tokens, "", "a.b.c", `${part({ alg: "EdDSA" })}.${part({ sub: "ana" })}`]) {
+    assert.equal(browser.userOf(token), userOf(token), token);
+  }
+  const $file = "ab".repeat(32);
+  const fields = {
+    z: [
+      { $file, size: 1.5, name: "a.jpg", media_type: "image/jpeg", thumbnail: { $file, size: 1e30 } },
+      null,
+      { $file, size: -1, name: 2 },
+    ],
+    a: { 9: { $file, size: 9 }, 10: { $file }, short: { $file: "ab" }, loud: { $file: $file.toUpperCase() } },
+    text: JSON.stringify({ $file }),
+  };
+  assert.equal(filesIn(fields).length, 5);
+  assert.deepEqual(browser.filesIn(fields), filesIn(fields));
 });

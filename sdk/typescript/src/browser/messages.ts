@@ -1,0 +1,83 @@
+// How tabs share a store. A browser gives a file to one worker at a time, so one tab's worker is the *host*, which runs the library.
+// Each open Tablet, in that tab or another, is a *guest*, and has a worker that waits its turn to be the host.
+//
+// Each host and guest has a random name. It listens on the BroadcastChannel of that name, and holds the Web Lock of that name,
+// by which the others learn of its end, however sudden.
+import { Kind, type Raw } from "../platform.js";
+
+/** Raise it when these messages change. A tab can stay open across a release of its app. */
+export const protocol = 1;
+
+/** The name of a store's folder, of the lock that its host holds, and of the channel on which guests find the host. */
+export function storeName(path: string): string {
+  return `grouplog-${encodeURIComponent(path)}`;
+}
+
+/** A host's answer to any message on the store's channel, and its first. */
+export interface Announcement {
+  host: string;
+  protocol: number;
+  /** The tablet's methods that change nothing. */
+  reads: string[];
+}
+
+/** The request of `open`. */
+export interface Settings {
+  path: string;
+  token?: string;
+  user?: string;
+  key?: string;
+  refreshes: boolean;
+  [name: string]: unknown;
+}
+
+/** What the guests have told the library that is not in the store. Each keeps a copy, for the next host. */
+export interface Session {
+  id: string;
+  version: number;
+  settings: Settings;
+  /** The last call of each method whose effect is only in memory, oldest first. */
+  calls: [method: string, request: unknown][];
+}
+
+export interface Request {
+  method: string;
+  request: Uint8Array;
+}
+
+/** Guests number their objects themselves: the one that a call makes has the call's id. So the numbers outlast a host. */
+export interface Call extends Request {
+  id: number;
+  /** Absent for a method of the tablet. */
+  object?: number;
+  /** The call that made the object, if a new host may repeat that. */
+  madeBy?: Request;
+}
+
+export type Join = { settings: Settings; session: Session | undefined };
+/** Each message travels in a pair, behind its sender's name. */
+export type ToHost = { join: Join } | { call: Call } | { cancel: number } | { release: number };
+export type ToGuest = { joined: Raw } | { id: number; reply: Raw } | { session: Session };
+
+/** A worker's last message to its page. Without a failure, another worker may take its place. */
+export type Ended = { failure?: Raw };
+
+export const done: Raw = [Kind.json, 0, "null"];
+
+export function failure(code: string, message: string): Raw {
+  return [Kind.failed, 0, JSON.stringify({ code, message })];
+}
+
+export const closed = failure("closed", "the store is closed");
+
+/** Takes a lock, and returns the function that lets go of it. */
+export function hold(name: string): Promise<() => void> {
+  return new Promise((held, refused) => {
+    navigator.locks.request(name, () => new Promise<void>((release) => held(release))).catch(refused);
+  });
+}
+
+/** Waits for the end of a host or a guest. */
+export async function gone(name: string): Promise<void> {
+  await navigator.locks.request(name, { mode: "shared" }, () => {});
+}

@@ -1,0 +1,46 @@
+// A guest's worker. It waits its turn, and then hosts the store until the last guest has left.
+import { type Ended, failure, hold, storeName } from "../browser/messages.js";
+import { DamagedName, Disk } from "./disk.js";
+import { Host } from "./host.js";
+import { Library } from "./library.js";
+
+const code = new URL("./grouplog.wasm", import.meta.url);
+let host: Host | undefined;
+
+function end(ended: Ended = {}): void {
+  postMessage(ended);
+}
+
+async function download(): Promise<Response> {
+  const response = await fetch(code);
+  if (!response.ok) throw new Error(`${code} answers with ${response.status}`);
+  return response;
+}
+
+async function serve(name: string): Promise<void> {
+  // When its turn comes, the device may be offline, or the app's files may have been replaced. A blob takes none of the tab's memory.
+  const waits = (await navigator.locks.query()).held?.some((lock) => lock.name === name);
+  const kept = waits ? download().then((response) => response.blob()) : undefined;
+  const [blob] = await Promise.all([kept?.catch(() => {}), hold(name)]);
+  const [module, disk] = await Promise.all([WebAssembly.compileStreaming(blob ? new Response(blob) : download()), Disk.mount(name)]);
+  host = new Host(name, await Library.start(module, disk, crashed), end);
+}
+
+function crashed(reason: string): void {
+  end({ failure: failure("internal", `the library has stopped, and the store must be opened again: ${reason}`) });
+}
+
+addEventListener("error", (event) => {
+  event.preventDefault();
+  crashed(event.message);
+});
+addEventListener("unhandledrejection", (event) => crashed(String(event.reason)));
+
+// The page sends the store's path, and null when its guest has left.
+self.onmessage = ({ data: path }: MessageEvent<string | null>) => {
+  if (path === null) return host ? host.endIfIdle() : end();
+  serve(storeName(path)).catch((error) => {
+    const code = error instanceof DamagedName ? "damaged" : error.name === "QuotaExceededError" ? "disk_full" : "failed";
+    end({ failure: failure(code, `the library could not be started: ${error}`) });
+  });
+};

@@ -1,0 +1,94 @@
+import { type Call, closed, type ToGuest } from "../browser/messages.js";
+import { Kind, type Raw } from "../platform.js";
+import type { Library } from "./library.js";
+import type { SharedTablet } from "./shared.js";
+
+/** What the host keeps for a guest that has joined: its running calls and its objects, which end when it leaves. */
+export class Member {
+  readonly send: (message: ToGuest) => void;
+  /** It has a `refreshToken`. */
+  readonly refreshes: boolean;
+  /** Its call that waits to be asked for a token. */
+  tokenCall: number | undefined;
+
+  readonly #library: Library;
+  readonly #tablet: SharedTablet;
+  readonly #cancellers = new Map<number, number>(); // by the call's id
+  readonly #objects = new Map<number, number>(); // the library's handles, by the guest's
+  readonly #writes = new Set<Promise<void>>(); // until each is answered
+  #suspended = false;
+  #closing = false;
+  #left = false;
+
+  constructor(library: Library, tablet: SharedTablet, refreshes: boolean, send: (message: ToGuest) => void) {
+    this.#library = library;
+    this.#tablet = tablet;
+    this.refreshes = refreshes;
+    this.send = (message) => this.#left || send(message);
+  }
+
+  /** Starts a call before it returns, unless its object has to be made anew. */
+  async run(call: Call): Promise<Raw> {
+    const canceller = this.#library.exports.canceller();
+    this.#cancellers.set(call.id, canceller);
+    if (call.method === "suspend" || call.method === "resume") this.#suspended = call.method === "suspend";
+    const handle = call.object === undefined ? this.#tablet.handle : this.#objects.get(call.object);
+    const reply = await (handle ? this.#library.call(handle, call.method, call.request, canceller) : this.#remake(call, canceller));
+    this.cancel(call.id);
+    return this.#adopt(call.id, reply);
+  }
+
+  /** Runs a call on an object that an earlier host made. */
+  async #remake({ object = 0, madeBy, method, request }: Call, canceller: number): Promise<Raw> {
+    if (!madeBy) return closed;
+    const made = await this.#library.call(this.#tablet.handle, madeBy.method, madeBy.request, canceller);
+    if (this.#adopt(object, made)[0] === Kind.failed) return made;
+    if (madeBy.method !== "changes") return this.#library.call(this.#objects.get(object) ?? made[1], method, request, canceller);
+    // Any table may have changed in between.
+    const needs = await this.#tablet.call("needs");
+    return needs[0] === Kind.json ? [Kind.json, 0, JSON.stringify(JSON.parse(needs[2] as string), ["region", "type"])] : needs;
+  }
+
+  /** Gives the object in a reply the guest's number. */
+  #adopt(object: number, [kind, handle, payload]: Raw): Raw {
+    if (handle === 0) return [kind, 0, payload];
+    if (this.#left || this.#objects.has(object)) this.#library.exports.release(handle);
+    else this.#objects.set(object, handle);
+    return [kind, object, payload];
+  }
+
+  cancel(id: number): void {
+    this.#library.exports.release(this.#cancellers.get(id) ?? 0);
+    this.#cancellers.delete(id);
+  }
+
+  release(object: number): void {
+    this.#library.exports.release(this.#objects.get(object) ?? 0);
+    this.#objects.delete(object);
+  }
+
+  /** While it closes, it only finishes what it has begun. */
+  takes({ object, method }: Call): boolean {
+    return !this.#closing || object !== undefined || method === "answerToken";
+  }
+
+  track({ object, method }: Call, answered: Promise<void>): void {
+    if (object === undefined ? this.#library.exports.reads.includes(method) : method !== "finish") return;
+    this.#writes.add(answered);
+    void answered.then(() => this.#writes.delete(answered));
+  }
+
+  /** Waits until its writes have been answered. */
+  async close(): Promise<void> {
+    this.#closing = true;
+    await this.#tablet.call("needs"); // any read waits for a file that is being added
+    await Promise.all(this.#writes);
+  }
+
+  leave(): void {
+    this.#left = true;
+    for (const id of this.#cancellers.keys()) this.cancel(id);
+    for (const object of this.#objects.keys()) this.release(object);
+    if (this.#suspended) void this.#tablet.call("resume");
+  }
+}

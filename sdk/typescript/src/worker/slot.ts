@@ -1,0 +1,89 @@
+import { type Access, access } from "./access.js";
+import { reservationFor } from "./quota.js";
+
+/** What a slot holds. Of two slots with one name, the later generation counts. */
+export interface Label {
+  format: 1;
+  name: string;
+  generation: number;
+}
+
+const labelSize = 512; // one sector, which a disk writes whole
+const contentAt = 4096; // which keeps SQLite's pages aligned
+
+/** One of the browser's files: a label as JSON, padded with zeros, and then the content of one of the library's. A free slot has no label. */
+export class Slot {
+  /** How many descriptors refer to it. */
+  users = 0;
+  /** How much of the quota it takes. */
+  reserved: number;
+  readonly #reopen: () => Promise<Access>;
+  #file: Access;
+
+  private constructor(file: Access, reopen: () => Promise<Access>) {
+    this.#file = file;
+    this.#reopen = reopen;
+    this.reserved = file.getSize();
+  }
+
+  static async open(folder: FileSystemDirectoryHandle, number: number): Promise<Slot> {
+    const open = () => access(folder, String(number));
+    return new Slot(await open(), open);
+  }
+
+  readLabel(): string {
+    const bytes = new Uint8Array(labelSize);
+    this.#file.read(bytes, { at: 0 });
+    return new TextDecoder().decode(bytes).replace(/\0+$/, "");
+  }
+
+  writeLabel(label: Label | undefined): void {
+    const bytes = new Uint8Array(labelSize);
+    if (label) new TextEncoder().encodeInto(JSON.stringify(label), bytes);
+    this.write(bytes, -contentAt);
+  }
+
+  get size(): number {
+    return Math.max(this.#file.getSize() - contentAt, 0);
+  }
+
+  /** How far it can grow if it may take so much more of the quota. */
+  room(quota: number): number {
+    let reach = this.reserved;
+    while (reservationFor(reach + 1) <= this.reserved + quota) reach = reservationFor(reach + 1);
+    return reach - this.#file.getSize();
+  }
+
+  read(into: Uint8Array, offset: number): number {
+    return this.#file.read(into, { at: contentAt + offset });
+  }
+
+  write(bytes: Uint8Array, offset: number): number {
+    const written = this.#file.write(bytes, { at: contentAt + offset });
+    if (written !== bytes.length) throw new DOMException("the disk is full", "QuotaExceededError");
+    this.#grown(contentAt + offset + written);
+    return written;
+  }
+
+  truncate(size: number): void {
+    this.#file.truncate(contentAt + size);
+    this.#grown(contentAt + size);
+  }
+
+  #grown(size: number): void {
+    if (size > this.reserved) this.reserved = reservationFor(size);
+  }
+
+  flush(): void {
+    this.#file.flush();
+  }
+
+  /** Empties it for good. Only closing a file gives its share of the quota back. */
+  async clear(): Promise<void> {
+    this.#file.truncate(0);
+    this.#file.flush();
+    this.#file.close();
+    this.reserved = 0;
+    this.#file = await this.#reopen();
+  }
+}
