@@ -2,8 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +24,7 @@ func devCommand() *cobra.Command {
 	var options localcluster.Options
 	var from string
 	var keys []string
+	var webPort int
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine, with its own keys",
@@ -33,8 +37,10 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 			if options.Nodes < 1 {
 				return errors.New("--nodes must be at least 1")
 			}
+			_, err = pki.LoadAuthority(options.Dir)
+			isNew := errors.Is(err, pki.ErrNoAuthority)
 			if from != "" {
-				if _, err := pki.LoadAuthority(options.Dir); !errors.Is(err, pki.ErrNoAuthority) {
+				if !isNew {
 					return errors.New("--restore needs a new --dir")
 				}
 				options.Backup, err = openForRehearsal(cmd, from, options.Dir, keys)
@@ -53,7 +59,20 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 			if cmd.Flags().Changed("nodes") && c.Size() != options.Nodes+options.Relays {
 				say(cmd, "%s already holds a cluster of %d nodes. For another size, delete it or name another --dir.\n", options.Dir, c.Size())
 			}
-			if err := sayWhatNext(cmd, c); err != nil {
+			if isNew && from == "" {
+				if err := allowVite(cmd.Context(), c); err != nil {
+					return err
+				}
+			}
+			if !strings.HasSuffix(c.Addrs()[0], fmt.Sprint(":", pki.DefaultPort)) && !cmd.Flags().Changed("web-port") {
+				webPort = 0
+			}
+			web, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", webPort))
+			if err != nil {
+				return fmt.Errorf("%w; name another --web-port", err)
+			}
+			defer web.Close()
+			if err := sayWhatNext(cmd, c, serveBrowsers(cmd.Context(), c, web)); err != nil {
 				return err
 			}
 			c.Supervise(cmd.Context(), 10*time.Second, func(format string, args ...any) { say(cmd, format, args...) })
@@ -67,6 +86,7 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 	flags.IntVar(&options.Copies, "copies", 0, "most copies of each shard (default: 5, or as many as the nodes allow)")
 	flags.StringVar(&options.Dir, "dir", defaultDir, "`folder` for keys, data and logs")
 	flags.IntVar(&options.BasePort, "port", pki.DefaultPort, "first port, of two for each node; 0 picks free ones")
+	flags.IntVar(&webPort, "web-port", pki.DefaultPort-1, "port without TLS for web apps on this machine; a free one if the nodes are not on their usual ports")
 	flags.StringVar(&from, "restore", "", "backup `folder` to form the cluster from")
 	backupKeyFlag(cmd, &keys)
 	flags.StringVar(&options.Memory, "memory", "512MiB", "each node's memory budget")
@@ -78,7 +98,7 @@ func openForRehearsal(cmd *cobra.Command, from, dir string, keys []string) (*bac
 	return job.Open(cmd.Context())
 }
 
-func sayWhatNext(cmd *cobra.Command, c *localcluster.Cluster) error {
+func sayWhatNext(cmd *cobra.Command, c *localcluster.Cluster, forBrowsers string) error {
 	all := []string{auth.Everything}
 	token, err := c.IssueToken(auth.Claims{Device: "dev", Read: all, Write: all})
 	if err != nil {
@@ -101,6 +121,7 @@ func sayWhatNext(cmd *cobra.Command, c *localcluster.Cluster) error {
 	say(cmd, "  grouplog device --profile tablet-1.json sync north/orders")
 	say(cmd, "  curl --cacert %s https://%s/readyz", c.CAPath(), c.Addrs()[0])
 	say(cmd, "\nThe console is at https://%s/console/. For its password, run: jq -r .operator %s", c.Addrs()[0], c.ProfilePath())
+	say(cmd, "For the example web app, run examples/webapp/run in the clone, and open:\n\n  %s/#servers=%s&token=%s\n", builtApp, forBrowsers, token)
 	say(cmd, "%s holds a token that may read and write everything. Ctrl-C stops the cluster.", tokenPath)
 	return nil
 }

@@ -1,0 +1,31 @@
+import type { Progress, Tablet } from "@grouplog/client";
+import { find } from "./page";
+
+/** Shows what the sync is doing, and how much work the cluster does not have yet. */
+export async function showProgress(tablet: Tablet): Promise<void> {
+  const show = async () => {
+    const { progress, unsaved, unsentFiles } = await tablet.status();
+    Object.assign(find("#activity"), { textContent: describe(progress), title: progress.error?.message ?? "" });
+    const unsent = [count(unsaved, "edit"), count(unsentFiles, "photo")].filter(Boolean).join(" and ");
+    find("#unsent").textContent = unsent && `${unsent} to send`;
+    Object.assign(find("progress"), {
+      hidden: progress.activity !== "uploading" && progress.activity !== "downloading",
+      max: progress.uploadTotal + progress.downloadTotal,
+      value: progress.uploaded + progress.downloaded,
+    });
+  };
+  const follow = async (events: AsyncIterable<unknown>) => {
+    for await (const _ of events) await show();
+  };
+  await Promise.all([tablet.progress(), tablet.changes(), tablet.fileProgress()].map(follow));
+}
+
+function describe({ activity, error }: Progress): string {
+  if (activity === "up_to_date") return "Up to date";
+  if (activity === "uploading" || activity === "downloading") return "Syncing";
+  return error ? "Offline" : "Connecting";
+}
+
+function count(number: number, noun: string): string {
+  return number === 0 ? "" : `${number} ${noun}${number === 1 ? "" : "s"}`;
+}

@@ -1,0 +1,27 @@
+// A real app has its servers built in, and gets tokens from its identity provider with `refreshToken`.
+import { action, find, showError } from "./page";
+
+export type SignIn = { servers: string; token: string };
+
+// localStorage would forget its last seconds if the browser were killed.
+const file = async () => (await navigator.storage.getDirectory()).getFileHandle("sign-in.json", { create: true });
+
+export async function lastSignIn(): Promise<SignIn | null> {
+  return JSON.parse((await (await (await file()).getFile()).text()) || "null");
+}
+
+/** Shows the form, filled in from the link that has opened the page, or else as it was last. */
+export async function askToSignIn(reason: unknown = ""): Promise<void> {
+  const form = find<HTMLFormElement>("#sign-in");
+  const offered = { ...(await lastSignIn()), ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) };
+  history.replaceState(null, "", location.pathname);
+  showError(reason);
+  for (const input of form.querySelectorAll("input")) input.value = offered[input.name as keyof SignIn] ?? "";
+  form.hidden = false;
+  form.onsubmit = action(async () => {
+    const writer = await (await file()).createWritable();
+    await writer.write(JSON.stringify(Object.fromEntries(new FormData(form))));
+    await writer.close();
+    location.reload();
+  });
+}
