@@ -2,6 +2,12 @@ module github.com/grouplog/grouplog
 
 go 1.26.8
 
+// npm and the packages' builds rewrite these while other checks list ./...
+ignore (
+	dist
+	node_modules
+)
+
 require (
 	cel.dev/cel-go v0.32.0
 	github.com/MicahParks/jwkset v0.11.4
