@@ -37,11 +37,39 @@ func trustProvider(t *testing.T, shell *doctest.Shell, flags string, tokens map[
 }
 
 // answers defines a shell function that prints how the node at $URL answers each token.
-const answers = `$ answers() { for token in "$@"; do curl -s --cacert grouplog-cluster/ca.pem -H "Authorization: Bearer $token" $URL/v1/tables/north/order/records/1 | grep -o 'not_found\|revoked\|erase_ordered' | head -1; done | sed s/not_found/served/ | xargs; }
+const answers = `$ answers() { for token in "$@"; do curl -s --cacert grouplog-cluster/ca.pem -H "Authorization: Bearer $token" $URL/v1/tables/north/order/records/1 | grep -o 'not_found\|revoked\|erase_ordered\|token_expired' | head -1; done | sed s/not_found/served/ | xargs; }
 `
 
 func entra(id, name string) jwt.MapClaims {
 	return jwt.MapClaims{"sub": "sub-" + id, "oid": "oid-" + id, "preferred_username": name}
+}
+
+func TestTokensIssuedBeforeAMomentAreRefusedAlsoAfterARestore(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	noon := time.Date(2026, 1, 2, 12, 0, 0, 0, time.UTC).Unix()
+	trustProvider(t, shell, "", map[string]jwt.MapClaims{
+		"EARLY": {"sub": "cy", "iat": noon - 1}, "LATE": {"sub": "cy", "iat": noon}, "UNDATED": {"sub": "cy"}, "OTHER": {"sub": "di"},
+	})
+	const ask = "$ answers $(cat old new) $EARLY $LATE $UNDATED $OTHER\ntoken_expired served token_expired served token_expired served\n"
+	shell.Run(answers + `$ grouplog backup monday
+Wrote backup ...
+$ issue() { grouplog token issue Truck-7 --user ana --read '*/*'; }; issue > old; grouplog device revoke truck-7 --before now; issue > new
+$ grouplog device revoke cy --before 2026-01-02T13:00:00+01:00; grouplog device revoke cy --before 2020-01-01T00:00:00Z; grouplog device revoked
+cy before 2020-01-01T00:00:00Z
+cy before 2026-01-02T12:00:00Z
+truck-7 before ...
+$ grouplog device revoke di --before 2999-01-01T00:00:00Z; grouplog device revoke di --before noon
+grouplog: ...2999-01-01T00:00:00Z is in the future, by the cluster's clock
+grouplog: --before "noon" is neither now nor a time such as ...
+` + ask)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
+	restore := "$ grouplog restore monday " + shell.Member(0).Address + "/" + shell.Member(0).PeerAddress + " --dir restored"
+	shell.Run(restore + " --keys-only\n...\n")
+	serveIn(t, shell, "restored/nodes/n1.json", "data")
+	shell.Run(answers + restore + "\n...\n$ until [ \"$(answers $OTHER)\" = served ] || [ $((tries++)) = 300 ]; do sleep 0.2; done\n" + ask)
 }
 
 func TestARevocationHoldsAgainstAnotherCaseAndARename(t *testing.T) {

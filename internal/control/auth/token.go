@@ -1,6 +1,6 @@
 // Package auth issues and verifies the JSON Web Tokens that devices present.
 //
-// A token names its user ("sub"), its "device" if that has another name, its expiry ("exp") and the
+// A token names its user ("sub"), its "device" if that has another name, its lifetime ("iat", "exp") and the
 // scopes that it may "read" and "write". A scope is "region/type", where * stands for any text, and %, / and * inside a name
 // are percent-encoded. The cluster signs its own tokens with HMAC, which is the smallest and
 // cheapest to check. Tokens from an identity provider are checked against its published keys.
@@ -57,7 +57,7 @@ func (k Key) IssueAt(now time.Time, c Claims) (string, error) {
 	if c.Lifetime == 0 {
 		c.Lifetime = DefaultLifetime
 	}
-	body := jwt.MapClaims{"sub": cmp.Or(c.User, c.Device), "exp": now.Add(c.Lifetime).Unix()}
+	body := jwt.MapClaims{"sub": cmp.Or(c.User, c.Device), "iat": now.Unix(), "exp": now.Add(c.Lifetime).Unix()}
 	if body["sub"] != c.Device {
 		body["device"] = c.Device
 	}

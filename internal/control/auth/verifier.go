@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ const (
 type Policy struct {
 	Keys         []Key
 	Revoked      Bars
+	Cutoffs      Cutoffs // those among Revoked
 	EraseOrdered Bars
 	Provider     *Provider // nil if only the cluster's own tokens count
 }
@@ -144,6 +146,9 @@ func (v *Verifier) Current() bool {
 // Revokes reports whether a device or user is revoked, as far as this node has heard.
 func (v *Verifier) Revokes(name string) bool { return v.policy.Load().Revoked.Has(name) }
 
+// Cutoffs returns those that this node has heard of.
+func (v *Verifier) Cutoffs() Cutoffs { return v.policy.Load().Cutoffs }
+
 // OrdersErase reports whether a device is ordered to erase its copy, as far as this node has heard.
 func (v *Verifier) OrdersErase(device string) bool { return v.policy.Load().EraseOrdered.Has(device) }
 
@@ -173,7 +178,7 @@ func (v *Verifier) checkStillAllowed(g *Grant) error {
 	if err := policy.checkRevoked(g); err != nil {
 		return err
 	}
-	return policy.trusts(g.signer)
+	return cmp.Or(policy.Cutoffs.check(g), policy.trusts(g.signer))
 }
 
 var (

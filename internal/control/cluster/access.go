@@ -89,7 +89,8 @@ func (c *Cluster) adoptAccess(ctx context.Context) {
 	if err != nil {
 		slog.Error("cannot use the access settings", "error", err)
 	}
-	c.verifier.SetPolicy(&auth.Policy{Keys: settings.Keys, Provider: c.access.provider, Revoked: c.bars(revokedPrefix), EraseOrdered: c.bars(erasePrefix)})
+	revoked := c.bars(revokedPrefix)
+	c.verifier.SetPolicy(&auth.Policy{Keys: settings.Keys, Provider: c.access.provider, Revoked: revoked, Cutoffs: revoked.Cutoffs(), EraseOrdered: c.bars(erasePrefix)})
 }
 
 func (c *Cluster) latestAccess(ctx context.Context) (accessSettings, error) {
@@ -119,6 +120,9 @@ func (c *Cluster) IssueToken(ctx context.Context, claims auth.Claims) (string, e
 	earliest, latest := c.AwaitTime()
 	if latest.Sub(earliest) > max(ClockTolerance, cmp.Or(claims.Lifetime, auth.DefaultLifetime)/10) {
 		return "", wire.Refuse(wire.CodeUnavailable, "the nodes' clocks disagree too much to date the token: `grouplog status` tells of them")
+	}
+	if cutoff := c.verifier.Cutoffs().Latest(claims.Device, claims.User); cutoff.After(earliest) { // it is by the operator's clock
+		earliest = cutoff
 	}
 	token, err := key.IssueAt(earliest, claims)
 	if err != nil {

@@ -104,7 +104,11 @@ func (c *Cluster) findHolders(ctx context.Context, names []string) (found Access
 
 // barHolders bars the users behind names that are barred.
 func (c *Cluster) barHolders(ctx context.Context, names []string) (AccessChange, error) {
-	found := c.findHolders(ctx, names)
+	isCutoff := func(name string) bool {
+		_, _, ok := auth.ParseCutoff(name)
+		return ok
+	}
+	found := c.findHolders(ctx, slices.DeleteFunc(slices.Clone(names), isCutoff))
 	if len(found.Holders) == 0 {
 		return found, nil
 	}
