@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/attach"
@@ -21,6 +22,7 @@ type opening struct {
 	open   context.Context
 	end    context.CancelCauseFunc
 
+	needs      officeNeeds
 	swept      atomic.Pointer[sweep]
 	prefetched atomic.Pointer[prefetched]
 }
@@ -51,7 +53,16 @@ func (c *Client) openStore() error {
 		return err
 	}
 	o := &opening{store: store}
-	o.device, err = device.New(signingIn{store, o}, c.config.forEngine())
+	engine := c.config.forEngine()
+	engine.Observer.Table = func(table record.Table, _ record.Position, _ device.Groups) {
+		if table.Type == NeedType {
+			_ = o.followOffice() // the end of the sync reports it
+		}
+	}
+	o.device, err = device.New(signingIn{store, o}, engine)
+	if err == nil {
+		err = o.loadNeeds()
+	}
 	if earlier := c.current.Load(); earlier != nil && err == nil {
 		err = store.InheritSearchIndexes(earlier.store)
 	}

@@ -40,22 +40,38 @@ func (n Need) encode() (device.Need, error) {
 
 // SetNeeds replaces what the device wants, most wanted first: that is the order of download. The store remembers them.
 // Reads follow at once. The next sync uploads all queued edits, and then purges what is no longer needed.
+// The office can add to them: see NeedType.
 func (c *Client) SetNeeds(needs ...Need) error {
+	return c.use(func(o *opening) error { return o.setNeeds(needs) })
+}
+
+// encodeNeeds checks them, and joins those of each table.
+func encodeNeeds(needs []Need) ([]device.Need, error) {
 	encoded := make([]device.Need, len(needs))
 	for i, n := range needs {
 		var err error
 		encoded[i], err = n.encode()
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return c.use(func(o *opening) error { return o.device.SetNeeds(encoded) })
+	return device.JoinNeeds(encoded)
 }
 
-// Needs returns what the device wants, with the needs of each region and type together.
+// Needs returns those that the app has set, with the needs of each region and type together. Status lists the office's too.
 func (c *Client) Needs() []Need {
-	var needs []Need
-	for _, n := range c.current.Load().device.Needs() {
+	o := c.current.Load()
+	o.needs.mu.Lock()
+	defer o.needs.mu.Unlock()
+	if o.needs.App == nil {
+		return decodeNeeds(o.device.Needs())
+	}
+	own, _ := encodeNeeds(o.needs.App) // they were accepted
+	return decodeNeeds(own)
+}
+
+func decodeNeeds(encoded []device.Need) (needs []Need) {
+	for _, n := range encoded {
 		whole := Need{Region: n.Table.Region, Type: n.Table.Type}
 		if len(n.Ranges) == 0 {
 			needs = append(needs, whole)

@@ -46,7 +46,7 @@ func (c *Client) Status() (status Status, err error) {
 			}
 		}
 		refused := refusals(status.Err)
-		for _, need := range c.Needs() {
+		for _, need := range decodeNeeds(o.device.Needs()) {
 			encoded, _ := need.encode() // it was accepted
 			status.Needs = append(status.Needs, NeedStatus{need, o.device.Ready(encoded), refused[Table(encoded.Table)]})
 		}

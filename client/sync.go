@@ -73,7 +73,7 @@ func (c *Client) SyncFirst(ctx context.Context, needs ...Need) (rest <-chan erro
 			return nil, err
 		}
 		// A need without places stands for whatever is needed of its table.
-		wanted := slices.ContainsFunc(c.Needs(), func(held Need) bool { return held.Region == n.Region && held.Type == n.Type })
+		wanted := slices.ContainsFunc(c.current.Load().device.Needs(), func(held device.Need) bool { return held.Table == asked.Table })
 		if !wanted || len(asked.Ranges) > 0 && !c.current.Load().wants(asked) {
 			return nil, fmt.Errorf("%s/%s is not among the device's needs, or not with those places", n.Region, n.Type)
 		}
@@ -124,7 +124,7 @@ func (c *Client) syncRecords(ctx context.Context, o *opening, current func(recor
 		late, err := c.checkUserSince(o, answers)
 		awaits, awaitsErr := o.store.AwaitsRecords()
 		if !late && !awaits || again {
-			return cmp.Or(err, awaitsErr)
+			return cmp.Or(err, awaitsErr, o.followOffice())
 		}
 	}
 }

@@ -17,6 +17,9 @@ import (
 // FleetRegion is the region that every token may read.
 const FleetRegion = "_fleet"
 
+// NeedType is the type of the records that tell a tablet what else it needs.
+const NeedType = "_need"
+
 // Table is one region and type: the unit of access, and the space that groups divide.
 type Table struct{ Region, Type string }
 

@@ -192,7 +192,7 @@ func (r *Rows) check() error {
 		return nil
 	case len(names) == 0:
 		return errors.New("list the columns that may leave the database")
-	case strings.HasPrefix(r.Type, "_"):
+	case strings.HasPrefix(r.Type, "_") && r.Type != record.NeedType:
 		return errors.New("types that start with _ are the connector's own")
 	}
 	for i, name := range names {

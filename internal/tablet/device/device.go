@@ -156,7 +156,7 @@ func (d *Device) Epoch() uint64 { return d.epoch.Load() }
 
 // SetNeeds replaces what the device wants, most wanted first. Needs of one table are joined. A running sync takes them up.
 func (d *Device) SetNeeds(needs []Need) error {
-	joined, err := joinNeeds(needs)
+	joined, err := JoinNeeds(needs)
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,8 @@ func (d *Device) SetNeeds(needs []Need) error {
 	return nil
 }
 
-func joinNeeds(needs []Need) ([]Need, error) {
+// JoinNeeds checks needs, and makes one of each table's.
+func JoinNeeds(needs []Need) ([]Need, error) {
 	var joined []Need
 	index, ranges := map[record.Table]int{}, 0
 	for _, n := range needs {

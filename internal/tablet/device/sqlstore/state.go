@@ -154,6 +154,16 @@ func (s *Store) SaveNeeds(needs []device.Need) error {
 	})
 }
 
+// SaveOrigins stores, as JSON, which of the needs are the app's and which the office's.
+func (s *Store) SaveOrigins(origins any) error {
+	return s.write(durable, func(t *tx) { t.saveSetting("origins of needs", origins) })
+}
+
+// LoadOrigins reads what SaveOrigins has stored, if anything.
+func (s *Store) LoadOrigins(into any) error {
+	return s.read(func(t *tx) { t.setting("origins of needs", into) })
+}
+
 func (t *tx) saveNeeded(needs []device.Need) {
 	t.exec("DELETE FROM needed")
 	for _, n := range needs {

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+)
+
+// NeedType is the type of the records by which the office gives a tablet its needs. Each one that lies within the app's own needs adds
+// a need. Its fields are those of Need in lower case, where "type" may be a list, and a "rank" by which they download.
+const NeedType = record.NeedType
+
+// origins tells the app's needs from the office's. The engine has both. It is empty unless the app needs records of NeedType.
+type origins struct{ App, Office []Need }
+
+// officeNeeds keeps the engine's needs in step with the office's records.
+type officeNeeds struct {
+	mu sync.Mutex
+	origins
+}
+
+func namesOffice(n Need) bool { return n.Type == NeedType }
+
+// loadNeeds also finishes a change that a crash has cut short.
+func (o *opening) loadNeeds() error {
+	if err := o.store.LoadOrigins(&o.needs.origins); err != nil || o.needs.App == nil {
+		return err
+	}
+	_ = o.setNeeds(o.needs.App) // a full disk must not keep the store from opening, and the next sync tries again
+	return nil
+}
+
+// setNeeds takes the app's.
+func (o *opening) setNeeds(app []Need) error {
+	o.needs.mu.Lock()
+	defer o.needs.mu.Unlock()
+	office, _ := o.readOfficeNeeds(app) // the next sync reports a bad record
+	return o.combineNeeds(origins{append([]Need{}, app...), office})
+}
+
+// followOffice takes up what a sync has brought, and names the records that are no needs.
+func (o *opening) followOffice() error {
+	o.needs.mu.Lock()
+	defer o.needs.mu.Unlock()
+	if o.needs.App == nil {
+		return nil
+	}
+	office, err := o.readOfficeNeeds(o.needs.App)
+	return errors.Join(err, o.combineNeeds(origins{o.needs.App, office}))
+}
+
+// combineNeeds stores the origins first, and forgets them last.
+func (o *opening) combineNeeds(next origins) error {
+	all, err := encodeNeeds(slices.Concat(next.App, next.Office))
+	if err != nil {
+		return err
+	}
+	follows := slices.ContainsFunc(next.App, namesOffice)
+	if !follows && o.needs.App == nil {
+		return o.device.SetNeeds(all)
+	}
+	err = o.saveOrigins(next)
+	if err == nil && !reflect.DeepEqual(all, o.device.Needs()) {
+		err = o.device.SetNeeds(all)
+	}
+	if err == nil && !follows {
+		err = o.saveOrigins(origins{})
+	}
+	return err
+}
+
+func (o *opening) saveOrigins(next origins) error {
+	if reflect.DeepEqual(next, o.needs.origins) {
+		return nil
+	}
+	err := o.store.SaveOrigins(next)
+	if err == nil {
+		o.needs.origins = next
+	}
+	return err
+}
+
+// readOfficeNeeds keeps the earlier ones until all of the records are here, so that nothing is purged for lack of one.
+func (o *opening) readOfficeNeeds(app []Need) (needs []Need, mistakes error) {
+	var listed []listedNeed
+	for _, n := range app {
+		source, err := n.encode()
+		if !namesOffice(n) || err != nil {
+			continue
+		}
+		err = o.store.Records(source.Table, func(r record.Record) error {
+			if !source.Contains(r.Key) {
+				return nil
+			}
+			more, err := needsIn(r.Body)
+			listed = append(listed, more...)
+			if err != nil {
+				mistakes = cmp.Or[error](mistakes, &device.TableError{Table: source.Table, Err: fmt.Errorf("the record %q is no need: %w", r.Key.ID(), err)})
+			}
+			return nil
+		})
+		if err != nil || !o.device.Ready(source) {
+			return o.needs.Office, err
+		}
+	}
+	slices.SortStableFunc(listed, func(a, b listedNeed) int { return cmp.Compare(a.rank, b.rank) })
+	for _, n := range listed {
+		needs = append(needs, n.Need)
+	}
+	return needs, mistakes
+}
+
+type listedNeed struct {
+	Need
+	rank float64
+}
+
+func needsIn(body record.Body) (needs []listedNeed, _ error) {
+	var fields Fields
+	_ = fields.Scan([]byte(body)) // it fails only on a column of another kind
+	var given struct {
+		Need
+		Type json.RawMessage `json:"type"`
+		Rank float64         `json:"rank"`
+	}
+	if err := fields.Decode(&given); err != nil {
+		return nil, err
+	}
+	types := make([]string, 1)
+	if json.Unmarshal(given.Type, &types[0]) != nil && json.Unmarshal(given.Type, &types) != nil {
+		return nil, errors.New(`its field "type" must be a text, or a list of them`)
+	}
+	for _, given.Need.Type = range types {
+		if _, err := encodeNeeds([]Need{given.Need}); err != nil {
+			return nil, err
+		}
+		needs = append(needs, listedNeed{given.Need, given.Rank})
+	}
+	return needs, nil
+}
