@@ -12,3 +12,5 @@
 
 **Costs.** A sign-in needs a quorum, since a node that is cut off cannot know of a revocation. The console does not renew a token, so a short one means a click every few minutes.
 The tests use a provider of the project's own, and no real product.
+
+**A wrong guess** was that a route is the same on every node. A node serves a forwarded request without knowing its person, so it made a viewer the token that reads all conflicts. Only an unrelated error kept that from leaking. A second reader found it, and conflicts are no longer forwarded.

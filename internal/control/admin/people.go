@@ -28,6 +28,9 @@ func PersonIn(ctx context.Context) Person {
 	return person
 }
 
+// Forwarded reports whether another node has passed a request on. This one then does not know who made it.
+func Forwarded(ctx context.Context) bool { return ctx.Value(personKey{}) == nil }
+
 func personOf(tokens *auth.Verifier, token string) (Person, error) {
 	grant, err := tokens.Verify(token)
 	if errors.Is(err, auth.ErrUnavailable) {

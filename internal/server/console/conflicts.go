@@ -17,6 +17,10 @@ const writer = "operator-console"
 // Viewers keep their own, since that role gives no records to read.
 func withToken(c *cluster.Cluster, office http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if admin.Forwarded(r.Context()) {
+			http.NotFound(w, r)
+			return
+		}
 		person, all := admin.PersonIn(r.Context()), []string{auth.Everything}
 		token, err := admin.Credential(r), error(nil)
 		if !person.Viewer {

@@ -52,7 +52,7 @@ func TestOnlyTheOperatorsTokensOpenTheirRoutes(t *testing.T) {
 
 func TestAViewerChangesNothingAndReadsNoRecords(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, 1)
+	s := startSite(t, 3)
 	p := s.trustOperators()
 	s.edit(http.MethodPut, "a", `{"fields":{"n":1}}`)
 	s.edit(http.MethodPatch, "a", `{"fields":{"n":2},"seen":{"fields":{"n":0}}}`)
@@ -74,6 +74,9 @@ func TestAViewerChangesNothingAndReadsNoRecords(t *testing.T) {
 		} {
 			refused(http.MethodGet, path)
 		}
+	}
+	if response, text := s.call(0, http.MethodGet, "/admin/v1/forward/n2/admin/v1/conflicts", "", bearer(viewer)); response.StatusCode != http.StatusNotFound {
+		t.Errorf("forwarded, conflicts got %s: %.100s", response.Status, text)
 	}
 	reader := p.Token(jwt.MapClaims{"sub": "ben", "roles": "desk", "read": "*/*"})
 	for token, sees := range map[string]bool{viewer: false, reader: true} {
