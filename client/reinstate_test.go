@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net/http"
 	"sync/atomic"
@@ -67,4 +68,74 @@ func TestAFailedCallThatAnEarlierReleaseWasHandingInNeverApplies(t *testing.T) {
 	ana.want(seventeen, `problem p {"status":"open"}`)
 	ana.sync().wantProblems(failed)
 	ana.want(seventeen, `problem p {"status":"open"}`)
+}
+
+// erasedInALongQueue has ana send a queue of several uploads, which count on a first edit that fails. Only the first upload arrives,
+// its receipt is lost, and she is ordered erased. The second request hears that, and handIn answers the third, or its first upload alone.
+func erasedInALongQueue(t *testing.T, first client.Edit, whole bool, handIn func(site *devicetest.Site, w http.ResponseWriter)) (_ *devicetest.Site, ana, ben *app) {
+	site, ana, ben := pair(t, north)
+	ana.apply(first, client.Put(order("north", "sheet"), client.Fields{"scan": noise(17_000)}))
+	for step := range 4 {
+		ana.apply(client.Append(seventeen, client.Fields{"log": "step"}))
+		ana.apply(client.Put(order("north", step), client.Fields{"scan": noise(9_000)}))
+	}
+	ben.apply(client.Patch(seventeen, client.Fields{"hours": "none", "status": "held"})).sync()
+
+	proxy, config := site.NewProxy(), configFor(site, "ana")
+	config.Dial, config.TLS = proxy.Dial, proxy.TLS()
+	var requests atomic.Int32
+	proxy.Rewrite = func(body []byte) []byte {
+		if request := requests.Add(1); request == 1 || request == 3 && !whole {
+			return firstFrames(body, 2)
+		}
+		return body
+	}
+	proxy.Handle(func(w http.ResponseWriter, forward func() []byte) {
+		reply := forward()
+		switch requests.Load() {
+		case 1:
+			command(t, site, "erase", "ana")
+			devicetest.Cut(w, nil)
+		case 3:
+			handIn(site, w)
+		}
+		_, _ = w.Write(reply)
+	})
+	return site, ana.as(config), ben
+}
+
+func TestALongQueueIsHandedInWholeBehindAFailedCall(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := erasedInALongQueue(t, client.Add(seventeen, client.Fields{"hours": 1}), true, func(*devicetest.Site, http.ResponseWriter) {})
+	if err := ana.Sync(t.Context()); !errors.Is(err, client.ErrErased) {
+		t.Fatal(err)
+	}
+	ben.sync().want(seventeen, `synced p {"hours":"none","status":"held"}`)
+	wantListed(t, site, map[string]int{`"step"`: 4})
+}
+
+func TestALongQueueThatWasBeingHandedInIsNotAlsoSaved(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := erasedInALongQueue(t, client.Add(seventeen, client.Fields{"hours": 1}), true, func(site *devicetest.Site, w http.ResponseWriter) {
+		command(t, site, "reinstate", "ana")
+		devicetest.Cut(w, nil)
+	})
+	ana.sync().want(seventeen, `problem p {"hours":"none","log":["step","step","step","step"],"status":"held"}`)
+	wantListed(t, site, map[string]int{`"step"`: 0})
+}
+
+func TestALongQueueFailsWithAConditionWhoseReceiptCameInAHandIn(t *testing.T) {
+	t.Parallel()
+	claim := client.Patch(seventeen, client.Fields{"status": "mine"}).If(client.Fields{"status": "open"})
+	_, ana, _ := erasedInALongQueue(t, claim, false, func(site *devicetest.Site, _ http.ResponseWriter) { command(t, site, "reinstate", "ana") })
+	ana.sync().want(seventeen, `problem p {"hours":"none","status":"held"}`)
+}
+
+func firstFrames(body []byte, frames int) []byte {
+	end := 0
+	for range frames {
+		size, n := binary.Uvarint(body[end+1:])
+		end += 1 + n + int(size)
+	}
+	return body[:end]
 }

@@ -51,14 +51,18 @@ func (b *Batch) findUnmet(w *writerDraft, u *Upload) error {
 			b.heldBytes += len(receipt.GetOutcomes()) * shownOutcomeBytes
 			put(&receipts, sequence, receipt)
 		}
-		if receipt == nil || hasFailed(receipt.Outcomes, d.Indexes[i]) {
+		if receipt == nil || u.cannotFollow(receipt.Outcomes, d.Indexes[i]) {
 			put(&u.unmet, int(d.Edits[i]), true)
 		}
 	}
 	return nil
 }
 
-func hasFailed(outcomes []*pb.Outcome, edit uint32) bool {
+// cannotFollow reports whether an earlier upload's edit has failed. To a surrender, one that went to the office before it has not.
+func (u *Upload) cannotFollow(outcomes []*pb.Outcome, edit uint32) bool {
 	at := sort.Search(len(outcomes), func(i int) bool { return outcomes[i].Edit+outcomes[i].More >= edit })
-	return at < len(outcomes) && outcomes[at].Edit <= edit && (outcomes[at].Rejection != nil || record.Aborts(outcomes[at].Conflict.GetCode()))
+	if at == len(outcomes) || outcomes[at].Edit > edit || u.Upload.Surrender && outcomes[at].Rejection.GetCode() == record.CodeErased {
+		return false
+	}
+	return outcomes[at].Rejection != nil || record.Aborts(outcomes[at].Conflict.GetCode())
 }

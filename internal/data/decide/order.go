@@ -19,7 +19,8 @@ var outOfTurn = &pb.Error{Code: record.CodeOutOfTurn, Message: "it has to wait f
 
 // mustWait reports whether a call is out of turn, or shares a record with an earlier one of the upload that was.
 func (r *run) mustWait(first, end int) (waits bool, err error) {
-	if len(r.u.Upload.Behind) == 0 && len(r.waiting) == 0 && r.u.Upload.Dependencies == nil || r.u.Upload.Surrender {
+	// Dependencies hold in a surrender too: a device whose order to erase is withdrawn sends again what it knows to be out of turn.
+	if r.u.Upload.Dependencies == nil && (len(r.u.Upload.Behind) == 0 && len(r.waiting) == 0 || r.u.Upload.Surrender) {
 		return false, nil
 	}
 	for i := first; i < end && !waits && err == nil; i++ {

@@ -55,7 +55,7 @@ func (u *Upload) oldestNeeded(pending []*Upload) record.Sequence {
 // recall takes out of their uploads the calls that are out of turn by this answer, and those behind them.
 func (r *run) recall(a *Answer) error {
 	q, failed := &r.device.queue, a.failedEdits()
-	if len(failed) == 0 || r.surrender { // the office takes all that is surrendered
+	if len(failed) == 0 {
 		return nil
 	}
 	awaits := map[sealedEdit][]sealedEdit{}

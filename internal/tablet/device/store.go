@@ -107,5 +107,5 @@ type Answer struct {
 	Parked      bool    // with Refusal: another copy of this store may have saved the edits
 	Retain      bool    // keep it, to offer again after a restore
 	Surrendered bool    // the receipt says only that the office has the edits
-	HandedIn    []int64 // with Surrendered: the edits that it has taken, which are the upload's last
+	HandedIn    []int64 // with Surrendered: the upload's last edits, which it has taken unless they are out of turn
 }
