@@ -84,7 +84,9 @@ func (t *tx) departedFrom(name device.RecordName) (g device.Group) {
 }
 
 func (t *tx) forgetDeparted(name device.RecordName) {
-	t.exec("DELETE FROM stored INDEXED BY stored_by_id WHERE "+ofRecord+" AND layer < 0", name)
+	const row = "INDEXED BY stored_by_id WHERE " + ofRecord + " AND layer < 0"
+	t.noteFilesOf(row, name)
+	t.exec("DELETE FROM stored "+row, name)
 	t.exec("DELETE FROM departed WHERE "+ofRecord, name)
 }
 
