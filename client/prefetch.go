@@ -38,13 +38,22 @@ func (c *Client) SetPrefetch(policies ...Prefetch) error {
 	if err != nil {
 		return err
 	}
-	return c.use(func(o *opening) error { return o.files.SetSetting(prefetchSetting, string(text)) })
+	return c.use(func(o *opening) error {
+		if err := o.files.SetSetting(prefetchSetting, string(text)); err != nil {
+			return err
+		}
+		_, err := o.store.Mirror(prefetchSetting, string(text))
+		return err
+	})
 }
 
 // Prefetches returns the policies.
 func (c *Client) Prefetches() (policies []Prefetch, err error) {
 	err = c.use(func(o *opening) error {
 		text, err := o.files.Setting(prefetchSetting)
+		if err == nil {
+			text, err = o.store.Mirror(prefetchSetting, text)
+		}
 		if text == "" {
 			return err
 		}

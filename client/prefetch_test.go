@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -74,5 +76,16 @@ func TestCacheFollowsEveryKindOfChange(t *testing.T) {
 				t.Fatalf("after step %d, of kind %d, file %d is held: %v", step, kind, i, held)
 			}
 		}
+	}
+}
+
+func TestPrefetchPoliciesOutlastDamageToTheirPage(t *testing.T) {
+	t.Parallel()
+	ana, policy := newCamera(t, client.Config{}), client.Prefetch{Need: photoNeed, MaxBytes: 123456}
+	must(t, errors.Join(ana.SetPrefetch(policy), ana.Close()))
+	flip(t, ana.path+"-files", textAt("123456"))
+	ana.restart()
+	if policies, err := ana.Prefetches(); err != nil || !slices.Equal(policies, []client.Prefetch{policy}) {
+		t.Errorf("the policies are %v: %v", policies, err)
 	}
 }

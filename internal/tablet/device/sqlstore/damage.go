@@ -169,3 +169,15 @@ func (s *Store) checkRows(ctx context.Context, ends bool) error {
 	}
 	return s.checkEnds(ctx, r)
 }
+
+// Mirror keeps a second copy of a setting of the attachments' database. It returns the value, or the copy if damage has emptied that.
+func (s *Store) Mirror(name, value string) (string, error) {
+	var copied string
+	if err := s.read(func(t *tx) { t.setting(name, &copied) }); err != nil || value == "" {
+		return copied, err
+	}
+	if value != copied {
+		_ = s.write(lazy, func(t *tx) { t.saveSetting(name, value) }) // the disk may be full, and the next call tries again
+	}
+	return value, nil
+}
