@@ -23,7 +23,7 @@ type Status struct {
 	SpareFailures int `json:"spare_failures"`
 	// CannotLose names the sites and zones whose loss would leave some shard without the quorum that it has now.
 	CannotLose []string `json:"cannot_lose,omitempty"`
-	// MayLose names the sites of which any one can be lost now, with every shard still working.
+	// MayLose names the sites of which any one can be lost now, with every shard still working and every attachment within reach.
 	MayLose []string `json:"may_lose,omitempty"`
 	// Settled means that every shard has a leader and all its copies, none is moving, and every node
 	// that is up can serve and has checked its stored data.
@@ -172,6 +172,9 @@ func summarize(view *placement.View, seen reports) *Status {
 }
 
 func (s *Status) mayLose() (sites []string) {
+	if s.filesMoving() != "" { // some may be in one site only
+		return nil
+	}
 	for _, n := range s.Nodes {
 		if site := "site " + n.Site(); s.SpareFailures >= 0 && n.Site() != "" && n.Up && n.Replicas > 0 && !slices.Contains(s.CannotLose, site) {
 			sites = append(sites, site)

@@ -84,7 +84,7 @@ func (s *Service) changeFile(ctx context.Context, local *route.Local, c *pb.File
 	}
 	defer unlock()
 	if c.File != nil {
-		defer s.noteIfAstray(replica.ShardID(local.ID()), c.File)
+		defer s.noteIfAstray(replica.ShardID(local.ID()), c)
 		if known, _ := hasRow(local.Shard, fileRows+c.Hash); known { // the decision reports an error
 			defer s.repairs.notePlaced(replica.ShardID(local.ID()))
 		}

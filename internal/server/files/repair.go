@@ -171,10 +171,11 @@ func (r *repairs) notePlaced(id replica.ShardID) {
 	r.placed[id]++
 }
 
-// noteIfAstray calls for a pass if a file is lost, or has been stored by a node that had not heard of the bucket yet.
-func (s *Service) noteIfAstray(id replica.ShardID, file *pb.StoredFile) {
+// noteIfAstray calls for a pass if a file is lost, has been uploaded to one site only, or has been stored by a node that had not heard of the bucket yet.
+func (s *Service) noteIfAstray(id replica.ShardID, c *pb.FileChange) {
+	file := c.File
 	bucket, _ := s.bucket() // a pass reports the error
-	if file.Lost || bucket != nil && !bucket.has(file) {
+	if file.Lost || bucket != nil && !bucket.has(file) || c.Uploader != "" && s.confined(s.cluster.View(), convert[peer.NodeID](file.Holders)) {
 		s.repairs.mu.Lock()
 		defer s.repairs.mu.Unlock()
 		s.repairs.astray[id]++
@@ -356,7 +357,7 @@ func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted [
 		copying.SetLimit(repairsAtOnce)
 		for _, f := range short {
 			copying.Go(func() error {
-				err := s.secure(ctx, f.Hash, f.File)
+				err := s.repair(ctx, f.Hash, f.File)
 				var hopes []peer.NodeID
 				if errors.Is(err, errLost) {
 					hopes = s.mayHold(ctx, f.Hash, convert[peer.NodeID](f.File.Holders), true)
@@ -385,6 +386,18 @@ func (s *Service) repairShard(ctx context.Context, id replica.ShardID, counted [
 		slog.Warn("could not repair every attachment", "shard", id, "short_of_copies", done.due.files, "without_a_copy", done.lost, "first", first)
 	}
 	return done, err
+}
+
+// repair is secure, but does not make do with one site, as an upload must if no other takes its file.
+func (s *Service) repair(ctx context.Context, hash string, file *pb.StoredFile) error {
+	if err := s.secure(ctx, hash, file); err != nil {
+		return err
+	}
+	found, err := s.find(ctx, hash, new(pb.FileQuery))
+	if err == nil && s.confined(s.cluster.View(), convert[peer.NodeID](found.File.GetHolders())) {
+		return errors.New("no node in another site could store the file")
+	}
+	return err
 }
 
 // shortFile is a file that needs work.

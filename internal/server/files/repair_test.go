@@ -148,3 +148,50 @@ func TestDrainingWaitsForAnOnlyCopyThatCannotBeRead(t *testing.T) {
 	s.user("ana").name("north", "1", p)
 	s.user("ana").wants("", "north", "1", p)
 }
+
+func TestFilesSpreadToSitesThatAreAddedLater(t *testing.T) {
+	t.Parallel()
+	zones := []string{"a/1", "a/2", "a/3", "b/1", "c/1"}
+	s := newSite(t, localcluster.Options{Nodes: 3, Node: func(i int) localcluster.NodeOptions { return localcluster.NodeOptions{Zone: zones[i]} }})
+	p := newPhoto(1000)
+	s.user("ana").upload(p)
+	for range 2 {
+		_, err := s.Add(s.Ctx, false)
+		must(t, err)
+	}
+	s.awaitStatus(func(status *cluster.Status) string {
+		if !slices.Contains(status.MayLose, "site a") {
+			return "site a may not be lost"
+		}
+		return cluster.Unsettled(status)
+	})
+	if holders := s.holders(p); slices.Max(holders) < 3 {
+		t.Errorf("site a may be lost, but the file is only on its nodes %v", holders)
+	}
+}
+
+func TestAFileThatNoOtherSiteCouldTakeIsReportedUntilOneHas(t *testing.T) {
+	t.Parallel()
+	zones := []string{"a/1", "a/2", "b/1", "c/1"}
+	s := newSite(t, localcluster.Options{Nodes: 4, Node: func(i int) localcluster.NodeOptions { return localcluster.NodeOptions{Zone: zones[i]} }})
+	for range 16 { // a shard's first file calls for a pass anyway
+		s.user("ana").upload(newPhoto(10))
+	}
+	s.awaitStatus(cluster.Unsettled)
+	p := newPhoto(1000)
+	for _, node := range []int{2, 3} { // a file where the folder should be
+		must(t, errors.Join(os.RemoveAll(filepath.Dir(s.path(node, p))), os.WriteFile(filepath.Dir(s.path(node, p)), nil, 0o600)))
+	}
+	s.user("ana").upload(p)
+	status := s.awaitStatus(func(status *cluster.Status) string {
+		if !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Files.Due > 0 }) {
+			return "the file has not been found short"
+		}
+		return ""
+	})
+	if slices.Contains(status.MayLose, "site a") {
+		t.Fatalf("site a may be lost, but the file is only on its nodes %v", s.holders(p))
+	}
+	must(t, errors.Join(os.Remove(filepath.Dir(s.path(2, p))), os.MkdirAll(filepath.Dir(s.path(2, p)), 0o700)))
+	s.Eventually("site b has the file", func() bool { return slices.Contains(s.holders(p), 2) })
+}
