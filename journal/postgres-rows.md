@@ -1,7 +1,7 @@
 # Rows from PostgreSQL
 
 A utility's work orders live in PostgreSQL and must stay there. In a trial, two hand-made bridges with two writers for each field left 44 of 100 rows different, or lost 75 of 300 hours.
-So every table gets one writer: rows go down, and [requests](postgres-requests.md) come up. This entry is about the rows. The servers are unchanged.
+So every table gets one writer: rows go down, and [requests](postgres-requests.md) come up. This entry is about the rows.
 
 ## What the stream is for
 
@@ -51,6 +51,19 @@ Comparing WAL positions fails once the restored server has written past the old 
 That commit also flushes whatever asynchronous commit the batch has read.
 
 Sending the witness beside the batch would save about 80 ms. It would miss a snapshot from the last moment before a crash that also took the connector, so it was not done.
+
+## A shard without a quorum
+
+At first that stopped everything, once 16 batches were waiting for it.
+
+| Option | |
+|---|---|
+| A sender for each shard, whose queue may grow | Memory grows with the outage, and the slot cannot move |
+| Drop its edits, and copy every type afterwards | Ten seconds' outage costs a whole copy |
+| **Start a session that leaves the shard out, and lists its rows in `grouplog.deferred`** | Chosen. Publishing a row again is harmless, and a new term already shuts out what was in flight. The sender is unchanged |
+
+A heartbeat every two seconds tells the connector which shards are unavailable, and tells `status` its lag. The witness was itself in one shard, so there are now three, of which two are written and at least two read.
+Applied requests' verdicts wait for the end of the outage, since a verdict promises that its rows can be had. Their rows do not wait, nor do refusals.
 
 ## The hard cases
 
@@ -109,7 +122,7 @@ What is left of the delay is the servers': two such writes, and the 100 ms for w
 
 ## Open
 
-- One shard without a quorum stops all publishing once 16 batches wait for it.
+- All publishing stops if two of the three witnesses' shards are unavailable, or if a shard can be read but not written.
 - `VACUUM FULL`, or a new partition, has a whole type copied. The stream is served between its pages, but not while `resync` lists the cluster.
 - A cluster that has [forked](../docs/replication.md#forks) keeps its epoch, so only `check` notices.
 - An upload from before a restore of PostgreSQL could arrive after `resync` has listed its region. The connector would have to be paused for all that time. `check` would show it.

@@ -43,12 +43,16 @@ grouplog_postgres_bad_rows 1
 grouplog_postgres_failures_total ...
 grouplog_postgres_lag_seconds ...
 grouplog_postgres_slot_bytes ...
+$ until grouplog status | grep connector; do sleep 0.1; done
+The connector is ... s behind the database postgres.
 $ psql -qc "DROP PUBLICATION grouplog"; wait $!; echo $?; tail -n 1 connector.log
 1
 grouplog: ...grouplog postgres resync...
 $ grouplog postgres resync utility.toml
 ...Records published: 5.
 Rows that cannot be published: 1. ...
+$ grouplog rules remove order postgres > /dev/null; grouplog status | grep -ci connector
+0
 $ echo 'keep = 7' >> utility.toml; grouplog postgres init utility.toml
 grouplog: utility.toml: line ...: there is no setting requests.keep
 $ sed 's/^keep/keep_days/' utility.toml > short.toml; grouplog postgres init short.toml

@@ -165,6 +165,9 @@ func verdict(status *cluster.Status) string {
 	if status.Backups != nil {
 		text += "\n" + describeBackups(status.Backups)
 	}
+	for _, c := range status.Connectors {
+		text += "\n" + describeConnector(c)
+	}
 	for _, gap := range status.FolderGaps {
 		text += "\nA RESTORE COULD BRING BACK WITHDRAWN ACCESS: " + describeGap(gap)
 	}

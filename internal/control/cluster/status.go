@@ -42,6 +42,8 @@ type Status struct {
 	FolderGaps []FolderGap `json:"folder_gaps,omitempty"`
 	// Backups is nil unless continuous backups are on.
 	Backups *BackupStatus `json:"backups,omitempty"`
+	// Connectors has one entry for each PostgreSQL database that is published.
+	Connectors []ConnectorStatus `json:"connectors,omitempty"`
 	// LeadersAway counts the shards that are led by another node than usual, which tablets reach through one more hop.
 	LeadersAway int           `json:"leaders_away"`
 	Nodes       []NodeStatus  `json:"nodes"`
@@ -120,6 +122,7 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 	status.TabletsHeld, status.Published = c.TabletsHeld(), view.Published
 	status.Unsettled = Unsettled(status)
 	status.FolderGaps = c.folderGaps(c.withdrawers()...)
+	status.Connectors = c.connectors()
 	if c.Backups != nil {
 		status.Backups = c.Backups.Status()
 	}

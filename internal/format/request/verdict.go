@@ -34,6 +34,11 @@ func (v Verdict) Seal(key []byte) []byte {
 	return cipherOf(key).Seal(append([]byte{Format}, nonce...), nonce, plain, nil)
 }
 
+// Refuses tells a sealed refusal by its length.
+func Refuses(sealed []byte) bool { return len(sealed) > appliedSize }
+
+const appliedSize = 1 + nonceSize + len("{}") + 16 // the last is the tag
+
 // OpenVerdict decrypts what Seal returned.
 func OpenVerdict(key, sealed []byte) (v Verdict, err error) {
 	if len(sealed) <= nonceSize || sealed[0] != Format {

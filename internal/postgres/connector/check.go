@@ -132,7 +132,7 @@ func (k *checking) catchUp(ctx context.Context) error {
 	}
 	for deadline := time.Now().Add(k.patience); ; {
 		var reached bool
-		const query = `SELECT coalesce(bool_or(active), false), coalesce(bool_or(confirmed_flush_lsn >= $1::text::pg_lsn), false),
+		const query = `SELECT coalesce(bool_or(active), false), coalesce(bool_or(confirmed_flush_lsn >= $1::text::pg_lsn), false) AND NOT EXISTS (SELECT FROM grouplog.deferred),
   coalesce(max(pg_current_wal_lsn() - confirmed_flush_lsn), 0)::int8 FROM pg_replication_slots WHERE slot_name = ` + slotName
 		if err := k.conn.QueryRow(ctx, query, now).Scan(&k.Running, &reached, &k.PendingBytes); err != nil {
 			return err

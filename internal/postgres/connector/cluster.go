@@ -2,28 +2,14 @@ package connector
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
-	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/server/office"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
 )
-
-// checkEpoch asks the JSON interface, which answers even while a restored cluster holds syncs off.
-func (s *session) checkEpoch(ctx context.Context) error {
-	var reply office.Groups
-	if err := s.office.Do(ctx, office.Call{Path: tablePath(witnesses, "groups")}, &reply); err != nil {
-		return fmt.Errorf("reach the cluster: %w", err)
-	}
-	if int64(reply.Epoch) != s.state.Epoch {
-		return needsResync("the cluster has been restored from a backup")
-	}
-	return nil
-}
 
 // greet returns the cluster's Hello.
 func (s *session) greet(ctx context.Context) (*pb.Hello, error) {
@@ -43,27 +29,6 @@ func (s *session) greet(ctx context.Context) (*pb.Hello, error) {
 			return nil, fmt.Errorf("reach the cluster: %w", err)
 		}
 	}
-}
-
-// witnesses has a record for each database that the cluster is published from, with the number of its latest batch.
-var witnesses = record.Table{Region: source.OwnRegion, Type: "_postgres"}
-
-// witnessEdit gives each batch in flight a field of its own, since they may arrive in any order. The highest field counts.
-func witnessEdit(op pb.Edit_Op, writer, batch int64) *pb.Edit {
-	return &pb.Edit{Op: op, Type: witnesses.Type, Id: fmt.Sprint(writer), Fields: []*pb.Field{{Name: fmt.Sprint(batch % maxFlights), Value: fmt.Append(nil, batch)}}}
-}
-
-func (s *session) readWitness(ctx context.Context) (batches int64, err error) {
-	found, err := s.getRecord(ctx, witnesses, fmt.Sprint(s.state.Writer))
-	if found == nil {
-		return 0, err
-	}
-	var fields map[string]int64
-	err = json.Unmarshal(found.Fields, &fields)
-	for _, batch := range fields {
-		batches = max(batches, batch)
-	}
-	return batches, err
 }
 
 func tablePath(t record.Table, more ...string) []string {

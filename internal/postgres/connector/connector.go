@@ -10,11 +10,12 @@ import (
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/postgres/mapping"
 	"github.com/grouplog/grouplog/internal/postgres/source"
+	"github.com/grouplog/grouplog/internal/server/office"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 )
 
 // Name is the device that the connector's token must name. Rules let only it write the published types.
-const Name = "grouplog-postgres"
+const Name = office.ConnectorDevice
 
 // Connector joins one database to one cluster.
 type Connector struct {
@@ -54,7 +55,7 @@ func (c *Connector) Run(ctx context.Context) error {
 		}
 		switch {
 		case ctx.Err() != nil:
-		case errors.Is(err, source.ErrOutdated):
+		case errors.Is(err, source.ErrOutdated) || errors.Is(err, errShardsChanged):
 			c.log.Info(err.Error())
 		default:
 			c.metrics.failures.Inc()
@@ -75,6 +76,7 @@ func (c *Connector) attempt(ctx context.Context, agreed *bool) error {
 		return err
 	}
 	defer s.close()
+	s.mayDefer = true
 	if !*agreed {
 		if err := s.checkAgreement(ctx); err != nil {
 			return err

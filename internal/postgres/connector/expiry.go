@@ -4,19 +4,40 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/bulk/sender"
 	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
+// expiryPeriod is how often old requests are looked for.
+const expiryPeriod = time.Minute
+
+// expireRequests runs until ctx ends. It may wait for a shard, and so is apart from deciding.
+func (s *session) expireRequests(ctx context.Context) {
+	for pause := time.Duration(0); loops.Sleep(ctx, pause); pause = expiryPeriod {
+		own, err := s.connect(ctx)
+		for more := true; more && err == nil; {
+			more, err = own.expire(ctx)
+		}
+		if own != nil {
+			own.close()
+		}
+		if err != nil && ctx.Err() == nil {
+			s.log.Warn("old requests cannot be removed for now", "cause", err)
+		}
+	}
+}
+
 // expire takes a batch of old requests out of the cluster. Their verdicts and marks then leave as any rows do.
-func (d *decider) expire(ctx context.Context) (more bool, err error) {
+func (s *session) expire(ctx context.Context) (more bool, err error) {
 	const batch = 2000
 	type old struct{ VerdictID, Region, ID string }
-	rows, _ := d.conn.Query(ctx, "SELECT verdict_id, region, id FROM grouplog.request WHERE kept_until < now() ORDER BY kept_until LIMIT $1", batch)
+	rows, _ := s.conn.Query(ctx, "SELECT verdict_id, region, id FROM grouplog.request WHERE kept_until < now() ORDER BY kept_until LIMIT $1", batch)
 	expired, err := pgx.CollectRows(rows, pgx.RowToStructByPos[old])
 	if err != nil || len(expired) == 0 {
 		return false, err
@@ -26,7 +47,7 @@ func (d *decider) expire(ctx context.Context) (more bool, err error) {
 	for _, r := range expired {
 		names, byRegion[r.Region] = append(names, r.VerdictID), append(byRegion[r.Region], deletion(request.Type, r.ID, r.Region).Edit)
 	}
-	deleter := sender.New(ctx, sender.Options{Options: d.cluster, Unsequenced: true})
+	deleter := sender.New(ctx, sender.Options{Options: s.cluster, Unsequenced: true})
 	for region, edits := range byRegion {
 		err = cmp.Or(err, deleter.Send(region, edits, nil))
 	}
@@ -37,6 +58,6 @@ func (d *decider) expire(ctx context.Context) (more bool, err error) {
 WITH gone AS (UPDATE grouplog.request SET kept_until = NULL WHERE verdict_id = ANY ($1) RETURNING sender, number, edits, code)
 DELETE FROM grouplog.mark m USING gone, jsonb_array_elements(CASE WHEN gone.code IS NULL THEN gone.edits END) e
 WHERE (m.id, m.type, m.sender, m.number) = (e->>'id', e->>'type', gone.sender, gone.number)`
-	_, err = d.conn.Exec(ctx, forget, names)
+	_, err = s.conn.Exec(ctx, forget, names)
 	return len(expired) == batch, err
 }

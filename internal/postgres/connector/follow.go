@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/postgres/source"
 	"github.com/grouplog/grouplog/internal/postgres/stream"
@@ -19,9 +18,6 @@ import (
 
 // batchSpacing lets commits that come close together share a batch.
 const batchSpacing = 20 * time.Millisecond
-
-// epochPeriod is how soon an idle connector notices that the cluster has been restored.
-const epochPeriod = 2 * time.Second
 
 // follower is a session with its stream. One goroutine at a time uses it, and with it the session's connection.
 type follower struct {
@@ -43,7 +39,8 @@ func (s *session) follow(ctx context.Context, work func(*follower, context.Conte
 		options.Watches = append(options.Watches, w.Watch)
 	}
 	f := &follower{session: s, recopy: map[string]bool{}}
-	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", pg_current_wal_insert_lsn()::text").Scan(&options.Slot, &f.takeover); err != nil {
+	var database string
+	if err := s.conn.QueryRow(ctx, "SELECT "+slotName+", pg_current_wal_insert_lsn()::text, current_database()").Scan(&options.Slot, &f.takeover, &database); err != nil {
 		return err
 	}
 	config, err := s.databaseConfig(source.Settings)
@@ -58,21 +55,12 @@ func (s *session) follow(ctx context.Context, work func(*follower, context.Conte
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { s.outlet.stop(nil) })()
 	group.Go(func() error { return f.changes.Run(ctx) })
-	group.Go(func() error { return s.watchEpoch(ctx) })
+	group.Go(func() error { return s.watchCluster(ctx, database) })
 	group.Go(func() error { return cmp.Or(work(f, ctx), done) })
 	if err := group.Wait(); !errors.Is(err, done) {
 		return err
 	}
 	return nil
-}
-
-func (s *session) watchEpoch(ctx context.Context) error {
-	for loops.Sleep(ctx, epochPeriod) {
-		if err := s.checkEpoch(ctx); stops(err) {
-			return err
-		}
-	}
-	return ctx.Err()
 }
 
 // serve publishes rows and applies requests until something fails.
@@ -84,6 +72,10 @@ func (f *follower) serve(ctx context.Context) (err error) {
 		defer requests.Wait()
 		defer stop()
 		requests.Go(func() { f.applyRequests(applying) })
+		requests.Go(func() { f.expireRequests(applying) })
+	}
+	if err := f.publishDeferred(ctx); err != nil {
+		return err
 	}
 	upkeep, spacing := time.NewTicker(pingPeriod), time.NewTimer(0)
 	defer upkeep.Stop()

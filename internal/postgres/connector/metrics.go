@@ -19,6 +19,8 @@ type metrics struct {
 	records, requests        *prometheus.CounterVec
 	// oldest is the time of the oldest commit that is known to be unpublished, in Unix microseconds, or 0.
 	oldest atomic.Int64
+	// oldestDeferred is likewise when a row was first held back for a shard.
+	oldestDeferred atomic.Int64
 }
 
 func newMetrics() *metrics {
@@ -36,13 +38,17 @@ func newMetrics() *metrics {
 	m.failures = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Times that the connector has had to start again."})
 	m.records = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "records_total", Help: "Edits that the cluster has acknowledged."}, []string{"op"})
 	m.requests = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests that have been decided."}, []string{"verdict"})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Age of the oldest commit that has been read and not yet published."}, func() float64 {
-		if oldest := m.oldest.Load(); oldest != 0 {
-			return max(time.Since(time.UnixMicro(oldest)).Seconds(), 0)
-		}
-		return 0
-	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Age of the oldest commit that has been read and not yet published."}, m.lag)
 	return m
+}
+
+func (m *metrics) lag() (seconds float64) {
+	for _, oldest := range []int64{m.oldest.Load(), m.oldestDeferred.Load()} {
+		if oldest != 0 {
+			seconds = max(seconds, time.Since(time.UnixMicro(oldest)).Seconds())
+		}
+	}
+	return seconds
 }
 
 // Metrics serves the connector's metrics to Prometheus.

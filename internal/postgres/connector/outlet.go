@@ -30,6 +30,8 @@ type outlet struct {
 	stop context.CancelCauseFunc
 	// rows keeps each region's uploads in order. The witness has a sender of its own, so that it never waits behind them.
 	rows, witness *sender.Sender
+	witnesses     []string // their regions
+	majority      int
 	writer        int64
 	last          *shipment
 	shipping      sync.WaitGroup
@@ -85,22 +87,6 @@ func (o *outlet) close() {
 	_, _ = o.rows.Close(), o.witness.Close() // what they had in flight is published again
 }
 
-// resetWitness shuts earlier terms out of the witness, and sets it to a count that PostgreSQL has.
-func (o *outlet) resetWitness(batches int64) error {
-	if _, err := o.witness.Do(witnesses.Region, nil); err != nil {
-		return err
-	}
-	return o.tellWitness(pb.Edit_PUT, batches)
-}
-
-func (o *outlet) tellWitness(op pb.Edit_Op, batch int64) error {
-	receipt, err := o.witness.Do(witnesses.Region, []*pb.Edit{witnessEdit(op, o.writer, batch)})
-	if err == nil && len(receipt.Outcomes) > 0 {
-		err = fmt.Errorf("the cluster refuses the connector's writes, whose token must be issued to %s: %v", Name, receipt.Outcomes[0])
-	}
-	return err
-}
-
 // ship starts to send the batch with this number. At most maxFlights may be under way.
 func (o *outlet) ship(number int64, edits []edit) *shipment {
 	s, before := newShipment(), o.last
@@ -126,7 +112,7 @@ func (o *outlet) send(s, before *shipment, number int64, edits []edit) error {
 		}
 	}
 	if len(edits) > 0 {
-		if err := o.tellWitness(pb.Edit_PATCH, number); err != nil {
+		if err := o.tellWitnesses(o.majority, witnessEdit(pb.Edit_PATCH, o.writer, number)); err != nil {
 			return err
 		}
 	}

@@ -159,6 +159,7 @@ func (s *session) ship(ctx context.Context, rows []source.Row) error {
 	var number int64
 	if len(edits) > 0 {
 		var batch pgx.Batch
+		edits = s.holdBack(&batch, f, edits)
 		added.queue(&batch, insertPlacements)
 		restamped.queue(&batch, restampPlacements)
 		batch.Queue("UPDATE grouplog.progress SET batches = batches + 1 RETURNING batches").QueryRow(func(row pgx.Row) error { return row.Scan(&number) })

@@ -23,6 +23,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestBothSidesRaceUnderFaults")
 	seeds     = flag.Uint64("seeds", 1, "how many seeds it plays")
+	outage    = flag.Int("outage", 0, "further minutes for which it keeps PostgreSQL down, with some work in each")
 )
 
 const raceOrders = 60
@@ -195,6 +196,12 @@ func (r *race) faults() []fault {
 		fault{"keep PostgreSQL down", func() {
 			r.db.Stop()
 			time.Sleep(3 * time.Second)
+			for range *outage {
+				r.working.Lock()
+				time.Sleep(57 * time.Second)
+				r.working.Unlock()
+				time.Sleep(3 * time.Second)
+			}
 			r.db.Start()
 		}},
 		fault{"resync beside the connectors", r.resync},

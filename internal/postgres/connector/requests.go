@@ -14,16 +14,13 @@ import (
 	"github.com/grouplog/grouplog/internal/server/office"
 )
 
-// expiryPeriod is how often old requests are looked for.
-const expiryPeriod = time.Minute
-
 // page is some requests, and a cursor of the feed before which there are no others to decide. That may be empty.
 type page struct {
 	submissions []submission
 	cursor      string
 }
 
-// applyRequests decides requests as they come, and expires old ones, until ctx ends. Its failures do not hold up the rows.
+// applyRequests decides requests as they come, until ctx ends. Its failures do not hold up the rows.
 func (s *session) applyRequests(ctx context.Context) {
 	for reported := ""; ; {
 		err := s.decideRequests(ctx, true)
@@ -68,7 +65,6 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 		group.Go(func() error { return s.retryWaiting(ctx, func(bool) bool { return false }) })
 	}
 	group.Go(func() error {
-		var expired time.Time
 		for p := range pages {
 			if restored {
 				if err := s.keepRefusals(ctx, d.conn, p.submissions); err != nil {
@@ -77,13 +73,6 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 			}
 			if err := d.decide(ctx, p.submissions, p.cursor); err != nil {
 				return err
-			}
-			if follow && time.Since(expired) > expiryPeriod {
-				if more, err := d.expire(ctx); err != nil {
-					return err
-				} else if !more {
-					expired = time.Now()
-				}
 			}
 		}
 		if follow {

@@ -28,6 +28,14 @@ CREATE TABLE grouplog.placement (
   PRIMARY KEY (id, type, region)
 );
 
+-- The rows that a term could not publish whole, because a shard was unavailable.
+CREATE TABLE grouplog.deferred (
+  type text COLLATE "C",
+  id   text COLLATE "C",
+  term bigint NOT NULL,
+  PRIMARY KEY (type, id)
+);
+
 CREATE TABLE grouplog.bad_row (
   type    text NOT NULL,
   id      text NOT NULL,

@@ -17,11 +17,13 @@ import (
 // session is what lasts as long as one connection to PostgreSQL. Any failure ends it, and the next starts from what is stored.
 type session struct {
 	*Connector
-	conn    *pgx.Conn
-	version int // PostgreSQL's, for init and resync
-	office  *office.Client
-	state   *state
-	plan    *source.Plan
+	conn     *pgx.Conn
+	version  int // PostgreSQL's, for init and resync
+	office   *office.Client
+	state    *state
+	plan     *source.Plan
+	health   health
+	mayDefer bool // see outage.go
 	*publisher
 }
 
@@ -116,11 +118,16 @@ func (s *session) begin(ctx context.Context) error {
 	if err := s.conn.QueryRow(ctx, nextTerm).Scan(&term, &batches); err != nil {
 		return err
 	}
+	witnesses, majority, err := s.health.witnesses()
+	if err != nil {
+		return err
+	}
 	s.publisher = &publisher{outlet: openOutlet(ctx, s.cluster, s.state, term)}
+	s.outlet.witnesses, s.outlet.majority = witnesses, majority
 	if err := s.countBadRows(ctx); err != nil {
 		return err
 	}
-	return s.keepingLock(ctx, func(context.Context) error { return s.outlet.resetWitness(batches) })
+	return s.keepingLock(ctx, func(context.Context) error { return s.outlet.resetWitnesses(batches) })
 }
 
 func (s *session) loadPlan(ctx context.Context) (err error) {

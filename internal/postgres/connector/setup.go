@@ -159,7 +159,10 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 			return err
 		}
 		s.state.Cluster, s.state.Epoch = int64(hello.Cluster), int64(hello.Epoch)
-		witnessed, err = s.readWitness(ctx)
+		if err := s.takeHealth(ctx); err != nil {
+			return err
+		}
+		witnessed, err = s.readWitnesses(ctx)
 		if err == nil && !resync {
 			err = s.checkTypesAreFree(ctx, s.config.Types()...)
 		}
@@ -262,7 +265,7 @@ func (s *session) checkRequestsAreFree(ctx context.Context, operator *admin.Clie
 func (s *session) addRules(ctx context.Context, operator *admin.Client) error {
 	isConnector := fmt.Sprintf("user == %q && device == %[1]q", Name)
 	var all []rules.Rule
-	for _, typ := range append(s.config.Types(), witnesses.Type) {
+	for _, typ := range append(s.config.Types(), witnessType) {
 		all = append(all, rules.Rule{Type: typ, Name: ruleName, Check: isConnector, Message: s.readOnlyMessage()})
 	}
 	if s.config.Requests != nil {

@@ -90,7 +90,7 @@ func (s *session) verify(ctx context.Context) error {
 	}
 	var witnessed, batches int64
 	err := s.keepingLock(ctx, func(ctx context.Context) error {
-		if err := s.checkEpoch(ctx); err != nil {
+		if err := s.takeHealth(ctx); err != nil {
 			return err
 		}
 		hello, err := s.greet(ctx)
@@ -100,7 +100,7 @@ func (s *session) verify(ctx context.Context) error {
 		if int64(hello.Cluster) != s.state.Cluster {
 			return needsResync("this database has been published to another cluster. To publish it to this one")
 		}
-		witnessed, err = s.readWitness(ctx)
+		witnessed, err = s.readWitnesses(ctx)
 		return err
 	})
 	if err != nil {

@@ -59,8 +59,8 @@ func (r *Record) Size() (size int) {
 	return size
 }
 
-// OwnRegion is the region of the connector's own records, to which no row can go.
-const OwnRegion = "_postgres"
+// OwnRegions starts the regions of the connector's own records, to which no row can go.
+const OwnRegions = "_postgres"
 
 // readBytes bounds the records that are read at once, unless they are one row's.
 const readBytes = 16 << 20
@@ -272,8 +272,8 @@ func (r *reading) add(row *Row, t *Type, add Record, values [][]byte) {
 	if err := errors.Join(record.CheckName("region", add.Region), record.CheckName("id", row.ID)); err != nil {
 		row.Problem = err.Error()
 	}
-	if add.Region == OwnRegion {
-		row.Problem = "the region " + OwnRegion + " is the connector's own"
+	if strings.HasPrefix(add.Region, OwnRegions) {
+		row.Problem = "the region " + add.Region + " is the connector's own"
 	}
 	at := slices.IndexFunc(row.Records, func(other Record) bool { return other.Region == add.Region })
 	switch {

@@ -44,13 +44,15 @@ func TestTheConsoleTellsTheTruth(t *testing.T) {
 
 	run("EveryWarningOfStatusShowsAndIsNotGreen", func() {
 		for script, text := range map[string]string{
-			`node.notices = ["DISK NEARLY FULL"]`: "DISK NEARLY FULL",
-			`node.warnings = ["catching up"]`:     "catching up",
-			`node.faults = ["it has expired"]`:    "it has expired",
-			`status.cannot_lose = ["site a"]`:     "not the loss of site a",
-			`status.tablets_held = true`:          "Tablets are held off",
-			`status.backups = {paused: true}`:     "Backups need attention",
-			`status.not_upgraded = ["n3"]`:        "waits for n3",
+			`node.notices = ["DISK NEARLY FULL"]`:                                      "DISK NEARLY FULL",
+			`node.warnings = ["catching up"]`:                                          "catching up",
+			`node.faults = ["it has expired"]`:                                         "it has expired",
+			`status.cannot_lose = ["site a"]`:                                          "not the loss of site a",
+			`status.tablets_held = true`:                                               "Tablets are held off",
+			`status.connectors = [{database: "works", silent: true}]`:                  "No connector is publishing the database works",
+			`status.connectors = [{database: "works", late: true, lag_seconds: 61.2}]`: "61 s behind the database works",
+			`status.backups = {paused: true}`:                                          "Backups need attention",
+			`status.not_upgraded = ["n3"]`:                                             "waits for n3",
 		} {
 			b.alterStatus("")
 			b.holds(`document.querySelector("#verdict.good")`)

@@ -54,7 +54,7 @@ func TestInterface(t *testing.T) {
 	}{
 		{"records", records}, {"names", oddNames}, {"pages", pages}, {"uploads", uploads}, {"keys", idempotencyKeys}, {"limits", limits},
 		{"empty guards", emptyGuards}, {"atomic uploads", atomicUploads}, {"moves and revisions", moves}, {"calls in the feed", callsInTheFeed},
-		{"previous and appended values", previousAndAppendedValues}, {"both sides of a conflict", bothSidesOfAConflict},
+		{"previous and appended values", previousAndAppendedValues}, {"both sides of a conflict", bothSidesOfAConflict}, {"heartbeat", heartbeat},
 		{"find", findsIDs}, {"refused edits", refusedEdits}, {"conflicts", conflicts}, {"feed", feed}, {"groups", groups}, {"consumers", consumers}, // the last two trim
 	}
 	ran := 0
@@ -66,6 +66,13 @@ func TestInterface(t *testing.T) {
 			t.Errorf("no reply of %s was checked against openapi.yaml", e.pattern)
 		}
 	}
+}
+
+func heartbeat(u user) {
+	u.refused("403 forbidden", "POST /v1/connector", `{}`)
+	connector := u.bed.user(u.T, ConnectorDevice, everything, everything)
+	connector.refused("400 malformed", "POST /v1/connector", `{"report":{}}`)
+	connector.shows(`"unavailable":[]`, "POST /v1/connector", `{"report":{"id":"1","database":"works","type":"t","lag_seconds":1}}`)
 }
 
 func records(u user) {

@@ -245,6 +245,16 @@ paths:
           application/json:
             schema: {type: object, additionalProperties: false, required: [cursor], properties: {cursor: {type: string}}}
       responses: *consumer
+  /v1/connector:
+    post:
+      operationId: connectorHeartbeat
+      summary: The heartbeat of `grouplog postgres`, which no other token may send
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200":
+          description: The cluster's epoch, and the shards that are unavailable.
+          content: {application/json: {schema: {type: object}}}
+        default: *refusal
   /v1/conflicts:
     get:
       operationId: listConflicts

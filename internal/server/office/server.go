@@ -89,6 +89,7 @@ func (s *Server) endpoints() []endpoint {
 		{"PUT /v1/consumers/{name}", s.putConsumer, "", requestBytes},
 		{"DELETE /v1/consumers/{name}", s.deleteConsumer, "", requestBytes},
 		{"POST /v1/consumers/{name}/commit", s.commitConsumer, "", requestBytes},
+		{"POST /v1/connector", s.takeHeartbeat, "", requestBytes},
 		{"GET /v1/conflicts", s.listConflicts, "region type record writer after limit", readBytes},
 		{"GET /v1/conflicts/count", s.countConflicts, "region type record writer", readBytes},
 		{"GET /v1/conflicts/{region}/{id}", s.getConflict, "", 2 * readBytes},

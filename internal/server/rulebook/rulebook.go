@@ -29,8 +29,7 @@ const (
 	TrialPath  = Path + "/trial"
 )
 
-// settingPrefix and a type name the setting that lists that type's rules.
-const settingPrefix = "rules/"
+const settingPrefix = cluster.RulesPrefix
 
 // Book is the rules as one node sees them.
 type Book struct {

@@ -21,6 +21,10 @@ function backups(b) {
   return backupsAmiss(b) ? `${age} Backups need attention: see \`grouplog status\`.`.trim() : age;
 }
 
+function connector(c) {
+  return c.silent ? `No connector is publishing the database ${c.database}.` : `The connector is ${Math.round(c.lag_seconds)} s behind the database ${c.database}.`;
+}
+
 function verdict(status) {
   const down = status.nodes.filter((node) => !node.up).length;
   const leaderless = status.shards.filter((shard) => !shard.leader).length;
@@ -38,12 +42,14 @@ function verdict(status) {
     status.unsettled && down + leaderless + moving + noted.length === 0 ? sentence(status.unsettled) : "",
     status.tablets_held ? "Tablets are held off until `grouplog tablets release`." : "",
     backups(status.backups),
+    ...(status.connectors ?? []).map(connector),
     status.not_upgraded ? `The upgrade is not complete: it waits for ${status.not_upgraded.join(", ")}.` : "",
     status.published ? `Tablets are told to use ${status.published.join(", ")}.` : "",
   ];
   const bad = spare < 0 || leaderless > 0 || status.tablets_held || status.nodes.some((node) => node.faults);
   const needsSite = status.cannot_lose?.some((domain) => domain.startsWith("site "));
-  const warn = spare === 0 || needsSite || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded || backupsAmiss(status.backups);
+  const connectorAmiss = status.connectors?.some((c) => c.late || c.silent);
+  const warn = spare === 0 || needsSite || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded || backupsAmiss(status.backups) || connectorAmiss;
   return [bad ? "bad" : warn ? "warn" : "good", words.filter(Boolean).join(" ")];
 }
 

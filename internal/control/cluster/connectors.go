@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	connectorPrefix = "postgres/connector/"
+	// RulesPrefix and a type name the setting that lists that type's rules.
+	RulesPrefix = "rules/"
+
+	// connectorNotePeriod spares the meta shard a write for each heartbeat.
+	connectorNotePeriod = 15 * time.Second
+	connectorPatience   = time.Minute
+)
+
+// ConnectorReport is what a connector to PostgreSQL says of itself.
+type ConnectorReport struct {
+	ID       string `json:"id"` // the same for all of a database's
+	Database string `json:"database"`
+	// Type is one that it publishes. Once that has no rules, the connector has been removed.
+	Type       string  `json:"type"`
+	LagSeconds float64 `json:"lag_seconds"`
+}
+
+// ConnectorStatus is a database's last report.
+type ConnectorStatus struct {
+	ConnectorReport
+	Heard  time.Time `json:"heard"`
+	Late   bool      `json:"late,omitempty"`
+	Silent bool      `json:"silent,omitempty"`
+}
+
+// NoteConnector keeps a report for the status, unless it has a recent one that says much the same.
+func (c *Cluster) NoteConnector(ctx context.Context, report ConnectorReport) error {
+	next := ConnectorStatus{ConnectorReport: report, Heard: c.Now().UTC(), Late: report.LagSeconds > connectorPatience.Seconds()}
+	return UpdateJSON(ctx, c, connectorPrefix+fmt.Sprintf("%.64s", report.ID), func(last *ConnectorStatus) error {
+		if next.Heard.Sub(last.Heard).Abs() > connectorNotePeriod || next.Late != last.Late || next.Type != last.Type {
+			*last = next
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) connectors() (all []ConnectorStatus) {
+	stored := c.List(connectorPrefix)
+	for _, key := range slices.Sorted(maps.Keys(stored)) {
+		var s ConnectorStatus
+		_ = json.Unmarshal(stored[key], &s) // one that cannot be read names no type
+		if _, ruled := c.Get(RulesPrefix + s.Type); ruled {
+			s.Silent = c.Now().Sub(s.Heard) > connectorPatience
+			all = append(all, s)
+		}
+	}
+	return all
+}

@@ -1,0 +1,135 @@
+package connector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	shards "github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/postgres/source"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A shard without a quorum must hold up only its own regions. A session sends nothing to the shards that were unavailable at its start,
+// and lists the rows that it owes them in grouplog.deferred. When one comes back, or another goes, the next session publishes those first.
+
+// heartbeatPeriod is how soon an idle connector notices that, or a restore of the cluster.
+const heartbeatPeriod = 2 * time.Second
+
+var errShardsChanged = errors.New("a shard has become unavailable, or available again")
+
+// health is the cluster as a session goes by it.
+type health office.Health
+
+func (h health) shardOf(region string) replica.ShardID { return shards.ShardOf(region, h.Shards) }
+
+func (h health) isDown(region string) bool {
+	return len(h.Unavailable) > 0 && slices.Contains(h.Unavailable, h.shardOf(region))
+}
+
+// beat asks the JSON interface, which answers even while a restored cluster holds syncs off.
+func (s *session) beat(ctx context.Context, report *cluster.ConnectorReport) (now health, _ error) {
+	call := office.Call{Method: http.MethodPost, Path: []string{"connector"}, Body: office.Heartbeat{Report: report}}
+	if err := s.office.Do(ctx, call, &now); err != nil {
+		return now, fmt.Errorf("reach the cluster: %w", err)
+	}
+	if int64(now.Epoch) != s.state.Epoch {
+		return now, needsResync("the cluster has been restored from a backup")
+	}
+	return now, nil
+}
+
+// takeHealth fixes what the session goes by. One that is to copy everything waits for every shard.
+func (s *session) takeHealth(ctx context.Context) (err error) {
+	s.health, err = s.beat(ctx, nil)
+	if !s.mayDefer {
+		s.health.Unavailable = nil
+	}
+	return err
+}
+
+// watchCluster reports the lag, until the session has to end. A shard counts as gone the second time, so that an election costs no session.
+func (s *session) watchCluster(ctx context.Context, database string) error {
+	report := cluster.ConnectorReport{ID: fmt.Sprint(s.state.Writer), Database: database, Type: s.state.Mapping.Types()[0]}
+	for last := s.health; ; {
+		report.LagSeconds = s.metrics.lag()
+		now, err := s.beat(ctx, &report)
+		if stops(err) {
+			return err
+		}
+		back := func(id replica.ShardID) bool { return !slices.Contains(now.Unavailable, id) }
+		gone := func(id replica.ShardID) bool {
+			return slices.Contains(last.Unavailable, id) && !slices.Contains(s.health.Unavailable, id)
+		}
+		if err == nil && s.mayDefer && (slices.ContainsFunc(s.health.Unavailable, back) || slices.ContainsFunc(now.Unavailable, gone)) {
+			return errShardsChanged
+		}
+		last = now
+		if !loops.Sleep(ctx, heartbeatPeriod) {
+			return ctx.Err()
+		}
+	}
+}
+
+// holdBack takes out of a batch the edits that must wait for a shard, and returns the others.
+// The verdicts of applied requests wait too, since each promises its tablet that its rows can be had.
+func (s *session) holdBack(batch *pgx.Batch, f *flight, edits []edit) []edit {
+	if len(s.health.Unavailable) == 0 {
+		return edits
+	}
+	var owed []source.Ref
+	edits = slices.DeleteFunc(edits, func(e edit) bool {
+		ref, put := source.Ref{Type: e.Type, ID: e.Id}, e.Op == pb.Edit_PUT
+		if !s.health.isDown(e.region) && (!put || e.Type != request.VerdictType || request.Refuses(e.Fields[0].Value)) {
+			return false
+		}
+		owed = append(owed, ref)
+		if put {
+			f.puts--
+		} else {
+			f.deletes--
+			f.leaving[ref] = slices.DeleteFunc(f.leaving[ref], func(p placement) bool { return p.region == e.region })
+		}
+		return true
+	})
+	if len(owed) > 0 {
+		types, ids := columnsOf(owed)
+		batch.Queue(`INSERT INTO grouplog.deferred SELECT DISTINCT type, id, term FROM unnest($1::text[], $2::text[]) owed(type, id), grouplog.progress
+ON CONFLICT (type, id) DO UPDATE SET term = excluded.term WHERE deferred.term <> excluded.term`, types, ids)
+		s.metrics.oldestDeferred.CompareAndSwap(0, time.Now().UnixMicro())
+	}
+	return edits
+}
+
+// publishDeferred publishes what earlier sessions have held back, the verdicts last.
+func (s *session) publishDeferred(ctx context.Context) error {
+	if down := s.health.Unavailable; len(down) > 0 {
+		s.log.Warn("some shards are unavailable, so their regions' rows wait in grouplog.deferred", "shards", down)
+	}
+	rows, _ := s.conn.Query(ctx, "SELECT type FROM grouplog.deferred GROUP BY type ORDER BY type = $1", request.VerdictType)
+	types, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for i := 0; i < len(types) && err == nil; i++ {
+		const ids = "SELECT id FROM grouplog.deferred WHERE type = ($1::text[])[1]"
+		err = source.EachID(ctx, s.conn, types[i], ids, func(refs []source.Ref) error { return s.publish(ctx, refs) })
+		if err == nil {
+			err = s.drain(ctx)
+		}
+	}
+	if err == nil && len(types) > 0 {
+		_, err = s.conn.Exec(ctx, "DELETE FROM grouplog.deferred WHERE term <> (SELECT term FROM grouplog.progress)")
+	}
+	if err == nil && len(s.health.Unavailable) == 0 {
+		s.metrics.oldestDeferred.Store(0)
+	}
+	return err
+}

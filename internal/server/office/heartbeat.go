@@ -1,0 +1,52 @@
+package office
+
+import (
+	"context"
+	"errors"
+
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+)
+
+// ConnectorDevice is the device that the token of a connector to PostgreSQL must name.
+const ConnectorDevice = "grouplog-postgres"
+
+// Heartbeat comes from a connector. Only the one that is publishing gives a report.
+type Heartbeat struct {
+	Report *cluster.ConnectorReport `json:"report,omitzero"`
+}
+
+// Health answers a Heartbeat.
+type Health struct {
+	Epoch       uint64            `json:"epoch"`
+	Shards      int               `json:"shards"` // that regions hash to
+	Unavailable []replica.ShardID `json:"unavailable"`
+}
+
+func (s *Server) takeHeartbeat(ctx context.Context, r *request) (any, error) {
+	if r.grant.Device != ConnectorDevice || !readsAll(r.grant) {
+		return nil, wire.Refuse(wire.CodeForbidden, "the connector's token must be issued to %s, and read */*", ConnectorDevice)
+	}
+	var beat Heartbeat
+	if err := r.decode(&beat); err != nil {
+		return nil, err
+	}
+	if report := beat.Report; report != nil {
+		if err := errors.Join(record.CheckName("database", report.Database), record.CheckName("type", report.Type)); err != nil {
+			return nil, wire.Refuse(wire.CodeMalformed, "%v", err)
+		}
+		if err := s.cluster.NoteConnector(ctx, *report); err != nil {
+			return nil, err
+		}
+	}
+	health, shards := Health{Epoch: s.epoch(), Shards: s.cluster.Charter().Shards}, s.router.Shards()
+	_, failures := s.heads(ctx, shards)
+	for i, failure := range failures {
+		if failure != nil {
+			health.Unavailable = append(health.Unavailable, shards[i])
+		}
+	}
+	return health, nil
+}
