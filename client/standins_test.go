@@ -166,3 +166,23 @@ func TestAnEraseHandsInACallThatWasAbortedOffline(t *testing.T) {
 	newApp(t, configFor(site, "ana"), north).sync().addBehindCreate().withdrawFirst().erased(t, site)
 	wantListed(t, site, map[string]int{`"done"`: 1})
 }
+
+func TestRetryOfAForbiddenRequestIsParkedOnlyIfACopyHasSentIt(t *testing.T) {
+	t.Parallel()
+	for name, sent := range map[string]bool{"sent": true, "unsent": false} {
+		t.Run(name, func(t *testing.T) {
+			j, original := newJudge(t)
+			clone := original.apply(addHours(5)).clone(readerOf(t, j.Site, "ana")).sync()
+			clone.wantProblems(refusedAdd)
+			requests, problems := 1, []string(nil)
+			if sent {
+				reopen(t, original.path, j.user("ana")).apply(addHours(100)).as(j.user("ana")).sync().wantProblems()
+				requests, problems = 2, []string{heldAdd}
+			}
+			clone.as(j.user("ana")).retryAll(addHours(5)).sync().wantProblems(problems...)
+			if got := len(j.requests()); got != requests {
+				t.Errorf("PostgreSQL has %d requests, not %d", got, requests)
+			}
+		})
+	}
+}

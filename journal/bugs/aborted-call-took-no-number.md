@@ -20,13 +20,15 @@ So the code for restores already made hand-ins and retries wait for it, offered 
 
 **Three more ways to the same double** turned up in reading the code.
 
-- An upload that is refused whole takes no number either, and the other copy may have a token that can write. Its calls get their stand-in when they are retried, since until then it would be refused too.
+- An upload that is refused whole takes no number either, and the other copy may have a token that can write. Its calls get their stand-in when they are retried, since until then it would be refused too. So does a request to PostgreSQL.
 - A retry was known as one only if it had nothing new. The natural one has: it mends the edit that failed, and repeats the add. It cannot be skipped without losing the new edit, nor in part, since a call's edits change state together. So it is parked.
 - A problem can turn `parked` between the app's reading and its `Resolve`. So its first retry is parked too, and only that one's retry goes unchecked.
 
+**A call's id.** An aborted call used to be handed in under its nonce, in case the other copy had not sealed it. That listed it twice if the other had, and had seen it fail there (seed 520457). The stand-in now settles the first case, so a sealed call always has its upload's id.
+
 **Wrong guess.** That a stand-in could wait for its author, like a hand-in. That put the hand-in a request behind, and a retry by the next user a shift behind. It has no content, so anyone sends it.
 
-**Cost.** One small upload for each chain with aborted calls, and a round trip before their hand-ins. The tablet's packages grew by about 250 lines, and nothing could be deleted.
+**Cost.** One small upload for each chain with aborted calls, and a round trip before their hand-ins. The tablet's packages grew by about 250 lines, and only one line could go.
 Another user's retry still waits for the author if the stand-in is behind an unanswered upload or a guard, which only the author can send, or if that user may not write there.
 
 **Not covered.** Two copies whose apps both retry one failed call have made two calls.

@@ -65,19 +65,26 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 		}
 		w := t.newWriter(user)
 		w.forApp = true
-		edits = byRegion(w.request(edits))
 		var retries []retry
+		linkRetry := func(call []Edit, requested bool) {
+			if retried := takeRetried(call, &retriable); retried.calls != nil {
+				retried.mixed = retried.mixed || requested // a request that was skipped would get no verdict
+				retried.edits = w.noteRetry(retried)
+				retries = append(retries, retried)
+			}
+		}
+		others := w.request(edits)
+		if len(others) < len(edits) && len(retriable) > 0 {
+			linkRetry(slices.DeleteFunc(slices.Clone(edits), func(e Edit) bool { return slices.Contains(others, e) }), true)
+		}
+		edits = byRegion(others)
 		for len(edits) > 0 && t.err == nil {
 			end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
 			if end < 0 {
 				end = len(edits)
 			}
-			retried := takeRetried(edits[:end], &retriable)
 			w.applyCall(edits[:end])
-			if retried.calls != nil {
-				retried.edits = w.noteRetry(retried)
-				retries = append(retries, retried)
-			}
+			linkRetry(edits[:end], false)
 			edits = edits[end:]
 		}
 		w.flush()

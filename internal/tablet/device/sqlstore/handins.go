@@ -72,7 +72,6 @@ func regionFor(edits []*pb.Edit, named string) string {
 // handIn keeps a call that is about to become a problem for the office, and reports whether it could. See device/handins.go.
 func (v *verdicts) handIn(rows []*editRow) bool {
 	first, h := rows[0], v.handInOf(rows)
-	h.List.Calls[0].Id = first.nonce // another copy of the store may give it up before it is in any upload
 	for i, e := range slices.DeleteFunc(slices.Clone(rows), func(e *editRow) bool { return e.Op < 0 }) {
 		h.List.Edits[i] = v.withSource(e, e.Edit.Edit)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -36,11 +37,24 @@ func (t *tx) retriable(numbers []int64, edits []Edit) []Problem {
 	for _, p := range problems {
 		// An upload that was refused whole has taken no number, so another copy of the store may have sent the call since.
 		if !p.Parked && p.Outcome.Rejection != nil && p.repeatedBy(edits) && inNoUpload(p) {
-			v.standInAt(&editRow{Edit: p.Edit, number: p.Call, call: p.Call, author: p.Author, nonce: rand.Uint64()}, p.Edit.Region)
+			if sent := t.sentAs(p); sent.Edit != nil {
+				v.standInAt(&editRow{Edit: sent, number: p.Call, call: p.Call, author: p.Author, nonce: rand.Uint64()}, sent.Region)
+			}
 		}
 	}
 	v.saveStandIns()
 	return slices.DeleteFunc(problems, func(p Problem) bool { return !p.inDoubt && inNoUpload(p) })
+}
+
+// sentAs returns a problem's edit, or the put of its request. It returns none if PostgreSQL has refused that, which holds for every copy.
+func (t *tx) sentAs(p Problem) Edit {
+	if !slices.Contains(t.requestedTypes(), p.Edit.Type) {
+		return p.Edit
+	}
+	for r := range t.rows("SELECT sender, put, tail FROM requests WHERE call = ? AND verdict IS NULL", p.Call) {
+		return Edit{request.Region(r.ColumnText(0)), r.put(1)}
+	}
+	return Edit{}
 }
 
 // repeatedBy reports whether the problem is of an add or an append that is among these edits.

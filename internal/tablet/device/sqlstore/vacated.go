@@ -224,8 +224,9 @@ func (v *verdicts) parkVacated(calls map[int64]int64, why *pb.Error) {
 	doubted := map[int64]bool{}
 	fresh := map[int64]bool{} // only a copy that was made while the store was open can have saved these there
 	for number, call := range calls {
-		doubted[number], doubted[call] = true, true // a retry's first edit names its call
-		fresh[number] = v.answered.Parked && call > v.lastShared() && slices.Contains(v.answered.Upload.FailedFirst, call)
+		doubted[number], doubted[call] = true, true                                                                // a retry's first edit names its call
+		notOwn := why.GetCode() == wire.CodeSequenceReused || slices.Contains(v.answered.Upload.FailedFirst, call) // a released upload may be this store's
+		fresh[number] = v.answered.Parked && call > v.lastShared() && notOwn
 	}
 	v.correctProblems(doubted, parkedInDoubt)
 	for _, call := range slices.Sorted(maps.Keys(doubted)) {
