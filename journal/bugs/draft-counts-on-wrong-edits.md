@@ -14,3 +14,9 @@
 | A frozen put conflicted with a list that it had seen (416617) | It expected what the failed append had found, without the items that others had added since | It expects its own value, less that append | `frozen-put-behind-list-that-a-rival-grew`, `frozen-put-behind-list-that-a-copy-grew` |
 | A frozen put conflicted with the tablet's own adds (420837) | They were drafted again first, so the chain of fingerprints to the put was broken | They are drafted again last | `frozen-put-behind-add-that-is-drafted-again` |
 | An append made a removed list again, with no conflict (601429) | It took the list for the work of a failed append, though its fingerprint showed more | It does so only if the fingerprints agree or are unknown | `frozen-append-saw-more-than-failed-one-made` |
+| A put took the place of a failed overwrite (132252) | The record had left the needs beneath that overwrite, which counted as unseen only if it was the first edit | Any overwrite covers it | `put-behind-overwrite-outside-needs` |
+| A frozen put conflicted with a failed add (139724) | A create between the two counted as replacing the record, though it merges | It covers only its own fields | `frozen-put-behind-namesakes-create` |
+| A put that saw no record replaced a value with no conflict (521395) | The leader credited it with what a failed patch of its upload had seen | It goes in the next upload. Changing the leader was tried first, and the checker caught it: the protocol promises that credit | `blind-put-behind-failed-patch-conflicts` |
+| A create was aborted with another record's condition (518360, 505193) | That condition had been sent back to its first region, and the later edits took this for a move | They are not told | `create-stays-when-failed-delete-was-sent-back` |
+| A put met `kept_server` for a value that nobody had changed (522575) | Its base took a later edit, which was now shown in another region, for one that the copy had come to hold | Only earlier edits can be | `base-leaves-out-later-edit-in-another-region` |
+| A create removed the fields of a record that its author never saw (5692) | After a restore, an earlier delete followed its record to the create's region and failed there. The create took it over | It inherits only from a delete that had been in its region before the restore | `create-merges-when-delete-comes-from-elsewhere` |

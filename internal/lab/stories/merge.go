@@ -147,7 +147,8 @@ func (m *model) uncover(c *call, later *edit, record content, b base, f fates, c
 			for s := range slots {
 				x, sets := m.expects(e, f), e.sets().has(int(s))
 				changes := e.op == client.OpPut && s != place && x.mayLack(s, e.values[s])
-				if record[s] != before[s] && (sets || ch.allowed(changes, x.mayHave(s, e.values[s]))) {
+				shownThrough := later.seen.exists() && later.seen[s] != e.values[s] && !m.setBetween(c, later, s)
+				if record[s] != before[s] && (sets || ch.allowed(changes, x.mayHave(s, e.values[s]) || shownThrough)) {
 					record[s] = before[s]
 				}
 			}
@@ -156,9 +157,27 @@ func (m *model) uncover(c *call, later *edit, record content, b base, f fates, c
 	return record
 }
 
+// setBetween reports whether a call after c, up to a later edit's own, has given a slot of that edit's id a value.
+func (m *model) setBetween(c *call, later *edit, s slot) bool {
+	edits := later.call.edits[:slices.Index(later.call.edits, later)]
+	for n := range (later.call.after &^ (one(c.number+1) - 1)).each() {
+		edits = slices.Concat(edits, m.calls[n].edits)
+	}
+	return slices.ContainsFunc(edits, func(e *edit) bool { return e.id == later.id && e.sets().has(int(s)) })
+}
+
 // takeBack is uncover for a call that the record holds, with the store's later calls on top of it.
 func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch *choices) content {
 	record := m.uncover(c, later, held, b, f, ch)
+	for _, e := range c.edits {
+		for s := range e.sets().each() {
+			// Somebody else has replaced the call's value since, and would have replaced the one beneath.
+			left := func(o *edit) bool { return o.id == e.id && o.alone(o.seen)[s] == held[s] }
+			if e.id == later.id && slot(s) != number && slot(s) != list && record.exists() && held.exists() && !slices.ContainsFunc(c.edits, left) {
+				record[s] = held[s]
+			}
+		}
+	}
 	uncovered := record
 	for _, e := range slices.Backward(c.edits) {
 		for s, value := range e.values.each() {

@@ -171,7 +171,7 @@ func (h *history) baseOf(v *view) *base {
 		if is && !was { // they were made apart, on what the app took for two records, so no one base lay beneath them all
 			return nil
 		}
-		if was && !is {
+		if was && e.number < open[0].number {
 			before.lay(e.Edit.Edit)
 		}
 		same = same && was == is
@@ -187,7 +187,7 @@ func (h *history) baseOf(v *view) *base {
 // so a later edit must not claim to have, even if the edit that covered them fails.
 func unseenLeftOut(now, before record.Record, edits []*editRow) record.Record {
 	if !now.Exists() {
-		if edits[0].overwrites() {
+		if slices.ContainsFunc(edits, (*editRow).overwrites) {
 			return before
 		}
 		return now

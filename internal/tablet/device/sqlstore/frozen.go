@@ -103,8 +103,8 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 			continue
 		}
 		inherits := e.seen == nil || e.seen.includes(r.editRow) && !e.exact || e.sawFrozen(r)
-		if r.Op == pb.Edit_DELETE && e.Op == pb.Edit_DELETE { // in any other region, its author would have seen no record anyway
-			inherits = inherits && slices.Contains(r.names(), in(r.name(), cmp.Or(e.origin, e.Region)))
+		if r.Op == pb.Edit_DELETE && (e.Op == pb.Edit_DELETE || e.createsByMerging()) { // in any other region, its author would have seen no record anyway
+			inherits = inherits && slices.Contains(v.shownIn(r.editRow), cmp.Or(e.origin, e.Region))
 		}
 		if inherits && deleted && e.createsByMerging() && !v.replaceUndeleted(e, r) {
 			return
@@ -112,7 +112,7 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 		if inherits && placed && e.SeenPlace != nil && *e.SeenPlace == *r.Place {
 			e.SeenPlace, e.changed = r.SeenPlace, true
 		}
-		whole := e.Op == pb.Edit_PUT || e.Op == pb.Edit_DELETE || e.asked != nil
+		whole := e.Op == pb.Edit_PUT && !e.createsByMerging() || e.Op == pb.Edit_DELETE || e.asked != nil
 		if inherits && (whole || slices.ContainsFunc(e.Fields, func(f *pb.Field) bool { return undone[f.Name] != change{} })) {
 			e.takeOver(r, undone, v.changes(e.editRow))
 		}
@@ -129,6 +129,14 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 			return
 		}
 	}
+}
+
+// shownIn returns the regions in which reads may have shown an edit. One that the copy holds has gone further only since a restore.
+func (t *tx) shownIn(e *editRow) []string {
+	if e.heldIn != 0 {
+		return append(t.sentTo(e), cmp.Or(e.origin, e.Region))
+	}
+	return []string{e.Region, e.goesTo, e.origin}
 }
 
 // replaceUndeleted makes a patch of a create whose record a removed edit was to delete, as a new draft would. It reports whether it could.
@@ -164,14 +172,15 @@ func (e *heir) takeOver(r removal, undone, own outline) {
 		if !found && e.replaces() && e.outline != nil {
 			c.Before = new(absent)
 		}
+		// A sum or a list may have others' parts too. If its value is known, the removed edit's can be taken out.
+		if total := e.sawValue(name, f); r.accumulates() && total != nil && (was.Before == nil || was.After == nil || *was.After != fingerprintOf(total)) && was.mayHaveLeft(total) {
+			was = changeFrom(r.without(total)).to(new(fingerprintOf(total)), true)
+		}
 		expected := c.Before != nil && was.After != nil && (*c.Before == *was.After || c.List != 0 && c.List == *was.After) && was.Before != nil
 		switch asked := e.askedFor(name); {
 		case r.parked && (!e.open || e.asked == nil || slices.Contains(e.Fields[:e.own], f)):
 			continue
 		case f == nil && asked != nil && was.mayHaveLeft(asked):
-			if r.accumulates() && (was.Before == nil || was.After == nil || *was.After != fingerprintOf(asked)) { // the put has seen others' parts too
-				was = changeFrom(r.without(asked)).to(new(fingerprintOf(asked)), true)
-			}
 			asked.Seen = cmp.Or(was.Before, new(fingerprintOf(asked)))
 			e.Fields, own[name] = append(e.Fields, asked), was
 		case f != nil && e.accumulates():
@@ -200,6 +209,17 @@ func (e *heir) takeOver(r removal, undone, own outline) {
 			e.SeenHash = new(own.hash(record.MakeKey(e.GetSeenPlace(), e.Id)))
 		}
 	}
+}
+
+// sawValue returns what the author saw in a field that the edit sets with f, or leaves alone, or nil if that is not known.
+func (e *heir) sawValue(name string, f *pb.Field) *pb.Field {
+	if f == nil {
+		return e.askedFor(name)
+	}
+	if e.seen != nil && !e.accumulates() && e.seen.Body.Get(name).ListSum() != 0 && e.seen.Body.Get(name).Fingerprint() == f.GetSeen() {
+		return e.seen.Body.Get(name).Proto()
+	}
+	return nil
 }
 
 // mayHaveLeft reports whether an edit can have given a field this value. A put that asks for another, and does not set it, never saw the edit.

@@ -107,6 +107,8 @@ func (u *unsure) holdsUp(e *editRow) bool {
 	switch {
 	case u.premise:
 		return true
+	case e.createsByMerging() && e.base != 0 && (len(u.patched) > 0 || u.placed): // the server would take it to have seen what those have
+		return true
 	case e.asked != nil, e.Op == pb.Edit_PUT && e.decides:
 		return u.replaced || u.frozen && e.asked != nil || u.deleted || len(u.computed) > 0
 	case e.Op == pb.Edit_PUT: // whether it creates its record is not known yet, nor where

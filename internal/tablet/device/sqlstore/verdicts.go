@@ -271,6 +271,9 @@ func (v *verdicts) requeue(rows []*editRow, target string) {
 // learnMoved tells a record's later edits what an edit's receipt says of it, and returns the region. A receipt names only the next one,
 // so what a sync has found further on holds.
 func (v *verdicts) learnMoved(e *editRow, target string) string {
+	if target == e.origin { // it may only have been sent back, and the record here be another
+		return target
+	}
 	if e.Op != pb.Edit_MOVE && e.goesTo != e.Region {
 		target = cmp.Or(e.goesTo, target)
 	}
