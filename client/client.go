@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/url"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,10 @@ type Config struct {
 	// Key encrypts the store: 32 random bytes, which the app keeps in the system's key store. A store without one is encrypted as it is opened.
 	Key []byte
 
-	// Dial opens a connection in place of TCP.
+	// Proxy is an HTTP proxy, such as "http://user:password@proxy.example.com:3128". By default, HTTPS_PROXY and NO_PROXY decide.
+	Proxy string
+
+	// Dial opens a connection in place of TCP, and of any proxy.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	// Progress is told of each step of a sync, on the sync's goroutine. It should return quickly.
@@ -90,6 +94,7 @@ func (c Config) forEngine() device.Config {
 type Client struct {
 	path     string
 	config   Config
+	proxy    atomic.Pointer[url.URL]
 	users    users
 	watchers watchers
 	open     context.Context // ends on Close
@@ -110,6 +115,12 @@ func Open(path string, config Config) (*Client, error) {
 	}
 	config.Key = bytes.Clone(config.Key)
 	c := &Client{path: path, config: config}
+	if err := c.SetProxy(config.Proxy); err != nil {
+		return nil, err
+	}
+	if config.Dial == nil {
+		c.config.Dial = exchange.DialThrough(c.proxy.Load)
+	}
 	c.users.named.Store(&config.User)
 	c.open, c.close = context.WithCancelCause(context.Background())
 	if err := c.openStore(); err != nil {

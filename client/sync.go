@@ -58,10 +58,12 @@ func progressOf(s device.Status) Progress {
 // If the server refuses some needs for good, Sync finishes the others and names those in its error.
 // Edits that did not apply are no error: see Problems. Calls take turns, and Live steps aside for them.
 // Then it uploads the user's files and prefetches others', as far as the link allows. That holds up no other call's records.
-func (c *Client) Sync(ctx context.Context) error { return c.sync(ctx, nil, true) }
+func (c *Client) Sync(ctx context.Context) error { return c.sync(ctx, device.SyncOptions{}, true) }
 
 // SyncRecords is Sync without the files.
-func (c *Client) SyncRecords(ctx context.Context) error { return c.sync(ctx, nil, false) }
+func (c *Client) SyncRecords(ctx context.Context) error {
+	return c.sync(ctx, device.SyncOptions{}, false)
+}
 
 // SyncFirst starts a Sync, and returns as soon as these needs are up to date, or the sync has ended. The sync goes on until ctx ends,
 // and the channel receives its result. Needs download in the order that SetNeeds was given, so name the first ones.
@@ -82,21 +84,21 @@ func (c *Client) SyncFirst(ctx context.Context, needs ...Need) (rest <-chan erro
 	first, ended := make(chan error, 1), make(chan error, 1)
 	var once sync.Once
 	go func() {
-		err := c.sync(ctx, func(table record.Table) {
+		err := c.sync(ctx, device.SyncOptions{Tell: func(table record.Table) {
 			delete(awaited, table)
 			if len(awaited) == 0 {
 				once.Do(func() { first <- nil })
 			}
-		}, true)
+		}}, true)
 		once.Do(func() { first <- err })
 		ended <- err
 	}()
 	return ended, <-first
 }
 
-func (c *Client) sync(ctx context.Context, current func(record.Table), withFiles bool) error {
+func (c *Client) sync(ctx context.Context, options device.SyncOptions, withFiles bool) error {
 	return c.run(ctx, func(ctx context.Context, o *opening) error {
-		err := c.syncRecords(ctx, o, current)
+		err := c.syncRecords(ctx, o, options)
 		if _, someTables := errors.AsType[*device.TableError](err); err != nil && !someTables && !errors.Is(err, ErrEditsWait) {
 			return err
 		}
@@ -113,11 +115,11 @@ func (c *Client) sync(ctx context.Context, current func(record.Table), withFiles
 	})
 }
 
-func (c *Client) syncRecords(ctx context.Context, o *opening, current func(record.Table)) error {
+func (c *Client) syncRecords(ctx context.Context, o *opening, options device.SyncOptions) error {
 	defer o.files.Yield()()
 	for again := false; ; again = true {
 		answers := c.users.answers.Load()
-		if _, err := o.device.SyncTelling(ctx, current); err != nil {
+		if _, err := o.device.SyncWith(ctx, options); err != nil {
 			return err
 		}
 		// An author may have been named too late for the run to send their edits. Any that is named after that is of newer ones.

@@ -97,7 +97,9 @@ var methods = map[string]method{
 	"live":        reads(func(t *tablet, ctx context.Context, _ none) Reply { return done(t.Live(ctx)) }),
 	"linkUp":      reads(func(t *tablet, _ context.Context, _ none) Reply { t.LinkUp(); return done(nil) }),
 	"setMetered":  writes(func(t *tablet, metered bool) error { t.SetMetered(metered); return nil }),
+	"setProxy":    writes((*tablet).setProxy),
 	"progress":    reads((*tablet).followProgress),
+	"syncFor":     reads(func(t *tablet, ctx context.Context, ms int64) Reply { return result(t.SyncFor(ctx, duration(ms))) }),
 	"status": reads(func(t *tablet, _ context.Context, _ none) Reply {
 		status, err := t.Status()
 		return result(statusOf(status), err)

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,8 @@ type openRequest struct {
 	Profile       string   `json:"profile"`
 	Servers       []string `json:"servers"`
 	CA            string   `json:"ca"`
+	SystemCA      string   `json:"systemCa"`
+	Proxy         string   `json:"proxy"`
 	Token         string   `json:"token"`
 	Refreshes     bool     `json:"refreshes"`
 	User          string   `json:"user"`
@@ -85,6 +88,12 @@ func (r openRequest) config(ctx context.Context) (config client.Config, token st
 			return config, "", invalid("%v", err)
 		}
 	}
+	if config.TLS.RootCAs == nil && r.SystemCA != "" {
+		own, _ := x509.SystemCertPool() // nil if Go can read none
+		config.TLS.RootCAs = cmp.Or(own, x509.NewCertPool())
+		config.TLS.RootCAs.AppendCertsFromPEM([]byte(r.SystemCA))
+	}
+	config.Proxy = r.Proxy
 	if len(r.Servers) > 0 {
 		config.Servers = r.Servers
 	}
@@ -163,6 +172,13 @@ func (t *tablet) close() error {
 	t.closings.Or(1)
 	defer t.end() // last, so that a running sync ends as closed and not as cancelled
 	return t.Close()
+}
+
+func (t *tablet) setProxy(address string) error {
+	if err := t.SetProxy(address); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
 }
 
 func (t *tablet) suspend() error {

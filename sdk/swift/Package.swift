@@ -8,7 +8,7 @@ let package = Package(
   targets: [
     .systemLibrary(name: "CGrouplog", pkgConfig: "grouplog"),
     .target(
-      name: "Grouplog", dependencies: ["CGrouplog"],
+      name: "Grouplog", dependencies: ["CGrouplog"], resources: [.copy("PrivacyInfo.xcprivacy")],
       // Go's runtime needs these, and a static library cannot ask for them itself.
       linkerSettings: [
         .linkedLibrary("resolv", .when(platforms: [.iOS, .macOS])),

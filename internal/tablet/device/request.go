@@ -131,7 +131,7 @@ func (r *run) chooseUploads(p *plan, o *outbox) (left bool, err error) {
 		p.backlog = true
 		p.uploads, left, err = r.fill(o, true)
 	}
-	r.backlogNext = left && !p.backlog
+	r.backlogNext = left && (!p.backlog || r.editsFirst && len(p.uploads) > 0 && len(r.faults) == 0)
 	return left, err
 }
 

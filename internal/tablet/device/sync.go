@@ -28,9 +28,15 @@ var ErrEditsWait = errors.New("some edits wait for earlier ones of another user,
 // If only some tables are refused for good it finishes the others, and returns a TableError for each.
 func (d *Device) Sync(ctx context.Context) (Result, error) { return d.sync(ctx, goal{}) }
 
-// SyncTelling is Sync that names each table once it holds all that was saved before the sync began.
-func (d *Device) SyncTelling(ctx context.Context, tell func(record.Table)) (Result, error) {
-	return d.sync(ctx, goal{tell: tell})
+// SyncOptions vary a Sync.
+type SyncOptions struct {
+	Tell       func(record.Table) // is given each table once it holds all that was saved before the sync began
+	EditsFirst bool               // no table is asked for while uploads are left and get through
+}
+
+// SyncWith is Sync with options.
+func (d *Device) SyncWith(ctx context.Context, options SyncOptions) (Result, error) {
+	return d.sync(ctx, goal{tell: options.Tell, editsFirst: options.EditsFirst})
 }
 
 // Surrender hands every user's unsaved edits to the office, for a device that is to be erased. None of them applies.
@@ -55,6 +61,7 @@ func (d *Device) Live(ctx context.Context) error {
 type goal struct {
 	headsOnly, live, surrender bool
 	confirming                 bool // with surrender: it only asks whether the order stands
+	editsFirst                 bool
 	tell                       func(record.Table)
 }
 
@@ -63,7 +70,7 @@ var errPreempted = errors.New("another sync goes first")
 
 func (d *Device) sync(ctx context.Context, g goal) (Result, error) {
 	for urgent := !g.live; ; urgent = false {
-		result, err := d.runOnce(ctx, &run{goal: g}, urgent)
+		result, err := d.runOnce(ctx, &run{goal: g, backlogNext: g.editsFirst}, urgent)
 		if !errors.Is(err, errPreempted) {
 			return result, err
 		}

@@ -63,7 +63,7 @@ func (l *link) quiet(began time.Time) (time.Time, limits) {
 	if l.wrote.After(began) {
 		began = l.wrote
 	}
-	return began, l.limits
+	return withSleep(began), l.limits
 }
 
 // probeAt returns when a silence since then is worth a probe.
@@ -101,6 +101,9 @@ func (l *link) Read(p []byte) (int, error) {
 			return 0, &silence{lasted: time.Since(since), replacement: second.found}
 		case !time.Now().Before(deadline):
 			return 0, &silence{lasted: time.Since(since)}
+		}
+		if time.Until(deadline) > wakeCheck {
+			deadline = time.Now().Add(wakeCheck)
 		}
 		_ = l.SetReadDeadline(deadline) // fails only once closed, as the read then does
 		if deadline.IsZero() && second.ended() {

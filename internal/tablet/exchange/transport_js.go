@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"syscall/js"
 	"time"
@@ -40,6 +41,11 @@ func defaultDial(_ context.Context, _, address string) (net.Conn, error) {
 		}
 	}()
 	return fetchSocket{near, abort}, nil
+}
+
+// DialThrough ignores the proxy, since a browser chooses its own.
+func DialThrough(func() *url.URL) func(ctx context.Context, address string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) { return defaultDial(ctx, "tcp", address) }
 }
 
 func urlOf(address, path string) string {

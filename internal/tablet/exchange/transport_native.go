@@ -8,6 +8,8 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
@@ -18,6 +20,16 @@ const WholeRequests = false
 
 var defaultDial = dialThrough(http.ProxyFromEnvironment)
 
+// DialThrough returns a dialer that uses the proxy of the moment, or the environment's while that is nil.
+func DialThrough(proxy func() *url.URL) func(ctx context.Context, address string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if chosen := proxy(); chosen != nil {
+			return dialThrough(http.ProxyURL(chosen))(ctx, "tcp", address)
+		}
+		return defaultDial(ctx, "tcp", address)
+	}
+}
+
 // secure makes the TLS handshake on a connection that has been dialled.
 func (c *Client) secure(ctx context.Context, dialled *conn) (net.Conn, error) {
 	config := new(tls.Config)
@@ -27,8 +39,9 @@ func (c *Client) secure(ctx context.Context, dialled *conn) (net.Conn, error) {
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(dialled.address)
 	}
+	systemRoots := config.RootCAs == nil || slices.Contains(config.NextProtos, profile.SystemRootsProtocol)
 	config.NextProtos = []string{"http/1.1", wire.AdmissionHint(c.waited())}
-	if config.RootCAs == nil {
+	if systemRoots {
 		config.NextProtos = append(config.NextProtos, profile.SystemRootsProtocol)
 	}
 	session := tls.Client(dialled.link, config)

@@ -19,7 +19,7 @@ private inline fun <reified T : Enum<T>> Fields.enum(name: String) = enumValueOf
 
 internal fun <T> eachOf(json: Any?, decode: (Any?) -> T) = (json as List<*>).map(decode)
 
-private fun base64(bytes: ByteArray) = Base64.getEncoder().encodeToString(bytes)
+internal fun base64(bytes: ByteArray) = Base64.getEncoder().encodeToString(bytes)
 
 private fun bytesOf(json: Any?) = Base64.getDecoder().decode(json as String)
 
@@ -27,7 +27,8 @@ internal fun Config.encode(path: String) = mapOf(
     "path" to path, "profile" to profile, "servers" to servers, "ca" to ca, "token" to token, "user" to user,
     "refreshes" to (refreshToken != null), "key" to key?.let(::base64), "patienceMs" to patience?.inWholeMilliseconds,
     "retainMs" to retain?.inWholeMilliseconds, "liveSilenceMs" to liveSilence?.inWholeMilliseconds, "appVersion" to appVersion,
-    "cacheBytes" to cacheBytes, "meteredBytes" to meteredBytes,
+    "cacheBytes" to cacheBytes, "meteredBytes" to meteredBytes, "proxy" to proxy,
+    "systemCa" to if (ca.isNullOrEmpty()) platformAuthorities() else null,
 )
 
 internal fun encodeFields(fields: Fields): Fields {

@@ -1,6 +1,7 @@
 package grouplog
 
 import java.io.InputStream
+import kotlin.time.Duration
 import kotlinx.coroutines.CoroutineScope
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.cancel
@@ -8,6 +9,7 @@ import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.launch
+import kotlinx.coroutines.withContext
 
 /**
  * One device's store, and its connection to the cluster. Any thread may use it, the main one too.
@@ -19,8 +21,10 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
 
     public companion object {
         /** Opens the store in this file, or creates it. It does not use the network. */
-        public suspend fun open(path: String, config: Config = Config()): Tablet =
-            Tablet(await(LIBRARY, "open", config.encode(path)).handle).apply { config.refreshToken?.let(::serveTokens) }
+        public suspend fun open(path: String, config: Config = Config()): Tablet {
+            val request = withContext(Dispatchers.IO) { config.encode(path) } // it may read the platform's CAs
+            return Tablet(await(LIBRARY, "open", request).handle).apply { config.refreshToken?.let(::serveTokens) }
+        }
 
         /** The lasting id of the user that a token names. */
         public fun userOf(token: String): String = invokeBlocking(LIBRARY, "userOf", token).value as String
@@ -140,6 +144,9 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
         await(handle, "syncRecords")
     }
 
+    /** [sync] for a background task. It sends the edits first, stops at the limit, and tells whether it has finished. */
+    public suspend fun syncFor(limit: Duration): Boolean = ask("syncFor", limit.inWholeMilliseconds) as Boolean
+
     /** [sync], which runs [ready] as soon as these needs are up to date. The rest downloads meanwhile. */
     public suspend fun syncFirst(needs: List<Need>, ready: suspend () -> Unit) {
         await(handle, "syncFirst", needs.map(Need::encode)).using { rest ->
@@ -157,6 +164,9 @@ public class Tablet private constructor(private val handle: Long) : AutoCloseabl
 
     /** Tells a waiting sync that the network is back. */
     public suspend fun linkUp(): Unit = perform("linkUp")
+
+    /** Replaces the proxy, for new connections. An empty text is the default. */
+    public suspend fun setProxy(proxy: String): Unit = perform("setProxy", proxy)
 
     /** While the link is metered, large files travel only for [fetch]. */
     public suspend fun setMetered(metered: Boolean): Unit = perform("setMetered", metered)

@@ -145,6 +145,8 @@ public class Config(
     public val meteredBytes: Long? = null,
     /** Goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued. */
     public val appVersion: String? = null,
+    /** An HTTP proxy, such as "http://proxy.example.com:3128". */
+    public val proxy: String? = null,
     /** Gets a token when there is none, or the server says that it has expired. If it throws, the sync fails with "no_token". */
     public val refreshToken: (suspend () -> String)? = null,
 )

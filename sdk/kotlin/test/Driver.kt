@@ -96,9 +96,9 @@ private fun config(data: Fields): Config {
         data.text("refresh").ifEmpty { error("the identity provider is down") }
     }
     return Config(
-        servers = data["servers"] as List<String>, ca = data.text("ca"), token = data["token"] as String?, user = data["user"] as String?,
+        servers = data["servers"] as List<String>, ca = data["ca"] as String?, token = data["token"] as String?, user = data["user"] as String?,
         key = value(data["key"]) as ByteArray?, patience = (data["patienceMs"] as Long?)?.milliseconds,
-        appVersion = data["appVersion"] as String?, refreshToken = refresh.takeIf { "refresh" in data },
+        proxy = data["proxy"] as String?, appVersion = data["appVersion"] as String?, refreshToken = refresh.takeIf { "refresh" in data },
     )
 }
 
@@ -149,6 +149,8 @@ private suspend fun run(c: Fields, seen: MutableCollection<Any?>): Any? {
         "live" -> tablet.live()
         "linkUp" -> tablet.linkUp()
         "setMetered" -> tablet.setMetered(c["metered"] as Boolean)
+        "syncFor" -> tablet.syncFor(c.int("limitMs").milliseconds)
+        "setProxy" -> tablet.setProxy(c.text("proxy"))
         "status" -> tablet.status()
         "progress" -> follow(tablet.progress())
         "addFile" -> File(c.text("path")).inputStream().use { tablet.addFile(c.text("name"), it) }

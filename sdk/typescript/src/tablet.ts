@@ -244,6 +244,11 @@ export class Tablet implements AsyncDisposable {
     return this.#call("syncRecords", undefined, options);
   }
 
+  /** `sync` for a background task. It sends the edits first, stops at the limit, and tells whether it has finished. */
+  syncFor(limitMs: number, options?: Cancellable): Promise<boolean> {
+    return this.#call("syncFor", Math.round(limitMs), options);
+  }
+
   /** `sync`, which calls `ready` as soon as these needs are up to date. The rest downloads meanwhile. */
   async syncFirst(needs: readonly Need[], ready: () => unknown, options?: Cancellable): Promise<void> {
     const { handle } = await invoke(this.#handle, "syncFirst", needs, options);
@@ -262,6 +267,11 @@ export class Tablet implements AsyncDisposable {
   /** Tells a waiting sync that the network is back. */
   linkUp(): Promise<void> {
     return this.#call("linkUp");
+  }
+
+  /** Replaces the proxy, for new connections. An empty text is the default. */
+  setProxy(proxy: string): Promise<void> {
+    return this.#call("setProxy", proxy);
   }
 
   /** While the link is metered, large files travel only for `fetch`. */

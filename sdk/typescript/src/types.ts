@@ -190,6 +190,8 @@ export interface Config {
   readonly servers?: readonly string[];
   /** PEM certificates to trust in place of the system's. */
   readonly ca?: string;
+  /** An HTTP proxy, such as "http://proxy.example.com:3128". A browser chooses its own. */
+  readonly proxy?: string;
   readonly token?: string;
   /** Gets a token when there is none, or the server says that it has expired. If it throws, the sync fails with "no_token". */
   readonly refreshToken?: () => string | Promise<string>;

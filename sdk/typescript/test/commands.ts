@@ -130,6 +130,8 @@ async function run(c: Data, around: Surroundings, signal: AbortSignal, seen: unk
     needsAround: () => tablet.needsAround(c.table, c.circle),
     sync: () => tablet.sync(options),
     syncRecords: () => tablet.syncRecords(options),
+    syncFor: () => tablet.syncFor(c.limitMs, options),
+    setProxy: () => tablet.setProxy(c.proxy),
     syncFirst: () => tablet.syncFirst(c.needs, async () => seen.push(await tablet.ready(c.needs[0])), options),
     live: () => tablet.live(options),
     linkUp: () => tablet.linkUp(),

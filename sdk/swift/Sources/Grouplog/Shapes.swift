@@ -13,7 +13,7 @@ extension Value {
 
   fileprivate static func base64(_ data: Data) -> Value { .string(data.base64EncodedString()) }
 
-  fileprivate static func milliseconds(_ interval: TimeInterval) -> Value { .int(Int64(max(-1e15, min(1e15, interval * 1000)))) }
+  static func milliseconds(_ interval: TimeInterval) -> Value { .int(Int64(max(-1e15, min(1e15, interval * 1000)))) }
 
   fileprivate var decodedBytes: Value { .bytes(Data(base64Encoded: string!)!) }
 
@@ -81,6 +81,7 @@ extension Config {
       "user": user.map(Value.string), "key": key.map(Value.base64), "patienceMs": patience.map(Value.milliseconds),
       "retainMs": retain.map(Value.milliseconds), "liveSilenceMs": liveSilence.map(Value.milliseconds),
       "cacheBytes": cacheBytes.map(Value.int), "meteredBytes": meteredBytes.map(Value.int), "appVersion": appVersion.map(Value.string),
+      "proxy": proxy.map(Value.string),
     ])
   }
 }

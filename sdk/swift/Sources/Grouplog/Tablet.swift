@@ -165,6 +165,9 @@ public final class Tablet: Sendable {
   /// `sync` without the files.
   public func syncRecords() async throws { try await handle.call("syncRecords") }
 
+  /// `sync` for a background task. It sends the edits first, stops at the limit, and tells whether it has finished.
+  public func sync(for limit: TimeInterval) async throws -> Bool { try await handle.call("syncFor", .milliseconds(limit)).value().bool! }
+
   /// `sync`, which runs `ready` as soon as these needs are up to date. The rest downloads meanwhile.
   public func sync(first needs: [Need], ready: @Sendable () async throws -> Void) async throws {
     defer { withExtendedLifetime(self) {} }
@@ -178,6 +181,11 @@ public final class Tablet: Sendable {
 
   /// Tells a waiting sync that the network is back.
   public func linkUp() async throws { try await handle.call("linkUp") }
+
+  /// Replaces the proxy, for new connections. An empty text is the default.
+  public func setProxy(_ proxy: String, isolation: isolated (any Actor)? = #isolation) async throws {
+    try await handle.write("setProxy", .string(proxy), isolation)
+  }
 
   /// While the link is metered, large files travel only for `fetch`.
   public func setMetered(_ metered: Bool, isolation: isolated (any Actor)? = #isolation) async throws {

@@ -170,6 +170,8 @@ public struct Config: Sendable {
   public var user: String?
   /// Goes with each edit of a type that PostgreSQL owns, as it is when the edit is queued.
   public var appVersion: String?
+  /// An HTTP proxy, such as "http://proxy.example.com:3128".
+  public var proxy: String?
   /// 32 random bytes that encrypt the store.
   public var key: Data?
   /// A sync gives up after this long without progress. By default it never does.

@@ -8,11 +8,10 @@ function parse(request: Uint8Array) {
   return JSON.parse(new TextDecoder().decode(request));
 }
 
-function refusalOf({ path, profile, proxy }: Settings): Raw | undefined {
+function refusalOf({ path, profile }: Settings): Raw | undefined {
   if (!path) return failure("invalid_request", "the store needs a name");
   if (profile)
     return failure("invalid_request", "a browser cannot read a profile's file: give its addresses as `servers`, and its `token`");
-  if (proxy) return failure("invalid_request", "a browser chooses its proxy itself");
   if (!isSecureContext) return failure("failed", "a page can keep a store only if it comes over HTTPS, or from localhost");
   return undefined;
 }

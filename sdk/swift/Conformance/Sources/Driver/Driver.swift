@@ -94,6 +94,7 @@ func open(_ c: Value, refreshes: Log) async throws -> Tablet {
   let data = c["config"]
   var config = Config(servers: data["servers"].list!.map { $0.string! }, ca: data["ca"].string, token: data["token"].string)
   (config.key, config.user, config.patience) = (value(data["key"]).bytes, data["user"].string, data["patienceMs"].double.map { $0 / 1000 })
+  config.proxy = data["proxy"].string
   config.appVersion = data["appVersion"].string
   if let token = data["refresh"].string {
     config.refreshToken = {
@@ -149,6 +150,8 @@ func run(_ c: Value, on tablet: Tablet, seen: Log) async throws -> Any {
     return try await tablet.needs(region: need(c["table"]).region, type: need(c["table"]).type, around: circle(c["circle"])!)
   case "sync": try await tablet.sync()
   case "syncRecords": try await tablet.syncRecords()
+  case "syncFor": return try await tablet.sync(for: Double(c["limitMs"].int!) / 1000)
+  case "setProxy": try await tablet.setProxy(c["proxy"].string!)
   case "syncFirst": try await tablet.sync(first: needs) { await seen.add(.bool(try await tablet.isReady(needs[0]))) }
   case "live": try await tablet.live()
   case "linkUp": try await tablet.linkUp()
