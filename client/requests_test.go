@@ -24,12 +24,16 @@ import (
 // judge stands in for PostgreSQL's connector, and publishes rows and verdicts when the test says so.
 type judge struct {
 	*devicetest.Site
-	t *testing.T
+	t testing.TB
 }
 
 // newJudge returns one that has published order 17 with an hour, and Ana's tablet, which has that.
 func newJudge(t *testing.T) (judge, *app) {
 	t.Parallel()
+	return startJudge(t)
+}
+
+func startJudge(t testing.TB) (judge, *app) {
 	j := judge{devicetest.NewSite(t, 1), t}
 	rule := rules.Rule{Type: request.Type, Name: "postgres", Check: "true", Message: "no", Requested: []string{"order"}}
 	must(t, j.Admin().Call(j.Ctx, http.MethodPost, rulebook.Path, rule, nil))
@@ -47,10 +51,17 @@ type asked struct {
 }
 
 // requests returns those that the cluster has been given, in order.
-func (j judge) requests() []asked {
-	var feed struct{ Changes []asked }
-	must(j.t, json.Unmarshal([]byte(j.Office("/v1/feed?limit=10000&type="+request.Type)), &feed))
-	return feed.Changes
+func (j judge) requests() (all []asked) {
+	for from, more := "", true; more; {
+		var feed struct {
+			Changes []asked
+			Cursor  string
+			More    bool
+		}
+		must(j.t, json.Unmarshal([]byte(j.Office("/v1/feed?limit=10000&type="+request.Type+from)), &feed))
+		all, from, more = append(all, feed.Changes...), "&cursor="+feed.Cursor, feed.More
+	}
+	return all
 }
 
 func (a asked) sender() string { return request.Sender(a.Fields.Stream) }
@@ -287,6 +298,21 @@ func TestAVerdictEndsTheDoubtAboutARequestThatACopyOfTheStoreHasSent(t *testing.
 	restored.wantProblems()
 }
 
+func TestTheMarkOfACopyOfTheStoreHidesNoRequest(t *testing.T) {
+	j, a := newJudge(t)
+	a.apply(addHours(2)).sync()
+	j.publish(seventeen, "3", j.requests()[0])
+	j.decide(j.requests()[0], "")
+	clone := a.sync().clone(j.user("ana")).apply(addHours(4))
+	reopen(t, a.path, j.user("ana")).apply(addHours(8)).sync()
+	later := j.requests()[1]
+	j.publish(seventeen, "11", later)
+	clone.sync().want(seventeen, `saved p {"hours":15}`)
+	j.publish(seventeen, "15", later)
+	j.decide(j.requests()[2], "")
+	clone.sync().want(seventeen, `synced p {"hours":15}`)
+}
+
 func TestATabletThatIsUpgradedLearnsWhichTypesTakeRequests(t *testing.T) {
 	j, _ := newJudge(t)
 	config := j.Config("ana")
@@ -316,4 +342,34 @@ func TestRequestsSurviveARepairOfTheStore(t *testing.T) {
 	a = reopen(t, a.path, j.user("ana"))
 	must(t, a.Sync(t.Context()))
 	a.want(seventeen, `saved p {"hours":3}`)
+}
+
+// A backlog of requests is queued, sent, and answered.
+func BenchmarkRequests(b *testing.B) {
+	for _, size := range [][2]int{{1000, 100}, {10_000, 1000}, {10_000, 1}} {
+		requests, records := size[0], size[1]
+		b.Run(fmt.Sprint(requests, " to ", records, " records"), func(b *testing.B) {
+			j, a := startJudge(b)
+			timed := func(unit string, work func()) {
+				began := time.Now()
+				work()
+				b.ReportMetric(float64(time.Since(began).Microseconds())/float64(requests), unit)
+			}
+			for n := range records {
+				j.publish(order("north", n), "0")
+			}
+			a.sync()
+			timed("queue-µs", func() {
+				for n := range requests {
+					a.apply(client.Add(order("north", n%records), client.Fields{"hours": 1}))
+				}
+			})
+			timed("send-µs", func() { a.sync() })
+			b.ReportMetric(float64(a.status().Uploaded)/float64(requests), "bytes")
+			for _, each := range j.requests() {
+				j.decide(each, "")
+			}
+			timed("end-µs", func() { a.sync().sync() })
+		})
+	}
 }

@@ -86,7 +86,7 @@ To drop it at the start would flicker, and at the end would count twice for a mo
 
 ## Open
 
-- Two live copies of one store share a stream. While both have requests for one row, the later one's mark hides the other's until that has applied.
+- Two live copies of one store share a stream. On a row with the other's mark, a request is shown until its verdict comes, and so counts twice if the row comes first.
 - A restored cluster shows its backup's rows until `resync`, unless tablets are held off. Requests that have ended are missing from those.
 - A copy of the verdicts alone, as after `VACUUM FULL grouplog.request`, can publish one a moment before its row.
 - A row has a mark of 40 bytes for each tablet that has edited it in `keep_days`. A counter that the whole fleet adds to should be a table of entries.

@@ -128,30 +128,6 @@ func BenchmarkSmallTransactions(b *testing.B) {
 	s.wantNoDrift()
 }
 
-// 90,000 orders go to other crews in 30 s. The result is how long after the last commit the cluster has them all.
-func BenchmarkReassignments(b *testing.B) {
-	s := benchSite(b, true).init()
-	p := s.spawn()
-	s.caughtUp()
-	conn := s.connect()
-	defer disconnect(conn)
-	const ticks, each = 900, 100
-	s.measure(b, p.Pid, ticks*each, func() {
-		began := time.Now()
-		for tick := range ticks {
-			time.Sleep(time.Until(began.Add(time.Duration(tick) * 30 * time.Second / ticks)))
-			_, err := conn.Exec(b.Context(), `UPDATE work_order o SET crew = c, contractor = c % 5 = 0, district = 'district-' || c / 2000
-FROM (SELECT n, (random() * 99999)::int c FROM generate_series($1::int, $2) n) r WHERE id = n`, 1+tick*each, (tick+1)*each)
-			must(b, err)
-		}
-		last := time.Now()
-		s.caughtUp()
-		b.ReportMetric(last.Sub(began).Seconds(), "s-of-commits")
-		b.ReportMetric(time.Since(last).Seconds(), "s-after-last")
-	})
-	s.wantNoDrift()
-}
-
 // A live tablet watches one order, which changes twenty times a second, while 1,000 other rows a second do.
 func BenchmarkCommitToTablet(b *testing.B) {
 	s := benchSite(b, false).init()

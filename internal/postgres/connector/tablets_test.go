@@ -8,7 +8,9 @@ import (
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/localpostgres"
+	"github.com/grouplog/grouplog/internal/server/office"
 )
 
 // These tests make requests as an app does.
@@ -135,6 +137,30 @@ func TestARefusalStandsAfterPostgresIsRestored(t *testing.T) {
 	s.wantStop(r, "resync")
 	s.resync()
 	s.wantTexts("SELECT hours FROM work_order WHERE id = 1", "9")
+}
+
+func TestResyncPublishesNoVerdictWhileARecordIsLeftOverFromBeforeTheRestore(t *testing.T) {
+	t.Parallel()
+	s := siteWith(t, localcluster.Options{Nodes: 1, Shards: 1}, utilitySchema+applyFunction+someOrders, utilityMapping) // so that the feed has one order
+	s.withRequests().init().snapshotDatabase()
+	r, ana := s.run(), s.crewMember("ana", "north")
+	s.sql("INSERT INTO photo VALUES (1, 'pole')")
+	s.caughtUp()
+	r.stop()
+	s.addHours(ana, 1, 1)
+	s.restoreDatabase()
+	s.resync()
+	var feed office.Feed
+	must(t, s.office().Do(t.Context(), office.Call{Path: []string{"feed"}, Query: map[string]string{"limit": "1000"}}, &feed))
+	var order []string
+	for _, change := range feed.Changes {
+		if change.Op == "delete" || change.Type == request.VerdictType {
+			order = append(order, change.Type)
+		}
+	}
+	if fmt.Sprint(order) != "[photo _verdict]" {
+		t.Error(order)
+	}
 }
 
 func TestAnEditOfARecordWhoseCreationIsWithdrawnIsAborted(t *testing.T) {

@@ -108,7 +108,7 @@ func (w *writer) requestEdit(r *request.Request, made Edit) (request.Edit, error
 			return request.Edit{}, wire.ErrorOf(rejection)
 		}
 	}
-	const premise = "SELECT requests.id FROM " + shownRequests + " AND type = ? AND requested.id = ? AND decides ORDER BY requested.number DESC LIMIT 1"
+	const premise = "SELECT id FROM requests WHERE number = (SELECT max(request) FROM requested WHERE shown AND decides AND type = ? AND id = ?)"
 	for earlier := range w.rows(premise, e.Type, e.Id) {
 		if id := earlier.ColumnText(0); !slices.Contains(r.After, id) {
 			r.After = append(r.After, id)

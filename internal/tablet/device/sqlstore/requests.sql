@@ -25,4 +25,5 @@ CREATE TABLE requested (
 );
 CREATE INDEX requested_by_request ON requested (request);
 CREATE INDEX requested_shown ON requested (type, id) WHERE shown;
+CREATE INDEX requested_premises ON requested (type, id, request) WHERE shown AND decides;
 CREATE TRIGGER requested_follow AFTER DELETE ON requests BEGIN DELETE FROM requested WHERE request = old.number; END;

@@ -23,7 +23,7 @@ type lackedEdit struct {
 
 // lackedBy returns the edits to lay over a record as the copy has it, which may be not at all. It notes those that the record includes.
 func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lackedEdit) {
-	const query = "SELECT requested.number, request, sender, region, marked, stale, saved, edit, requested.tail FROM " + shownRequests +
+	const query = "SELECT requested.number, request, sender, region, marked, stale, saved, edit, requested.tail, verdict IS NOT NULL FROM " + shownRequests +
 		" AND type = ? AND requested.id = ? ORDER BY requested.number"
 	var marks map[string]int64
 	var included []int64
@@ -35,8 +35,9 @@ func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lack
 		if !r.null(5) {
 			r.json(5, &stale)
 		}
-		switch marked := r.ColumnBool(4); {
-		case marks[r.ColumnText(2)] >= r.ColumnInt64(1):
+		// A mark that is none of the store's numbers comes from a copy of the store, which may never have had the request.
+		switch mark, marked, decided := marks[r.ColumnText(2)], r.ColumnBool(4), r.ColumnBool(9); {
+		case mark >= r.ColumnInt64(1) && (marked || decided || t.number("SELECT 1 FROM requests WHERE number = ?", mark) == 1):
 			if !marked {
 				included = append(included, r.ColumnInt64(0))
 			}
