@@ -8,7 +8,8 @@ With two sites of three nodes, no tablet could sync when either was lost. The su
 |---|---|
 | Rewrite each Raft group's members on disk | Not built. It moves no bytes, but adds a second way to found a cluster, has no way back, and leaves access to be carried anew |
 | A backup without a quorum, then `restore` | It is two commands, with identities to copy and folders to empty between them |
-| That, with the survivors handed their identities | Chosen. They start again by themselves as founders, and keep their old data until the cluster is formed |
+| That, with each survivor restarted as an empty founder | Built, and [taken out](#what-the-first-attempt-got-wrong) |
+| That, with the running node serving the founder's routes into a second folder | Chosen. Nothing else on its disk changes before the founding's own commit, and it swaps the folders at its next start |
 
 The price is that all records pass through the operator's machine, so it takes about as long as [a restore](continuous-backup.md#how-long-a-restore-takes). It was not timed apart.
 Nodes keep their ids, so attachments stay where they are. That needs their copies to be spread by site: by zone alone, a test found all three in the lost one.
@@ -33,20 +34,27 @@ A review or resolution across regions also has two commits, and is neither held 
 A tablet's request has its epoch. But to stop on that alone would let any tablet stop a cluster, if only by having followed a rehearsal. So it needs a proof, and tablets of earlier releases must carry it.
 They all send back the 64-bit sum of the addresses. The new cluster puts a 44-bit MAC there, keyed by the hash of the operator credential. That leaves 20 bits for the addresses: one change in a million goes unnoticed until the next.
 
-Between nodes, the TLS application protocol does it. Each node also offers "my epoch has ended", which only a successor accepts.
+Nodes that share no epoch still finish their TLS handshake, and the certificates of a cluster of survivors name its epoch.
 
 The routes need no quorum, so a node cannot know that an operator credential is still good. They take the CA's signature too.
 
-## Why it is not in the product
+## What the first attempt got wrong
 
-It is kept as [a patch](../bench/experiments/survivors.patch). Someone who had not written it found these on the real programs within ten minutes. The patch has a script for each, which passes with its trigger left out.
+A model that had not written it found seven bugs on the real programs within ten minutes, and it was taken out. Each is now a test in `cmd/grouplog/recover_faults_test.go`.
 
-| What happens | Cause |
-|---|---|
-| If every survivor has restarted since the quorum went, the new cluster has no settings, and a new token key. The command succeeds, and the old meta shard is deleted | `isolate` takes the mirror's settings, which a restarted node refills only through a barrier |
-| A restart does not call it off once the shards are fetched. A cluster that has its quorum back is then stopped, and loses acknowledged writes | The handover does not check that the node is still isolated |
-| A survivor that restarts during the handover stops for good, and tells the operator to empty its folder | `checkPeersEpoch` ends members of the successor too |
-| The lost site, if it is cut off only from tablets, deletes the new cluster's attachments from a bucket after their grace | Both use one prefix |
-| Another operator's revocation is undone if the survivor lagged | It does not read the continuous backup |
-| If a survivor dies during the handover, the command refuses the others | The members are fixed |
-| With a survivor from an old disk, it says that no write is missing | `hadEveryCommit` counts names, not confirmed disks |
+| What happened | Cause | Now |
+|---|---|---|
+| A restart did not call it off. A cluster that had its quorum back was stopped, and lost writes | Each survivor gave up its place for good as it was handed its identity, one after another, minutes before the founding's commit | There is only that commit. A node takes the offer only if its logs end where they were read |
+| A survivor that restarted meanwhile stopped for good | The same | Only a formed cluster shows its epoch to others. A founder that has missed the commit takes that as the commit |
+| If a survivor died meanwhile, the command refused the others | The same, so a second run had to resume the first | Every run before the commit starts afresh |
+| Survivors that had restarted gave no settings | They came from the mirror, which needs a barrier | The meta shard is read like any other: its state, and then its log |
+| With an old disk among them, it said that no write was missing | It counted names, not confirmed disks | It never says that. Counting confirmed disks was rejected: it also needs the members not to have changed unseen, and spares the office little |
+| Another operator's revocation was undone | It did not read the continuous backup | It does, or refuses. It also takes from there any shard that is further on, and attachments |
+| The lost site deleted the new cluster's attachments from a bucket | Both used one prefix | The new cluster copies the objects to its own, and reads the old ones until then |
+
+Writing the test for a restart just before the commit showed one more: an old node refuses the commit in the same words as one that has taken it. So the command believes only the nodes' status.
+
+## Left open
+
+- A founder that is lost for good in the seconds between its last answer and its first start leaves a cluster that waits for it, as in any restore. The copy in the new folder is an ordinary backup, but without the attachments.
+- Without a continuous backup, nothing can tell of a revocation that the survivors missed, if it came from a program, or from a folder that they had not heard of.

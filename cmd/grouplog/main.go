@@ -71,7 +71,7 @@ func rootCommand() *cobra.Command {
 		certsCommand(),
 		auditCommand(),
 		backupCommand(),
-		restoreCommand(),
+		restoreCommand(), recoverCommand(),
 		trimCommand(),
 		retentionCommand(), filesCommand(),
 		importCommand(),

@@ -34,6 +34,7 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 	}
 	place.add(cmd)
 	nodes.tieBreakerFlag(cmd)
+	firstStateFlags(cmd, &job)
 	pointFlags(cmd, &job.At, &job.FromEpoch, &job.Keys)
 	flags := cmd.Flags()
 	flags.StringVar(&job.Dir, "dir", defaultDir, "new `folder` for the cluster's keys")
@@ -41,16 +42,21 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 	flags.StringVar(&job.KeysFrom, "keys-from", "", "like --old-dir, for the `folder` whose CA and operator credential count if an earlier restore's have diverged from the others")
 	flags.IntVar(&job.Copies, "copies", 0, "most copies of each shard (default: the backup's, or as many as the nodes allow)")
 	flags.Uint64Var(&job.Epoch, "epoch", 0, "the new epoch, if an earlier restore had a clock that ran ahead (default: the time in milliseconds)")
-	flags.StringArrayVar(&job.Audits, "audit", nil, "an old node's data `folder` or audit.log, for the keys and revocations since the backup; may be repeated")
-	flags.BoolVar(&job.AcceptDoubt, "accept-outdated-access", false, "go on although revocations may be missing, or keys may have been rotated since")
-	flags.BoolVar(&job.HoldTablets, "hold-tablets", false, "refuse tablets' syncs until \"grouplog tablets release\", so that the office can send its writes again first")
 	flags.BoolVar(&job.AsNew, "as-new-cluster", false, "make an unrelated cluster with the same records, for practice: no tablet, token or key of the old one works on it")
-	flags.StringVar(&job.Revoked, "revoked", "", "`file` of further devices to revoke, one on each line")
 	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "audit")
 	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "keys-from")
 	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "revoked")
 	flags.BoolVar(&job.KeysOnly, "keys-only", false, "make the keys and stop; run restore again to form the cluster")
 	return cmd
+}
+
+// firstStateFlags adds those that restore and recover share.
+func firstStateFlags(cmd *cobra.Command, job *restore.Job) {
+	flags := cmd.Flags()
+	flags.StringArrayVar(&job.Audits, "audit", nil, "an old node's data `folder` or audit.log, for the keys and revocations since the backup; may be repeated")
+	flags.BoolVar(&job.AcceptDoubt, "accept-outdated-access", false, "go on although revocations may be missing, or keys may have been rotated since")
+	flags.BoolVar(&job.HoldTablets, "hold-tablets", false, "refuse tablets' syncs until \"grouplog tablets release\", so that the office can send its writes again first")
+	flags.StringVar(&job.Revoked, "revoked", "", "`file` of further devices to revoke, one on each line")
 }
 
 // founder lends a restore the steps of init.

@@ -47,11 +47,13 @@ func simChaosCommand() *cobra.Command {
 	flags.BoolVar(&o.Sites, "sites", false, "put the nodes in three distant sites, and add the faults kill-site and silent-site; lose-every-site may then be named too")
 	flags.BoolVar(&o.TieBreaker, "tie-breaker", false, "like --sites, with a tie-breaker as the third site")
 	flags.BoolVar(&o.Continuous, "continuous", false, "like --restores, from the latest point of a continuous backup that runs through all faults")
+	flags.BoolVar(&o.Survivors, "survivors", false, "like --restores, from what the smaller of two sites has when the other is lost")
 	flags.StringVar(&oldTree, "upgrade-from", "", "start on the release whose source is in this `folder`, and upgrade a node between rounds")
 	flags.StringVar(&o.Dir, "dir", os.TempDir(), "the `folder` to work in")
-	cmd.MarkFlagsMutuallyExclusive("restores", "continuous", "strained")
-	cmd.MarkFlagsMutuallyExclusive("restores", "continuous", "upgrade-from")
-	cmd.MarkFlagsMutuallyExclusive("tie-breaker", "upgrade-from")
+	cmd.MarkFlagsMutuallyExclusive("restores", "continuous", "survivors", "strained")
+	cmd.MarkFlagsMutuallyExclusive("restores", "continuous", "survivors", "upgrade-from")
+	cmd.MarkFlagsMutuallyExclusive("tie-breaker", "upgrade-from", "survivors")
+	cmd.MarkFlagsMutuallyExclusive("sites", "survivors")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if seeds < 1 || parallel < 1 || o.Rounds < 1 {
 			return errors.New("--seeds, --parallel and --rounds must be 1 or more")

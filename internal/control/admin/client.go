@@ -30,6 +30,8 @@ type Client struct {
 	Folder string
 	// Cluster, if set, is the only one whose nodes may serve the calls. See OnlyFor.
 	Cluster string
+	// Signature, if set, is for the routes that need the CA's.
+	Signature string
 
 	profile *profile.Profile
 	http    *http.Client
@@ -42,6 +44,9 @@ const (
 	FolderHeader   = "Grouplog-Folder"
 	MaxFolderBytes = 200
 )
+
+// SignatureHeader carries Client.Signature.
+const SignatureHeader = "Grouplog-Signature"
 
 // NewClient returns a client for the cluster in p, which must hold the operator credential.
 func NewClient(p *profile.Profile) (*Client, error) {
@@ -70,7 +75,7 @@ func ClientOf(p *profile.Profile) *Client {
 func (c *Client) At(address string) *Client {
 	p := *c.profile
 	p.Addresses = []string{address}
-	return &Client{Slow: c.Slow, Cluster: c.Cluster, profile: &p, http: c.http}
+	return &Client{Slow: c.Slow, Cluster: c.Cluster, Signature: c.Signature, profile: &p, http: c.http}
 }
 
 // ForwardPath is followed by a node's name, and a path on that node.
@@ -191,6 +196,9 @@ func (c *Client) send(ctx context.Context, method, url string, body io.Reader) (
 	}
 	if c.Cluster != "" {
 		request.Header.Set(clusterHeader, c.Cluster)
+	}
+	if c.Signature != "" {
+		request.Header.Set(SignatureHeader, c.Signature)
 	}
 	answered := c.reportWait(request.URL.Host)
 	response, err := c.http.Do(request)

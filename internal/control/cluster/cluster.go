@@ -83,6 +83,10 @@ type Cluster struct {
 	usual  atomic.Pointer[func() []peer.NodeID] // the view's usual leaders, worked out when first needed
 	wake   chan struct{}                        // asks for a pull now
 
+	isolated  atomic.Bool // see succession.go
+	ended     chan Ended
+	tellEnded func(context.Context, Ended) (map[string]bool, map[string]error)
+
 	pullMu   sync.Mutex
 	nextPull *pull // the pull that has not begun yet
 
@@ -98,14 +102,14 @@ func Open(config Config) (*Cluster, error) {
 	}
 	config.Probation = cmp.Or(config.Probation, defaultProbation)
 	id := config.Keyring.Identity()
-	c := &Cluster{config: config, self: id.Node.ID, started: clock.Now(), wake: make(chan struct{}, 1), nextPull: newPull()}
+	c := &Cluster{config: config, self: id.Node.ID, started: clock.Now(), wake: make(chan struct{}, 1), ended: make(chan Ended, 1), nextPull: newPull()}
 	c.applied = make([]atomic.Uint64, int(placement.FirstRegionShard)+id.Cluster.Shards)
 	c.served = make([]atomic.Uint64, len(c.applied))
 	c.disk.Store(new(Disk))
 	c.clocks.readings = map[peer.NodeID]time.Time{}
 	c.verifier = auth.NewFollower(c.Refresh)
 	c.verifier.Time = c.AwaitTime
-	c.machine = &machine{path: filepath.Join(config.Dir, "meta"), applied: c.pullSoon}
+	c.machine = &machine{path: metaPath(config.Dir), applied: c.pullSoon}
 	c.mirror.changed = make(chan struct{})
 	var err error
 	c.verifier.Directory, err = auth.OpenDirectory(filepath.Join(config.Dir, "users.jsonl"))
@@ -133,6 +137,7 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 	transport.HandleMessage(methodBusy, c.receiveBusy)
 	transport.HandleMessage(methodCondition, c.hearCondition)
 	c.askSightings = Broadcast(c, methodSightings, checksummed, c.serveSightings)
+	c.tellEnded = Broadcast(c, methodEnded, checksummed, c.hearEnded)
 	handle(c, methodClock, serveClock)
 	handle(c, methodPull, c.servePull)
 	handle(c, methodPropose, c.servePropose)
@@ -144,6 +149,7 @@ func (c *Cluster) Attach(transport *peer.Transport, host *replica.Host) {
 func (c *Cluster) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.follow(ctx) })
+	group.Go(func() error { return c.stopOnceEnded(ctx) })
 	group.Go(func() error { c.reconcile(ctx); return nil })
 	group.Go(func() error { c.balance(ctx); return nil })
 	group.Go(func() error { c.completeUpgrade(ctx); return nil })
@@ -218,7 +224,7 @@ func (c *Cluster) VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) err
 	if slices.Contains(c.View().Removed, claimed) {
 		return fmt.Errorf("node %d was removed from the cluster", claimed)
 	}
-	if err := pki.VerifyPeer(claimed, state); err != nil {
+	if err := cmp.Or(c.checkSuccession(state), pki.VerifyPeer(claimed, state)); err != nil {
 		return err
 	}
 	if c.diskFull.Load() {

@@ -106,10 +106,7 @@ func (c *Cluster) stepAsideIfFull(disk Disk) {
 	}
 	slog.Error("leaving replication until the disk has room", "free", disk.Free, "needed", disk.Reserve)
 	c.diskFull.Store(true)
-	for _, n := range view.Nodes {
-		c.transport.Forget(n.ID) // VerifyPeer refuses them from now on
-		c.transport.Connect(n.ID)
-	}
+	c.dropLinks()
 }
 
 // DiskHungAfter is how long a write has waited when its disk counts as hung.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
@@ -22,6 +23,13 @@ type machine struct {
 
 	mu    sync.Mutex
 	table *table
+}
+
+func metaPath(dir string) string { return filepath.Join(dir, "meta") }
+
+// DeleteState deletes a stopped node's meta shard and mirror.
+func DeleteState(dir string) error {
+	return errors.Join(os.RemoveAll(metaPath(dir)), os.RemoveAll(mirrorPath(dir)), jsonfile.SyncDir(dir))
 }
 
 func readTable(path string) (*table, error) {

@@ -66,6 +66,9 @@ func (c *Cluster) health(status replica.Status) (h Health) {
 	if c.stopping.Load() {
 		h.Faults = append(h.Faults, "shutting down")
 	}
+	if c.isolated.Load() {
+		h.Faults = append(h.Faults, errIsolated.Error())
+	}
 	if !c.verifier.Current() {
 		h.Faults = append(h.Faults, "out of touch with a majority of the meta shard")
 	}

@@ -17,8 +17,13 @@ import (
 // trustKey holds the pki.Trust of the latest identity file that any node has loaded.
 const trustKey = OwnPrefix + "trust"
 
-func (c *Cluster) sharedTrust() (shared pki.Trust) {
-	if value, ok := c.Get(trustKey); ok {
+func (c *Cluster) sharedTrust() pki.Trust {
+	value, _ := c.Get(trustKey)
+	return trustIn(value)
+}
+
+func trustIn(value []byte) (shared pki.Trust) {
+	if value != nil {
 		if err := json.Unmarshal(value, &shared); err != nil {
 			slog.Error("cannot read which operator credentials the cluster accepts", "error", err)
 		}
@@ -65,12 +70,16 @@ func (c *Cluster) shareTrust(ctx context.Context) {
 }
 
 func (c *Cluster) trustHealth(h *Health) {
+	if c.config.Keyring.FileOutdated() {
+		h.Notices = append(h.Notices, "its identity file is from before `grouplog recover`: copy the new one over it")
+	}
 	if own, latest := c.Identity().Generation, c.config.Keyring.Trust().Generation; own < latest {
 		h.Notices = append(h.Notices, fmt.Sprintf("its identity file is of generation %d, and the cluster's keys are of %d: copy the latest to it", own, latest))
 	}
 }
 
-// withoutQuorum begins the paths of the routes that an operator needs to get a cluster going. None gives out a record, a token or a key.
+// withoutQuorum begins the paths of the routes that an operator needs to get a cluster going. None gives out a record, a token or a key,
+// but for the survivors', which ask for the CA's signature.
 var withoutQuorum = []string{"/admin/v1/status", "/admin/v1/traffic", "/admin/v1/trust-disk", "/admin/v1/declare-absent", "/admin/v1/init/", "/console/"}
 
 // GuardOperator serves the other routes only once this node has heard, since it started, which credentials the cluster accepts.

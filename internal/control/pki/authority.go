@@ -59,7 +59,8 @@ type Authority struct {
 	Roots      Rotating[KeyPair] `json:"roots"`
 	Operator   Rotating[string]  `json:"operator"`
 	// Former are the keys that these took the place of, by a step of a rotation or by a restore, oldest first.
-	Former []Mark `json:"former,omitempty"`
+	Former     []Mark     `json:"former,omitempty"`
+	Succession Succession `json:"succession,omitzero"`
 
 	dir    string
 	stored string // its content when it was last read or written
@@ -171,9 +172,21 @@ func (a *Authority) Forget(name string) error {
 	return nil
 }
 
+// Discard deletes the keys of a cluster that has not been formed.
+func (a *Authority) Discard() error {
+	return a.locked(func() error {
+		return errors.Join(os.RemoveAll(filepath.Join(a.dir, "nodes")), os.Remove(filepath.Join(a.dir, authorityFile)))
+	})
+}
+
 // IdentityPath is where Save writes a node's identity.
 func (a *Authority) IdentityPath(name string) string {
 	return filepath.Join(a.dir, "nodes", name+".json")
+}
+
+// Identity reads one that Save has written.
+func (a *Authority) Identity(name string) (*Identity, error) {
+	return loadIdentity(a.IdentityPath(name))
 }
 
 // ProfilePath is where Save writes the operator's profile.
@@ -232,7 +245,7 @@ func (a *Authority) saveIdentity(m Member) error {
 	if err != nil {
 		return err
 	}
-	id.KeyPair, err = newNodeCertificate(a.Roots.Current, m.ID, hosts)
+	id.KeyPair, err = newNodeCertificate(a.Roots.Current, m.ID, a.successorEpoch(), hosts)
 	if err != nil {
 		return err
 	}
@@ -242,6 +255,6 @@ func (a *Authority) saveIdentity(m Member) error {
 			id.Moves[other.ID] = other.Moved
 		}
 	}
-	id.Operators = a.operatorHashes()
+	id.Operators, id.Succession = a.operatorHashes(), a.Succession
 	return jsonfile.Write(a.IdentityPath(m.Name), format, id)
 }

@@ -56,13 +56,13 @@ func endorse(signer *tls.Certificate, root KeyPair) ([]byte, error) {
 // commonName ties a certificate to one node, so that no node can speak as another.
 func commonName(id peer.NodeID) string { return fmt.Sprint("node ", uint64(id)) }
 
-func newNodeCertificate(root KeyPair, id peer.NodeID, hosts []string) (KeyPair, error) {
+func newNodeCertificate(root KeyPair, id peer.NodeID, successorEpoch string, hosts []string) (KeyPair, error) {
 	parent, err := root.parse()
 	if err != nil {
 		return KeyPair{}, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: commonName(id)},
+		Subject:     pkix.Name{CommonName: commonName(id), SerialNumber: successorEpoch},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}

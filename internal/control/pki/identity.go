@@ -32,6 +32,7 @@ type Identity struct {
 	Authorities profile.Authorities `json:"authorities,omitempty"`
 	Operators   []string            `json:"operators"` // hashes of the operator credentials
 	CA          string              `json:"ca"`
+	Succession  Succession          `json:"succession,omitzero"`
 	KeyPair
 
 	certificate tls.Certificate
@@ -66,9 +67,10 @@ func (id *Identity) Expires() time.Time { return id.certificate.Leaf.NotAfter }
 
 // Keyring is a running node's Identity. It follows the file, so keys change without a restart.
 type Keyring struct {
-	path    string
-	current atomic.Pointer[Identity]
-	learned atomic.Pointer[Trust]
+	path         string
+	current      atomic.Pointer[Identity]
+	learned      atomic.Pointer[Trust]
+	fileOutdated atomic.Bool // see UseSuccessor
 }
 
 // OpenKeyring reads an identity file.
@@ -106,7 +108,10 @@ func followFiles(ctx context.Context, reload func() error) {
 func (k *Keyring) reload() error {
 	old := k.Identity()
 	id, err := loadIdentity(k.path)
-	if err != nil || id.Certificate == old.Certificate {
+	if err == nil && id.Cluster == old.Cluster {
+		k.fileOutdated.Store(false)
+	}
+	if err != nil || id.Certificate == old.Certificate || k.FileOutdated() {
 		return err
 	}
 	if id.Cluster == old.Cluster && id.Node.ID == old.Node.ID && id.Node.Moved > old.Node.Moved {

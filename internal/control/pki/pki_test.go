@@ -177,7 +177,7 @@ func TestATabletFollowsARotationOfTheCA(t *testing.T) {
 	configured := a.Profile().TLS()
 	var known profile.Authorities
 	trusts := func(root KeyPair) bool {
-		pair, err := newNodeCertificate(root, 1, []string{"node"})
+		pair, err := newNodeCertificate(root, 1, "", []string{"node"})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -83,6 +83,14 @@ func (w *Workload) BeforeBackup(ctx context.Context) error {
 	return errors.Join(err, w.leaver.finish(ctx))
 }
 
+// ReadAt has a new device read every region at one node.
+func (w *Workload) ReadAt(ctx context.Context, address string) error {
+	reader := w.newTechnician(w.auditor, nil)
+	reader.who.device += reader.nextTag(".reader")
+	_, err := reader.sync(ctx, address)
+	return err
+}
+
 // finishRestores compares what every app and every node shows, and looks for each edit in it.
 func (w *Workload) finishRestores(ctx context.Context, addresses []string) error {
 	var final map[client.Ref]contents

@@ -39,7 +39,12 @@ func (h *Host) Entries(ctx context.Context, shard ShardID, after, through, maxBy
 	if err := h.WaitApplied(ctx, shard, through); err != nil {
 		return nil, err
 	}
-	_, leave, err := h.enter(ctx)
+	return h.StoredEntries(shard, after, through, maxBytes)
+}
+
+// StoredEntries is Entries for any that the log has, committed or not.
+func (h *Host) StoredEntries(shard ShardID, after, through, maxBytes uint64) ([][]byte, error) {
+	_, leave, err := h.enter(h.ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +52,7 @@ func (h *Host) Entries(ctx context.Context, shard ShardID, after, through, maxBy
 	var slots []slot
 	err = h.try(func() error {
 		g := h.raftGroups[shard]
-		if g == nil || g.applied.index < through {
+		if g == nil || through >= g.log.next() {
 			return ErrNotHeld
 		}
 		if after < g.base.index || after+1 < g.log.first {

@@ -118,7 +118,7 @@ func isStored(ctx context.Context, client *admin.Client, path string, size int64
 // MendReferences gives a cluster that was restored from the backup the references that its catalog lacks, where that is safe,
 // and returns the others. Only survivors, and nodes of 0.2.0 and 0.3.0, let a backup part a record from its reference.
 func (b *Backup) MendReferences(ctx context.Context, client *admin.Client) (mended int, others []files.Reference, err error) {
-	if b.Format >= formatFor(cluster.OldestFormat) {
+	if b.Format >= formatFor(cluster.OldestFormat) && !b.Salvaged {
 		return 0, nil, nil
 	}
 	_, census, err := b.verifyShards(ctx)

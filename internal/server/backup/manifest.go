@@ -53,6 +53,8 @@ type Manifest struct {
 	Authority *File        `json:"authority,omitempty"`
 	Shards    []Shard      `json:"shards"`
 	Files     *Attachments `json:"files,omitempty"`
+	// Salvaged means that the shards were taken from survivors, and are not of one cut.
+	Salvaged bool `json:"salvaged,omitempty"`
 	// Sum is the SHA-256 of the fields above.
 	Sum string `json:"sum"`
 	// Folder is where the operator's profile was, and KeysFolder the authority. A restore looks there for later keys and for an AccessLog.

@@ -39,21 +39,25 @@ func (b *Backup) assembleShards(ctx context.Context, from *chain.Chain, plan *ch
 	if err := logs.fill(ctx, from, plan); err != nil {
 		return err
 	}
+	return b.makeShards(ctx, func(ctx context.Context, shard *Shard) error {
+		steps := plan.Shards[shard.ID]
+		shard.Index, shard.File = steps.From, File{steps.Base.Size, steps.Base.SHA256}
+		err := b.write(shard.name(), func(to io.Writer) error { return steps.Base.Explain(from.Copy(ctx, to, steps.Base.Blob)) })
+		if err != nil || steps.Through == steps.From {
+			return err
+		}
+		return b.advance(ctx, shard, steps.Through, logs)
+	})
+}
+
+// makeShards lists the shards anew, and calls fill for a few of them at a time.
+func (b *Backup) makeShards(ctx context.Context, fill func(context.Context, *Shard) error) error {
 	b.Shards = make([]Shard, dataShards(b.Cluster))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(parallelFiles(), 4))
 	for i := range b.Shards {
-		group.Go(func() error {
-			shard := &b.Shards[i]
-			shard.ID = placement.FleetShard + replica.ShardID(i)
-			steps := plan.Shards[shard.ID]
-			shard.Index, shard.File = steps.From, File{steps.Base.Size, steps.Base.SHA256}
-			err := b.write(shard.name(), func(to io.Writer) error { return steps.Base.Explain(from.Copy(ctx, to, steps.Base.Blob)) })
-			if err != nil || steps.Through == steps.From {
-				return err
-			}
-			return b.advance(ctx, shard, steps.Through, logs)
-		})
+		b.Shards[i].ID = placement.FleetShard + replica.ShardID(i)
+		group.Go(func() error { return fill(ctx, &b.Shards[i]) })
 	}
 	return group.Wait()
 }
@@ -112,17 +116,32 @@ func (b *Backup) advance(ctx context.Context, shard *Shard, through uint64, logs
 		if err != nil {
 			return err
 		}
-		snapshot, err := loaded.RaftSnapshot()
-		if err != nil {
-			return err
+		return b.writeShard(shard, loaded)
+	})
+}
+
+// writeShard writes a shard's file, and describes it.
+func (b *Backup) writeShard(shard *Shard, from *store.Shard) error {
+	snapshot, err := from.RaftSnapshot()
+	if err != nil {
+		return err
+	}
+	sum := newSummer()
+	err = b.write(shard.name(), func(to io.Writer) error {
+		_, err := snapshot.WriteTo(io.MultiWriter(to, sum))
+		return err
+	})
+	shard.Index, shard.File = snapshot.Index(), sum.file()
+	return errors.Join(err, snapshot.Close())
+}
+
+// applyRun applies those of a run's entries that a shard lacks.
+func applyRun(shard replica.StateMachine, run chain.Run, body io.Reader) error {
+	return run.Entries(body, func(index uint64, entry []byte) (err error) {
+		if index > shard.Applied() {
+			_, err = shard.Apply(index, entry)
 		}
-		sum := newSummer()
-		err = b.write(shard.name(), func(to io.Writer) error {
-			_, err := snapshot.WriteTo(io.MultiWriter(to, sum))
-			return err
-		})
-		shard.Index, shard.File = through, sum.file()
-		return errors.Join(err, snapshot.Close())
+		return err
 	})
 }
 
@@ -132,12 +151,7 @@ func (s *spool) replay(ctx context.Context, shard *store.Shard, through uint64) 
 		if run.First > shard.Applied()+1 {
 			break
 		}
-		err := run.Entries(io.NewSectionReader(s.file, run.offset, int64(run.Size)), func(index uint64, entry []byte) (err error) {
-			if index > shard.Applied() {
-				_, err = shard.Apply(index, entry)
-			}
-			return err
-		})
+		err := applyRun(shard, run.Run, io.NewSectionReader(s.file, run.offset, int64(run.Size)))
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return fmt.Errorf("shard %d: %w", shard.ID(), err)
 		}
@@ -155,4 +169,14 @@ func (b *Backup) write(name string, fill func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(fill(file), file.Close())
+}
+
+// Sync makes the shards' files outlast a power cut, before they become the only way on.
+func (b *Backup) Sync() error {
+	for _, shard := range b.Shards {
+		if err := syncPath(b.path(shard.name())); err != nil {
+			return err
+		}
+	}
+	return syncPath(b.dir)
 }

@@ -65,6 +65,19 @@ func (s *Service) secureObject(ctx context.Context, hash string, file *pb.Stored
 	return err
 }
 
+// inherit copies an object of the cluster whose survivors have formed this one. Its lost nodes may still sweep their own prefix.
+func (s *Service) inherit(ctx context.Context, hash string, file *pb.StoredFile) error {
+	own, present, err := s.bucketsOf(ctx, file)
+	if err != nil {
+		return err
+	}
+	copied := &pb.StoredFile{Size: file.Size, Object: present.newObject(hash), Bucket: present.number}
+	if err := present.put(ctx, copied.Object, hash, file.Size, own.sender(hash, file.Object)); err != nil {
+		return err
+	}
+	return s.change(ctx, &pb.FileChange{Hash: hash, File: copied, Was: file})
+}
+
 // recheckSoon takes the mark off a lost object if it is sound after all, as a reader has just found it.
 func (s *Service) recheckSoon(hash string, file *pb.StoredFile) {
 	s.mending.start(hash, func(ctx context.Context) error { return s.secure(ctx, hash, file) })

@@ -40,6 +40,9 @@ func (s *Service) secure(ctx context.Context, hash string, file *pb.StoredFile) 
 	if bucket != nil && bucket.owns(file.Object) {
 		return s.secureObject(ctx, hash, file, false)
 	}
+	if bucket != nil && file.Object != "" && s.cluster.Identity().Succession.First != 0 {
+		return s.inherit(ctx, hash, file)
+	}
 	view, moved := s.cluster.View(), &pb.StoredFile{Size: file.Size}
 	sources := s.holding(ctx, file, &pb.FileCheck{Hashes: []string{hash}, Pin: true})
 	staying := slices.DeleteFunc(slices.Clone(sources), func(id peer.NodeID) bool {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -20,7 +22,7 @@ func (s *session) checkAllowed(request *pb.SyncRequest) error {
 	if request.Surrender && !s.grant.Surrender {
 		return wire.ErrNotOrdered
 	}
-	if err := c.CheckHold(s.grant); err != nil {
+	if err := cmp.Or(c.CheckTabletsEpoch(request.Epoch, request.Roster), c.CheckHold(s.grant)); err != nil {
 		return err
 	}
 	if epoch := c.Charter().Epoch; request.Epoch != 0 && request.Epoch != epoch {

@@ -93,6 +93,7 @@ func (s *session) hello() *pb.Hello {
 	if len(identity.Authorities) > 0 {
 		hello.Roster, hello.Authorities = hello.Roster*31+uint64(identity.Generation), identity.Authorities
 	}
+	hello.Roster = s.cluster.MarkRoster(hello.Roster)
 	if hello.Roster == s.request.Roster {
 		hello.Addresses, hello.Home, hello.Authorities = nil, 0, nil
 	} else if requests != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -37,11 +38,9 @@ func (n *Node) claimDir() error {
 	if err := jsonfile.MakeDir(n.Dir); err != nil {
 		return err
 	}
-	id := n.keyring.Identity()
-	own := label{id.Cluster, id.Node.ID, id.Node.Name, dataFormat}
-	path := filepath.Join(n.Dir, labelFile)
+	own := n.label()
 	var found label
-	err := jsonfile.Read(path, dataFormat, &found)
+	err := jsonfile.Read(filepath.Join(n.Dir, labelFile), dataFormat, &found)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = checkEmpty(n.Dir)
@@ -52,15 +51,32 @@ func (n *Node) claimDir() error {
 	if err != nil {
 		return err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(n.Dir, lockFile))
+	lock, err := n.lockDir()
 	if err != nil {
-		return fmt.Errorf("cannot lock %s; is another grouplog using it? %w", n.Dir, err)
+		return err
 	}
 	n.OnClose(lock.Close)
 	if found != own {
-		return jsonfile.Write(path, dataFormat, own)
+		return n.writeLabel()
 	}
 	return nil
+}
+
+func (n *Node) label() label {
+	id := n.keyring.Identity()
+	return label{id.Cluster, id.Node.ID, id.Node.Name, dataFormat}
+}
+
+func (n *Node) writeLabel() error {
+	return jsonfile.Write(filepath.Join(n.Dir, labelFile), dataFormat, n.label())
+}
+
+func (n *Node) lockDir() (io.Closer, error) {
+	lock, err := vfs.Default.Lock(filepath.Join(n.Dir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s; is another grouplog using it? %w", n.Dir, err)
+	}
+	return lock, nil
 }
 
 func checkEmpty(dir string) error {

@@ -113,7 +113,15 @@ func (n *Node) Go(loop func(ctx context.Context) error) { n.loops = append(n.loo
 func (n *Node) OnClose(closer func() error) { n.closers = append(n.closers, closer) }
 
 // Run serves until ctx ends, then hands over leadership and stops. It returns early if the node fails.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
+	for {
+		if err := run(ctx, config); !errors.Is(err, errSucceeded) {
+			return err
+		}
+	}
+}
+
+func run(ctx context.Context, config Config) (err error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
@@ -128,6 +136,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}()
 	n.keyring, err = pki.OpenKeyring(config.Identity)
+	if err == nil {
+		err = n.followSuccession()
+	}
 	if err != nil {
 		return err
 	}
@@ -184,6 +195,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := n.assemble(peers); err != nil {
 		return err
 	}
+	n.prepareToSurvive(front)
 	n.Transport.Start()
 	for _, loop := range n.loops {
 		group.Go(func() error {
@@ -197,7 +209,11 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	select {
 	case <-life.Done():
-		n.Logger.Error("stopping after a failure", "error", context.Cause(life))
+		if errors.Is(context.Cause(life), errSucceeded) {
+			front.finish(requestGrace)
+		} else {
+			n.Logger.Error("stopping after a failure", "error", context.Cause(life))
+		}
 	case <-ctx.Done():
 		n.handOver(life, front)
 	}
@@ -239,7 +255,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	n.Cluster.Scrubbed, n.Cluster.Refusing = services.store.Scrubbed, n.syncMetrics.Refusing
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
 	transport := peer.Config{
-		Self: n.Cluster.Self().ID, TLS: n.keyring.PeerTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers, Logger: n.Logger,
+		Self: n.Cluster.Self().ID, TLS: n.keyring.MemberTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers, Logger: n.Logger,
 		Address: func(id peer.NodeID) string {
 			if via, ok := n.Via[id]; ok {
 				return via
@@ -274,7 +290,6 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	n.Cluster.Attach(n.Transport, n.Host)
 	n.Cluster.ShareAudit(n.audit)
 	n.Cluster.Mount(n.Operator)
-	n.Go(n.Cluster.Run)
 	n.Metrics.MustRegister(n.Cluster.Collector(), n.Budgets.Collector())
 	if n.OwnsProcess { // only now, since libraries size themselves by the cores in use when they open
 		n.Go(untilStopped(n.governCores))

@@ -38,8 +38,10 @@ func (n *Node) openServices() (*services, error) {
 	return &services{store: st}, nil
 }
 
+func storeDir(dir string) string { return filepath.Join(dir, "store") }
+
 func (n *Node) openStore() (*store.Store, error) {
-	return store.Open(store.Options{Dir: filepath.Join(n.Dir, "store"), FS: n.FS, Memory: n.Memory / 2, OpenFiles: n.storeFiles, Space: n.diskSpace, Metrics: n.storeMetrics})
+	return store.Open(store.Options{Dir: storeDir(n.Dir), FS: n.FS, Memory: n.Memory / 2, OpenFiles: n.storeFiles, Space: n.diskSpace, Metrics: n.storeMetrics})
 }
 
 // machine returns the state machine of a shard other than meta.

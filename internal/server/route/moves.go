@@ -74,6 +74,7 @@ func (r *Router) Carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Rece
 	if err != nil {
 		return nil, err
 	}
+	r.awaitBothSites(ctx, source)
 	verdict, err := r.moves.arrive.Call(ctx, r.ShardOf(m.Target), &pb.Arrival{Move: m, Key: []byte(moving.Key), Body: moving.Body, Imprint: imprints[m.Id]})
 	if err != nil {
 		return nil, err
@@ -111,6 +112,7 @@ func (r *Router) decideArrival(ctx context.Context, target *Local, a *pb.Arrival
 		}
 		verdict, awaits, err := target.Arrive(ctx, a, trail)
 		if awaits == nil {
+			r.awaitBothSites(ctx, target)
 			return verdict, err
 		}
 		if _, err := r.Carry(ctx, target, awaits); err != nil {

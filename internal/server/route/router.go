@@ -73,8 +73,9 @@ type Router struct {
 type Local struct {
 	*store.Shard
 	*decide.Decider
-	floorDue  atomic.Bool // see catchUpFloor
-	reserving atomic.Bool // its upkeep is reserving revisions
+	outwaited atomic.Uint64 // see awaitBothSites
+	floorDue  atomic.Bool   // see catchUpFloor
+	reserving atomic.Bool   // its upkeep is reserving revisions
 }
 
 // New returns a router. Call it before the transport starts.

@@ -57,8 +57,10 @@ type Options struct {
 	Restores bool
 	// Continuous is Restores from the latest point of a backup that the cluster writes throughout.
 	Continuous bool
-	Race       bool      // says that Server has Build.Race
-	Log        io.Writer // is told of each fault
+	// Survivors is Restores from what the smaller of two sites has when the other is lost.
+	Survivors bool
+	Race      bool      // says that Server has Build.Race
+	Log       io.Writer // is told of each fault
 }
 
 const mostRepeats = 20
@@ -112,7 +114,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, OperatorAddresses: r.operatorAddresses, Seed: r.Seed, Deadline: r.Deadline,
 		Wide: r.Wide, Trim: !r.NoTrim && retention == nil, Retention: retention,
 		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir, Crowd: r.Strained,
-		Restores: r.Restores, Postings: r.Continuous, Lookouts: r.Lookouts, Platform: r.Machines,
+		Restores: r.Restores, Postings: r.Continuous || r.Survivors, Lookouts: r.Lookouts, Platform: r.Machines,
 	}
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}

@@ -103,6 +103,13 @@ func TestContinuousBackupsHaveAllUpToTheirPoint(t *testing.T) {
 	requireKept(t, report, "office writes looked for", "points verified", "files compared")
 }
 
+// The seed has five servers, at unequal distances.
+func TestSurvivorsLackOnlyTheLastWritesOfTheOffice(t *testing.T) {
+	report := play(t, Options{Seed: 4, Survivors: true})
+	requireRestored(t, report)
+	requireKept(t, report, "office writes looked for", "shards that may lack writes", "files compared")
+}
+
 // A report of a race in a node's log is a violation.
 func TestServersHaveNoDataRace(t *testing.T) {
 	t.Parallel()

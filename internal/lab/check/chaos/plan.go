@@ -89,7 +89,7 @@ func newRun(options Options) (*run, error) {
 		r.Servers = cmp.Or(r.Servers, len(siteOrder))
 	}
 	r.Servers, r.Deadline = cmp.Or(r.Servers, 5-2*int(r.Seed%2)), cmp.Or(r.Deadline, time.Minute)
-	r.Restores = r.Restores || r.Continuous
+	r.Restores = r.Restores || r.Continuous || r.Survivors
 	if r.Servers < 3 {
 		return nil, errors.New("a cluster needs three servers to survive a fault")
 	}
@@ -117,6 +117,12 @@ func newRun(options Options) (*run, error) {
 	r.copies = 5
 	if random.IntN(3) == 0 || r.Servers < 5 {
 		r.copies = 3
+	}
+	if r.Survivors {
+		r.copies, kinds = min(r.Servers-1+r.Servers%2, 5), keepingSites(kinds)
+	}
+	if len(kinds) == 0 {
+		return nil, errors.New("a run with survivors replaces no nodes: name other faults")
 	}
 	rounds := cmp.Or(r.Rounds, 6)
 	if r.OldServer != "" {

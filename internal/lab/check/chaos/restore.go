@@ -19,6 +19,8 @@ func (r *run) withRestores(rounds [][]injection) [][]injection {
 	backUp := takeBackup
 	if r.Continuous {
 		backUp = awaitPoint
+	} else if r.Survivors {
+		backUp = saveForGood
 	}
 	rounds[1] = append(rounds[1], injection{fault: fault{name: "backup", inject: backUp}})
 	if r.Seed/2%2 == 1 {
@@ -62,6 +64,11 @@ func takeBackup(ctx context.Context, r *run, _ injection) error {
 // restore kills every node under load, and forms a new cluster from the backup.
 func restore(ctx context.Context, r *run, _ injection) error {
 	r.checkNodes()
+	if r.Survivors {
+		if err := r.salvage(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.cluster.Close(); err != nil {
 		return err
 	}

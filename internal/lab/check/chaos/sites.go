@@ -45,6 +45,9 @@ var everySite = fault{name: "lose-every-site", alone: true, inject: func(ctx con
 
 // site returns a node's site. One that replaces another takes its site.
 func (r *run) site(node int) byte {
+	if r.Survivors {
+		return map[bool]byte{false: 'a', true: 'b'}[r.survives(node)]
+	}
 	if site, replaces := r.laterSites.Load(node); replaces {
 		return site.(byte)
 	}
@@ -55,7 +58,7 @@ func (r *run) breaksTies(node int) bool { return r.TieBreaker && r.site(node) ==
 
 // zone gives each node its own, so that only the sites can keep a shard's copies apart.
 func (r *run) zone(node int) string {
-	if !r.Sites {
+	if !r.Sites && !r.Survivors {
 		return ""
 	}
 	return fmt.Sprintf("%c/%d", r.site(node), node)

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,9 +77,10 @@ func (r *Repository) Latest(ctx context.Context, at time.Time) (*Chain, *Point, 
 	return nil, nil, r.noPoint()
 }
 
-func (r *Repository) noPoint() error {
-	return fmt.Errorf("%s has no point that can be restored: the first copy of the shards was not finished", r.Target)
-}
+// ErrNoPoint means that a place has only the beginning of a backup.
+var ErrNoPoint = errors.New("no point that can be restored: the first copy of the shards was not finished")
+
+func (r *Repository) noPoint() error { return fmt.Errorf("%s has %w", r.Target, ErrNoPoint) }
 
 // checkNoneBetween fails if a point that a moment may select is missing between two that are listed.
 func (c *Chain) checkNoneBetween(ctx context.Context, name, next string, at time.Time) error {

@@ -54,6 +54,7 @@ type Job struct {
 	backup     *backup.Backup
 	authority  *pki.Authority
 	oldFolders []string
+	survivors  *backup.Survivors // set by Recover
 }
 
 // Run restores, or goes on where an earlier run has stopped.
@@ -71,19 +72,15 @@ func (j *Job) Run(ctx context.Context) (err error) {
 	if j.authority.Formed && (j.authority.Backup == "" || j.earlier.Finished) {
 		return formed
 	}
-	if fresh { // a mistake in the nodes is reported before the download
-		if err := j.Enrol(j.authority); err != nil {
-			return err
-		}
-	}
-	j.backup, err = j.Open(ctx)
-	if err == nil && !fresh && j.authority.Backup == j.backup.ID {
-		err = cluster.ResolveFounding(ctx, j.authority, j.Waiting)
+	if j.survivors != nil {
+		j.backup, fresh, err = j.salvage(ctx, fresh)
+	} else {
+		j.backup, err = j.resume(ctx, fresh)
 	}
 	switch {
 	case err != nil:
 		return err
-	case !j.authority.Formed:
+	case fresh || !j.authority.Formed:
 		return j.form(ctx, fresh)
 	case j.authority.Backup != j.backup.ID:
 		return formed
@@ -92,11 +89,25 @@ func (j *Job) Run(ctx context.Context) (err error) {
 	if j.AsNew && !j.unrelated() || cmp.Or(j.Epoch, a.Cluster.Epoch) != a.Cluster.Epoch || cmp.Or(j.Copies, a.Copies) != a.Copies {
 		return pki.OtherKeys(j.Dir)
 	}
-	if err := cmp.Or(j.Enrol(a), j.refuseLate(j.earlier)); err != nil {
+	if err := cmp.Or(j.enrol(), j.refuseLate(j.earlier)); err != nil {
 		return err
 	}
 	j.Options = j.earlier
 	return j.finish(ctx)
+}
+
+// resume opens the backup, and finds out whether an earlier run has formed the cluster.
+func (j *Job) resume(ctx context.Context, fresh bool) (*backup.Backup, error) {
+	if fresh { // a mistake in the nodes is reported before the download
+		if err := j.Enrol(j.authority); err != nil {
+			return nil, err
+		}
+	}
+	b, err := j.Open(ctx)
+	if err == nil && !fresh && j.authority.Backup == b.ID {
+		err = cluster.ResolveFounding(ctx, j.authority, j.Waiting)
+	}
+	return b, err
 }
 
 func (j *Job) unrelated() bool { return j.authority.Cluster.ID != j.backup.Cluster.ID }
@@ -120,9 +131,8 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	if err := j.saveFolder(); err != nil {
 		return err
 	}
-	j.Say("Restoring %s under epoch %d.", j.backup, j.authority.Cluster.Epoch)
-	if fresh {
-		j.SayHowToStart(j.authority)
+	if err := j.summon(ctx, fresh); err != nil {
+		return err
 	}
 	if j.KeysOnly {
 		j.Say("Then run this command again without --keys-only.")
@@ -134,14 +144,33 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	// The logs come first, since nothing would tell a later run that they were skipped.
 	if !j.unrelated() {
 		WarnUnlogged(j, backup.AccessLogIn(j.Dir).NoteInherited(genesis, carried))
-		for _, folder := range j.oldFolders {
-			WarnUnlogged(j, backup.AccessLogIn(folder).NoteRestore(j.Dir, j.authority.Cluster.Epoch))
-		}
+	}
+	if !j.unrelated() && j.survivors == nil { // whose next run may pick another epoch
+		j.noteRestore()
 	}
 	if err := j.Form(j.authority, genesis); err != nil {
 		return err
 	}
 	return j.finish(ctx)
+}
+
+// summon has the new cluster's nodes wait to be founded.
+func (j *Job) summon(ctx context.Context, fresh bool) error {
+	if j.survivors != nil {
+		j.Say("Forming a cluster of them under epoch %d.", j.authority.Cluster.Epoch)
+		return j.survivors.Offer(ctx, j.authority, j.Waiting)
+	}
+	j.Say("Restoring %s under epoch %d.", j.backup, j.authority.Cluster.Epoch)
+	if fresh {
+		j.SayHowToStart(j.authority)
+	}
+	return nil
+}
+
+func (j *Job) noteRestore() {
+	for _, folder := range j.oldFolders {
+		WarnUnlogged(j, backup.AccessLogIn(folder).NoteRestore(j.Dir, j.authority.Cluster.Epoch))
+	}
 }
 
 // settleKeys makes the new cluster's authority, or checks an earlier run's against this one's flags.
@@ -165,7 +194,7 @@ func (j *Job) settleKeys(fresh bool) (err error) {
 		return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", a.Cluster.Epoch)
 	}
 	a.Cluster.Epoch, a.Copies = cmp.Or(j.Epoch, a.Cluster.Epoch), cmp.Or(j.Copies, a.Copies)
-	return j.Enrol(a)
+	return j.enrol()
 }
 
 func (j *Job) makeKeys(chosen uint64) (err error) {
@@ -182,6 +211,10 @@ func (j *Job) makeKeys(chosen uint64) (err error) {
 
 // finish does what is left once the cluster has been formed.
 func (j *Job) finish(ctx context.Context) error {
+	if j.survivors != nil {
+		j.noteRestore()
+		j.Say("When there is time, copy each of %s over its node's identity file.", j.authority.IdentityPath("*"))
+	}
 	client, err := cluster.ClientOf(j.authority)
 	if err != nil {
 		return err

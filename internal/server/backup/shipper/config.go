@@ -88,6 +88,11 @@ func decodeSetting[T any](value []byte) (setting T) {
 	return setting
 }
 
+// TargetIn returns where a cluster with these settings backs up to, which is zero if it does not.
+func TargetIn(settings map[string][]byte) chain.Target {
+	return decodeSetting[config](settings[configKey]).Target
+}
+
 func setting[T any](c *cluster.Cluster, key string) T {
 	value, _ := c.Get(key)
 	return decodeSetting[T](value)

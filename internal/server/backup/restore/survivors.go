@@ -1,0 +1,146 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
+	"github.com/grouplog/grouplog/internal/server/backup/shipper"
+)
+
+// lossesFile, in the new cluster's folder, says what the survivors may have lacked.
+const lossesFile = "may-be-missing.txt"
+
+// Recover is Run for a backup that is made of some survivors, with those as the new nodes. From, if set, is where their continuous backup is.
+//
+// The survivors keep their data until the new cluster is formed. Until then, an earlier run leaves nothing but its options.
+func (j *Job) Recover(ctx context.Context, survivors *backup.Survivors) error {
+	j.survivors = survivors
+	err := j.Run(ctx)
+	switch a := j.authority; {
+	case err == nil || j.Finished || !survivors.Isolated():
+		return err
+	case a != nil && (a.Formed || a.Committing):
+		return fmt.Errorf("%w\nRun the command again to finish", err)
+	}
+	return fmt.Errorf("%w\nThe survivors still have their data. Run the command again, or restart them to go on in the old cluster", err)
+}
+
+// salvage is Open for survivors. It reports whether the new cluster has yet to get its keys.
+func (j *Job) salvage(ctx context.Context, fresh bool) (_ *backup.Backup, needsKeys bool, err error) {
+	dir, a := filepath.Join(j.Dir, pointFolder), j.authority
+	if former := j.survivors.Former.Cluster; !fresh && (a.Succession.First == 0 || a.Cluster.ID != former.ID || a.Cluster.Epoch <= former.Epoch) {
+		return nil, false, pki.OtherKeys(j.Dir)
+	}
+	if formed, err := j.isFormed(ctx); err != nil {
+		return nil, false, err
+	} else if formed {
+		j.oldFolders = j.earlier.namedFolders()
+		b, err := backup.Open(dir)
+		return b, false, err
+	}
+	if err := j.survivors.Isolate(ctx); err != nil {
+		return nil, false, err
+	}
+	if !fresh {
+		if err := errors.Join(os.RemoveAll(filepath.Join(j.Dir, backup.AccessLogFile)), a.Discard()); err != nil {
+			return nil, false, err
+		}
+	}
+	j.Say("Reading the survivors into %s.", dir)
+	j.carryOver(j.earlier)
+	b, losses, err := j.survivors.Salvage(ctx, dir, func(settings map[string][]byte) (*backup.Continuous, error) { return j.openContinuous(ctx, settings) })
+	if err != nil {
+		return nil, false, err
+	}
+	if losses.Unread != nil && !j.AcceptDoubt {
+		return nil, false, fmt.Errorf("the new cluster could accept what the old one had stopped accepting, since its continuous backup may have later revocations:\n  %w\n"+
+			"Name that with --backup and --key, or pass --accept-outdated-access to go on without it", losses.Unread)
+	}
+	WarnUnlogged(j, backup.AccessLogIn(b.Folder).NoteBackup(b))
+	return b, true, errors.Join(b.Sync(), j.tellLosses(losses))
+}
+
+// isFormed is cluster.ResolveFounding for survivors. One that has restarted refuses the commit as a formed node does, so only their
+// status tells. If one that has been given up had committed, it stops when it meets the cluster that the others go on to form.
+func (j *Job) isFormed(ctx context.Context) (bool, error) {
+	a := j.authority
+	givenUp := slices.ContainsFunc(a.Members, func(m pki.Member) bool { return !j.survivors.Has(m) })
+	if !a.Committing && (!a.Formed || givenUp) {
+		return a.Formed, nil
+	}
+	if runs, err := backup.Runs(ctx, a); err != nil || !runs {
+		return false, err
+	}
+	return true, a.Update(func() error {
+		a.Formed, a.Committing = true, false
+		return nil
+	})
+}
+
+func (j *Job) openContinuous(ctx context.Context, settings map[string][]byte) (*backup.Continuous, error) {
+	place := j.From
+	if place == (chain.Target{}) {
+		place = shipper.TargetIn(settings)
+	}
+	if place == (chain.Target{}) {
+		return nil, nil
+	}
+	byHand, continuous, err := backup.OpenAny(ctx, place)
+	if byHand != nil {
+		err = errors.New("it was taken by hand")
+	}
+	if err == nil {
+		err = continuous.FindKeys(j.Keys, j.namedFolders()...)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup in %s: %w", place, err)
+	}
+	return continuous, nil
+}
+
+func (j *Job) tellLosses(losses *backup.Losses) error {
+	var text []byte
+	for _, move := range losses.TornMoves {
+		j.Warn("%s", move)
+		text = fmt.Appendln(text, move)
+	}
+	var latest time.Time
+	for _, shard := range losses.Shards {
+		if shard.LastWrite.After(latest) {
+			latest = shard.LastWrite
+		}
+		text = fmt.Appendf(text, "Shard %d may lack the writes after %s, also to new regions. It has %q.\n", shard.ID, describeWrite(shard.LastWrite), shard.Regions)
+	}
+	path := filepath.Join(j.Dir, lossesFile)
+	j.Say("The survivors MAY LACK THE LAST WRITES, settings and revocations: any after %s, or earlier if they had fallen behind. %s has each shard's time and regions.",
+		describeWrite(latest), path)
+	return os.WriteFile(path, text, 0o600)
+}
+
+func describeWrite(at time.Time) string {
+	if at.IsZero() {
+		return "the last trim"
+	}
+	return at.Format(time.RFC3339)
+}
+
+// enrol gives a new authority its nodes, and fails if one that has some has others.
+func (j *Job) enrol() error {
+	switch a, s := j.authority, j.survivors; {
+	case s == nil:
+		return j.Enrol(a)
+	case a.Members == nil:
+		a.Succeed(s.Former, s.Members)
+	case !slices.EqualFunc(a.Members, s.Members, func(a, b pki.Member) bool { return a.ID == b.ID }):
+		return fmt.Errorf("%s holds a cluster that has been formed of other nodes. If one of those is lost, restore %s as a backup", j.Dir, filepath.Join(j.Dir, pointFolder))
+	}
+	return nil
+}

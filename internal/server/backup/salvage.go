@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/replication/replica"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
+)
+
+// salvage is one run of Salvage.
+type salvage struct {
+	*Survivors
+	backup *Backup
+	// point is the continuous backup's latest, if that has more of some shard than the survivors.
+	point *Backup
+}
+
+// Salvage makes a Backup in dir of the most that isolated survivors have of each shard. open returns the continuous backup that their
+// settings name, if any. That supplies the latest access, and whatever else it has more of.
+func (s *Survivors) Salvage(ctx context.Context, dir string, open func(settings map[string][]byte) (*Continuous, error)) (*Backup, *Losses, error) {
+	work := filepath.Join(dir, "work")
+	folder, err := filepath.Abs(s.Former.Dir())
+	if err := cmp.Or(err, os.RemoveAll(dir), jsonfile.MakeDir(work)); err != nil {
+		return nil, nil, err
+	}
+	b := &Backup{Manifest: Manifest{ID: rand.Text()[:12], Cluster: s.Former.Cluster, Time: clock.Now().UTC(), Folder: folder, Salvaged: true}, dir: dir}
+	// The entries after the commit may not be the cluster's, so the logs' changes of access count from there.
+	_, meta := s.furthest(placement.MetaShard)
+	saved := settings{Index: meta.Commit}
+	saved.Values, err = cluster.ReplaySettings(filepath.Join(work, "meta"), func(into replica.StateMachine) error { return s.fetch(ctx, placement.MetaShard, into) })
+	if err != nil {
+		return nil, nil, err
+	}
+	view, err := cluster.ViewIn(saved.Values)
+	if err != nil {
+		return nil, nil, err
+	}
+	run := &salvage{Survivors: s, backup: b}
+	continuous, unread := open(saved.Values)
+	if unread == nil && continuous != nil {
+		unread = run.readContinuous(ctx, continuous, work)
+	}
+	losses, err := run.copyShards(ctx, work)
+	if err := errors.Join(err, os.RemoveAll(work)); err != nil {
+		return nil, nil, err
+	}
+	losses.Unread = unread
+	return b, losses, b.finish(saved, s.Former, view.Format)
+}
+
+// NoContinuous has Salvage go by the survivors alone.
+func NoContinuous(map[string][]byte) (*Continuous, error) { return nil, nil }
+
+func (s *salvage) readContinuous(ctx context.Context, from *Continuous, work string) error {
+	origin := &Origin{repository: from.Repository}
+	if _, err := from.readAccess(ctx, origin, s.backup.Cluster.Epoch, &settings{Values: map[string][]byte{}}); err != nil {
+		return err
+	}
+	if origin.LaterEpoch != 0 {
+		return fmt.Errorf("the cluster has been restored since, and has gone on in epoch %d", origin.LaterEpoch)
+	}
+	s.backup.Origin = origin
+	return cmp.Or(s.assembleIfLater(ctx, from, work), origin.Unread)
+}
+
+func (s *salvage) assembleIfLater(ctx context.Context, from *Continuous, work string) error {
+	latest, point, err := from.Latest(ctx, time.Time{})
+	if errors.Is(err, chain.ErrNoPoint) || err == nil && point.Cluster != s.backup.Cluster {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	plan, err := latest.Plan(ctx, point)
+	if err != nil {
+		return err
+	}
+	for shard, steps := range plan.Shards {
+		if s.isBehind(shard, steps.Through) {
+			from.RecordsSuffice = true
+			s.point, err = from.assemble(ctx, latest, point, filepath.Join(work, "point"))
+			break
+		}
+	}
+	return err
+}
+
+func (s *salvage) isBehind(shard replica.ShardID, committed uint64) bool {
+	_, end := s.furthest(shard)
+	return end.Commit < committed
+}
+
+func (s *salvage) copyShards(ctx context.Context, work string) (losses *Losses, err error) {
+	b := s.backup
+	err = withScratchStore(work, func(scratch *store.Store) (err error) {
+		if err := b.makeShards(ctx, func(ctx context.Context, shard *Shard) error { return s.copyShard(ctx, shard.ID, scratch) }); err != nil {
+			return err
+		}
+		losses, err = findLosses(scratch, b.Cluster)
+		if err != nil {
+			return err
+		}
+		return b.makeShards(ctx, func(_ context.Context, shard *Shard) error {
+			from, err := scratch.Shard(uint16(shard.ID))
+			if err != nil {
+				return err
+			}
+			return b.writeShard(shard, from)
+		})
+	})
+	return losses, err
+}
+
+func (s *salvage) copyShard(ctx context.Context, id replica.ShardID, scratch *store.Store) error {
+	if s.point != nil {
+		if backedUp := s.point.Shards[id-placement.FleetShard]; s.isBehind(id, backedUp.Index) {
+			return s.point.read(backedUp.name(), func(r io.Reader) error {
+				_, err := install(ctx, scratch, backedUp, r)
+				return err
+			})
+		}
+	}
+	into, err := scratch.Shard(uint16(id))
+	if err != nil {
+		return err
+	}
+	return s.fetch(ctx, id, into)
+}
