@@ -205,7 +205,7 @@ func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, 
 	}
 	moves := b.leaderMoves(view, seen, leaders, func(shard int, id peer.NodeID) bool {
 		n, _ := view.Node(id)
-		if !b.distances.mayLead(view, n, clock.Now()) && c.UsualLeader(replica.ShardID(shard)) != id {
+		if usual, _ := c.PreferredLeaders(replica.ShardID(shard)); !b.distances.mayLead(view, n, clock.Now()) && usual != id {
 			return false
 		}
 		// Probation does not apply to nodes that started with this one, or a new cluster would have no leaders.

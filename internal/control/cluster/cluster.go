@@ -80,8 +80,8 @@ type Cluster struct {
 
 	mirror mirror
 	view   atomic.Pointer[placement.View]
-	usual  atomic.Pointer[func() []peer.NodeID] // the view's usual leaders, worked out when first needed
-	wake   chan struct{}                        // asks for a pull now
+	usual  atomic.Pointer[func() (usual, successors []peer.NodeID)] // worked out when first needed
+	wake   chan struct{}                                            // asks for a pull now
 
 	isolated  atomic.Bool // see succession.go
 	ended     chan Ended
@@ -208,12 +208,12 @@ func (c *Cluster) InThisSite(id peer.NodeID) bool {
 // Leader returns the shard's likely leader.
 func (c *Cluster) Leader(shard replica.ShardID) (peer.NodeID, bool) { return c.host.Leader(shard) }
 
-// UsualLeader returns the node that leads a shard while all is well, or 0 until this node has joined.
-func (c *Cluster) UsualLeader(shard replica.ShardID) peer.NodeID {
-	if usual := (*c.usual.Load())(); int(shard) < len(usual) {
-		return usual[shard]
+// PreferredLeaders returns the node that leads a shard while all is well, and its successor. Both are 0 until this node has joined.
+func (c *Cluster) PreferredLeaders(shard replica.ShardID) (usual, successor peer.NodeID) {
+	if usual, successors := (*c.usual.Load())(); int(shard) < len(usual) {
+		return usual[shard], successors[shard]
 	}
-	return 0
+	return 0, 0
 }
 
 // Verifier checks device tokens against the cluster's keys and revocations.

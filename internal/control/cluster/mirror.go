@@ -221,7 +221,10 @@ func (c *Cluster) loadView() error {
 		}
 		c.mirror.viewVersion = r.Version
 	}
-	c.usual.Store(new(sync.OnceValue(func() []peer.NodeID { return placement.UsualLeaders(view) })))
+	c.usual.Store(new(sync.OnceValues(func() (usual, successors []peer.NodeID) {
+		usual = placement.UsualLeaders(view)
+		return usual, placement.Successors(view, usual)
+	})))
 	c.view.Store(view)
 	return nil
 }

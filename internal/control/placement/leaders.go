@@ -26,7 +26,7 @@ func UsualLeaders(view *View) []peer.NodeID {
 		// Starting from a hash, a replica that moves changes few other shards' leaders.
 		var highest uint64
 		for _, id := range view.Placement[shard].Holders {
-			if rank := rand.NewPCG(uint64(shard), uint64(id)).Uint64(); rank >= highest && staying(shard, id) {
+			if rank := rank(shard, id); rank >= highest && staying(shard, id) {
 				usual[shard], highest = id, rank
 			}
 		}
@@ -35,11 +35,18 @@ func UsualLeaders(view *View) []peer.NodeID {
 	return usual
 }
 
+func rank(shard int, id peer.NodeID) uint64 { return rand.NewPCG(uint64(shard), uint64(id)).Uint64() }
+
 // PlanLeaders returns the leaderships to hand over, by shard. leaders has zero for a shard with none,
 // and able says whether a node could lead a shard now. penalty is counted on top of a node's load, in shares of the mean.
+// Unless it is nil, it names all the nodes that are up.
 func PlanLeaders(view *View, rates []float64, penalty map[peer.NodeID]float64, leaders []peer.NodeID, able func(shard int, id peer.NodeID) bool) map[int]peer.NodeID {
 	weights, measured := weigh(rates)
-	mean := measured / float64(max(1, Count(view.Nodes, Node.Leads)))
+	up := func(id peer.NodeID) bool {
+		_, named := penalty[id]
+		return named || penalty == nil
+	}
+	mean := measured / float64(max(1, Count(view.Nodes, func(n Node) bool { return n.Leads() && up(n.ID) })))
 	margin := slack * mean
 	// It is in proportion to the measured load, since shards that are idle relieve nobody by moving.
 	extra := map[peer.NodeID]float64{}
@@ -55,6 +62,12 @@ func PlanLeaders(view *View, rates []float64, penalty map[peer.NodeID]float64, l
 			plan[shard] = id
 		}
 	}
+	for shard, id := range Successors(view, usual) {
+		if id != 0 && !up(usual[shard]) && movable(shard, id) {
+			plan[shard] = id
+		}
+	}
+	evenOut(view, plan, extra, weights, 0, func(shard int, to peer.NodeID) bool { return to == leaders[shard] && !up(usual[shard]) })
 	// Load is evened out first with the shards that cannot return, then by leaving shards where they are, and last by
 	// sending them away. The last needs a wider gap, so that noise moves nothing.
 	away := func(shard int, to peer.NodeID) bool { return plan[shard] != usual[shard] && movable(shard, to) }

@@ -152,3 +152,29 @@ func TestTieBreakersLetEitherOfTwoSitesBeLost(t *testing.T) {
 		}
 	})
 }
+
+func TestSuccessorsOutliveTheirLeadersSiteAndNeedNoBalancing(t *testing.T) {
+	w := worldIn(82, strings.Fields("a/0 a/1 b/2 b/3 c/4 a/0 a/1 b/2 b/3 c/4")...)
+	w.Settle(t)
+	usual := placement.UsualLeaders(w.View)
+	successors := placement.Successors(w.View, usual)
+	for _, site := range []string{"a", "b", "c"} {
+		setSite(w, site, true)
+		leaders, led, up := slices.Clone(usual), map[peer.NodeID]int{}, map[peer.NodeID]float64{}
+		for shard := int(placement.FleetShard); shard < len(usual); shard++ {
+			if w.Down[usual[shard]] {
+				leaders[shard] = successors[shard]
+			}
+			if !w.Up(leaders[shard]) || !slices.Contains(w.View.Placement[shard].Holders, leaders[shard]) {
+				t.Fatalf("without site %s, shard %d goes to node %d", site, shard, leaders[shard])
+			}
+			led[leaders[shard]]++
+			up[leaders[shard]] = 0
+		}
+		moves := placement.PlanLeaders(w.View, w.Rates, up, leaders, func(_ int, id peer.NodeID) bool { return w.Up(id) })
+		if placementtest.Spread(led) > 1 || len(moves) > 0 {
+			t.Errorf("without site %s, the nodes lead %v, and hand over %v", site, led, moves)
+		}
+		setSite(w, site, false)
+	}
+}

@@ -127,6 +127,8 @@ type Config struct {
 	TieBreaker bool
 	// Site, if set, names the data centre that a node is in. It must not block.
 	Site func(NodeID) (site string, known bool)
+	// PreferredLeaders, if set, names the nodes that stand first and second in a shard's elections. It must not block.
+	PreferredLeaders func(ShardID) (first, second NodeID)
 	// Nodes, if set, lists the nodes that may hold replicas, or return with one that has been replaced. It must not block.
 	Nodes func() []NodeID
 	// Upgraded reports whether no peer runs the last release any more. Nil means that none does.

@@ -259,7 +259,7 @@ func (h *Host) preferNeighbours() {
 	})
 }
 
-// Deprioritize makes these nodes the last that barriers ask, in place of those named before.
+// Deprioritize makes these nodes the last that barriers ask and the last to stand for election, in place of those named before.
 func (h *Host) Deprioritize(nodes []NodeID) {
 	_ = h.locked(func() { // a stopped host waits for nobody
 		h.deprioritized = nodes

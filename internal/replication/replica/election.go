@@ -37,13 +37,30 @@ func (g *raftGroup) electionTimeout() time.Duration {
 // stagger leaves time for one voter's request to reach the next.
 func (g *raftGroup) stagger() time.Duration { return max(campaignStagger, g.farthestVoter()) }
 
-// scheduleCampaign sets when this replica stands, should it have no leader by then. The live voters take turns
-// in an order that depends on the shard, which spreads a dead node's shards over the others.
-func (g *raftGroup) scheduleCampaign(delay time.Duration) {
+// candidates returns the live voters in the order in which they stand: the preferred first, and those that are short of CPU last.
+// Otherwise it depends on the shard, which spreads a dead node's shards over the others.
+func (g *raftGroup) candidates() []replicaID {
 	voters := slices.DeleteFunc(g.liveVoters(), func(id replicaID) bool { return g.h.breaksTies(id.node()) })
-	turn := len(voters)
-	if i := slices.Index(voters, g.id); i >= 0 && !g.hasBetterVoter() {
-		turn = (i + int(g.shard)) % len(voters)
+	start := len(voters) - int(g.shard)%max(len(voters), 1)
+	voters = slices.Concat(voters[start:], voters[:start])
+	rank := map[NodeID]int{}
+	if g.h.cfg.PreferredLeaders != nil {
+		first, second := g.h.cfg.PreferredLeaders(g.shard)
+		rank[first], rank[second] = -2, -1
+	}
+	for _, node := range g.h.deprioritized {
+		rank[node] = 1
+	}
+	slices.SortStableFunc(voters, func(a, b replicaID) int { return rank[a.node()] - rank[b.node()] })
+	return voters
+}
+
+// scheduleCampaign sets when this replica stands, should it have no leader by then.
+func (g *raftGroup) scheduleCampaign(delay time.Duration) {
+	voters := g.candidates()
+	turn := slices.Index(voters, g.id)
+	if turn < 0 || g.hasBetterVoter() {
+		turn = len(voters)
 	}
 	delay += time.Duration(turn) * g.stagger()
 	if g.election.attempts > 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/server/rulebook"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -51,7 +52,7 @@ func (r roster) servesFor(now roster) bool {
 	return 2*known > len(addresses)
 }
 
-// hello lists the nodes, with those that hold the device's home region first, and their usual leader first of all.
+// hello lists the nodes, with those that hold the device's home region first, and their usual leader and its successor first of all.
 // The device may use the list weeks from now, so it names the usual leader and not a temporary one.
 // If the operator has published addresses, it lists those alone.
 func (s *session) hello() *pb.Hello {
@@ -65,13 +66,10 @@ func (s *session) hello() *pb.Hello {
 			region = s.request.Tables[0].Region
 		}
 		home := s.router.ShardOf(region)
-		leader := s.cluster.UsualLeader(home)
-		for _, id := range view.Holders(home) {
-			if node, ok := view.Node(id); ok && !node.TieBreaker {
+		usual, successor := s.cluster.PreferredLeaders(home)
+		for _, id := range append([]peer.NodeID{usual, successor}, view.Holders(home)...) {
+			if node, ok := view.Node(id); ok && !node.TieBreaker && !slices.Contains(hello.Addresses, node.Address) {
 				hello.Addresses = append(hello.Addresses, node.Address)
-				if last := len(hello.Addresses) - 1; id == leader {
-					hello.Addresses[0], hello.Addresses[last] = hello.Addresses[last], hello.Addresses[0]
-				}
 			}
 		}
 		hello.Home = uint32(len(hello.Addresses))

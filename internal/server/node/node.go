@@ -277,7 +277,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	n.Host, err = replica.Open(replica.Config{
 		Dir: n.raftDir(), FS: n.FS, MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
 		Transport: n.Transport, Logger: n.Logger, Copied: origin.Copied, TieBreaker: n.Cluster.Self().TieBreaker,
-		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes,
+		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes, PreferredLeaders: n.Cluster.PreferredLeaders,
 		Upgraded: func() bool { return n.Cluster.AtLeast(5) },
 	})
 	if err != nil {

@@ -11,17 +11,18 @@ const shunFor = time.Minute
 
 // Learn puts the cluster's own list of nodes before the configured ones. Its first address leads the device's home shard,
 // and the first home addresses hold it. Each class is shuffled, so that a fleet spreads out.
-func (c *Client) Learn(addresses []string, home int) {
+// If the cluster has any capability, the second address leads while the first is down.
+func (c *Client) Learn(addresses []string, home int, capability uint32) {
 	if c.options.OnlyAddresses {
 		return
 	}
 	home = min(home, len(addresses))
-	leader := min(home, 1)
+	leader, successor := min(home, 1), min(home, 1+int(min(capability, 1)))
 	var order []string
 	if c.options.PreferAddresses {
 		order = slices.Clone(c.options.Addresses)
 	}
-	for _, class := range [][]string{addresses[:leader], addresses[leader:home], addresses[home:], c.options.Addresses} {
+	for _, class := range [][]string{addresses[:leader], addresses[leader:successor], addresses[successor:home], addresses[home:], c.options.Addresses} {
 		for _, i := range rand.Perm(len(class)) {
 			if !slices.Contains(order, class[i]) {
 				order = append(order, class[i])
