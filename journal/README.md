@@ -63,6 +63,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Continuous backups](continuous-backup.md) | What is an increment, and how is it cut with nothing waiting? |
 | [Survivors](survivors.md) | How does one of two sites go on, and the other stop? |
 | [Operators' own names](operators-sign-in.md) | What proves who an operator is, and what may a viewer do? |
+| [An idle node](idle.md) | Why does doing nothing cost CPU? |
 | [Operating](operator.md) | How are upgrades, full disks, cloned nodes and load balancers handled? |
 | [The console](console.md) | How can it tell of one device, or of 300,000 groups, without slowing syncs? |
 

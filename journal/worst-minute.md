@@ -58,3 +58,8 @@ All but the first share machines, a preparation and the seed, and took 98 core-h
 
 **The product's own build misses the limit of 15 s,** and meets the calm one. Run 6 had the worst machines of the series, and its simulator was late, so it does not show whether the beat or long queues made the overload worse. That is not ruled out.
 CPU a reconnect has not moved. The survivors are about full at the peak, so a slow machine decides the result. Cut that CPU first, and then repeat runs 4 and 6 in turn.
+
+## The third question
+
+Runs 4 and 6, broken down by link-up time and home shard, correct that conclusion. The survivors were uneven: one was 92% busy and another 50%. The tail was a few shards on the slowest node, the long queues, and the six seconds after the site's return.
+Do the changes to those, and a cheaper data path, shorten the worst minute? Only servers with cores of their own can be uneven. The same 25 machines prepare once, and play the builds in turn.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 // All is how many cores the process may use. Size parallel work by it: runtime.GOMAXPROCS says only how many are in use now.
@@ -32,7 +33,7 @@ func Govern(ctx context.Context, used func() time.Duration, alone func(until tim
 	defer runtime.GOMAXPROCS(All)
 	g := governor{all: All, inUse: All}
 	for before, usedBefore := clock.Now(), used(); ; {
-		end := before.Add(period)
+		end := before.Add(loops.OnGrid(period))
 		if g.inUse == 1 {
 			alone(end)
 		}

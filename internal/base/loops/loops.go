@@ -26,15 +26,7 @@ func Signal(wake chan<- struct{}) {
 
 // Every calls do at each period, and whenever sooner receives, until ctx ends. sooner may be nil.
 func Every(ctx context.Context, period time.Duration, sooner <-chan struct{}, do func(context.Context)) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		case <-sooner:
-		}
+	for ticker := NewTicker(period); ticker.Wait(ctx, sooner); {
 		do(ctx)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -99,7 +100,7 @@ func (c *Cluster) saveAccess(ctx context.Context) {
 		case <-ctx.Done():
 			running = false
 		case <-changed:
-		case <-time.After(2 * time.Second): // for a new identity
+		case <-time.After(loops.OnGrid(2 * time.Second)): // for a new identity
 		}
 		changes, keys := c.accessChanges.Load(), c.config.Keyring.Trust().Mark()
 		if changes == 0 || changes == savedChanges && keys == savedKeys && reflect.DeepEqual(VotersIn(c.View()), savedVoters) {

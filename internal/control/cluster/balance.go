@@ -62,7 +62,7 @@ func (c *Cluster) balance(ctx context.Context) {
 		if err := c.balanceRound(ctx, b); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot balance the cluster now", "error", err)
 		}
-		if !loops.Sleep(ctx, busyEvery) || !c.await(ctx, view, nil, balanceEvery) {
+		if !loops.Rest(ctx, busyEvery) || !c.await(ctx, view, nil, balanceEvery) {
 			return
 		}
 	}

@@ -41,7 +41,7 @@ func (c *Cluster) announceBusy(ctx context.Context) {
 	var share float64
 	var deprioritized []peer.NodeID
 	var told busyNote
-	for loops.Sleep(ctx, busyPeriod) {
+	for loops.Rest(ctx, busyPeriod) {
 		share += latest * (min(c.config.Busy(), 1) - share)
 		c.busy.Store(c.self, busyNote{share, clock.Now()})
 		if underPressure := c.underPressure(deprioritized); !slices.Equal(underPressure, deprioritized) {

@@ -94,7 +94,7 @@ func serveClock(context.Context, struct{}) (int64, error) { return clock.Now().U
 
 func (c *Cluster) watchClocks(ctx context.Context) {
 	var read time.Time
-	for period := time.Duration(0); loops.Sleep(ctx, period); {
+	for period := time.Duration(0); loops.Rest(ctx, period); {
 		period = clockPeriod
 		due := clock.Since(read) >= clockPeriod || !c.clocks.votes.Load().enough()
 		for _, id := range c.clockVoters(c.View()) {

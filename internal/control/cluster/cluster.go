@@ -262,7 +262,7 @@ func (c *Cluster) checkOwnRole() error {
 // await returns after d, or soon after the view is replaced or replicas is closed. It reports
 // whether ctx is still running. Nodes are idle most of the day, and every wake-up costs CPU.
 func (c *Cluster) await(ctx context.Context, view *placement.View, replicas <-chan struct{}, d time.Duration) bool {
-	timeout := time.After(d)
+	timeout := time.After(loops.OnGrid(d))
 	for changed := c.Changed(); view == c.View(); changed = c.Changed() {
 		select {
 		case <-ctx.Done():

@@ -50,7 +50,7 @@ func (c *Cluster) conditionOf(id peer.NodeID) (found condition) {
 }
 
 func (c *Cluster) repeatCondition(ctx context.Context) {
-	for loops.Sleep(ctx, conditionPeriod) {
+	for loops.Rest(ctx, conditionPeriod) {
 		if c.conditionOf(c.self) != 0 {
 			c.tellCondition()
 		}

@@ -35,7 +35,7 @@ func (c *Cluster) Disk() Disk { return *c.disk.Load() }
 
 // watchDisk measures the disk, and does so often while it is nearly full, since an import fills 100 MB a second.
 func (c *Cluster) watchDisk(ctx context.Context) {
-	for period := time.Duration(0); loops.Sleep(ctx, period); {
+	for period := time.Duration(0); loops.Rest(ctx, period); {
 		disk, err := c.config.Disk()
 		if err != nil {
 			slog.Warn("cannot measure the disk's free space", "error", err)

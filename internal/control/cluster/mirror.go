@@ -115,7 +115,7 @@ func (c *Cluster) follow(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case <-c.wake:
-		case <-time.After(pullEvery):
+		case <-time.After(loops.OnGrid(pullEvery)):
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/pki"
 )
@@ -64,7 +65,7 @@ func (c *Cluster) shareTrust(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-time.After(2 * time.Second): // for a new identity
+		case <-time.After(loops.OnGrid(2 * time.Second)): // for a new identity
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
@@ -96,7 +97,7 @@ func followFiles(ctx context.Context, reload func() error) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(2 * time.Second):
+		case <-time.After(loops.OnGrid(2 * time.Second)):
 		}
 		if err := reload(); err != nil && err.Error() != reported {
 			reported = err.Error()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 // A connection is judged by what arrives on it, once each pulse. Pulses are counted, and not time, so that a node that was
@@ -133,14 +134,7 @@ func (s *session) keepalive() {
 }
 
 func (t *Transport) runPulses() {
-	ticker := time.NewTicker(pulse)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for ticker := loops.NewTicker(pulse); ticker.Wait(t.ctx, nil); {
 		for _, s := range t.sessions() {
 			wasSlow := s.slow.Load()
 			if err := s.judge(); err != nil {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -212,13 +213,8 @@ func (h *Host) removeRaftGroup(g *raftGroup) {
 }
 
 func (h *Host) runTicks() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for h.locked(h.tick) == nil {
-		select {
-		case <-ticker.C:
-		case <-h.ctx.Done():
-		}
+	for ticker := loops.NewTicker(tickInterval); h.locked(h.tick) == nil; {
+		ticker.Wait(h.ctx, nil)
 	}
 	if h.failed.Load() {
 		h.withdrawLeaderships()

@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/grouplog/grouplog/internal/base/loops"
 )
 
 // governMemory keeps the process within its budget until ctx ends. It tunes the garbage collector, unless Go's own variables do,
 // and takes from the caches what requests need.
 func (n *Node) governMemory(ctx context.Context) {
 	self := process.Process{Pid: int32(os.Getpid())}
-	ticker := time.NewTicker(time.Second / 2)
-	defer ticker.Stop()
+	ticker := loops.NewTicker(time.Second / 2)
 	caches := cacheShare{share: 1}
 	for limit, percent := int64(0), 0; ; {
 		heap := readHeap()
@@ -36,9 +37,7 @@ func (n *Node) governMemory(ctx context.Context) {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if !ticker.Wait(ctx, nil) {
 			return
 		}
 	}
