@@ -183,6 +183,56 @@ func (Edit_Op) EnumDescriptor() ([]byte, []int) {
 	return file_sync_proto_rawDescGZIP(), []int{2, 0}
 }
 
+// What an amendment of a live reply does to the table with its number.
+type TableRequest_Change int32
+
+const (
+	TableRequest_REPLACE  TableRequest_Change = 0 // or add
+	TableRequest_CONTINUE TableRequest_Change = 1 // its cursors and models are as the reply has left them. Each of needs is added, or removed if the table has it
+	TableRequest_DROP     TableRequest_Change = 2
+)
+
+// Enum value maps for TableRequest_Change.
+var (
+	TableRequest_Change_name = map[int32]string{
+		0: "REPLACE",
+		1: "CONTINUE",
+		2: "DROP",
+	}
+	TableRequest_Change_value = map[string]int32{
+		"REPLACE":  0,
+		"CONTINUE": 1,
+		"DROP":     2,
+	}
+)
+
+func (x TableRequest_Change) Enum() *TableRequest_Change {
+	p := new(TableRequest_Change)
+	*p = x
+	return p
+}
+
+func (x TableRequest_Change) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TableRequest_Change) Descriptor() protoreflect.EnumDescriptor {
+	return file_sync_proto_enumTypes[3].Descriptor()
+}
+
+func (TableRequest_Change) Type() protoreflect.EnumType {
+	return &file_sync_proto_enumTypes[3]
+}
+
+func (x TableRequest_Change) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TableRequest_Change.Descriptor instead.
+func (TableRequest_Change) EnumDescriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{15, 0}
+}
+
 // Range is the keys from low up to but not including high. A key is a record's place, a zero byte and its id.
 // An empty high has no bound.
 type Range struct {
@@ -1620,6 +1670,8 @@ type TableRequest struct {
 	GuardWriter   uint64                 `protobuf:"fixed64,14,opt,name=guard_writer,json=guardWriter,proto3" json:"guard_writer,omitempty"`
 	Guards        []uint64               `protobuf:"fixed64,15,rep,packed,name=guards,proto3" json:"guards,omitempty"` // none, or one for each of writers: the number of an upload of guard_writer; see Reached.guarded
 	Summaries     []*Summary             `protobuf:"bytes,20,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	Number        uint32                 `protobuf:"varint,21,opt,name=number,proto3" json:"number,omitempty"`                                      // in an amendment: the table's in the reply
+	Change        TableRequest_Change    `protobuf:"varint,22,opt,name=change,proto3,enum=grouplog.v1.TableRequest_Change" json:"change,omitempty"` // in an amendment
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1743,6 +1795,20 @@ func (x *TableRequest) GetSummaries() []*Summary {
 		return x.Summaries
 	}
 	return nil
+}
+
+func (x *TableRequest) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *TableRequest) GetChange() TableRequest_Change {
+	if x != nil {
+		return x.Change
+	}
+	return TableRequest_REPLACE
 }
 
 // Summary says what a device has of a range, so that a snapshot can leave that out. Without spans it only offers to; see TableEnd.summarize.
@@ -3227,7 +3293,7 @@ const file_sync_proto_rawDesc = "" +
 	"\fgoal_version\x18\x06 \x01(\x04R\vgoalVersion\x12\x1f\n" +
 	"\vgoal_digest\x18\a \x01(\x06R\n" +
 	"goalDigest\x12#\n" +
-	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xaf\x03\n" +
+	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xb0\x04\n" +
 	"\fTableRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12(\n" +
@@ -3242,7 +3308,13 @@ const file_sync_proto_rawDesc = "" +
 	" \x03(\x06R\awriters\x12!\n" +
 	"\fguard_writer\x18\x0e \x01(\x06R\vguardWriter\x12\x16\n" +
 	"\x06guards\x18\x0f \x03(\x06R\x06guards\x122\n" +
-	"\tsummaries\x18\x14 \x03(\v2\x14.grouplog.v1.SummaryR\tsummaries\"\xa5\x01\n" +
+	"\tsummaries\x18\x14 \x03(\v2\x14.grouplog.v1.SummaryR\tsummaries\x12\x16\n" +
+	"\x06number\x18\x15 \x01(\rR\x06number\x128\n" +
+	"\x06change\x18\x16 \x01(\x0e2 .grouplog.v1.TableRequest.ChangeR\x06change\"-\n" +
+	"\x06Change\x12\v\n" +
+	"\aREPLACE\x10\x00\x12\f\n" +
+	"\bCONTINUE\x10\x01\x12\b\n" +
+	"\x04DROP\x10\x02\"\xa5\x01\n" +
 	"\aSummary\x12(\n" +
 	"\x05range\x18\x01 \x01(\v2\x12.grouplog.v1.RangeR\x05range\x12\x14\n" +
 	"\x05spans\x18\x02 \x01(\fR\x05spans\x12!\n" +
@@ -3368,91 +3440,93 @@ func file_sync_proto_rawDescGZIP() []byte {
 	return file_sync_proto_rawDescData
 }
 
-var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                  // 0: grouplog.v1.Codec
 	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
 	(Edit_Op)(0),                // 2: grouplog.v1.Edit.Op
-	(*Range)(nil),               // 3: grouplog.v1.Range
-	(*Field)(nil),               // 4: grouplog.v1.Field
-	(*Edit)(nil),                // 5: grouplog.v1.Edit
-	(*Followed)(nil),            // 6: grouplog.v1.Followed
-	(*Import)(nil),              // 7: grouplog.v1.Import
-	(*Call)(nil),                // 8: grouplog.v1.Call
-	(*EditList)(nil),            // 9: grouplog.v1.EditList
-	(*Upload)(nil),              // 10: grouplog.v1.Upload
-	(*StagedContent)(nil),       // 11: grouplog.v1.StagedContent
-	(*Error)(nil),               // 12: grouplog.v1.Error
-	(*Conflict)(nil),            // 13: grouplog.v1.Conflict
-	(*Outcome)(nil),             // 14: grouplog.v1.Outcome
-	(*Receipt)(nil),             // 15: grouplog.v1.Receipt
-	(*Cursor)(nil),              // 16: grouplog.v1.Cursor
-	(*Staged)(nil),              // 17: grouplog.v1.Staged
-	(*TableRequest)(nil),        // 18: grouplog.v1.TableRequest
-	(*Summary)(nil),             // 19: grouplog.v1.Summary
-	(*SummaryWanted)(nil),       // 20: grouplog.v1.SummaryWanted
-	(*Reached)(nil),             // 21: grouplog.v1.Reached
-	(*Added)(nil),               // 22: grouplog.v1.Added
-	(*Model)(nil),               // 23: grouplog.v1.Model
-	(*SyncRequest)(nil),         // 24: grouplog.v1.SyncRequest
-	(*RecordRef)(nil),           // 25: grouplog.v1.RecordRef
-	(*Whereabouts)(nil),         // 26: grouplog.v1.Whereabouts
-	(*Hello)(nil),               // 27: grouplog.v1.Hello
-	(*TableStart)(nil),          // 28: grouplog.v1.TableStart
-	(*SnapshotRun)(nil),         // 29: grouplog.v1.SnapshotRun
-	(*Part)(nil),                // 30: grouplog.v1.Part
-	(*Commit)(nil),              // 31: grouplog.v1.Commit
-	(*TableEnd)(nil),            // 32: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil),  // 33: grouplog.v1.Upload.Predecessor
-	(*Upload_Dependencies)(nil), // 34: grouplog.v1.Upload.Dependencies
-	(*Whereabouts_Left)(nil),    // 35: grouplog.v1.Whereabouts.Left
+	(TableRequest_Change)(0),    // 3: grouplog.v1.TableRequest.Change
+	(*Range)(nil),               // 4: grouplog.v1.Range
+	(*Field)(nil),               // 5: grouplog.v1.Field
+	(*Edit)(nil),                // 6: grouplog.v1.Edit
+	(*Followed)(nil),            // 7: grouplog.v1.Followed
+	(*Import)(nil),              // 8: grouplog.v1.Import
+	(*Call)(nil),                // 9: grouplog.v1.Call
+	(*EditList)(nil),            // 10: grouplog.v1.EditList
+	(*Upload)(nil),              // 11: grouplog.v1.Upload
+	(*StagedContent)(nil),       // 12: grouplog.v1.StagedContent
+	(*Error)(nil),               // 13: grouplog.v1.Error
+	(*Conflict)(nil),            // 14: grouplog.v1.Conflict
+	(*Outcome)(nil),             // 15: grouplog.v1.Outcome
+	(*Receipt)(nil),             // 16: grouplog.v1.Receipt
+	(*Cursor)(nil),              // 17: grouplog.v1.Cursor
+	(*Staged)(nil),              // 18: grouplog.v1.Staged
+	(*TableRequest)(nil),        // 19: grouplog.v1.TableRequest
+	(*Summary)(nil),             // 20: grouplog.v1.Summary
+	(*SummaryWanted)(nil),       // 21: grouplog.v1.SummaryWanted
+	(*Reached)(nil),             // 22: grouplog.v1.Reached
+	(*Added)(nil),               // 23: grouplog.v1.Added
+	(*Model)(nil),               // 24: grouplog.v1.Model
+	(*SyncRequest)(nil),         // 25: grouplog.v1.SyncRequest
+	(*RecordRef)(nil),           // 26: grouplog.v1.RecordRef
+	(*Whereabouts)(nil),         // 27: grouplog.v1.Whereabouts
+	(*Hello)(nil),               // 28: grouplog.v1.Hello
+	(*TableStart)(nil),          // 29: grouplog.v1.TableStart
+	(*SnapshotRun)(nil),         // 30: grouplog.v1.SnapshotRun
+	(*Part)(nil),                // 31: grouplog.v1.Part
+	(*Commit)(nil),              // 32: grouplog.v1.Commit
+	(*TableEnd)(nil),            // 33: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil),  // 34: grouplog.v1.Upload.Predecessor
+	(*Upload_Dependencies)(nil), // 35: grouplog.v1.Upload.Dependencies
+	(*Whereabouts_Left)(nil),    // 36: grouplog.v1.Whereabouts.Left
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
 	2,  // 1: grouplog.v1.Edit.op:type_name -> grouplog.v1.Edit.Op
-	4,  // 2: grouplog.v1.Edit.fields:type_name -> grouplog.v1.Field
-	4,  // 3: grouplog.v1.Edit.require:type_name -> grouplog.v1.Field
-	7,  // 4: grouplog.v1.Edit.import:type_name -> grouplog.v1.Import
-	6,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
-	5,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
-	8,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	33, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
-	11, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	34, // 10: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
-	4,  // 11: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
+	5,  // 2: grouplog.v1.Edit.fields:type_name -> grouplog.v1.Field
+	5,  // 3: grouplog.v1.Edit.require:type_name -> grouplog.v1.Field
+	8,  // 4: grouplog.v1.Edit.import:type_name -> grouplog.v1.Import
+	7,  // 5: grouplog.v1.Edit.followed:type_name -> grouplog.v1.Followed
+	6,  // 6: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
+	9,  // 7: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
+	34, // 8: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	12, // 9: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
+	35, // 10: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
+	5,  // 11: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 12: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
-	12, // 13: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
-	13, // 14: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
-	14, // 15: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
-	12, // 16: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
-	3,  // 17: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	29, // 18: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 19: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
-	16, // 20: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
-	17, // 21: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	19, // 22: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
-	3,  // 23: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
-	3,  // 24: grouplog.v1.SummaryWanted.range:type_name -> grouplog.v1.Range
-	22, // 25: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
-	18, // 26: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 27: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	25, // 28: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	18, // 29: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	35, // 30: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	23, // 31: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	21, // 32: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	3,  // 33: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	29, // 34: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	3,  // 35: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	12, // 36: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	20, // 37: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
-	21, // 38: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	13, // 13: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
+	14, // 14: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
+	15, // 15: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
+	13, // 16: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
+	4,  // 17: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
+	30, // 18: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	4,  // 19: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
+	17, // 20: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
+	18, // 21: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
+	20, // 22: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
+	3,  // 23: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
+	4,  // 24: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
+	4,  // 25: grouplog.v1.SummaryWanted.range:type_name -> grouplog.v1.Range
+	23, // 26: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
+	19, // 27: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 28: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	26, // 29: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	19, // 30: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
+	36, // 31: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	24, // 32: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	22, // 33: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	4,  // 34: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	30, // 35: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	4,  // 36: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	13, // 37: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	21, // 38: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
+	22, // 39: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -3470,7 +3544,7 @@ func file_sync_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
