@@ -255,7 +255,7 @@ func asFormat2(t *testing.T, path string) {
 		DROP TABLE departed; DROP TABLE vacated; DROP TABLE late; DROP TABLE bases; DROP TABLE hand_ins; DROP TRIGGER failed_drafts_follow; DROP TABLE failed_drafts;
 		DROP TABLE requests; DROP TABLE requested;
 		ALTER TABLE edits DROP base; ALTER TABLE edits DROP held_in; ALTER TABLE edits DROP contested; ALTER TABLE edits DROP applied_in; ALTER TABLE edits DROP applied_at; ALTER TABLE edits DROP pinned;
-		DROP INDEX stored_with_files; ALTER TABLE stored DROP with_files; DROP TABLE search_indexes; DROP TABLE search_progress; DROP TABLE search_terms;
+		DROP INDEX stored_with_files; ALTER TABLE stored DROP with_files; DROP VIEW unsynced; DROP TABLE search_indexes; DROP TABLE search_progress; DROP TABLE search_terms;
 		ALTER TABLE edit_values DROP tail; ALTER TABLE edit_values DROP moving_through; ALTER TABLE problems DROP tail;
 		ALTER TABLE problems ADD moving BLOB; CREATE INDEX problems_moving ON problems (region, type) WHERE moving IS NOT NULL; PRAGMA user_version = 2`), conn.Close()))
 }

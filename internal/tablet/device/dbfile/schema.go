@@ -25,11 +25,12 @@ type object struct {
 	SQL               string
 }
 
+// readSchema leaves out SQLite's tables of statistics, which no statement can create.
 func readSchema(conn *sqlite3.Conn) (s schema, err error) {
 	err = query(conn, "SELECT application_id, user_version FROM pragma_application_id, pragma_user_version", func(r *sqlite3.Stmt) {
 		s.Header = Header{r.ColumnInt64(0), r.ColumnInt64(1)}
 	})
-	return s, cmp.Or(err, query(conn, "SELECT type, name, tbl_name, rootpage, sql FROM sqlite_schema WHERE sql IS NOT NULL ORDER BY rowid", func(r *sqlite3.Stmt) {
+	return s, cmp.Or(err, query(conn, "SELECT type, name, tbl_name, rootpage, sql FROM sqlite_schema WHERE sql IS NOT NULL AND name NOT GLOB 'sqlite_stat*' ORDER BY rowid", func(r *sqlite3.Stmt) {
 		s.Objects = append(s.Objects, object{r.ColumnText(0), r.ColumnText(1), r.ColumnText(2), r.ColumnInt64(3), r.ColumnText(4)})
 	}))
 }

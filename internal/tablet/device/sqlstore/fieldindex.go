@@ -21,28 +21,44 @@ const indexPrefix = "field_"
 
 const feeder, feederIndex = indexPrefix + "feeder", indexPrefix + "unfinished"
 
-// fieldIndex is the fields of one, in order.
-type fieldIndex []string
+// sqlIndex is one of SQLite's indexes of the shown rows.
+type sqlIndex struct {
+	name          string
+	fields        []string // that it reads of a body
+	values        func(storedColumns) []string
+	lastCollation string
+}
 
-func (x fieldIndex) join(separator string, format func(i int, field string) string) string {
-	parts := make([]string, len(x))
-	for i, field := range x {
-		parts[i] = format(i, field)
+// storedColumns says what stands for each column of "stored" in an expression.
+type storedColumns struct{ region, typ, key, body string }
+
+func fieldOfBody(body, field string) string {
+	return "field(" + body + ", " + sqlite3.Quote(field) + ")"
+}
+
+func fieldIndex(fields ...string) sqlIndex {
+	names := make([]string, len(fields))
+	for i, field := range fields {
+		names[i] = hex.EncodeToString([]byte(field))
 	}
-	return strings.Join(parts, separator)
+	return sqlIndex{name: indexPrefix + strings.Join(names, "_"), fields: fields, values: func(c storedColumns) (values []string) {
+		for _, field := range fields {
+			values = append(values, fieldOfBody(c.body, field))
+		}
+		return append(values, c.typ, c.region)
+	}}
 }
 
-func (x fieldIndex) name() string {
-	return indexPrefix + x.join("_", func(_ int, field string) string { return hex.EncodeToString([]byte(field)) })
+func (x sqlIndex) columns() string {
+	return strings.Join(x.values(storedColumns{"region", "type", "key", "body"}), ", ") + x.lastCollation
 }
 
-// values lists the expressions for the fields of a body.
-func (x fieldIndex) values(body string) string {
-	return x.join(", ", func(_ int, field string) string { return "field(" + body + ", " + sqlite3.Quote(field) + ")" })
-}
-
-func (x fieldIndex) feederColumns() string {
-	return x.join(", ", func(i int, _ string) string { return fmt.Sprint("value", i) }) + ", type, region"
+func (x sqlIndex) feederColumns() string {
+	names := x.values(storedColumns{})
+	for i := range names {
+		names[i] = fmt.Sprint("value", i)
+	}
+	return strings.Join(names, ", ")
 }
 
 // Index makes queries fast that compare or sort by these fields. It does nothing if the index exists. Edits and syncs go on meanwhile.
@@ -50,16 +66,22 @@ func (s *Store) Index(fields ...string) error {
 	if err := checkIndexedFields(fields); err != nil {
 		return err
 	}
-	if exists, err := s.hasIndex(fields); exists || err != nil {
+	return s.buildIndex(fieldIndex(fields...))
+}
+
+func (s *Store) buildIndex(x sqlIndex) error {
+	exists := false
+	look := func(t *tx) { exists = t.hasIndex(x) }
+	if err := s.read(look); exists || err != nil {
 		return err
 	}
 	s.indexing.turn <- struct{}{}
 	defer func() { <-s.indexing.turn }()
-	if exists, err := s.hasIndex(fields); exists || err != nil {
+	if err := s.read(look); exists || err != nil {
 		return err
 	}
 	defer s.keepSchema()
-	b := &fieldBuild{Store: s, fields: fields, stale: map[int64]indexedRow{}}
+	b := &indexBuild{Store: s, sqlIndex: x, stale: map[int64]indexedRow{}}
 	err := b.run()
 	s.mu.Lock()
 	s.indexing.building = nil
@@ -70,9 +92,8 @@ func (s *Store) Index(fields ...string) error {
 	return err
 }
 
-func (s *Store) hasIndex(x fieldIndex) (exists bool, err error) {
-	err = s.read(func(t *tx) { exists = t.number("SELECT 1 FROM sqlite_schema WHERE name = ?", x.name()) == 1 })
-	return exists, err
+func (t *tx) hasIndex(x sqlIndex) bool {
+	return t.number("SELECT 1 FROM sqlite_schema WHERE name = ?", x.name) == 1
 }
 
 // DropIndex undoes Index.
@@ -80,17 +101,17 @@ func (s *Store) DropIndex(fields ...string) error {
 	s.indexing.turn <- struct{}{}
 	defer func() { <-s.indexing.turn }()
 	defer s.keepSchema() // the last root page takes the index's place
-	return s.write(lazy, func(t *tx) { t.script("DROP INDEX IF EXISTS " + fieldIndex(fields).name()) })
+	return s.write(lazy, func(t *tx) { t.script("DROP INDEX IF EXISTS " + fieldIndex(fields...).name) })
 }
 
 func (t *tx) dropFeeder() { t.script("DROP TABLE IF EXISTS " + feeder) }
 
-// fieldBuild is an index that is being built.
-type fieldBuild struct {
+// indexBuild is an index that is being built.
+type indexBuild struct {
 	*Store
-	fields fieldIndex
-	stale  map[int64]indexedRow // by rowid, the rows that have changed, as they were when the build read them
-	left   int                  // how many were stale after the last step
+	sqlIndex
+	stale map[int64]indexedRow // by rowid, the rows that have changed, as they were when the build read them
+	left  int                  // how many were stale after the last step
 }
 
 type indexEntry struct {
@@ -98,7 +119,7 @@ type indexEntry struct {
 	indexedRow
 }
 
-func (b *fieldBuild) run() error {
+func (b *indexBuild) run() error {
 	if err := b.load(); err != nil {
 		return err
 	}
@@ -107,14 +128,15 @@ func (b *fieldBuild) run() error {
 		if len(b.stale) > 0 {
 			return false
 		}
-		t.redefineUnfinished(b.fields.name(), "stored", b.fields.values("body")+", type, region", "shown")
+		t.redefineUnfinished(b.name, "stored", b.columns(), "shown")
+		t.describeIndexes()
 		t.dropFeeder()
 		return true
 	})
 }
 
 // load fills the index with the rows as of the moment from which changes are noted.
-func (b *fieldBuild) load() error {
+func (b *indexBuild) load() error {
 	r, err := b.newReader()
 	if err != nil {
 		return err
@@ -124,7 +146,7 @@ func (b *fieldBuild) load() error {
 	var sorted *sqlite3.Stmt
 	err = b.write(grows, func(t *tx) {
 		t.dropFeeder()
-		t.script(fmt.Sprintf("CREATE TABLE %[1]s (%[3]s); CREATE INDEX %[2]s ON %[1]s (%[3]s) WHERE 0", feeder, feederIndex, b.fields.feederColumns()))
+		t.script(fmt.Sprintf("CREATE TABLE %[1]s (%[3]s%[4]s); CREATE INDEX %[2]s ON %[1]s (%[3]s) WHERE 0", feeder, feederIndex, b.feederColumns(), b.lastCollation))
 		t.indexing.building = b
 		t.fail(r.call(ctx, func() error { return r.conn.Exec("BEGIN; SELECT 1 FROM stored LIMIT 1") }))
 	})
@@ -142,7 +164,7 @@ func (b *fieldBuild) load() error {
 				if !more {
 					break
 				}
-				entries = append(entries, indexEntry{next.ColumnInt64(0), indexedRow{next.table(1), next.body(3)}})
+				entries = append(entries, indexEntry{next.ColumnInt64(0), indexedRow{next.table(1), next.key(3), next.body(4)}})
 				size += len(entries[len(entries)-1].body)
 			}
 			return sorted.Err()
@@ -156,13 +178,13 @@ func (b *fieldBuild) load() error {
 
 // sort ends the connection's transaction as soon as it has read the rows. While that lasts the log cannot be emptied, and the first
 // edit after the build would have to wait while the whole index is copied out of it.
-func (b *fieldBuild) sort(conn *sqlite3.Conn) (*sqlite3.Stmt, error) {
+func (b *indexBuild) sort(conn *sqlite3.Conn) (*sqlite3.Stmt, error) {
 	err := cmp.Or(
 		conn.CreateFunction("indexed_fields", 1, sqlite3.DETERMINISTIC, func(out sqlite3.Context, args ...sqlite3.Value) {
 			out.ResultBlob(blob(only(args[0].RawBlob(), b.fields)))
 		}),
-		conn.Exec("CREATE TEMP TABLE sorted AS SELECT rowid AS source, region, type, indexed_fields(body) FROM stored NOT INDEXED WHERE shown ORDER BY "+
-			b.fields.values("body")+", type, region, rowid; COMMIT"))
+		conn.Exec("CREATE TEMP TABLE sorted AS SELECT rowid AS source, region, type, key, indexed_fields(body) FROM stored NOT INDEXED WHERE shown ORDER BY "+
+			b.columns()+", rowid; COMMIT"))
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +193,7 @@ func (b *fieldBuild) sort(conn *sqlite3.Conn) (*sqlite3.Stmt, error) {
 }
 
 // catchUp brings the entries of some stale rows up to date. It takes more than have been added since its last step, so it gains on any download.
-func (b *fieldBuild) catchUp(t *tx) {
+func (b *indexBuild) catchUp(t *tx) {
 	var old, current []indexEntry
 	enough := stepEntries + len(b.stale) - cmp.Or(b.left, len(b.stale))
 	for rowid, before := range b.stale {
@@ -187,13 +209,13 @@ func (b *fieldBuild) catchUp(t *tx) {
 }
 
 // replace takes entries out of the index and puts others in. The feeder is empty before and after.
-func (b *fieldBuild) replace(t *tx, old, current []indexEntry) {
-	columns := b.fields.feederColumns()
-	insert := "INSERT OR FAIL INTO " + feeder + " (rowid, " + columns + ") VALUES (?1, " + b.fields.values("?2") + ", ?4, ?3)"
+func (b *indexBuild) replace(t *tx, old, current []indexEntry) {
+	columns := b.feederColumns()
+	insert := "INSERT OR FAIL INTO " + feeder + " (rowid, " + columns + ") VALUES (?1, " + strings.Join(b.values(storedColumns{key: "?2", body: "?3", region: "?4", typ: "?5"}), ", ") + ")"
 	feed := func(entries []indexEntry) {
 		for _, e := range entries {
 			if e.table != (record.Table{}) {
-				t.exec(insert, e.rowid, e.body, e.table)
+				t.exec(insert, e.rowid, e.key, e.body, e.table)
 			}
 		}
 	}

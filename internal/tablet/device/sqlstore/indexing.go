@@ -46,12 +46,13 @@ func checkIndexedFields(fields []string) error {
 type indexing struct {
 	searches []searchIndex
 	turn     chan struct{} // has an element while an index on fields is built
-	building *fieldBuild
+	building *indexBuild
 }
 
 // indexedRow is what indexes need of a row of "stored": of its body, only their fields. It is zero if the row is hidden or missing.
 type indexedRow struct {
 	table record.Table
+	key   record.Key
 	body  record.Body
 }
 
@@ -66,9 +67,9 @@ func only(body record.Body, fields []string) (part record.Body) {
 }
 
 func (t *tx) indexedRow(rowid int64, fields func(record.Table) []string) indexedRow {
-	for r := range t.rows("SELECT region, type, body FROM stored WHERE rowid = ? AND shown", rowid) {
+	for r := range t.rows("SELECT region, type, key, body FROM stored WHERE rowid = ? AND shown", rowid) {
 		table := r.table(0)
-		return indexedRow{table, only(r.ColumnRawBlob(2), fields(table))}
+		return indexedRow{table, r.key(2), only(r.ColumnRawBlob(3), fields(table))}
 	}
 	return indexedRow{}
 }
@@ -97,7 +98,7 @@ func (t *tx) noteRow(change sqlite3.PreUpdateData) {
 		t.fail(err)
 		return value
 	}
-	region, typ, shown, body := column(0), column(1), column(5), column(7)
+	region, typ, key, shown, body := column(0), column(1), column(3), column(5), column(7)
 	if t.err != nil {
 		return
 	}
@@ -108,7 +109,7 @@ func (t *tx) noteRow(change sqlite3.PreUpdateData) {
 		}
 		var before indexedRow
 		if change.Op != sqlite3.AUTH_INSERT && shown.Bool() {
-			before = indexedRow{table, only(body.RawBlob(), fields)}
+			before = indexedRow{table, record.Key(key.RawBlob()), only(body.RawBlob(), fields)}
 		}
 		rows[rowid] = before
 	}
@@ -137,7 +138,7 @@ func (s *Store) tidyIndexes() error {
 	if err := s.write(lazy, (*tx).restartOutdated); err != nil {
 		return err
 	}
-	err := errors.Join(s.write(lazy, (*tx).dropFeeder), s.inSteps(lazy, (*tx).deleteDroppedTerms))
+	err := errors.Join(s.write(lazy, (*tx).dropFeeder), s.inSteps(lazy, (*tx).deleteDroppedTerms), s.write(lazy, (*tx).describeIndexes))
 	if errors.Is(err, device.ErrDiskFull) {
 		return nil // the next opening tries again
 	}

@@ -83,10 +83,10 @@ func amidWrites(t *testing.T, build func(*Store) error) *Store {
 func TestIndexOnFieldsIsBuiltAmidWrites(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		x := fieldIndex{"it's", "a"}
-		s := amidWrites(t, func(s *Store) error { return s.Index(x...) })
-		order := " WHERE shown ORDER BY " + x.values("body") + ", type, region, rowid"
-		indexed, scanned := dump(t, s, "SELECT rowid FROM stored INDEXED BY "+x.name()+order), dump(t, s, "SELECT rowid FROM stored NOT INDEXED"+order)
+		x := fieldIndex("it's", "a")
+		s := amidWrites(t, func(s *Store) error { return s.Index(x.fields...) })
+		order := " WHERE shown ORDER BY " + x.columns() + ", rowid"
+		indexed, scanned := dump(t, s, "SELECT rowid FROM stored INDEXED BY "+x.name+order), dump(t, s, "SELECT rowid FROM stored NOT INDEXED"+order)
 		if faults := dump(t, s, "PRAGMA integrity_check"); faults[0] != "ok" || !slices.Equal(indexed, scanned) {
 			t.Errorf("%d entries for %d rows: %v", len(indexed), len(scanned), faults)
 		}

@@ -23,6 +23,7 @@ func (t *tx) migrate(version int64) {
 	case 3:
 		t.script(queueOfFormat4 + draftsSchema)
 	}
+	t.script(unsyncedView)
 	// The mends read edits, and come before the rest of a repair.
 	repaired, _, err := dbfile.Losses(t.conn)
 	t.fail(err)

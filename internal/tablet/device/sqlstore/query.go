@@ -23,7 +23,7 @@ func (r *reader) restrict() error {
 			return sqlite3.AUTH_OK
 		case sqlite3.AUTH_READ:
 			// A query that reads no column, such as a count, is reported against the table beneath the view.
-			if table == "records" || overlayState == "records" || column == "" || table == "json_each" || table == "json_tree" {
+			if table == "records" || overlayState == "records" || r.hinted && (table == "unsynced" || overlayState == "unsynced") || column == "" || table == "json_each" || table == "json_tree" {
 				return sqlite3.AUTH_OK
 			}
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/eventloop"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqltext"
 )
 
 // The app's queries go through database/sql, over the small driver in this file. The SQLite library's own driver would let a query
@@ -118,6 +119,7 @@ type reader struct {
 	broken       bool
 	unrestricted bool                     // it runs the store's own statements
 	statements   map[string]*sqlite3.Stmt // those that it has run
+	hinted       bool                     // its query may read the view "unsynced"
 
 	mu   sync.Mutex
 	conn *sqlite3.Conn // nil once it is closed
@@ -178,21 +180,58 @@ func (r *reader) call(ctx context.Context, work func() error) error {
 func (r *reader) QueryContext(ctx context.Context, query string, args []driver.NamedValue) (driver.Rows, error) {
 	result := &rows{reader: r}
 	result.ctx, result.release = r.store.untilClose(ctx)
-	err := r.call(result.ctx, func() (err error) {
-		result.stmt, err = r.prepare(query, args, 0)
-		if err != nil {
-			return err
-		}
-		for i := range result.stmt.ColumnCount() {
-			result.columns = append(result.columns, result.stmt.ColumnName(i))
-		}
-		return nil
-	})
+	err := result.start(query, args)
 	if err != nil {
 		result.finish()
 		return nil, err
 	}
 	return result, nil
+}
+
+// start prepares the app's own SQL first, for its errors and the names of its columns, and then again if it gets hints.
+func (r *rows) start(query string, args []driver.NamedValue) error {
+	h := &hinter{sql: query, args: args}
+	var missing []sqlIndex
+	err := r.call(r.ctx, func() (err error) {
+		r.hinted = false
+		r.stmt, err = r.prepare(query, args, 0)
+		if err != nil {
+			return err
+		}
+		for i := range r.stmt.ColumnCount() {
+			r.columns = append(r.columns, r.stmt.ColumnName(i))
+		}
+		h.Query = sqltext.Parse(query)
+		return r.forStore(func(t *tx) { missing = h.missingIndexes(t) })
+	})
+	if err != nil {
+		return err
+	}
+	for _, x := range missing {
+		r.store.awaitIndex(r.ctx, x)
+	}
+	return r.call(r.ctx, func() error {
+		var hinted string
+		err := r.forStore(func(t *tx) { hinted = h.hinted(t) })
+		if err != nil || hinted == query {
+			return err
+		}
+		r.hinted = true
+		stmt, err := r.prepare(hinted, args, 0)
+		if err == nil { // hints may take a query past one of SQLite's limits
+			stmt, r.stmt = r.stmt, stmt
+		}
+		return stmt.Close()
+	})
+}
+
+// forStore runs the store's own statements, within a call.
+func (r *reader) forStore(work func(*tx)) error {
+	t := &tx{Store: &Store{conn: r.conn, statements: r.statements}} // it has nothing of the writer's
+	r.unrestricted = true
+	defer func() { r.unrestricted = false }()
+	work(t)
+	return t.err
 }
 
 // prepare takes the app's SQL, which ends with some parameters of the store's own. The caller closes the statement, also after an error.

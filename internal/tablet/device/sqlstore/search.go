@@ -101,15 +101,14 @@ func (s *Store) withReader(ctx context.Context, work func(*reader, *tx)) error {
 	defer conn.Close()
 	return conn.Raw(func(raw any) error {
 		r := raw.(*reader)
-		t := &tx{Store: &Store{statements: r.statements}} // it has nothing of the writer's
 		err := r.call(ctx, func() error {
-			t.conn, r.unrestricted = r.conn, true
-			t.exec("BEGIN")
-			work(r, t)
-			return t.err
+			return r.forStore(func(t *tx) {
+				t.exec("BEGIN")
+				work(r, t)
+			})
 		})
-		r.broken = r.broken || r.call(context.Background(), func() error { return r.conn.Exec("ROLLBACK") }) != nil
-		r.unrestricted = false
+		end := func() error { return r.forStore(func(t *tx) { t.exec("ROLLBACK") }) }
+		r.broken = r.broken || r.call(context.Background(), end) != nil
 		return err
 	})
 }
