@@ -91,16 +91,18 @@ func (s *Shard) commitLocked(rows writes) error {
 		t           *touchedTable
 		lastEncoded []byte
 		state       writes
+		movesPages  bool
 	)
 	err := rows.each(func(key, value []byte) error {
 		kind := key[0]
 		s.hasPending = s.hasPending || kind == kindPending && value != nil
-		if kind == kindPlace {
-			s.absent.remove(key)
-			if len(value) > 0 && value[0] == 'm' {
-				*s.redirectsAt(key)++
-			}
+		if value != nil && isFiltered(kind) {
+			s.addToFiltersLocked(key)
 		}
+		if kind == kindPlace && len(value) > 0 && value[0] == 'm' {
+			*s.redirectsAt(key)++
+		}
+		movesPages = movesPages || kind == kindPageAddress
 		if kind == kindOther && string(key[prefixSize:]) == movesRow {
 			s.noMoves.Store(false)
 		}
@@ -147,6 +149,9 @@ func (s *Shard) commitLocked(rows writes) error {
 	}
 	if err != nil {
 		return err
+	}
+	if movesPages {
+		s.pageMoves.Add(1)
 	}
 	for _, t := range tables {
 		t.resident.current = t.finish()

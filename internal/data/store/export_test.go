@@ -1,6 +1,10 @@
 package store
 
-import "context"
+import (
+	"context"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+)
 
 // TrimAlone is the part of a pass that trims, as when groups have closed since that pass did its pending work.
 func (s *Shard) TrimAlone(ctx context.Context) error { return s.trim(ctx) }
@@ -28,4 +32,19 @@ func (s *Shard) HeldByReplay(t *Table, g *Group, id string) (int, error) {
 	}
 	_, _, err := f.replay(s, t, id)
 	return len(f.plain), err
+}
+
+// PassesFilter reports whether looking the id up would read the database.
+func (s *Shard) PassesFilter(t record.Table, id string) bool { return s.mayHave(s.placeKey(t, id)) }
+
+// RefillFilter makes the key filter anew, and calls meanwhile once it has read the stored keys.
+func (s *Shard) RefillFilter(meanwhile func()) error {
+	s.filter.Store(nil)
+	f, err := s.beginFilter()
+	if err == nil {
+		err = s.fillFilter(context.Background(), f, 0)
+	}
+	meanwhile()
+	s.endFilter(f, err == nil)
+	return err
 }

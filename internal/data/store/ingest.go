@@ -58,11 +58,12 @@ func (s *Shard) replace(next func() (key, value []byte, err error)) (err error) 
 	defer s.contents.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.absent.clear() // Locate takes no lock
+	s.dropFiltersLocked()
 	if err := s.store.db.Ingest(context.Background(), in.paths); err != nil {
 		return err
 	}
 	s.incarnation++
+	s.pageMoves.Add(1)
 	s.trimmedTo.Store(0)
 	clear(s.overgrown)
 	return s.loadState()

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"io"
 	"slices"
-	"sync/atomic"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 )
@@ -20,46 +19,9 @@ func (s *Shard) placeKey(t record.Table, id string) key {
 	return append(s.key(kindPlace).table(t), id...)
 }
 
-// absentKeys are the hashes of a few keys of places that were lately found to have no row, each in the slot that it gives.
-// A new record's id is looked up before its upload is decided, and again by the decider, for which the whole shard waits.
-// Slots are filled under the shard's read lock, and emptied under its write lock.
-type absentKeys [256]atomic.Uint64
-
-var absentSeed = maphash.MakeSeed()
-
-func (a *absentKeys) slot(k key) (_ *atomic.Uint64, hash uint64) {
-	hash = maphash.Bytes(absentSeed, k)
-	return &a[hash%uint64(len(a))], hash | 1
-}
-
-func (a *absentKeys) has(k key) bool {
-	slot, hash := a.slot(k)
-	return slot.Load() == hash
-}
-
-func (a *absentKeys) add(k key) {
-	slot, hash := a.slot(k)
-	slot.Store(hash)
-}
-
-func (a *absentKeys) remove(k key) {
-	slot, _ := a.slot(k)
-	slot.Store(0)
-}
-
-func (a *absentKeys) clear() {
-	for i := range a {
-		a[i].Store(0)
-	}
-}
-
 // Locate looks a record up by its id. Places are so small that a file of them has a filter of megabytes, which the cache does not keep.
 func (s *Shard) Locate(t record.Table, id string) (w Location, err error) {
-	k := s.placeKey(t, id)
-	if s.absent.has(k) {
-		return w, nil
-	}
-	err = s.seek(k, func(value []byte) error {
+	err = s.seek(s.placeKey(t, id), func(value []byte) error {
 		w = parseLocation(value)
 		return nil
 	})
@@ -79,17 +41,7 @@ func (s *Shard) Locations(t record.Table, ids []string) (map[string]Location, er
 		slices.Sort(ids)
 	}
 	found := map[string]Location{}
-	few := len(ids) <= 64 // more would hold up the shard's entries
-	if few {
-		s.mu.RLock()
-		defer s.mu.RUnlock()
-	}
 	err := s.seekSorted(s.key(kindPlace).table(t), ids, func(id string, value []byte) { found[id] = parseLocation(value) })
-	for i := 0; i < len(ids) && few && err == nil; i++ {
-		if _, exists := found[ids[i]]; !exists {
-			s.absent.add(s.placeKey(t, ids[i]))
-		}
-	}
 	return found, err
 }
 
@@ -118,7 +70,7 @@ func (s *Shard) RedirectStamp(t record.Table, id string) uint64 {
 }
 
 func (s *Shard) redirectsAt(k key) *uint32 {
-	return &s.redirects[maphash.Bytes(absentSeed, k)%uint64(len(s.redirects))]
+	return &s.redirects[maphash.Bytes(keySeed, k)%uint64(len(s.redirects))]
 }
 
 // FreeIDs returns a span of ids from this one on that have no location: it ends before end, or nowhere if last is true.

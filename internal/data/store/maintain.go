@@ -29,7 +29,8 @@ const (
 	fillingBytes = 32 << 20
 )
 
-// Run compacts, trims and drops old snapshots in the background, one group at a time, until ctx ends. It also collects and scrubs.
+// Run compacts, trims and drops old snapshots in the background, one group at a time, until ctx ends. It also collects, scrubs
+// and fills the key filters.
 func (s *Store) Run(ctx context.Context) {
 	ticker := time.NewTicker(maintenancePeriod)
 	defer ticker.Stop()
@@ -37,6 +38,7 @@ func (s *Store) Run(ctx context.Context) {
 	defer beside.Wait()
 	beside.Go(func() { s.collectInBackground(ctx) })
 	beside.Go(func() { s.scrubInBackground(ctx, minScrubRest) })
+	beside.Go(func() { s.fillFiltersInBackground(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -50,8 +52,11 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// Maintain does at once, at full parallelism, the compaction and trimming that is due.
+// Maintain does at once, at full parallelism, the compaction and trimming that is due, and fills the key filters.
 func (s *Store) Maintain(ctx context.Context) error {
+	if err := s.fillFilters(ctx, 0); err != nil {
+		return err
+	}
 	for {
 		if err := s.maintain(ctx, s.Parallelism(), 0); err != ErrGone {
 			return err

@@ -14,13 +14,25 @@ import (
 
 // seekSorted visits the rows of those of the sorted names that have one. It passes each run that has none with one seek.
 func (s *Shard) seekSorted(prefix key, names []string, visit func(name string, value []byte)) error {
+	k := append(make(key, 0, len(prefix)+64), prefix...)
+	// nextKey passes over the names that surely have no row, and reports whether any is left.
+	nextKey := func() bool {
+		for ; len(names) > 0; names = names[1:] {
+			k = append(k[:len(prefix)], names[0]...)
+			if s.mayHave(k) {
+				return true
+			}
+		}
+		return false
+	}
+	if !nextKey() {
+		return nil
+	}
 	rows, err := s.store.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: prefix.end()})
 	if err != nil {
 		return err
 	}
-	k := slices.Clone(prefix)
-	for len(names) > 0 {
-		k = append(k[:len(prefix)], names[0]...)
+	for nextKey() {
 		// Where the names lie closer together than the rows, the next row is the one, and a step costs far less than a seek.
 		if !rows.Valid() || rows.Next() && bytes.Compare(rows.Key(), k) < 0 {
 			rows.SeekGE(k)

@@ -83,22 +83,25 @@ func (s *Shard) pageAddress(k key) (at extent, found bool, err error) {
 	return at, found, err
 }
 
-// pageAddresses are those of consecutive pages. One that has no row is zero.
+// pageAddresses are those of some consecutive pages of a table. One that had no row is zero. They never change.
 type pageAddresses struct {
+	// moves is the shard's pageMoves before they were read. An outdated address could bring trimmed log back into the cache.
+	moves uint64
 	first uint64
 	at    [32]extent
 }
 
-// likelyAddress returns where a page was a moment ago, or zero. A reader that wants a second page is walking back through a log
-// of many small ones, so it reads their addresses together.
+func (a *pageAddresses) covers(number uint64) bool {
+	return a != nil && number-a.first < uint64(len(a.at))
+}
+
+// likelyAddress returns where a page was a moment ago, or zero. Readers walk back through a log of many small pages,
+// so their addresses are read together, and the table keeps the last that were read.
 func (s *Shard) likelyAddress(t *Table, number uint64) (extent, error) {
-	if t.inHand == nil || !t.inHand.hasRead.Swap(true) {
-		return extent{}, nil
-	}
-	known := t.inHand.addresses.Load()
-	if known == nil || number-known.first >= uint64(len(known.at)) {
-		known = new(pageAddresses)
-		known.first = number - min(number, uint64(len(known.at)*7/8))
+	known, moves := t.addresses.Load(), s.pageMoves.Load()
+	if !known.covers(number) || known.moves != moves || known.at[number-known.first] == (extent{}) {
+		known = &pageAddresses{moves: moves}
+		known.first = number - min(number, uint64(len(known.at)*3/4))
 		all := slices.Clip(s.key(kindPageAddress).table(t.Name))
 		err := scan(s.store.db, all.number(known.first), all.number(known.first+uint64(len(known.at))), func(k, value []byte) error {
 			known.at[lastNumber(k)-known.first] = parseExtent(value)
@@ -107,9 +110,18 @@ func (s *Shard) likelyAddress(t *Table, number uint64) (extent, error) {
 		if err != nil {
 			return extent{}, err
 		}
-		t.inHand.addresses.Store(known)
+		t.addresses.Store(known)
 	}
 	return known.at[number-known.first], nil
+}
+
+// noteAddress spares the table's readers the lookup of a page that has just been written.
+func (t *Table) noteAddress(number uint64, at extent) {
+	if known := t.addresses.Load(); known.covers(number) {
+		more := *known
+		more.at[number-more.first] = at
+		t.addresses.Store(&more)
+	}
 }
 
 func (s *Shard) readPage(t *Table, number uint64) ([]byte, error) {
@@ -168,6 +180,7 @@ func (w *pageWriter) end() error {
 	}
 	at, err := w.shard.store.segments.write(pageStream, w.open, &w.held)
 	w.table.lastPage++
+	w.table.noteAddress(w.table.lastPage, at)
 	w.rows.set(w.shard.key(kindPageAddress).table(w.table.Name).number(w.table.lastPage), at.append(nil))
 	w.open = w.open[:0]
 	return err

@@ -10,9 +10,7 @@ import (
 type inHand struct {
 	pages      [32]atomic.Pointer[page]
 	models     [2]atomic.Pointer[numberedModel]
-	addresses  atomic.Pointer[pageAddresses]
-	hasRead    atomic.Bool // a page
-	prefetches bool        // its models
+	prefetches bool // its models
 }
 
 type numberedModel struct {

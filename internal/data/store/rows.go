@@ -17,5 +17,8 @@ func (s *Shard) Row(name string, value proto.Message) (bool, error) {
 }
 
 func (s *Shard) getMessage(k key, m proto.Message) (bool, error) {
+	if !s.mayHave(k) {
+		return false, nil
+	}
 	return s.store.get(k, func(value []byte) error { return proto.Unmarshal(value, m) })
 }

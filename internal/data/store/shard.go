@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/format/record"
 )
 
@@ -40,7 +41,8 @@ type Shard struct {
 	sweeping    sync.Mutex    // held to delete or move pages
 	trimmedTo   atomic.Uint64 // the horizon that has been carried out
 
-	durable atomic.Uint64 // an index that a crash would not lose
+	durable   atomic.Uint64 // an index that a crash would not lose
+	pageMoves atomic.Uint64 // how often pages have been moved or deleted
 
 	// mu makes the stored rows, the resident tables and the fields below change together.
 	mu            sync.RWMutex
@@ -52,10 +54,11 @@ type Shard struct {
 	unsaved       map[record.Table]*residentTable // changed since the checkpoint, and so kept whatever the cache does
 	unsavedBytes  int64
 	hasPending    bool
-	absent        absentKeys
-	redirects     [1024]uint32 // how many have been written, by the hashes of their keys
-	noMoves       atomic.Bool  // their row is known to be empty. A reader of it may set this
-	noTrimOverdue atomic.Bool  // likewise, that CheckTrims passes
+	filter        atomic.Pointer[keyFilter] // read without mu
+	nextFilter    *keyFilter                // being filled
+	redirects     [1024]uint32              // how many have been written, by the hashes of their keys
+	noMoves       atomic.Bool               // their row is known to be empty. A reader of it may set this
+	noTrimOverdue atomic.Bool               // likewise, that CheckTrims passes
 	overgrown     map[GroupKey]lastGrowth
 	unswept       map[record.Table]struct{} // may have pages, models or groups to let go of
 	written       map[record.Table]uint64
@@ -90,6 +93,7 @@ func (s *Store) Shard(id uint16) (*Shard, error) {
 	}
 	s.shards[id] = shard
 	s.shardCount.Add(1)
+	loops.Signal(s.filterDue)
 	return shard, nil
 }
 

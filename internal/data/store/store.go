@@ -61,19 +61,20 @@ func (s *Store) SetLimits(l Limits) { s.limits.Store(&l) }
 
 // Store is one node's database.
 type Store struct {
-	db       *pebble.DB
-	pebble   *pebble.Options
-	segments *segments
-	options  Options
-	opened   time.Time
-	tables   cache.Cache[tableKey, *residentTable]
-	logs     cache.Cache[logKey, *cachedLog]
-	records  cache.Cache[recordKey, recordAt]
-	models   cache.Cache[*pb.Model, *codec.Model]
-	zstd     cache.Cache[zstdKey, *zstdSnapshot]
-	served   servedTimes
-	closed   closedLogs
-	wake     chan struct{} // wakes Run
+	db        *pebble.DB
+	pebble    *pebble.Options
+	segments  *segments
+	options   Options
+	opened    time.Time
+	tables    cache.Cache[tableKey, *residentTable]
+	logs      cache.Cache[logKey, *cachedLog]
+	records   cache.Cache[recordKey, recordAt]
+	models    cache.Cache[*pb.Model, *codec.Model]
+	zstd      cache.Cache[zstdKey, *zstdSnapshot]
+	served    servedTimes
+	closed    closedLogs
+	wake      chan struct{} // wakes Run
+	filterDue chan struct{} // likewise, to fill a key filter
 	// transcoding admits one download for each core. With a hundred runnable at once, the node's own loops would miss their deadlines.
 	transcoding chan struct{}
 
@@ -117,6 +118,7 @@ func Open(options Options) (*Store, error) {
 		}
 	}
 	s := &Store{options: options, opened: clock.Now().Truncate(time.Millisecond), wake: make(chan struct{}, 1), shards: map[uint16]*Shard{}}
+	s.filterDue = make(chan struct{}, 1)
 	s.transcoding = make(chan struct{}, cores.All)
 	s.SetLimits(Limits{ShardLogBytes: math.MaxUint64})
 	s.tables = cache.New[tableKey](options.Memory/2, func(t *residentTable) int { return t.current.size() })

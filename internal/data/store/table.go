@@ -85,10 +85,11 @@ type Table struct {
 	buckets     [][]*Group // by number; a change copies one bucket and this list. A forgotten bucket is nil
 	lastPage    uint64
 	incarnation uint64
-	identity    uint64           // names it in caches, from when it is loaded until it is dropped
-	forgotten   uint64           // the sum of the forgotten groups' versions
-	live        []record.GroupID // in key order
-	inHand      *inHand          // only in a view for one reader
+	identity    uint64                         // names it in caches, from when it is loaded until it is dropped
+	forgotten   uint64                         // the sum of the forgotten groups' versions
+	live        []record.GroupID               // in key order
+	addresses   *atomic.Pointer[pageAddresses] // shared by all views with its identity
+	inHand      *inHand                        // only in a view for one reader
 }
 
 const bucketSize = 64
@@ -96,7 +97,10 @@ const bucketSize = 64
 // A table that nobody has written is its first group, empty.
 func emptyTable(at tableKey) *Table {
 	first := &Group{ID: 1, Lineage: &Lineage{}, localState: noLocalState}
-	return &Table{Name: at.name, incarnation: at.incarnation, identity: editors.Add(1), coding: noCoding, buckets: [][]*Group{{first}}, live: []record.GroupID{1}}
+	return &Table{
+		Name: at.name, incarnation: at.incarnation, identity: editors.Add(1), coding: noCoding, buckets: [][]*Group{{first}}, live: []record.GroupID{1},
+		addresses: new(atomic.Pointer[pageAddresses]),
+	}
 }
 
 // LastGroup returns the highest group number in use.

@@ -20,7 +20,12 @@ const (
 )
 
 // seek is get for a key that is often absent. A get would first read each file's whole filter.
-func (s *Shard) seek(k key, use func(value []byte) error) error { return seek(s.store.db, k, use) }
+func (s *Shard) seek(k key, use func(value []byte) error) error {
+	if !s.mayHave(k) {
+		return nil
+	}
+	return seek(s.store.db, k, use)
+}
 
 func seek(from pebble.Reader, k key, use func(value []byte) error) error {
 	return scan(from, k, append(slices.Clip(k), 0), func(_, value []byte) error {
