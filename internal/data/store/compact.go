@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 var lockSeed = maphash.MakeSeed()
@@ -122,8 +123,18 @@ func (s *Shard) build(t *Table, g *Group, version record.Version, small bool, he
 		head = Head{Digest: records.from.digest, RawBytes: records.from.RawBytes}
 		superseded = func(old record.Record) { head.Remove(CurrentOf(old)) }
 	}
-	err = records.each(g.Range, func(stored storedRecord) error {
-		if !copying || stored.model == nil {
+	records.leavePutsCoded()
+	var body, code []byte
+	err = records.each(g.Range, func(stored storedRecord) (err error) {
+		switch {
+		case stored.logged && built.Coded && stored.id == built.Model:
+			body, code, err = stored.model.TranscodePut(body[:0], code[:0], stored.code, wire.MaxBlockSize)
+			if err != nil {
+				return err
+			}
+			head.Add(CurrentOf(record.Record{Key: stored.key, Body: body}))
+			stored.body, stored.code, stored.logged = body, code, false
+		case !copying || stored.model == nil || stored.logged:
 			r, err := stored.decode()
 			if err != nil {
 				return err

@@ -22,22 +22,41 @@ type layers struct {
 	log     *netLog
 	from    *Snapshot // nil if it has parents
 	parents []*layers // in key order
+
+	codedPuts bool // a record that the log has only put is visited with the put's code
+}
+
+func (l *layers) leavePutsCoded() {
+	l.codedPuts = true
+	for _, parent := range l.parents {
+		if !parent.codedPuts {
+			parent.leavePutsCoded()
+		}
+	}
 }
 
 // storedRecord is a record that is decoded only if it is asked for. Its code lasts until the next one is visited.
 type storedRecord struct {
-	key   record.Key
-	body  record.Body
-	model *codec.Model // nil if body is set
-	id    uint32       // the model's
-	code  []byte
+	key    record.Key
+	body   record.Body
+	model  *codec.Model // nil if body is set
+	id     uint32       // the model's
+	code   []byte
+	logged bool // code is a put's, and not a snapshot's
 }
 
 func (r storedRecord) decode() (_ record.Record, err error) {
 	if r.model != nil {
 		scratch := chunkBuffers.Get().(*[]byte)
 		defer chunkBuffers.Put(scratch)
-		r.body, err = r.model.DecodeBody(*scratch, r.code, r.key, record.MaxSize)
+		if r.logged {
+			var plain []byte
+			plain, err = r.model.DecodeUpdates(*scratch, r.code, wire.MaxBlockSize)
+			put := record.NewScanner(plain)
+			_, _, r.body = put.Update()
+		} else {
+			r.body, err = r.model.DecodeBody(*scratch, r.code, r.key, record.MaxSize)
+		}
 		r.body = slices.Clone(r.body)
 	}
 	return record.Record{Key: r.key, Body: r.body}, err
@@ -128,9 +147,9 @@ func (l *layers) each(within record.Range, visit func(storedRecord) error, super
 	puts := l.log.puts[sort.Search(len(l.log.puts), func(i int) bool { return l.log.puts[i].key >= within.Low }):]
 	visitPuts := func(before record.Range) error {
 		for ; len(puts) > 0 && before.EndsAfter(puts[0].key); puts = puts[1:] {
-			body, err := l.apply(puts[0], nil)
+			r, err := l.put(puts[0])
 			if err == nil {
-				err = visit(storedRecord{key: puts[0].key, body: body})
+				err = visit(r)
 			}
 			if err != nil {
 				return err

@@ -33,6 +33,16 @@ func (l Log) Size() (size uint64) {
 	return size
 }
 
+// Updates returns how many updates its versions have.
+func (l Log) Updates() (count uint64) {
+	for _, s := range l.spans {
+		if s.from < s.to {
+			count += uint64(s.end(int(s.to-s.base)).tags-s.end(int(s.from-s.base)).tags) / uint64(len(tag{}))
+		}
+	}
+	return count
+}
+
 // Blocks visits the blocks as they are stored, in a few pieces. They are shared, and must not be changed.
 func (l Log) Blocks(visit func([]byte) error) error {
 	return l.pieces(func(piece blockRef) error {

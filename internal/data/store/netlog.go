@@ -30,6 +30,7 @@ type change struct {
 // loggedUpdate is an update's code or, without a model, its body. One in a large block is only its place there.
 type loggedUpdate struct {
 	model *codec.Model
+	id    uint32 // the model's
 	data  []byte
 	large *largeBlock
 	nth   int
@@ -45,12 +46,12 @@ func (n *netLog) fill(s *Shard, t *Table, g *Group, from, to record.Version) {
 	models := s.Models(t)
 	scratch := chunkBuffers.Get().(*[]byte)
 	defer chunkBuffers.Put(scratch)
-	plain := *scratch
+	name := *scratch
 	n.err = log.pieces(func(piece blockRef) error {
 		blocks, err := s.load(t, piece)
 		for r := record.NewScanner(blocks); r.More() && err == nil; {
 			if block := wire.NextBlock(&r); block.Codec == wire.CodecModel {
-				plain, err = n.addCoded(block, piece.large, models, plain)
+				name, err = n.addCoded(block, piece.large, models, name)
 			} else {
 				err = t.readUncoded(block, n.addDecoded)
 			}
@@ -65,7 +66,7 @@ func (n *netLog) fill(s *Shard, t *Table, g *Group, from, to record.Version) {
 	slices.SortFunc(n.puts, func(a, b *change) int { return cmp.Compare(a.key, b.key) })
 }
 
-func (n *netLog) addCoded(block wire.Block, large *largeBlock, models wire.Models, plain []byte) ([]byte, error) {
+func (n *netLog) addCoded(block wire.Block, large *largeBlock, models wire.Models, name []byte) ([]byte, error) {
 	updates := block.Updates()
 	model, err := models(updates.Model)
 	for nth := 0; err == nil; nth++ {
@@ -73,16 +74,15 @@ func (n *netLog) addCoded(block wire.Block, large *largeBlock, models wire.Model
 		if !ok {
 			break
 		}
-		plain, err = model.DecodeUpdates(plain[:0], code, wire.MaxBlockSize)
-		decoded := record.NewScanner(plain)
-		op, name, _ := decoded.Update()
+		var op record.Op
+		op, name, err = model.DecodeName(name[:0], code, wire.MaxBlockSize)
 		if large != nil {
 			n.add(op, string(name), loggedUpdate{large: large, nth: nth})
 		} else {
-			n.add(op, string(name), loggedUpdate{model: model, data: code})
+			n.add(op, string(name), loggedUpdate{model: model, id: updates.Model, data: code})
 		}
 	}
-	return plain, err
+	return name, err
 }
 
 func (n *netLog) addDecoded(updates []record.Update) error {
@@ -111,6 +111,15 @@ func (n *netLog) add(op record.Op, name string, u loggedUpdate) {
 	default:
 		c.updates = append(c.updates, u)
 	}
+}
+
+// put returns the record that a change has put.
+func (l *layers) put(c *change) (storedRecord, error) {
+	if u := c.updates[0]; l.codedPuts && len(c.updates) == 1 && u.model != nil {
+		return storedRecord{key: c.key, model: u.model, id: u.id, code: u.data, logged: true}, nil
+	}
+	body, err := l.apply(c, nil)
+	return storedRecord{key: c.key, body: body}, err
 }
 
 // apply returns a record's fields after a change. It ignores those beneath if the record was put.

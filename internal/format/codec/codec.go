@@ -48,7 +48,13 @@ func (m *Model) AppendBody(dst []byte, key record.Key, body record.Body) []byte 
 	e := m.newEncoder()
 	defer e.release()
 	e.id = append(e.id[:0], key.ID()...)
-	if e.body(recordShapes, body) && e.codedWell() {
+	e.body(recordShapes, body)
+	return e.appendBody(dst, body)
+}
+
+// appendBody appends the code of the body that e has just encoded.
+func (e *encoder) appendBody(dst, body []byte) []byte {
+	if !e.unfit && e.codedWell() {
 		return append(dst, e.out.finish()...)
 	}
 	return e.appendShortest(dst, body)
@@ -73,6 +79,32 @@ func (m *Model) DecodeUpdates(dst, data []byte, limit int) ([]byte, error) {
 		}
 	}
 	return out, nil
+}
+
+// DecodeName appends the name of the first update that data codes: a put's key, or else an id. It decodes no more than it must,
+// and so does not check the rest. limit is as for DecodeUpdates.
+func (m *Model) DecodeName(dst, data []byte, limit int) (_ record.Op, _ []byte, err error) {
+	var plain []byte
+	if isModelled(data) {
+		d := m.newDecoder(data)
+		defer d.release()
+		_, plain = d.heading(dst)
+		if d.in.failed() {
+			err = ErrCorrupt
+		}
+	} else {
+		plain, err = unpack(dst, data, limit)
+	}
+	if err != nil {
+		return 0, dst, err
+	}
+	update := record.NewScanner(plain[len(dst):])
+	op, name := update.Take(1), update.Bytes()
+	if update.Err() != nil {
+		return 0, dst, ErrCorrupt
+	}
+	kind := record.Op(op[0]) // which the name is about to overwrite
+	return kind, append(plain[:len(dst)], name...), nil
 }
 
 // DecodeBody appends the body that data codes, which may be at most limit bytes. On failure it returns dst as it was.

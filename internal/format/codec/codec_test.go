@@ -44,8 +44,25 @@ func roundTrip(t failer, m *Model, updates ...record.Update) (size int) {
 	for _, u := range updates {
 		body := m.AppendBody([]byte{7}, u.Key, u.Body)[1:]
 		checkDecoder(t, u.Body, func(dst []byte, limit int) ([]byte, error) { return m.DecodeBody(dst, body, u.Key, limit) })
+		checkAlone(t, m, u, body)
 	}
 	return len(coded)
+}
+
+// checkAlone checks what compaction reads from an update's own code. bodyCode is AppendBody's.
+func checkAlone(t failer, m *Model, u record.Update, bodyCode []byte) {
+	t.Helper()
+	coded, want := m.AppendUpdates(nil, []record.Update{u}), u.ID
+	if u.Op == record.Put {
+		want = string(u.Key)
+		body, code, err := m.TranscodePut([]byte{7}, []byte{8}, coded, 1<<30)
+		if err != nil || string(body) != "\x07"+string(u.Body) || string(code) != "\x08"+string(bodyCode) {
+			t.Fatalf("a put is transcoded to %x, with %v; want %x", code, err, bodyCode)
+		}
+	}
+	if op, name, err := m.DecodeName([]byte{7}, coded, 1<<30); err != nil || op != u.Op || string(name) != "\x07"+want {
+		t.Fatalf("update %d of %q is read as %d of %q, with %v", u.Op, want, op, name, err)
+	}
 }
 
 func TestHeldOutSamplesBeatOneZstdStream(t *testing.T) {

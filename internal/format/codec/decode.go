@@ -13,7 +13,9 @@ type decoder struct {
 	*Model
 	in                bitReader
 	id, shape, joined []byte
-	spelled           int // of history
+	spelled           int      // of history
+	echo              *encoder // see transcode.go
+	echoed            uint     // bits of in
 	// Where each field's tag and value lie in out.
 	values  [maxFields]struct{ start, end uint16 }
 	history [maxHistory + slack]byte
@@ -32,7 +34,7 @@ func (m *Model) newDecoder(data []byte) *decoder {
 }
 
 func (d *decoder) release() {
-	d.Model = nil
+	d.Model, d.echo = nil, nil
 	decoders.Put(d)
 }
 
@@ -57,26 +59,34 @@ func (d *decoder) update(dst []byte) []byte {
 	if d.spelled > maxHistory/2 {
 		d.spelled = 0
 	}
+	op, dst := d.heading(dst)
+	switch op {
+	case record.Patch:
+		return record.AppendBytes(dst, d.body(patchShapes))
+	case record.Put:
+		return record.AppendBytes(dst, d.body(recordShapes))
+	}
+	return dst
+}
+
+// heading appends an update's plain encoding up to its body.
+func (d *decoder) heading(dst []byte) (record.Op, []byte) {
 	ops := [...]record.Op{record.Patch, record.Put, record.Delete}
 	zeros := bits.TrailingZeros(d.in.peek())
 	if zeros >= len(ops) {
 		d.in.fail()
-		return dst
+		return 0, dst
 	}
 	op := ops[zeros]
 	d.in.at += uint(zeros) + 1
 	d.id = append(d.id[:0], d.untagged(idColumn, 0)...)
 	dst = append(dst, byte(op))
-	switch op {
-	case record.Patch:
-		return record.AppendBytes(record.AppendBytes(dst, d.id), d.body(patchShapes))
-	case record.Put:
-		place := d.untagged(placeColumn, 0)
-		dst = binary.AppendUvarint(dst, uint64(len(place)+1+len(d.id)))
-		dst = append(append(append(dst, place...), 0), d.id...)
-		return record.AppendBytes(dst, d.body(recordShapes))
+	if op != record.Put {
+		return op, record.AppendBytes(dst, d.id)
 	}
-	return record.AppendBytes(dst, d.id)
+	place := d.untagged(placeColumn, 0)
+	dst = binary.AppendUvarint(dst, uint64(len(place)+1+len(d.id)))
+	return op, append(append(append(dst, place...), 0), d.id...)
 }
 
 // untagged reads a name, an id or a place, using out from an offset on.
@@ -147,6 +157,7 @@ func (d *decoder) name(at int) int {
 
 // value writes a value and its tag at an offset of out, and returns its end. So many fields precede it.
 func (d *decoder) value(column, at, preceding int) int {
+	began := d.in.at
 	s := d.symbol(firstColumnCode + column)
 	form, kind := s.form, s.kind
 	switch form {
@@ -170,9 +181,18 @@ func (d *decoder) value(column, at, preceding int) int {
 		form, kind = d.escapedForm()
 	}
 	if form == rawValue {
-		return d.put(at, kind, d.raw(), false)
+		began = d.in.at
+		value := d.raw()
+		if d.echo != nil {
+			d.echoRaw(began, value)
+		}
+		return d.put(at, kind, value, false)
 	}
-	return d.put(at, kind, d.text(int(d.columns[column].words)), form == quotedValue)
+	text := d.text(int(d.columns[column].words))
+	if d.echo != nil {
+		d.echoText(began, text, form == quotedValue)
+	}
+	return d.put(at, kind, text, form == quotedValue)
 }
 
 func (d *decoder) escapedForm() (form, uint8) {

@@ -14,6 +14,9 @@ import (
 
 const maxCopyDistance = 255
 
+// Matches are sought only where words start, so zstd may do better with a word that is longer than this.
+const awkwardWord = 2 * maxWord
+
 // The steps of a shape that the model lacks. Higher numbers pass over columns.
 const (
 	stepNext = iota + 1
@@ -284,10 +287,15 @@ func (e *encoder) spell(column int, kind uint8, value []byte) bool {
 		clear(e.history.starts[:])
 		return false
 	}
-	if cost > 5*len(value) {
-		e.awkward += len(value)
-	}
+	e.noteSpelled(cost, len(value))
 	return true
+}
+
+// noteSpelled takes note that a value of this size has cost so many bits.
+func (e *encoder) noteSpelled(cost, size int) {
+	if cost > 5*size {
+		e.awkward += size
+	}
 }
 
 // isForeign guesses from a few letters that spelling would waste time: the set lacks them, or they are hexadecimal or the like.
@@ -328,8 +336,8 @@ func (e *encoder) text(words, at int) {
 			e.out.codeword(known.codeword)
 		default:
 			e.letters(words, w)
-			if len(w) > 2*maxWord {
-				e.awkward += len(w) // matches are sought only where words start
+			if len(w) > awkwardWord {
+				e.awkward += len(w)
 			}
 		}
 		at += len(w)

@@ -18,6 +18,12 @@ func checkDecoding(t *testing.T, m *Model, data []byte) {
 	if len(plain) > limit || err != nil && len(plain) > 0 {
 		t.Fatalf("updates of %d bytes, with %v", len(plain), err)
 	}
+	if body, _, err := m.TranscodePut(nil, nil, data, limit); len(body) > limit || err != nil && len(body) > 0 {
+		t.Fatalf("a put of %d bytes, with %v", len(body), err)
+	}
+	if _, name, err := m.DecodeName(nil, data, limit); err != nil && len(name) > 0 {
+		t.Fatalf("a name of %d bytes, with %v", len(name), err)
+	}
 	updates, _ := record.ParseUpdates(plain)
 	roundTrip(t, m, updates...)
 }

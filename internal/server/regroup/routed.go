@@ -161,11 +161,27 @@ func snapshotBytes(s *store.Shard, t *store.Table, g *store.Group) (float64, err
 		guess, _ := g.SnapshotSize()
 		return float64(guess), nil
 	}
+	if onlyLoaded(s, t, g) {
+		return float64(g.LogBytes), nil
+	}
 	compacted, err := s.Compact(t, g, g.Version, 0)
 	if err != nil {
 		return 0, err
 	}
 	return scaled(compacted), nil
+}
+
+// onlyLoaded reports whether g's log is one put for each of its records, coded as a snapshot would code them.
+func onlyLoaded(s *store.Shard, t *store.Table, g *store.Group) bool {
+	if old := g.Snapshot(g.Version); old == nil || old.Version != 0 || len(g.Parents) > 0 {
+		return false
+	}
+	log, err := s.Log(t, g, 0, g.Version, g.LogBytes)
+	if err != nil || log.Updates() != g.Records {
+		return false
+	}
+	oldest, _, coded := log.Models()
+	return coded && oldest == t.NewestModel()
 }
 
 // sketchKeys takes g's snapshot for g, if g has not grown much since, and so decodes nothing. If the snapshot is of one place it visits only
