@@ -46,4 +46,19 @@ Barriers ask the nearest sites, and a node that lacks a shard reads it in its ow
 
 The worst minute gains nothing: without the largest site, every majority needs both others. The two changes were not timed apart, nor was the cost of a region in three nodes' caches at full scale.
 
-A site gives up its leaders only if its commits take 25 ms longer than the best site's. In that scenario the gap is 12 ms, which is not worth a fifth of the leaders' CPU. This rule has tests, but its gain is not timed.
+A site gives up its leaders only if its commits take 25 ms longer than the best site's. In that scenario the gap is 12 ms, which is not worth a fifth of the leaders' CPU. Its gain is not timed.
+
+At first that rule moved no leader, which only a whole cluster showed: with site c 140 ms away, its nodes still led 8 shards each. The usual leaders had changed, and only those were tested. But the planner evens out load by leaving shards where they are, and a site without usual leaders always has room.
+
+## The tie-breaker
+
+| Option | Result |
+|---|---|
+| A witness that keeps only the log | Not built. With 2+2+1 votes, both replicas of one site can be any way behind when the other site is lost. It would have to keep the log without bound, and could send no snapshot |
+| A witness that keeps only votes and log positions | Not built. It can say that the survivors lack a write, but not give it to them |
+| A whole replica that serves nothing | Chosen. Raft and its proofs are as they were. The price is disk for all records |
+
+- It takes no proposals even while it leads. Nothing could commit without a survivor, and one that has caught up can take over at once.
+- A shard has at most one, so that every majority has a node that can lead.
+- An attachment needs as many nodes as a majority, which two survivors of five copies are not. The tie-breaker then takes new files, but no repairs, which would bring it every file.
+- With a larger site, the files of an outage had all their copies there, and kept them there. Repair now spreads them again.

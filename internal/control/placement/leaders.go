@@ -72,7 +72,13 @@ func PlanLeaders(view *View, rates []float64, penalty map[peer.NodeID]float64, l
 	// sending them away. The last needs a wider gap, so that noise moves nothing.
 	away := func(shard int, to peer.NodeID) bool { return plan[shard] != usual[shard] && movable(shard, to) }
 	evenOut(view, plan, extra, weights, margin/2, away)
-	evenOut(view, plan, extra, weights, margin/2, func(shard int, to peer.NodeID) bool { return to == leaders[shard] })
+	evenOut(view, plan, extra, weights, margin/2, func(shard int, to peer.NodeID) bool {
+		if to != leaders[shard] {
+			return false
+		}
+		n, _ := view.Node(to)
+		return !view.Far(n) || able(shard, to) // a far site that is not needed would always seem to have room
+	})
 	evenOut(view, plan, extra, weights, margin, away)
 	evenOut(view, plan, extra, weights, margin, movable)
 
