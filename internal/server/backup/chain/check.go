@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -30,6 +31,8 @@ type Checked struct {
 	Bytes       int64
 	// Files has the hashes of the sound attachments.
 	Files map[string]bool
+	// Superseded names the damage in chains that a sound one has replaced. Nothing can mend those, and Points leaves them out.
+	Superseded []error
 }
 
 // ErrNotCopied is the only fault of a repository whose cluster has not got to some attachments, or has no copy of them.
@@ -79,10 +82,15 @@ func (r *Repository) check(ctx context.Context) (Checked, error) {
 	k.group.SetLimit(blobsAtOnce)
 	chains, err := r.Chains(ctx)
 	k.note(err, nil)
-	for _, c := range chains {
+	for _, c := range slices.Backward(chains) {
+		later, sound, listed := k.Checked, k.Points > 0 && k.faults == nil, maps.Clone(k.listed)
 		k.note(k.checkChain(ctx, c), nil)
+		_ = k.group.Wait() // failures are noted
+		if sound && k.faults != nil && !slices.ContainsFunc(k.faults, func(err error) bool { return unlessFault(err) != nil }) {
+			later.Superseded = append(later.Superseded, k.faults[:min(len(k.faults), mostFaults)]...)
+			k.Checked, k.faults, k.listed = later, nil, listed
+		}
 	}
-	_ = k.group.Wait() // failures are noted
 	for hash, late := range k.listed {
 		k.group.Go(func() error {
 			size, err := r.checkFile(ctx, hash)
@@ -163,10 +171,14 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 }
 
 func (k *checker) count(p *Point) {
-	if k.Points == 0 {
-		k.First = untilOf(p.Name)
+	until := untilOf(p.Name)
+	if k.Points == 0 || until.Before(k.First) {
+		k.First = until
 	}
-	k.Points, k.Last = k.Points+1, untilOf(p.Name)
+	if until.After(k.Last) {
+		k.Last = until
+	}
+	k.Points++
 }
 
 func (k *checker) checkBlobs(ctx context.Context, c *Chain, p *Point) {
