@@ -91,6 +91,7 @@ type Device struct {
 	running   *run
 
 	cutModels int // how often in a row a TableStart has been cut short
+	cut       cutUpload
 
 	mu        sync.Mutex
 	tables    map[record.Table]*Table // the running sync alone changes it and its tables' Groups, so it reads them unlocked

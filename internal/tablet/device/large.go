@@ -178,7 +178,7 @@ func (r *run) transferOne(ctx context.Context, large largeUpload) (u *Upload, er
 		u, err = r.device.seal([]Call{large.call})
 	}
 	if err == nil {
-		u.frame, err = r.stage(ctx, u.frame)
+		u.frame, err = r.stage(ctx, u.frame, LargeCall)
 	}
 	if err != nil {
 		return nil, err
@@ -186,9 +186,9 @@ func (r *run) transferOne(ctx context.Context, large largeUpload) (u *Upload, er
 	return u, nil
 }
 
-// stage sends a frame's content ahead of it, resuming at the byte, and returns a frame that names it.
-func (r *run) stage(ctx context.Context, frame *pb.Upload) (*pb.Upload, error) {
-	if len(frame.Content) <= LargeCall { // once compressed
+// stage sends a frame's content ahead of it if that is above a size, resuming at the byte, and returns a frame that names it.
+func (r *run) stage(ctx context.Context, frame *pb.Upload, above int) (*pb.Upload, error) {
+	if len(frame.Content) <= above { // once compressed
 		return frame, context.Cause(ctx)
 	}
 	nodes := r.device.Connect()

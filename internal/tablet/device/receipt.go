@@ -78,7 +78,7 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 		if x.run.faults[u.ChainID] > 2*stalledAfter { // a cluster that takes no uploads must still be read
 			x.run.stopSeeking(u)
 		}
-		if u.Large {
+		if u.Large || u.frame.GetStaged() != nil {
 			u.frame = nil // the cluster may no longer have the content
 		}
 		x.fault(wire.RefusalFor(refusal))

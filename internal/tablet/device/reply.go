@@ -44,7 +44,9 @@ type reading struct {
 func (r *run) request(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	r.stageCut(ctx)
 	x := &reading{run: r, plan: new(plan)}
+	defer x.noteCut(&err)
 	defer x.adjustBacklog(time.Now(), &err)
 	request := exchange.Request{
 		Prepare: x.prepare, Connected: x.connected, Patience: r.backoff.Left(),
@@ -55,6 +57,10 @@ func (r *run) request(ctx context.Context) (err error) {
 	if err != nil {
 		if wire.RefusalFor(err).Code == wire.CodeTooLarge && len(x.uploads) > 1 {
 			r.proxyLimit = max(x.owed/2, 1)
+			return errSplit
+		}
+		if wire.RefusalFor(err).Code == wire.CodeTooLarge && x.owed > uploadBytes && r.proxyLimit != uploadBytes {
+			r.proxyLimit, r.device.cut = uploadBytes, cutUpload{x.uploads[0], mostCuts}
 			return errSplit
 		}
 		return err

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// uploadBytes is about the size of an upload as sent. It is the most that a dropped link makes the device send again.
+	// uploadBytes is about the size of an upload as sent, so that a dropped link makes the device send little again. See also wide.go.
 	uploadBytes = 16 << 10
 	mostRaw     = 1 << 20 // of calls that share an upload, before compression
 )
@@ -149,7 +149,10 @@ func (u *Upload) indexOf(edit int64) uint32 {
 
 // next returns the upload that is to have this ID, without its numbers, or nil.
 func (c *cutter) next(id record.Sequence) (*Upload, error) {
-	early := map[int64]bool{}
+	early, limit := map[int64]bool{}, uploadBytes
+	if c.made == 0 && belongTogether(c.calls) {
+		c.budget, limit = wideRaw, wideBytes
+	}
 	for {
 		calls, passed, raw, end := c.take(early)
 		if len(calls) == 0 {
@@ -174,7 +177,7 @@ func (c *cutter) next(id record.Sequence) (*Upload, error) {
 			return nil, err
 		}
 		c.budget = min(int(int64(raw)*uploadBytes/int64(u.Size))*15/16, mostRaw)
-		if u.Size <= uploadBytes || len(calls) == 1 {
+		if u.Size <= limit || len(calls) == 1 {
 			c.noteMade(u, id, calls)
 			maps.Copy(c.waiting, passed)
 			left := slices.DeleteFunc(c.calls[:end], func(call Call) bool { _, taken := slices.BinarySearch(u.Edits, call.Edits[0]); return taken })
@@ -182,6 +185,7 @@ func (c *cutter) next(id record.Sequence) (*Upload, error) {
 			copy(c.calls, left)
 			return u, nil
 		}
+		limit = uploadBytes
 	}
 }
 
