@@ -3,10 +3,19 @@ package cores
 import (
 	"runtime"
 	"sync/atomic"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/base/clock"
 )
 
 // gateFilled says that some gate has been full since the governor last looked.
 var gateFilled atomic.Bool
+
+// gatePasses have waited for gateTime, in nanoseconds, since GateWait was last called.
+var gatePasses, gateTime atomic.Int64
+
+// GateWait returns the mean wait at all gates since the last call.
+func GateWait() time.Duration { return time.Duration(gateTime.Swap(0) / max(gatePasses.Swap(0), 1)) }
 
 // A Gate keeps the scheduler's queue short. Go has no priorities, so a Raft message or a keepalive waits behind every
 // request that is ready to run, and hundreds of those make a busy server look dead to its peers.
@@ -23,7 +32,10 @@ func (g Gate) Pass() {
 	if len(g) == cap(g) {
 		gateFilled.Store(true)
 	}
+	came := clock.Now()
 	g <- struct{}{}
 	runtime.Gosched()
 	<-g
+	gatePasses.Add(1)
+	gateTime.Add(int64(clock.Since(came)))
 }

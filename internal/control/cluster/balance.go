@@ -62,10 +62,20 @@ func (c *Cluster) balance(ctx context.Context) {
 		if err := c.balanceRound(ctx, b); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot balance the cluster now", "error", err)
 		}
-		if !loops.Rest(ctx, busyEvery) || !c.await(ctx, view, nil, balanceEvery) {
+		if !loops.Rest(ctx, busyEvery) || !c.await(ctx, view, nil, b.pause()) {
 			return
 		}
 	}
+}
+
+// pause is short while some node may run out of CPU at any moment.
+func (b *balancer) pause() time.Duration {
+	for _, r := range b.last {
+		if r.Busy > shortFrom {
+			return busyPeriod
+		}
+	}
+	return balanceEvery
 }
 
 func newBalancer(shards int, probation time.Duration) *balancer {
@@ -128,7 +138,7 @@ func (b *balancer) observe(view *placement.View, seen reports, led []replica.Sha
 		b.penalty[id] = b.penalty[id].adjusted(cpuPressure, now, elapsed, b.probation)
 	}
 	rates := seen.ratesSince(b.last, led, elapsed)
-	if seen.saturated(view) {
+	if seen.saturated(view) || now.Sub(b.firstAt) < 2*balanceEvery { // its first rates are mostly noise
 		level(rates)
 	}
 	for shard, rate := range rates {
@@ -193,7 +203,7 @@ func (b *balancer) leaderMoves(view *placement.View, seen reports, leaders []pee
 	for id := range seen {
 		shares[id] = b.penalty[id].share
 	}
-	return placement.PlanLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return b.pressures[id] != short && able(shard, id) })
+	return placement.PlanLeaders(view, b.leaderRates, shares, leaders, func(shard int, id peer.NodeID) bool { return b.pressures[id] < short && able(shard, id) })
 }
 
 func (c *Cluster) spreadLeaders(ctx context.Context, b *balancer, seen reports, led []replica.ShardStatus) {

@@ -19,6 +19,8 @@ const (
 	quietBelow = 0.4
 	// A change of less than leastChange is announced only once the last announcement is half its lifetime old.
 	leastChange = 0.05
+	// mostBusy fits a byte, in percent.
+	mostBusy = 2.5
 )
 
 type busyNote struct {
@@ -26,12 +28,24 @@ type busyNote struct {
 	at    time.Time
 }
 
-// Busy returns the share of a node's CPU that was taken in about the last second. For a peer it is 0 while that is below quietBelow.
+// Busy returns the share of a node's CPU that was taken in about the last second, and more if requests queue for it.
+// For a peer it is 0 while that is below quietBelow.
 func (c *Cluster) Busy(id peer.NodeID) float64 {
 	if note, ok := c.busy.Load(id); ok && clock.Since(note.(busyNote).at) < busyLifetime {
 		return note.(busyNote).share
 	}
 	return 0
+}
+
+// ShortOfCPU reports whether work is better given to another node than this one.
+func (c *Cluster) ShortOfCPU(id peer.NodeID) bool {
+	strained := c.strained.Load()
+	return strained != nil && slices.Contains(*strained, id)
+}
+
+// HasSpareCPU reports whether this node is known to keep up with its own work.
+func (c *Cluster) HasSpareCPU() bool {
+	return c.config.Busy != nil && c.Busy(c.self) < fullFrom && !c.ShortOfCPU(c.self)
 }
 
 // announceBusy measures this node, and tells the others.
@@ -42,11 +56,12 @@ func (c *Cluster) announceBusy(ctx context.Context) {
 	var deprioritized []peer.NodeID
 	var told busyNote
 	for loops.Rest(ctx, busyPeriod) {
-		share += latest * (min(c.config.Busy(), 1) - share)
+		share += latest * (min(c.config.Busy(), mostBusy) - share)
 		c.busy.Store(c.self, busyNote{share, clock.Now()})
 		if underPressure := c.underPressure(deprioritized); !slices.Equal(underPressure, deprioritized) {
 			deprioritized = underPressure
 			c.host.Deprioritize(deprioritized)
+			c.strained.Store(&underPressure)
 		}
 		if share < quietBelow && told.share < quietBelow || math.Abs(share-told.share) < leastChange && clock.Since(told.at) < busyLifetime/2 {
 			continue
@@ -63,7 +78,7 @@ func (c *Cluster) announceBusy(ctx context.Context) {
 // for one of them would pass its delays on to every tablet.
 func (c *Cluster) underPressure(last []peer.NodeID) (nodes []peer.NodeID) {
 	for id, s := range pressures(c.View(), c.transport.Alive, c.Busy) {
-		if s == short || s == loaded && slices.Contains(last, id) {
+		if s >= short || s == loaded && slices.Contains(last, id) {
 			nodes = append(nodes, id)
 		}
 	}

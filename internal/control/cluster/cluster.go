@@ -38,7 +38,7 @@ type Config struct {
 	Version    string // of this program, for status
 	// Probation keeps leaders off a node that has just come back, and may be crashing in a loop. The default is 10 s.
 	Probation time.Duration
-	// Busy, if set, returns the share of this node's CPU that has been taken since the last call.
+	// Busy, if set, returns the share of this node's CPU that has been taken since the last call, and more if requests queue for it.
 	Busy func() float64
 	// Disk measures the data folder's file system.
 	Disk func() (Disk, error)
@@ -71,6 +71,7 @@ type Cluster struct {
 	served     []atomic.Uint64
 	stopping   atomic.Bool
 	busy       sync.Map // of peer.NodeID to busyNote
+	strained   atomic.Pointer[[]peer.NodeID]
 	formats    sync.Map // of peer.NodeID to the format in its last handshake
 	conditions sync.Map // of peer.NodeID to conditionNote
 	clocks     clocks

@@ -40,7 +40,7 @@ func (c *Cluster) collect(out chan<- prometheus.Metric) {
 	}
 
 	emit(prometheus.GaugeValue, "build_info", "Always 1.", 1, prometheus.Labels{"version": c.config.Version, "node": c.Self().Name})
-	emit(prometheus.GaugeValue, "cpu_busy_ratio", "Share of this node's CPU that is taken, by it or by anything else on its cores.", c.Busy(c.self), nil)
+	emit(prometheus.GaugeValue, "cpu_busy_ratio", "Share of this node's CPU that is taken, by it or by anything else on its cores.", min(c.Busy(c.self), 1), nil)
 	flag("ready", "Whether this node can serve tablets.", len(c.health(status).Faults) == 0)
 	flag("upgraded", "Whether every member is known to run this release.", view.Format >= Format)
 	flag("tablets_held", "Whether the cluster holds tablets off after a restore.", c.TabletsHeld())

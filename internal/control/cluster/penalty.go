@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/placement"
@@ -17,9 +19,12 @@ const (
 	shortGap      = 0.15
 	unloadedBelow = 0.5
 	// A machine that has work waiting all the time still reads well below 1.
-	saturatedFrom = 0.8
-	// A penalty is in shares of a node's mean measured load. With fullPenalty it leads next to nothing.
-	fullPenalty = 2.0
+	saturatedFrom, fullFrom = 0.8, 0.9
+	// Above swampedFrom its requests queue for a core, and its penalty rises swampedFactor times as fast.
+	swampedFrom, swampedFactor = 1.1, 4
+	// A penalty is in shares of a node's mean measured load. With fullPenalty it leads next to nothing,
+	// and with mostPenalty not even if a third of the nodes have one.
+	fullPenalty, mostPenalty = 2.0, 3.0
 	// These are shares a second. A third of a node's leaders leave in one round, and all are back within about half a minute.
 	penaltyRise = 0.25
 	penaltyFall = 0.08
@@ -30,24 +35,31 @@ const (
 type cpuPressure int
 
 const (
-	unloaded cpuPressure = iota
+	needed cpuPressure = iota // it has much more room than the others, which have little
+	unloaded
 	loaded
 	short
+	swamped
 )
 
 // pressures compares each storage node that is up with the others. If all are equally busy, moving work helps none of them.
 func pressures(view *placement.View, up func(peer.NodeID) bool, busy func(peer.NodeID) float64) map[peer.NodeID]cpuPressure {
-	var total float64
 	shares := map[peer.NodeID]float64{}
 	for _, n := range view.Nodes {
 		if n.Leads() && up(n.ID) {
 			shares[n.ID] = busy(n.ID)
-			total += shares[n.ID]
 		}
+	}
+	// One long queue must not hide another, so none counts for more than the median.
+	var total float64
+	sorted := slices.Sorted(maps.Values(shares))
+	counted := func(share float64) float64 { return min(share, max(sorted[(len(sorted)-1)/2], 1)) }
+	for _, share := range sorted {
+		total += counted(share)
 	}
 	all := map[peer.NodeID]cpuPressure{}
 	for id, share := range shares {
-		all[id] = pressureOf(share, (total-share)/float64(max(len(shares)-1, 1)))
+		all[id] = pressureOf(share, (total-counted(share))/float64(max(len(shares)-1, 1)))
 	}
 	return all
 }
@@ -61,11 +73,17 @@ func (r reports) saturated(view *placement.View) bool {
 }
 
 func pressureOf(busy, mean float64) cpuPressure {
+	// Queues vary far more than shares, so among nodes that all have one it takes a much longer one.
+	gap := shortGap + 3*max(mean-fullFrom, 0)
 	switch {
-	case busy > shortFrom && busy > mean+shortGap:
+	case busy > swampedFrom && busy > mean+2*gap:
+		return swamped
+	case busy > shortFrom && busy > mean+gap:
 		return short
-	case busy > unloadedBelow && busy > mean+shortGap/3:
+	case busy > unloadedBelow && busy > mean+gap/3:
 		return loaded
+	case mean > saturatedFrom && busy < min(mean-shortGap, saturatedFrom):
+		return needed
 	}
 	return unloaded
 }
@@ -77,9 +95,14 @@ type penalty struct {
 
 func (b penalty) adjusted(s cpuPressure, now time.Time, elapsed, probation time.Duration) penalty {
 	seconds := min(elapsed, balanceEvery).Seconds()
+	if s == swamped {
+		seconds *= swampedFactor
+	}
 	switch {
-	case s == short:
-		b.share, b.keepUntil = min(b.share+penaltyRise*seconds, fullPenalty), now.Add(penaltyKept*probation)
+	case s >= short:
+		b.share, b.keepUntil = min(b.share+penaltyRise*seconds, mostPenalty), now.Add(penaltyKept*probation)
+	case s == needed:
+		b.share = max(min(b.share, fullPenalty)-penaltyRise*seconds, 0)
 	case s == unloaded && now.After(b.keepUntil):
 		b.share = max(b.share-penaltyFall*seconds, 0)
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,8 @@ type storm struct {
 	// A node with its usual leaders and a speed of 1 is this busy. Half of that stays when they go.
 	demand float64
 	speed  map[peer.NodeID]float64
+	reads  map[peer.NodeID]float64 // in place of that
+	pace   time.Duration
 	random *rand.Rand
 }
 
@@ -31,7 +34,7 @@ func newStorm(nodes int, demand float64) *storm {
 	w := placementtest.NewWorld(nodes, 1, 5, int(placement.FirstRegionShard)+placement.ShardsFor(nodes))
 	s := &storm{
 		World: w, b: newBalancer(len(w.Rates), defaultProbation), now: time.Now(), leaders: placement.UsualLeaders(w.View), demand: demand, work: make([]work, len(w.Rates)),
-		started: map[peer.NodeID]time.Time{}, speed: map[peer.NodeID]float64{}, random: rand.New(rand.NewPCG(1, 2)),
+		pace: balanceEvery, started: map[peer.NodeID]time.Time{}, speed: map[peer.NodeID]float64{}, random: rand.New(rand.NewPCG(1, 2)),
 	}
 	for _, n := range w.View.Nodes {
 		s.speed[n.ID] = 1
@@ -46,13 +49,13 @@ func (s *storm) leads(id peer.NodeID) int {
 
 func (s *storm) busy(id peer.NodeID) float64 {
 	usual := float64(len(s.leaders)-1) / float64(len(s.View.Nodes))
-	return min(s.demand*(1+float64(s.leads(id))/usual)/2/s.speed[id], 1)
+	return cmp.Or(s.reads[id], min(s.demand*(1+float64(s.leads(id))/usual)/2/s.speed[id], 1))
 }
 
 // play returns how many leaders moved.
 func (s *storm) play(d time.Duration) (moved int) {
 	for end := s.now.Add(d); s.now.Before(end); {
-		s.now = s.now.Add(balanceEvery)
+		s.now = s.now.Add(s.pace)
 		for shard, id := range s.leaders {
 			bytes := 400e3
 			if s.demand > 1 { // each node does what it can
@@ -162,5 +165,33 @@ func TestANewClusterOfAnySizeIsEvenInReplicasAndLeaders(t *testing.T) {
 				t.Errorf("%d nodes in %d zones lead %v and hold %v", nodes, zones, led, w.Replicas())
 			}
 		}
+	}
+}
+
+func TestSwampedSurvivorsGiveUpTheirLeadersInSeconds(t *testing.T) {
+	s := newStorm(10, 0.5)
+	s.Down[7], s.Down[8], s.Down[9], s.Down[10] = true, true, true, true
+	s.play(balanceEvery)
+	// The others are nearly as busy by their shares, but have no queue.
+	s.reads = map[peer.NodeID]float64{1: 2, 2: 1.4, 3: 0.8, 4: 0.8, 5: 0.8, 6: 0.8}
+	s.pace = busyEvery + busyPeriod
+	before := s.leads(1) + s.leads(2)
+	s.play(2 * s.pace)
+	if led := s.leads(1) + s.leads(2); 2*led > before || s.b.pause() != busyPeriod {
+		t.Errorf("after two rounds they lead %d of their %d shards, and the next is in %v", led, before, s.b.pause())
+	}
+	s.play(2 * s.pace)
+	for shard, id := range s.leaders {
+		if (id == 1 || id == 2) && slices.ContainsFunc(s.View.Placement[shard].Holders, func(id peer.NodeID) bool { return id > 2 && s.Up(id) }) {
+			t.Errorf("node %d still leads shard %d", id, shard)
+		}
+	}
+}
+
+func TestUnevenQueuesOnEveryNodeMoveNoLeader(t *testing.T) {
+	s := newStorm(5, 3)
+	s.reads = map[peer.NodeID]float64{1: 2.2, 2: 1.8, 3: 1.5, 4: 1.3, 5: 1.2}
+	if moved := s.play(time.Minute); moved > 0 {
+		t.Errorf("%d leaders moved", moved)
 	}
 }

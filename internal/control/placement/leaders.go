@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
@@ -62,9 +63,10 @@ func PlanLeaders(view *View, rates []float64, penalty map[peer.NodeID]float64, l
 			plan[shard] = id
 		}
 	}
-	for shard, id := range Successors(view, usual) {
-		if id != 0 && !up(usual[shard]) && movable(shard, id) {
-			plan[shard] = id
+	successors := sync.OnceValue(func() []peer.NodeID { return Successors(view, usual) })
+	for shard, id := range usual {
+		if id != 0 && !up(id) && successors()[shard] != 0 && movable(shard, successors()[shard]) {
+			plan[shard] = successors()[shard]
 		}
 	}
 	evenOut(view, plan, extra, weights, 0, func(shard int, to peer.NodeID) bool { return to == leaders[shard] && !up(usual[shard]) })

@@ -206,7 +206,7 @@ func (g *raftGroup) receiveHeartbeat(c heartbeat) {
 		return
 	}
 	if g.goal == 0 && c.term >= g.term && c.commit.term == c.term {
-		g.goal = c.commit.index
+		g.goal, g.h.routingStale = c.commit.index, true
 		g.checkCaughtUp()
 	}
 	var commit uint64

@@ -13,6 +13,7 @@ type routing struct {
 	shards   map[ShardID]shardRouting
 	cutOff   bool // for shards that are not among them
 	slowDisk bool
+	missed   uint64 // entries that were committed before its replicas started, and that they had yet to apply
 	changed  chan struct{}
 }
 
@@ -33,7 +34,11 @@ func (h *Host) publishRouting() {
 			}
 		}
 	}
+	var missed uint64
 	for _, g := range h.ordered {
+		if !g.caughtUp && g.mayAnswer() {
+			missed += g.goal - min(g.applied.index, g.goal)
+		}
 		v := shards[g.shard]
 		if g.term > v.term || g.term == v.term && g.leader != 0 {
 			v.leader = g.leader.node()
@@ -42,7 +47,7 @@ func (h *Host) publishRouting() {
 		v.holds, v.cutOff = g.holds(), g.cutOff()
 		shards[g.shard] = v
 	}
-	close(h.routing.Swap(&routing{shards, cutOff, h.health.slowDisk, make(chan struct{})}).changed)
+	close(h.routing.Swap(&routing{shards, cutOff, h.health.slowDisk, missed, make(chan struct{})}).changed)
 }
 
 func (g *raftGroup) holds() bool {
@@ -66,6 +71,12 @@ func (h *Host) shardRouting(shard ShardID) shardRouting {
 
 // SlowDisk reports whether this node finds its disk much slower than its peers'.
 func (h *Host) SlowDisk() bool { return h.routing.Load().slowDisk }
+
+// CatchingUp reports whether this node has yet to apply much of what it missed while it was down. That takes all of its cores.
+func (h *Host) CatchingUp() bool {
+	const manyEntries = 1000
+	return h.routing.Load().missed > manyEntries
+}
 
 // Busy reports whether the node has so many callers that it gathers their work into group commits.
 func (h *Host) Busy() bool {

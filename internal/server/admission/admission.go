@@ -34,6 +34,9 @@ type Control struct {
 	LiveTurns Budget
 	// Lobby bounds the memory of those that no request accounts for.
 	Lobby *Lobby
+	// SpareCPU and CatchingUp, if set before the node serves, say whether it has time for more work, and whether it is replaying
+	// what it missed while it was down. They must not block.
+	SpareCPU, CatchingUp func() bool
 
 	slots                          int
 	shortQueue, longQueue          time.Duration
@@ -71,7 +74,10 @@ func NewWithLimits(memory int64, limits Limits) *Control {
 
 func newControl(memory int64, cores int, limits Limits) *Control {
 	maxBuffers := cmp.Or(limits.MaxBuffers, memory/2)
+	no := func() bool { return false }
 	return &Control{
+		SpareCPU:     no,
+		CatchingUp:   no,
 		Lobby:        &Lobby{size: max(memory/4, 32<<20)},
 		LogReads:     newBudget(max(memory/(64<<20), 2)),
 		bulk:         newShare(maxBuffers / 2),

@@ -34,10 +34,15 @@ func (d decayingCount) at(now time.Time) float64 {
 }
 
 // pressureLocked rises from 0 to 1 as the queue grows from short to long, or as requests fill the last quarter of their memory.
-// Requests in the slots wait for each other too, so all but the first eighth of those count as queued.
+// Requests in the slots wait for each other too, so all but the first eighth of those count as queued. But on a node with CPU to
+// spare they wait for other nodes, as they would anywhere.
 func (c *Control) pressureLocked(now time.Time) float64 {
 	var queue float64 // seconds
-	if queued := c.slotQueue.Len() + c.slotsUsed - c.slots/8; queued > 0 {
+	working := c.slots / 8
+	if c.SpareCPU() {
+		working = c.slots
+	}
+	if queued := c.slotQueue.Len() + c.slotsUsed - working; queued > 0 {
 		rate := c.retries.rate(now, 3)
 		// Those let in faster than the node serves will lengthen the queue once their handshakes are over.
 		queue = float64(queued)/rate + max(c.handshaking.at(now)/rate-handshakeTime.Seconds(), 0)
@@ -49,13 +54,14 @@ func (c *Control) pressureLocked(now time.Time) float64 {
 // A false claim gains a place in the queue, and no more memory.
 //
 // A node that is not serving could only say why. It completes the handshake with a few devices, so that a lone caller still learns that,
-// and a storm neither slows the node's recovery nor wastes its handshakes.
+// and a storm neither slows the node's recovery nor wastes its handshakes. One that is catching up is slow, and takes only
+// devices that have been sent away already.
 func (c *Control) ShedEarly(waited time.Duration, serving bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := clock.Now()
 	older, pressure := c.retries.arrive(waited), c.pressureLocked(now)
-	if !serving && c.handshaking.at(now) >= fewHandshakes {
+	if !serving && c.handshaking.at(now) >= fewHandshakes || waited == 0 && c.CatchingUp() {
 		pressure = 1
 	}
 	if pressure <= 0 || waited > 0 && admits(older, pressure) {

@@ -117,3 +117,32 @@ func TestOneLeaderGetsHalfOfTheSlots(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeWithSpareCPUKeepsDevicesUntilItsSlotsAreFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newControl(1<<40, 1, Limits{})
+		crowd(t.Context(), t, c, slotsPerCore)
+		if c.ShedEarly(0, true) == nil {
+			t.Error("a node without spare CPU let a newcomer in")
+		}
+		c.SpareCPU = func() bool { return true }
+		if err := c.ShedEarly(0, true); err != nil {
+			t.Errorf("a node that only waits for others: %v", err)
+		}
+		crowd(t.Context(), t, c, slotsPerCore)
+		if c.ShedEarly(0, true) == nil {
+			t.Error("its queue has no bound")
+		}
+	})
+}
+
+func TestANodeThatIsCatchingUpSendsEachDeviceOnOnce(t *testing.T) {
+	c := newControl(1<<40, 1, Limits{})
+	c.CatchingUp = func() bool { return true }
+	if err := c.ShedEarly(0, true); err == nil || wire.RefusalFor(err).RetryAfter() > time.Millisecond {
+		t.Errorf("a newcomer got %v", err)
+	}
+	if err := c.ShedEarly(time.Millisecond, true); err != nil {
+		t.Errorf("a device with nowhere else to go got %v", err)
+	}
+}

@@ -37,6 +37,11 @@ func (s *session) round(ctx context.Context, numbers []int, onlyChanges bool) er
 		s.gate.Pass()
 	}
 	barrier := s.beginBarrier()
+	// Other nodes' tables need not wait for this one's commits and barriers.
+	defer s.dropAhead()
+	if len(s.lanes) > 1 && !onlyChanges {
+		s.planAhead(ctx, tables, onlyChanges, func(l *lane) bool { return !l.local && !l.writes })
+	}
 	overtaken := make(chan error, 1)
 	late := time.AfterFunc(overtakeAfter, func() {
 		release() // from now on only the waits that are work count

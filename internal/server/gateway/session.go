@@ -30,6 +30,7 @@ type session struct {
 
 	lanes      []*lane // in the order of their first use
 	early      earlyBarrier
+	ahead      []runAhead
 	workers    sync.WaitGroup
 	unanswered atomic.Int64                          // the memory of the uploads that lack receipts
 	received   atomic.Bool                           // the request has been read to its end

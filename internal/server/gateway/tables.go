@@ -20,16 +20,18 @@ const (
 	smallAnswer = 8 << 10
 )
 
-// A tableRun is consecutive tables of one lane, which are planned together.
-type tableRun struct {
-	tables []wantedTable
-	ahead  chan planned // nil unless it is being planned before its turn, and has not been taken
+// A runAhead is consecutive tables of one lane, which are being planned before their turn.
+type runAhead struct {
+	tables  []wantedTable
+	planned chan planned
+	cancel  context.CancelFunc
 }
 
 type planned struct {
 	answer route.Answer
 	memory *admission.Reservation
 	err    error
+	cancel context.CancelFunc // if it was planned ahead
 }
 
 func (p planned) close() {
@@ -37,60 +39,68 @@ func (p planned) close() {
 		_ = p.answer.Close() // it has only been read
 	}
 	p.memory.Release()
+	if p.cancel != nil {
+		p.cancel()
+	}
+}
+
+// firstRun returns those of the first tables that are planned together.
+func firstRun(tables []wantedTable) []wantedTable {
+	n := 1
+	for n < min(len(tables), tablesPerCall) && tables[n].lane == tables[0].lane {
+		n++
+	}
+	return tables[:n]
 }
 
 // sendTables sends tables whose lanes are prepared, in order.
 func (s *session) sendTables(ctx context.Context, tables []wantedTable, onlyChanges bool) error {
-	var runs []tableRun
+	s.planAhead(ctx, tables, onlyChanges, func(l *lane) bool { return !l.current && l != tables[0].lane })
 	for len(tables) > 0 {
-		n := 1
-		for n < min(len(tables), tablesPerCall) && tables[n].lane == tables[0].lane {
-			n++
-		}
-		runs, tables = append(runs, tableRun{tables: tables[:n]}), tables[n:]
-	}
-	ctx, stop := s.planAhead(ctx, runs, onlyChanges)
-	defer stop()
-	for i := range runs {
-		run, l := &runs[i], runs[i].tables[0].lane
 		var p planned
-		if run.ahead != nil {
-			p, run.ahead = <-run.ahead, nil
+		run, l := firstRun(tables), tables[0].lane
+		if at := s.aheadFor(l); at >= 0 {
+			run, p = s.ahead[at].tables, <-s.ahead[at].planned
+			s.ahead = slices.Delete(s.ahead, at, at+1)
 		} else {
-			p = l.plan(ctx, run.tables, onlyChanges)
+			p = l.plan(ctx, run, onlyChanges)
 		}
-		if err := l.send(ctx, run.tables, p); err != nil {
+		if err := l.send(ctx, run, p); err != nil {
 			return err
 		}
+		tables = tables[len(run):]
 	}
 	return nil
 }
 
-// planAhead asks peers for their runs at once, since each must first pass a barrier of its own. It takes only a lane's first
-// run, so that a shard's tables are still read in order. stop closes the answers that were not taken.
-func (s *session) planAhead(ctx context.Context, runs []tableRun, onlyChanges bool) (_ context.Context, stop func()) {
-	if !slices.ContainsFunc(runs, func(run tableRun) bool { return !run.tables[0].lane.current }) {
-		return ctx, func() {}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	seen := []*lane{runs[0].tables[0].lane}
-	for i := 1; i < len(runs) && len(seen) <= lanesAhead; i++ {
-		tables, l := runs[i].tables, runs[i].tables[0].lane
-		if l.current || slices.Contains(seen, l) {
-			continue
-		}
-		ahead := make(chan planned, 1)
-		seen, runs[i].ahead = append(seen, l), ahead
-		s.workers.Go(func() { ahead <- l.plan(ctx, tables, onlyChanges) })
-	}
-	return ctx, func() {
-		cancel()
-		for _, run := range runs {
-			if run.ahead != nil {
-				(<-run.ahead).close()
-			}
+func (s *session) aheadFor(l *lane) int {
+	return slices.IndexFunc(s.ahead, func(run runAhead) bool { return run.tables[0].lane == l })
+}
+
+// planAhead asks peers for some lanes' tables at once, since each must first pass a barrier of its own. It takes only a lane's first
+// run, so that a shard's tables are still read in order.
+func (s *session) planAhead(ctx context.Context, tables []wantedTable, onlyChanges bool, wanted func(*lane) bool) {
+	for i, t := range tables {
+		if len(s.ahead) < lanesAhead && wanted(t.lane) && s.aheadFor(t.lane) < 0 {
+			ctx, cancel := context.WithCancel(ctx)
+			run := runAhead{firstRun(tables[i:]), make(chan planned, 1), cancel}
+			s.ahead = append(s.ahead, run)
+			s.workers.Go(func() {
+				p := t.lane.plan(ctx, run.tables, onlyChanges)
+				p.cancel = cancel
+				run.planned <- p
+			})
 		}
 	}
+}
+
+// dropAhead closes the answers that a round has not taken.
+func (s *session) dropAhead() {
+	for _, run := range s.ahead {
+		run.cancel()
+		(<-run.planned).close()
+	}
+	s.ahead = nil
 }
 
 func (l *lane) send(ctx context.Context, tables []wantedTable, p planned) error {

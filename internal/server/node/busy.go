@@ -19,9 +19,20 @@ type coreTimes struct{ idle, total float64 }
 
 func newBusyMeter() *busyMeter { return &busyMeter{clock.Now(), cpuTime(), readCoreTimes()} }
 
-// read returns the share since the last call. The process's own use shows when it reaches a limit, such as a container's.
-// The cores' shows what the kernel, other programs and a hypervisor take from it.
+// read returns share, plus one for each 100 ms that requests have queued for a core. The share alone cannot tell a machine
+// that just keeps up from one that is far behind: both read about 0.9.
 func (m *busyMeter) read() float64 {
+	const queuesFrom, harmless = 0.7, 5 * time.Millisecond // below that share, a node keeps to few cores on purpose
+	share, wait := min(m.share(), 1), cores.GateWait()
+	if share < queuesFrom {
+		return share
+	}
+	return share + 10*max(wait-harmless, 0).Seconds()
+}
+
+// share is since the last call. The process's own use shows when it reaches a limit, such as a container's.
+// The cores' shows what the kernel, other programs and a hypervisor take from it.
+func (m *busyMeter) share() float64 {
 	const idle = 0.03 // of one core. Reading the cores' times would be much of such a node's work
 	before := *m
 	m.at, m.used = clock.Now(), cpuTime()

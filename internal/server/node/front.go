@@ -64,6 +64,8 @@ func (n *Node) openFront(group *errgroup.Group) (*front, error) {
 	serving := func() bool {
 		return f.routes.Load().started && n.Cluster.Verifier().Current() && gateway.HasQuorum(n.Cluster, n.Transport)
 	}
+	n.Budgets.SpareCPU = func() bool { return f.routes.Load().started && n.Cluster.HasSpareCPU() }
+	n.Budgets.CatchingUp = func() bool { return f.routes.Load().started && n.Host.CatchingUp() }
 	requests, endRequests := context.WithCancel(context.Background())
 	f.endRequests = endRequests
 	f.server = &http.Server{

@@ -17,6 +17,8 @@ const (
 	// checkTimeout is how long one holder gets before the next is asked.
 	checkTimeout = 500 * time.Millisecond
 	checkTries   = 2
+	// failureMemory is how long the first holder, which is the nearest, is passed over.
+	failureMemory = 10 * time.Second
 )
 
 // tableVersion is a table at one position. Two with the same ETag are the same table, on any replica.
@@ -55,10 +57,11 @@ type checker struct {
 	// ask puts the question to a holder. A higher attempt names another.
 	ask func(ctx context.Context, attempt int, tables []*pb.TableRequest) (*pb.TableETags, error)
 
-	mu      sync.Mutex
-	next    *check // not yet sent
-	sentAt  time.Time
-	attempt int
+	mu       sync.Mutex
+	next     *check // not yet sent
+	sentAt   time.Time
+	attempt  int
+	failedAt time.Time
 }
 
 // check learns the versions of some tables at a moment after the call. It returns nil if it cannot.
@@ -93,6 +96,9 @@ func (k *checker) send(ctx context.Context, c *check) {
 	defer close(c.done)
 	k.mu.Lock()
 	k.next, k.sentAt = nil, clock.Now()
+	if k.sentAt.Sub(k.failedAt) > failureMemory {
+		k.attempt = 0
+	}
 	attempt := k.attempt
 	k.mu.Unlock()
 	for range checkTries {
@@ -105,7 +111,7 @@ func (k *checker) send(ctx context.Context, c *check) {
 		}
 		attempt++
 		k.mu.Lock()
-		k.attempt = max(k.attempt, attempt)
+		k.attempt, k.failedAt = max(k.attempt, attempt), clock.Now()
 		k.mu.Unlock()
 	}
 }

@@ -18,7 +18,10 @@ func (r *Router) newReplyCache(memory int64, metrics prometheus.Registerer) *rep
 		Memory: memory, Shards: len(r.Shards()) + 1, FetchTimeout: Timeout, Fetch: r.fetchForCache, Metrics: metrics,
 		Check: func(ctx context.Context, shard, attempt int, tables []*pb.TableRequest) (*pb.TableETags, error) {
 			id := replica.ShardID(shard)
-			holders := r.otherHolders(id)
+			holders := r.nearHolders(id)
+			if len(holders) == 0 || attempt%2 == 1 {
+				holders = r.otherHolders(id)
+			}
 			if len(holders) == 0 {
 				return nil, errElsewhere
 			}

@@ -22,9 +22,9 @@ func (r *Router) choose(id replica.ShardID, leader bool) peer.NodeID {
 	return r.anyHolder(id)
 }
 
-// nearHolders is otherHolders within this node's site.
+// nearHolders is otherHolders within this node's site, but for those that are short of CPU.
 func (r *Router) nearHolders(id replica.ShardID) []peer.NodeID {
-	return slices.DeleteFunc(r.otherHolders(id), func(node peer.NodeID) bool { return !r.cluster.InThisSite(node) })
+	return slices.DeleteFunc(r.otherHolders(id), func(node peer.NodeID) bool { return !r.cluster.InThisSite(node) || r.cluster.ShortOfCPU(node) })
 }
 
 // anyHolder returns this node if it has a replica, or else another that does, or 0.

@@ -20,8 +20,9 @@ import (
 
 const (
 	// Timeout is how long a node looks for a leader or a majority before it sends the client elsewhere. It outlasts an election.
-	Timeout    = 2500 * time.Millisecond
-	retryPause = 20 * time.Millisecond
+	Timeout = 2500 * time.Millisecond
+	// The pause between tries doubles, since a leader that is handing over is often short of CPU. News of a leader ends it.
+	retryPause, longestPause = 20 * time.Millisecond, 160 * time.Millisecond
 )
 
 // errElsewhere means that nothing was done, and that another node or a later try may do it.
@@ -111,7 +112,7 @@ func (op *Op[Q, R]) Call(ctx context.Context, id replica.ShardID, request Q) (re
 }
 
 func (r *Router) retry(ctx context.Context, try func() (again bool, err error)) error {
-	for start := clock.Now(); ; {
+	for start, pause := clock.Now(), retryPause; ; pause = min(2*pause, longestPause) {
 		changed := r.host.Changed()
 		again, err := try()
 		if !again || clock.Since(start) > Timeout {
@@ -121,7 +122,7 @@ func (r *Router) retry(ctx context.Context, try func() (again bool, err error)) 
 		case <-ctx.Done():
 			return err
 		case <-changed:
-		case <-time.After(retryPause):
+		case <-time.After(pause):
 		}
 	}
 }
