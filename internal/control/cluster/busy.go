@@ -43,6 +43,9 @@ func (c *Cluster) ShortOfCPU(id peer.NodeID) bool {
 	return strained != nil && slices.Contains(*strained, id)
 }
 
+// Swamped reports whether a node's requests queue for its cores.
+func (c *Cluster) Swamped(id peer.NodeID) bool { return c.Busy(id) > swampedFrom }
+
 // HasSpareCPU reports whether this node is known to keep up with its own work.
 func (c *Cluster) HasSpareCPU() bool {
 	return c.config.Busy != nil && c.Busy(c.self) < fullFrom && !c.ShortOfCPU(c.self)

@@ -53,6 +53,8 @@ type Config struct {
 	Verify func(claimed NodeID, state tls.ConnectionState) error
 	// Dial, if set, replaces the TCP dialer. Tests cut links with it.
 	Dial func(ctx context.Context, to NodeID, address string) (net.Conn, error)
+	// Overloaded, if set, reports whether a node is so short of CPU that it may be late without having failed. It must not block.
+	Overloaded func(NodeID) bool
 	// Backlog bounds the bytes that wait for the network, over all peers, beyond one frame for each. The default is 64 MiB.
 	Backlog int64
 	// NoDetours leaves a cut link cut. Tests of the layers above use it to keep two nodes apart.

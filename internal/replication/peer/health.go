@@ -15,8 +15,8 @@ const (
 	pulse = 100 * time.Millisecond
 	// keepalivePulses without a message are followed by a keepalive.
 	keepalivePulses = 2
-	// silentPulses without a byte end the connection. It has longer until the first timestamp.
-	silentPulses, unstampedSilentPulses = 7, 18
+	// silentPulses without a byte end the connection. It has longer until the first timestamp, and while the peer is overloaded.
+	silentPulses, patientPulses = 7, 18
 
 	// The peer is late while its newest timestamp is older than this.
 	lateAfter = 500 * time.Millisecond
@@ -79,8 +79,8 @@ func (s *session) noteStamp(stamp uint64) {
 func (s *session) judge() error {
 	received := s.sock.received.Swap(0)
 	stamp, limit := s.newestStamp.Load(), silentPulses
-	if stamp == 0 {
-		limit = unstampedSilentPulses
+	if overloaded := s.link.t.cfg.Overloaded; stamp == 0 || overloaded != nil && overloaded(s.link.node) {
+		limit = patientPulses
 	}
 	s.silent++
 	if received > 0 || !s.sock.awaitsNetwork() {

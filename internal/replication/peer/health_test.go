@@ -55,6 +55,26 @@ func TestSilenceIsNoticedWithinASecond(t *testing.T) {
 	})
 }
 
+func TestAnOverloadedPeerMayBeSilentForLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := peertest.NewNetwork()
+		var nodes []*peer.Transport
+		for id := range peer.NodeID(2) {
+			config := network.Config(t, id+1)
+			config.Overloaded = func(other peer.NodeID) bool { return other != id+1 }
+			nodes = append(nodes, start(t, config))
+		}
+		nodes[0].Connect(2)
+		time.Sleep(5 * time.Second)
+		network.Cut(1, 2)
+		time.Sleep(1400 * time.Millisecond)
+		if !nodes[0].Alive(2) {
+			t.Error("it was given up")
+		}
+		within(t, 600*time.Millisecond, "it is given up", func() bool { return !nodes[0].Alive(2) })
+	})
+}
+
 func TestABrokenLinkGoesThroughAThirdNodeUntilItHeals(t *testing.T) {
 	faults := map[string]struct {
 		strike func(*peertest.Network)

@@ -255,7 +255,8 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 	n.Cluster.Scrubbed, n.Cluster.Refusing = services.store.Scrubbed, n.syncMetrics.Refusing
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
 	transport := peer.Config{
-		Self: n.Cluster.Self().ID, TLS: n.keyring.MemberTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Backlog: buffers, Logger: n.Logger,
+		Self: n.Cluster.Self().ID, TLS: n.keyring.MemberTLS(), Listener: peers, Verify: n.Cluster.VerifyPeer, Overloaded: n.Cluster.Swamped,
+		Backlog: buffers, Logger: n.Logger,
 		Address: func(id peer.NodeID) string {
 			if via, ok := n.Via[id]; ok {
 				return via
