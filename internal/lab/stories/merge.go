@@ -3,6 +3,7 @@ package stories
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/grouplog/grouplog/client"
 )
@@ -40,6 +41,8 @@ type expectationKey struct {
 
 // expects works out an edit's expectation.
 func (m *model) expects(e *edit, f fates) expectation {
+	earlier := m.touching(one(e.call.number)-1, e.id) // the fates of the others would only multiply the keys
+	f = fates{f.failed & earlier, f.unsure & earlier}
 	key := expectationKey{e, f}
 	x, known := m.expectations[key]
 	if known {
@@ -104,7 +107,7 @@ func (x *expectation) thin(records []content) (few []content) {
 func (m *model) replay(e *edit, b base, f fates, x *expectation) []content {
 	records := []content{b.content}
 	// Only a restore can undo a call that the copy held. The copy cannot tell what lay beneath.
-	for n := range (b.holds & e.call.after & (f.failed | f.unsure)).each() {
+	for _, n := range slices.Backward(slices.Collect((b.holds & e.call.after & (f.failed | f.unsure)).each())) {
 		records = spread(x.thin(records), func(record content, ch *choices) content {
 			if m.calls[n].touches(e.id) && ch.allowed(true, f.unsure.has(n)) {
 				return m.takeBack(m.calls[n], e, record, b, f, ch)
@@ -115,7 +118,7 @@ func (m *model) replay(e *edit, b base, f fates, x *expectation) []content {
 	for n := range b.laid.each() {
 		records = spread(x.thin(records), func(record content, ch *choices) content {
 			if f.failed.has(n) || f.unsure.has(n) && ch.either() {
-				return m.uncover(m.calls[n], e, record, b, f, ch)
+				return m.uncover(m.calls[n], e, record, b, f, x.thinned, ch)
 			}
 			return m.lay(m.calls[n].edits, e.id, record, f, ch)
 		})
@@ -127,8 +130,11 @@ func (m *model) replay(e *edit, b base, f fates, x *expectation) []content {
 
 // uncover takes the place of a failed call. What a download has changed beneath that call was never shown,
 // so there later authors still expect what its own author did.
-func (m *model) uncover(c *call, later *edit, record content, b base, f fates, ch *choices) content {
-	i := later.id
+func (m *model) uncover(c *call, later *edit, record content, b base, f fates, thinned bool, ch *choices) content {
+	i, either := later.id, ch.either
+	if thinned { // only each field's values count, and one choice for all fields gives those
+		either = sync.OnceValue(either)
+	}
 	first := slices.IndexFunc(c.edits, func(e *edit) bool { return e.id == i })
 	same := func(earlier base) bool { return earlier.content == b.content && !b.holds.has(c.number) }
 	if slices.ContainsFunc(c.edits[first].bases, same) && ch.either() {
@@ -144,11 +150,13 @@ func (m *model) uncover(c *call, later *edit, record content, b base, f fates, c
 				return before
 			}
 		case record.exists() && before.exists():
+			x, sets := m.expects(e, f), e.sets()
 			for s := range slots {
-				x, sets := m.expects(e, f), e.sets().has(int(s))
+				if record[s] == before[s] {
+					continue
+				}
 				changes := e.op == client.OpPut && s != place && x.mayLack(s, e.values[s])
-				shownThrough := later.seen.exists() && later.seen[s] != e.values[s] && !m.setBetween(c, later, s)
-				if record[s] != before[s] && (sets || ch.allowed(changes, x.mayHave(s, e.values[s]) || shownThrough)) {
+				if sets.has(int(s)) || changes && (!x.mayHave(s, e.values[s]) && !m.shownThrough(e, later, s) || either()) {
 					record[s] = before[s]
 				}
 			}
@@ -157,23 +165,29 @@ func (m *model) uncover(c *call, later *edit, record content, b base, f fates, c
 	return record
 }
 
-// setBetween reports whether a call after c, up to a later edit's own, has given a slot of that edit's id a value.
-func (m *model) setBetween(c *call, later *edit, s slot) bool {
+// shownThrough reports whether a later author has seen another value than a put's, so that the put cannot have covered the field.
+func (m *model) shownThrough(put, later *edit, s slot) bool {
+	return later.seen.exists() && later.seen[s] != put.values[s] && !m.between(put.call, later, func(e *edit) bool { return e.sets().has(int(s)) })
+}
+
+// between reports whether counts accepts any edit that lies between a call and a later edit, and has that one's id.
+func (m *model) between(c *call, later *edit, counts func(*edit) bool) bool {
 	edits := later.call.edits[:slices.Index(later.call.edits, later)]
 	for n := range (later.call.after &^ (one(c.number+1) - 1)).each() {
 		edits = slices.Concat(edits, m.calls[n].edits)
 	}
-	return slices.ContainsFunc(edits, func(e *edit) bool { return e.id == later.id && e.sets().has(int(s)) })
+	return slices.ContainsFunc(edits, func(e *edit) bool { return e.id == later.id && counts(e) })
 }
 
 // takeBack is uncover for a call that the record holds, with the store's later calls on top of it.
 func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch *choices) content {
-	record := m.uncover(c, later, held, b, f, ch)
+	record := m.uncover(c, later, held, b, f, false, ch)
 	for _, e := range c.edits {
 		for s := range e.sets().each() {
 			// Somebody else has replaced the call's value since, and would have replaced the one beneath.
 			left := func(o *edit) bool { return o.id == e.id && o.alone(o.seen)[s] == held[s] }
-			if e.id == later.id && slot(s) != number && slot(s) != list && record.exists() && held.exists() && !slices.ContainsFunc(c.edits, left) {
+			grown := func(o *edit) bool { return o.grows() && o.values[s] != "" }
+			if e.id == later.id && record.exists() && held.exists() && !slices.ContainsFunc(c.edits, left) && !m.between(c, later, grown) {
 				record[s] = held[s]
 			}
 		}

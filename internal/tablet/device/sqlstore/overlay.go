@@ -180,7 +180,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 		// So is the record of a move that a restore has undone, once its source has it again.
 		source := leaving[e.number]
 		begun[v] = begun[v] || !e.saved && source.exists()
-		held := v.holds(e) || len(v.copies) == 0 && !begun[v] && h.heldWithoutRow(e)
+		held := v.holds(e) || len(v.copies) == 0 && (!begun[v] || e.saved && !v.exists()) && h.heldWithoutRow(e)
 		if held && e.saved {
 			o.held = append(o.held, e)
 			continue

@@ -396,9 +396,13 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 		v.blocked = append(v.blocked, b)
 	}
 	if e.origin != "" && !parked {
-		// It still stands for the region that it was made for. Only after a restore have the uploads to that one waited for it.
-		b.Region, b.sent = e.origin, reoffered
-		v.blocked = append(v.blocked, b)
+		// It still stands for the regions that it has been through. Only after a restore have the uploads to those waited for it.
+		for _, region := range v.sentTo(e) {
+			if e.Followed != nil || region == e.origin { // not those that have sent it back
+				b.Region, b.sent = region, reoffered
+				v.blocked = append(v.blocked, b)
+			}
+		}
 	}
 }
 
