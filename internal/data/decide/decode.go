@@ -68,13 +68,14 @@ type preparedEdit struct {
 	hint        record.Key  // where the record probably is, if the edit says
 	body        record.Body // of a put that replaces whatever is there
 	speculation *speculation
+	follows     *preparedEdit  // the upload's first edit of the same record, if Prefetch has noticed one
 	lastImport  *merge.Imprint // of an imported row's record, if there is one
 	tombstone   []byte         // likewise
 	sawRecord   bool           // its writer has given a seen place
 }
 
 // An arena frees nothing before its upload ends, and what it holds beyond the records is not counted. So only a small upload has one.
-const mostArenaEdits, arenaBytesEach = 256, 2 << 10
+const mostArenaEdits, arenaBytesEach = 256, 1 << 10
 
 // Decode prepares a submission for Batch.Upload.
 func Decode(s *pb.Submission) *Upload { return decode(s, func(int) bool { return true }) }

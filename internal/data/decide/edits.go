@@ -311,7 +311,7 @@ func (r *run) outcome(edit int, current recordState, keep record.KeepServer, spe
 			}
 			result.Rejection = cmp.Or(r.u.policy(e, nil).CheckSize(size), result.Rejection)
 		}
-	case speculated != nil:
+	case speculated != nil && speculated.evaluated:
 		return record.Result{Record: speculated.after.Record}, speculated.after
 	default:
 		result = r.u.evaluate(edit, current.Record, keep)
@@ -323,7 +323,7 @@ func (r *run) outcome(edit int, current recordState, keep record.KeepServer, spe
 }
 
 func (t *touch) update() record.Update {
-	if t.speculation != nil && t.speculation.after.Hash == t.now.Hash {
+	if t.speculation != nil && t.speculation.evaluated && t.speculation.after.Hash == t.now.Hash {
 		return t.speculation.update
 	}
 	return shortestUpdate(t.before.Record, t.now.Record, nil)

@@ -15,7 +15,7 @@ import (
 // Unfound returns, by table, the ids that may have a redirect: all but those whose records Prefetch has found.
 func (u *Upload) Unfound() (ids map[record.Table][]string) {
 	for i, e := range u.edits {
-		if u.rejections[i] == nil && u.prepared[i].speculation == nil {
+		if u.rejections[i] == nil && !u.prepared[i].found() {
 			table := record.Table{Region: u.Upload.Region, Type: e.Type}
 			put(&ids, table, append(ids[table], e.Id))
 		}

@@ -32,8 +32,7 @@ func (b *Batch) chooseModels() (err error) {
 			return err
 		}
 		if len(t.records) > 1 {
-			t.coder.Prefetch()
-			t.coder.PrefetchIndex()
+			t.coder.PrefetchToEncode()
 		}
 	}
 	return nil

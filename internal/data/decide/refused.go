@@ -2,8 +2,8 @@ package decide
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -254,7 +254,12 @@ func (u *Upload) callsOrEdits() []*pb.Call {
 }
 
 func (u *Upload) identity() uint64 {
-	return xxhash.Sum64String(fmt.Sprint(u.writer(), u.Upload.Sequence, u.sum))
+	// Listed calls hold the hash of this very text.
+	w := u.writer()
+	text := append(append(append(append(make([]byte, 0, 160), '{'), w.Region...), ' '), w.Device...)
+	text = strconv.AppendUint(append(text, ' '), w.Number, 10)
+	text = strconv.AppendUint(append(text, "} "...), u.Upload.Sequence, 10)
+	return xxhash.Sum64(strconv.AppendUint(append(text, ' '), u.sum, 10))
 }
 
 func callIdentity(upload uint64, firstEdit int) uint64 { return (upload + 2*uint64(firstEdit)) | 1 }

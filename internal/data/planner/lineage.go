@@ -142,7 +142,7 @@ type descent struct {
 
 func (d *descent) livePart(g *store.Group) (*part, error) {
 	if d.options.HeadsOnly || d.keptFromOtherEpoch(g) {
-		return headPart(g), nil
+		return d.headPart(g), nil
 	}
 	from, err := d.derivedStart(g)
 	if err != nil {

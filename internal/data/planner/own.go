@@ -43,6 +43,6 @@ func (p *Plan) ownTailIsShort(g *store.Group, snapshot *store.Snapshot, slack ui
 	if snapshot == nil || p.ownBytes() == 0 {
 		return false
 	}
-	tail, _ := p.withLog(headPart(g), snapshot.Version, 2*slack) // a compaction meets any error again
+	tail, _ := p.withLog(p.headPart(g), snapshot.Version, 2*slack) // a compaction meets any error again
 	return tail != nil
 }

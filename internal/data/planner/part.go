@@ -53,14 +53,22 @@ func (p *Plan) ownStart(g *store.Group) *start {
 	return nil
 }
 
-func headPart(g *store.Group) *part {
-	return &part{group: g, version: g.Version, digest: g.Digest, logFrom: g.Version}
+// partsAtOnce bounds the parts that share an allocation.
+const partsAtOnce = 8
+
+func (p *Plan) headPart(g *store.Group) *part {
+	if len(p.blank) == 0 {
+		p.blank = make([]part, min(max(len(p.needed), 1), partsAtOnce))
+	}
+	part := &p.blank[0]
+	part.group, part.version, part.digest, part.logFrom, p.blank = g, g.Version, g.Digest, g.Version, p.blank[1:]
+	return part
 }
 
 // cheapestPart returns the fewest bytes that bring a live group up to date. from is nil if the device has nothing to build on.
 func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 	if p.options.HeadsOnly {
-		return headPart(g), nil
+		return p.headPart(g), nil
 	}
 	estimate, guessed := g.SnapshotSize()
 	limit := estimate
@@ -91,7 +99,7 @@ func (p *Plan) cheapestPart(g *store.Group, from *start) (*part, error) {
 	}
 	if from != nil && from.version >= record.Version(fresh.run.Version) {
 		// The snapshot's tail has all the log that the device lacks, however long that is.
-		own := headPart(g)
+		own := p.headPart(g)
 		own.derived = from.derived
 		if own, err := p.withLog(own, from.version, math.MaxUint64); own != nil || err != nil {
 			return own, err
@@ -136,7 +144,7 @@ func (p *Plan) continuedPart(g *store.Group, from *start, limit uint64) (*part, 
 	if from == nil || from.version < min(g.Trimmed(), g.Version) {
 		return nil, nil
 	}
-	part := headPart(g)
+	part := p.headPart(g)
 	part.derived = from.derived
 	return p.withLog(part, from.version, limit)
 }
@@ -197,7 +205,7 @@ func (p *Plan) stopsAtGoal(g *store.Group, staged *pb.Staged) bool {
 }
 
 func (p *Plan) resumedPart(g *store.Group, staged *pb.Staged, limit uint64) (*part, error) {
-	part := headPart(g)
+	part := p.headPart(g)
 	part.resumes = true
 	hasGoal := !g.Closed() && staged.GoalPosition != 0 && staged.LogThrough <= staged.GoalVersion && record.Version(staged.GoalVersion) <= g.Version
 	if hasGoal {
@@ -293,9 +301,9 @@ func (p *Plan) snapshotPart(g *store.Group) (*part, error) {
 			return nil, err
 		}
 	}
-	part, err := p.withLog(headPart(g), snapshot.Version, math.MaxUint64)
+	part, err := p.withLog(p.headPart(g), snapshot.Version, math.MaxUint64)
 	if part == nil && err == nil { // the device cannot have this tail
-		part = headPart(g)
+		part = p.headPart(g)
 		snapshot, err = p.compact(g, g.Version, 0)
 	}
 	if err == nil {

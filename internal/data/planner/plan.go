@@ -41,6 +41,8 @@ type Plan struct {
 	apart      bool // a group stays short of a version at which a record changed groups
 	unfinished bool // the same, for a device that has not offered to level the table. It has to ask again
 
+	blank []part // to be handed out
+
 	plainBytes int // of log that goes uncompressed
 
 	// Abandoned is how many staged snapshot bytes the plan cannot continue.
@@ -74,6 +76,7 @@ func (p *Plan) plan() error {
 		return err
 	}
 	p.needed = neededGroups(p.table, p.request.Needs)
+	p.units = make([]unit, 0, min(len(p.needed), partsAtOnce))
 	var lacking []*store.Group
 	for _, g := range p.needed {
 		cursor := p.held[g.ID]

@@ -54,7 +54,7 @@ func (p *Plan) thinnedPart(g *store.Group, summary *pb.Summary) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	part := headPart(g)
+	part := p.headPart(g)
 	part.run = &pb.SnapshotRun{Version: uint64(g.Version)}
 	begun := func(chunk []byte) bool {
 		return summary.PartialSize < uint64(len(chunk)) && xxhash.Sum64(chunk[:summary.PartialSize]) == summary.PartialSum

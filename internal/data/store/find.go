@@ -50,7 +50,12 @@ type finder struct {
 	patches []record.Body // newest first
 	older   []hit         // the patches before those, likewise, if they are too large to hold
 	net     record.Patches
-	key     []byte
+
+	// The last chunk that was read stays, since an upload's next record is often in it.
+	snapshot *Snapshot
+	number   int
+	chunk    wire.Chunk
+	buffer   []byte
 }
 
 var finders = sync.Pool{New: func() any { return new(finder) }}
@@ -235,14 +240,28 @@ func (s *Shard) findInParent(t *Table, g *Group, key record.Key) (record.Record,
 	return record.Record{}, ErrGone
 }
 
+func (f *finder) readChunk(s *Shard, snapshot *Snapshot, n int) (wire.Chunk, error) {
+	if f.snapshot == snapshot && f.number == n {
+		return f.chunk, nil
+	}
+	size := int(snapshot.chunks[n].stored())
+	if size > pieceBytes {
+		return s.chunk(nil, snapshot, n)
+	}
+	f.snapshot, f.buffer = nil, slices.Grow(f.buffer, size)
+	chunk, err := s.chunk(f.buffer, snapshot, n)
+	if err == nil {
+		f.snapshot, f.number, f.chunk = snapshot, n, chunk
+	}
+	return chunk, err
+}
+
 func (f *finder) inSnapshot(s *Shard, t *Table, snapshot *Snapshot, key record.Key) (found record.Record, _ error) {
 	n := snapshot.chunkAt(key)
 	if n < 0 {
 		return found, nil
 	}
-	buffer := chunkBuffers.Get().(*[]byte)
-	defer chunkBuffers.Put(buffer)
-	chunk, err := s.chunk(*buffer, snapshot, n)
+	chunk, err := f.readChunk(s, snapshot, n)
 	if err != nil {
 		return found, err
 	}
@@ -253,11 +272,8 @@ func (f *finder) inSnapshot(s *Shard, t *Table, snapshot *Snapshot, key record.K
 		}
 		return found, err
 	}
-	records := chunk.Records(f.key)
-	for records.Next() && string(records.Key) != string(key) {
-	}
-	f.key = records.Key
-	if string(records.Key) != string(key) {
+	records := chunk.Records(nil)
+	if !records.Seek(key) {
 		return found, records.Err()
 	}
 	model, err := s.Model(t, records.Model)

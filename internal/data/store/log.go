@@ -85,8 +85,8 @@ func (l Log) Models() (oldest, newest uint32, coded bool) {
 		last = first
 	}
 	// A log's models only ever rise, and its uncoded blocks come first.
-	oldest, coded = first.block(first.from + 1).model()
-	newest, _ = last.block(last.to).model()
+	oldest, coded = first.model(first.from + 1)
+	newest, _ = last.model(last.to)
 	return oldest, newest, coded
 }
 
@@ -94,13 +94,13 @@ func (l Log) Models() (oldest, newest uint32, coded bool) {
 func (l Log) UsedModels() (ids []uint32) {
 	for _, s := range l.spans {
 		for from := s.from; from < s.to; {
-			id, _ := s.block(from + 1).model()
+			id, _ := s.model(from + 1)
 			ids = append(ids, id)
-			if last, _ := s.block(s.to).model(); last == id {
+			if last, _ := s.model(s.to); last == id {
 				break
 			}
 			from += record.Version(sort.Search(int(s.to-from), func(i int) bool {
-				next, _ := s.block(from + 1 + record.Version(i)).model()
+				next, _ := s.model(from + 1 + record.Version(i))
 				return next > id
 			}))
 		}
@@ -233,13 +233,17 @@ func joinRuns(t *Table, g *Group, older []run, cached *cachedLog, newer []run) (
 	if cached != nil {
 		bytes, versions = len(cached.blocks), len(cached.ends)
 	}
-	for _, r := range slices.Concat(older, newer) {
-		bytes, versions = bytes+len(r.stored), versions+int(r.to-r.from)
-		if r.parsed != nil {
-			bytes += len(r.parsed.blocks)
+	for _, runs := range [...][]run{older, newer} {
+		for _, r := range runs {
+			bytes, versions = bytes+len(r.stored), versions+int(r.to-r.from)
+			if r.parsed != nil {
+				bytes += len(r.parsed.blocks)
+			}
 		}
 	}
-	joined.blocks, joined.tags, joined.ends = make([]byte, 0, bytes), make([]byte, 0, versions*len(tag{})), make([]versionEnd, 0, versions)
+	tags := versions * len(tag{})
+	room := make([]byte, tags+bytes)
+	joined.tags, joined.blocks, joined.ends = room[:0:tags], room[tags:tags], make([]versionEnd, 0, versions)
 	if len(older) > 0 || cached == nil {
 		joined.base = max(joined.base, g.swept)
 	}

@@ -36,6 +36,8 @@ type stretch struct {
 	tags   []byte
 	ends   []versionEnd
 	large  []largeBlock // in order; blocks has no bytes for these
+	// sole is one more than the id of the model that codes all of its blocks, or else 0. It spares a plan reading them.
+	sole uint32
 }
 
 // versionEnd is where a version ends in a stretch's blocks and tags.
@@ -51,7 +53,21 @@ func (s *stretch) end(n int) versionEnd {
 	return s.ends[n-1]
 }
 
+// noteModel comes before some blocks are added, with what sole would be for them alone.
+func (s *stretch) noteModel(sole uint32) {
+	if len(s.ends) > 0 && sole != s.sole {
+		sole = 0
+	}
+	s.sole = sole
+}
+
+// add adds a version. block is nil if it is large.
 func (s *stretch) add(block, tags []byte) {
+	if id, coded := modelOf(block); coded {
+		s.noteModel(id + 1)
+	} else {
+		s.noteModel(0)
+	}
 	if s.ends == nil {
 		// Most groups gain a few small versions between checkpoints, and growing by steps would cost three allocations for each.
 		room := new(struct {
@@ -118,10 +134,15 @@ func (s *stretch) addRun(t *Table, r run, after record.Version) (err error) {
 
 // addAll adds another stretch's versions.
 func (s *stretch) addAll(other *stretch) {
-	for n, to := range other.ends {
-		from := other.end(n)
-		s.add(other.blocks[from.block:to.block], other.tags[from.tags:to.tags])
+	if len(other.ends) == 0 {
+		return
 	}
+	s.noteModel(other.sole)
+	start := s.end(len(s.ends))
+	for _, end := range other.ends {
+		s.ends = append(s.ends, versionEnd{start.block + end.block, start.tags + end.tags})
+	}
+	s.blocks, s.tags = append(s.blocks, other.blocks...), append(s.tags, other.tags...)
 	s.large = append(s.large, other.large...)
 }
 
@@ -180,6 +201,14 @@ func (s span) block(version record.Version) blockRef {
 		return blockRef{large: &large[0]}
 	}
 	return blockRef{bytes: s.bytes(version-1, version)}
+}
+
+// model returns the model of one version's block, if it has one.
+func (s span) model(version record.Version) (id uint32, coded bool) {
+	if s.sole > 0 {
+		return s.sole - 1, true
+	}
+	return s.block(version).model()
 }
 
 // hit is an update whose tag matches.

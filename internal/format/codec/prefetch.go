@@ -7,16 +7,21 @@ import "unsafe"
 
 // Prefetch readies m to decode several records or updates.
 func (m *Model) Prefetch() {
+	prefetch(m.tables)
+	m.prefetchSymbols()
+}
+
+func (m *Model) prefetchSymbols() {
 	prefetch(m.codes)
 	prefetch(m.columns)
-	prefetch(m.tables)
 	prefetch(m.symbols)
 	prefetch(m.numbers)
 	prefetch(m.strings)
 }
 
-// PrefetchIndex readies m to encode, as well.
-func (m *Model) PrefetchIndex() {
+// PrefetchToEncode readies m to encode them.
+func (m *Model) PrefetchToEncode() {
+	m.prefetchSymbols()
 	m.indexOnce.Do(m.buildIndex)
 	prefetch(m.index.slots)
 	prefetch(m.index.ascii)

@@ -6,6 +6,7 @@ package record
 // A nil Arena allocates each body by itself. An Arena is for one goroutine.
 type Arena struct {
 	free     []byte
+	last     []byte // from the start of the last body on
 	expected int
 }
 
@@ -25,8 +26,17 @@ func (a *Arena) make(size int) Body {
 		a.expected = max(a.expected-len(a.free), len(a.free)/4)
 	}
 	body := a.free[:0:size]
-	a.free = a.free[size:]
+	a.last, a.free = a.free, a.free[size:]
 	return body
+}
+
+// trim takes back the room that the last body has not used.
+func (a *Arena) trim(b Body) Body {
+	if a == nil || len(b) == 0 || len(a.last) == 0 || &b[0] != &a.last[0] {
+		return b
+	}
+	a.free = a.last[len(b):]
+	return b[:len(b):len(b)]
 }
 
 // Clone copies a body.

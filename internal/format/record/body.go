@@ -40,15 +40,22 @@ func MakeBody(fields []*pb.Field) Body { return (*Arena)(nil).MakeBody(fields) }
 
 // MakeBody is the function of that name, in the arena.
 func (a *Arena) MakeBody(fields []*pb.Field) Body {
+	return a.trim(appendFields(a.make(roomFor(fields)), fields))
+}
+
+// roomFor returns about the encoded size of fields.
+func roomFor(fields []*pb.Field) (size int) {
+	for _, f := range fields {
+		size += len(f.Name) + len(f.Value) + 4
+	}
+	return size
+}
+
+func appendFields(body Body, fields []*pb.Field) Body {
 	byName := func(a, b *pb.Field) int { return strings.Compare(a.Name, b.Name) }
 	if !slices.IsSortedFunc(fields, byName) {
 		fields = slices.SortedFunc(slices.Values(fields), byName)
 	}
-	size := 0
-	for _, f := range fields {
-		size += len(f.Name) + len(f.Value) + 4
-	}
-	body := a.make(size)
 	for _, f := range fields {
 		body = body.With(fieldOf(f))
 	}
@@ -91,7 +98,9 @@ func (b Body) Get(name string) Field {
 func (b Body) Patched(patch Body) Body { return (*Arena)(nil).Patched(b, patch) }
 
 // Patched is Body.Patched, in the arena.
-func (a *Arena) Patched(b, patch Body) Body { return b.appendPatched(a.make(len(b)+len(patch)), patch) }
+func (a *Arena) Patched(b, patch Body) Body {
+	return a.trim(b.appendPatched(a.make(len(b)+len(patch)), patch))
+}
 
 func (b Body) appendPatched(out, patch Body) Body {
 	for name, size, kind := patch.first(); size > 0; name, size, kind = patch.first() {

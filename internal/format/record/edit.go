@@ -95,14 +95,16 @@ func (p Policy) Evaluate(current Record, e *pb.Edit) Result {
 		return replace(current, e, p.Arena.MakeBody(e.Fields))
 	}
 	var m merger
-	get := current.Body.getter(e.Fields)
+	fields := current.Body.finder(e.Fields)
+	get := fields.get
 	if e.Op == pb.Edit_PUT || e.Op == pb.Edit_PATCH {
 		m = p.patch(get, e)
 	} else if rejection := m.accumulate(p, get, e, appendTo); rejection != nil {
 		return Result{Record: current, Rejection: rejection}
 	}
 	key := m.place(p, current.Key, e)
-	return p.sized(current, Record{key, p.Arena.Patched(current.Body, p.Arena.MakeBody(m.winners))}, m.conflicts())
+	var room [512]byte
+	return p.sized(current, Record{key, p.Arena.Patched(current.Body, appendFields(slices.Grow(room[:0], roomFor(m.winners)), m.winners))}, m.conflicts())
 }
 
 // EvaluatePut is Evaluate for a put without a seen hash, whose fields have already been made into a body.
@@ -111,24 +113,6 @@ func EvaluatePut(current Record, e *pb.Edit, body Body) Result {
 		return Result{Record: current, Rejection: rejection}
 	}
 	return replace(current, e, body)
-}
-
-// getter returns Body.Get for these fields' names. If they are many, it finds them all in one pass.
-func (b Body) getter(wanted []*pb.Field) func(string) Field {
-	const few = 16
-	if len(wanted) <= few {
-		return b.Get
-	}
-	found := make(map[string]Field, len(wanted))
-	for _, f := range wanted {
-		found[f.Name] = NoField
-	}
-	for f := range b.Fields() {
-		if _, ok := found[string(f.Name)]; ok {
-			found[string(f.Name)] = f
-		}
-	}
-	return func(name string) Field { return found[name] }
 }
 
 func whollyLost(code string, e *pb.Edit) *pb.Conflict {
@@ -167,7 +151,8 @@ func checkPreconditions(current Record, e *pb.Edit) *pb.Error {
 	if e.RequireHash != nil && *e.RequireHash != current.Hash() {
 		return &pb.Error{Code: CodePrecondition, Message: "the record is not as the edit requires"}
 	}
-	return checkRequired(current.Body.getter(e.Require), e)
+	fields := current.Body.finder(e.Require)
+	return checkRequired(fields.get, e)
 }
 
 func checkRequired(get func(string) Field, e *pb.Edit) *pb.Error {

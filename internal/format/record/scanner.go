@@ -87,7 +87,14 @@ func (s *Scanner) Take(n uint64) []byte {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (s *Scanner) Bytes() []byte { return s.Take(s.Uvarint()) }
+func (s *Scanner) Bytes() []byte {
+	if rest := s.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		s.rest = s.rest[end:]
+		return rest[1:end:end]
+	}
+	return s.Take(s.Uvarint())
+}
 
 // Key reads what AppendKey wrote, overwriting previous.
 func (s *Scanner) Key(previous []byte) []byte {

@@ -161,7 +161,8 @@ func ComparisonCost(b Body, e *pb.Edit) int {
 	if e.Op == pb.Edit_DELETE && e.GetSeenHash() != 0 { // it may name the record by its outline
 		return perByte * len(b)
 	}
-	return comparisonCost(b.getter(e.Require), b.getter(e.Fields), e)
+	required, fields := b.finder(e.Require), b.finder(e.Fields)
+	return comparisonCost(required.get, fields.get, e)
 }
 
 // ComparisonCost is the function of that name, for the record as it now stands.

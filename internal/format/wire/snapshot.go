@@ -70,6 +70,27 @@ func (c *CodedRecords) Next() bool {
 	return c.Err() == nil
 }
 
+// Seek sets Code to that of the record with this key, if there is one. It is used in place of Next, and only once.
+func (c *CodedRecords) Seek(key record.Key) bool {
+	// No key is put together: it is enough to know how much the last one has in common with the one sought.
+	for matched := uint64(0); c.rest.More(); {
+		shared, rest, code := c.rest.Uvarint(), c.rest.Bytes(), c.rest.Bytes()
+		if shared > matched {
+			continue
+		}
+		sought, same := key[shared:], 0
+		for same < len(rest) && same < len(sought) && rest[same] == sought[same] {
+			same++
+		}
+		if same == len(rest) && same == len(sought) {
+			c.Code = code
+			return c.Err() == nil
+		}
+		matched = shared + uint64(same)
+	}
+	return false
+}
+
 // Err reports whether the chunk was malformed.
 func (c *CodedRecords) Err() error { return c.rest.Err() }
 

@@ -25,7 +25,7 @@ import (
 var folder = flag.String("records", "", "a folder of files to draw records from, in place of the built-in samples")
 
 // The shapes of shift-change's regions, with fewer assets.
-const regions, cells, perCell, history, editsEach = 16, 16, 112, 24, 30
+const regions, cells, perCell, history, editsEach, cellsEach = 16, 16, 112, 24, 30, 5
 
 var specs = []records.Spec{{Name: "asset", Bytes: 400}, {Name: "inspection", Bytes: 600}, {Name: "map_note", Bytes: 250}, {Name: "work_order", Bytes: 1000}}
 
@@ -72,8 +72,9 @@ func (f *fleet) write(n name) *pb.Edit {
 func (f *fleet) shift(region uint64) *pb.Submission {
 	var edits []*pb.Edit
 	var calls []*pb.Call
+	first := f.Uint64N(cells - cellsEach)
 	for i := range editsEach {
-		n := name{region, []uint64{0, 1, 1, 2, 3, 3, 3}[f.IntN(7)], uint64(perCell*math.Pow(f.Float64(), 3))*cells + f.Uint64N(cells)}
+		n := name{region, []uint64{0, 1, 1, 2, 3, 3, 3}[f.IntN(7)], uint64(perCell*math.Pow(f.Float64(), 3))*cells + first + f.Uint64N(cellsEach)}
 		if i%10 == 9 {
 			f.created++
 			n.number = cells*perCell + f.created
