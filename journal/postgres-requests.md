@@ -84,10 +84,16 @@ To drop it at the start would flicker, and at the end would count twice for a mo
 
 **Found by the race test:** during `resync`, the stream published verdicts before the copy had deleted the records from before the restore. A live tablet then showed 1 of its 2 hours on such a record. Verdicts now wait for their own copy, which comes last.
 
+## Cost on a tablet
+
+`go test ./client -run xxx -bench BenchmarkRequests -benchtime 1x`, one run each. An add takes 54 bytes on the link, 0.8 to 1.1 ms to queue, and 0.1 ms to end.
+Sending takes 0.35 ms for each of 1,000, and 1.2 to 1.5 ms for each of 10,000, since the engine lists the queue for every upload. What neighbours' verdicts cost a tablet in a full fleet has not been measured.
+
 ## Open
 
 - Two live copies of one store share a stream. On a row with the other's mark, a request is shown until its verdict comes, and so counts twice if the row comes first.
 - A restored cluster shows its backup's rows until `resync`, unless tablets are held off. Requests that have ended are missing from those.
+- While the shard of its verdicts is unavailable, a tablet gets its other tables, but `Sync` does not return.
 - A copy of the verdicts alone, as after `VACUUM FULL grouplog.request`, can publish one a moment before its row.
 - A row has a mark of 40 bytes for each tablet that has edited it in `keep_days`. A counter that the whole fleet adds to should be a table of entries.
 - The connector may read every table. So a request that names a file's hash, and a function that copies it to a row, give its author that file without the bytes having been shown.

@@ -120,6 +120,21 @@ Now 16 batches are in flight, and each region's uploads are chained. Counting a 
 
 What is left of the delay is the servers': two such writes, and the 100 ms for which a live reply gathers changes. A row costs them 18 to 40 µs, PostgreSQL 12 to 20, and the connector 12 to 16. Small transactions are bound by PostgreSQL's one decoding process.
 
+Measured again with requests, three witnesses and the heartbeat, on the same three cores. The machine's load was 40 to 130, and its disk was shared.
+
+| Measure | Goal | Each run |
+|---|--:|---|
+| First copy of 500,000 rows, a second | 50,000 | 58,400, 52,600, 52,000, 51,500, 51,300, 44,800. Of 200,000: 46,800 |
+| One large transaction | 20,000 | 54,600, 50,500, 44,400. Of a million rows: 40,000, in 180 MiB |
+| Transactions of one row | 20,000 | 25,000, 21,500, 21,100 |
+| Requests a second | 5,000 | 7,400, 6,200, 5,500 |
+| Commit to a live tablet, p99 in ms | 500 | 151, 167, 188, 207; and 515 and 814 while the load rose past 120. With all data in memory: 152, 153, 154. The median is 110 to 119 |
+| 90,000 reassignments, seconds from the last until 200 crews' live tablets have exactly their orders | 15 | 0.24, 0.26, 0.37. With five tablets to a crew: 0.36, 0.37, and 1.2 in a run whose commits took 49 s |
+| MB prepared meanwhile | | 19, 21, 22. With five tablets to a crew: 6.6, 6.9, 7.1 |
+
+The last row shows no growth, but is not a fair comparison: five times the tablets take longer to set up, so the regrouping after the first copy probably falls before the window.
+`GOGC=300` took the first copy from 44,800–52,000 to 53,400–57,900 in three alternating runs, and its memory from 130 MiB to 220–300. The default was left.
+
 ## Open
 
 - All publishing stops if two of the three witnesses' shards are unavailable, or if a shard can be read but not written.
