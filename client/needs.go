@@ -104,18 +104,5 @@ func (o *opening) ready(need Need) bool {
 		return false
 	}
 	// Held groups may reach past the needs, but reads do not.
-	return o.wants(asked) && o.device.Ready(asked)
-}
-
-// wants reports whether the device's needs include all of this one.
-func (o *opening) wants(asked device.Need) bool {
-	var shown device.Groups
-	for _, n := range o.device.Needs() {
-		if n.Table == asked.Table {
-			for _, keys := range n.Disjoint() {
-				shown = append(shown, device.Group{Range: keys})
-			}
-		}
-	}
-	return shown.Cover(asked)
+	return o.device.Wants(asked) && o.device.Ready(asked)
 }

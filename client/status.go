@@ -50,8 +50,8 @@ func (c *Client) Status() (status Status, err error) {
 			encoded, _ := need.encode() // it was accepted
 			status.Needs = append(status.Needs, NeedStatus{need, o.device.Ready(encoded), refused[Table(encoded.Table)]})
 		}
-		unsent, filesErr := o.files.Unsent()
-		status.UnsentFiles = len(unsent)
+		unsent, filesErr := o.files.CountUnsent()
+		status.UnsentFiles = unsent
 		return errors.Join(err, filesErr)
 	})
 	return status, err

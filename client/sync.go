@@ -76,7 +76,7 @@ func (c *Client) SyncFirst(ctx context.Context, needs ...Need) (rest <-chan erro
 		}
 		// A need without places stands for whatever is needed of its table.
 		wanted := slices.ContainsFunc(c.current.Load().device.Needs(), func(held device.Need) bool { return held.Table == asked.Table })
-		if !wanted || len(asked.Ranges) > 0 && !c.current.Load().wants(asked) {
+		if !wanted || len(asked.Ranges) > 0 && !c.current.Load().device.Wants(asked) {
 			return nil, fmt.Errorf("%s/%s is not among the device's needs, or not with those places", n.Region, n.Type)
 		}
 		awaited[asked.Table] = true

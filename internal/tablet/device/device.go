@@ -96,6 +96,7 @@ type Device struct {
 	mu        sync.Mutex
 	tables    map[record.Table]*Table // the running sync alone changes it and its tables' Groups, so it reads them unlocked
 	needs     []Need                  // replaced, never changed in place
+	coverage  Coverage                // of needs; nil until it is asked for
 	revision  int                     // counts changes of needs
 	stale     bool                    // a live request lacks something that it should carry
 	interrupt context.CancelCauseFunc // ends the live request in flight, if any
@@ -166,7 +167,7 @@ func (d *Device) SetNeeds(needs []Need) error {
 	if err := d.store.SaveNeeds(joined); err != nil {
 		return err
 	}
-	d.needs = joined
+	d.needs, d.coverage = joined, nil
 	d.revision++
 	d.outdateLocked()
 	return nil

@@ -119,14 +119,16 @@ func (gs Groups) find(id record.GroupID, epoch uint64) (Group, bool) {
 	return Group{}, false
 }
 
+// overlapping returns the groups that share a key with r.
+func (gs Groups) overlapping(r record.Range) Groups {
+	gs = gs[sort.Search(len(gs), func(i int) bool { return gs[i].Range.EndsAfter(r.Low) }):]
+	return gs[:sort.Search(len(gs), func(i int) bool { return !r.EndsAfter(gs[i].Range.Low) })]
+}
+
 // Gaps returns the pieces of r that no group covers.
 func (gs Groups) Gaps(r record.Range) []record.Range {
 	var gaps []record.Range
-	first := sort.Search(len(gs), func(i int) bool { return gs[i].Range.EndsAfter(r.Low) })
-	for _, g := range gs[first:] {
-		if !r.EndsAfter(g.Range.Low) {
-			break
-		}
+	for _, g := range gs.overlapping(r) {
 		if r.Low < g.Range.Low {
 			gaps = append(gaps, record.Range{Low: r.Low, High: g.Range.Low})
 		}
@@ -143,6 +145,9 @@ func (gs Groups) Whole() bool { return !slices.ContainsFunc(gs, func(g Group) bo
 
 // Ready reports whether the device has every record of a need, as of some sync.
 func (gs Groups) Ready(n Need) bool {
+	if len(n.Ranges) == 1 {
+		gs = gs.overlapping(n.Ranges[0])
+	}
 	sound := slices.DeleteFunc(slices.Clone(gs), func(g Group) bool { return g.Repair || !n.Overlaps(g.Range) })
 	isNew := func(g Group) bool { return g.New }
 	apart := func(g Group) bool { return g.Epoch != sound[0].Epoch || g.Position != sound[0].Position }

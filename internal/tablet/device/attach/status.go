@@ -56,11 +56,14 @@ func (c *Cache) Status(hash string) (Status, error) {
 	return s, err
 }
 
+// unsentFiles is unacknowledged for a query of all files, which must not read the cached ones.
+const unsentFiles = "hash IN (SELECT hash FROM uploads WHERE acknowledged_ms IS NULL)"
+
 // Unsent returns the files that have not been acknowledged, oldest first.
 func (c *Cache) Unsent() (unsent []Status, err error) {
 	var hashes []string
 	err = c.transact(ifAny, func(d *db) {
-		d.each("SELECT hash FROM files WHERE "+unacknowledged+" ORDER BY id", func(s *sqlite3.Stmt) { hashes = append(hashes, s.ColumnText(0)) })
+		d.each("SELECT hash FROM files WHERE "+unsentFiles+" ORDER BY id", func(s *sqlite3.Stmt) { hashes = append(hashes, s.ColumnText(0)) })
 	})
 	for i := 0; i < len(hashes) && err == nil; i++ {
 		var s Status
@@ -68,6 +71,14 @@ func (c *Cache) Unsent() (unsent []Status, err error) {
 		unsent = append(unsent, s)
 	}
 	return unsent, err
+}
+
+// CountUnsent returns how many those are.
+func (c *Cache) CountUnsent() (n int, err error) {
+	err = c.transact(ifAny, func(d *db) {
+		n = int(d.number("SELECT count(*) FROM files WHERE " + unsentFiles))
+	})
+	return n, err
 }
 
 func (c *Cache) report(hash string) {

@@ -16,12 +16,16 @@ import (
 type logGuard struct {
 	vfs.VFS
 	encrypted bool
+	pageSize  int
 }
 
 func (g logGuard) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
 	file, flags, err := vfsutil.WrapOpenFilename(g.VFS, name, flags)
 	if err == nil && flags&vfs.OPEN_WAL != 0 {
 		path := strings.TrimSuffix(name.String(), logSuffix)
+		if g.encrypted {
+			file = &logBuffer{File: file, pageSize: g.pageSize}
+		}
 		file = &guardedLog{File: file, encrypted: g.encrypted, path: path, sums: acquireSums(path)}
 	} else if err == nil && flags&vfs.OPEN_MAIN_DB != 0 {
 		file = scrubbed{unmapped{file}}

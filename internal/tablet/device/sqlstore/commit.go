@@ -114,6 +114,8 @@ type applier struct {
 	dirty   ids // whose shown row must be worked out again
 	removed ids // that may have left their group; nil if nobody asks
 	models  wire.Models
+
+	digestChange uint64 // by the log that is being replayed
 }
 
 func (a *applier) apply(stage *device.Stage) {
@@ -127,9 +129,9 @@ func (a *applier) apply(stage *device.Stage) {
 		a.noteRemoved(keys, false)
 	}
 	if log := data[stage.SnapshotSize:]; err == nil && (len(log) > 0 || !stage.HasSnapshot) {
+		a.digestChange = 0
 		err = a.replay(keys, log)
-		// The whole range is read back, so that damage to a record which the part did not touch shows too.
-		digest = a.digest(a.table, keys)
+		digest = a.digestAfter(stage, digest, a.digestChange)
 	}
 	if err == nil && digest != stage.Goal.Digest {
 		err = fmt.Errorf("its digest is %016x, not %016x", digest, stage.Goal.Digest)
@@ -151,13 +153,6 @@ func (a *applier) noteRemoved(keys record.Range, removed bool) {
 			delete(a.removed, r.ColumnText(0))
 		}
 	}
-}
-
-func (t *tx) digest(table record.Table, keys record.Range) (digest uint64) {
-	for r := range t.rows("SELECT key, body FROM stored WHERE "+inRange+" AND layer = 0", table, keys) {
-		digest += record.Hash(r.ColumnRawBlob(0), r.ColumnRawBlob(1))
-	}
-	return digest
 }
 
 // draft is a record on its way through a log.
@@ -204,6 +199,7 @@ func (a *applier) read(keys record.Range, id string) *draft {
 	d := new(draft)
 	for r := range a.rows("SELECT rowid, key, body, tangled FROM stored INDEXED BY stored_by_id WHERE "+inRange+" AND id = ? AND layer = 0", a.table, keys, id) {
 		*d = draft{Record: record.Record{Key: r.key(1), Body: r.body(2)}, rowid: r.ColumnInt64(0), key: r.key(1)}
+		a.digestChange -= d.Hash()
 		if record.MayNameFiles(d.Body) {
 			d.body = r.body(2)
 		}
@@ -220,6 +216,9 @@ func (a *applier) save(keys record.Range, drafts map[string]*draft) error {
 	for id, d := range drafts {
 		a.touch(a.table)
 		d.Body = d.patches.Apply(d.Body, nil)
+		if d.Exists() {
+			a.digestChange += d.Hash()
+		}
 		if d.body != nil && d.Key != d.key || !sameFiles(d.body, d.Body) {
 			a.noteFiles(device.RecordName{Table: a.table, ID: id})
 		}

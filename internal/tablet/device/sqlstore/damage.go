@@ -31,6 +31,7 @@ type health struct {
 	verifying sync.Mutex // the fields below change only under both it and the store's mutex
 	checked   time.Time
 	scan      dbfile.Scan // of the check that is under way
+	groups    int         // whose digests it has checked
 }
 
 // stamp describes the file as the store last left it, and how far it had been checked.
@@ -38,6 +39,7 @@ type stamp struct {
 	Size, Modified int64
 	Checked        time.Time
 	Scan           dbfile.Scan
+	Groups         int
 }
 
 func (s *Store) loadHealth() {
@@ -46,7 +48,7 @@ func (s *Store) loadHealth() {
 		return
 	}
 	if info, err := os.Stat(s.file.Path); err == nil && info.Size() == last.Size && info.ModTime().UnixNano() == last.Modified {
-		s.health.checked, s.health.scan = last.Checked, last.Scan
+		s.health.checked, s.health.scan, s.health.groups = last.Checked, last.Scan, last.Groups
 	}
 }
 
@@ -56,7 +58,7 @@ func (s *Store) saveHealth() {
 	if err != nil {
 		return
 	}
-	text, _ := json.Marshal(stamp{info.Size(), info.ModTime().UnixNano(), s.health.checked, s.health.scan})
+	text, _ := json.Marshal(stamp{info.Size(), info.ModTime().UnixNano(), s.health.checked, s.health.scan, s.health.groups})
 	if kept, _ := os.ReadFile(s.file.Path + checkedSuffix); !bytes.Equal(kept, text) {
 		_ = os.WriteFile(s.file.Path+checkedSuffix, text, 0o600)
 	}
@@ -113,7 +115,7 @@ func (s *Store) Verify(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	finish := func() { s.health.checked, s.health.scan = time.Now(), dbfile.Scan{} }
+	finish := func() { s.health.checked, s.health.scan, s.health.groups = time.Now(), dbfile.Scan{}, 0 }
 	if s.health.scan.Doubtful {
 		if err := s.checkRows(ctx, true); err != nil {
 			return err
@@ -127,9 +129,17 @@ func (s *Store) Verify(ctx context.Context) error {
 	return s.checkRows(ctx, false)
 }
 
+// scanPiece checks some pages, or after the last of those one group.
 func (s *Store) scanPiece() (ended bool, err error) {
 	closed := s.noteHealth(func() { ended, err = s.health.scan.Step(s.file, s.conn, scanPages) })
-	return ended, cmp.Or(closed, s.explain(err))
+	if !ended || closed != nil || err != nil {
+		return false, cmp.Or(closed, s.explain(err))
+	}
+	err = s.read(func(t *tx) {
+		ended = !t.checkGroup(s.health.groups)
+		s.health.groups++
+	})
+	return ended, err
 }
 
 // noteHealth changes what is known of the file, and stamps it.

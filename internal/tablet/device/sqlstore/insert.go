@@ -58,17 +58,24 @@ func (a *applier) load(keys record.Range, snapshot []byte) (digest uint64, err e
 	var decodeErr error
 	go func() {
 		defer close(chunks)
+		var batch []record.Record // a chunk alone may not fill a statement
+		size := 0
 		decodeErr = wire.ReadChunks(snapshot, a.models, func(records []record.Record) error {
 			for _, r := range records {
-				digest += r.Hash()
+				digest, batch, size = digest+r.Hash(), append(batch, r), size+r.Size()
+				if size < batchBytes || len(batch)%rowsAtOnce != 0 && size < 8*batchBytes {
+					continue
+				}
+				select {
+				case chunks <- batch:
+					batch, size = make([]record.Record, 0, len(batch)), 0
+				case <-stop:
+					return errors.New("stopped")
+				}
 			}
-			select {
-			case chunks <- records:
-				return nil
-			case <-stop:
-				return errors.New("stopped")
-			}
+			return nil
 		})
+		chunks <- batch
 	}()
 	func() {
 		defer func() {
@@ -91,9 +98,11 @@ func (a *applier) insert(keys record.Range, records []record.Record) error {
 		UNION ALL SELECT 1 FROM edits WHERE region = ?1 AND type = ?2 AND id = ?3 AND settled = 0
 		UNION ALL SELECT 1 FROM ` + shownFromAfar + " AND id = ?3"
 	a.touch(a.table)
+	// An app's index calls a function, which may fail. SQLite would then journal the pages of each statement that has several rows.
+	together := len(records) >= rowsAtOnce && a.number("SELECT 1 FROM sqlite_schema WHERE name GLOB '"+indexPrefix+"*'") == 0
 	for len(records) > 0 && a.err == nil {
 		query, n := insertOne, 1
-		if len(records) >= rowsAtOnce {
+		if together && len(records) >= rowsAtOnce {
 			query, n = insertMany, rowsAtOnce
 		}
 		args := append(make([]any, 0, 1+4*n), a.table)

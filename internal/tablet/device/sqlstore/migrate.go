@@ -73,5 +73,5 @@ func (t *tx) loadOverlayState() {
 	for _, table := range t.tables() {
 		held[table.Name] = table.Groups
 	}
-	t.overlayState = overlayState{byTable(t.loadNeeds()), func(table record.Table) device.Groups { return held[table] }}
+	t.overlayState = overlayState{device.CoverageOf(t.loadNeeds()), func(table record.Table) device.Groups { return held[table] }}
 }

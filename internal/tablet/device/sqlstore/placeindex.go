@@ -81,8 +81,11 @@ func (h *hinter) impliedByPattern(s *sqltext.Select, term sqltext.Phrase) string
 
 // awaitIndex gives up waiting when ctx ends, but the build goes on. Without the index, as on a full disk, a query is only slower.
 func (s *Store) awaitIndex(ctx context.Context, x sqlIndex) {
-	built := make(chan error, 1)
-	go func() { built <- s.buildIndex(x) }() // closing the store ends it
+	built := make(chan struct{})
+	go func() {
+		defer close(built)
+		_ = s.buildIndex(x) // closing the store ends it
+	}()
 	select {
 	case <-built:
 	case <-ctx.Done():

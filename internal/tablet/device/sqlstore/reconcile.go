@@ -67,7 +67,7 @@ func (t *tx) dropUndecodable(table string, columns ...string) (lost []string) {
 func (t *tx) recheckCopy() {
 	needs := t.loadNeeds()
 	t.saveNeeded(needs)
-	t.overlayState = overlayState{byTable(needs), t.recheckGroups()}
+	t.overlayState = overlayState{device.CoverageOf(needs), t.recheckGroups()}
 }
 
 func (t *tx) recomputeAll() {

@@ -158,9 +158,9 @@ func (h *hinter) hasMany(t *tx, index string, terms []sqltext.Phrase) bool {
 		conditions = append(conditions, spell(term))
 	}
 	stmt, _, err := t.conn.Prepare(fmt.Sprintf("SELECT count(*) FROM (SELECT 1 FROM stored INDEXED BY %s WHERE %s LIMIT %d)", index, strings.Join(conditions, " AND "), limit))
-	defer stmt.Close()
-	if err != nil || bindArguments(stmt, args) != nil || !stmt.Step() {
+	if err != nil {
 		return true // the index may have been dropped. Any other failure, the query itself will meet
 	}
-	return stmt.ColumnInt64(0) == limit
+	defer stmt.Close()
+	return bindArguments(stmt, args) != nil || !stmt.Step() || stmt.ColumnInt64(0) == limit
 }

@@ -16,7 +16,7 @@ func (s *Store) Load() (*device.State, error) {
 		t.setting("unended", &state.Unended)
 		state.Inherited, state.Queue, state.Needs, state.Tables = s.inherited, t.loadQueue(), t.loadNeeds(), t.tables()
 		s.committed = func() {
-			s.needs = byTable(state.Needs)
+			s.needs = device.CoverageOf(state.Needs)
 			for _, table := range state.Tables {
 				s.groups[table.Name] = table.Groups
 			}
@@ -118,14 +118,6 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 	return again, err
 }
 
-func byTable(needs []device.Need) map[record.Table]device.Need {
-	tables := make(map[record.Table]device.Need, len(needs))
-	for _, n := range needs {
-		tables[n.Table] = n
-	}
-	return tables
-}
-
 // SaveNeeds implements device.Store. What the app sees follows at once; the copy follows at the next sync.
 func (s *Store) SaveNeeds(needs []device.Need) error {
 	return s.write(durable, func(t *tx) {
@@ -139,19 +131,27 @@ func (s *Store) SaveNeeds(needs []device.Need) error {
 			}
 		}
 		t.saveNeeded(needs)
-		t.overlayState.needs = byTable(needs)
-		for _, tables := range []map[record.Table]device.Need{s.needs, t.overlayState.needs} {
-			for table := range tables {
-				before, was := s.needs[table]
-				if after, is := t.overlayState.needs[table]; was != is || !slices.Equal(before.Ranges, after.Ranges) {
-					t.touch(table)
-					t.noteFilesIn(table, record.Range{})
-					t.refresh(table, t.tangled(table, record.Range{}))
+		t.overlayState.needs = device.CoverageOf(needs)
+		t.followNeeds(s.needs, t.overlayState.needs)
+		t.followNeeds(t.overlayState.needs, s.needs)
+		s.committed = func() { s.needs = t.overlayState.needs }
+	})
+}
+
+// followNeeds updates what depends on the keys that one set of needs has, and the other lacks. Unsaved edits are shown either way.
+func (t *tx) followNeeds(one, other device.Coverage) {
+	for table, needed := range one {
+		for _, g := range needed {
+			for _, keys := range other[table].Gaps(g.Range) {
+				t.touch(table)
+				t.noteFilesIn(table, keys)
+				clear(t.openBases)
+				for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits INDEXED BY edits_by_key WHERE "+inRange+" AND NOT settled AND position IS NOT NULL", table, keys) {
+					t.recompute(name)
 				}
 			}
 		}
-		s.committed = func() { s.needs = t.overlayState.needs }
-	})
+	}
 }
 
 // SaveOrigins stores, as JSON, which of the needs are the app's and which the office's.

@@ -27,9 +27,9 @@ import (
 const (
 	format        = 4
 	applicationID = 0x47724c67 // "GrLg"
-	// secure_delete makes a purge leave no trace in free pages.
+	// secure_delete makes a purge leave no trace in free pages. The log keeps its size between the checkpoints of a download.
 	pragmas = `PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON;
-		PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 8388608; PRAGMA wal_autocheckpoint = 4000`
+		PRAGMA cache_size = -16384; PRAGMA journal_size_limit = 25165824; PRAGMA wal_autocheckpoint = 4000`
 )
 
 var (
@@ -93,7 +93,7 @@ type Store struct {
 	// openBases has the base that a record's next edit shares with its last, while its overlay has not been worked out again.
 	openBases map[device.RecordName]int64
 	committed func() // brings the fields below up to date, if the open transaction commits
-	needs     map[record.Table]device.Need
+	needs     device.Coverage
 	groups    map[record.Table]device.Groups
 }
 

@@ -28,13 +28,13 @@ type tx struct {
 
 // overlayState is what the overlay must know of the engine's state.
 type overlayState struct {
-	needs  map[record.Table]device.Need
+	needs  device.Coverage
 	groups func(record.Table) device.Groups
 }
 
 func (v overlayState) needed(table record.Table, key record.Key) bool {
-	need, wanted := v.needs[table]
-	return wanted && need.Contains(key)
+	_, needed := v.needs[table].Covering(key)
+	return needed
 }
 
 // mode says what a transaction needs.
