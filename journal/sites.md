@@ -62,3 +62,28 @@ At first that rule moved no leader, which only a whole cluster showed: with site
 - A shard has at most one, so that every majority has a node that can lead.
 - An attachment needs as many nodes as a majority, which two survivors of five copies are not. The tie-breaker then takes new files, but no repairs, which would bring it every file.
 - With a larger site, the files of an outage had all their copies there, and kept them there. Repair now spreads them again.
+
+## Whole clusters
+
+These are single runs of `shift-change` at scale 0.01, with all processes on four cores that others used too. No promise broke. They are from before the mending of the far site's rule, which has so been seen to work only in virtual time.
+
+| Nodes | Round trips, ms | Fault | Elections | Wait in the worst five seconds, s |
+|---|---|---|--:|--:|
+| 4+4+2 | 20, 140 and 150, and up to 30 more | None | 0 | 1.22 |
+| 4+4+2 | 150, and up to 50 more | None | 0 | 1.49 |
+| 2+2 and a tie-breaker | 15, 30 and 40 | Site a killed | | 0.30, and 7.62 while the machine's load was 200 |
+| The same | | Site a silent | | 1.97 |
+
+The 7.62 s were not traced. In the other such run, the tie-breaker took 1.5 CPU-s, and each survivor 3.4.
+
+## Catching up from the log
+
+[A patch](../bench/experiments/paced-catch-up.patch) sends a returning node its missed entries in pieces of 32 kB, at the pace of a snapshot between sites. Holding back its acknowledgements would not do, since Raft's first burst is most of the backlog. For 32 MB, in virtual time:
+
+| Link | Slowest call meanwhile, without and with | Caught up after |
+|---|---|---|
+| 4 MB/s | 1.51 s, 0.10 s | 10.0 s, 9.3 s |
+| 100 MB/s | 0.24 s, 0.10 s | 1.4 s, 3.1 s |
+
+It has not been through the explorer or the checker. The pacer may also take a receiver that is short of CPU for a full link, which would slow a site's return in a storm: measure that first.
+The scrub after a restart does not yield to tablets either, and its cost to them is not measured.
