@@ -16,7 +16,7 @@ func (s signingIn) Commit(c *device.Commit) error {
 		return err
 	}
 	if awaits, _ := s.AwaitsRecords(); awaits { // the engine's next step meets any failure
-		s.o.device.Edited()
+		s.o.device.Renew()
 	}
 	return nil
 }

@@ -44,7 +44,8 @@ const (
 // Kind is a frame's first byte.
 type Kind byte
 
-// The kinds of frame. Each carries the message of the same name, but for End and Heartbeat, which are empty.
+// The kinds of frame. Each carries the message of the same name, but for End and Heartbeat, which are empty,
+// and Amend, which is empty or holds a request's frames.
 const (
 	SyncRequest Kind = 1 + iota
 	Upload
@@ -58,6 +59,7 @@ const (
 	End
 	Heartbeat
 	Whereabouts
+	Amend
 )
 
 // AppendFrame appends a frame. m is nil for an empty one.

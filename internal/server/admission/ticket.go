@@ -174,6 +174,24 @@ func (t *Ticket) GoLiveKeeping(bytes int64) error {
 	c := t.control
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := t.keepLocked(bytes); err != nil {
+		return err
+	}
+	t.releaseAllLocked()
+	t.live, t.share = true, c.rounds
+	return nil
+}
+
+// Keep is GoLiveKeeping for a live reply that has answered an amendment. It may have reservations.
+func (t *Ticket) Keep(bytes int64) error {
+	t.control.mu.Lock()
+	defer t.control.mu.Unlock()
+	t.addBodyLocked(-t.body)
+	return t.keepLocked(bytes)
+}
+
+func (t *Ticket) keepLocked(bytes int64) error {
+	c := t.control
 	units := 1 + (max(bytes-smallLive, 0)+liveBytes-1)/liveBytes
 	switch {
 	case units <= t.liveUnits:
@@ -182,8 +200,6 @@ func (t *Ticket) GoLiveKeeping(bytes int64) error {
 	case units > 1 && t.device.live-t.liveUnits > c.maxLive/8:
 		return overloaded(10*time.Second, deviceIsFull)
 	}
-	t.releaseAllLocked()
-	t.live, t.share = true, c.rounds
 	t.setLiveLocked(units)
 	return nil
 }

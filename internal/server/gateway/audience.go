@@ -5,8 +5,9 @@ import "github.com/grouplog/grouplog/internal/format/record"
 // A subscription is one table of a live reply. While it is in no audience, the reply knows its standpoint.
 type subscription struct {
 	reply  *liveReply
-	feed   *feed // nil if the token may not read the table
+	feed   *feed
 	number uint32
+	size   int32 // of its request
 
 	// The feed's mutex guards these.
 	place    int32 // among the members

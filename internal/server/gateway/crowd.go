@@ -48,7 +48,7 @@ func newCrowd(g *Gateway) *crowd {
 }
 
 // add starts a reply's goroutine, unless the node has stopped.
-func (c *crowd) add(l *liveReply) (added bool) {
+func (c *crowd) add(l *liveReply, early []byte) (added bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.life.Err() != nil {
@@ -56,7 +56,7 @@ func (c *crowd) add(l *liveReply) (added bool) {
 	}
 	c.replies[l] = struct{}{}
 	c.running.Go(func() {
-		l.awaitEnd()
+		l.listen(early)
 		l.close()
 		c.mu.Lock()
 		defer c.mu.Unlock()

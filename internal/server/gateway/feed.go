@@ -58,10 +58,15 @@ func (f *feed) subscribe(s *subscription, table record.Table, at standpoint) {
 	f.wakeLocked()
 }
 
-func (f *feed) unsubscribe(s *subscription) {
+// unsubscribe returns the standpoint of the audience that it has left, if any.
+func (f *feed) unsubscribe(s *subscription) (at standpoint) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if s.audience != nil {
+		at = s.audience.at
+	}
 	f.leave(s)
+	return at
 }
 
 func (f *feed) wakeLocked() {

@@ -87,6 +87,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.request.Live {
 		s.reply.closeConnection() // which also sends a device that finds no room here to another node
 	}
+	if s.amendable() {
+		w.Header().Set(wire.AmendHeader, "1")
+	}
 	s.startReply(giveUp)
 	defer s.reply.close()
 
@@ -183,6 +186,21 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 		return err
 	}
 	WatchLink(r, s.ticket)
+	if err := s.takeRequest(); err != nil {
+		return err
+	}
+	model := slices.Contains(s.request.Codecs, pb.Codec_MODEL)
+	s.dialect = dialect{model: model, plain: !model && acceptsZstd(r.Header), headsOnly: s.request.HeadsOnly}
+	if s.large() {
+		if err := s.ticket.GoBulk(); err != nil {
+			return err
+		}
+	}
+	return s.shedForLeader()
+}
+
+// takeRequest reads the body up to its uploads.
+func (s *session) takeRequest() error {
 	s.body = bufio.NewReaderSize(countedBody{s}, 1<<10) // longer reads pass it by
 	request, err := s.readRequest()
 	if err != nil {
@@ -192,15 +210,8 @@ func (s *session) accept(r *http.Request, control *http.ResponseController) (err
 		return err
 	}
 	s.request, s.attempt.Tables = request, int32(len(request.Tables))
-	s.uploadsSize = r.ContentLength - s.attempt.BytesIn + int64(s.body.Buffered())
-	model := slices.Contains(request.Codecs, pb.Codec_MODEL)
-	s.dialect = dialect{model: model, plain: !model && acceptsZstd(r.Header), headsOnly: request.HeadsOnly}
-	if s.large() {
-		if err := s.ticket.GoBulk(); err != nil {
-			return err
-		}
-	}
-	return s.shedForLeader()
+	s.uploadsSize = s.http.ContentLength - s.attempt.BytesIn + int64(s.body.Buffered())
+	return nil
 }
 
 // shedForLeader goes by the leader of the first region that the request uploads to, which holds the device's oldest edits.

@@ -13,12 +13,14 @@ type hijacked struct {
 	chunked bool
 }
 
-func hijack(r *http.Request, control *http.ResponseController) (hijacked, error) {
-	conn, _, err := control.Hijack()
+// hijack also returns what net/http has read beyond the request.
+func hijack(r *http.Request, control *http.ResponseController) (_ hijacked, early []byte, _ error) {
+	conn, buffer, err := control.Hijack()
 	if err == nil {
 		socketOf(r).visitor.Close() // or the handler's return would put it back in the lobby
+		early, _ = buffer.Peek(buffer.Reader.Buffered())
 	}
-	return hijacked{conn, !endsByClosing(r)}, err
+	return hijacked{conn, !endsByClosing(r)}, append([]byte(nil), early...), err
 }
 
 func (hijacked) Header() http.Header { return http.Header{} }

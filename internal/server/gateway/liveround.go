@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -29,8 +27,14 @@ type lag struct {
 }
 
 // keptBytes is what a live reply keeps of its request, if it shares nothing.
-func (s *session) keptBytes() int64 {
-	return int64(proto.Size(s.request) + len(s.request.Tables)*subscriptionBytes + len(s.grant.ClaimsJSON)*claimsFactor)
+func (l *liveReply) keptBytes() int64 {
+	bytes := int64(len(l.subscriptions)*subscriptionBytes + len(l.grant.ClaimsJSON)*claimsFactor)
+	for _, s := range l.subscriptions {
+		if s != nil {
+			bytes += int64(s.size)
+		}
+	}
+	return bytes
 }
 
 // mayStopShort reports whether the reply to a request may leave some group short of the table's head.
@@ -42,6 +46,10 @@ func mayStopShort(request *pb.TableRequest) bool {
 func (l *liveReply) fallBehind(lags ...lag) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.fallBehindLocked(lags)
+}
+
+func (l *liveReply) fallBehindLocked(lags []lag) {
 	if len(l.behind) == 0 && len(lags) > 0 {
 		go l.catchUp() // it does nothing once the reply has ended
 	}
@@ -57,15 +65,15 @@ func (l *liveReply) catchUp() {
 	defer time.AfterFunc(overtakeAfter, release).Stop() // by then it waits for a link, a shard or memory, and not for a core
 	l.writing.Lock()
 	defer l.doneWriting()
-	if l.ctx.Err() != nil {
-		return
-	}
-	l.ticket.Watch(l.socket)
-	l.metrics.liveRounds.Inc()
 	l.mu.Lock()
 	lags := l.behind
 	l.behind = nil
 	l.mu.Unlock()
+	if l.ctx.Err() != nil || len(lags) == 0 { // an amendment may have taken them
+		return
+	}
+	l.ticket.Watch(l.socket)
+	l.metrics.liveRounds.Inc()
 	numbers := make([]int, len(lags))
 	l.request.Tables = make([]*pb.TableRequest, len(l.subscriptions))
 	for i, lag := range lags {
@@ -76,19 +84,21 @@ func (l *liveReply) catchUp() {
 		l.end(err) // the reply stays, since it knows whether it has stopped inside a frame
 		return
 	}
-	l.reply.close()
-	l.attempt.BytesOut = l.reply.sent.Load()
+	l.closeReply()
 	l.endRound(numbers)
 }
 
-func (l *liveReply) ownRound(numbers []int) error {
+func (l *liveReply) sendQueued() error {
 	q := l.takeQueue()
-	err := l.write(q, nil)
-	q.release()
-	if err != nil {
+	defer q.release()
+	return l.write(q, nil)
+}
+
+func (l *liveReply) ownRound(numbers []int) error {
+	if err := l.sendQueued(); err != nil {
 		return err
 	}
-	l.openReply()
+	l.openReply(l.period)
 	l.reply.heartbeat.Reset(clock.Until(l.heartbeatAt)) // the device has been waiting since the last round
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer l.workers.Wait()
@@ -96,17 +106,22 @@ func (l *liveReply) ownRound(numbers []int) error {
 	return l.round(ctx, numbers, true)
 }
 
-func (l *liveReply) openReply() {
-	l.reply = &reply{ctx: l.ctx, ticket: l.ticket, out: l.out, control: http.NewResponseController(l.out), socket: l.socket, period: l.period}
+func (l *liveReply) openReply(period time.Duration) {
+	l.reply = &reply{ctx: l.ctx, ticket: l.ticket, out: l.out, control: http.NewResponseController(l.out), socket: l.socket, period: period}
 	l.reply.sent.Store(l.attempt.BytesOut)
 	l.startReply(l.end)
+}
+
+func (l *liveReply) closeReply() {
+	l.reply.close()
+	l.attempt.BytesOut = l.reply.sent.Load()
 }
 
 // endRound lets go of all that a round has used, and hands its tables to their feeds.
 func (l *liveReply) endRound(numbers []int) {
 	var refused, short []lag
 	for _, n := range numbers {
-		s, request := &l.subscriptions[n], l.request.Tables[n]
+		s, request := l.subscriptions[n], l.request.Tables[n]
 		switch at := l.dialect.at(request); {
 		case l.tablesRefused[n] || len(request.Summaries) > 0: // with those, the device has been told to ask again
 			refused = append(refused, lag{s.number, at})
@@ -116,7 +131,8 @@ func (l *liveReply) endRound(numbers []int) {
 			s.feed.subscribe(s, record.Table{Region: request.Region, Type: request.Type}, at)
 		}
 	}
-	l.reply, l.lanes, l.request.Tables, l.tablesRefused, l.tablesShort = nil, nil, nil, nil, nil
+	l.reply, l.lanes, l.tablesRefused, l.tablesShort = nil, nil, nil, nil
+	l.http, l.body, l.request = nil, nil, &pb.SyncRequest{Live: true, HeadsOnly: l.dialect.headsOnly}
 	l.ticket.Unwatch()
 	l.fallBehind(short...)
 	if len(refused) > 0 {
@@ -125,21 +141,24 @@ func (l *liveReply) endRound(numbers []int) {
 }
 
 func (l *liveReply) retryLater(refused []lag) {
-	refused, wait := append(refused, l.takeRefused()...), l.period
+	wait := l.period
 	if l.postponed.Swap(false) {
 		wait = min(wait, liveRetry)
 	}
+	l.stopRetrying()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.refused, l.retrying = refused, time.AfterFunc(wait, func() { l.fallBehind(l.takeRefused()...) })
+	l.refused = append(l.refused, refused...)
+	l.retrying = time.AfterFunc(wait, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.fallBehindLocked(l.refused)
+		l.refused = nil
+	})
 }
 
-func (l *liveReply) takeRefused() (refused []lag) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (l *liveReply) stopRetrying() {
 	if l.retrying != nil {
 		l.retrying.Stop()
 	}
-	refused, l.refused, l.retrying = l.refused, nil, nil
-	return refused
 }

@@ -25,9 +25,6 @@ const tableBytes, cursorBytes, nameBytes = 256, 160, 32
 // packedFactor is the same for each byte of a packed list of numbers.
 const packedFactor = 4
 
-// longestBound is above the length of any key, so no later byte of a range's bound decides what it holds.
-const longestBound = 4 * record.MaxNameSize
-
 var errTooManyUploads = wire.Refuse(wire.CodeTooLarge, "a request may hold at most %d uploads", wire.MaxUploads)
 
 // countedBody charges the bytes of a request as they arrive, so that a size that is only claimed takes no room.
@@ -147,10 +144,10 @@ func (s *session) readRequest() (*pb.SyncRequest, error) {
 
 // clipBound matters since a need is kept by a live reply, and is sampled for regrouping.
 func clipBound(bound []byte) []byte {
-	if len(bound) <= longestBound {
+	if len(bound) <= wire.LongestBound {
 		return bound
 	}
-	return slices.Clone(bound[:longestBound])
+	return slices.Clone(bound[:wire.LongestBound])
 }
 
 // readUpload returns the next upload and the memory that the ticket holds for it, or io.EOF after the last.

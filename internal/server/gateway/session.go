@@ -53,12 +53,21 @@ func (set *tableSet) add(number int) {
 }
 
 // run answers the request up to its first End. It returns the numbers of the tables that the token may read.
-func (s *session) run(ctx context.Context) (wanted []int, _ error) {
-	s.router.Reading(s.grant)
+func (s *session) run(ctx context.Context) ([]int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.workers.Wait()
 	defer cancel()
 	s.anticipateBarrier()
+	numbers := make([]int, len(s.request.Tables))
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return s.answer(ctx, numbers)
+}
+
+// answer is run for the uploads and the tables with these numbers. The caller must end ctx and wait for the workers.
+func (s *session) answer(ctx context.Context, numbers []int) ([]int, error) {
+	s.router.Reading(s.grant)
 	err := s.tellWhereabouts(ctx)
 	if err == nil {
 		err = s.receiveUploads(ctx)
@@ -69,9 +78,9 @@ func (s *session) run(ctx context.Context) (wanted []int, _ error) {
 	}
 	s.received.Store(true)
 	s.beginWait()
-	wanted = make([]int, 0, len(s.request.Tables))
-	for i, table := range s.request.Tables {
-		if s.grant.CanRead(table.Region, table.Type) {
+	wanted := numbers[:0]
+	for _, i := range numbers {
+		if table := s.request.Tables[i]; s.grant.CanRead(table.Region, table.Type) {
 			wanted = append(wanted, i)
 			if s.request.Live && mayStopShort(table) {
 				s.tablesShort.add(i)

@@ -40,6 +40,8 @@ type socket struct {
 	onBreak       atomic.Pointer[context.CancelFunc] // called when it is closed or reset, or a write fails
 	onClose       atomic.Pointer[func()]
 
+	peeked []byte // the next Read returns it
+
 	mu           sync.Mutex
 	endHandshake func()
 	gathered     *[]byte // nil unless writes are being gathered
@@ -72,7 +74,19 @@ func (s *socket) broke() {
 	}
 }
 
+// peek waits for input, and leaves it for Read.
+func (s *socket) peek() error {
+	buffer := make([]byte, 32) // a device's request for a turn fits
+	n, err := s.Read(buffer)
+	s.peeked = append(buffer[:n], s.peeked...)
+	return err
+}
+
 func (s *socket) Read(p []byte) (int, error) {
+	if n := copy(p, s.peeked); n > 0 {
+		s.peeked = s.peeked[n:]
+		return n, nil
+	}
 	n, err := s.Conn.Read(p)
 	s.moved.Add(int64(n))
 	s.visitor.Received(n)

@@ -27,9 +27,9 @@ var errTooMuchToShare = errors.New("the changes are too large to be kept in memo
 
 // An update brings a table from one standpoint to the next. It is the same for every device, but for the table's number.
 type update struct {
-	next    standpoint
-	payload []byte // TableStart's message without the number, and then the frames up to TableEnd; empty if nothing has changed
-	start   int    // the size of that message
+	from, next standpoint
+	payload    []byte // TableStart's message without the number, and then the frames up to TableEnd; empty if nothing has changed
+	start      int    // the size of that message
 }
 
 // appendTo frames the update for the table with this number, which is the first field of both its start and its end.
@@ -79,7 +79,7 @@ func (g *Gateway) planUpdates(ctx context.Context, shard replica.ShardID, applie
 	}
 	updates := make([]*update, len(from))
 	for i, next := range answer.Next() {
-		updates[i] = &update{next: d.at(next)}
+		updates[i] = &update{from: from[i], next: d.at(next)}
 	}
 	err = fillUpdates(updates, frames.Bytes())
 	for _, end := range answer.Refused() {

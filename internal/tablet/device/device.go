@@ -79,6 +79,7 @@ type Device struct {
 
 	trust   atomic.Pointer[tls.Config] // Config.TLS, as the rotations of the cluster's CA have changed it
 	epoch   atomic.Uint64              // cluster.Epoch, for other goroutines
+	renew   atomic.Bool                // a live sync is to begin anew
 	sealing sync.Mutex                 // held while calls become uploads
 
 	// Only the running sync uses these.
@@ -93,17 +94,17 @@ type Device struct {
 	cutModels int // how often in a row a TableStart has been cut short
 	cut       cutUpload
 
-	mu        sync.Mutex
-	tables    map[record.Table]*Table // the running sync alone changes it and its tables' Groups, so it reads them unlocked
-	needs     []Need                  // replaced, never changed in place
-	coverage  Coverage                // of needs; nil until it is asked for
-	revision  int                     // counts changes of needs
-	stale     bool                    // a live request lacks something that it should carry
-	interrupt context.CancelCauseFunc // ends the live request in flight, if any
-	waiting   int                     // urgent syncs that want to run
-	preempt   context.CancelCauseFunc // ends the latest wait that another sync may cut short
-	status    Status
-	user      User // of the token presented last
+	mu       sync.Mutex
+	tables   map[record.Table]*Table // the running sync alone changes it and its tables' Groups, so it reads them unlocked
+	needs    []Need                  // replaced, never changed in place
+	coverage Coverage                // of needs; nil until it is asked for
+	revision int                     // counts changes of needs
+	news     bool                    // see takeEdited
+	hurry    func()                  // see onEdit
+	waiting  int                     // urgent syncs that want to run
+	preempt  context.CancelCauseFunc // ends the latest wait that another sync may cut short
+	status   Status
+	user     User // of the token presented last
 }
 
 // New returns the engine for a store.
@@ -169,7 +170,7 @@ func (d *Device) SetNeeds(needs []Need) error {
 	}
 	d.needs, d.coverage = joined, nil
 	d.revision++
-	d.outdateLocked()
+	d.editedLocked()
 	return nil
 }
 
@@ -241,7 +242,13 @@ func (d *Device) LinkUp() {
 func (d *Device) Edited() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.outdateLocked()
+	d.editedLocked()
+}
+
+// Renew has a live sync begin anew, with a new request for all its needs.
+func (d *Device) Renew() {
+	d.renew.Store(true)
+	d.Edited()
 }
 
 // Withdraw runs a function that takes unsent edits out of the store, at a moment when none is being sealed.
@@ -261,13 +268,30 @@ func (d *Device) User() User {
 
 var errOutdated = errors.New("the request is out of date")
 
-func (d *Device) outdateLocked() {
-	d.stale = true
+func (d *Device) editedLocked() {
+	d.news = true
 	select {
 	case d.edited <- struct{}{}:
 	default:
 	}
-	if d.interrupt != nil {
-		d.interrupt(errOutdated)
+	if d.hurry != nil {
+		d.hurry()
+	}
+}
+
+// takeEdited reports whether there may be new edits or needs since it was last called.
+func (d *Device) takeEdited() (edited bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	edited, d.news = d.news, false
+	return edited
+}
+
+// onEdit has hurry called whenever takeEdited would report true, until it is replaced.
+func (d *Device) onEdit(hurry func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hurry = hurry; d.news && hurry != nil {
+		hurry()
 	}
 }

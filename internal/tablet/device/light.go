@@ -159,6 +159,9 @@ func (l *Light) SignIn(user User) (bool, error) {
 // BeginSync implements Store.
 func (*Light) BeginSync(time.Time) ([]Need, error) { return nil, nil }
 
+// OwnNeeds implements Store.
+func (*Light) OwnNeeds() ([]Need, error) { return nil, nil }
+
 // LastEdit implements Store.
 func (l *Light) LastEdit() (int64, error) {
 	l.mu.Lock()

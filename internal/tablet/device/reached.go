@@ -63,7 +63,7 @@ func (r *run) askReached(p *plan) (err error) {
 		}
 		return named
 	}
-	p.adds, p.writers = adds, make([][]Chain, len(p.needs))
+	p.adds, p.writers = adds, map[int][]Chain{}
 	for i, n := range p.needs {
 		chains := waiting[n.Table]
 		for _, add := range adds {
@@ -72,7 +72,9 @@ func (r *run) askReached(p *plan) (err error) {
 				chains = append(chains, q.chain(ChainID{Author: add.Author, Region: n.Table.Region}))
 			}
 		}
-		p.writers[i] = ask(p.message.Tables[i], chains)
+		if len(chains) > 0 {
+			p.writers[i] = ask(p.message.Tables[i], chains)
+		}
 	}
 	for _, add := range adds { // it may also have applied before its record moved
 		if len(p.message.Locate) > 0 {
@@ -88,14 +90,14 @@ func (x *reading) checkReached(start *pb.TableStart) error {
 	if x.forGoals {
 		return nil
 	}
-	r, chains, table := x.run, x.writers[start.Table], x.needs[start.Table].Table
+	r, chains, table := x.run, x.tables[start.Table].writers, x.tables[start.Table].Table
 	if len(start.Reached) != len(chains) {
 		return wire.Refuse(wire.CodeUnavailable, "the node does not say which edits a table holds: the cluster has to be upgraded before its tablets")
 	}
 	if x.forked && len(x.adds) > 0 { // it has not asked about the adds that it sent
 		return errOutdated
 	}
-	if err := x.checkNewAdds(table); err != nil {
+	if err := x.checkNewAdds(x.tables[start.Table]); err != nil {
 		return err
 	}
 	for i, reached := range start.Reached {
@@ -123,17 +125,26 @@ func (x *reading) noteReached(region string, chains []Chain, reached []*pb.Reach
 	return x.run.device.saveQueue()
 }
 
+// newAdds is the store's adds as of its last edit and upload.
+type newAdds struct {
+	all      []Add
+	lastEdit int64
+	sequence record.Sequence
+}
+
 // checkNewAdds ends a request that did not ask about an add because that was made later. A copy of the open store may have sent it.
 // The run asks about such adds from then on, so that an app which keeps making them ends only one request.
-func (x *reading) checkNewAdds(table record.Table) error {
+func (x *reading) checkNewAdds(t askedTable) error {
 	last, err := x.run.device.store.LastEdit()
-	if err != nil || last == x.lastEdit {
+	if err != nil || last == t.lastEdit {
 		return err
 	}
-	x.lastEdit = last
-	adds, err := x.run.device.store.Adds()
-	for _, add := range adds {
-		if add.Unsent && add.Type == table.Type && !slices.Contains(x.adds, add) {
+	if sequence := x.run.device.queue.Sequence; x.newAdds.lastEdit != last || x.newAdds.sequence != sequence {
+		x.lastEdit, x.newAdds = last, newAdds{lastEdit: last, sequence: sequence}
+		x.newAdds.all, err = x.run.device.store.Adds()
+	}
+	for _, add := range x.newAdds.all {
+		if add.Unsent && add.Type == t.Table.Type && !slices.Contains(t.adds, add) {
 			x.run.unasked, x.run.progressed = append(x.run.unasked, add), true
 			return errOutdated
 		}

@@ -21,10 +21,25 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 	if err := x.answer(u, receipt); err != nil {
 		return err
 	}
+	x.changed = x.changed || receipt.Changed > 0
+	if x.beside && receipt.Error != nil && u.writes() { // its edits may be in a table of the open reply, by another copy's upload
+		x.transient = cmp.Or(x.transient, errOutdated)
+	}
 	if observe := x.run.device.config.Observer.Receipt; observe != nil {
 		observe(u, receipt)
 	}
 	return nil
+}
+
+func (x *reading) raiseTargets(u *Upload, region string, position uint64) {
+	if !x.beside {
+		x.run.receipts[region] = max(x.run.receipts[region], record.Position(position))
+		return
+	}
+	for _, typ := range u.Types {
+		table := record.Table{Region: region, Type: typ}
+		x.run.written[table] = max(x.run.written[table], record.Position(position))
+	}
 }
 
 // answer acts on a receipt.
@@ -63,9 +78,9 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 			answer.surrender()
 		}
 		q.answer(answer)
-		x.run.receipts[u.Region] = max(x.run.receipts[u.Region], record.Position(receipt.Position))
+		x.raiseTargets(u, u.Region, receipt.Position)
 		for _, region := range u.MovesTo {
-			x.run.receipts[region] = max(x.run.receipts[region], record.Position(receipt.TargetPosition))
+			x.raiseTargets(u, region, receipt.TargetPosition)
 		}
 		if chain.Forked && chain.Writer == u.Writer {
 			chain.Forked = false

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +17,6 @@ import (
 // idleHeartbeats is how many a node may send, and nothing else, before another is tried.
 const idleHeartbeats = int(20 * time.Second / wire.WaitingHeartbeat)
 
-// finishEvery is how often a live reply that stays open does what the end of a sync does.
-const finishEvery = 10 * time.Minute
-
 // maxCutModels is how often in a row the link may drop within a table's models before the device does without them.
 const maxCutModels = 2
 
@@ -28,33 +24,45 @@ var errSplit = errors.New("the request has to be split")
 
 // reading is one reply, as it is read.
 type reading struct {
-	run *run
-	*plan
+	run        *run
+	makePlan   func() (*plan, error)
+	*plan      // the request's, or its latest amendment's
 	reply      *exchange.Reply
+	tables     []askedTable // by number
 	answered   []bool
 	owed       int      // bytes of the uploads without a receipt
+	changed    bool     // one of the uploads has changed a record
 	table      *arrival // between TableStart and TableEnd
 	transient  error    // the first transient fault of an upload or table
 	heartbeats int
-	askedAt    time.Time // when a live reply last had the app's token looked at
-	watching   bool      // the reply is live, and has been up to date
+	newAdds    newAdds
+
+	// These are for a live reply.
+	token    string    // that it has presented
+	revision int       // of the needs that it follows
+	askedAt  time.Time // when it last had the app's token looked at
+	watching bool      // it has been up to date
+	unasked  bool      // the round that is being read answers nothing
+	echoDue  time.Time // see apart.go
+}
+
+// askedTable is a table as a request has asked for it.
+type askedTable struct {
+	Need
+	request  *pb.TableRequest // nil once it has been dropped
+	writers  []Chain          // see reached.go
+	adds     []Add            // likewise
+	lastEdit int64
+	arrived  bool // its latest round has left it whole, so the node knows its cursors
 }
 
 // request sends one request and reads its reply. It returns nil if nothing in it met a fault.
-func (r *run) request(ctx context.Context) (err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+func (x *reading) request(ctx context.Context) (err error) {
+	r := x.run
 	r.stageCut(ctx)
-	x := &reading{run: r, plan: new(plan)}
 	defer x.noteCut(&err)
 	defer x.adjustBacklog(time.Now(), &err)
-	request := exchange.Request{
-		Prepare: x.prepare, Connected: x.connected, Patience: r.backoff.Left(),
-		Header: wire.AskHeartbeat(r.liveHeartbeat()), Heartbeat: wire.WaitingHeartbeat,
-	}
-	r.device.enter(Connecting)
-	x.reply, err = r.device.client.Stream(ctx, request)
-	if err != nil {
+	if err := x.open(ctx, r.backoff.Left()); err != nil {
 		if wire.RefusalFor(err).Code == wire.CodeTooLarge && len(x.uploads) > 1 {
 			r.proxyLimit = max(x.owed/2, 1)
 			return errSplit
@@ -66,16 +74,12 @@ func (r *run) request(ctx context.Context) (err error) {
 		return err
 	}
 	defer x.reply.Close()
-	x.reply.Heartbeat = x.heartbeat
-	if err := x.hello(x.reply.Hello); err != nil {
-		return err
-	}
 	if r.confirming {
 		return wire.ErrNotOrdered
 	}
 	err = x.round()
 	for err == nil && x.message.Live {
-		err = x.watch(ctx, cancel)
+		err = x.watch(ctx)
 	}
 	if x.table != nil {
 		r.device.store.KeepStaged()
@@ -90,20 +94,51 @@ func (r *run) request(ctx context.Context) (err error) {
 	return err
 }
 
-// liveHeartbeat leaves time, within Config.LiveSilence, to notice that one is missing and to sync with another node.
-func (r *run) liveHeartbeat() time.Duration {
-	return wire.LiveHeartbeat(cmp.Or(r.device.config.LiveSilence, DefaultLiveSilence) - 2*time.Second)
+// open sends the request and reads the reply's Hello. Unless it fails, the caller must close the reply.
+func (x *reading) open(ctx context.Context, patience time.Duration) (err error) {
+	x.plan, x.revision = new(plan), x.run.seen
+	x.reply, err = x.run.device.client.Stream(ctx, exchange.Request{
+		Prepare: x.prepare, Connected: x.connected, Patience: patience,
+		Header: wire.AskHeartbeat(x.run.liveHeartbeat()), Heartbeat: wire.WaitingHeartbeat,
+	})
+	if err != nil {
+		return err
+	}
+	x.reply.Heartbeat, x.token = x.heartbeat, x.run.token
+	if err = x.hello(x.reply.Hello); err != nil {
+		x.reply.Close()
+	}
+	return err
 }
 
 // prepare plans the request once a node has been reached. Until then no edit is sealed, so the app can still withdraw it.
 func (x *reading) prepare() (exchange.Request, error) {
-	p, err := x.run.plan()
+	p, err := x.makePlan()
 	if err != nil {
 		return exchange.Request{}, err
 	}
+	x.tables = nil
+	return x.adopt(p)
+}
+
+// adopt readies the reading for the answer to a request, or to an amendment if the reply has begun, and returns its frames.
+func (x *reading) adopt(p *plan) (exchange.Request, error) {
 	x.plan, x.answered, x.owed = p, make([]bool, len(p.uploads)), 0
 	for _, frame := range p.frames {
 		x.owed += len(frame.Content)
+	}
+	for i, request := range p.message.Tables {
+		number := i
+		if x.reply != nil {
+			number = int(request.Number)
+		}
+		if number == len(x.tables) {
+			x.tables = append(x.tables, askedTable{})
+		}
+		x.tables[number] = askedTable{}
+		if i < len(p.needs) {
+			x.tables[number] = askedTable{Need: p.needs[i], request: request, writers: p.writers[i], adds: p.adds, lastEdit: p.lastEdit}
+		}
 	}
 	return p.encode()
 }
@@ -149,7 +184,7 @@ func (x *reading) heartbeat() error {
 	if observe := x.run.device.config.Observer.Heartbeat; observe != nil {
 		observe()
 	}
-	if x.watching {
+	if x.unasked {
 		x.run.progressed = true
 		return nil
 	}
@@ -188,6 +223,8 @@ func (x *reading) round() error {
 			err = handle(payload, x.commitParts)
 		case kind == wire.TableEnd:
 			err = handle(payload, x.tableEnd)
+		case kind == wire.Amend && !inside:
+			return errTurn
 		case kind == wire.End && !inside:
 			return x.end()
 		default:
@@ -244,47 +281,4 @@ func (x *reading) fault(refusal *wire.Refusal) {
 	if x.transient == nil {
 		x.transient = refusal
 	}
-}
-
-// watch reads a live reply's next round, unless the device has something new to ask or send.
-func (x *reading) watch(ctx context.Context, cancel context.CancelCauseFunc) error {
-	if more, err := x.run.unfinished(ctx); err != nil || more {
-		return cmp.Or(err, errOutdated)
-	}
-	// Rounds come with each change, and every few seconds without.
-	if x.watching && time.Since(x.askedAt) > time.Second {
-		x.askedAt = time.Now()
-		if x.run.hasOtherToken(ctx, false) {
-			return errOutdated
-		}
-	}
-	if !x.watching || time.Since(x.run.finished) > finishEvery {
-		if err := x.run.finish(); err != nil {
-			return err
-		}
-	}
-	if !x.watching {
-		x.watching, x.run.progressed = true, true
-		x.reply.Body.Expect(x.run.liveHeartbeat())
-	}
-	phase := UpToDate
-	if x.run.waitsForOutage() {
-		phase = Waiting
-	}
-	x.run.device.report(func(s *Status) { s.Phase, s.Cause = phase, x.run.refusals() })
-	if wait, postponed := x.run.nextRetry(); postponed {
-		defer time.AfterFunc(wait, x.run.device.Edited).Stop()
-	}
-	x.run.device.mu.Lock()
-	x.run.device.interrupt = cancel
-	if x.run.device.stale {
-		cancel(errOutdated)
-	}
-	x.run.device.mu.Unlock()
-	defer func() {
-		x.run.device.mu.Lock()
-		defer x.run.device.mu.Unlock()
-		x.run.device.interrupt = nil
-	}()
-	return x.round()
 }

@@ -18,38 +18,43 @@ import (
 // plan is one request.
 type plan struct {
 	message *pb.SyncRequest
-	needs   []Need // one for each of the message's tables
+	needs   []Need // one for each of the message's tables, but for the last ones that an amendment drops
 	uploads []*Upload
 	frames  []*pb.Upload      // their content
 	unsent  int               // about how many bytes the user has yet to upload, these included
 	backlog bool              // it is a request for uploads alone
+	beside  bool              // its uploads go while a reply is open that has not asked about them
 	oldest  []record.Sequence // for each upload, the first number whose receipt its writer still needs
 
 	holdings map[record.Table][]*holding // that its summaries describe
 
-	writers  [][]Chain      // for each table, those that it is asked about; see reached.go
-	onTrails []Chain        // likewise for the regions that strays have left
-	adds     []Add          // that those are for
-	lastEdit int64          // at that time
-	forked   bool           // one of its uploads has met another copy's
-	forGoals bool           // it asks for heads, to level tables
-	behind   map[int64]bool // see namesakes.go
+	writers  map[int][]Chain // for each table, those that it is asked about; see reached.go
+	onTrails []Chain         // likewise for the regions that strays have left
+	adds     []Add           // that those are for
+	lastEdit int64           // at that time
+	forked   bool            // one of its uploads has met another copy's
+	forGoals bool            // it asks for heads, to level tables
+	behind   map[int64]bool  // see namesakes.go
 }
 
-// plan decides what the next request carries, and seals the edits that go in it. They are durable before any of them is sent.
+func (r *run) newPlan() *plan {
+	p := &plan{message: &pb.SyncRequest{
+		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.clusterEpoch(), Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly,
+		Surrender: r.surrender && !r.confirming, Capability: wire.Capability,
+	}}
+	if !r.device.config.StandardCodec && r.device.cutModels < maxCutModels {
+		p.message.Codecs = []pb.Codec{pb.Codec_MODEL}
+	}
+	return p
+}
+
+// plan decides what the next request carries.
 func (r *run) plan() (*plan, error) {
 	r.device.sealing.Lock()
 	defer r.device.sealing.Unlock()
-	p := &plan{message: &pb.SyncRequest{
-		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.clusterEpoch(), Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly, Surrender: r.surrender,
-		Capability: wire.Capability,
-	}}
+	p := r.newPlan()
 	if r.confirming {
-		p.message.Surrender = false
 		return p, nil
-	}
-	if !r.device.config.StandardCodec && r.device.cutModels < maxCutModels {
-		p.message.Codecs = []pb.Codec{pb.Codec_MODEL}
 	}
 	o, err := r.outbox()
 	if err != nil {
@@ -58,32 +63,13 @@ func (r *run) plan() (*plan, error) {
 	if r.planHeads(p, o) {
 		return p, nil
 	}
-	left, err := r.chooseUploads(p, o)
+	left, err := r.addUploads(p, o, func() bool { return slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }) })
 	if err != nil {
-		r.device.queue.stale = true
 		return nil, err
 	}
-	if len(p.uploads)+len(o.parked) > 0 {
-		r.device.queue.change.Parked, r.device.queue.change.Sending = o.parked, true
-		if err := r.device.saveQueue(); err != nil {
-			return nil, err
-		}
-	}
-	p.unsent, p.behind = o.unsent(p.uploads), o.behind
 	uploading := map[string]bool{}
 	for _, u := range p.uploads {
-		if !slices.Contains(p.message.UploadsTo, u.Region) {
-			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
-		}
-		u.frame.Author = r.claimedAuthor(u)
-		p.frames = append(p.frames, u.frame)
-		if u.inquiry || u.handIn != nil { // it releases no receipt, and changes no table
-			p.oldest = append(p.oldest, 1)
-			continue
-		}
-		uploading[u.Region] = true
-		oldest := u.oldestNeeded(r.device.queue.pending[u.ChainID])
-		p.oldest = append(p.oldest, min(oldest, cmp.Or(o.kept, oldest)))
+		uploading[u.Region] = uploading[u.Region] || u.writes()
 	}
 	// A live reply sends nothing for what the request leaves out or calls settled, so only a run's first request can stay open.
 	p.message.Live = r.live && !p.backlog && !left && len(o.reoffering) == 0 && len(r.targets) == 0
@@ -93,22 +79,70 @@ func (r *run) plan() (*plan, error) {
 			continue
 		}
 		target, known := r.target(n.Table)
-		p.needs = append(p.needs, n)
 		level := r.levelling[n.Table]
 		fresh := func(g Group) bool { return known && !uploading[region] && level.next == resume && g.Position >= target }
-		table := r.describe(n, fresh)
+		table, err := r.addTable(p, n, fresh)
+		if err != nil {
+			return nil, err
+		}
 		level.goals.aim(table, fresh)
 		table.Levels = known
-		if !r.wholeValues[n.Table] {
-			table.Own, err = r.device.store.OwnValues(n.Table)
-			if err != nil {
-				return nil, err
-			}
-		}
-		p.message.Tables = append(p.message.Tables, table)
 	}
 	r.nameHome(p)
 	return p, cmp.Or(r.summarize(p), r.askAfterStrays(p), r.askReached(p))
+}
+
+// planTables plans a request that brings these tables to their heads, and does nothing else.
+func (r *run) planTables(needs []Need) (*plan, error) {
+	p := r.newPlan()
+	for _, n := range needs {
+		if _, err := r.addTable(p, n, func(Group) bool { return false }); err != nil {
+			return nil, err
+		}
+	}
+	r.nameHome(p)
+	return p, r.askReached(p)
+}
+
+func (r *run) addTable(p *plan, n Need, fresh func(Group) bool) (_ *pb.TableRequest, err error) {
+	table := r.describe(n, fresh)
+	if !r.wholeValues[n.Table] {
+		table.Own, err = r.device.store.OwnValues(n.Table)
+	}
+	p.needs, p.message.Tables = append(p.needs, n), append(p.message.Tables, table)
+	return table, err
+}
+
+// writes is false for an upload that releases no receipt, and changes no table.
+func (u *Upload) writes() bool { return !u.inquiry && u.handIn == nil }
+
+// addUploads seals the edits that go in a request. They are durable before any of them is sent. It reports whether it has left out any that could be.
+func (r *run) addUploads(p *plan, o *outbox, tablesDue func() bool) (left bool, err error) {
+	left, err = r.chooseUploads(p, o, tablesDue)
+	if err != nil {
+		r.device.queue.stale = true
+		return false, err
+	}
+	if len(p.uploads)+len(o.parked) > 0 {
+		r.device.queue.change.Parked, r.device.queue.change.Sending = o.parked, true
+		if err := r.device.saveQueue(); err != nil {
+			return false, err
+		}
+	}
+	p.unsent, p.behind = o.unsent(p.uploads), o.behind
+	for _, u := range p.uploads {
+		if !slices.Contains(p.message.UploadsTo, u.Region) {
+			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
+		}
+		u.frame.Author = r.claimedAuthor(u)
+		p.frames = append(p.frames, u.frame)
+		oldest := record.Sequence(1)
+		if u.writes() {
+			oldest = u.oldestNeeded(r.device.queue.pending[u.ChainID])
+		}
+		p.oldest = append(p.oldest, min(oldest, cmp.Or(o.kept, oldest)))
+	}
+	return left, nil
 }
 
 func (r *run) nameHome(p *plan) {
@@ -123,11 +157,10 @@ func (r *run) due(n Need, o *outbox) bool {
 	return !r.settled(n.Table) && !o.reoffering[n.Table.Region]
 }
 
-// chooseUploads reports whether it has left out any that could be sent.
-func (r *run) chooseUploads(p *plan, o *outbox) (left bool, err error) {
+func (r *run) chooseUploads(p *plan, o *outbox, tablesDue func() bool) (left bool, err error) {
 	p.backlog = r.backlogNext && !o.empty()
 	p.uploads, left, err = r.fill(o, p.backlog)
-	if err == nil && left && len(p.uploads) == 0 && !slices.ContainsFunc(r.wanted, func(n Need) bool { return r.due(n, o) }) {
+	if err == nil && left && len(p.uploads) == 0 && !tablesDue() {
 		p.backlog = true
 		p.uploads, left, err = r.fill(o, true)
 	}
@@ -150,10 +183,7 @@ func (r *run) home() (home string) {
 
 // describe says what the device needs and holds of a table. fresh tells the groups that this sync need not advance.
 func (r *run) describe(n Need, fresh func(Group) bool) *pb.TableRequest {
-	request := &pb.TableRequest{Region: n.Table.Region, Type: n.Table.Type}
-	for _, keys := range n.Ranges {
-		request.Needs = append(request.Needs, keys.Proto())
-	}
+	request := &pb.TableRequest{Region: n.Table.Region, Type: n.Table.Type, Needs: n.ranges()}
 	t := r.device.tables[n.Table]
 	if t == nil {
 		return request
@@ -185,6 +215,13 @@ func (r *run) describe(n Need, fresh func(Group) bool) *pb.TableRequest {
 		request.Staged = append(request.Staged, staged)
 	}
 	return request
+}
+
+func (n Need) ranges() (ranges []*pb.Range) {
+	for _, keys := range n.Ranges {
+		ranges = append(ranges, keys.Proto())
+	}
+	return ranges
 }
 
 func setGoal(s *pb.Staged, goal Group) {

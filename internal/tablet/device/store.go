@@ -38,8 +38,10 @@ type Store interface {
 	// SignIn names the user whose token the engine presents. Edits and uploads that have no author become that user's.
 	// It reports whether there were any, in which case the engine loads its queue again.
 	SignIn(user User) (bool, error)
-	// BeginSync comes before a sync learns any position. It returns what the store needs for itself: its requests' verdicts.
+	// BeginSync comes before a sync learns any position. It returns OwnNeeds.
 	BeginSync(now time.Time) ([]Need, error)
+	// OwnNeeds returns what the store needs for itself: its requests' verdicts.
+	OwnNeeds() ([]Need, error)
 	// LastEdit is the number of the newest edit ever queued.
 	LastEdit() (int64, error)
 	// Calls returns the calls that have no answer, oldest first, up to edit number last.

@@ -142,6 +142,7 @@ type run struct {
 	seen      int                              // the revision of wanted
 	targets   map[record.Table]record.Position // the first position learned
 	receipts  map[string]record.Position       // each region's highest
+	written   map[record.Table]record.Position // the same for each table, of the uploads that went beside an open reply
 	done      map[record.Table]record.Position // the lowest position among a complete table's groups
 	levelling map[record.Table]levelling
 	refused   map[record.Table]error
@@ -190,9 +191,8 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 
 // begin fixes what the run has to reach: what is queued and what is acknowledged now.
 func (r *run) begin() (err error) {
-	r.device.mu.Lock()
-	r.device.stale = false
-	r.device.mu.Unlock()
+	r.device.renew.Store(false)
+	r.device.takeEdited()
 	r.forgetPositions()
 	r.began, r.refused, r.current = time.Now(), map[record.Table]error{}, false
 	r.own, err = r.device.store.BeginSync(r.began)
@@ -220,7 +220,7 @@ func (r *run) begin() (err error) {
 }
 
 func (r *run) forgetPositions() {
-	r.levelling = map[record.Table]levelling{}
+	r.levelling, r.written = map[record.Table]levelling{}, map[record.Table]record.Position{}
 	r.targets, r.receipts, r.done = map[record.Table]record.Position{}, map[string]record.Position{}, map[record.Table]record.Position{}
 }
 
@@ -235,7 +235,8 @@ func (r *run) loop(ctx context.Context) error {
 			}
 		}
 		r.progressed, r.sentBacklog = false, false
-		failure := r.request(ctx)
+		r.device.enter(Connecting)
+		failure := (&reading{run: r, makePlan: r.plan}).request(ctx)
 		if r.progressed {
 			r.backoff.Reset()
 			r.refreshed, r.replaced = false, false
@@ -318,7 +319,7 @@ func (r *run) takeUpNeeds() {
 	if r.seen != r.device.revision {
 		// New needs often come with a new token.
 		r.seen, r.current = r.device.revision, false
-		clear(r.done)
+		r.done = map[record.Table]record.Position{}
 		clear(r.refused)
 	}
 }
@@ -343,8 +344,13 @@ func (r *run) allSettled() bool {
 
 // target is the position that a table must reach, if the run has learned it.
 func (r *run) target(table record.Table) (record.Position, bool) {
-	first, known := r.targets[table]
-	return max(first, r.receipts[table.Region]), known
+	_, known := r.targets[table]
+	return max(r.floor(table), r.written[table]), known
+}
+
+// floor is the part of a table's target that was known before any open reply was planned.
+func (r *run) floor(table record.Table) record.Position {
+	return max(r.targets[table], r.receipts[table.Region])
 }
 
 func (r *run) settled(table record.Table) bool {

@@ -37,14 +37,18 @@ func (t *Table) staged(group record.GroupID) *Stage {
 	return nil
 }
 
+func (x *reading) asked(number uint32) bool {
+	return int(number) < len(x.tables) && x.tables[number].request != nil
+}
+
 func (x *reading) tableStart(start *pb.TableStart) error {
-	if int(start.Table) >= len(x.plan.needs) {
+	if !x.asked(start.Table) {
 		return fmt.Errorf("the reply has table %d, which was not asked for", start.Table)
 	}
 	if err := x.checkReached(start); err != nil {
 		return err
 	}
-	need := x.plan.needs[start.Table]
+	need := x.tables[start.Table].Need
 	t := x.run.device.tables[need.Table]
 	if t == nil {
 		t = &Table{Name: need.Table}
@@ -53,7 +57,7 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		x.run.device.mu.Unlock()
 	}
 	x.table = &arrival{Table: t, index: start.Table, need: need, position: record.Position(start.Position), model: start.Model, follows: start.FollowsRecords, digest: start.Digest}
-	for _, c := range x.message.Tables[start.Table].Cursors {
+	for _, c := range x.tables[start.Table].request.Cursors {
 		if c.Settled {
 			x.table.leaveBehind(record.GroupID(c.Group))
 		}
@@ -61,7 +65,7 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	if _, known := x.run.targets[t.Name]; !known {
 		x.run.targets[t.Name] = record.Position(start.Position)
 	}
-	if target, _ := x.run.target(t.Name); record.Position(start.Position) < target {
+	if record.Position(start.Position) < x.run.floor(t.Name) {
 		x.table.ignored = true
 	}
 	delete(x.run.done, t.Name)
@@ -241,11 +245,11 @@ func (x *reading) commitParts(commit *pb.Commit) error {
 
 func (x *reading) tableEnd(end *pb.TableEnd) error {
 	t := x.table
-	if int(end.Table) >= len(x.plan.needs) || t == nil && end.Error == nil || t != nil && t.index != end.Table {
+	if !x.asked(end.Table) || t == nil && end.Error == nil || t != nil && t.index != end.Table {
 		return fmt.Errorf("the reply closes table %d, which is not open", end.Table)
 	}
-	name := x.plan.needs[end.Table].Table
-	x.table = nil
+	name := x.tables[end.Table].Table
+	x.table, x.tables[end.Table].arrived = nil, false
 	if t != nil {
 		t.toSummarize = end.Summarize
 	}
@@ -345,7 +349,7 @@ func (x *reading) complete(t *arrival) error {
 		return nil
 	}
 	delete(x.run.outages, t.Name)
-	x.run.done[t.Name], x.run.progressed = lowest, true
+	x.run.done[t.Name], x.run.progressed, x.tables[t.index].arrived = lowest, true, true
 	x.run.device.report(func(s *Status) { s.Tables = len(x.run.done) })
 	if observe := x.run.device.config.Observer.Table; observe != nil {
 		observe(t.Name, lowest, t.Groups)

@@ -21,6 +21,8 @@ func claimsOf(token string) jwt.MapClaims {
 	return claims
 }
 
+func sameClaims(a, b string) bool { return a == b || reflect.DeepEqual(claimsOf(a), claimsOf(b)) }
+
 // User is whom a token names. An edit is sent only under a token of its author.
 type User struct {
 	ID string // which outlasts a rename; see wire.UserID
@@ -68,7 +70,7 @@ func (r *run) presentToken(ctx context.Context, expired bool) (string, error) {
 	if r.token != "" && (err != nil || token == r.token || token == r.expired) {
 		return r.token, nil // an app that cannot reach its identity provider goes on with the token that it had
 	}
-	if r.token != "" && !reflect.DeepEqual(claimsOf(token), claimsOf(r.token)) {
+	if r.token != "" && !sameClaims(token, r.token) {
 		clear(r.done)
 		clear(r.refused)
 	}
@@ -87,5 +89,5 @@ func (r *run) presentToken(ctx context.Context, expired bool) (string, error) {
 // Unless exact is set, one that has only been renewed does not count.
 func (r *run) hasOtherToken(ctx context.Context, exact bool) bool {
 	token, err := r.device.config.Token(ctx, false)
-	return err == nil && token != r.token && token != r.expired && (exact || !reflect.DeepEqual(claimsOf(token), claimsOf(r.token)))
+	return err == nil && token != r.token && token != r.expired && (exact || !sameClaims(token, r.token))
 }

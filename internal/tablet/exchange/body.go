@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -25,22 +26,28 @@ type Body struct {
 	sent     chan bool // receives whether the whole request was written
 	ended    bool
 	closed   bool
+	leaving  atomic.Bool // the caller has closed the connection under a read, which is not the node's fault
 
 	replacedBy string // the node that a probe has reached, after this connection went silent
 }
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 
-// send writes the request. A failure to write does not end the exchange: the node may have refused early, and said why.
-func (b *Body) send(request Request, token string) {
+func (b *Body) sendHTTP(request Request, token string) {
+	b.send(request, func(w *bufio.Writer) {
+		_, _ = fmt.Fprintf(w, "%s %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n",
+			request.Method, request.Path, b.conn.address, token, request.size())
+		_ = request.Header.Write(w)
+		_, _ = w.WriteString("\r\n")
+	})
+}
+
+// send writes a request. A failure to write does not end the exchange: the node may have refused early, and said why.
+func (b *Body) send(request Request, writeHeader func(*bufio.Writer)) {
 	w := writers.Get().(*bufio.Writer)
 	w.Reset(b.conn.tls)
-	// The writer keeps its first error for Flush.
-	_, _ = fmt.Fprintf(w, "%s %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n",
-		request.Method, request.Path, b.conn.address, token, int64(len(request.Body))+request.MoreSize)
-	_ = request.Header.Write(w)
-	_, _ = w.WriteString("\r\n")
-	_, _ = w.Write(request.Body)
+	writeHeader(w)
+	_, _ = w.Write(request.Body) // the writer keeps its first error for Flush
 	var err error
 	if request.More != nil {
 		err = request.More(w)
@@ -152,6 +159,9 @@ func (b *Body) Broke(err error) error {
 	}
 	if b.ctx.Err() != nil {
 		return context.Cause(b.ctx)
+	}
+	if b.leaving.Load() {
+		return failure
 	}
 	b.Avoid()
 	failure.Replaced = b.replacedBy != ""

@@ -21,6 +21,10 @@ type link struct {
 	net.Conn
 	heard atomic.Int64 // bytes
 
+	// New limits also apply to a read that is under way.
+	awaited atomic.Bool
+	changes atomic.Int64
+
 	// A link that has just been slow is given longer, or probes would crowd it further. Only Read uses these.
 	slowUntil time.Time
 	slowAt    int64 // the bytes heard by then
@@ -54,6 +58,10 @@ func (l *link) setLimits(limits limits) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.limits = limits
+	l.changes.Add(1)
+	if l.awaited.Load() {
+		_ = l.SetReadDeadline(time.Now()) // fails only once closed
+	}
 }
 
 // quiet returns since when a read that began then has had no sign of life, and its limits. A write that completes is such a sign.
@@ -75,17 +83,23 @@ func (l *link) probeAt(since time.Time, overdue time.Duration) time.Time {
 }
 
 func (l *link) Write(p []byte) (int, error) {
-	n, err := l.Conn.Write(p)
+	defer l.noteWrite()
+	return l.Conn.Write(p)
+}
+
+func (l *link) noteWrite() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.wrote = time.Now()
-	return n, err
 }
 
 func (l *link) Read(p []byte) (int, error) {
 	began := time.Now()
 	var second *probe
+	l.awaited.Store(true)
+	defer l.awaited.Store(false)
 	for {
+		changes := l.changes.Load()
 		since, limits := l.quiet(began)
 		deadline := since.Add(limits.stall)
 		switch {
@@ -106,7 +120,7 @@ func (l *link) Read(p []byte) (int, error) {
 			deadline = time.Now().Add(wakeCheck)
 		}
 		_ = l.SetReadDeadline(deadline) // fails only once closed, as the read then does
-		if deadline.IsZero() && second.ended() {
+		if deadline.IsZero() && second.ended() || l.changes.Load() != changes {
 			continue
 		}
 		n, err := l.Conn.Read(p)

@@ -22,6 +22,9 @@ type Reply struct {
 	Body  *Body
 	// Heartbeat, if set, is called for each one. An error leaves the node.
 	Heartbeat func() error
+
+	readable chan struct{} // set from Readable until the next read
+	peekErr  error         // set before that is closed
 }
 
 // Sync makes one attempt to send these frames, and reads the reply's Hello.
@@ -60,6 +63,12 @@ func (c *Client) Stream(ctx context.Context, request Request) (*Reply, error) {
 
 // Next returns the next frame. It skips heartbeats, and returns an Error frame as a *wire.Refusal.
 func (r *Reply) Next() (wire.Kind, []byte, error) {
+	if r.readable != nil {
+		<-r.readable
+		if r.readable = nil; r.peekErr != nil {
+			return 0, nil, r.cutShort(r.peekErr)
+		}
+	}
 	for {
 		kind, payload, err := wire.ReadFrame(r.Reader)
 		switch {
@@ -102,4 +111,11 @@ func (r *Reply) cutShort(err error) error {
 func (r *Reply) Finish() { _, _ = r.Peek(1) }
 
 // Close ends the exchange.
-func (r *Reply) Close() { r.Body.Close() }
+func (r *Reply) Close() {
+	if r.readable != nil {
+		r.Body.leaving.Store(true)
+		r.Body.conn.close()
+		<-r.readable
+	}
+	r.Body.Close()
+}

@@ -15,6 +15,18 @@ import (
 
 // BeginSync implements device.Store.
 func (s *Store) BeginSync(now time.Time) ([]device.Need, error) {
+	own, err := s.OwnNeeds()
+	if len(own) == 0 {
+		return nil, err
+	}
+	return own, s.write(lazy, func(t *tx) {
+		t.noteStale("verdict IS NOT NULL OR "+olderThan, now.UnixMilli(), request.Patience.Milliseconds())
+		t.askAgain(now)
+	})
+}
+
+// OwnNeeds implements device.Store.
+func (s *Store) OwnNeeds() ([]device.Need, error) {
 	var sender string
 	err := s.read(func(t *tx) {
 		for r := range t.rows("SELECT sender FROM requests ORDER BY number DESC LIMIT 1") {
@@ -25,10 +37,7 @@ func (s *Store) BeginSync(now time.Time) ([]device.Need, error) {
 		return nil, err
 	}
 	verdicts := device.Need{Table: record.Table{Region: request.Region(sender), Type: request.VerdictType}, Ranges: []record.Range{record.Places(sender, sender)}}
-	return []device.Need{verdicts}, s.write(lazy, func(t *tx) {
-		t.noteStale("verdict IS NOT NULL OR "+olderThan, now.UnixMilli(), request.Patience.Milliseconds())
-		t.askAgain(now)
-	})
+	return []device.Need{verdicts}, nil
 }
 
 // olderThan is true of a request whose since_ms is ?2 or further from ?1. A clock that was wrong may have put it ahead.
