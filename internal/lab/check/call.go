@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +36,7 @@ const (
 	kindEnd
 	kindHeartbeat
 	kindWhereabouts
+	kindAmend
 )
 
 const syncPath = "/v2/sync"
@@ -55,7 +57,7 @@ type identity struct {
 
 type frame struct {
 	kind          byte
-	message       proto.Message // nil for End and Heartbeat
+	message       proto.Message // nil for End, Heartbeat and Amend
 	snapshot, log []byte        // of a Part
 	raw           []byte        // all of the above, as sent
 }
@@ -85,7 +87,7 @@ func readFrame(r *bufio.Reader) (f frame, err error) {
 		return b, err
 	}
 	encoded, err := take(size)
-	if err != nil || f.kind == kindEnd || f.kind == kindHeartbeat {
+	if err != nil || f.kind == kindEnd || f.kind == kindHeartbeat || f.kind == kindAmend {
 		return f, err
 	}
 	f.message = messageFor(f.kind)
@@ -134,7 +136,9 @@ type call struct {
 	address      string
 	request      *pb.SyncRequest
 	uploads      []attempt
-	minPositions map[string]uint64 // by region, the position that the reply must hold
+	minPositions map[string]uint64   // by region, the position that the reply must hold
+	earlier      []map[string]uint64 // by table, the same of an earlier request, if the last amendment has not named it
+	upstream     io.Writer           // set if the reply takes amendments
 	body         io.Closer
 	frames       *bufio.Reader
 
@@ -161,6 +165,8 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 	if err := c.note(body); err != nil {
 		return nil, err
 	}
+	var conn io.Writer
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+syncPath, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -184,6 +190,9 @@ func (w *Workload) send(ctx context.Context, who identity, address string, body 
 			w.Violate(Revoked, "%s accepted %s, over %v after its revocation", address, who.device, revocationDelay)
 		}
 		c.body, c.frames = response.Body, bufio.NewReader(response.Body)
+		if response.Header.Get(amendHeader) != "" {
+			c.upstream = conn
+		}
 		if response.Header.Get("Content-Encoding") == "zstd" {
 			w.Count("replies in zstd")
 			plain, _ := zstd.NewReader(response.Body, zstd.WithDecoderConcurrency(1)) // only options can fail, and these start no goroutine
@@ -308,7 +317,7 @@ func (c *call) checkStart(t table, start *pb.TableStart) {
 	if !slices.Contains(c.who.regions, t.region) {
 		c.history.violate(NeedToKnow, "%s sent %v to %s, whose token does not cover it", c.address, t, c.who.device)
 	}
-	if minPosition := c.minPositions[t.region]; start.Position < minPosition {
+	if minPosition := c.minPosition(start.Table); start.Position < minPosition {
 		c.history.violate(Fresh, "%s sent %s %v at position %d after %d was acknowledged", c.address, c.who.device, t, start.Position, minPosition)
 	}
 	dictionaries := start.Dictionaries

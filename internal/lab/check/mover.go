@@ -33,14 +33,17 @@ func (m *mover) session(lossy bool, use func(*client.Client) error) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, app.Close()) }()
-	var needs []client.Need
-	for _, region := range m.who.regions {
-		needs = append(needs, client.Need{Region: region, Type: parcelType})
-	}
-	if err := app.SetNeeds(needs...); err != nil {
+	if err := app.SetNeeds(m.needs()...); err != nil {
 		return err
 	}
 	return use(app)
+}
+
+func (m *mover) needs() (needs []client.Need) {
+	for _, region := range m.who.regions {
+		needs = append(needs, client.Need{Region: region, Type: parcelType})
+	}
+	return needs
 }
 
 // move moves a parcel that it shows, whether or not its last move has ended, and may append to it before and after.
@@ -105,23 +108,44 @@ func (m *mover) work(ctx context.Context) {
 			_ = m.rival.finish(racing) // the next session tries again
 			sleep(ctx, between(m.random, 0, 300*time.Millisecond))
 			sync, limit := app.Sync, 2*time.Second
-			if roll := m.random.IntN(4); roll == 0 {
+			var failure error
+			switch m.random.IntN(5) {
+			case 0:
 				sync, limit = app.Live, 500*time.Millisecond
-			} else if roll == 1 {
+			case 1:
 				limit = 50 * time.Millisecond
+			case 2:
+				sync = func(ctx context.Context) error {
+					ended := make(chan error)
+					go func() { ended <- app.Live(ctx) }()
+					failure = m.workLive(ctx, app)
+					return <-ended
+				}
 			}
 			syncing, cancel := context.WithTimeout(ctx, between(m.random, 0, limit))
 			defer cancel()
 			if err := sync(syncing); client.Code(err) != "" && !retryable(client.Code(err)) {
 				m.Violate(OnlyRetry, "a sync on %s ended with %v", m.who.device, err)
 			}
-			return nil
+			return failure
 		})
 		if err != nil {
 			m.Violate(NothingVanishes, "the app on %s failed: %v", m.who.device, err)
 			return
 		}
 	}
+}
+
+// workLive moves parcels and changes its other needs, while Live runs.
+func (m *mover) workLive(ctx context.Context, app *client.Client) (err error) {
+	for err == nil && sleep(ctx, between(m.random, 0, 300*time.Millisecond)) {
+		if needs := m.needs(); m.random.IntN(2) == 0 {
+			err = app.SetNeeds(append(needs, client.Need{Region: needs[0].Region, Type: types[m.random.IntN(len(types))], From: placeName(m.random.IntN(places))})...)
+		} else {
+			err = m.move(context.WithoutCancel(ctx), app)
+		}
+	}
+	return err
 }
 
 func (m *mover) finish(ctx context.Context) error {

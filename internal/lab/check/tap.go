@@ -157,6 +157,10 @@ func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	defer c.close()
+	if c.upstream != nil {
+		t.relayBothWays(ctx, cancel, w, c, seen, budget)
+		return
+	}
 	w.Header().Set("Content-Type", "application/x-grouplog")
 	for {
 		f, err := c.next()

@@ -48,8 +48,9 @@ func (w *Workload) widen(ctx context.Context) (err error) {
 	inspecting := &inspector{clerk: clerkOf(shared...), operator: child(random)}
 	w.actors = append(w.actors, inspecting, &courier{clerk: clerkOf(shared[0]), stranger: clerkOf(shared[1])})
 	w.releases = append(w.releases, inspecting.removeRules)
-	for range 2 {
+	for i := range 2 {
 		moving := &mover{Workload: w, who: enrol("mover", shared...), random: child(random), rival: clerkOf(shared...), owed: map[string]bool{}}
+		moving.who.sendsHint = i == 0 // so one amends its live replies, and the other is behind a proxy
 		if err != nil {
 			return err
 		}
