@@ -115,6 +115,7 @@ func (m *mover) work(ctx context.Context) {
 			case 1:
 				limit = 50 * time.Millisecond
 			case 2:
+				limit = 6 * time.Second
 				sync = func(ctx context.Context) error {
 					ended := make(chan error)
 					go func() { ended <- app.Live(ctx) }()

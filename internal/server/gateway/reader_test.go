@@ -28,7 +28,7 @@ func (n *node) follow(conn *tls.Conn, claims auth.Claims, header string, tables 
 	n.Cleanup(func() { _ = conn.NetConn().Close() })
 	_ = conn.SetDeadline(time.Now().Add(5 * time.Minute))
 	claims.Read = []string{"*/*"}
-	body := frames(&pb.SyncRequest{Tables: tables, Codecs: []pb.Codec{pb.Codec_MODEL}, Live: true})
+	body := frames(&pb.SyncRequest{Tables: tables, Codecs: []pb.Codec{pb.Codec_MODEL}, Live: true, Capability: wire.Capability})
 	_, _ = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%sContent-Length: %d\r\n\r\n%s",
 		wire.SyncPath, must(n.cluster.IssueToken(claims)), wire.ContentType, header, len(body), body)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // the connection is closed
