@@ -20,6 +20,9 @@ import (
 // errTurn ends a round that consists of the node giving the device its turn.
 var errTurn = errors.New("the reply gives a turn that was not asked for")
 
+// turnPatience is how long earlier rounds may keep the device from its turn. It is then far behind, and a new request brings their changes at once.
+const turnPatience = 3 * time.Second
+
 // noRevision marks a reply that does not follow the run's needs.
 const noRevision = -1
 
@@ -109,11 +112,11 @@ func (x *reading) takeTurn(wanted []Need) error {
 	x.run.device.enter(Waiting)
 	x.reply.Amend(exchange.Request{})
 	var err error
-	for err == nil {
+	for err == nil && time.Since(began) < turnPatience {
 		err = x.round()
 	}
 	if !errors.Is(err, errTurn) {
-		return err
+		return cmp.Or(err, errOutdated)
 	}
 	p, err := x.run.planAmendment(x, wanted)
 	if err != nil {
