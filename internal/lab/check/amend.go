@@ -27,7 +27,8 @@ func (t *tap) relayBothWays(ctx context.Context, cancel func(), w http.ResponseW
 	_, err = io.WriteString(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n"+amendHeader+": 1\r\n\r\n")
 	for err == nil && budget >= 0 {
 		var f frame
-		if f, err = c.next(); err != nil {
+		f, err = c.next()
+		if err != nil {
 			return
 		}
 		t.note(seen, c, f)

@@ -55,7 +55,8 @@ func (r turnReader) Read(p []byte) (n int, err error) {
 	defer r.socket.reading.Add(-1)
 	r.setReadDeadline(clock.Now().Add(amendSilence))
 	defer r.setReadDeadline(time.Time{})
-	if n, err = r.out.conn.Read(p); err != nil {
+	n, err = r.out.conn.Read(p)
+	if err != nil {
 		r.end(nil)
 	}
 	return n, err
@@ -93,7 +94,8 @@ func (l *liveReply) amend(in *bufio.Reader) ([]int, error) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer l.workers.Wait()
 	defer cancel()
-	if numbers, err = l.answer(ctx, numbers); err != nil {
+	numbers, err = l.answer(ctx, numbers)
+	if err != nil {
 		return nil, err
 	}
 	return numbers, l.ticket.Keep(l.keptBytes())

@@ -291,7 +291,8 @@ func (d *Device) takeEdited() (edited bool) {
 func (d *Device) onEdit(hurry func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.hurry = hurry; d.news && hurry != nil {
+	d.hurry = hurry
+	if d.news && hurry != nil {
 		hurry()
 	}
 }

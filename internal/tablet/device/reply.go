@@ -105,7 +105,8 @@ func (x *reading) open(ctx context.Context, patience time.Duration) (err error) 
 		return err
 	}
 	x.reply.Heartbeat, x.token = x.heartbeat, x.run.token
-	if err = x.hello(x.reply.Hello); err != nil {
+	err = x.hello(x.reply.Hello)
+	if err != nil {
 		x.reply.Close()
 	}
 	return err

@@ -65,7 +65,8 @@ func (c *Client) Stream(ctx context.Context, request Request) (*Reply, error) {
 func (r *Reply) Next() (wire.Kind, []byte, error) {
 	if r.readable != nil {
 		<-r.readable
-		if r.readable = nil; r.peekErr != nil {
+		r.readable = nil
+		if r.peekErr != nil {
 			return 0, nil, r.cutShort(r.peekErr)
 		}
 	}
