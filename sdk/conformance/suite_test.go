@@ -56,7 +56,7 @@ type play struct {
 	noise  *rand.ChaCha8
 }
 
-func newPlay(t *testing.T, driver []string) *play {
+func newPlay(t testing.TB, driver []string) *play {
 	p := &play{dir: t.TempDir(), site: newSite(t, localcluster.Options{}), driver: driver, apps: map[string]*app{}, saved: object{}, noise: rand.NewChaCha8([32]byte{})}
 	p.link = newLink(t, p.Addrs())
 	p.operator(nil, append([]string{"tablets", "publish"}, p.link.addresses...)...)

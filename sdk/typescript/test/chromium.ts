@@ -1,7 +1,7 @@
 // The conformance suite's driver for Chromium. Each app is a browser with a profile of its own.
 // usage: chromium.js ORIGIN CA-FILE FOLDER
 import { execFileSync, spawn } from "node:child_process";
-import { existsSync, mkdirSync } from "node:fs";
+import { existsSync, mkdirSync, readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { type BrowserContext, type CDPSession, chromium, type Page } from "playwright-core";
 
@@ -36,6 +36,13 @@ async function launch(home: string): Promise<BrowserContext> {
   throw new Error(`Chromium did not start:\n${said}`);
 }
 
+/** Of the largest tab. */
+async function peakMiB(browser: BrowserContext): Promise<number> {
+  const all = await (await browser.browser()?.newBrowserCDPSession())?.send("SystemInfo.getProcessInfo");
+  const peak = (id: number) => Number(/VmHWM:\s*(\d+)/.exec(readFileSync(`/proc/${id}/status`, "utf8"))?.[1]) >> 10;
+  return Math.max(...(all?.processInfo ?? []).map(({ id, type }) => (type === "renderer" ? peak(id) : 0)));
+}
+
 let browser: BrowserContext | undefined;
 const tabs = new Map<number, { page: Page; tools: CDPSession }>();
 
@@ -61,6 +68,7 @@ async function perform(line: string): Promise<string> {
     setQuota: () => tools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: step.bytes }),
     grantPersistence: () => tools.send("Browser.grantPermissions", { origin, permissions: ["durableStorage"] }),
     installErrors: async () => (await tools.send("Page.getInstallabilityErrors")).installabilityErrors,
+    peakMiB: () => peakMiB(page.context()),
     visit: async () => void (await page.goto(origin + step.page)),
     click: () => page.click(step.on),
     fill: () => page.fill(step.on, step.text),

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/gofrs/flock"
+	"github.com/ncruces/go-sqlite3/vfs"
 )
 
 // SpareSize is the space that a store needs to open and upload.
@@ -17,3 +18,5 @@ func TryLock(path string) (_ io.Closer, locked bool, err error) {
 	locked, err = lock.TryLock()
 	return lock, locked, err
 }
+
+func direct(file vfs.File) vfs.File { return file }

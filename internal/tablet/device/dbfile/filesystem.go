@@ -42,10 +42,14 @@ func (d disk) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.File, vf
 		return file, flags, err
 	}
 	file, flags, err := vfsutil.WrapOpenFilename(d.VFS, name, flags)
-	if err == nil && flags&vfs.OPEN_MAIN_DB != 0 {
+	if err != nil {
+		return nil, flags, err
+	}
+	file = direct(file)
+	if flags&vfs.OPEN_MAIN_DB != 0 {
 		file = unmapped{file}
 	}
-	return file, flags, err
+	return file, flags, nil
 }
 
 // unmapped hides a file's ability to be mapped into memory. The library tells SQLite of it, takes it away once checksums

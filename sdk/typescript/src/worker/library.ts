@@ -23,8 +23,9 @@ export class Library {
 
   static async start(module: WebAssembly.Module, disk: Disk, crashed: (reason: string) => void): Promise<Library> {
     const go = new Go();
-    const instance = await WebAssembly.instantiate(module, go.importObject);
-    const started = new Promise<Exports>((grouplogStarted) => Object.assign(globalThis, { grouplogStarted, fs: systemCalls(disk) }));
+    const { fs, imports } = systemCalls(disk, () => (instance.exports.mem as WebAssembly.Memory).buffer);
+    const instance: WebAssembly.Instance = await WebAssembly.instantiate(module, { ...go.importObject, disk: imports });
+    const started = new Promise<Exports>((grouplogStarted) => Object.assign(globalThis, { grouplogStarted, fs }));
     void go.run(instance).then(() => crashed("the console says why"));
     return new Library(await started);
   }

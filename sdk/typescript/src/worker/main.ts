@@ -17,12 +17,20 @@ async function download(): Promise<Response> {
   return response;
 }
 
+/** Compiling from the stream would hold further copies of the code, for 50 MiB more at the peak. */
+async function compile(source: Blob | Promise<Response>): Promise<WebAssembly.Module> {
+  const bytes = await (await source).arrayBuffer();
+  const module = WebAssembly.compile(bytes);
+  bytes.transfer(0); // which frees them at once
+  return module;
+}
+
 async function serve(name: string): Promise<void> {
   // When its turn comes, the device may be offline, or the app's files may have been replaced. A blob takes none of the tab's memory.
   const waits = (await navigator.locks.query()).held?.some((lock) => lock.name === name);
   const kept = waits ? download().then((response) => response.blob()) : undefined;
-  const [blob] = await Promise.all([kept?.catch(() => {}), hold(name)]);
-  const [module, disk] = await Promise.all([WebAssembly.compileStreaming(blob ? new Response(blob) : download()), Disk.mount(name)]);
+  const [blob] = await Promise.all([kept?.catch(() => undefined), hold(name)]);
+  const [module, disk] = await Promise.all([compile(blob ?? download()), Disk.mount(name)]);
   host = new Host(name, await Library.start(module, disk, crashed), end);
 }
 

@@ -1,4 +1,5 @@
-import { type Access, access } from "./access.js";
+import { access } from "./access.js";
+import { Gathering } from "./gather.js";
 import { reservationFor } from "./quota.js";
 
 /** What a slot holds. Of two slots with one name, the later generation counts. */
@@ -17,17 +18,17 @@ export class Slot {
   users = 0;
   /** How much of the quota it takes. */
   reserved: number;
-  readonly #reopen: () => Promise<Access>;
-  #file: Access;
+  readonly #reopen: () => Promise<Gathering>;
+  #file: Gathering;
 
-  private constructor(file: Access, reopen: () => Promise<Access>) {
+  private constructor(file: Gathering, reopen: () => Promise<Gathering>) {
     this.#file = file;
     this.#reopen = reopen;
     this.reserved = file.getSize();
   }
 
   static async open(folder: FileSystemDirectoryHandle, number: number): Promise<Slot> {
-    const open = () => access(folder, String(number));
+    const open = async () => new Gathering(await access(folder, String(number)));
     return new Slot(await open(), open);
   }
 
@@ -59,10 +60,12 @@ export class Slot {
   }
 
   write(bytes: Uint8Array, offset: number): number {
-    const written = this.#file.write(bytes, { at: contentAt + offset });
-    if (written !== bytes.length) throw new DOMException("the disk is full", "QuotaExceededError");
-    this.#grown(contentAt + offset + written);
-    return written;
+    const at = contentAt + offset;
+    // One that needs more of the quota must fail at once.
+    if (at + bytes.length > this.reserved) this.#file.write(bytes, { at });
+    else this.#file.gather(bytes, at);
+    this.#grown(at + bytes.length);
+    return bytes.length;
   }
 
   truncate(size: number): void {

@@ -100,7 +100,9 @@ function operations(disk: Disk) {
 
 type Callback = (error: Errno | null, result?: unknown) => void;
 
-export function systemCalls(disk: Disk): object {
+/** Returns `fs`, and the imports with which dbfile/direct_js.go goes around it. */
+export function systemCalls(disk: Disk, memory: () => ArrayBuffer) {
+  const all = operations(disk);
   const calls: { [name: string]: unknown } = {
     constants,
     writeSync: (_: number, bytes: Uint8Array) => print(bytes),
@@ -113,7 +115,7 @@ export function systemCalls(disk: Disk): object {
     turnBegan = performance.now();
     paused.shift()?.();
   };
-  for (const [name, operation] of Object.entries<(...args: never[]) => unknown>(operations(disk))) {
+  for (const [name, operation] of Object.entries<(...args: never[]) => unknown>(all)) {
     const run = (args: never[], done: Callback) => {
       let result: unknown;
       try {
@@ -134,5 +136,12 @@ export function systemCalls(disk: Disk): object {
       port2.postMessage(null);
     };
   }
-  return calls;
+  const direct = (transfer: typeof all.read) => (fd: number, address: number, size: number, at: number) => {
+    try {
+      return performance.now() - turnBegan < turn && transfer(fd, new Uint8Array(memory(), address >>> 0, size), 0, size, at) === size;
+    } catch {
+      return false; // Go then asks `fs`, which names the error
+    }
+  };
+  return { fs: calls, imports: { read: direct(all.read), write: direct(all.write) } };
 }
