@@ -65,3 +65,5 @@ The Raft log added up to 0.95 GB at any scale. That comes to about 17 GB at scal
 `TestRepeatsOfALargeConflictStayWithinMemory` now and then took a node of 512 MiB to 13 or 17 GB. A heap profile, taken by a watcher as the node passed 1.5 GB, showed why.
 A snapshot had been built between a put of 3.8 MB and the patch that made the record small. Reading ahead judged the group by its present size, and counted each result by its length, while the result kept memory of the old size.
 A group now counts as large if its snapshot is, and a result that has shrunk is copied. The wrong guesses were shared receipts, a leak in the database's cache, and someone's unfinished change.
+
+A node of 256 MiB later reached 258 on starved cores. Leaving 128 MiB outside the heap, in place of 116, took the peaks of the ten tests with huge records from 206-227 MiB to 193-207, in one run each on cores that were not starved.

@@ -71,7 +71,7 @@ func heapLimit(budget, uncounted int64) int64 {
 	// The text and a burst of the largest uploads need this much however small the node, and before uncounted shows it:
 	// at the start, the heap has mapped pages that are not resident.
 	// A node that admits more such uploads at once allocates up to 100 MB during one collection.
-	leastLeft := min(max(budget*5/16, 116<<20), 160<<20)
+	leastLeft := min(max(budget*5/16, 128<<20), 160<<20)
 	return max(budget-max(budget/10+max(uncounted, 0), leastLeft), budget/2)
 }
 
