@@ -14,8 +14,11 @@ var gateFilled atomic.Bool
 // gatePasses have waited for gateTime, in nanoseconds, since GateWait was last called.
 var gatePasses, gateTime atomic.Int64
 
-// GateWait returns the mean wait at all gates since the last call.
-func GateWait() time.Duration { return time.Duration(gateTime.Swap(0) / max(gatePasses.Swap(0), 1)) }
+// GateWait returns the mean wait at all gates since the last call. A few late requests are no queue, so they count for less.
+func GateWait() time.Duration {
+	const fewest = 16
+	return time.Duration(gateTime.Swap(0) / max(gatePasses.Swap(0), fewest))
+}
 
 // A Gate keeps the scheduler's queue short. Go has no priorities, so a Raft message or a keepalive waits behind every
 // request that is ready to run, and hundreds of those make a busy server look dead to its peers.
