@@ -14,9 +14,8 @@ import (
 const (
 	// checkSpacing bounds a node's checks of one shard, however many devices it serves.
 	checkSpacing = 50 * time.Millisecond
-	// checkTimeout is how long one holder gets before the next is asked.
-	checkTimeout = 500 * time.Millisecond
-	checkTries   = 2
+	// After hedgeAfter a second holder is asked too. The first may only be busy, and if the check fails, each of its requests asks for itself.
+	hedgeAfter, checkTimeout = 500 * time.Millisecond, 2 * time.Second
 	// failureMemory is how long the first holder, which is the nearest, is passed over.
 	failureMemory = 10 * time.Second
 )
@@ -101,17 +100,39 @@ func (k *checker) send(ctx context.Context, c *check) {
 	}
 	attempt := k.attempt
 	k.mu.Unlock()
-	for range checkTries {
-		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-		reply, err := k.ask(ctx, attempt, c.tables)
-		cancel()
-		if err == nil {
-			c.reply = reply
-			return
-		}
-		attempt++
-		k.mu.Lock()
-		k.attempt, k.failedAt = max(k.attempt, attempt), clock.Now()
-		k.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	first, second := k.start(ctx, attempt, c), (<-chan *pb.TableETags)(nil)
+	select {
+	case c.reply = <-first:
+		first = nil
+	case <-time.After(hedgeAfter):
 	}
+	if c.reply == nil {
+		k.mu.Lock()
+		k.attempt, k.failedAt = max(k.attempt, attempt+1), clock.Now()
+		k.mu.Unlock()
+		second = k.start(ctx, attempt+1, c)
+	}
+	for c.reply == nil && (first != nil || second != nil) {
+		select {
+		case c.reply = <-first:
+			first = nil
+		case c.reply = <-second:
+			second = nil
+		}
+	}
+}
+
+// start asks one holder. The channel gets nil if that fails.
+func (k *checker) start(ctx context.Context, attempt int, c *check) <-chan *pb.TableETags {
+	answer := make(chan *pb.TableETags, 1)
+	go func() {
+		reply, err := k.ask(ctx, attempt, c.tables)
+		if err != nil {
+			reply = nil
+		}
+		answer <- reply
+	}()
+	return answer
 }

@@ -44,3 +44,21 @@ func TestCallersShareChecksButNoneThatBeganBeforeTheyCame(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyHoldersLateAnswerCountsAndAHungOneIsPassedOver(t *testing.T) {
+	for want, takes := range map[time.Duration][]time.Duration{time.Second: {time.Second, time.Second}, hedgeAfter: {time.Hour, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			k := checker{ask: func(ctx context.Context, attempt int, _ []*pb.TableRequest) (*pb.TableETags, error) {
+				select {
+				case <-time.After(takes[attempt]):
+				case <-ctx.Done():
+				}
+				return &pb.TableETags{}, ctx.Err()
+			}}
+			began := time.Now()
+			if c := k.check(t.Context(), nil); c == nil || time.Since(began) != want {
+				t.Errorf("with holders that take %v, it got %v after %v", takes, c, time.Since(began))
+			}
+		})
+	}
+}

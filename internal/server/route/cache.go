@@ -14,6 +14,7 @@ import (
 
 func (r *Router) newReplyCache(memory int64, metrics prometheus.Registerer) *replycache.Cache {
 	etags := OnReplica(r, "stamps", readETags)
+	etags.shared = true
 	return replycache.New(replycache.Config{
 		Memory: memory, Shards: len(r.Shards()) + 1, FetchTimeout: Timeout, Fetch: r.fetchForCache, Metrics: metrics,
 		Check: func(ctx context.Context, shard, attempt int, tables []*pb.TableRequest) (*pb.TableETags, error) {

@@ -37,6 +37,7 @@ type Op[Q, R any] struct {
 	method   string
 	onLeader bool
 	asItIs   bool // a replica answers without a barrier
+	shared   bool // one call serves many requests, so it does not queue behind single ones
 	handle   Handler[Q, R]
 	remote   rpc.Func[target, Q, R]
 }
@@ -64,7 +65,9 @@ func OnHolder[Q, R any](r *Router, method string, handle Handler[Q, R]) *Op[Q, R
 func register[Q, R any](op *Op[Q, R]) *Op[Q, R] {
 	serve := rpc.Handler(rpc.Proto, op.runHere)
 	op.router.transport.Handle(op.method, func(ctx context.Context, _ peer.NodeID, call []byte) ([]byte, error) {
-		op.router.gate.Pass()
+		if !op.shared {
+			op.router.gate.Pass()
+		}
 		result, err := serve(ctx, replica.ShardID(binary.BigEndian.Uint16(call)), call[2:])
 		reply := pb.CallReply{Reply: result, Elsewhere: err == errElsewhere}
 		if err != nil {

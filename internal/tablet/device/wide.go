@@ -12,7 +12,7 @@ import (
 // coming back to its records goes in one wide upload, if it fits. Where the link cannot carry that between two drops, its content
 // is sent ahead like a large call's, which resumes at the byte.
 const (
-	manyRepeats        = 16
+	manyRepeats        = 6
 	wideBytes, wideRaw = besideTables, 8 * besideTables // as sent, and before compression
 	mostCuts           = 2
 )
