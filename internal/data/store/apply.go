@@ -15,6 +15,7 @@ import (
 func (s *Shard) Apply(index uint64, data []byte) (accepted bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.store.entries.Add(1)
 	counters, format := s.counters, s.format
 	var rows writes
 	if len(data) > 0 {
@@ -92,12 +93,13 @@ func (s *Shard) commitLocked(rows writes) error {
 		lastEncoded []byte
 		state       writes
 		movesPages  bool
+		deleted     []key
 	)
 	err := rows.each(func(key, value []byte) error {
 		kind := key[0]
 		s.hasPending = s.hasPending || kind == kindPending && value != nil
-		if value != nil && isFiltered(kind) {
-			s.addToFiltersLocked(key)
+		if isFiltered(kind) {
+			s.filterRowLocked(key, value, &deleted)
 		}
 		if kind == kindPlace && len(value) > 0 && value[0] == 'm' {
 			*s.redirectsAt(key)++
@@ -149,6 +151,9 @@ func (s *Shard) commitLocked(rows writes) error {
 	}
 	if err != nil {
 		return err
+	}
+	for _, k := range deleted {
+		s.filter.Load().remove(k)
 	}
 	if movesPages {
 		s.pageMoves.Add(1)

@@ -42,7 +42,7 @@ func (s *Shard) RefillFilter(meanwhile func()) error {
 	s.filter.Store(nil)
 	f, err := s.beginFilter()
 	if err == nil {
-		err = s.fillFilter(context.Background(), f, 0)
+		err = s.fillFilter(context.Background(), f, func() {})
 	}
 	meanwhile()
 	s.endFilter(f, err == nil)

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -104,4 +108,52 @@ func TestKeyFiltersMissNoRowOfARaftSnapshot(t *testing.T) {
 		wantLocated(t, r, ids)
 		wantFiltered(t, r)
 	}
+}
+
+func TestKeyFiltersFollowIDsThatAreDeletedAndUsedAgain(t *testing.T) {
+	s, random, ids := decidetest.New(t, 1, 32<<20), rand.New(rand.NewPCG(1, 2)), numberedIDs("a", 6)
+	r, exists, spared := s.Replicas[0], map[string]bool{}, 0
+	s.Check(r.Store.Maintain(t.Context()))
+	for round := range 300 {
+		s.Check(s.Do(t.Context(), decide.Job{Decide: func(b *decide.Batch) error {
+			for range 4 {
+				id := ids[random.IntN(len(ids))]
+				exists[id] = random.IntN(2) == 0
+				b.Entry.SetLocation(assets, id, store.Location{Exists: exists[id]})
+			}
+			return nil
+		}}))
+		for _, id := range ids {
+			if where, err := r.Locate(assets, id); err != nil || where.Exists != exists[id] {
+				t.Fatalf("in round %d, %s is at %v: %v", round, id, where, err)
+			}
+			if !r.PassesFilter(assets, id) {
+				spared++
+			}
+		}
+		if round%20 == 0 {
+			s.Check(r.RefillFilter(func() {}))
+		}
+	}
+	if spared < 600 {
+		t.Errorf("the filter spared only %d of about 900 lookups", spared)
+	}
+}
+
+func BenchmarkFillFilter(b *testing.B) {
+	const keys, atOnce = 1_600_000, 10_000
+	s := decidetest.New(b, 1, 1<<30)
+	for ids := range slices.Chunk(numberedIDs("a", keys), atOnce) {
+		s.Check(s.Do(b.Context(), decide.Job{Decide: func(batch *decide.Batch) error {
+			for _, id := range ids {
+				batch.Entry.SetLocation(assets, id, store.Location{Exists: true})
+			}
+			return nil
+		}}))
+	}
+	s.Check(s.Replicas[0].Flush())
+	for b.Loop() {
+		s.Check(s.Replicas[0].RefillFilter(func() {}))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/keys, "ns/key")
 }

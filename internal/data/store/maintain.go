@@ -54,7 +54,7 @@ func (s *Store) Run(ctx context.Context) {
 
 // Maintain does at once, at full parallelism, the compaction and trimming that is due, and fills the key filters.
 func (s *Store) Maintain(ctx context.Context) error {
-	if err := s.fillFilters(ctx, 0); err != nil {
+	if err := s.fillFilters(ctx, func() {}); err != nil {
 		return err
 	}
 	for {
