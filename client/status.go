@@ -23,8 +23,11 @@ type Status struct {
 // NeedStatus is how one need stands.
 type NeedStatus struct {
 	Need
-	Ready bool  `json:"ready"`
-	Err   error `json:"-"` // why the last sync went without it
+	Ready bool `json:"ready"`
+	// These are the bytes of the latest download of its region and type. The total is 0 until that begins, and an estimate until it ends.
+	Downloaded    int64 `json:"downloaded_bytes,omitempty"`
+	DownloadTotal int64 `json:"download_total_bytes,omitempty"`
+	Err           error `json:"-"` // why the last sync went without it
 }
 
 // Status returns how the device stands.
@@ -48,7 +51,8 @@ func (c *Client) Status() (status Status, err error) {
 		refused := refusals(status.Err)
 		for _, need := range decodeNeeds(o.device.Needs()) {
 			encoded, _ := need.encode() // it was accepted
-			status.Needs = append(status.Needs, NeedStatus{need, o.device.Ready(encoded), refused[Table(encoded.Table)]})
+			download := o.device.Download(encoded.Table)
+			status.Needs = append(status.Needs, NeedStatus{need, o.device.Ready(encoded), download.Bytes, download.Total, refused[Table(encoded.Table)]})
 		}
 		unsent, filesErr := o.files.CountUnsent()
 		status.UnsentFiles = unsent

@@ -89,9 +89,11 @@ func progressOf(p client.Progress) progressJSON {
 }
 
 type needStatusJSON struct {
-	Need  client.Need `json:"need"`
-	Ready bool        `json:"ready"`
-	Error *errorJSON  `json:"error,omitzero"`
+	Need          client.Need `json:"need"`
+	Ready         bool        `json:"ready"`
+	Downloaded    int64       `json:"downloaded"`
+	DownloadTotal int64       `json:"downloadTotal"`
+	Error         *errorJSON  `json:"error,omitzero"`
 }
 
 type statusJSON struct {
@@ -106,7 +108,9 @@ type statusJSON struct {
 }
 
 func statusOf(s client.Status) statusJSON {
-	needs := each(s.Needs, func(n client.NeedStatus) needStatusJSON { return needStatusJSON{n.Need, n.Ready, errorOf(n.Err)} })
+	needs := each(s.Needs, func(n client.NeedStatus) needStatusJSON {
+		return needStatusJSON{n.Need, n.Ready, n.Downloaded, n.DownloadTotal, errorOf(n.Err)}
+	})
 	return statusJSON{progressOf(s.Progress), s.User, s.Unsaved, s.Waiting, s.UnsentFiles, s.Problems, millis(s.LastSync), needs}
 }
 

@@ -124,6 +124,9 @@ func (l *liveReply) readAmendment(in *bufio.Reader) error {
 		return err
 	}
 	l.request.Live, l.request.HeadsOnly = true, l.dialect.headsOnly
+	if l.uploadsSize == 0 && len(l.request.Tables) == 0 {
+		return nil
+	}
 	if err := l.budgets.Shed(0); err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func (x *reading) differences(wanted []Need) (lacking map[record.Table]Need, out
 		lacking[n.Table] = n
 	}
 	for number, t := range x.tables {
-		if t.request != nil && t.equal(lacking[t.Table]) && !x.overlooked(t.Need) {
+		if t.request != nil && t.equal(lacking[t.Table]) && !x.overlooked(t.Need) && !x.handedOver[t.Table] {
 			delete(lacking, t.Table)
 		} else if t.request != nil {
 			outdated = append(outdated, number)
@@ -109,6 +109,7 @@ func (x *reading) amend(ctx context.Context, o *outbox, wanted []Need) error {
 
 func (x *reading) takeTurn(wanted []Need) error {
 	began := time.Now()
+	x.turnAt, x.sinceTurn = began, 0
 	x.run.device.enter(Waiting)
 	x.reply.Amend(exchange.Request{})
 	var err error
@@ -201,7 +202,7 @@ func (x *reading) number(p *plan, outdated []int) {
 		}
 		request.Number = uint32(number)
 		delete(free, number)
-		if before := x.tables[number]; before.arrived && !slices.ContainsFunc(slices.Concat(before.Ranges, n.Ranges), mayBeClipped) {
+		if before := x.tables[number]; before.arrived && !x.handedOver[n.Table] && !slices.ContainsFunc(slices.Concat(before.Ranges, n.Ranges), mayBeClipped) {
 			request.Change, request.Cursors = pb.TableRequest_CONTINUE, nil
 			request.Needs = wire.ToggleRanges(before.ranges(), request.Needs)
 		}

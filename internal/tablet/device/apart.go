@@ -54,7 +54,7 @@ func (x *reading) echoOverdue() <-chan time.Time {
 func (x *reading) askAfterEchoes(ctx context.Context) error {
 	r, needs := x.run, x.withoutEcho()
 	x.echoDue = time.Time{}
-	apart := &reading{run: r, makePlan: func() (*plan, error) { return r.planTables(needs) }}
+	apart := &reading{run: r, makePlan: func() (*plan, error) { return r.planTables(needs, false) }}
 	commits := r.device.status.Commits
 	if err := apart.request(ctx); err != nil || r.device.status.Commits == commits {
 		return err

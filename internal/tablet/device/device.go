@@ -77,10 +77,11 @@ type Device struct {
 	linkUp  chan struct{}
 	edited  chan struct{} // there may be something new to send
 
-	trust   atomic.Pointer[tls.Config] // Config.TLS, as the rotations of the cluster's CA have changed it
-	epoch   atomic.Uint64              // cluster.Epoch, for other goroutines
-	renew   atomic.Bool                // a live sync is to begin anew
-	sealing sync.Mutex                 // held while calls become uploads
+	trust     atomic.Pointer[tls.Config] // Config.TLS, as the rotations of the cluster's CA have changed it
+	epoch     atomic.Uint64              // cluster.Epoch, for other goroutines
+	impatient atomic.Int32               // syncs with SyncOptions.Tell that wait for their turn
+	renew     atomic.Bool                // a live sync is to begin anew
+	sealing   sync.Mutex                 // held while calls become uploads
 
 	// Only the running sync uses these.
 	cluster   Cluster

@@ -11,6 +11,9 @@ import (
 // finishEvery is how often a live reply that stays open does what the end of a sync does.
 const finishEvery = 10 * time.Minute
 
+// After turnEvery bytes of changes a device asks for its turn with nothing to send. Only that shows how many more are waiting in sockets.
+const turnEvery = 64 << 10
+
 // liveHeartbeat leaves time, within Config.LiveSilence, to notice that one is missing and to sync with another node.
 func (r *run) liveHeartbeat() time.Duration {
 	return wire.LiveHeartbeat(cmp.Or(r.device.config.LiveSilence, DefaultLiveSilence) - 2*time.Second)
@@ -40,6 +43,9 @@ func (x *reading) watch(ctx context.Context) error {
 	}
 	if !o.empty() || x.revision != r.seen {
 		return x.amend(ctx, o, r.wanted)
+	}
+	if x.reply.Amendable() && x.sinceTurn > turnEvery && time.Since(x.turnAt) > time.Second {
+		return x.takeTurn(r.wanted)
 	}
 	if found, err := r.findStrays(false); found || err != nil {
 		return cmp.Or(err, errOutdated)
@@ -86,7 +92,9 @@ func (x *reading) readable() <-chan struct{} {
 func (x *reading) laterRound() error {
 	x.unasked = true
 	x.run.device.onEdit(func() { x.reply.Body.Expect(stall) })
+	before := x.run.device.status.PartBytes
 	err := x.round()
+	x.sinceTurn += x.run.device.status.PartBytes - before
 	x.run.device.onEdit(nil)
 	x.unasked = false
 	return err

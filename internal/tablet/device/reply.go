@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -24,6 +25,7 @@ var errSplit = errors.New("the request has to be split")
 
 // reading is one reply, as it is read.
 type reading struct {
+	ctx        context.Context // of its request
 	run        *run
 	makePlan   func() (*plan, error)
 	*plan      // the request's, or its latest amendment's
@@ -37,13 +39,20 @@ type reading struct {
 	heartbeats int
 	newAdds    newAdds
 
+	// See bulk.go.
+	bulk       bulk
+	serves     *reading              // set if it is that one's side reply
+	handedOver map[record.Table]bool // its side reply has changed these tables since it asked for them
+
 	// These are for a live reply.
-	token    string    // that it has presented
-	revision int       // of the needs that it follows
-	askedAt  time.Time // when it last had the app's token looked at
-	watching bool      // it has been up to date
-	unasked  bool      // the round that is being read answers nothing
-	echoDue  time.Time // see apart.go
+	token     string    // that it has presented
+	revision  int       // of the needs that it follows
+	askedAt   time.Time // when it last had the app's token looked at
+	watching  bool      // it has been up to date
+	unasked   bool      // the round that is being read answers nothing
+	turnAt    time.Time // when the device last asked for its turn
+	sinceTurn int64     // bytes of the later rounds since
+	echoDue   time.Time // see apart.go
 }
 
 // askedTable is a table as a request has asked for it.
@@ -96,7 +105,7 @@ func (x *reading) request(ctx context.Context) (err error) {
 
 // open sends the request and reads the reply's Hello. Unless it fails, the caller must close the reply.
 func (x *reading) open(ctx context.Context, patience time.Duration) (err error) {
-	x.plan, x.revision = new(plan), x.run.seen
+	x.ctx, x.plan, x.revision = ctx, new(plan), x.run.seen
 	x.reply, err = x.run.device.client.Stream(ctx, exchange.Request{
 		Prepare: x.prepare, Connected: x.connected, Patience: patience,
 		Header: wire.AskHeartbeat(x.run.liveHeartbeat()), Heartbeat: wire.WaitingHeartbeat,
@@ -139,6 +148,7 @@ func (x *reading) adopt(p *plan) (exchange.Request, error) {
 		x.tables[number] = askedTable{}
 		if i < len(p.needs) {
 			x.tables[number] = askedTable{Need: p.needs[i], request: request, writers: p.writers[i], adds: p.adds, lastEdit: p.lastEdit}
+			delete(x.handedOver, p.needs[i].Table)
 		}
 	}
 	return p.encode()
@@ -147,7 +157,7 @@ func (x *reading) adopt(p *plan) (exchange.Request, error) {
 func (x *reading) connected(address string) {
 	x.run.device.report(func(s *Status) {
 		s.Requests++
-		s.Phase, s.Address, s.PartEstimate, s.UploadTotal = Waiting, address, s.PartBytes, s.UploadBytes+int64(x.unsent)
+		s.Phase, s.Address, s.PartEstimate, s.UploadTotal = Waiting, address, s.PartBytes+x.run.bulkLeft, s.UploadBytes+int64(x.unsent)
 		if len(x.uploads) > 0 {
 			s.Phase = Uploading
 		}
@@ -202,6 +212,7 @@ func (x *reading) heartbeat() error {
 
 // round reads frames up to an End.
 func (x *reading) round() error {
+	defer x.endBulk()
 	for {
 		kind, payload, err := x.reply.Next()
 		if err != nil && kind == wire.TableStart && len(x.message.Codecs) > 0 {

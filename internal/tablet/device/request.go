@@ -93,8 +93,9 @@ func (r *run) plan() (*plan, error) {
 }
 
 // planTables plans a request that brings these tables to their heads, and does nothing else.
-func (r *run) planTables(needs []Need) (*plan, error) {
+func (r *run) planTables(needs []Need, live bool) (*plan, error) {
 	p := r.newPlan()
+	p.message.Live = live
 	for _, n := range needs {
 		if _, err := r.addTable(p, n, func(Group) bool { return false }); err != nil {
 			return nil, err

@@ -46,6 +46,34 @@ type Result struct {
 	PartEstimate int64 // PartBytes, and what the tables begun so far still have to bring
 }
 
+// Download is the progress of a table's snapshots and logs. Total is an estimate until they have all come.
+type Download struct{ Bytes, Total int64 }
+
+func (p Download) left() int64 { return p.Total - p.Bytes }
+
+// begin goes on with a download that was cut short, and otherwise starts another.
+func (p *Download) begin(estimate int64) {
+	if estimate > 0 && p.left() == 0 {
+		p.Bytes = 0
+	}
+	p.Total = p.Bytes + estimate
+}
+
+func (p *Download) add(bytes, leftOfPart int64) {
+	p.Bytes += bytes
+	p.Total = max(p.Total, p.Bytes+leftOfPart)
+}
+
+// Download returns the progress of a table's latest download since the store was opened.
+func (d *Device) Download(table record.Table) Download {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if t := d.tables[table]; t != nil {
+		return t.download
+	}
+	return Download{}
+}
+
 // TableError says why a sync went without a table.
 type TableError struct {
 	Table record.Table

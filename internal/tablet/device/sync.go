@@ -77,8 +77,12 @@ func (d *Device) sync(ctx context.Context, g goal) (Result, error) {
 	}
 }
 
-// lock waits until no other sync runs. An urgent caller preempts one that allows it.
-func (d *Device) lock(ctx context.Context, urgent bool) error {
+// lock waits until no other sync runs. An urgent caller preempts one that allows it, and an impatient one a long download too.
+func (d *Device) lock(ctx context.Context, urgent, impatient bool) error {
+	if impatient {
+		d.impatient.Add(1)
+		defer d.impatient.Add(-1)
+	}
 	if urgent {
 		d.changeWaiting(1, nil)
 		defer d.changeWaiting(-1, nil)
@@ -120,6 +124,7 @@ type run struct {
 	serverTime int64 // the Unix time in the latest Hello
 	heardAt    time.Time
 
+	bulkLeft     int64 // bytes of the table that waits while urgent work is done
 	finished     time.Time
 	began        time.Time
 	lastEdit     int64
@@ -161,7 +166,7 @@ type run struct {
 }
 
 func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, error) {
-	if err := d.lock(ctx, urgent); err != nil {
+	if err := d.lock(ctx, urgent, urgent && r.tell != nil); err != nil {
 		return Result{}, err
 	}
 	defer func() { <-d.syncing }()
@@ -413,6 +418,8 @@ func (r *run) recover(ctx context.Context, failure error) error {
 		return fmt.Errorf("%w; the last attempt failed with: %v", context.Cause(ctx), r.device.status.Cause) //nolint:errorlint // that failure is over
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case errors.Is(failure, errPreempted):
+		return failure
 	case errors.Is(failure, errOutdated) || errors.Is(failure, ErrMismatch) || errors.Is(failure, ErrDiskFull) && r.progressed:
 		return nil
 	case refused && refusal.Code == wire.CodeEpochChanged && refusal.Epoch > r.device.cluster.clusterEpoch():

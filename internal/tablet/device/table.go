@@ -45,10 +45,18 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	if !x.asked(start.Table) {
 		return fmt.Errorf("the reply has table %d, which was not asked for", start.Table)
 	}
+	need := x.tables[start.Table].Need
+	if x.handedOver[need.Table] {
+		return x.skipTable()
+	}
+	if x.serves != nil {
+		if err := x.serves.handOver(need.Table, int64(start.EstimatedBytes)); err != nil {
+			return err
+		}
+	}
 	if err := x.checkReached(start); err != nil {
 		return err
 	}
-	need := x.tables[start.Table].Need
 	t := x.run.device.tables[need.Table]
 	if t == nil {
 		t = &Table{Name: need.Table}
@@ -76,7 +84,10 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 	if x.forGoals {
 		x.table.heads = x.table.heldHeads(x.run.device.cluster.Epoch)
 	}
-	x.run.device.report(func(s *Status) { s.Phase, s.PartEstimate = Downloading, s.PartBytes+int64(start.EstimatedBytes) })
+	x.run.device.report(func(s *Status) {
+		t.download.begin(int64(start.EstimatedBytes))
+		s.Phase, s.PartEstimate = Downloading, s.PartBytes+int64(start.EstimatedBytes)+x.run.bulkLeft
+	})
 	if len(start.Models) == 0 {
 		return nil
 	}
@@ -192,9 +203,13 @@ func (x *reading) stageFor(part *pb.Part) (*Stage, error) {
 	return stage, nil
 }
 
+func bytesAfter(part *pb.Part) uint64 {
+	return part.Snapshot.GetSize() - part.Snapshot.GetOffset() + part.LogSize
+}
+
 // receive stores the bytes that follow a part. The stage always describes exactly what the store holds.
 func (x *reading) receive(stage *Stage, part *pb.Part) error {
-	left := part.Snapshot.GetSize() - part.Snapshot.GetOffset() + part.LogSize
+	left := bytesAfter(part)
 	if left == 0 && part.Resumes {
 		return x.run.device.store.Stage(x.table.Name, stage, stage.Size, nil)
 	}
@@ -224,7 +239,11 @@ func (x *reading) receive(stage *Stage, part *pb.Part) error {
 		x.run.device.report(func(s *Status) {
 			s.Phase, s.PartBytes = Downloading, s.PartBytes+int64(len(data))
 			s.PartEstimate = max(s.PartEstimate, s.PartBytes+int64(left))
+			x.table.download.add(int64(len(data)), int64(left))
 		})
+		if err := x.giveWay(len(data)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -350,7 +369,7 @@ func (x *reading) complete(t *arrival) error {
 	}
 	delete(x.run.outages, t.Name)
 	x.run.done[t.Name], x.run.progressed, x.tables[t.index].arrived = lowest, true, true
-	x.run.device.report(func(s *Status) { s.Tables = len(x.run.done) })
+	x.run.device.report(func(s *Status) { s.Tables, t.download.Total = len(x.run.done), t.download.Bytes })
 	if observe := x.run.device.config.Observer.Table; observe != nil {
 		observe(t.Name, lowest, t.Groups)
 	}

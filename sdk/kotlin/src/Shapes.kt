@@ -120,7 +120,9 @@ internal fun progressOf(json: Any?) = with(json.members()) {
     )
 }
 
-private fun needStatusOf(json: Any?) = with(json.members()) { NeedStatus(needOf(get("need")), get("ready") == true, error()) }
+private fun needStatusOf(json: Any?) = with(json.members()) {
+    NeedStatus(needOf(get("need")), get("ready") == true, error(), long("downloaded"), long("downloadTotal"))
+}
 
 internal fun statusOf(json: Any?) = with(json.members()) {
     Status(

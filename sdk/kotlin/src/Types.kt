@@ -94,7 +94,8 @@ public data class Progress(
     }
 }
 
-public data class NeedStatus(val need: Need, val ready: Boolean, val error: GrouplogException?)
+/** The bytes are of the latest download of its region and type. */
+public data class NeedStatus(val need: Need, val ready: Boolean, val error: GrouplogException?, val downloaded: Long = 0, val downloadTotal: Long = 0)
 
 public data class Status(
     val progress: Progress,

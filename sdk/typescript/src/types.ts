@@ -154,7 +154,14 @@ export interface Status {
   readonly unsentFiles: number;
   readonly problems: number;
   readonly lastSync?: Date;
-  readonly needs: readonly { readonly need: Need; readonly ready: boolean; readonly error?: GrouplogError }[];
+  readonly needs: readonly {
+    readonly need: Need;
+    readonly ready: boolean;
+    /** Bytes of the latest download of its region and type. */
+    readonly downloaded: number;
+    readonly downloadTotal: number;
+    readonly error?: GrouplogError;
+  }[];
 }
 
 /** Refers to a file. It is an ordinary JSON value: put it in a field, append it to a list, or nest it in an object. */

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -15,6 +16,9 @@ type Link struct {
 	Allow func(address string) (down, up int, err error)
 
 	Down, Up, Dials atomic.Int64
+	Rate            atomic.Int64 // bytes a second down, over all connections; 0 is no limit
+
+	busy sync.Mutex
 }
 
 var errDropped = errors.New("the link dropped")
@@ -52,7 +56,16 @@ func (c *linkConn) Read(p []byte) (int, error) {
 			return 0, errDropped
 		}
 	}
+	rate := c.link.Rate.Load()
+	if rate > 0 {
+		p = p[:min(len(p), 1400)]
+	}
 	n, err := c.Conn.Read(p)
+	if rate > 0 {
+		c.link.busy.Lock()
+		time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
+		c.link.busy.Unlock()
+	}
 	c.down += n
 	c.link.Down.Add(int64(n))
 	return n, err

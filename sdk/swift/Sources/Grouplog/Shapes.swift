@@ -164,7 +164,11 @@ extension Status {
       progress: SyncProgress(wire: wire["progress"]), user: wire["user"].string!, unsaved: wire["unsaved"].int!,
       waiting: wire["waiting"].object!.mapValues { $0.int! }, unsentFiles: wire["unsentFiles"].int!, problems: wire["problems"].int!,
       lastSync: wire["lastSync"].date,
-      needs: wire["needs"].list!.map { NeedStatus(need: Need(wire: $0["need"]), ready: $0["ready"].bool!, error: $0["error"].error) })
+      needs: wire["needs"].list!.map {
+        NeedStatus(
+          need: Need(wire: $0["need"]), ready: $0["ready"].bool!, downloaded: $0["downloaded"].int!,
+          downloadTotal: $0["downloadTotal"].int!, error: $0["error"].error)
+      })
   }
 }
 

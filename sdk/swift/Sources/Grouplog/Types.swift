@@ -105,6 +105,9 @@ public struct SyncProgress: Hashable, Sendable {
 public struct NeedStatus: Hashable, Sendable {
   public let need: Need
   public let ready: Bool
+  /// Bytes of the latest download of its region and type.
+  public let downloaded: Int64
+  public let downloadTotal: Int64
   /// Why the last sync went without it.
   public let error: GrouplogError?
 }

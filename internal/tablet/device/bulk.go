@@ -1,0 +1,120 @@
+package device
+
+import (
+	"slices"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+)
+
+// Nothing can overtake a long download on its own connection, since the node's socket may already hold megabytes of it.
+// So while a round is bulk, the device opens a side reply: a live one for its other tables, which also takes its edits.
+// It serves that between two pieces of the bulk, so the engine still does one thing at a time. The first reply's frames for those tables are skipped.
+
+const (
+	// A round is bulk once it has lasted bulkAfter, and looks set to bring leastBulk bytes and to last bulkFor.
+	bulkAfter, bulkFor = time.Second, 4 * time.Second
+	leastBulk          = 32 << 10
+)
+
+// bulk is a round's download, and what goes on beside it.
+type bulk struct {
+	began   time.Time // its first bytes
+	bytes   int64
+	slow    bool
+	served  time.Time // until then the bulk has the device to itself
+	ranked  int       // the revision of the needs whose order it has been checked against
+	uploads bool      // the outbox may not be empty
+
+	side     *reading
+	needs    []Need // the side's
+	chosen   time.Time
+	pause    time.Duration // between choices, beyond a second
+	spent    int64
+	large    map[record.Table]bool // are kept from the side
+	onlyDone bool                  // so are all that the round has yet to bring
+}
+
+// giveWay is called after each piece of a table, and does what is urgent if the round is bulk.
+func (x *reading) giveWay(received int) error {
+	b, now := &x.bulk, time.Now()
+	if b.bytes += int64(received); b.began.IsZero() {
+		b.began = now
+	}
+	if !b.slow {
+		lasted, size := now.Sub(b.began), x.bulkSize()
+		if x.serves != nil || lasted < bulkAfter || size < leastBulk || lasted.Seconds()*float64(size) < bulkFor.Seconds()*float64(b.bytes) {
+			return nil
+		}
+		b.slow, b.ranked, b.large = true, x.run.seen, map[record.Table]bool{}
+		x.run.device.Edited()
+	}
+	if now.Before(b.served) {
+		return nil
+	}
+	x.run.bulkLeft = x.table.download.left()
+	defer func() { b.served, x.run.bulkLeft = time.Now().Add(time.Since(now)), 0 }()
+	for _, step := range []func() error{x.checkRank, x.uploadUrgent, x.readSide, x.chooseSide} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *reading) bulkSize() int64 { return x.bulk.bytes + x.table.download.left() }
+
+// checkRank ends the reply if a sync waits for its first needs, or the app has since ranked a need that it lacks above the table.
+func (x *reading) checkRank() error {
+	d := x.run.device
+	if d.impatient.Load() > 0 {
+		return errPreempted
+	}
+	d.mu.Lock()
+	needs, revision := d.needs, d.revision
+	d.mu.Unlock()
+	if revision == x.bulk.ranked {
+		return nil
+	}
+	x.bulk.ranked = revision
+	rank := slices.IndexFunc(needs, x.table.need.sameTable)
+	if rank < 0 || slices.ContainsFunc(needs[:rank], func(n Need) bool { return !d.Ready(n) && x.run.refused[n.Table] == nil }) {
+		return errOutdated
+	}
+	return nil
+}
+
+// uploadUrgent sends the newest edits. A failure ends the first reply too, which might bring them before their receipts.
+func (x *reading) uploadUrgent() error {
+	r, b := x.run, &x.bulk
+	if r.device.takeEdited() {
+		b.uploads = true
+		if added, err := r.takeUpEdits(x.ctx); err != nil {
+			return err
+		} else if !added && r.live {
+			r.current = false
+			return errOutdated
+		}
+	}
+	if !b.uploads {
+		return nil
+	}
+	o, err := r.outboxAndTransfers(x.ctx)
+	switch {
+	case err != nil || o.empty() || !r.ordinary(o):
+		b.uploads = false
+		return err
+	case b.side == nil || !b.side.reply.Amendable():
+		return x.uploadApart(x.ctx)
+	}
+	return x.afterSide(b.side.takeTurn(b.needs))
+}
+
+// endBulk is called at the end of each round.
+func (x *reading) endBulk() {
+	if x.bulk.slow {
+		x.bulk.closeSide()
+		x.awaitEchoes(echoPatience)
+	}
+	x.bulk = bulk{}
+}
