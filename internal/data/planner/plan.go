@@ -230,7 +230,10 @@ func (p *Plan) Empty() bool { return len(p.units) == 0 }
 
 // Next returns the request that the device would make once it has this reply.
 func (p *Plan) Next() *pb.TableRequest {
-	next := &pb.TableRequest{Region: p.request.Region, Type: p.request.Type, Needs: p.request.Needs, Models: p.request.Models, Writers: p.request.Writers}
+	next := &pb.TableRequest{
+		Region: p.request.Region, Type: p.request.Type, Needs: p.request.Needs, Models: p.request.Models,
+		Writers: p.request.Writers, GuardWriter: p.request.GuardWriter, Guards: p.request.Guards,
+	}
 	if len(p.awaited()) > 0 { // the device is about to ask again, and has no use for whole snapshots meanwhile
 		return p.request
 	}
