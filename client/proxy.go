@@ -7,6 +7,9 @@ import (
 
 // SetProxy replaces Config.Proxy, for new connections. Call it when the device joins another network.
 func (c *Client) SetProxy(address string) error {
+	if c.current.Load() != nil { // a sync may be backing off from the last one
+		defer c.LinkUp()
+	}
 	if address == "" {
 		c.proxy.Store(nil)
 		return nil

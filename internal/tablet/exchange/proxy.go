@@ -46,6 +46,14 @@ func dialProxy(ctx context.Context, network string, proxy *url.URL) (net.Conn, e
 	return nil, fmt.Errorf("HTTPS_PROXY must start with http:// or https://, not %s://", proxy.Scheme)
 }
 
+// proxyRefusal is a proxy's answer in place of a tunnel. It shows that there is a link.
+type proxyRefusal struct {
+	code   int
+	status string
+}
+
+func (e *proxyRefusal) Error() string { return "it answered " + e.status }
+
 // tunnel asks a proxy to connect the socket to address. It closes the socket if that fails.
 func tunnel(ctx context.Context, socket net.Conn, user *url.Userinfo, address string) (err error) {
 	unwatch := context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -67,7 +75,7 @@ func tunnel(ctx context.Context, socket net.Conn, user *url.Userinfo, address st
 	// The buffer can hold nothing of the node's, which speaks only after the client has.
 	response, err := http.ReadResponse(bufio.NewReader(socket), request) //nolint:bodyclose // its body is the tunnel
 	if err == nil && response.StatusCode/100 != 2 {
-		err = fmt.Errorf("it answered %s", response.Status)
+		err = &proxyRefusal{response.StatusCode, response.Status}
 	}
 	return err
 }
