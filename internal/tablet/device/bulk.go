@@ -38,7 +38,8 @@ type bulk struct {
 // giveWay is called after each piece of a table, and does what is urgent if the round is bulk.
 func (x *reading) giveWay(received int) error {
 	b, now := &x.bulk, time.Now()
-	if b.bytes += int64(received); b.began.IsZero() {
+	b.bytes += int64(received)
+	if b.began.IsZero() {
 		b.began = now
 	}
 	if !b.slow {
