@@ -3,6 +3,7 @@ package device_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -159,5 +161,42 @@ func TestANeedThatIsRankedHigherGoesBeforeTheBulk(t *testing.T) {
 	must(t, <-s.synced)
 	if p := s.Download(assets); p.Bytes != p.Total || p.Total < assetBytes || p.Total > assetBytes*11/10 {
 		t.Errorf("the assets have ended at %+v", p)
+	}
+}
+
+func TestAddsBesideBulkCountOnceOnALinkThatDrops(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for name, start := range map[string]func(*slowTablet){"Sync": (*slowTablet).startSync, "Live": (*slowTablet).goLive, "proxy": (*slowTablet).goLive} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSlowTablet(t, name == "proxy")
+			s.link.Rate.Store(4 * slowRate)
+			s.link.Allow = func(string) (int, int, error) { return 3000 + rand.N([]int{2000, assetBytes / 3}[rand.N(2)]), 0, nil }
+			s.site.Write("north", edit(pb.Edit_PUT, "asset", "1", "p", "n", "0"))
+			s.sync(s.site.Ctx)
+			s.load(1, assets)
+			start(s)
+			for i := 1; i <= 30; i++ {
+				for _, table := range []record.Table{orders, assets} {
+					place := fmt.Sprint("q", rand.N(10))
+					s.site.Write("north", edit(pb.Edit_PUT, table.Type, "other", place, "n", fmt.Sprint(i)))
+					s.site.Split(table, place)
+					s.save("north", edit(pb.Edit_ADD, table.Type, "1", "", "n", "1"))
+					time.Sleep(rand.N(400 * time.Millisecond))
+					if got := s.field(table, "1", "n"); got != fmt.Sprint(i) {
+						t.Fatalf("%d adds to %s show as %s", i, table, got)
+					}
+				}
+			}
+			s.link.Rate.Store(0)
+			s.sync(s.site.Ctx)
+			for _, table := range []record.Table{orders, assets} {
+				s.sameAsFresh(s.site, table)
+				if got := s.field(table, "1", "n"); got != "30" {
+					t.Errorf("the adds to %s have come to %s", table, got)
+				}
+			}
+		})
 	}
 }
