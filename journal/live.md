@@ -68,7 +68,31 @@ A node must lack a quorum for 4 s before it ends them all. One that is over half
 
 While any node is of 0.4.0, feeds plan all their audiences twice a second in place of the poll.
 
-## For edits on the same connection
+## Edits and needs on the same connection
 
-A reply's one goroutine already waits on its socket, and `catchUp` runs a round for any tables, so an upload or a new need would be a frame that leads there.
-That goroutine now reads beneath TLS. Through TLS, a client's `KeyUpdate` makes `Read` write, holding the lock that a sender needs, so the socket must first learn to queue such writes.
+In 0.4.0 an edit ended the live reply, and the next request described every table again. Now the device *amends* the reply: it asks for the turn, and then sends a request that names only the tables which it writes or needs otherwise.
+The node still has their cursors, and of their ranges only the difference is sent.
+
+| Bytes both ways, TLS included | Before | After |
+|---|--:|--:|
+| An edit, with one need | 4,300 | 300 |
+| An edit, with 600 | 32,200 | 300 |
+| An add, with 300 tables and 2,000 ranges in its own | 47,500 | under 1,500 |
+| Another range, or another table, with those | 93,000 | under 1,500 |
+| A move, with those | 136,000 | under 1,500 |
+
+| Option | For | Against |
+|---|---|---|
+| Uploads in a request of their own | No change in the node; passes any proxy | A handshake after 20 s of rest, and two connections for each tablet. **Kept for proxies and browsers** |
+| Send the amendment at once | One round trip | Updates cross it: they have numbers that it reuses, and cursors that it replaces. An edit would be sealed for a link that died minutes ago, and could no longer be withdrawn |
+| **Ask for the turn first** | Nothing is in flight, so the answer is read like any other | Two round trips, where 0.4.0 took three |
+| HTTP/2 or WebSocket | Standard | Brings back the goroutines and buffers that each connection has just lost, and every balancer would need new settings |
+
+Only the first and third were built.
+
+**An edit that changes nothing brings no update,** yet it is shown until its table reaches the receipt. So an amendment always asks for the tables that it writes. Behind a proxy the device waits 3 s for the update, or not at all if the receipt says that nothing has changed, and then asks for those tables alone.
+A receipt that is an error ends the reply, since the upload may be in the next update all the same.
+
+**Wrong guess: a turn comes within a round trip.** A tablet that commits more slowly than the office writes has minutes of rounds waiting in sockets, and its turn is behind them. 0.4.0 dropped those with the connection. So after 3 s of other rounds, the device does the same.
+
+The node waits beneath TLS, and reads through it only while it holds the reply's lock. A client's `KeyUpdate` makes `Read` write, which could otherwise block a sender.

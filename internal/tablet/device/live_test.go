@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -142,6 +143,11 @@ func TestAmendmentsRaceWithChangesAndRegrouping(t *testing.T) {
 	config := site.Config("ana")
 	config.Token = exchange.FixedToken(site.Token("ana", "north/*"))
 	config.Observer.Repair = func(_ record.Table, cause error) { t.Errorf("a repair: %v", cause) }
+	config.Observer.Failure = func(_ string, cause error) {
+		if strings.Contains(cause.Error(), "unanswered") { // a loaded machine may cause other faults
+			t.Errorf("a round before the turn was taken for an answer: %v", cause)
+		}
+	}
 	tab := newTablet(t, config, orders)
 	tab.goLive()
 	ctx, stop := context.WithCancel(site.Ctx)

@@ -277,6 +277,7 @@ func (x *reading) end() error {
 	if x.transient == nil && (slices.Contains(x.answered, false) || slices.ContainsFunc(x.plan.needs, x.overlooked)) {
 		x.fault(wire.Refuse(wire.CodeUnavailable, "the reply left an upload or a table unanswered"))
 	}
+	x.plan.needs = nil // later rounds owe none
 	return x.transient
 }
 

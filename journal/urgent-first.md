@@ -1,0 +1,50 @@
+# Urgent work before bulk
+
+## The problem
+
+A reply sends each table once, in order, and a request's uploads go before it. So on 400 kbit/s a new order and a saved edit each waited 25 s behind 1.4 MB of assets.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| The node interleaves urgent frames | One connection | Its socket takes megabytes at once, and so does a proxy. Parts would need framing in pieces, and the node a window of its own |
+| Download in slices of a few seconds | Resuming exists already | An idle round trip, a plan and a place in admission for each slice. Each repeats all cursors: 32 kB for 600 tables, or a fifth of such a link |
+| Poll on a second connection | No live reply under `Sync` | The same cursors, each time |
+| **A live reply on a second connection** | Cursors go once. TCP shares the link. No change in nodes, proxies or the queue | A handshake, and a live reply's place on the node while the bulk lasts |
+
+Only the last was built. The engine serves that *side reply* between two pieces of the bulk, so it needs no new lock, and the bulk then has it for at least as long.
+
+## What is bulk
+
+A round that has lasted a second, and at its pace will last four. Size alone would open a connection for every snapshot on a fast link. Time also covers many small tables, and a slow disk.
+
+The side takes the tables that are current, most wanted first. Behind a large table it also takes those that were current at the last sync; their changes then come twice, and the first reply's are skipped.
+A table that turns out large closes the side, and stays in its rank. All of that is paid from a sixteenth of the bulk's known bytes. Edits go whatever is left of it.
+Under `Live`, one [amendment](live.md#edits-and-needs-on-the-same-connection) hands the tables back.
+
+An import in small batches is bulk too, but no round of it is. So after each 64 kB of changes a live device asks for its turn, and reconnects if that takes 3 s. The changes then come in one round.
+
+## Measurements
+
+1.4 MB on 400 kbit/s without delay, in `bulk_test.go` with its link left slow. One run each, on a loaded machine, with the worse of two orders and two edits.
+
+| The bulk | Order, s | Edit, s | All bytes, kB | Order without, s | Bytes without, kB |
+|---|--:|--:|--:|--:|--:|
+| A first `Live` | 0.5 | 0.3 | 1,425 | 27.0 | 1,415 |
+| The same behind a proxy | 1.1 | 0.3 | 1,433 | 27.1 | 1,422 |
+| A new need under `Live` | 0.3 | 0.7 | 1,420 | 27.1 | 1,415 |
+| An import under `Live` | 0.3 | 0.7 | 1,425 | 27.0 | 1,415 |
+| The same in 100 uploads | 1.6 | 1.4 | 1,425 | 25.6 | 1,414 |
+| A first `Sync` | 0.5 | 0.4 | 1,420 | Not in that sync | |
+| `Sync`, with two large tables before the orders | 1.0 | 0.4 | 1,450 | The same | |
+| `Sync` of 200 small tables | 2.5 | 0.4 | 1,446 | The same | |
+
+A link with a deep shared queue adds its delay to each round trip. That was not measured, nor was the cost of the handshakes in a storm of new tablets.
+
+## What still waits
+
+- Changes to the very table that is downloading. Edits to it do not.
+- Changes during a bulk of under about 85 kB, which pays for no handshake. Below 200 kbit/s that is more than a few seconds.
+- Behind a proxy, changes that stand behind a long stream of small ones, since there is no turn to time.
+- Changes during a long upload: under `Live` for one request of 256 kB or more, and under `Sync` to its end.
