@@ -78,6 +78,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Runtime tuning](runtime-tuning.md) | Which overrides of Go's runtime pay under load? |
 | [Overload](overload.md) | Who is let in when there is no CPU for all? |
 | [Connected tablets](live.md) | How does a change reach a crowd for one write each? |
+| [Urgent work before bulk](urgent-first.md) | How do an edit and a new order overtake a long download? |
 | *[A head start](head-start.md)* | Should the download begin during the upload? It was removed |
 
 ## The tablet

@@ -27,18 +27,18 @@ An import in small batches is bulk too, but no round of it is. So after each 64 
 
 ## Measurements
 
-1.4 MB on 400 kbit/s without delay, in `bulk_test.go` with its link left slow. One run each, on a loaded machine, with the worse of two orders and two edits.
+1.4 MB on 400 kbit/s without delay, in `bulk_test.go` with its link left slow. The times are the worst of four, in two runs on a loaded machine.
 
 | The bulk | Order, s | Edit, s | All bytes, kB | Order without, s | Bytes without, kB |
 |---|--:|--:|--:|--:|--:|
-| A first `Live` | 0.5 | 0.3 | 1,425 | 27.0 | 1,415 |
+| A first `Live` | 0.5 | 0.3 | 1,420 | 27.0 | 1,415 |
 | The same behind a proxy | 1.1 | 0.3 | 1,433 | 27.1 | 1,422 |
 | A new need under `Live` | 0.3 | 0.7 | 1,420 | 27.1 | 1,415 |
-| An import under `Live` | 0.3 | 0.7 | 1,425 | 27.0 | 1,415 |
-| The same in 100 uploads | 1.6 | 1.4 | 1,425 | 25.6 | 1,414 |
+| An import under `Live` | 0.3 | 0.7 | 1,420 | 27.0 | 1,415 |
+| The same in 100 uploads | 1.6 | 1.4 | 1,421 | 25.6 | 1,414 |
 | A first `Sync` | 0.5 | 0.4 | 1,420 | Not in that sync | |
 | `Sync`, with two large tables before the orders | 1.0 | 0.4 | 1,450 | The same | |
-| `Sync` of 200 small tables | 2.5 | 0.4 | 1,446 | The same | |
+| `Sync` of 200 small tables | 2.5 | 0.7 | 1,446 | The same | |
 
 A link with a deep shared queue adds its delay to each round trip. That was not measured, nor was the cost of the handshakes in a storm of new tablets.
 

@@ -64,7 +64,10 @@ func (s *slowTablet) startSync() {
 		_, err := s.Sync(s.site.Ctx)
 		s.synced <- err
 	}()
-	s.t.Cleanup(func() { <-s.synced })
+	s.t.Cleanup(func() {
+		for range s.synced {
+		}
+	})
 }
 
 func (s *slowTablet) awaitBulk() {
