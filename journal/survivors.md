@@ -26,7 +26,7 @@ Each shard's leader sends to the other site in its own time. So that site can ha
 | Mend it afterwards | Not built. The source's edits that are lost with their receipts are in the moved record, and would apply twice |
 | With just two sites, let each step wait until the other site has the one before | Chosen. A move pays two more round trips between the sites, and nothing else does |
 
-It gives up on a site that is 2.5 s behind, until that has caught up. For that case, and for survivors that are no site, the command follows each logged move and names the torn ones.
+It gives up on a site that is 2.5 s behind, until that has caught up. For that case, and for survivors that are no site, the command follows each redirect and each logged arrival, and names the torn moves.
 A review or resolution across regions also has two commits, and is neither held back nor checked.
 
 ## Stopping the lost site
@@ -54,7 +54,10 @@ A model that had not written it found seven bugs on the real programs within ten
 
 Writing the test for a restart just before the commit showed one more: an old node refuses the commit in the same words as one that has taken it. So the command believes only the nodes' status.
 
+A second tester found [three ways to undo a revocation, and two losses that it did not name](bugs/recover-overlooked-evidence.md).
+
 ## Left open
 
-- A founder that is lost for good in the seconds between its last answer and its first start leaves a cluster that waits for it, as in any restore. The copy in the new folder is an ordinary backup, but without the attachments.
+- A torn move loses its record, however old. One survivor that was down during the move is enough, if it has its site's only copy of the target's shard. The source could keep the record's body until the other site has the arrival, which needs a new stored row that P9 must cover.
+- A founder that is lost for good in the seconds between its last answer and its first start leaves a cluster that waits for it, as in any restore. `node trust-disk` for each of the others ends the wait, if they are a majority. The copy in the new folder is an ordinary backup, but without the attachments.
 - Without a continuous backup, nothing can tell of a revocation that the survivors missed, if it came from a program, or from a folder that they had not heard of.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/localbucket"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
@@ -251,6 +253,105 @@ $ grouplog office get north orders before --profile clerk.json
 ...revoked...
 $ grouplog office fetch north orders after photo --out copy.jpg --profile recovered/operator.json > /dev/null && cat copy.jpg
 a photo
+`)
+}
+
+// expectRevoked asks a node with the token from before the outage.
+func (o *outage) expectRevoked(node int) {
+	o.t.Helper()
+	o.Run("$ grouplog office get north orders before --profile clerk.json --server " + o.Addrs()[node] + "\n...revoked...\n")
+}
+
+const revokeFromSecondFolder = "$ mkdir second && cp grouplog-cluster/operator.json second && grouplog device revoke clerk --profile second/operator.json\n"
+
+func TestRecoverReadsAContinuousBackupThatTheSurvivorsHaveNotHeardOf(t *testing.T) {
+	for _, how := range []string{"started", "moved"} {
+		t.Run(how, func(t *testing.T) {
+			o := newOutage(t, 3)
+			if how == "moved" {
+				o.Run("$ grouplog backup start $PWD/former --every 1s\n...\n")
+				o.awaitCopies("before")
+			}
+			o.must(o.Stop(2))
+			o.Run("$ grouplog backup start $PWD/latest --every 1s\n...\n" + revokeFromSecondFolder)
+			o.must(o.Kill(0), o.Kill(1))
+			o.start(2)
+			o.Run("$ grouplog recover n3\n...Formed cluster ...\n")
+			o.expectRevoked(2)
+			o.Run("$ grouplog backup start --profile recovered/operator.json > /dev/null 2>&1 && ls latest/chains | grep -c .\n2\n")
+		})
+	}
+}
+
+func TestASecondRunOfRecoverKeepsTheFirstOnesFolders(t *testing.T) {
+	o := newOutage(t, 3)
+	o.must(o.Stop(2))
+	o.Run(revokeFromSecondFolder)
+	o.must(o.Kill(0), o.Kill(1))
+	o.start(2)
+	r := o.beginRecovery("n3", "--old-dir", "grouplog-cluster", "--old-dir", "second")
+	o.must(o.Kill(2))
+	r.goOn()
+	o.awaitText(o.path("output"), "Waiting for n3", 1)
+	o.must(r.Process.Kill())
+	r.expect(false, "")
+	o.start(2)
+	o.Run("$ grouplog recover n3\n...Formed cluster ...\n")
+	o.expectRevoked(2)
+}
+
+func TestARestoreKnowsOfARecoveryWhoseCommandDiedAtTheCommit(t *testing.T) {
+	o := newOutage(t, 5)
+	o.Run("$ grouplog backup monday\n...\n")
+	r, lock := o.holdBeforeCommit()
+	o.must(r.Process.Kill())
+	r.expect(false, "")
+	o.must(lock.Unlock(), o.Admin().At(o.Addrs()[3]).Call(o.site.Ctx, "POST", cluster.CommitPath, nil, nil))
+	o.awaitText(o.LogPath(3), "founding the cluster", 2)
+	o.must(o.Start(4))
+	o.expect("before", 3, 4)
+	o.Run(`$ grouplog device revoke clerk --profile recovered/operator.json
+$ grouplog restore monday 127.0.0.1 --dir restored --keys-only
+...has since been restored into recovered...
+`)
+}
+
+// One node of the surviving site has been down, and has that site's only copy of some shards.
+func TestRecoverNamesWhatASurvivorThatWasBehindHasLost(t *testing.T) {
+	t.Parallel()
+	const shards = 8
+	shell := doctest.New(t, localcluster.Options{Nodes: 4, Shards: shards, Node: func(i int) localcluster.NodeOptions {
+		return localcluster.NodeOptions{Zone: fmt.Sprint([]string{"lost/", "left/"}[i/2], i)}
+	}})
+	o := &outage{shell, t, devicetest.SiteOf(t, shell.Cluster)}
+	o.must(o.WaitSettled(o.site.Ctx))
+	status, err := o.site.Status(o.site.Ctx)
+	o.must(err)
+	regions := map[bool]string{} // by whether n3 has them
+	for i := range 100 {
+		region := fmt.Sprint("r", i)
+		regions[slices.Contains(status.Shards[placement.ShardOf(region, shards)].Holders, "n3")] = region
+	}
+	names := fmt.Sprintf("$ current=%s behind=%s; office() { grouplog office \"$@\" > /dev/null; }\n", regions[true], regions[false])
+	o.Run(names + `$ office put $behind orders reused '{}' && office delete $behind orders reused
+$ office put $current orders twice '{}' && office move $current orders twice $behind && office delete $behind orders twice
+$ for id in plain reused twice deleted; do office put $current orders $id '{}'; done
+$ office move $current orders deleted $behind && office delete $behind orders deleted && office list $behind orders --server ` + o.Addrs()[3] + "\n")
+	o.must(o.Stop(3))
+	o.Run(names + `$ for id in plain reused twice; do office move $current orders $id $behind; done
+$ for i in $(seq 24); do echo $i > $i.jpg && office put $current photos $i '{}' && office attach $current photos $i photo $i.jpg; done
+$ sleep 1; grouplog trim 0s > /dev/null && office list $current orders --server ` + o.Addrs()[2] + "\n")
+	o.must(o.Kill(0), o.Kill(1))
+	o.start(3)
+	o.Run(names + `$ grouplog recover n3 n4
+...Formed cluster ...
+$ grep 'in neither' recovered/may-be-missing.txt | cut -d '"' -f 2
+plain
+reused
+twice
+$ for i in $(seq 24); do office fetch $current photos $i photo --out copy$i.jpg --profile recovered/operator.json 2> /dev/null || echo $i; done > gone
+$ grep 'names the attachment' recovered/may-be-missing.txt | cut -d '"' -f 2 | sort -n | diff gone - && test -s gone && echo named
+named
 `)
 }
 

@@ -24,6 +24,7 @@ const (
 	backupBegun     = "backup/begun"     // the request is a backup's id
 	backupTaken     = "backup/taken"     // likewise
 	clusterRestored = "backup/restored"  // the new cluster's folder; the position has its epoch
+	epochAbandoned  = "backup/abandoned" // nothing; the position has the epoch of a restore that formed no cluster
 	accessInherited = "backup/inherited" // the standing that a restored cluster began with
 	folderNamed     = "backup/folder"    // what the cluster is told that this folder is called
 	othersListed    = "backup/others"    // a cluster.BackupFolder; the position has its epoch
@@ -153,12 +154,26 @@ func (l AccessLog) NoteRestore(dir string, epoch uint64) error {
 	return l.add(clusterRestored, dir, http.StatusOK, admin.Position{Epoch: epoch})
 }
 
-// entries returns the log without the announcements of calls whose outcome it has.
+// NoteAbandoned takes back a NoteRestore, if the log has it.
+func (l AccessLog) NoteAbandoned(epoch uint64) error {
+	entries, err := l.entries()
+	if err != nil || !slices.ContainsFunc(entries, func(e admin.AuditEntry) bool { return e.Action == clusterRestored && e.Position.Epoch == epoch }) {
+		return err
+	}
+	return l.add(epochAbandoned, "", http.StatusOK, admin.Position{Epoch: epoch})
+}
+
+// entries returns the log without the announcements of calls whose outcome it has, and of restores that were abandoned.
 func (l AccessLog) entries() ([]admin.AuditEntry, error) {
 	entries, err := l.file.Last(math.MaxInt)
-	ended := map[[2]string]int{}
+	ended, abandoned := map[[2]string]int{}, map[uint64]bool{}
 	var kept []admin.AuditEntry
 	for _, e := range slices.Backward(entries) {
+		if e.Action == epochAbandoned {
+			abandoned[e.Position.Epoch] = true
+		} else if e.Action == clusterRestored && abandoned[e.Position.Epoch] {
+			continue
+		}
 		call := [2]string{e.Action, e.Request}
 		if e.Status != statusAsked {
 			ended[call]++

@@ -117,19 +117,23 @@ func isStored(ctx context.Context, client *admin.Client, path string, size int64
 
 // MendReferences gives a cluster that was restored from the backup the references that its catalog lacks, where that is safe,
 // and returns the others. Only survivors, and nodes of 0.2.0 and 0.3.0, let a backup part a record from its reference.
-func (b *Backup) MendReferences(ctx context.Context, client *admin.Client) (mended int, others []files.Reference, err error) {
+// Survivors may lack the upload too, so for them it also returns the references to files that are not stored.
+func (b *Backup) MendReferences(ctx context.Context, client *admin.Client) (mended int, others, unstored []files.Reference, err error) {
 	if b.Format >= formatFor(cluster.OldestFormat) && !b.Salvaged {
-		return 0, nil, nil
+		return 0, nil, nil, nil
 	}
 	_, census, err := b.verifyShards(ctx)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	mendable, others := census.Torn()
 	for page := range slices.Chunk(mendable, 100) {
 		if err := persist(ctx, func() error { return client.Call(ctx, http.MethodPost, files.MendPath, page, nil) }); err != nil {
-			return 0, nil, err
+			return 0, nil, nil, err
 		}
 	}
-	return len(mendable), others, nil
+	if b.Salvaged {
+		unstored = census.Unstored()
+	}
+	return len(mendable), others, unstored, nil
 }

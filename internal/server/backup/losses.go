@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -80,7 +81,7 @@ func (s *survey) addShard(id replica.ShardID) error {
 		for _, change := range h.Changes {
 			found.LastWrite = time.UnixMilli(h.TimeMs).UTC()
 			for _, r := range change.Records {
-				if err := s.checkMove(change.Region, r); err != nil {
+				if err := s.checkArrival(change.Region, r); err != nil {
 					return err
 				}
 			}
@@ -92,6 +93,9 @@ func (s *survey) addShard(id replica.ShardID) error {
 	}
 	tables, err := shard.Tables()
 	for _, table := range tables {
+		if err := s.checkDepartures(table); err != nil {
+			return err
+		}
 		found.Regions = append(found.Regions, table.Region)
 	}
 	found.Regions = slices.Compact(found.Regions)
@@ -99,18 +103,11 @@ func (s *survey) addShard(id replica.ShardID) error {
 	return err
 }
 
-func (s *survey) checkMove(region string, r *pb.History_Record) error {
-	switch {
-	case r.MovedFrom != "":
-		return s.checkArrival(region, r)
-	case r.MovedTo != "":
-		return s.checkDeparture(region, r)
-	}
-	return nil
-}
-
 // checkArrival finds a record that has come from a region which does not know that it has left.
 func (s *survey) checkArrival(region string, r *pb.History_Record) error {
+	if r.MovedFrom == "" {
+		return nil
+	}
 	source := s.shardOf(r.MovedFrom)
 	verdict, err := s.shardOf(region).Verdict(&pb.Move{Type: r.Type, Id: r.Id, Submission: &pb.Submission{Upload: &pb.Upload{Region: r.MovedFrom}}})
 	if begun := record.Position(verdict.GetMove()); err == nil && begun > source.Counters().Position {
@@ -120,32 +117,51 @@ func (s *survey) checkArrival(region string, r *pb.History_Record) error {
 	return err
 }
 
+// checkDepartures goes by a table's redirects, which outlast its history.
+func (s *survey) checkDepartures(table record.Table) error {
+	const page = 1000
+	for after := ""; ; {
+		movedTo, last, err := s.shardOf(table.Region).Redirects(table, after, page)
+		for id, target := range movedTo {
+			err = cmp.Or(err, s.checkDeparture(table, id, target))
+		}
+		if err != nil || len(movedTo) < page {
+			return err
+		}
+		after = last
+	}
+}
+
 // checkDeparture finds a record whose redirects lead neither to it nor to its delete.
-func (s *survey) checkDeparture(region string, r *pb.History_Record) error {
-	var route []string
-	for !slices.Contains(route, region) {
-		shard, table := s.shardOf(region), record.Table{Region: region, Type: r.Type}
-		where, err := shard.Locate(table, r.Id)
+func (s *survey) checkDeparture(from record.Table, id, target string) error {
+	for route := []string{from.Region}; !slices.Contains(route, target); {
+		to := record.Table{Region: target, Type: from.Type}
+		where, err := s.shardOf(target).Locate(to, id)
 		if err != nil || where.Exists {
 			return err
 		}
 		if where.MovedTo == "" {
-			deleted, err := wasDeleted(shard, table, r.Id)
-			if err != nil || deleted || route == nil {
+			if deleted, err := s.deletedAfterMove(from, to, id); err != nil || deleted {
 				return err
 			}
 			break
 		}
-		route, region = append(route, region), where.MovedTo
+		route, from, target = append(route, target), to, where.MovedTo
 	}
-	s.TornMoves = append(s.TornMoves, fmt.Sprintf("The record %q of type %q has left %q for %q, and is in neither. Take it from a backup.", r.Id, r.Type, route[len(route)-1], region))
+	s.TornMoves = append(s.TornMoves, fmt.Sprintf("The record %q of type %q has left %q for %q, and is in neither. Take it from a backup.", id, from.Type, from.Region, target))
 	return nil
 }
 
-func wasDeleted(shard *store.Shard, table record.Table, id string) (bool, error) {
-	if end, err := shard.End(table, id); err != nil || end != 0 {
-		return true, err
+// deletedAfterMove does not count the delete of an earlier record with the id, whether that had come the same way or not.
+func (s *survey) deletedAfterMove(from, to record.Table, id string) (bool, error) {
+	target := s.shardOf(to.Region)
+	if deleted, err := target.EndedSinceArrival(to, id, from.Region); err != nil || !deleted {
+		return false, err
 	}
-	found, err := shard.Tombstones(table, store.HashIDs(id))
-	return len(found) > 0, err
+	departure, _, err := target.LastMove(to, id, from.Region)
+	if err != nil {
+		return false, err
+	}
+	freed, err := s.shardOf(from.Region).End(from, id)
+	return departure > freed, err
 }

@@ -82,6 +82,13 @@ func (r *Remains) othersSince(b *Backup) (names []string) {
 // carryPlace has the new cluster know of the continuous backup that was last started since a state. It then confirms no withdrawal
 // until it has gone on there, or has marked that place as left.
 func (r *Remains) carryPlace(genesis *cluster.Genesis, since time.Time) {
+	if setting, at := r.LastPlace(); setting != nil && (genesis.Settings[cluster.BackupKey] == nil || at.After(since)) {
+		genesis.Settings[cluster.BackupKey] = setting
+	}
+}
+
+// LastPlace returns what was last given to NotePlace in any of the folders, and when.
+func (r *Remains) LastPlace() (setting []byte, at time.Time) {
 	var last admin.AuditEntry
 	for _, w := range r.folders {
 		for _, e := range w.log {
@@ -90,9 +97,10 @@ func (r *Remains) carryPlace(genesis *cluster.Genesis, since time.Time) {
 			}
 		}
 	}
-	if last.Request != "" && (genesis.Settings[cluster.BackupKey] == nil || last.Time.After(since)) {
-		genesis.Settings[cluster.BackupKey] = []byte(last.Request)
+	if last.Request != "" {
+		setting = []byte(last.Request)
 	}
+	return setting, last.Time
 }
 
 // carryBackupFolders puts the new cluster's folder in the place of the restore's own, whose logs are about to refer to it.

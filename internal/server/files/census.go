@@ -82,6 +82,11 @@ func (c *Census) InUse() []string {
 	return slices.Sorted(maps.Keys(used))
 }
 
+// Unstored lists the references to files of which the catalog has no upload.
+func (c *Census) Unstored() []Reference {
+	return slices.DeleteFunc(slices.Clone(c.named), func(r Reference) bool { return c.stored[r.Hash] })
+}
+
 // Torn lists the references that the catalog lacks, so that their records cannot read the files, even those that are uploaded later.
 //
 // Whether the writer could read the file is no longer known. A reference is mendable if that hardly matters: its table has

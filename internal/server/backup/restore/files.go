@@ -46,12 +46,12 @@ func (j *Job) restoreFiles(ctx context.Context, client *admin.Client) error {
 	if lost != nil && !errors.Is(lost, errFilesLost) {
 		return lost
 	}
-	mended, others, err := b.MendReferences(ctx, client)
+	mended, others, unstored, err := b.MendReferences(ctx, client)
 	if mended > 0 {
 		j.Say("References to attachments that the backup lacked, and that are mended: %d.", mended)
 	}
 	for _, r := range others {
 		j.Say("The record %q of %s/%s cannot read its attachment %s until a writer who may read that names it again.", r.ID, r.Region, r.Type, r.Hash)
 	}
-	return cmp.Or(err, lost)
+	return cmp.Or(err, j.tellUnstored(unstored), lost)
 }

@@ -75,15 +75,25 @@ func (o *Options) carryOver(earlier Options) {
 	if len(o.Audits) == 0 {
 		o.Audits = earlier.Audits
 	}
-	if len(o.OldFolders) == 0 {
-		o.OldFolders = earlier.OldFolders
-	}
+	o.OldFolders = withEarlier(o.OldFolders, earlier.OldFolders)
 	o.FromEpoch = cmp.Or(o.FromEpoch, earlier.FromEpoch)
 	if len(o.Keys) == 0 {
 		o.Keys = earlier.Keys
 	}
 	o.Revoked, o.KeysFrom = cmp.Or(o.Revoked, earlier.Revoked), cmp.Or(o.KeysFrom, earlier.KeysFrom)
 	o.AcceptDoubt, o.HoldTablets = o.AcceptDoubt || earlier.AcceptDoubt, o.HoldTablets || earlier.HoldTablets
+}
+
+// withEarlier adds an earlier run's paths. One that is gone is left out only if a new one is named, to which it may have moved.
+func withEarlier(named, earlier []string) []string {
+	namesNew := slices.ContainsFunc(named, func(path string) bool { return !slices.Contains(earlier, path) })
+	all := slices.Clone(named)
+	for _, path := range earlier {
+		if _, err := os.Stat(path); !slices.Contains(all, path) && (err == nil || !namesNew) {
+			all = append(all, path)
+		}
+	}
+	return all
 }
 
 // refuseLate refuses an option that the run which formed the cluster lacked, since it would have no effect.

@@ -144,9 +144,9 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	// The logs come first, since nothing would tell a later run that they were skipped.
 	if !j.unrelated() {
 		WarnUnlogged(j, backup.AccessLogIn(j.Dir).NoteInherited(genesis, carried))
-	}
-	if !j.unrelated() && j.survivors == nil { // whose next run may pick another epoch
-		j.noteRestore()
+		for _, folder := range j.oldFolders {
+			WarnUnlogged(j, backup.AccessLogIn(folder).NoteRestore(j.Dir, j.authority.Cluster.Epoch))
+		}
 	}
 	if err := j.Form(j.authority, genesis); err != nil {
 		return err
@@ -165,12 +165,6 @@ func (j *Job) summon(ctx context.Context, fresh bool) error {
 		j.SayHowToStart(j.authority)
 	}
 	return nil
-}
-
-func (j *Job) noteRestore() {
-	for _, folder := range j.oldFolders {
-		WarnUnlogged(j, backup.AccessLogIn(folder).NoteRestore(j.Dir, j.authority.Cluster.Epoch))
-	}
 }
 
 // settleKeys makes the new cluster's authority, or checks an earlier run's against this one's flags.
@@ -212,7 +206,6 @@ func (j *Job) makeKeys(chosen uint64) (err error) {
 // finish does what is left once the cluster has been formed.
 func (j *Job) finish(ctx context.Context) error {
 	if j.survivors != nil {
-		j.noteRestore()
 		j.Say("When there is time, copy each of %s over its node's identity file.", j.authority.IdentityPath("*"))
 	}
 	client, err := cluster.ClientOf(j.authority)

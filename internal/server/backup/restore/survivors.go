@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/server/backup/chain"
 	"github.com/grouplog/grouplog/internal/server/backup/shipper"
+	"github.com/grouplog/grouplog/internal/server/files"
 )
 
 // lossesFile, in the new cluster's folder, says what the survivors may have lacked.
@@ -49,13 +51,16 @@ func (j *Job) salvage(ctx context.Context, fresh bool) (_ *backup.Backup, needsK
 	if err := j.survivors.Isolate(ctx); err != nil {
 		return nil, false, err
 	}
+	j.carryOver(j.earlier)
 	if !fresh {
+		for _, folder := range j.likelyFolders() {
+			WarnUnlogged(j, backup.AccessLogIn(folder).NoteAbandoned(a.Cluster.Epoch))
+		}
 		if err := errors.Join(os.RemoveAll(filepath.Join(j.Dir, backup.AccessLogFile)), a.Discard()); err != nil {
 			return nil, false, err
 		}
 	}
 	j.Say("Reading the survivors into %s.", dir)
-	j.carryOver(j.earlier)
 	b, losses, err := j.survivors.Salvage(ctx, dir, func(settings map[string][]byte) (*backup.Continuous, error) { return j.openContinuous(ctx, settings) })
 	if err != nil {
 		return nil, false, err
@@ -67,6 +72,9 @@ func (j *Job) salvage(ctx context.Context, fresh bool) (_ *backup.Backup, needsK
 	WarnUnlogged(j, backup.AccessLogIn(b.Folder).NoteBackup(b))
 	return b, true, errors.Join(b.Sync(), j.tellLosses(losses))
 }
+
+// likelyFolders may include one that is absent, or another cluster's.
+func (j *Job) likelyFolders() []string { return append([]string{j.UsualDir}, j.namedFolders()...) }
 
 // isFormed is cluster.ResolveFounding for survivors. One that has restarted refuses the commit as a formed node does, so only their
 // status tells. If one that has been given up had committed, it stops when it meets the cluster that the others go on to form.
@@ -85,11 +93,17 @@ func (j *Job) isFormed(ctx context.Context) (bool, error) {
 	})
 }
 
+// openContinuous first updates the settings from the operators' logs, since the survivors may have missed a `backup start`.
 func (j *Job) openContinuous(ctx context.Context, settings map[string][]byte) (*backup.Continuous, error) {
-	place := j.From
-	if place == (chain.Target{}) {
-		place = shipper.TargetIn(settings)
+	for _, folder := range j.likelyFolders() {
+		var log backup.Remains
+		if err := log.ReadFolder(folder); err != nil {
+			return nil, err
+		}
+		logged, _ := log.LastPlace()
+		shipper.TakeIfLater(settings, logged, j.survivors.Former.Cluster)
 	}
+	place := cmp.Or(j.From, shipper.TargetIn(settings))
 	if place == (chain.Target{}) {
 		return nil, nil
 	}
@@ -125,6 +139,24 @@ func (j *Job) tellLosses(losses *backup.Losses) error {
 	return os.WriteFile(path, text, 0o600)
 }
 
+// tellUnstored adds to the losses, since a file's upload is kept in another shard than its record, which may be further behind.
+func (j *Job) tellUnstored(references []files.Reference) error {
+	if len(references) == 0 {
+		return nil
+	}
+	var text []byte
+	for _, r := range references {
+		text = fmt.Appendf(text, "The record %q of type %q in %q names the attachment %s, which has to be uploaded.\n", r.ID, r.Type, r.Region, r.Hash)
+	}
+	file, err := os.OpenFile(filepath.Join(j.Dir, lossesFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	j.Warn("Attachments whose upload had not reached the survivors: %d. Tablets send their own, and the office must too. %s names them.", len(references), file.Name())
+	_, err = file.Write(text)
+	return errors.Join(err, file.Close())
+}
+
 func describeWrite(at time.Time) string {
 	if at.IsZero() {
 		return "the last trim"
@@ -140,7 +172,8 @@ func (j *Job) enrol() error {
 	case a.Members == nil:
 		a.Succeed(s.Former, s.Members)
 	case !slices.EqualFunc(a.Members, s.Members, func(a, b pki.Member) bool { return a.ID == b.ID }):
-		return fmt.Errorf("%s holds a cluster that has been formed of other nodes. If one of those is lost, restore %s as a backup", j.Dir, filepath.Join(j.Dir, pointFolder))
+		return fmt.Errorf("%s holds a cluster that has been formed of other nodes. If the rest wait for one that is lost, run `grouplog node trust-disk` for each. "+
+			"If they are too few, restore %s as a backup, which has no attachments", j.Dir, filepath.Join(j.Dir, pointFolder))
 	}
 	return nil
 }

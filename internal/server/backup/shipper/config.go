@@ -93,6 +93,13 @@ func TargetIn(settings map[string][]byte) chain.Target {
 	return decodeSetting[config](settings[configKey]).Target
 }
 
+// TakeIfLater puts another value of the backup's setting among a cluster's, if that cluster, and no rehearsal, started its chain later.
+func TakeIfLater(settings map[string][]byte, value []byte, of pki.Charter) {
+	if other := decodeSetting[config](value); other.Authority.Cluster == of && other.Chain > decodeSetting[config](settings[configKey]).Chain {
+		settings[configKey] = value
+	}
+}
+
 func setting[T any](c *cluster.Cluster, key string) T {
 	value, _ := c.Get(key)
 	return decodeSetting[T](value)
