@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -42,10 +43,12 @@ func checkIndexedFields(fields []string) error {
 	return nil
 }
 
-// indexing is guarded by the store's mutex, but for its channel.
 type indexing struct {
+	turn     chan struct{} // has an element while one of SQLite's indexes is built
+	attempts sync.Map      // by the name of an index of places, a channel that is closed when its build has ended
+
+	// The store's mutex guards these.
 	searches []searchIndex
-	turn     chan struct{} // has an element while an index on fields is built
 	building *indexBuild
 }
 

@@ -80,14 +80,18 @@ func (h *hinter) impliedByPattern(s *sqltext.Select, term sqltext.Phrase) string
 }
 
 // awaitIndex gives up waiting when ctx ends, but the build goes on. Without the index, as on a full disk, a query is only slower.
+// So each opening tries once.
 func (s *Store) awaitIndex(ctx context.Context, x sqlIndex) {
-	built := make(chan struct{})
-	go func() {
-		defer close(built)
-		_ = s.buildIndex(x) // closing the store ends it
-	}()
+	attempt, begun := s.indexing.attempts.LoadOrStore(x.name, make(chan struct{}))
+	ended := attempt.(chan struct{})
+	if !begun {
+		go func() {
+			defer close(ended)
+			_ = s.buildIndex(x) // closing the store ends it
+		}()
+	}
 	select {
-	case <-built:
+	case <-ended:
 	case <-ctx.Done():
 	}
 }
