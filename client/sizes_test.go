@@ -199,6 +199,7 @@ func (a sized) timeWrites() {
 	})
 	a.time("AddFile", func(int) error { return failure(a.AddFile("", strings.NewReader("the same"))) })
 	a.time("SetNeeds", func(i int) error { return a.SetNeeds(needs[i%2:]...) })
+	must(a.b, a.SetNeeds(needs...))
 	a.time("SetPrefetch", func(int) error { return a.SetPrefetch(client.Prefetch{Need: north}) })
 	a.time("SetMetered and LinkUp", func(i int) error {
 		a.SetMetered(i%2 == 0)

@@ -19,7 +19,8 @@ import (
 const unsyncedView = `
 CREATE VIEW unsynced AS
 SELECT region, type, id, 'problem' AS state FROM problems
-UNION ALL SELECT region, type, id, iif(layer = 2, 'pending', 'saved') FROM stored INDEXED BY stored_tangled WHERE tangled AND layer > 0;`
+UNION ALL SELECT region, type, id, 'saved' FROM stored INDEXED BY stored_tangled WHERE tangled AND layer = 1
+UNION ALL SELECT region, type, id, 'pending' FROM stored INDEXED BY stored_tangled WHERE tangled AND layer = 2;`
 
 // hinter works on one query.
 type hinter struct {
