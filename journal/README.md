@@ -94,6 +94,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Thinned snapshots](thinned-snapshots.md) | How do syncs that are all cut short complete, if the log is trimmed between them? |
 | [Silent links](silent-links.md) | How is a dead connection told from a slow one? |
 | [A tablet at real size](tablet-size.md) | How does a sync cost only what has changed? |
+| [Every call of the library, at size](tablet-calls.md) | Why did queries miss their indexes, and where does a tablet's CPU go? |
 | [Indexes and search on the tablet](local-search.md) | How is an index built while edits go on, and why not FTS5? |
 | [Bindings](bindings.md) | What crosses from Go to other languages, and on which thread? |
 | [Attachments](attachments.md) | Where do a photo's bytes go? |

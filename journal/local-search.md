@@ -13,6 +13,9 @@ In 0.4.0 `Index` was one `CREATE INDEX` under the writer's lock. In the bindings
 | A full side table with an index, kept by triggers | Not tried. Either the table or its index is written in random order, so each step rewrites most of one |
 | Pass sorted rows through a table that is emptied after each step, and then redefine its index | **Chosen.** The sort runs on a reader, and each page is written once |
 
+On a busy machine, an index of a million encrypted records takes 10 to 14 s, and one of their 16 million words 31 s. The slowest edit meanwhile took 54 to 140 ms.
+It had taken 900 ms while the reader kept its snapshot to the end, probably because the whole index was then copied out of the log at once. The sorted rows now go through a temporary table.
+
 It edits `sqlite_schema`, which SQLite documents but does not check. The first version swapped region and type in the entries. Every query in the tests still gave the right rows, and only `PRAGMA integrity_check` and a later update showed it. The test now runs that check after a build amid commits and rollbacks.
 
 ## Words and locations

@@ -39,7 +39,7 @@ Lanes start after one file has gone through, and only for 16 files or more, sinc
 
 - A round reads every record that names a file, though no other, when a cached file has lost its record, was evicted or must be, or a reference changes while wanted files do not fit. A table of references by hash would end that.
 - So does the first round after a start, if references changed after the last round before it.
-- The daily check still reads the store twice, in one `Sync` if that has the time. Its second pass cannot resume. `Live` starts it beside the first sync, not after. A kill within a checkpoint still sets it off.
+- The daily check still reads the store three times, in one `Sync` if that has the time. Its last pass cannot resume. `Live` starts it beside the first sync, not after. A kill within a checkpoint still sets it off.
 - `FileUses` reads the queue of edits: before one of the device's own files is evicted, and while a cached file has no record. Each `Send` lists the files that wait for Wi-Fi.
-- `Ready` is linear in the needs. Joins on id, and queries that name a region or a range of places, miss their indexes.
-- An app's index on a field calls a function too, so it may cost a first sync the same journal.
+
+[Every other call](tablet-calls.md) has an entry of its own.

@@ -19,6 +19,7 @@ func TestWhatIsTypedFindsWhatWasWritten(t *testing.T) {
 		{`"ΟΔΌΣ Ёлка"`, []string{"οδος", "елка"}, nil},
 		{`"変圧器を交換ＡＢ１"`, []string{"交換", "圧器", "ab1"}, []string{"換交"}},
 		{`[{"by": "ana", "hours": 1.5}, "pole leans", true]`, []string{"ana pole", "1.5"}, []string{"by", "hours", "true", `"5 pole"`}},
+		{`"ブレーカー3号 ﾓｰﾀｰA1"`, []string{"3号", "a1", "モーター"}, []string{"モタ"}},
 		{` 4711`, []string{"47"}, []string{"11"}},
 	} {
 		texts := Texts(record.MakeBody([]*pb.Field{{Name: "note", Value: []byte(c.value)}, {Name: "raw", Kind: pb.Field_BYTES, Value: []byte(`"use"`)}}))

@@ -39,6 +39,9 @@ func optional(r rune) bool { return r < '\u0900' && unicode.Is(unicode.Mn, r) ||
 
 // unspaced reports whether a letter's script puts no spaces between words.
 func unspaced(r rune) bool {
+	if '\u3000' <= r && r <= '\u30ff' { // with the signs that Unicode gives no script, such as that of a long vowel
+		return true
+	}
 	return r >= '\u0e00' && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar)
 }
 
