@@ -240,6 +240,7 @@ func (r *run) nextUpload(s *source, backlog bool) (u *Upload, err error) {
 		u = s.pending[0]
 		if u.frame == nil {
 			u.frame, err = r.device.content(u)
+			u.remade = true
 		}
 		if err != nil || u.Large && !suits(u) {
 			return nil, err

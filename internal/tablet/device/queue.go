@@ -77,6 +77,7 @@ type Upload struct {
 	After        *Link // nil once a restored cluster has lost the predecessor
 
 	frame   *pb.Upload // the content, while the upload is on its way
+	remade  bool       // its frame has just been made again, so it has been sent before
 	probes  *Upload    // set if it is only a probe for that one
 	inquiry bool       // see forks.go
 	handIn  *HandIn    // see handins.go

@@ -69,7 +69,7 @@ type askedTable struct {
 func (x *reading) request(ctx context.Context) (err error) {
 	r := x.run
 	r.stageCut(ctx)
-	defer x.noteCut(&err)
+	defer x.noteCut(ctx, &err)
 	defer x.adjustBacklog(time.Now(), &err)
 	if err := x.open(ctx, r.backoff.Left()); err != nil {
 		if wire.RefusalFor(err).Code == wire.CodeTooLarge && len(x.uploads) > 1 {
@@ -150,6 +150,9 @@ func (x *reading) adopt(p *plan) (exchange.Request, error) {
 			x.tables[number] = askedTable{Need: p.needs[i], request: request, writers: p.writers[i], adds: p.adds, lastEdit: p.lastEdit}
 			delete(x.handedOver, p.needs[i].Table)
 		}
+	}
+	if x.noteInterrupted() {
+		return exchange.Request{}, errSplit
 	}
 	return p.encode()
 }

@@ -3,6 +3,8 @@ package device_test
 import (
 	"context"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,5 +42,56 @@ func TestAQueueThatRevisitsItsRecordsTakesOneRequestAndGetsThroughAPoorLink(t *t
 			t.Errorf("with %d bytes between drops the tally is %s, after %+v with %d problems", betweenDrops, got, result, len(tab.problems()))
 		}
 		tab.sameAsFresh(site, orders)
+	}
+}
+
+// timedConn ends its sync once so many bytes have been sent, as a time limit on a slow link would.
+type timedConn struct {
+	net.Conn
+	left *atomic.Int64
+	end  func()
+}
+
+func (c timedConn) Write(p []byte) (int, error) {
+	if c.left.Add(-int64(len(p))) < 0 {
+		time.AfterFunc(time.Second, c.end)
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAWideUploadGetsThroughSyncsThatAreAllCutShort(t *testing.T) {
+	t.Parallel()
+	for _, reopens := range []bool{false, true} {
+		site := siteWithTally(t, 1)
+		var current atomic.Pointer[timedConn]
+		config := site.Config("ana")
+		config.Dial = func(ctx context.Context, address string) (_ net.Conn, err error) {
+			c := *current.Load()
+			c.Conn, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+			return c, err
+		}
+		tab := newTablet(t, config, orders)
+		tab.queueRevisits()
+		for syncs := 1; ; syncs++ {
+			ctx, cancel := context.WithCancel(site.Ctx)
+			current.Store(&timedConn{left: new(atomic.Int64), end: cancel})
+			current.Load().left.Store(30 << 10)
+			_, err := tab.Sync(ctx)
+			cancel()
+			if err == nil {
+				break
+			}
+			if syncs == 10 {
+				t.Fatalf("reopening %v: %v", reopens, err)
+			}
+			if reopens {
+				must(t, tab.store.Close())
+				tab = open(t, tab.path, config)
+			}
+		}
+		if got := tab.field(orders, tally, "n"); got != fmt.Sprint(revisits) {
+			t.Errorf("reopening %v: the tally is %s", reopens, got)
+		}
 	}
 }

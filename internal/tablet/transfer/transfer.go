@@ -146,7 +146,7 @@ type upload struct {
 }
 
 func (c *Client) upload(ctx context.Context, u *upload) error {
-	u.known = u.known || u.Size <= askAbove
+	u.known = u.known || u.Size <= askAbove && !u.staged // content is staged because it may not get through whole
 	return c.persist(ctx, func(patience time.Duration) (done, progressed bool, err error) {
 		from, furthest, length := u.offset, u.furthest, int64(0)
 		if u.known {
