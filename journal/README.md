@@ -126,6 +126,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [The simulator](simulator.md) | How is every tablet checked without keeping its records? |
 | [Sites and live tablets](simulator-sites.md) | How is the worst minute measured, and what does the simulator itself cost? |
 | [The worst minute](worst-minute.md) | Where is the limit when 240,000 tablets return and a site is lost? |
+| [Waiting](waiting.md) | Why did tablets wait while servers idled? |
 | [Shedding](shedding.md) | When does sending a tablet to another node help? |
 | [A true benchmark](true-benchmark.md) | What did the first figures leave out? |
 | [The peers](peers.md) | How were PostgreSQL and NATS tuned for a fair comparison? |

@@ -7,7 +7,7 @@ So 450 edits took 4.1 requests, one after another, each with a round trip and a 
 
 ## Options
 
-Only the last was built.
+The last was built, and later [a form of the first two](#wide-uploads).
 
 | Option | Why not, or why |
 |---|---|
@@ -34,6 +34,15 @@ The same lets a put behind an add, or a delete behind a patch, go in the first r
 
 The first need is later, since the tables now follow up to 64 kB of uploads in place of 16. Its p99 is probably the three or four tablets that meet a silent drop by then.
 Requests were counted only in a test, where five uploads to one record take one. A queue over 64 kB still takes two, as does one with a call out of turn. It was not run across sites or at full scale.
+
+## Wide uploads
+
+That was not enough: 209 of 300 long queues still took a second request. A queue that keeps coming back to its records nearly always has a call behind a failure or a delete in the upload before.
+
+So a queue with such repeats goes as one upload, if that is 64 kB at most. Then 2 of 150 took a second request, and they sent a fifth fewer bytes. With 16 repeats as the least, the shortest of these queues were left out and stood out in the tail, so it is 6.
+
+A sealed upload cannot be cut again. If it is interrupted twice, or is unanswered when the store is opened, its content is staged like a large call's, which resumes at the byte.
+The first version counted only a broken link, and only in memory. A tablet whose every sync met a time limit or a kill then never got its upload through.
 
 ## Wrong guesses
 

@@ -44,4 +44,7 @@ Each trial is one pair on a busy machine, and the cores were not swapped.
 ## Decision
 
 It is **not in the product**, and is kept as [a patch](../bench/experiments/shed-by-excess.patch), on which the model's applies. It gains a quarter in a mild overload, and may double a severe one.
-Try next: swap the cores, profile the starved run, and send a queued tablet fewer heartbeats. Servers of two cores on separate machines would decide it.
+Why it does so was not found.
+
+The product has a smaller rule, with no messages: a node below 90% of its CPU counts as queued only the syncs that have no slot, since the others wait for its peers. A starved node sheds as before.
+Ten servers on two cores, at scale 0.025 in 30 s, finished 7 s after the window with no failed tablet. That is one run, and the one without the rule was void, since the machine was far busier. [Waiting](waiting.md) has the run at full scale.

@@ -11,3 +11,6 @@ The count of elections was not read, and no large trim was tried. Nothing was ch
 
 **One cause is fixed.** A write to a table that thousands followed live made all their goroutines ready at once, ahead of Raft's. [A few senders](../live.md) now do that work.
 `TestWritesToALiveCrowdCauseNoElection` has 15,000 readers on three nodes that share a core. It had 22 elections before, and has none. No test shows a flood or a trim causing one.
+
+**Another is narrowed.** A peer that has said that its requests queue for a core may be silent for 1.8 s. That takes a second to become known, so it does not cover a flood's start.
+Ten servers that shared two cores of a busy machine still had 46 elections for about 32 lost leaders, in `worst-minute` at scale 0.025 in 30 s.
