@@ -161,7 +161,6 @@ func (s *Shard) commitLocked(rows writes) error {
 	for _, t := range tables {
 		t.resident.current = t.finish()
 		if t.changed {
-			s.unsaved[t.Name] = t.resident
 			s.written[t.Name] += t.logBytes
 			s.changes.add(s.applied, t.Name)
 		}
@@ -186,6 +185,7 @@ func (s *Shard) takeHead(t *touchedTable, g *Group, value []byte) error {
 	}
 	if !g.unsaved {
 		if len(t.resident.unsaved) == 0 {
+			s.unsaved[t.Name] = t.resident
 			s.countUnsaved(2048) // the cache cannot drop it now
 		}
 		t.resident.unsaved = append(t.resident.unsaved, g.ID)

@@ -25,6 +25,7 @@ type change struct {
 	replaced bool       // the record beneath no longer counts
 	key      record.Key // if replaced: where a record was put, unless it was deleted
 	updates  []loggedUpdate
+	first    [1]loggedUpdate // their memory, while there is only one
 }
 
 // loggedUpdate is an update's code or, without a model, its body. One in a large block is only its place there.
@@ -37,12 +38,12 @@ type loggedUpdate struct {
 }
 
 func (n *netLog) fill(s *Shard, t *Table, g *Group, from, to record.Version) {
-	n.changes = make(map[string]*change, min(to-from, 1024))
 	var log Log
 	log, n.err = s.Log(t, g, from, to, math.MaxUint64)
 	if n.err != nil {
 		return
 	}
+	n.changes = make(map[string]*change, min(log.Updates(), g.Records))
 	models := s.Models(t)
 	scratch := chunkBuffers.Get().(*[]byte)
 	defer chunkBuffers.Put(scratch)
@@ -101,11 +102,11 @@ func (n *netLog) add(op record.Op, name string, u loggedUpdate) {
 	c := n.changes[id]
 	if c == nil {
 		c = new(change)
-		n.changes[id] = c
+		n.changes[id], c.updates = c, c.first[:0]
 	}
 	switch op {
 	case record.Put:
-		*c = change{replaced: true, key: record.Key(name), updates: append(c.updates[:0], u)}
+		c.replaced, c.key, c.updates = true, record.Key(name), append(c.updates[:0], u)
 	case record.Delete:
 		*c = change{replaced: true}
 	default:
