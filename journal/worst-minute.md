@@ -63,3 +63,4 @@ CPU a reconnect has not moved. The survivors are about full at the peak, so a sl
 
 Runs 4 and 6, broken down by link-up time and home shard, correct that conclusion. The survivors were uneven: one was 92% busy and another 50%. The tail was a few shards on the slowest node, the long queues, and the six seconds after the site's return.
 Do the changes to those, and a cheaper data path, shorten the worst minute? Only servers with cores of their own can be uneven. The same 25 machines prepare once, and play the builds in turn.
+One more run asks whether the limit of 15 s holds with each server kept to two of its machine's cores.
