@@ -31,8 +31,11 @@ func upgrade(ctx context.Context, b blow) error {
 	r := b.run
 	r.mu.Lock()
 	r.upgraded[b.node] = true
-	half := len(r.upgraded) > len(r.seats)/2
+	half, all := len(r.upgraded) > len(r.seats)/2, len(r.upgraded) == len(r.seats)
 	r.mu.Unlock()
+	if all {
+		defer r.work.OldNodesGone()
+	}
 	if half {
 		r.work.UpgradeApps()
 	}
