@@ -23,6 +23,7 @@ type mover struct {
 	edits  int
 	owed   map[string]bool // the tags that it has appended, as JSON
 	given  map[string]bool // those of them that it has been told did not apply
+	unmade []string        // tags that Apply has refused
 }
 
 func (m *mover) session(lossy bool, use func(*client.Client) error) (err error) {
@@ -70,7 +71,7 @@ func (m *mover) move(ctx context.Context, app *client.Client) error {
 		return err
 	}
 	if err := app.Move(from, to.Region, placeName(m.random.IntN(places))); err != nil || m.random.IntN(2) == 0 {
-		return err
+		return checkGone(app, from, err)
 	}
 	return m.append(app, to)
 }
@@ -83,7 +84,26 @@ func (m *mover) nextTag() string {
 func (m *mover) append(app *client.Client, to client.Ref) error {
 	tag := m.nextTag()
 	m.owed[strconv.Quote(tag)] = true
-	return app.Apply(client.Append(to, client.Fields{trailField: tag}))
+	err := checkGone(app, to, app.Apply(client.Append(to, client.Fields{trailField: tag})))
+	if errors.Is(err, errLeft) {
+		delete(m.owed, strconv.Quote(tag))
+		m.unmade = append(m.unmade, strconv.Quote(tag))
+	}
+	return err
+}
+
+// errLeft is a violation unless Live runs, which may take a parcel away at any moment.
+var errLeft = errors.New("a parcel has left since it was shown")
+
+// checkGone returns errLeft for an edit's ErrNotFound, if reads agree.
+func checkGone(app *client.Client, parcel client.Ref, err error) error {
+	if !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	if _, read := app.Get(context.Background(), parcel); errors.Is(read, client.ErrNotFound) {
+		return fmt.Errorf("%w: %w", errLeft, err)
+	}
+	return err
 }
 
 // compete has the rival change or move a parcel, half of the time.
@@ -145,6 +165,10 @@ func (m *mover) workLive(ctx context.Context, app *client.Client) (err error) {
 		} else {
 			err = m.move(context.WithoutCancel(ctx), app)
 		}
+		if errors.Is(err, errLeft) {
+			m.history.count("parcels that left before their edit", 1)
+			err = nil
+		}
 	}
 	return err
 }
@@ -185,6 +209,11 @@ func (m *mover) verify(final model, _ []*upload) {
 		}
 	}
 	applied := m.history.appliedTags()
+	for _, tag := range m.unmade {
+		if applied[tag] > 0 {
+			m.Violate(NothingVanishes, "the edit %s applied, though Apply had refused it", tag)
+		}
+	}
 	for tag := range m.owed {
 		m.history.count("mover edits", 1)
 		if (applied[tag] > 0) == m.given[tag] {
