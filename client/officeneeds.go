@@ -18,7 +18,10 @@ import (
 const NeedType = record.NeedType
 
 // origins tells the app's needs from the office's. The engine has both. It is empty unless the app needs records of NeedType.
-type origins struct{ App, Office []Need }
+type origins struct {
+	App    []Need
+	Office []listedNeed
+}
 
 // officeNeeds keeps the engine's needs in step with the office's records.
 type officeNeeds struct {
@@ -58,7 +61,11 @@ func (o *opening) followOffice() error {
 
 // combineNeeds stores the origins first, and forgets them last.
 func (o *opening) combineNeeds(next origins) error {
-	all, err := encodeNeeds(slices.Concat(next.App, next.Office))
+	needs := slices.Clone(next.App)
+	for _, listed := range next.Office {
+		needs = append(needs, listed.Need)
+	}
+	all, err := encodeNeeds(needs)
 	if err != nil {
 		return err
 	}
@@ -87,42 +94,49 @@ func (o *opening) saveOrigins(next origins) error {
 	return err
 }
 
-// readOfficeNeeds keeps the earlier ones until all of the records are here, so that nothing is purged for lack of one.
-func (o *opening) readOfficeNeeds(app []Need) (needs []Need, mistakes error) {
-	var listed []listedNeed
+// readOfficeNeeds keeps the earlier ones while some of the records are not here, so that nothing is purged for lack of one.
+// Only those whose own source has been read again are then replaced.
+func (o *opening) readOfficeNeeds(app []Need) (needs []listedNeed, mistakes error) {
+	earlier, whole := slices.Clone(o.needs.Office), true
 	for _, n := range app {
 		source, err := n.encode()
 		if !namesOffice(n) || err != nil {
+			continue
+		}
+		if !o.device.Ready(source) {
+			whole = false
 			continue
 		}
 		err = o.store.Records(source.Table, func(r record.Record) error {
 			if !source.Contains(r.Key) {
 				return nil
 			}
-			more, err := needsIn(r.Body)
-			listed = append(listed, more...)
+			more, err := needsIn(r.Body, n)
+			needs = append(needs, more...)
 			if err != nil {
 				mistakes = cmp.Or[error](mistakes, &device.TableError{Table: source.Table, Err: fmt.Errorf("the record %q is no need: %w", r.Key.ID(), err)})
 			}
 			return nil
 		})
-		if err != nil || !o.device.Ready(source) {
+		if err != nil || !o.device.Ready(source) { // a sync may have purged it meanwhile
 			return o.needs.Office, err
 		}
+		earlier = slices.DeleteFunc(earlier, func(l listedNeed) bool { return l.Source == n })
 	}
-	slices.SortStableFunc(listed, func(a, b listedNeed) int { return cmp.Compare(a.rank, b.rank) })
-	for _, n := range listed {
-		needs = append(needs, n.Need)
+	if !whole {
+		needs = append(needs, earlier...)
 	}
+	slices.SortStableFunc(needs, func(a, b listedNeed) int { return cmp.Compare(a.Rank, b.Rank) })
 	return needs, mistakes
 }
 
 type listedNeed struct {
 	Need
-	rank float64
+	Rank   float64
+	Source Need // the app's, within which its record lies
 }
 
-func needsIn(body record.Body) (needs []listedNeed, _ error) {
+func needsIn(body record.Body, source Need) (needs []listedNeed, _ error) {
 	var fields Fields
 	_ = fields.Scan([]byte(body)) // it fails only on a column of another kind
 	var given struct {
@@ -141,7 +155,7 @@ func needsIn(body record.Body) (needs []listedNeed, _ error) {
 		if _, err := encodeNeeds([]Need{given.Need}); err != nil {
 			return nil, err
 		}
-		needs = append(needs, listedNeed{given.Need, given.Rank})
+		needs = append(needs, listedNeed{given.Need, given.Rank, source})
 	}
 	return needs, nil
 }

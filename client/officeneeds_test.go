@@ -90,3 +90,17 @@ func TestTheOfficesNeedsStayWhileItsRecordsCannotBeRead(t *testing.T) {
 	}
 	a.want(seventeen, "synced p {}")
 }
+
+func TestOneRosterThatCannotBeReadHoldsUpNoOther(t *testing.T) {
+	site, assign := siteWithRoster(t)
+	storm := client.Need{Region: "storm", Type: client.NeedType}
+	a := newApp(t, configFor(site, "ana"), rosterOf("ana"), storm).sync().as(configFor(site, "ana", "roster/*", "north/*", "south/*"))
+	assign("more", "ana", "region", `"south"`, "type", `"order"`)
+	for range 2 {
+		if err := a.Sync(t.Context()); client.Code(err) != "forbidden" {
+			t.Error(err)
+		}
+		a.want(inTheSouth, "synced p {}")
+		a.wantNeeds("roster/_need storm/_need north/step north/order south/order")
+	}
+}

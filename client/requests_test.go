@@ -35,10 +35,14 @@ func newJudge(t *testing.T) (judge, *app) {
 
 func startJudge(t testing.TB) (judge, *app) {
 	j := judge{devicetest.NewSite(t, 1), t}
-	rule := rules.Rule{Type: request.Type, Name: "postgres", Check: "true", Message: "no", Requested: []string{"order"}}
-	must(t, j.Admin().Call(j.Ctx, http.MethodPost, rulebook.Path, rule, nil))
+	j.takeRequests()
 	j.publish(seventeen, "1")
 	return j, newApp(t, j.user("ana"), north, south).sync()
+}
+
+func (j judge) takeRequests() {
+	rule := rules.Rule{Type: request.Type, Name: "postgres", Check: "true", Message: "no", Requested: []string{"order"}}
+	must(j.t, j.Admin().Call(j.Ctx, http.MethodPost, rulebook.Path, rule, nil))
 }
 
 func (j judge) user(name string) client.Config {
@@ -372,4 +376,20 @@ func BenchmarkRequests(b *testing.B) {
 			timed("end-µs", func() { a.sync().sync() })
 		})
 	}
+}
+
+func TestARequestIsShownOverAnEditFromBeforeItsTypeWasPublished(t *testing.T) {
+	t.Parallel()
+	j := judge{devicetest.NewSite(t, 1), t}
+	j.publish(seventeen, "1")
+	a := newApp(t, j.user("ana"), north).sync().apply(addHours(2))
+	j.takeRequests()
+	a = a.as(j.user("ben"))
+	for _, edits := range [][]client.Edit{nil, {addHours(4)}} {
+		must(t, a.apply(edits...).Sync(t.Context()))
+	}
+	a.want(seventeen, `pending p {"hours":7}`)
+	j.publish(seventeen, "5", j.requests()[0])
+	must(t, a.Sync(t.Context()))
+	a.want(seventeen, `pending p {"hours":7}`)
 }

@@ -94,7 +94,7 @@ Sending takes 0.35 ms for each of 1,000, and 1.2 to 1.5 ms for each of 10,000, s
 - Two live copies of one store share a stream. On a row with the other's mark, a request is shown until its verdict comes, and so counts twice if the row comes first.
 - A restored cluster shows its backup's rows until `resync`, unless tablets are held off. Requests that have ended are missing from those.
 - While the shard of its verdicts is unavailable, a tablet gets its other tables, but `Sync` does not return.
-- A copy of the verdicts alone, as after `VACUUM FULL grouplog.request`, can publish one a moment before its row.
+- A request that the office applies from its list of refused calls comes under the reviewer's name, so the function cannot tell who made it.
 - A row has a mark of 40 bytes for each tablet that has edited it in `keep_days`. A counter that the whole fleet adds to should be a table of entries.
 - The connector may read every table. So a request that names a file's hash, and a function that copies it to a row, give its author that file without the bytes having been shown.
 - A reference to a file counts only while the request's record, or the last region's, is known to the servers. A row that is first published long after its request has expired was not tried.

@@ -72,7 +72,11 @@ func closeGaps(ctx context.Context, client *admin.Client, gaps []cluster.FolderG
 
 func sayOfNames(cmd *cobra.Command, done cluster.AccessChange) {
 	for _, name := range slices.Sorted(maps.Keys(done.Holders)) {
-		say(cmd, "%s has the id %s, which this covers under any name.", name, strings.Join(done.Holders[name], " and the id "))
+		var ids []string
+		for _, id := range done.Holders[name] {
+			ids = append(ids, cluster.UserIn(id))
+		}
+		say(cmd, "%s has the id %s, which this covers under any name.", cluster.UserIn(name), strings.Join(ids, " and the id "))
 	}
 	for _, name := range done.Unseen {
 		cmd.PrintErrf("No node has seen a token for %s. This covers the first user to come with that name. Check its spelling, and add the user's id in case of a rename before then.\n", name)

@@ -55,7 +55,9 @@ func TestTokensIssuedBeforeAMomentAreRefusedAlsoAfterARestore(t *testing.T) {
 	shell.Run(answers + `$ grouplog backup monday
 Wrote backup ...
 $ issue() { grouplog token issue Truck-7 --user ana --read '*/*'; }; issue > old; grouplog device revoke truck-7 --before now; issue > new
+No node has seen a token for truck-7...
 $ grouplog device revoke cy --before 2026-01-02T13:00:00+01:00; grouplog device revoke cy --before 2020-01-01T00:00:00Z; grouplog device revoked
+No node has seen a token for cy...
 cy before 2020-01-01T00:00:00Z
 cy before 2026-01-02T12:00:00Z
 truck-7 before ...
@@ -231,5 +233,24 @@ $ grouplog device revoke stolen --profile night/operator.json
 grouplog: this is in force, but a restore could undo it:
   the backups taken from folders that the list has no room for do not know ...
 $ grouplog backup folders --update --forget 'folders that the list has no room for' > /dev/null && grouplog device revoke stolen --profile night/operator.json
+`)
+}
+
+func TestEarlierTokensAreRefusedUnderAFormerNameToo(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	tokens := map[string]jwt.MapClaims{"FORMER": entra("1", "lopez"), "EARLY": entra("1", "diaz"), "LATE": entra("1", "diaz")}
+	tokens["LATE"]["iat"] = time.Date(2026, 1, 3, 0, 0, 0, 0, time.UTC).Unix()
+	trustProvider(t, shell, "--user-claim preferred_username", tokens)
+	shell.Run(answers + `$ answers $FORMER && sleep 0.01 && answers $EARLY
+served
+served
+$ grouplog device revoke Diaz dias --before 2026-01-02T12:00:00Z
+diaz has the id sub-1, which this covers under any name.
+No node has seen a token for dias...
+$ answers $FORMER $EARLY $LATE
+token_expired token_expired served
+$ grouplog device reinstate 'Diaz before 2026-01-02T12:00:00Z' && answers $FORMER $EARLY
+served served
 `)
 }

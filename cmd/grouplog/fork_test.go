@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
+	"github.com/grouplog/grouplog/internal/lab/localpostgres"
 )
 
 // One machine of three is restored with its memory, beside a node that is behind, while the only node that remembers it is down.
@@ -69,4 +71,20 @@ $ grouplog office feed --cursor "$(cat cursor)"
 ...may have forked, and its history starts afresh...
 $ grouplog office feed --cursor now > /dev/null
 `)
+
+	t.Run("PostgreSQL can publish afterwards", func(t *testing.T) {
+		database := localpostgres.New(t)
+		conn, err := database.Connect(t.Context())
+		if err == nil {
+			_, err = conn.Exec(t.Context(), "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+			err = errors.Join(err, conn.Close(t.Context()))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		shell.Run("$ export " + strings.Join(database.Env(), " ") + `
+$ echo 'publish = [{ table = "t", type = "t", region = "id", columns = ["id"] }]' > t.toml; grouplog postgres resync t.toml
+...Records published: 1.
+`)
+	})
 }

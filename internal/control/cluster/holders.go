@@ -75,14 +75,17 @@ func (c *Cluster) sightings(ctx context.Context, names []string, silent map[stri
 	return slices.Concat(slices.Collect(maps.Values(answers))...)
 }
 
-// findHolders fills in all that a withdrawal's answer says of its names.
+// findHolders fills in all that a withdrawal's answer says of its names. A cutoff's holders are the same cutoffs of its user's ids.
 func (c *Cluster) findHolders(ctx context.Context, names []string) (found AccessChange) {
 	if settings, _ := c.readAccess(); settings.Provider == nil { // adoptAccess reports an error
 		return found
 	}
-	var seen, ids []string
+	var users, seen, ids []string
+	for _, name := range names {
+		users = append(users, UserIn(name))
+	}
 	silent := map[string]error{}
-	sightings := c.sightings(ctx, names, silent)
+	sightings := c.sightings(ctx, users, silent)
 	for _, s := range sightings {
 		seen = append(seen, s.Name, s.ID)
 		if s.ID != "" {
@@ -92,23 +95,29 @@ func (c *Cluster) findHolders(ctx context.Context, names []string) (found Access
 	// The same users' other names tell who has passed this one on.
 	holders, known := auth.Holders(append(sightings, c.sightings(ctx, ids, silent)...)), auth.NewBars(seen...)
 	found.Holders, found.Silent = Holders{}, slices.Sorted(maps.Keys(silent))
-	for _, name := range names {
-		if ids := holders[auth.Fold(name)]; len(ids) > 0 {
-			found.Holders.Add(Holders{auth.Fold(name): ids})
-		} else if !known.Has(name) {
-			found.Unseen = append(found.Unseen, name)
+	for i, user := range users {
+		ids := holders[auth.Fold(user)]
+		for _, id := range ids {
+			found.Holders.Add(Holders{auth.Fold(names[i]): {id + names[i][len(user):]}})
+		}
+		if len(ids) == 0 && !known.Has(user) {
+			found.Unseen = append(found.Unseen, user)
 		}
 	}
 	return found
 }
 
+// UserIn returns a barred name without its moment, if it is a cutoff.
+func UserIn(barred string) string {
+	if name, _, isCutoff := auth.ParseCutoff(barred); isCutoff {
+		return name
+	}
+	return barred
+}
+
 // barHolders bars the users behind names that are barred.
 func (c *Cluster) barHolders(ctx context.Context, names []string) (AccessChange, error) {
-	isCutoff := func(name string) bool {
-		_, _, ok := auth.ParseCutoff(name)
-		return ok
-	}
-	found := c.findHolders(ctx, slices.DeleteFunc(slices.Clone(names), isCutoff))
+	found := c.findHolders(ctx, names)
 	if len(found.Holders) == 0 {
 		return found, nil
 	}
@@ -173,7 +182,7 @@ func (c *Cluster) barLateHolders(ctx context.Context) error {
 	var names []string
 	for _, name := range Barred(c.List(OwnPrefix)) {
 		name = auth.Fold(name)
-		if _, held := c.Get(holderPrefix + name); !held && c.verifier.Directory.HasID(name) {
+		if _, held := c.Get(holderPrefix + name); !held && c.verifier.Directory.HasID(UserIn(name)) {
 			names = append(names, name)
 		}
 	}

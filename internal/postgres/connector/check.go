@@ -126,8 +126,8 @@ func (k *checking) awaitRequests(ctx context.Context) error {
 
 // catchUp waits until the connector has published all that is committed now, or sets Behind.
 func (k *checking) catchUp(ctx context.Context) error {
-	var now string // a commit of its own takes the WAL's end past every commit that can be seen, and has it flushed
-	if err := k.conn.QueryRow(ctx, "SELECT pg_logical_emit_message(true, 'grouplog', '')::text").Scan(&now); err != nil {
+	var now string
+	if err := k.conn.QueryRow(ctx, markStream).Scan(&now); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(k.patience); ; {

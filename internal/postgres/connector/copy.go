@@ -8,7 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/postgres/source"
+	"github.com/grouplog/grouplog/internal/postgres/stream"
 	"github.com/grouplog/grouplog/internal/server/office"
 )
 
@@ -107,7 +109,11 @@ func (f *follower) copyType(ctx context.Context, name string) error {
 		return err
 	}
 	if t := f.plan.Type(name); t != nil {
-		if err := t.EachRow(ctx, f.conn, paged(f.publish)); err != nil {
+		publish := f.publish
+		if name == request.VerdictType {
+			publish = f.publishAfterStream
+		}
+		if err := t.EachRow(ctx, f.conn, paged(publish)); err != nil {
 			return err
 		}
 	}
@@ -125,6 +131,24 @@ func (f *follower) copyType(ctx context.Context, name string) error {
 		return err
 	}
 	return f.drain(ctx)
+}
+
+// publishAfterStream first publishes all that has been committed, since a verdict promises its tablet that its rows can be had.
+func (f *follower) publishAfterStream(ctx context.Context, verdicts []source.Ref) error {
+	var now stream.LSN
+	if err := f.conn.QueryRow(ctx, markStream).Scan(&now); err != nil {
+		return err
+	}
+	err := f.poll(ctx, "the verdicts wait for the stream to catch up", func() (bool, error) {
+		if err := f.keepUp(ctx); err != nil {
+			return false, err
+		}
+		return f.taken >= now, f.conn.Ping(ctx) // an idle session would lose the lock
+	})
+	if err != nil {
+		return err
+	}
+	return f.publish(ctx, verdicts)
 }
 
 // survey notes a placement for each record that the cluster has of a type.

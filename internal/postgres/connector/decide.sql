@@ -8,6 +8,10 @@ DECLARE
   edits jsonb;
   kept_until timestamptz;
   cause text;
+  temporary_tables text;
+  lock_wait CONSTANT text := current_setting('lock_timeout');
+  initially_immediate CONSTANT text := (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ') FROM pg_constraint
+    WHERE CASE WHEN condeferrable AND NOT condeferred THEN has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace) END);
 BEGIN
   PERFORM pg_advisory_xact_lock(:lock + retrying::int); -- a connector that has been replaced may still be at work
   PERFORM :signature::regprocedure;                     -- below, a missing function would refuse every request
@@ -32,7 +36,6 @@ BEGIN
         IF code IS NULL THEN
           PERFORM :function(r.id, r.author, r.made::timestamptz, coalesce(r.app_version, ''), edits);
           SET CONSTRAINTS ALL IMMEDIATE; -- at the commit, a deferred constraint would fail the other requests too
-          SET CONSTRAINTS ALL DEFERRED;
         END IF;
       EXCEPTION WHEN OTHERS OR assert_failure THEN
         IF left(SQLSTATE, 2) IN ('08', '40', '53', '57', '58') OR SQLSTATE IN ('25006', '55006', '55P03', 'XX001', 'XX002') THEN
@@ -42,6 +45,21 @@ BEGIN
         code := SQLSTATE;
         message := left(SQLERRM, 1000);
       END;
+      IF code IS NULL THEN -- what the function meant to end with its transaction must reach neither the next request nor the statements below
+        RESET SESSION AUTHORIZATION;
+        RESET ROLE;
+        RESET ALL;
+        PERFORM set_config('lock_timeout', lock_wait, false);
+        SELECT string_agg(objid::regclass::text, ', ') INTO temporary_tables FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
+          AND refobjid = pg_my_temp_schema() AND classid = 'pg_class'::regclass AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = objid);
+        IF temporary_tables IS NOT NULL THEN
+          EXECUTE 'DROP TABLE ' || temporary_tables || ' CASCADE';
+        END IF;
+        SET CONSTRAINTS ALL DEFERRED;
+        IF initially_immediate IS NOT NULL THEN
+          EXECUTE 'SET CONSTRAINTS ' || initially_immediate || ' IMMEDIATE';
+        END IF;
+      END IF;
       IF cause IS NULL THEN
         INSERT INTO grouplog.request VALUES (r.verdict_id, r.id, r.region, r.author, r.sender, r.number, r.made::timestamptz, r.app_version,
           edits, clock_timestamp(), code, message, decode(r.key, 'base64'), now() + keep);

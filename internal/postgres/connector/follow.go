@@ -19,12 +19,16 @@ import (
 // batchSpacing lets commits that come close together share a batch.
 const batchSpacing = 20 * time.Millisecond
 
+// markStream gives a position past every commit that can be seen. A commit of its own has the WAL flushed that far.
+const markStream = "SELECT pg_logical_emit_message(true, 'grouplog', '')::text"
+
 // follower is a session with its stream. One goroutine at a time uses it, and with it the session's connection.
 type follower struct {
 	*session
 	changes *stream.Stream
 	// takeover is the WAL's end when the stream was opened. An earlier term may have begun on the changes before it.
 	takeover    stream.LSN
+	taken       stream.LSN      // how far the stream has been published
 	unpublished int             // of the Changes that have been taken
 	recopy      map[string]bool // the types whose copy must start afresh
 }
@@ -128,6 +132,7 @@ func (f *follower) take(ctx context.Context) error {
 		return err
 	}
 	through, oldest := taken.Through, taken.Oldest
+	f.taken = max(f.taken, through)
 	f.afterFlights(func() {
 		f.changes.Confirm(through)
 		f.unpublished--

@@ -37,16 +37,22 @@ func (h health) isDown(region string) bool {
 	return len(h.Unavailable) > 0 && slices.Contains(h.Unavailable, h.shardOf(region))
 }
 
-// beat asks the JSON interface, which answers even while a restored cluster holds syncs off.
-func (s *session) beat(ctx context.Context, report *cluster.ConnectorReport) (now health, _ error) {
+// askHealth asks the JSON interface, which answers even while a restored cluster holds syncs off.
+func (s *session) askHealth(ctx context.Context, report *cluster.ConnectorReport) (now health, _ error) {
 	call := office.Call{Method: http.MethodPost, Path: []string{"connector"}, Body: office.Heartbeat{Report: report}}
 	if err := s.office.Do(ctx, call, &now); err != nil {
 		return now, fmt.Errorf("reach the cluster: %w", err)
 	}
-	if int64(now.Epoch) != s.state.Epoch {
-		return now, needsResync("the cluster has been restored from a backup")
-	}
 	return now, nil
+}
+
+// beat is askHealth that fails if the cluster may have lost records.
+func (s *session) beat(ctx context.Context, report *cluster.ConnectorReport) (health, error) {
+	now, err := s.askHealth(ctx, report)
+	if err == nil && int64(now.Epoch) != s.state.OfficeEpoch {
+		err = needsResync("the cluster has been restored from a backup, or may have forked")
+	}
+	return now, err
 }
 
 // takeHealth fixes what the session goes by. One that is to copy everything waits for every shard.

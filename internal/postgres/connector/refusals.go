@@ -32,6 +32,22 @@ WHERE NOT EXISTS (SELECT FROM grouplog.request WHERE verdict_id = given.id)`
 	})
 }
 
+// keepRefusalsOfWaiting does that for the requests that were waiting in the backup, whose cursor is past them.
+func (s *session) keepRefusalsOfWaiting(ctx context.Context, conn *pgx.Conn) error {
+	rows, _ := conn.Query(ctx, "SELECT json_build_object('verdict_id', verdict_id, 'region', request->'region', 'key', request->'key') FROM grouplog.waiting")
+	waiting, err := pgx.CollectRows(rows, pgx.RowTo[submission])
+	if err != nil || len(waiting) == 0 {
+		return err
+	}
+	if err := s.keepRefusals(ctx, conn, waiting); err != nil {
+		return err
+	}
+	const refuse = `UPDATE grouplog.waiting w SET request = (request::jsonb || to_jsonb(given))::json
+FROM json_to_recordset($1) AS given(verdict_id text, code text, message text) WHERE w.verdict_id = given.verdict_id AND code IS NOT NULL`
+	_, err = conn.Exec(ctx, refuse, waiting)
+	return err
+}
+
 func verdictIDs(submissions []submission) (ids []string) {
 	for _, s := range submissions {
 		ids = append(ids, s.VerdictID)

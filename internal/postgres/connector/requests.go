@@ -48,6 +48,11 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 	if err := d.conn.QueryRow(ctx, "SELECT cursor, survey FROM grouplog.feed, grouplog.connector").Scan(&cursor, &restored); err != nil {
 		return err
 	}
+	if restored {
+		if err := s.keepRefusalsOfWaiting(ctx, d.conn); err != nil {
+			return err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	pages := make(chan page)
 	group.Go(func() error {

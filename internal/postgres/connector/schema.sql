@@ -5,6 +5,7 @@ CREATE TABLE grouplog.connector (
   writer   bigint NOT NULL,  -- the number under which all its uploads go
   cluster  bigint NOT NULL,
   epoch    bigint NOT NULL,
+  office_epoch bigint NOT NULL, -- the JSON interface's, which a fork changes too
   publication bigint NOT NULL, -- its OID. The slot cannot read the WAL from before one that has been made again
   retired  jsonb,            -- the types that were once published, which a restored cluster may have
   mapping  jsonb NOT NULL,

@@ -158,7 +158,11 @@ func (s *session) adopt(ctx context.Context, operator *admin.Client, resync bool
 		if err != nil {
 			return err
 		}
-		s.state.Cluster, s.state.Epoch = int64(hello.Cluster), int64(hello.Epoch)
+		now, err := s.askHealth(ctx, nil)
+		if err != nil {
+			return err
+		}
+		s.state.Cluster, s.state.Epoch, s.state.OfficeEpoch = int64(hello.Cluster), int64(hello.Epoch), int64(now.Epoch)
 		if err := s.takeHealth(ctx); err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ type state struct {
 	Writer      int64                     `json:"writer"`
 	Cluster     int64                     `json:"cluster"`
 	Epoch       int64                     `json:"epoch"`
+	OfficeEpoch int64                     `json:"office_epoch"`
 	Publication uint32                    `json:"publication"`
 	Retired     []string                  `json:"retired"`
 	Mapping     mapping.Mapping           `json:"mapping"`

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -213,4 +214,55 @@ $$ UPDATE t SET (photo, scan) = (SELECT photo, scan FROM jsonb_populate_record(t
 	s.wantTexts("SELECT scan FROM t", `\x00ff`)
 	s.wantLines(s.held(ben), s.held(ana))
 	s.awaitFile(ben, ref, file)
+}
+
+func TestARefusalStandsIfItsRequestWasWaitingInPostgresBackup(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
+	r := s.withRequests().init().run()
+	ana, dispatcher := s.crewMember("ana", "north"), s.connect()
+	defer disconnect(dispatcher)
+	_, err := dispatcher.Exec(t.Context(), "BEGIN; UPDATE work_order SET crew = 'b' WHERE id = 1")
+	must(t, err)
+	s.addHours(ana, 1, 9)
+	s.awaitSQL("SELECT count(*) = 1 FROM grouplog.waiting")
+	r.stop()
+	s.snapshotDatabase()
+
+	s.sql("ALTER TABLE work_order ADD CONSTRAINT overtime CHECK (hours < 8)")
+	r = s.run()
+	problems, codes := s.problemsOf(ana)
+	if codes != "23514" {
+		t.Fatal(problems)
+	}
+	s.sql("ALTER TABLE work_order DROP CONSTRAINT overtime")
+	must(t, ana.Resolve(problems[0].ID, problems[0].Edit))
+	s.problemsOf(ana)
+
+	s.restoreDatabase()
+	s.wantStop(r, "resync")
+	s.resync()
+	s.wantTexts("SELECT hours FROM work_order WHERE id = 1", "9")
+}
+
+func TestACopyOfTheVerdictsWaitsForTheRowsThatAreStillInTheStream(t *testing.T) {
+	t.Parallel()
+	s := siteWith(t, localcluster.Options{Nodes: 1, Shards: 1}, utilitySchema+applyFunction+someOrders, utilityMapping) // so that the feed has one order
+	s.withRequests().init()
+	s.addHours(s.crewMember("ana", "north"), 1, 1)
+	s.sql("INSERT INTO work_order (id, status) SELECT n, 'closed' FROM generate_series(10, 20000) n")
+	earlier, err := s.connector().connect(t.Context())
+	must(t, err)
+	must(t, earlier.loadState(t.Context()))
+	must(t, earlier.decideRequests(t.Context(), false))
+	earlier.close()
+	s.sql("VACUUM FULL grouplog.request")
+	s.run()
+	s.check()
+	var feed office.Feed
+	must(t, s.office().Do(t.Context(), office.Call{Path: []string{"feed"}, Query: map[string]string{"limit": "1000"}}, &feed))
+	row := slices.IndexFunc(feed.Changes, func(c office.FeedChange) bool { return strings.Contains(string(c.Fields), request.MarksField) })
+	verdict := slices.IndexFunc(feed.Changes, func(c office.FeedChange) bool { return c.Type == request.VerdictType })
+	if row < 0 || verdict < row {
+		t.Errorf("the row is change %d, and the verdict %d", row, verdict)
+	}
 }

@@ -106,7 +106,8 @@ func (t *tx) recompute(name device.RecordName) {
 	}
 	for region, v := range o.views {
 		delete(t.openBases, in(name, region))
-		t.show(in(name, region), v.copies, v.record(), v.layer)
+		shown, layer := t.withRequests(in(name, region), v)
+		t.show(in(name, region), v.copies, shown, layer)
 	}
 }
 
@@ -299,9 +300,6 @@ func (t *tx) show(name device.RecordName, copies []copied, shown record.Record, 
 	if name.Type == request.Type {
 		t.notePut(name)
 		return
-	}
-	if layer == layerCopy {
-		shown, layer = t.withRequests(name, shown)
 	}
 	t.touch(name.Table)
 	t.filling.note(name.Table, name.ID)

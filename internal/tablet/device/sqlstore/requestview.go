@@ -56,9 +56,13 @@ func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lack
 	return lacked
 }
 
-// withRequests returns what the app is to see of a record of the copy, and in which layer.
-func (t *tx) withRequests(name device.RecordName, held record.Record) (record.Record, int) {
-	view, layer := editing{whole: held}, layerCopy
+// withRequests returns what the app is to see of a record, and in which layer. Edits from before its type was published may lie beneath.
+func (t *tx) withRequests(name device.RecordName, beneath *view) (record.Record, int) {
+	held := beneath.record()
+	view, layer := editing{whole: held}, beneath.layer
+	if layer != layerCopy && len(beneath.copies) > 0 {
+		held = beneath.copies[0].Record
+	}
 	for _, e := range t.lackedBy(name, held) {
 		view.lay(e.Edit)
 		layer = max(layer, layerSaved)
