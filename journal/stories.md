@@ -73,45 +73,33 @@ The worst had the mildest name: a missing conflict was [an add that counted twic
 | 110,000 | 6,900 | 21 | With about half of them |
 | 130,000 | 24,000 | 37 | With nearly none, after the fixes for the 97 |
 | 400,000 | 29,800 | 27 | At `439ba2e0`, where it still let a clone's retry count twice |
+| 510,000 | 10,000 | 4 | At `f39f5101` |
+| 700,000 | 16,000 | 4 | At `4da02979` |
+| 720,000 | 20,000 | 8 | At `37a0fd79` |
 
-So **100,000 stories do not pass yet**, and no run was that long. Nearly every failure now has a cause of its own. Those that are traced are the README's known issues, each with stories in `internal/lab/openbugs`.
+The 27 were traced to [order](bugs/call-overtakes-one-that-is-sent-back.md), [drafts](bugs/draft-counts-on-wrong-edits.md), [clones](bugs/aborted-call-took-no-number.md) and [reads](waiting-edits.md). Again the mild names hid the worst:
+a needless conflict was a call that had been overtaken, and another, with one field changed, a put that lost a value. Four seeds still failed once their shrunk story passed, so always play the seed again.
+
+**100,000 stories do not pass yet**, and no run was that long. About one in 2,900 fails, nearly each for a cause of its own. Of the last 16, two were [a call that outlived a failed condition](bugs/dependent-outlives-condition-that-moved-twice.md), and none counted an edit twice.
 CI plays seeds 0 to 1,999. Library and model were mended until those passed, so they guard against regressions and are no sample.
 
-Trace these next, with `-only SEED`. Seeds 404500 to 404599 timed out in the model's `replay`, and are not counted. The last run had these failures:
+These seeds still fail, with `-only SEED`. The verdicts come from reading their shrunk stories.
 
-| The check that failed | Seeds |
+| At fault | Seeds |
 |---|---|
-| `false-aborted` | 404725 |
-| `false-changed` | 422884 |
-| `false-deleted` | 411416 |
-| `false-overwrote` | 400482 407045 416617 420837 425603 |
-| `false-parked` | 419974 |
-| `false-removed` | 411544 |
-| `no-conflict` | 412519 426380 |
-| `office-twice` | 401989 402207 416276 419044 |
-| `saved` | 404179 |
-| `state-saved` | 406557 |
-| `state-synced` | 422079 |
-| `view-pending` | 409319 417173 417977 |
-| `view-problem` | 402520 427451 |
-| `view-synced` | 419639 424173 426574 |
+| `needless-problems`: a conflict with the tablet's own failed or parked edit | 184103 184414 737264 738707 |
+| The same: a create fails as `deleted` behind a delete that did | 307472 |
+| The same: a call made after the cloning is parked, after two restores | 734653 |
+| `doomed-move-misdescribed` | 300274 713968 |
+| The library, not traced: a clone shows an append that the other copy has saved and then removed | 737051 |
+| Open in the manual: whether a create replaces a record that an earlier delete of its name has failed to, if that record was elsewhere meanwhile. It does | 5692 |
+| The model: a put removes a field that reads did not show, after an earlier put has set it | 112584 166300 |
+| The model: a put does not repeat a parked append, and a create does not conflict with the tablet's own | 710474 185796 |
+| The model: how the gone record of a move is shown | 135114 165924 308179 |
 
-From earlier runs, these still failed in their shrunk form. The verdicts come from reading the scripts alone.
+Seed 404557 took the model minutes, since `uncover` made a choice for each field of each failed put. With one choice for all fields of a thinned expectation, it takes half a minute. A smaller key for `expects` did not suffice.
 
-| Likely at fault | Seeds |
-|---|---|
-| Reads leave out a waiting edit, or give the wrong state | 121131 131654 150644 152084 160100 163182 165889 169459 176384 183532 183692 303247 311260 |
-| Two copies judge a dependent call differently | 132238 150168 312904 |
-| A needless conflict, failure or parking | 132252 133982 139724 146144 164652 164955 184103 184414 307472 311052 311916 |
-| An overwrite's place | 182713 |
-| An aborted put that changes nothing is not handed in | 137670 |
-| The model: what an author expects behind a failed call | 112584 124422 145595 166300 185796 306981 312201 |
-| The model: an edit behind a create that saw no record, a gone record's move, or a failure's code | 135114 135522 146432 147362 165924 171421 300274 308179 |
-
-Seed 300622 fails only with uploads cut at 100 bytes: a call then applies though it depends on a failed condition. Its cause is not confirmed.
-
-Two of the known issues need a design. A call that a store ends by itself takes no number in its chain, so the other copy is never found out. It can apply that call while this one hands it in, or makes it again.
-Sealing an invalid edit in its place would show that. Parking the retry of any call from before the opening would do less: it helps only if the retry goes to the same chain.
+Most of what is left has one root: the store knows a record only by region and id, and guesses whether two names are one record. An identity in each downloaded record would end that, at a cost in every row.
 
 ## Where the model was wrong
 
@@ -123,6 +111,8 @@ It demanded these, and the manual does not:
 - That a create knows nothing of the tablet's own saved delete, when a restore makes that fail.
 - That the office lists values that had lost before a restore.
 - That the gone record of a pending move shows as its author saw it, and not as it was last known.
+- That a failed put covers a field through which a later author has seen a rival's add.
+- That undoing a call after a restore brings back what it replaced, though somebody else has replaced its value since. And that two undone adds leave 0 where there was no field.
 
 Most of its blow-ups ended when conflicts were judged as each call is decided, and not after. That also names a failure after its cause.
 
@@ -142,6 +132,7 @@ Nothing counts these, so the share of stories that fail is a lower bound. No bug
 | It accepts | Where |
 |---|---|
 | A conflict with the tablet's own parked edit, which the other copy may or may not have saved. A put may repeat that edit's fields | `replay`, `merge` |
+| A clone that parks the retry of an inherited add | `judgeParked` |
 | Any code for a call that may be aborted | `judgeEndings` |
 | With a clone, a failed call from before a restore that the office lacks | `judgeFailedCalls` |
 | A waiting edit of a moved record that does not show, until a whole sync has run undisturbed. Also one that saw no record, or that waits behind a move | `show` |

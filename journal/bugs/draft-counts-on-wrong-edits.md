@@ -20,3 +20,5 @@
 | A create was aborted with another record's condition (518360, 505193) | That condition had been sent back to its first region, and the later edits took this for a move | They are not told | `create-stays-when-failed-delete-was-sent-back` |
 | A put met `kept_server` for a value that nobody had changed (522575) | Its base took a later edit, which was now shown in another region, for one that the copy had come to hold | Only earlier edits can be | `base-leaves-out-later-edit-in-another-region` |
 | A create removed the fields of a record that its author never saw (5692) | After a restore, an earlier delete followed its record to the create's region and failed there. The create took it over | It inherits only from a delete that had been in its region before the restore | `create-merges-when-delete-comes-from-elsewhere` |
+| An overwrite did not follow its record, and hid a later delete (723784) | It was taken for a create behind a namesake's failed delete | Not if its author saw a record | `overwrite-follows-behind-namesakes-failed-delete` |
+| A clone showed a deleted record (704363) | A saved overwrite was laid again behind an edit without a receipt, though that one showed nothing | It is laid only if that one does | `saved-overwrite-stays-deleted-behind-lost-edit` |

@@ -200,7 +200,10 @@ func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch
 			}
 		}
 	}
-	for n := range (b.holds & later.call.after &^ (one(c.number+1) - 1)).each() {
+	for n := range (b.holds & later.call.after &^ (one(c.number+1) - 1) &^ f.failed).each() {
+		if f.unsure.has(n) && m.calls[n].touches(later.id) && ch.either() { // it has been taken back too
+			continue
+		}
 		for _, e := range m.calls[n].edits {
 			for s := range slots {
 				switch {

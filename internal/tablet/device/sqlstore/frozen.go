@@ -83,11 +83,16 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	v.history(name).redraft(first.upload) // only now, since a frozen edit expects what the drafts before it were
 }
 
-// editsBehind returns the later edits of a record. Nobody tells the store where the record of a saved edit goes. So if the copy
-// has lost that record, those with its id in other regions count too, and only the fingerprints keep a stranger's apart.
+// hasLostTrack reports whether an edit's record has left the copy since that held the edit.
+// Nobody tells the store where the record of a saved edit goes, so any with its id may be the same.
+func (t *tx) hasLostTrack(e *editRow) bool {
+	return e.heldIn != 0 && t.overlayState.needed(e.table(), e.key) && len(t.copies(e.name())) == 0
+}
+
+// editsBehind returns the later edits of a record. If the store has lost track of that, only the fingerprints keep a stranger's apart.
 func (v *verdicts) editsBehind(name device.RecordName, e *editRow) []*editRow {
 	regions, left := v.regionsOf(name), v.sentTo(e)
-	if e.heldIn != 0 && v.overlayState.needed(name.Table, e.key) && len(v.copies(name)) == 0 {
+	if v.hasLostTrack(e) {
 		regions = v.editedIn(name)
 		left = regions
 	}

@@ -321,16 +321,22 @@ func (v *verdicts) groundCreates() {
 	if len(deleted) == 0 {
 		return
 	}
-	const creates = "SELECT region, type, id, number, call, span, iif(hops > 0, ?, ?) FROM edits INDEXED BY edits_unanswered WHERE " + isUnsent + " AND op = ?"
-	var calls [][3]int64
-	for r := range v.rows(creates, maxHops, hopsOfGrounded, int(pb.Edit_PUT)) {
+	const creates = "SELECT region, type, id, number FROM edits INDEXED BY edits_unanswered WHERE " + isUnsent + " AND op = ?"
+	var puts []*editRow
+	for r := range v.rows(creates, int(pb.Edit_PUT)) {
 		name := r.name(0)
 		if e, found := deleted[[2]string{name.Type, name.ID}]; found && e.Region != name.Region && e.number < r.ColumnInt64(3) {
-			calls = append(calls, [3]int64{r.ColumnInt64(4), r.ColumnInt64(5), r.ColumnInt64(6)})
+			puts = append(puts, v.edits("number = ?", r.ColumnInt64(3))...)
 		}
 	}
-	for _, c := range calls {
-		v.setHops(c[0], c[1], c[2])
+	for _, e := range puts {
+		switch {
+		case e.SeenPlace != nil: // it overwrites a record that its author saw
+		case e.hops > 0:
+			v.setHops(e.call, e.span, maxHops)
+		default:
+			v.setHops(e.call, e.span, hopsOfGrounded)
+		}
 	}
 }
 
@@ -394,6 +400,12 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	if e.goesTo != "" && (e.Op != pb.Edit_PUT || e.SeenPlace != nil) { // the record that a create would have merged with does not depend on it
 		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !again && !parked
 		v.blocked = append(v.blocked, b)
+	}
+	if e.Op != pb.Edit_MOVE && e.Op != pb.Edit_DELETE && !parked && v.hasLostTrack(e) {
+		for _, region := range v.editedIn(e.name()) {
+			b.Region = region
+			v.blocked = append(v.blocked, b)
+		}
 	}
 	if e.origin != "" && !parked {
 		// It still stands for the regions that it has been through. Only after a restore have the uploads to those waited for it.

@@ -1,10 +1,11 @@
+# No other copy can have the call, so it is not parked.
 clone
 backup 1
 user ben
 backup 2
 patch y b=1
 sync
-restore 2 # trigger
+restore 2
 user ana
 put y
 sync
