@@ -159,8 +159,11 @@ func (m *mover) work(ctx context.Context) {
 
 // workLive moves parcels and changes its other needs, while Live runs.
 func (m *mover) workLive(ctx context.Context, app *client.Client) (err error) {
-	for err == nil && sleep(ctx, between(m.random, 0, 300*time.Millisecond)) {
-		if needs := m.needs(); m.random.IntN(2) == 0 {
+	for err == nil && sleep(ctx, between(m.random, 0, 100*time.Millisecond)) {
+		if status, _ := app.Status(); status.Activity != client.UpToDate && m.random.IntN(20) > 0 { // or it would seldom get there
+			continue
+		}
+		if needs := m.needs(); m.random.IntN(3) == 0 {
 			err = app.SetNeeds(append(needs, client.Need{Region: needs[0].Region, Type: types[m.random.IntN(len(types))], From: placeName(m.random.IntN(places))})...)
 		} else {
 			err = m.move(context.WithoutCancel(ctx), app)
