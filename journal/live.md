@@ -44,7 +44,8 @@ Old and new took turns, three times; rows with two figures had two runs. The new
 
 The five parts were built together, so the last column is by reasoning, and no part was timed alone.
 
-**Memory.** That growth includes about 100 MB for each node that does not depend on the connections. With 10,000 on one node it was 27 kB each, and a heap profile gave them 14 kB each, besides 3 kB of stack. Half of the 14 is TLS. With the collector's room that makes 31 kB, and a reply is charged 32 KiB. No node has been run with more than 10,000.
+**Memory.** That growth includes about 100 MB for each node that does not depend on the connections. With 10,000 on one node it was 27 kB each, and a heap profile gave them 14 kB each, besides 3 kB of stack. Half of the 14 is TLS. With the collector's room that makes 31 kB, and a reply is charged 32 KiB.
+With amendments, `BenchmarkLive` gives 58 and 59 kB each for 4,000, and 40 and 37 for 10,000: so 26 kB for each further one. With 12,000 and a limit of 20,000 files it gave 31 and 35, but changes took 12 s at p99, probably because some were turned away.
 
 **Ten nodes,** single runs. 3,000 idle tablets took 1.86 cores of the two before, and 0.31 after. With 14,000 it was 0.39, of which the empty cluster takes 0.25: so 10 µs a second for each, or 28 with the nodes' own idling. Changes reached their readers in 0.09 s at p99. An eleventh node ended all of 3,000 replies before, and none after.
 
