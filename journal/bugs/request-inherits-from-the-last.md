@@ -14,6 +14,8 @@
 **Fix.** After each request that applies, the connector resets the role and the settings, drops temporary tables, and gives constraints their declared modes.
 A `SET` clause on a wrapping function would restore only the settings that it names. A transaction for each request would cost a commit for each.
 
+**Cost.** In one run each of `BenchmarkRequests` on a busy machine, PostgreSQL took 203 µs a request in place of 178, and 5,200 applied a second in place of 5,900. Three runs under more load gave 4,600 to 4,800, below the goal of 5,000.
+
 **Not covered.** Locks last until the shared commit, and `now()` is the same for all fifty.
 
 **Test.** `TestARequestLeavesNothingBehindForTheNext`.
