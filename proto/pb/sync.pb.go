@@ -2409,7 +2409,7 @@ type Hello struct {
 	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Roster         uint64                 `protobuf:"fixed64,2,opt,name=roster,proto3" json:"roster,omitempty"`
 	Addresses      []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`                                  // every node, sent only if the device's roster is out of date
-	Home           uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`                                           // how many of the first addresses hold the device's home region; the very first usually leads it
+	Home           uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"`                                           // how many of the first addresses hold the device's home region; the very first usually leads it, and the second succeeds that
 	Cluster        uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`                                    // names the cluster together with its restores
 	TimeS          int64                  `protobuf:"varint,7,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"`                            // the node's Unix time
 	Authorities    [][]byte               `protobuf:"bytes,8,rep,name=authorities,proto3" json:"authorities,omitempty"`                              // with addresses: the cluster's CAs in DER, once they have been rotated
