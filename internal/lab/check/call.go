@@ -3,6 +3,7 @@ package check
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -248,14 +249,11 @@ func (c *call) note(body []byte) error {
 			if err := errors.Join(encoded.err(), proto.Unmarshal(encoded.rest, list)); err != nil {
 				return err
 			}
-			id := uploadID{stream{c.who.device, m.Writer, m.Region}, m.Sequence, xxhash.Sum64(encoded.rest)}
+			// An upload that has lost edits still goes by its first sum. It is replayed with the content that was seen first.
+			id := uploadID{stream{c.who.device, m.Writer, m.Region}, m.Sequence, cmp.Or(m.OriginalSum, xxhash.Sum64(encoded.rest))}
 			if len(list.Edits) == 0 && m.OriginalSum != 0 {
-				id.sum = m.OriginalSum
 				c.uploads = append(c.uploads, c.history.probing(id))
 				continue
-			}
-			if m.OriginalSum != 0 && !slices.ContainsFunc(list.Edits, func(e *pb.Edit) bool { return !standsIn(e) }) {
-				id.sum = m.OriginalSum
 			}
 			u := c.history.sending(id, m, content{edits: list.Edits, calls: list.Calls, author: c.who.user})
 			c.uploads = append(c.uploads, u)
