@@ -161,3 +161,14 @@ It still failed 79. Of the other 18, one had passed before, and three had overwh
 | What a waiting move or a hidden record shows, and what its author saw (17119, 26319, 27545, 31402, 35438, 40305, 40803, 41207, 52830) | Looser, and the old model was wrong: it demanded what the manual does not. |
 | A listed put may lack a value that has lost, or that its author may have expected | Looser there, and stricter in that it must name the fields that it removes. |
 | A retried add that shows twice (59025); a needless conflict (27612) | These were bugs. The new model misses them in the whole stories, but fails the shrunk ones on the old library. The new library passes both. |
+
+## Rules that a second reader found too wide
+
+None can hide a stored loss or double. Each should be narrowed as the last column says.
+
+| Commit | Rule | It could hide | Narrow it by |
+|---|---|---|---|
+| `6acf17fe` | The checker excuses a live mover's "not found" if `Get` agrees | A parcel that wrongly vanishes from reads | Requiring a move or a refusal in the history |
+| `4da02979` | The stories' `shownThrough` | A missing `overwrote` | Comparing with the put's value plus the tablet's own adds |
+| `6646e2bb` | `judgeParked` accepts any parked retry of an inherited add. The manual was changed with it | A needless parking | Checking that the library cannot tell |
+| `33a28a04` | `counts` accepts any put of the id | An add that shows twice | Requiring that put to be laid on this row |

@@ -91,3 +91,5 @@ A group's busiest record is rewritten several times in a shift, and a tablet get
 | Reuse an upload's arena and arrays | 1.5% | A repeat in the same batch is given its twin's receipt, which points into them |
 | Code each update while reading ahead | 0.5% | It mostly moves work off the decider, which is not the limit |
 | One cache entry for all of a table's logs | 0.6% | A large table could not give up part of its memory |
+
+`BenchmarkReconnect` has edited five cells since `3816dccf`, and sixteen before, so its figures do not compare across that commit.

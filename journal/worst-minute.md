@@ -38,7 +38,7 @@ Three things make work or waiting that need not be:
 Does a node that sheds only when its queue is longer than the others' shorten the wait? A model says that it halves it. On one machine the servers share their cores, so a lost site frees CPU in place of taking it, and a trial there collapsed with both builds.
 The same 25 machines prepare once, and play the build without that change and then with it.
 
-## Every run
+## The first six runs
 
 All but the first share machines, a preparation and the seed, and took 98 core-hours together. Each is a single run. Waits are p99, in seconds. *Stolen* is the most that a survivor lost to other tenants over about the peak's minute.
 
@@ -56,7 +56,7 @@ All but the first share machines, a preparation and the seed, and took 98 core-h
 - Run 4 **failed**: the 2,400 tablets with SQLite copies had stores from a commit between releases, which lacked a column. Its waits leave them out, and a hundredth of it was checked. So runs 5 and 6 took [that change](tablet-size.md) out of the tablets.
 - Run 5 gave nothing, since a network machine was lost in its third minute.
 
-**The product's own build misses the limit of 15 s,** and meets the calm one. Run 6 had the worst machines of the series, and its simulator was late, so it does not show whether the beat or long queues made the overload worse. That is not ruled out.
+**The product's build of that time misses the limit of 15 s,** and meets the calm one. Run 6 had the worst machines of the series, and its simulator was late, so it does not show whether the beat or long queues made the overload worse. That is not ruled out.
 CPU a reconnect has not moved. The survivors are about full at the peak, so a slow machine decides the result. Cut that CPU first, and then repeat runs 4 and 6 in turn.
 
 ## The third question
@@ -64,3 +64,19 @@ CPU a reconnect has not moved. The survivors are about full at the peak, so a sl
 Runs 4 and 6, broken down by link-up time and home shard, correct that conclusion. The survivors were uneven: one was 92% busy and another 50%. The tail was a few shards on the slowest node, the long queues, and the six seconds after the site's return.
 Do the changes to those, and a cheaper data path, shorten the worst minute? Only servers with cores of their own can be uneven. The same 25 machines prepare once, and play the builds in turn.
 One more run asks whether the limit of 15 s holds with each server kept to two of its machine's cores.
+
+These runs share one seed and preparation, and took 95 core-hours together. No tablet kept a SQLite copy, since that store's schema was still changing, so no run compared records on a tablet. *Stolen* is here the most in any five seconds of about the first minute.
+
+| Build | Worst minute | The site's return | Calm minute | CPU-ms a reconnect | Connections for each tablet, first minute | Elections | Stolen | Links' lateness, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8. `d18bc455`, with successors and [idle timers](idle.md) | 5.07 | 3.14 | 1.17 | 9.7 | 1.09 | 25 | 48% | 140 |
+| 7. `3816dccf`, with [less waiting](waiting.md) and [the data path](data-path.md); profiled | 2.54 | 1.19 | 0.38 | 8.8 | 1.13 | 43 | 59% | 61 |
+| 9. `b6f5a9cf`, whose cached replies' checks outlast a busy holder | 1.97 | 0.83 | 0.24 | 8.7 | 1.06 | 37 | 48% | 55 |
+| 10. The same, on two cores | **21.08** | 0.82 | 0.18 | 7.7 | 2.38 | 43 | 45% | 52 |
+| 11. `4ae7c6e9` | **1.09** | 1.09 | **0.21** | 8.3 | 1.02 | 29 | 51% | 25 |
+
+- All five were checked in full: no promise broke, and no tablet failed. Runs 7, 9 and 10 also had timers that logged each stage.
+- The last three builds meet the aims of 3 s and 0.5 s. Run 11 differs little in code from run 9, so take 1 to 2 s as the machines' spread. The changes were made with this seed's results in view.
+- **Two cores miss the limit,** though the tunnels had the other two to themselves. The first minute's refusals still make work.
+- The CPU leaves out the filling of each node's Bloom filter before time 0, which took about 20 CPU-seconds a node in run 7. That is 0.8 CPU-ms a reconnect, or most of the gain over run 8. The largest server's memory rose from 3.8 to 5.2 GB.
+- Preparing still took 16.5 minutes, on `d18bc455`.
