@@ -249,7 +249,7 @@ func (c *call) note(body []byte) error {
 			if err := errors.Join(encoded.err(), proto.Unmarshal(encoded.rest, list)); err != nil {
 				return err
 			}
-			// An upload that has lost edits still goes by its first sum. It is replayed with the content that was seen first.
+			// An upload that has lost edits still goes by its first sum.
 			id := uploadID{stream{c.who.device, m.Writer, m.Region}, m.Sequence, cmp.Or(m.OriginalSum, xxhash.Sum64(encoded.rest))}
 			if len(list.Edits) == 0 && m.OriginalSum != 0 {
 				c.uploads = append(c.uploads, c.history.probing(id))

@@ -78,6 +78,13 @@ type content struct {
 	freesID bool
 }
 
+// agrees reports whether two contents of one upload differ only in edits that have left it. A stand-in's sum does not cover its length.
+func (c content) agrees(other content) bool {
+	real := func(e *pb.Edit) bool { return !standsIn(e) }
+	return !slices.ContainsFunc(c.edits, real) && !slices.ContainsFunc(other.edits, real) ||
+		slices.EqualFunc(c.edits, other.edits, func(a, b *pb.Edit) bool { return a.Id == "" || b.Id == "" || proto.Equal(a, b) })
+}
+
 // upload is what is known of one upload, however often it was sent.
 type upload struct {
 	uploadID
@@ -88,6 +95,9 @@ type upload struct {
 	// predecessors are those that it named before it was acknowledged, with nil for none. Two copies of a store can give the same
 	// edits the same number after different uploads. The server applies one, and takes the other for a retry.
 	predecessors []*pb.Upload_Predecessor
+
+	// splits are its contents with more calls: each edit of a recalled call becomes a call, and takes a position.
+	splits []content
 
 	behind []uint32 // the edits that any attempt has listed so
 	probed bool
@@ -253,6 +263,15 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 	if u == nil {
 		u = &upload{uploadID: id, content: asked, sent: time.Now(), minPosition: h.acked[id.region]}
 		h.uploads[id] = u
+	}
+	switch {
+	case !u.agrees(asked):
+		h.violateLocked(Once, "%v was sent again with other edits", u)
+	case u.receipt != nil:
+	case len(asked.calls) > len(u.calls):
+		u.splits = append(u.splits, asked)
+	case len(asked.calls) < len(u.calls):
+		u.content, u.splits = asked, append(u.splits, u.content)
 	}
 	u.frame, u.behind = frame, slices.Concat(u.behind, frame.Behind, frame.Dependencies.GetEdits())
 	if u.receipt == nil && !slices.ContainsFunc(u.predecessors, func(p *pb.Upload_Predecessor) bool { return proto.Equal(p, frame.After) }) {

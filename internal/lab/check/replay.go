@@ -85,6 +85,9 @@ func (r *replayer) verifyPositions(queue []step) {
 	for i, s := range queue {
 		first := s.position()
 		if !s.arrival {
+			if i > 0 {
+				s.fill(first - queue[i-1].position())
+			}
 			first = s.firstPosition()
 		}
 		if i > 0 && queue[i-1].position() >= first {
@@ -101,6 +104,13 @@ func (r *replayer) verifyPositions(queue []step) {
 			r.violate(Order, "%v follows %v, but applied after %v, whose sum is %d", u, u.predecessors, before, before.sum)
 		}
 		last[s.stream] = s.upload
+	}
+}
+
+// fill takes the content that has a call for each of the positions since the upload before. No receipt says which was decided.
+func (u *upload) fill(positions uint64) {
+	if i := slices.IndexFunc(u.splits, func(c content) bool { return uint64(len(c.calls)) == positions }); i >= 0 {
+		u.content = u.splits[i]
 	}
 }
 
@@ -287,6 +297,9 @@ const outOfTurn = "out_of_turn"
 // wasOutOfTurn reports whether a call must have been sent back, or was and may have been. It notes the records of such a call.
 // Which attempt was decided is not known, so the fitters judge whether a call that was behind should have waited.
 func (u *upload) wasOutOfTurn(first int, edits []*pb.Edit, waiting map[recordName]bool) bool {
+	if edits[0].Op == pb.Edit_PATCH && edits[0].Id == "" && u.frame.Dependencies != nil { // its writer has recalled it
+		return true
+	}
 	behind := slices.ContainsFunc(u.behind, func(i uint32) bool { return int(i) >= first && int(i) < first+len(edits) })
 	waits := behind && u.outcome(first).GetRejection().GetCode() == outOfTurn ||
 		slices.ContainsFunc(edits, func(edit *pb.Edit) bool { return waiting[nameOf(edit)] })
