@@ -49,3 +49,14 @@ A fast penalty overshoots. So a node that has room gets leaders back at once whi
 - A new leader reserves revisions a second or two after it takes over. Until then, an upload with a delete is decided twice.
 - Forwarded uploads take no slot on their leader. They show only in its wait for a core.
 - A calm receipt still waits for a beat and one commit: about 60 ms at its leader.
+
+## Against 0.4.0
+
+`shift-change` at scale 0.03 with public records, `--full-copies 0 --no-faults`, and five servers on eight cores of a machine that ran nothing else. Each build had its own simulator, and they took turns. The host was contended in the new build's third run.
+
+| | p99 wait on servers, s | A receipt's, s | CPU-ms a reconnect | CPU-ms a day's write |
+|---|---|---|---|---|
+| 0.4.0 | 0.30, 0.30, 0.31 | | 5.47, 4.35, 5.79 | |
+| `7756dd0c` | 0.08, 0.08, 0.08 | 0.07, 0.07, 0.07 | 4.37, 4.42, 5.15 | 3.05, 3.55, 5.95 |
+
+The wait is now about PostgreSQL's 0.07 s, which was measured earlier. The CPU lies within 0.4.0's range, so these runs show no gain there.
