@@ -82,7 +82,10 @@ func build(tags []string) (path string, err error) {
 		return "", err
 	}
 	path = filepath.Join(dir, "grouplog")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", strings.Join(tags, ","), "-o", path, "github.com/grouplog/grouplog/cmd/grouplog").CombinedOutput(); err != nil {
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", strings.Join(tags, ","), "-o", path, "github.com/grouplog/grouplog/cmd/grouplog")
+	// From another mount Go would copy the file, not rename it, and other packages' tests could not start it meanwhile.
+	command.Env = append(os.Environ(), "GOTMPDIR="+dir)
+	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build grouplog: %w\n%s", err, output)
 	}
 	return path, nil
