@@ -7,7 +7,7 @@ Each had some twenty timers with phases of their own, and each wake-up also wake
 |---|---|
 | Longer periods | The short ones detect failures and bound a revocation |
 | One phase for each node | Each peer's keepalive would still wake it |
-| **Multiples of 100 ms on the wall clock, on all nodes** | Chosen. Voters stand 120 ms apart, so common ticks cause no ties |
+| **Multiples of 100 ms on the wall clock, on all nodes** | Chosen, but for Raft's tick |
 
 **Result.** Two idle clusters of five nodes, at once on the same four cores of a busy machine, by `perf stat` over three times 8 s:
 
@@ -17,3 +17,6 @@ Each had some twenty timers with phases of their own, and each wake-up also wake
 | After | 0.036, 0.045, 0.046 | 630 to 1,290 |
 
 At 83 writes a second that would be up to 0.5 CPU-ms a write, which was not measured: a node that writes is often awake anyway. PostgreSQL idles at 0.014 cores. Pebble's own 100 ms timer and those of attachments are still off the grid.
+
+**A wrong guess** was that Raft could tick on the grid too, since voters stand 120 ms apart. A leader then lost its shard across a fence in 154 of 600 runs of `TestTheFenceIsRaisedThoughEveryMemberAnswers`.
+With a phase of its own that happens in 4 of 1,200, and before the grid it did in 2. Those are not traced. The table was measured with Raft on the grid, so it overstates the gain.

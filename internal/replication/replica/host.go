@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
-	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -213,8 +212,13 @@ func (h *Host) removeRaftGroup(g *raftGroup) {
 }
 
 func (h *Host) runTicks() {
-	for ticker := loops.NewTicker(tickInterval); h.locked(h.tick) == nil; {
-		ticker.Wait(h.ctx, nil)
+	ticker := time.NewTicker(tickInterval) // not a loops.Ticker: voters that tick together stand together
+	defer ticker.Stop()
+	for h.locked(h.tick) == nil {
+		select {
+		case <-ticker.C:
+		case <-h.ctx.Done():
+		}
 	}
 	if h.failed.Load() {
 		h.withdrawLeaderships()
