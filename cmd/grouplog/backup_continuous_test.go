@@ -146,17 +146,3 @@ func TestARestoreOfAnOlderBackupKnowsOfTheContinuousOne(t *testing.T) {
 		shell.Run("$ grouplog restore older --dir " + dir + " && grouplog device revoke stolen --profile " + dir + "/operator.json\n...backups are paused...not in the backup...\n")
 	}
 }
-
-func TestVerifyPassesOnceADamagedChainIsReplaced(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	shell := doctest.New(t, localcluster.Options{Nodes: 1})
-	shell.Run(`$ grouplog backup start "$PWD/chain" > /dev/null && rm chain/chains/*/data/* && grouplog backup verify chain --quick
-grouplog: increment ... is missing...
-$ grouplog backup start --afresh > /dev/null && grouplog backup verify chain && echo passed
-An earlier chain is damaged, and is not counted below: increment ... is missing...Verified backup ...
-passed
-$ rm chain/chains/*/data/*; grouplog backup verify chain --quick > /dev/null 2>&1 || echo failed
-failed
-`)
-}

@@ -73,9 +73,6 @@ func verifyContinuous(cmd *cobra.Command, c *backup.Continuous, at time.Time, qu
 }
 
 func sayChecked(cmd *cobra.Command, c chain.Checked) {
-	for _, damage := range c.Superseded {
-		cmd.PrintErrln("An earlier chain is damaged, and is not counted below:", damage)
-	}
 	say(cmd, "Every checksum matches in %d points, from %s to %s, and in %d attachments (%s in all).",
 		c.Points, c.First.Format(time.RFC3339Nano), c.Last.Format(time.RFC3339Nano), len(c.Files), sizeText(float64(c.Bytes)))
 }

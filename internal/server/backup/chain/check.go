@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -31,8 +30,6 @@ type Checked struct {
 	Bytes       int64
 	// Files has the hashes of the sound attachments.
 	Files map[string]bool
-	// Superseded names the damage in chains that a sound one has replaced. Nothing can mend those, and Points leaves them out.
-	Superseded []error
 }
 
 // ErrNotCopied is the only fault of a repository whose cluster has not got to some attachments, or has no copy of them.
@@ -82,15 +79,10 @@ func (r *Repository) check(ctx context.Context) (Checked, error) {
 	k.group.SetLimit(blobsAtOnce)
 	chains, err := r.Chains(ctx)
 	k.note(err, nil)
-	for _, c := range slices.Backward(chains) {
-		later, sound, listed := k.Checked, k.Points > 0 && k.faults == nil, maps.Clone(k.listed)
+	for _, c := range chains {
 		k.note(k.checkChain(ctx, c), nil)
-		_ = k.group.Wait() // failures are noted
-		if sound && k.faults != nil && !slices.ContainsFunc(k.faults, func(err error) bool { return unlessFault(err) != nil }) {
-			later.Superseded = append(later.Superseded, k.faults[:min(len(k.faults), mostFaults)]...)
-			k.Checked, k.faults, k.listed = later, nil, listed
-		}
 	}
+	_ = k.group.Wait() // failures are noted
 	for hash, late := range k.listed {
 		k.group.Go(func() error {
 			size, err := r.checkFile(ctx, hash)
@@ -171,14 +163,10 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 }
 
 func (k *checker) count(p *Point) {
-	until := untilOf(p.Name)
-	if k.Points == 0 || until.Before(k.First) {
-		k.First = until
+	if k.Points == 0 {
+		k.First = untilOf(p.Name)
 	}
-	if until.After(k.Last) {
-		k.Last = until
-	}
-	k.Points++
+	k.Points, k.Last = k.Points+1, untilOf(p.Name)
 }
 
 func (k *checker) checkBlobs(ctx context.Context, c *Chain, p *Point) {
