@@ -18,7 +18,7 @@
 
 In the first row the leader's extra messages were enough to make the nodes count as busy, which explains its wait.
 
-**Checking the proof** (it is in `docs/replication.md`) turned up three conditions that the first sketch lacked:
+**Checking the proof** (it is in [the design note](../internal/replication/replica/DESIGN.md#barriers)) turned up three conditions that the first sketch lacked:
 
 - An answer counts only from a replica id that is a voter in the asker's configuration, and never from a replica whose disk is in doubt.
 - A replica can hold a configuration newer than its log, from a snapshot or when it was added. The barrier must also wait for that configuration's index.
