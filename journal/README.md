@@ -124,6 +124,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Changed tests](changed-tests.md) | Is each test that a fix changed as strict as it was? |
 | [A cluster in one process](cluster-in-one-process.md) | What does virtual time need of the server, and what does it gain? |
 | [The tests' time](test-time.md) | Why did CI take 20 minutes on a mostly idle machine? |
+| [Tests that failed now and then](flaky-tests.md) | Why did they, and what makes each failure impossible? |
 | [The simulator](simulator.md) | How is every tablet checked without keeping its records? |
 | [Sites and live tablets](simulator-sites.md) | How is the worst minute measured, and what does the simulator itself cost? |
 | [The worst minute](worst-minute.md) | Where is the limit when 240,000 tablets return and a site is lost? |

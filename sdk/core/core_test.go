@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestTheLibraryLinksNothingOfTheServer(t *testing.T) {
@@ -128,7 +130,7 @@ const (
 
 func TestSyncsShareOneRefreshAndALateAnswerIsIgnored(t *testing.T) {
 	found, _ := objects.Load(newTablet(t))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		tablet := &tablet{Client: found.(*tablet).Client}
 		tablet.tokens = tokens{current: anasToken, refreshes: true, requests: make(chan int64, 2)}
 		got := make(chan string)

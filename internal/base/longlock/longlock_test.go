@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/longlock"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestHoldersSleepInTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var mu longlock.Mutex
 		var order []int
 		var all sync.WaitGroup
@@ -33,7 +34,7 @@ func TestHoldersSleepInTurn(t *testing.T) {
 }
 
 func TestOnceHoldsUpLaterCallers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var once longlock.Once
 		var all sync.WaitGroup
 		calls := 0

@@ -6,12 +6,12 @@ import (
 	"net"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/nettest"
 
 	"github.com/grouplog/grouplog/internal/base/memnet"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func connect(t *testing.T, from, to *memnet.Host) (near, far net.Conn) {
@@ -38,7 +38,7 @@ func TestConnectionsKeepTheContractOfNetConn(t *testing.T) {
 }
 
 func TestACutHoldsUpBytesAndTheEndOfAProcessUntilItHeals(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := memnet.New(time.Millisecond)
 		a, b := n.Host("a"), n.Host("b")
 		near, far := connect(t, a, b)

@@ -14,10 +14,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func issue(t testing.TB, key Key, claims Claims) string {
@@ -93,7 +94,7 @@ func TestVerdicts(t *testing.T) {
 }
 
 func TestFollowerGivesNoVerdictWhenOutOfTouch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		old, rotated := NewKey(), NewKey()
 		var v *Verifier
 		reachable := false

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func must(t *testing.T, err error) {
@@ -214,7 +214,7 @@ func TestATableThatIsDamagedUnderAReaderStopsTheNodeByName(t *testing.T) {
 }
 
 func TestAScrubWaitsOnlyWhileItIsAheadOfItsRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const reads, readTime = 1000, 10 * time.Microsecond
 		s, began := newScrub(nil), time.Now()
 		for range reads {

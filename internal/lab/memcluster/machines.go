@@ -22,6 +22,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/base/memnet"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 const latency = time.Millisecond
@@ -45,7 +46,7 @@ func Test(t *testing.T, test func(*testing.T, *Machines)) {
 	defer emptyPools()
 	defer slog.SetDefault(slog.Default())
 	now := time.Now()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slog.SetDefault(slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})))
 		time.Sleep(time.Until(now))
 		m := &Machines{network: memnet.New(latency), disks: map[string]*disk{}}

@@ -3,15 +3,15 @@ package sim
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
 )
 
 func TestAKeeperGoesOnAfterAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, err := newRun(Options{Scenario: &scenario.Scenario{Window: 10 * time.Second, Events: []scenario.Event{
 			{Kind: scenario.Kill, At: 0.1, Lasts: 0.5},
 			{Kind: scenario.Wipe, At: 0.3, Lasts: 0.1},

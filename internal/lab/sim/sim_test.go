@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/lab/sim/records"
@@ -42,7 +42,7 @@ func TestFaultsInForceEndWithTheRun(t *testing.T) {
 		{Kind: scenario.Kill, At: 0.1, Lasts: 9},
 		{Kind: scenario.Wipe, At: 3, Lasts: 0.1},
 	}}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		start := time.Now()
 		over, cancel := context.WithTimeout(t.Context(), 12*time.Second)
 		defer cancel()

@@ -4,7 +4,10 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -68,3 +71,27 @@ func TestNoIfHeaderChangesAVariable(t *testing.T) {
 		}
 	})
 }
+
+// A direct call crashes the race detector now and then.
+func TestVirtualTimeComesFromPackageBubble(t *testing.T) {
+	for _, p := range packages(t) {
+		if p.ImportPath == module+"internal/lab/bubble" {
+			continue
+		}
+		paths, err := filepath.Glob(filepath.Join(p.Dir, "*.go"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range paths {
+			source, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if directBubble.Match(source) {
+				t.Errorf("%s: use bubble.Test in place of synctest.Test", path)
+			}
+		}
+	}
+}
+
+var directBubble = regexp.MustCompile(`synctest\.Test\(`)

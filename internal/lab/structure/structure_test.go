@@ -12,13 +12,13 @@ import (
 const module = "github.com/grouplog/grouplog/"
 
 type goPackage struct {
-	ImportPath, Doc string
-	Imports         []string
+	ImportPath, Dir, Doc string
+	Imports              []string
 }
 
 func packages(t *testing.T) (all []goPackage) {
 	t.Helper()
-	output, err := exec.Command("go", "list", "-json=ImportPath,Doc,Imports", module+"...").Output()
+	output, err := exec.Command("go", "list", "-json=ImportPath,Dir,Doc,Imports", module+"...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/peertest"
 )
@@ -48,7 +48,7 @@ func echoes(from *peer.Transport, to peer.NodeID, size int) bool {
 }
 
 func TestSilenceIsNoticedWithinASecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network, n := mesh(t, 2)
 		network.Cut(1, 2)
 		within(t, 900*time.Millisecond, "both ends notice", func() bool { return !n[1].Alive(2) && !n[2].Alive(1) })
@@ -56,7 +56,7 @@ func TestSilenceIsNoticedWithinASecond(t *testing.T) {
 }
 
 func TestAnOverloadedPeerMayBeSilentForLonger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network := peertest.NewNetwork()
 		var nodes []*peer.Transport
 		for id := range peer.NodeID(2) {
@@ -103,7 +103,7 @@ func TestABrokenLinkGoesThroughAThirdNodeUntilItHeals(t *testing.T) {
 }
 
 func TestADetourMovesWhenItsThirdNodeDies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network, n := mesh(t, 4)
 		network.Cut(1, 2)
 		eventually(t, "there is a detour", func() bool { return n[1].Detours()[2] != 0 })
@@ -115,7 +115,7 @@ func TestADetourMovesWhenItsThirdNodeDies(t *testing.T) {
 
 // A link that is merely full must not be dropped, or a large message would never arrive.
 func TestAFullLinkIsSlowButStaysUpAndItsBacklogIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const backlog, size, calls = 2 << 20, 1 << 20, 12
 		network := peertest.NewNetwork()
 		cfg := network.Config(t, 1)
@@ -146,7 +146,7 @@ func TestAFullLinkIsSlowButStaysUpAndItsBacklogIsBounded(t *testing.T) {
 }
 
 func TestAThinLinkThatKeepsUpIsNotSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network, n := mesh(t, 2)
 		network.Slow(2000, 1, 2)
 		for range 600 {
@@ -159,7 +159,7 @@ func TestAThinLinkThatKeepsUpIsNotSlow(t *testing.T) {
 }
 
 func TestALinkThatIsSlowButNotStalledGoesThroughAThirdNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network, n := mesh(t, 3)
 		network.Slow(400_000, 1, 2)
 		if err := n[1].SendBulk(t.Context(), 2, "ignored", make([]byte, 8<<20)); err != nil {

@@ -4,14 +4,14 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/peertest"
 )
 
 func TestAMarkerGoesAheadOfCallsAndRepliesOnOldAndNewConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network := peertest.NewNetwork()
 		var passed [4]atomic.Uint64
 		var want uint64

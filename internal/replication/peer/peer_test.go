@@ -14,9 +14,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/peertest"
 )
@@ -57,7 +57,7 @@ func readStream(ctx context.Context, tr *peer.Transport, to peer.NodeID, method 
 }
 
 func TestCallsAndStreamsCarryAnySizeWhenBothEndsDialAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, a, b := pair(t)
 		var wg sync.WaitGroup
 		for _, size := range []int{0, 1, 16<<10 - 18, 16 << 10, 300 << 10, 9 << 20} {
@@ -82,7 +82,7 @@ func TestCallsAndStreamsCarryAnySizeWhenBothEndsDialAtOnce(t *testing.T) {
 }
 
 func TestHandlerErrorsReachTheCaller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, a, b := pair(t)
 		b.HandleStream("half", func(_ context.Context, _ peer.NodeID, _ []byte, w io.Writer) error {
 			_, _ = w.Write([]byte("part"))
@@ -101,7 +101,7 @@ func TestHandlerErrorsReachTheCaller(t *testing.T) {
 }
 
 func TestMessagesKeepTheirOrderBehindASlowReader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, a, b := pair(t)
 		const count = 300
 		var next atomic.Uint64
@@ -128,7 +128,7 @@ func TestMessagesKeepTheirOrderBehindASlowReader(t *testing.T) {
 }
 
 func TestABusyReaderDoesNotBlameItsPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network := peertest.NewNetwork()
 		b := peer.New(network.Config(t, 2))
 		var lost atomic.Bool
@@ -191,7 +191,7 @@ func TestCallsAndStreamsFailWhenThePeerIsLost(t *testing.T) {
 }
 
 func TestLeavingCancelsTheHandler(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, a, b := pair(t)
 		started, ended := make(chan struct{}), make(chan struct{})
 		hang := func(ctx context.Context) error {
@@ -221,7 +221,7 @@ func TestLeavingCancelsTheHandler(t *testing.T) {
 }
 
 func TestStreamsReuseTheirConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network := peertest.NewNetwork()
 		cfg := network.Config(t, 1)
 		var dials atomic.Int32
@@ -249,7 +249,7 @@ func TestStreamsReuseTheirConnection(t *testing.T) {
 }
 
 func TestANodeThatDialedInNeedsNoAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		network := peertest.NewNetwork()
 		cfg := network.Config(t, 2)
 		cfg.Address = func(peer.NodeID) string { return "" }
@@ -263,7 +263,7 @@ func TestANodeThatDialedInNeedsNoAddress(t *testing.T) {
 }
 
 func TestForgetEndsTheConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, a, b := pair(t)
 		a.Connect(2)
 		eventually(t, "connected", func() bool { return a.Alive(2) && b.Alive(1) })
@@ -306,7 +306,7 @@ func TestStrangersAreRefused(t *testing.T) {
 
 // runVirtual is t.Run in virtual time.
 func runVirtual(t *testing.T, name string, test func(*testing.T)) {
-	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
+	t.Run(name, func(t *testing.T) { bubble.Test(t, test) })
 }
 
 // pairOnTCP joins two transports by the loopback interface.

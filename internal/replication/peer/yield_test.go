@@ -2,8 +2,9 @@ package peer_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // bottleneck takes any number of bytes at once, and reports the queue that they would form on a link of its rate.
@@ -22,7 +23,7 @@ func (b *bottleneck) Write(p []byte) (int, error) {
 
 func TestAYieldingStreamUsesALinkWithoutFillingItsQueue(t *testing.T) {
 	for _, rate := range []time.Duration{6 << 20, 100 << 20} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			network, n := mesh(t, 2)
 			network.Distance(2, 10*time.Millisecond)
 			time.Sleep(10 * time.Second)

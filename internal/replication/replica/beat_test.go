@@ -2,13 +2,14 @@ package replica
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // In virtual time only lingering takes any. A proposal off the beat is what a leader with a wrong clock would make.
 func TestACommitWaitsForNoBeatAndABarrierForOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 20, nil)
 		c.spreadLeaders()
 		c.startLoad(2, 100, 50*time.Millisecond)

@@ -2,16 +2,16 @@ package replica
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/peer/peertest"
 )
 
 func TestTheSuccessorIsElectedUnlessItIsShortOfCPU(t *testing.T) {
 	const usual, successor = 1, 4
 	for _, short := range []NodeID{2, successor} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := newClusterOn(t, peertest.NewDistantNetwork(10*time.Millisecond), 5, 5, 10, func(cfg *Config) {
 				cfg.PreferredLeaders = func(ShardID) (NodeID, NodeID) { return usual, successor }
 			})

@@ -12,8 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 var (
@@ -28,7 +29,7 @@ func TestExplore(t *testing.T) {
 	counts := map[string]int{}
 	for seed := *exploreFirst; seed < *exploreFirst+*exploreSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { newWorld(t, seed, counts).explore(t) })
+			bubble.Test(t, func(t *testing.T) { newWorld(t, seed, counts).explore(t) })
 		})
 	}
 	t.Log(counts)

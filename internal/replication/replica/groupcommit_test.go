@@ -2,8 +2,9 @@ package replica
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestOnlyAHotShardSkipsTheLinger(t *testing.T) {
@@ -36,7 +37,7 @@ func TestOnlyAHotShardSkipsTheLinger(t *testing.T) {
 
 // In virtual time only lingering takes any, so this counts the batches that an election waits for.
 func TestAnElectionDoesNotLinger(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 20, nil)
 		c.spreadLeaders()
 		c.startLoad(2, 100, 50*time.Millisecond)

@@ -2,11 +2,12 @@ package replica
 
 import (
 	"testing"
-	"testing/synctest"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestHandoversAreCountedApartFromElections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		first := c.leader(0).self
 		next := first%3 + 1
@@ -24,7 +25,7 @@ func TestHandoversAreCountedApartFromElections(t *testing.T) {
 }
 
 func TestALeaderHandsOverBeforeItIsRemoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 3, nil)
 		c.spreadLeaders()
 		leader := c.leader(2)

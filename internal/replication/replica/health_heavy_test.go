@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
@@ -149,7 +149,7 @@ func TestLargeEntriesForASlowNodeStayWithinTheBuffers(t *testing.T) {
 	}
 	for name, strike := range faults {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				const buffer = 8 << 20
 				c := newCluster(t, 3, 3, 24, func(cfg *Config) { cfg.RetainBytes, cfg.BufferBytes = 1<<20, buffer })
 				for _, shard := range c.shards {

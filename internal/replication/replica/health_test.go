@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
@@ -101,7 +102,7 @@ func TestWritesHardlyWaitForABrokenNetwork(t *testing.T) {
 }
 
 func TestANodeThatIsCutOffSaysSoWithinASecondOrSo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 3, 1, nil)
 		c.network.Cut(1, 2, 3, 4)
 		c.network.Cut(4, 2, 3)
@@ -118,7 +119,7 @@ func TestANodeThatIsCutOffSaysSoWithinASecondOrSo(t *testing.T) {
 
 // Feeding a follower from the disk must not hold the host's lock, or the node could not even notice that it is slow.
 func TestALeaderWhoseDiskHangsInAReadHandsOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.kill(3)

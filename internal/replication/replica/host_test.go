@@ -17,10 +17,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestProposeReturnsTheMachinesVerdict(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 3, 1, nil)
 		leader := c.leader(0)
 		for data, want := range map[string]bool{"yes": true, "!no": false} {
@@ -59,7 +61,7 @@ func TestAnEntryAboveEveryBatchLimitIsReplicatedAndRecovered(t *testing.T) {
 }
 
 func testEntryOfSize(t *testing.T, size int) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 2, 1, nil)
 		c.put(0, "a", size-len("a\n"))
 		c.expect(1, 1, 2)
@@ -70,7 +72,7 @@ func testEntryOfSize(t *testing.T, size int) {
 }
 
 func TestBarriersSeeEveryEarlierWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 20, nil)
 		var wg sync.WaitGroup
 		for _, shard := range c.shards {
@@ -96,7 +98,7 @@ func TestBarriersSeeEveryEarlierWrite(t *testing.T) {
 }
 
 func TestWaitApplied(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.put(0, "a", 0)
 		index := c.leader(0).Status().Shards[0].Applied
@@ -109,7 +111,7 @@ func TestWaitApplied(t *testing.T) {
 }
 
 func TestACutOffLeaderNeitherCommitsNorAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		old := c.leader(0)
 		c.network.Cut(old.self, c.others(old.self)...)
@@ -136,7 +138,7 @@ func TestACutOffLeaderNeitherCommitsNorAnswers(t *testing.T) {
 }
 
 func TestAFollowerCutFromTheLeaderAloneDoesNotUnseatIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		leader := c.leader(0)
 		term, follower := leader.Status().Shards[0].Term, c.others(leader.self)[0]
@@ -151,7 +153,7 @@ func TestAFollowerCutFromTheLeaderAloneDoesNotUnseatIt(t *testing.T) {
 }
 
 func TestASlowMachineDelaysOnlyItsOwnShard(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 4, nil)
 		terms := func() (terms []uint64) {
 			for _, s := range c.node(1).Status().Shards {
@@ -185,7 +187,7 @@ func TestASlowMachineDelaysOnlyItsOwnShard(t *testing.T) {
 }
 
 func TestTheShardsOfDeadNodesGoToAllTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 22, nil)
 		c.spreadLeaders()
 		c.kill(1, 2)
@@ -201,7 +203,7 @@ func TestTheShardsOfDeadNodesGoToAllTheOthers(t *testing.T) {
 }
 
 func TestHandOverLeavesNoOutcomeUnknown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 6, nil)
 		c.spreadLeaders()
 		var wg sync.WaitGroup
@@ -223,7 +225,7 @@ func TestHandOverLeavesNoOutcomeUnknown(t *testing.T) {
 }
 
 func TestALoneNodeHasNothingToHandOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1, 2, nil)
 		c.fill("a", 3, 0)
 		c.must(c.node(1).HandOver(c.ctx))
@@ -235,7 +237,7 @@ func TestALoneNodeHasNothingToHandOver(t *testing.T) {
 }
 
 func TestMembershipGrowsAndShrinks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 1, 3, shortLog)
 		c.fill("a", 20, 30<<10)
 		for _, shard := range c.shards {
@@ -279,7 +281,7 @@ func TestMembershipGrowsAndShrinks(t *testing.T) {
 }
 
 func TestTransferLeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		for _, id := range c.ids {
 			c.must(c.node(1).TransferLeader(c.ctx, 0, id))
@@ -291,7 +293,7 @@ func TestTransferLeader(t *testing.T) {
 }
 
 func TestAShortAbsenceNeedsNoSnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 2, func(cfg *Config) { cfg.RetainBytes = 2 << 20 })
 		c.fill("a", 60, 30<<10)
 		c.expect(60, 3)
@@ -306,7 +308,7 @@ func TestAShortAbsenceNeedsNoSnapshot(t *testing.T) {
 }
 
 func TestTheLogStaysBoundedWhileANodeIsDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 2, shortLog)
 		c.kill(3)
 		c.fill("a", 100, 30<<10)
@@ -322,7 +324,7 @@ func TestTheLogStaysBoundedWhileANodeIsDown(t *testing.T) {
 }
 
 func TestAShardWithoutQuorumDoesNotPinTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 1, 2, shortLog)
 		c.must(c.node(1).AddReplica(c.ctx, 1, 2))
 		c.network.Cut(1, 2)
@@ -346,7 +348,7 @@ func TestAShardWithoutQuorumDoesNotPinTheLog(t *testing.T) {
 }
 
 func TestABusyLeaderCommitsWithoutTwoHungFollowers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 2*busyShards, nil)
 		for _, shard := range c.shards {
 			c.must(c.node(1).TransferLeader(c.ctx, shard, 1))
@@ -416,7 +418,7 @@ func TestSnapshotChunksAreChecked(t *testing.T) {
 }
 
 func TestANodeFarBehindCatchesUpAFewShardsAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, parallelCatchUps+2, nil)
 		for _, shard := range c.shards {
 			c.must(c.node(1).TransferLeader(c.ctx, shard, 1))

@@ -5,8 +5,9 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func briefEntries(cfg *Config) { cfg.EntryLifetime = time.Second }
@@ -112,7 +113,7 @@ func TestAStoreDoesNotServeEntriesThatItsLogGivesUp(t *testing.T) {
 }
 
 func TestAnIdleReplicaStoresItsCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.put(0, "last", 0)
 		commit := c.state(c.leader(0).self).Commit
@@ -129,7 +130,7 @@ func TestAnIdleReplicaStoresItsCommit(t *testing.T) {
 
 // A leader that is restored with its memory keeps its term, so only this tells its two histories apart.
 func TestARunEndsWhenAMemberGoesOrComes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		n := c.node(1)
 		c.must(n.TransferLeader(c.ctx, 0, 1))

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/replica/wal"
 )
 
@@ -57,7 +57,7 @@ func TestAPlantedMarkIsNeitherWrittenNorFatal(t *testing.T) {
 
 // A mark that stayed behind would match a copy of the disk from that moment.
 func TestAMarkThatCannotBeWrittenIsRemoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1, 1, nil)
 		c.put(0, "a", 0)
 		name := c.markFile(1)
@@ -100,7 +100,7 @@ func TestAMarkOfVersion1StillProves(t *testing.T) {
 }
 
 func TestAnOldDiskThatComesBackWithItsMarkWaitsForWitnesses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.expect(0, c.ids...)
@@ -164,7 +164,7 @@ func TestACopyOfAMarkProvesNothing(t *testing.T) {
 }
 
 func TestStartsThatFailInTheirFirstBatchKeepTheMarksProof(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.put(0, "a", 0)
 		c.kill(2, 3)

@@ -6,10 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // mustNotServeWithout fails the test if shard 0 gets a leader soon, or a barrier passes, while item is missing.
@@ -28,7 +29,7 @@ func (c *testCluster) mustNotServeWithout(item string) {
 // A replica of three has moved from C to D. B has stored C's removal, but has not heard that it is committed. Two of
 // B, C and D would be enough witnesses for A among four voters, yet B and C share no member with the majority A and D.
 func TestOneOldDiskAfterAMoveKeepsAnAcknowledgedEntry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 3, 1, nil)
 		const A, B, C, D NodeID = 1, 2, 3, 4
 		c.must(c.node(A).AddReplica(c.ctx, 0, D))
@@ -62,7 +63,7 @@ func TestOneOldDiskAfterAMoveKeepsAnAcknowledgedEntry(t *testing.T) {
 }
 
 func TestTwoOldDisksOfFiveDoNotWitnessForEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.expect(0, c.ids...)
@@ -89,7 +90,7 @@ func TestTwoOldDisksOfFiveDoNotWitnessForEachOther(t *testing.T) {
 }
 
 func TestADeclarationDoesNotLetTwoCopiesWitnessForEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.expect(0, c.ids...)
@@ -118,7 +119,7 @@ func TestADeclarationDoesNotLetTwoCopiesWitnessForEachOther(t *testing.T) {
 
 // Unlike TrustDisk, the declaration keeps the recovery target.
 func TestDeclaringAMemberAbsentIsSafeWithOneOldDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.expect(0, c.ids...)
@@ -146,7 +147,7 @@ func TestDeclaringAMemberAbsentIsSafeWithOneOldDisk(t *testing.T) {
 
 // A's disk is from two moves ago. The members that it names have both been removed, and neither has heard from A since.
 func TestADiskFromBeforeTwoMovesLearnsTheMembersFromRemovedReplicas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 3, 1, nil)
 		const A, B, C, D, E NodeID = 1, 2, 3, 4, 5
 		c.expect(0, A, B, C)
@@ -179,7 +180,7 @@ func TestADiskFromBeforeTwoMovesLearnsTheMembersFromRemovedReplicas(t *testing.T
 
 // The leader fails when only the removed replica has heard of the commit. The two others still count four voters.
 func TestAShardOutlivesItsLeaderJustAfterARemoval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 4, 1, nil)
 		const A, B, C, D NodeID = 1, 2, 3, 4
 		c.must(c.node(A).TransferLeader(c.ctx, 0, A))
@@ -204,7 +205,7 @@ func TestAShardOutlivesItsLeaderJustAfterARemoval(t *testing.T) {
 
 // The new holder of a single copy announces the old one's removal, and its process dies before it has stored that.
 func TestASingleCopySurvivesACrashAtTheEndOfAMove(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 1, 1, nil)
 		const from, to NodeID = 1, 2
 		c.put(0, "a", 0)
@@ -231,7 +232,7 @@ func TestASingleCopySurvivesACrashAtTheEndOfAMove(t *testing.T) {
 
 // The log's last batch replaced an uncommitted entry and is then damaged, while the store has applied the replacement.
 func TestAStoreIsNotMatchedWithAnotherEntryAtItsIndex(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		const A, B, C NodeID = 1, 2, 3
 		c.must(c.node(A).TransferLeader(c.ctx, 0, A))
@@ -259,7 +260,7 @@ func TestAStoreIsNotMatchedWithAnotherEntryAtItsIndex(t *testing.T) {
 
 // A candidate whose term is not on its disk could win, crash, and win the same term again with other entries.
 func TestANodeWinsNoTermThatIsNotOnItsDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		const A, B NodeID = 1, 2
 		c.must(c.node(B).TransferLeader(c.ctx, 0, B))
@@ -288,7 +289,7 @@ func TestANodeWinsNoTermThatIsNotOnItsDisk(t *testing.T) {
 // The whole fault: A stands while its fsync hangs, and B takes entries that only A's memory holds. If A won, it would crash,
 // win the same term again with C's vote, and write other entries that B could not tell from those.
 func TestReplicasAgreeAfterACandidateCrashesInASlowFsync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		const A, B, C NodeID = 1, 2, 3
 		c.must(c.node(B).TransferLeader(c.ctx, 0, B))
@@ -360,7 +361,7 @@ func TestReplicasAgreeAfterACandidateCrashesInASlowFsync(t *testing.T) {
 // A replica that was removed without hearing of it may hold node 1's vote for the next term, and is not asked. The model
 // shows the write that is then lost. The leader must keep its shard across the fence.
 func TestTheFenceIsRaisedThoughEveryMemberAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.must(c.node(2).TransferLeader(c.ctx, 0, 2))
 		c.expect(0, c.ids...)

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestEntriesAreKeptForAReaderUpToABound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const size, retain = 16 << 10, 2 << 20
 		c := newCluster(t, 1, 1, 1, func(cfg *Config) { cfg.RetainBytes = retain })
 		n := c.node(1)

@@ -8,11 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // wrongDisks are the ways in which a node can come back with less than it acknowledged. Each is given a copy of
@@ -78,7 +79,7 @@ func TestAWrongDiskCannotElectALeaderWithoutAnAcknowledgedEntry(t *testing.T) {
 // Only the leader saw node 2's acknowledgement, so no peer that is left can tell that its disk is old. Node 3 has
 // the entry, and is lost just after it has been a witness for node 2.
 func TestAnOldDiskThatNoPeerNoticesKeepsTheEntry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.expect(0, c.ids...)
@@ -114,7 +115,7 @@ func TestAnOldDiskThatNoPeerNoticesKeepsTheEntry(t *testing.T) {
 }
 
 func TestTwoWrongDisksOutOfFive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 5, nil)
 		old := c.copyDisk(2)
 		c.fill("a", 5, 0)
@@ -131,7 +132,7 @@ func TestTwoWrongDisksOutOfFive(t *testing.T) {
 }
 
 func TestALogWithoutItsDataIsRebuilt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, shortLog)
 		c.fill("a", 50, 30<<10)
 		c.expect(50, 3)
@@ -143,7 +144,7 @@ func TestALogWithoutItsDataIsRebuilt(t *testing.T) {
 }
 
 func TestABareMajorityCarriesOnAfterProcessCrashes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 3, nil)
 		c.fill("a", 3, 0)
 		c.kill(c.ids...)
@@ -188,7 +189,7 @@ func TestAfterAPowerCutNodesSayWhomTheyWaitFor(t *testing.T) {
 }
 
 func TestTheOperatorCanReviveAMajorityOfOldDisks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.fill("a", 2, 0)
@@ -248,7 +249,7 @@ func TestDiskFailuresStopTheNode(t *testing.T) {
 }
 
 func TestAFailedApplyStopsTheNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1, 1, nil)
 		broken := errors.New("broken")
 		c.beforeApply.Store(new(func(NodeID, ShardID, []byte) error { return broken }))
@@ -275,7 +276,7 @@ func (c *testCluster) corrupt(id NodeID, item string) {
 }
 
 func TestRottenEntriesNeverReachAPeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 1, 1, nil)
 		c.fill("precious", 3, 0)
 		n := c.node(1)
@@ -296,7 +297,7 @@ func TestRottenEntriesNeverReachAPeer(t *testing.T) {
 
 // Damage to the very last batch looks like a torn write, but the mark and the peers know better.
 func TestARottenLastBatchCountsAsAnOldDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.kill(3)
@@ -311,7 +312,7 @@ func TestARottenLastBatchCountsAsAnOldDisk(t *testing.T) {
 }
 
 func TestAnotherNodesDiskIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 2, 1, nil)
 		c.kill(2)
 		c.setDisk(2, c.copyDisk(1))
@@ -367,7 +368,7 @@ func TestLeadershipLeavesABadDisk(t *testing.T) {
 
 // Node 3 is connected, but has not shown that its replica works.
 func TestARemovalDoesNotCountOnAReplicaThatIsOnlyConnected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		leader := c.node(1)
 		c.must(leader.TransferLeader(c.ctx, 0, 1))
@@ -387,7 +388,7 @@ func TestARemovalDoesNotCountOnAReplicaThatIsOnlyConnected(t *testing.T) {
 
 // A learner may hold an entry that the leader sent and, in a power cut, never synced. No voter can reach that.
 func TestALearnersLogSetsNoRecoveryTarget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 2, 1, nil)
 		n, learner := c.node(1), foundingID(3)
 		c.must(n.locked(func() {
@@ -407,7 +408,7 @@ func TestALearnersLogSetsNoRecoveryTarget(t *testing.T) {
 }
 
 func TestAddingAReplicaWaitsOutASilentLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2, 1, 1, nil)
 		c.fill("a", 3, 0)
 		n := c.node(1)

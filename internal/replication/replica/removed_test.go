@@ -2,11 +2,12 @@ package replica
 
 import (
 	"testing"
-	"testing/synctest"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestAStartDeletesTheDataThatARemovalLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, nil)
 		c.put(0, "a", 0)
 		c.expect(1, 1, 2, 3)

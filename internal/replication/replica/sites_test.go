@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/peer/peertest"
 )
 
@@ -35,7 +35,7 @@ func distantCluster(t *testing.T) *testCluster {
 }
 
 func TestDistanceCausesNoElection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := distantCluster(t)
 		before := c.elections()
 		for round := range 10 {
@@ -53,7 +53,7 @@ func TestDistanceCausesNoElection(t *testing.T) {
 }
 
 func TestADistantSiteThatGoesSilentIsLeftWithinSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := distantCluster(t)
 		c.spreadLeaders()
 		time.Sleep(time.Second)
@@ -125,7 +125,7 @@ func TestARebuildCopiesFromItsOwnSiteIfItCan(t *testing.T) {
 }
 
 func TestABarrierAsksTheNearestMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 5, 5, 1, threeSites)
 		for id, oneWay := range map[NodeID]time.Duration{3: 10 * time.Millisecond, 4: 10 * time.Millisecond, 5: 40 * time.Millisecond} {
 			c.network.Distance(id, oneWay)

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // A follower asks the leader for a snapshot just as the leader's disk hangs. The new leader needs that follower to commit.
 func TestAHungSnapshotSourceDoesNotStopTheShard(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, shortLog)
 		const A, B, C NodeID = 1, 2, 3
 		c.must(c.node(A).TransferLeader(c.ctx, 0, A))
@@ -47,7 +49,7 @@ func TestAHungSnapshotSourceDoesNotStopTheShard(t *testing.T) {
 
 // The hung fetches hold every slot, and their source still leads.
 func TestHungSnapshotsDoNotHoldUpAnotherShards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, parallelSnapshots+1, shortLog)
 		const last = ShardID(parallelSnapshots)
 		for _, shard := range c.shards {
@@ -73,7 +75,7 @@ func TestHungSnapshotsDoNotHoldUpAnotherShards(t *testing.T) {
 
 // The leader can commit nothing without the follower, so it must not wait for its commit to reach its store.
 func TestALeaderWhoseStoreIsAheadOfItsCommitSendsASnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 3, 1, shortLog)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		c.kill(3)

@@ -2,14 +2,14 @@ package replica
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/peer/peertest"
 )
 
 func TestANodeIsCatchingUpOnlyWhileItLacksMuch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newClusterOn(t, peertest.NewDistantNetwork(50*time.Millisecond), 3, 3, 1, nil)
 		c.kill(3)
 		c.fill("few", 10, 0)

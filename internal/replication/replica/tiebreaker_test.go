@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/peer/peertest"
 )
 
@@ -81,7 +81,7 @@ func TestATieBreakerBringsSurvivorsUpToDateAndHandsOver(t *testing.T) {
 }
 
 func TestALeaderWhoseDiskHangsPassesOverTheTieBreaker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := twoSitesAndATieBreaker(t)
 		c.must(c.node(1).TransferLeader(c.ctx, 0, 1))
 		before := c.termsWon(tieBreaker)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // leadingAll returns a cluster whose shards are all on node 1, since the others are unfit.
@@ -41,7 +43,7 @@ func (c *testCluster) hangDisk(node NodeID) {
 }
 
 func TestALeaderWhoseDiskHangsHandsOverToUnfitNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := leadingAll(t)
 		c.hangDisk(1)
 		c.expectLed(2, 3)
@@ -55,7 +57,7 @@ func TestALeaderWhoseDiskHangsHandsOverToUnfitNodes(t *testing.T) {
 }
 
 func TestANodeThatStopsHandsOverToUnfitNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := leadingAll(t)
 		c.must(c.node(1).HandOver(c.ctx))
 		synctest.Wait()
@@ -64,7 +66,7 @@ func TestANodeThatStopsHandsOverToUnfitNodes(t *testing.T) {
 }
 
 func TestALeaderWhoseDiskHangsHandsOverToNodesThatWereSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := leadingAll(t)
 		for _, id := range c.others(1) {
 			h := c.node(id).Host

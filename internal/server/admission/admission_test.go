@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestAFullNodesTimeToReturnFollowsItsBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newControl(2<<30, 1, Limits{})
 		var tickets []*Ticket
 		for c.Full() == nil {

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // model is a node whose cores serve requests one after another, in a bubble's time.
@@ -88,7 +88,7 @@ func longest(visits []visit) time.Duration {
 
 func TestABacklogKeepsTheNodeBusyAndIsServedOldestFirst(t *testing.T) {
 	for _, slowStart := range []time.Duration{0, 15 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const speed, devices, window = 60, 6000, 40 * time.Second
 			node, start := newModel(speed/6), time.Now()
 			time.AfterFunc(slowStart, func() { node.setSpeed(speed) }) // its caches were cold
@@ -112,7 +112,7 @@ func TestABacklogKeepsTheNodeBusyAndIsServedOldestFirst(t *testing.T) {
 }
 
 func TestAMildOverloadCostsAMildWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		// Two seconds of work pile up.
 		if took := longest(storm(t.Context(), []*model{newModel(100)}, 2200, 20*time.Second)); took > 5*time.Second {
 			t.Errorf("a device took %v", took)
@@ -121,7 +121,7 @@ func TestAMildOverloadCostsAMildWait(t *testing.T) {
 }
 
 func TestABusyNodesDevicesGoToOneWithRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		visits := storm(t.Context(), []*model{newModel(50), newModel(500)}, 6000, 20*time.Second)
 		if i := slices.IndexFunc(visits, func(v visit) bool { return v.refusals > 1 }); i >= 0 {
 			t.Errorf("device %d was sent away %d times", i, visits[i].refusals)
@@ -133,7 +133,7 @@ func TestABusyNodesDevicesGoToOneWithRoom(t *testing.T) {
 }
 
 func TestANodeThatIsNotServingShakesHandsWithOnlyAFew(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := New(1 << 40)
 		letIn := func(serving bool) (n int) {
 			for range 1000 {

@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // steadyLink moves bytes at a fixed rate, and keeps its request waiting unless that is negative.
@@ -40,7 +41,7 @@ func TestSlowLinksCannotKeepOthersOut(t *testing.T) {
 		body int
 	}{{0, 0}, {0.2, 0}, {200, 0}, {0.2, 1 << 20}} {
 		t.Run(fmt.Sprint(crowd), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				c := New(256 << 20)
 				spared := []*steadyLink{watch(t, c, "poor link", 300, 1<<20), watch(t, c, "fringe", 50_000, 0), watch(t, c, "committing", -1, 0)}
 				for device := 0; c.Full() == nil; device++ {
@@ -62,7 +63,7 @@ func TestSlowLinksCannotKeepOthersOut(t *testing.T) {
 }
 
 func TestOnlyAStalledLinkIsCutOffWhileThereIsRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := New(256 << 20)
 		stalled, trickle := watch(t, c, "stalled", 0, 0), watch(t, c, "trickle", 0.2, 60<<20)
 		time.Sleep(stalledChecks*checkPeriod - time.Millisecond)

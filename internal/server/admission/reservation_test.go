@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func liveRound(t *testing.T, c *Control, device any, table string) *Reservation {
@@ -18,7 +20,7 @@ func liveRound(t *testing.T, c *Control, device any, table string) *Reservation 
 }
 
 func TestLiveRoundsTakeTurnsAndLeaveRoomForAnotherTable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const crowd, size = 200, 2 << 20
 		c := New(512 << 20)
 		var sending atomic.Int64

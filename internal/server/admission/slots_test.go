@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // crowd starts requests that end with ctx, and counts those that get a slot.
@@ -29,7 +30,7 @@ func crowd(ctx context.Context, t *testing.T, c *Control, requests int) *atomic.
 }
 
 func TestALongQueueShedsSyncsAloneAndLeavesNothingBehind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newControl(1<<40, 1, Limits{})
 		ctx, cancel := context.WithCancel(t.Context())
 		begun := crowd(ctx, t, c, 1000)
@@ -46,7 +47,7 @@ func TestALongQueueShedsSyncsAloneAndLeavesNothingBehind(t *testing.T) {
 }
 
 func TestARequestQueuesOnceAndHoldsOneSlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newControl(1<<40, 1, Limits{})
 		ticket := admit(t, c, "uploader")
 		hold := func() func() {
@@ -74,7 +75,7 @@ func TestARequestQueuesOnceAndHoldsOneSlot(t *testing.T) {
 }
 
 func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const slow, healthy, bound = 1, 2, 2 * leastCommitsPerCore * int(slowCommit/time.Second)
 		c := newControl(2<<30, 1, Limits{})
 		var calls []func()
@@ -105,7 +106,7 @@ func TestASlowLeaderKeepsOutOnlyItsOwnUploads(t *testing.T) {
 }
 
 func TestOneLeaderGetsHalfOfTheSlots(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, calls := newControl(2<<30, 1, Limits{}), 0
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -119,7 +120,7 @@ func TestOneLeaderGetsHalfOfTheSlots(t *testing.T) {
 }
 
 func TestANodeWithSpareCPUKeepsDevicesUntilItsSlotsAreFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newControl(1<<40, 1, Limits{})
 		crowd(t.Context(), t, c, slotsPerCore)
 		if c.ShedEarly(0, true) == nil {

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
@@ -49,7 +49,7 @@ func TestARecordWithHalfASurrogatePairIsFollowed(t *testing.T) {
 // Each shard has one departure. Its cursor may be past the start of that move, or, as if it were always busy, never at its head.
 func TestAReadingOfDeparturesEndsOverManyDistantShards(t *testing.T) {
 	for _, busy := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			shards, at, start := make([]replica.ShardID, 1024), cursor{positions: make([]record.Position, 1024)}, time.Now()
 			for i := range shards {
 				shards[i], at.positions[i] = replica.ShardID(i), 1

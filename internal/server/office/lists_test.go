@@ -4,15 +4,15 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 )
 
 func TestAListOverManyDistantShardsAnswersInTime(t *testing.T) {
 	for _, every := range []replica.ShardID{1, 500} { // of the shards has an item
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var shards []replica.ShardID
 			for id := range replica.ShardID(1024) {
 				shards = append(shards, id+1)

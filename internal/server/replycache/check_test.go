@@ -7,14 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
 func TestCallersShareChecksButNoneThatBeganBeforeTheyCame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var writes, asked atomic.Uint64
 		k := checker{ask: func(_ context.Context, attempt int, tables []*pb.TableRequest) (*pb.TableETags, error) {
 			if attempt == 0 {
@@ -47,7 +47,7 @@ func TestCallersShareChecksButNoneThatBeganBeforeTheyCame(t *testing.T) {
 
 func TestABusyHoldersLateAnswerCountsAndAHungOneIsPassedOver(t *testing.T) {
 	for want, takes := range map[time.Duration][]time.Duration{time.Second: {time.Second, time.Second}, hedgeAfter: {time.Hour, 0}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			k := checker{ask: func(ctx context.Context, attempt int, _ []*pb.TableRequest) (*pb.TableETags, error) {
 				select {
 				case <-time.After(takes[attempt]):

@@ -15,15 +15,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 func TestFrozenNodeCostsUnderASecond(t *testing.T) {
 	for _, after := range []time.Duration{0, 1001 * time.Millisecond, 1499 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n := newNetwork(t, heartbeats)
 			n.nodes["a:1"].frozen.Store(after == 0)
 			time.AfterFunc(after, func() { n.nodes["a:1"].frozen.Store(true) })
@@ -38,7 +38,7 @@ func TestSilentDropIsOverWithinASecondOfTheLinksReturn(t *testing.T) {
 	for _, noRoute := range []bool{false, true} {
 		for _, lasts := range []time.Duration{0, 300 * time.Millisecond, 3 * time.Second, 19 * time.Second, 21100 * time.Millisecond, 4 * time.Minute} {
 			t.Run(fmt.Sprintf("%v,noRoute=%v", lasts, noRoute), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					n := newNetwork(t, heartbeats)
 					const begins = 1100 * time.Millisecond
 					time.AfterFunc(begins, func() {
@@ -57,7 +57,7 @@ func TestSilentDropIsOverWithinASecondOfTheLinksReturn(t *testing.T) {
 
 func TestSlowLinkIsNoReasonToLeaveANode(t *testing.T) {
 	for _, rate := range []int{300, 1000, 8000} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			reply := bytes.Repeat([]byte{1}, 100<<10)
 			n := newNetwork(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(reply) })
 			body, err := n.client().Do(t.Context(), Request{
@@ -97,7 +97,7 @@ func TestPatienceIsKeptWhateverIsSilent(t *testing.T) {
 		"replies":    func(*network) {},
 	} {
 		for _, patience := range []time.Duration{2 * time.Second, 45 * time.Second} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				n := newNetwork(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 				spoil(n)
 				if took, err := persist(t, n.client(), Backoff{Patience: patience}); err == nil || took < patience || took > patience+time.Second {
@@ -109,7 +109,7 @@ func TestPatienceIsKeptWhateverIsSilent(t *testing.T) {
 }
 
 func TestLoginPageIsRiddenOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t, heartbeats)
 		c, roots, login := n.client(), n.trusted.RootCAs, time.Now().Add(5*time.Second)
 		n.trusted.InsecureSkipVerify = true
@@ -131,7 +131,7 @@ func TestLoginPageIsRiddenOut(t *testing.T) {
 
 func TestWrongClockIsNamed(t *testing.T) {
 	for _, off := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n := newNetwork(t, heartbeats)
 			n.trusted.Time = func() time.Time { return time.Now().Add(off) }
 			_, err := persist(t, n.client(), Backoff{Patience: time.Second, Roaming: true})
@@ -143,7 +143,7 @@ func TestWrongClockIsNamed(t *testing.T) {
 }
 
 func TestProxysLimitOnSizeIsFinal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t, func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "<html>", http.StatusRequestEntityTooLarge)
 		})
@@ -191,7 +191,7 @@ func TestTunnelsThroughAProxy(t *testing.T) {
 }
 
 func TestDropInTheMiddleOfAProbesHandshake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t, heartbeats)
 		c, dials, back := n.client(), 0, time.Now().Add(1750*time.Millisecond+700*time.Millisecond)
 		time.AfterFunc(1100*time.Millisecond, func() { n.change(func() { n.generation = 1 }) })
@@ -213,7 +213,7 @@ func TestDropInTheMiddleOfAProbesHandshake(t *testing.T) {
 }
 
 func TestDropThatKillsAHandshakeAndItsSpare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t, heartbeats)
 		const dialTime = 800 * time.Millisecond // long enough for a second dial to start
 		c, began := n.client(), time.Now()

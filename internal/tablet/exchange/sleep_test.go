@@ -5,8 +5,9 @@ import (
 	"net"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // sleepAt has the device sleep for an hour at this moment of its timers.
@@ -22,7 +23,7 @@ func sleepAt(t *testing.T, moment time.Time) {
 }
 
 func TestAConnectionThatDiedDuringSleepIsLeftSoonAfterWaking(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		woken := time.Now().Add(time.Minute + time.Second)
 		sleepAt(t, woken)
 		n := newNetwork(t, func(w http.ResponseWriter, r *http.Request) {
@@ -41,7 +42,7 @@ func TestAConnectionThatDiedDuringSleepIsLeftSoonAfterWaking(t *testing.T) {
 }
 
 func TestAConnectionFromBeforeSleepIsNotReused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		sleepAt(t, time.Now().Add(2*time.Second))
 		socket, _ := net.Pipe()
 		for _, reused := range []bool{true, false} {

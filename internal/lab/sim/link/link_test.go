@@ -8,8 +8,9 @@ import (
 	"net"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // weak moves 100 kB a second down and 50 kB up.
@@ -31,7 +32,7 @@ func near(t *testing.T, what string, got, want time.Duration) {
 }
 
 func TestExchangeTakesRoundTripPlusRatesAndCountsTheServersSilence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		start := time.Now()
 		l := New(weak, start)
 		defer l.Close()
@@ -59,7 +60,7 @@ func TestExchangeTakesRoundTripPlusRatesAndCountsTheServersSilence(t *testing.T)
 }
 
 func TestKeepAlivesCountAsIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := New(weak, time.Now())
 		defer l.Close()
 		tablet, server := connect(l)
@@ -82,7 +83,7 @@ func TestKeepAlivesCountAsIdle(t *testing.T) {
 }
 
 func TestConnectionsShareTheRateAndHoldTheSenderBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		start := time.Now()
 		l := New(weak, start)
 		defer l.Close()
@@ -101,7 +102,7 @@ func TestConnectionsShareTheRateAndHoldTheSenderBack(t *testing.T) {
 }
 
 func TestDropBreaksConnectionsAndAnnouncesTheReturn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := weak
 		p.DropEvery = time.Minute
 		var first time.Duration
@@ -151,7 +152,7 @@ func TestDialCostsARoundTripOnARealSocket(t *testing.T) {
 }
 
 func TestSilentDropTellsNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := weak
 		p.DropEvery, p.SilentDrops = time.Minute, 1
 		var first time.Duration
@@ -183,7 +184,7 @@ func TestSilentDropTellsNobody(t *testing.T) {
 
 func TestSlowStartCostsWhatTheFloorIsCharged(t *testing.T) {
 	for _, size := range []int64{10_000, 50_000, 300_000, 3_000_000} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			p := Profile{RTT: 200 * time.Millisecond, DownRate: 1_000_000, UpRate: 1_000_000, SlowStart: true}
 			start := time.Now()
 			l := New(p, start)
@@ -201,7 +202,7 @@ func TestSlowStartCostsWhatTheFloorIsCharged(t *testing.T) {
 }
 
 func TestAPathAddsItsRoundTripAndHoldsBytesWhileItIsDark(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := Profile{RTT: 100 * time.Millisecond, DownRate: 1e9, UpRate: 1e9, UpAt: time.Second, Paths: map[string]Path{"server": {
 			{RTT: 40 * time.Millisecond}, {From: 3 * time.Second, Dark: true}, {From: 9 * time.Second, RTT: 400 * time.Millisecond},
 		}}}
@@ -222,7 +223,7 @@ func TestAPathAddsItsRoundTripAndHoldsBytesWhileItIsDark(t *testing.T) {
 }
 
 func TestADialOnADarkPathHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := weak
 		p.Paths = map[string]Path{"server": {{Dark: true}, {From: time.Minute}}}
 		l := New(p, time.Now())
@@ -237,7 +238,7 @@ func TestADialOnADarkPathHangs(t *testing.T) {
 
 // The server's early bytes keep the link busy, and so hide the receipt's wait from the idle time.
 func TestTurnaroundRunsFromTheRequestsLastByte(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := New(weak, time.Now())
 		defer l.Close()
 		tablet, server := connect(l)

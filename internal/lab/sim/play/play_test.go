@@ -5,9 +5,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
@@ -62,7 +62,7 @@ func TestPlayKeepsTheScheduleAndReportsIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	w := workload.New(s)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		system := &stub{t: t, start: time.Now()}
 		tablets, err := NewWindow(w, w.TabletsOf(workload.Part{}), w.Regions(workload.Part{})).Play(t.Context(), system, system.start)
 		if err != nil {

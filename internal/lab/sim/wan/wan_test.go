@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
 )
 
@@ -40,7 +41,7 @@ func TestAByteTakesHalfOfTheRoundTripInForce(t *testing.T) {
 		faults   []scenario.Event
 		millis   time.Duration
 	}{{0, 1, nil, 0}, {0, 2, nil, 9}, {4, 1, nil, 20}, {4, 1, []scenario.Event{delay}, 100}, {0, 2, []scenario.Event{delay}, 9}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n := New(sites, 5)
 			defer n.Close()
 			n.Impose(c.faults)
@@ -53,7 +54,7 @@ func TestAByteTakesHalfOfTheRoundTripInForce(t *testing.T) {
 }
 
 func TestTwoSitesShareOneRateEachWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := New(sites, 5)
 		defer n.Close()
 		a0, b2 := open(n, 0, 2)
@@ -83,7 +84,7 @@ func TestACutHoldsBytesBackUntilItEnds(t *testing.T) {
 		from, to int
 		held     bool
 	}{{dark, 2, 0, true}, {dark, 0, 1, true}, {dark, 2, 4, false}, {cut, 1, 4, true}, {cut, 0, 1, false}, {cut, 0, 2, false}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n := New(sites, 5)
 			defer n.Close()
 			a, b := open(n, c.from, c.to)

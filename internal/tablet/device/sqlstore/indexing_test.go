@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -82,7 +83,7 @@ func amidWrites(t *testing.T, build func(*Store) error) *Store {
 
 func TestIndexOnFieldsIsBuiltAmidWrites(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		x := fieldIndex("it's", "a")
 		s := amidWrites(t, func(s *Store) error { return s.Index(x.fields...) })
 		order := " WHERE shown ORDER BY " + x.columns() + ", rowid"
@@ -98,7 +99,7 @@ const allTerms = "SELECT block || ' ' || hex(term) || ' ' || hex(postings) FROM 
 func TestSearchIndexIsBuiltAmidWrites(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []SearchKind{Text, Location} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			build := func(s *Store) error { return s.SetSearchIndex(kind, "note", []string{"it's", "a"}) }
 			s := amidWrites(t, build)
 			got := dump(t, s, allTerms)
@@ -114,7 +115,7 @@ func TestSearchIndexIsBuiltAmidWrites(t *testing.T) {
 
 func TestBuildsThatAreCutShort(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, ended := filled(t, rand.New(rand.NewPCG(1, 2))), make(chan error)
 		go func() { ended <- s.Index("a") }()
 		go func() { ended <- s.SetSearchIndex(Text, "note", []string{"a"}) }()
