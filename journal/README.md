@@ -137,4 +137,4 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 
 ## Bugs
 
-The folder [bugs](bugs) has one entry for each bug that has been fixed or attempted: who found it, how it showed, its cause, the fix and its cost, and the test. [What they cost together](cost-of-fixes.md) is measured on the main job.
+The folder [bugs](bugs) has one entry for each bug that has been fixed or attempted: who found it, how it showed, its cause, the fix and its cost, and the test. [What they cost together](cost-of-fixes.md) is measured on the main job, and [another page](losses-before-0.4.0.md) says how to look for what the early ones lost.

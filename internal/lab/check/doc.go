@@ -1,5 +1,5 @@
 // Package check puts a cluster under load, records what its clients send and get back, and checks that
-// record against the promises in docs/promises.md.
+// record against the promises in docs/promises.md. DESIGN.md says how each is tested.
 //
 // It is written from docs/protocol.md and shares no logic with the server: it has its own decoders, its own
 // protocol client (the probe) and its own model of what an edit does. It also drives the public client library,

@@ -21,7 +21,7 @@ const (
 // A barrier is a quorum read. An entry that was committed before it began is in the log of a majority, so the
 // most up-to-date log among any majority, asked afterwards, contains it. The barrier ends when that log's last
 // entry, or any entry of a later term, is applied here. If the members change on the way it starts again.
-// docs/replication.md has the full argument.
+// DESIGN.md has the full argument.
 
 // read is the barrier that all callers share who arrive before its round starts.
 type read struct {

@@ -1,5 +1,5 @@
 // Package replica runs many Raft groups, called shards, on one node. It knows nothing of what they store.
-// docs/replication.md describes its behaviour; this note is for those who change it.
+// docs/replication.md describes its behaviour, and DESIGN.md its algorithms; this note is for those who change it.
 //
 // # Structure
 //

@@ -1,5 +1,5 @@
 // Package admission keeps an overloaded node useful. Work waits briefly within fixed limits, and what does not fit is shed
-// with a time to retry. docs/overload.md lists the limits, and journal/overload.md has the reasons.
+// with a time to retry. DESIGN.md lists the limits, and journal/overload.md has the reasons.
 //
 // # One request
 //

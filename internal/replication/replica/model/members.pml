@@ -1,5 +1,5 @@
 /*
- * One shard's protocol for old disks and changes of members. ./check runs it; docs/replication.md says what it shows.
+ * One shard's protocol for old disks and changes of members. ./check runs it; ../DESIGN.md says what it shows.
  *
  * Logs are paths in one tree of entries, so a log is the number of its last entry. Entry 0 is committed everywhere.
  * Any step may be put off for ever, which stands for lost messages, partitions and nodes that are down. A vote or an
