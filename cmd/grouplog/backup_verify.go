@@ -36,7 +36,7 @@ func verifyBackupCommand() *cobra.Command {
 	}
 	place.add(cmd)
 	pointFlags(cmd, &at, &epoch, &keys)
-	cmd.Flags().BoolVar(&quick, "quick", false, "check only the checksums, which needs no key")
+	cmd.Flags().BoolVar(&quick, "quick", false, "check only the checksums, and that nothing is missing, which needs no key")
 	cmd.MarkFlagsMutuallyExclusive("quick", "at")
 	return cmd
 }
@@ -73,6 +73,9 @@ func verifyContinuous(cmd *cobra.Command, c *backup.Continuous, at time.Time, qu
 }
 
 func sayChecked(cmd *cobra.Command, c chain.Checked) {
+	if c.Replaced != nil {
+		cmd.PrintErrf("The points from before the backup was started afresh are not counted, since some cannot be restored in full:\n%v\n", c.Replaced)
+	}
 	say(cmd, "Every checksum matches in %d points, from %s to %s, and in %d attachments (%s in all).",
 		c.Points, c.First.Format(time.RFC3339Nano), c.Last.Format(time.RFC3339Nano), len(c.Files), sizeText(float64(c.Bytes)))
 }

@@ -1,12 +1,14 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -30,12 +32,15 @@ type Checked struct {
 	Bytes       int64
 	// Files has the hashes of the sound attachments.
 	Files map[string]bool
+	// Replaced names any damage from before the backup was last started afresh, which is all that can be done about it.
+	// No point from before then is counted in that case.
+	Replaced error
 }
 
 // ErrNotCopied is the only fault of a repository whose cluster has not got to some attachments, or has no copy of them.
 var ErrNotCopied = errors.New("the records can be restored, but some attachments have not been copied")
 
-// checker is one run of Check.
+// checker checks some chains, and their attachments.
 type checker struct {
 	group errgroup.Group
 
@@ -47,7 +52,8 @@ type checker struct {
 	faults    []error
 }
 
-// Check reads all that any point which is kept needs, and compares it with its checksum. The error names each fault. It needs no key.
+// Check reads all that any point which is kept needs, compares it with its checksum, and looks for gaps in each shard's entries.
+// The error names each fault. It needs no key.
 func (r *Repository) Check(ctx context.Context) (Checked, error) {
 	for {
 		before, err := r.keptOfAll(ctx)
@@ -75,14 +81,48 @@ func (r *Repository) keptOfAll(ctx context.Context) (all []uint64, _ error) {
 }
 
 func (r *Repository) check(ctx context.Context) (Checked, error) {
-	k := &checker{Checked: Checked{Files: map[string]bool{}}, listed: map[string]bool{}}
-	k.group.SetLimit(blobsAtOnce)
 	chains, err := r.Chains(ctx)
-	k.note(err, nil)
+	if err != nil {
+		return Checked{}, err
+	}
+	// A cluster has a second chain only if it has started afresh. That counts once it has a point to restore.
+	for fresh := len(chains) - 1; fresh > 0; fresh-- {
+		if chains[fresh].Epoch() != chains[fresh-1].Epoch() {
+			continue
+		}
+		if k := r.checkChains(ctx, chains[fresh:], Checked{Files: map[string]bool{}}); k.Points > 0 || k.faults != nil {
+			return r.checkReplaced(ctx, chains[:fresh], k)
+		}
+	}
+	k := r.checkChains(ctx, chains, Checked{Files: map[string]bool{}})
+	if k.Points == 0 && k.faults == nil {
+		return k.Checked, cmp.Or(ctx.Err(), r.noPoint())
+	}
+	return k.Checked, cmp.Or(ctx.Err(), k.failure())
+}
+
+// checkReplaced adds the chains from before a fresh start to the check of those since.
+func (r *Repository) checkReplaced(ctx context.Context, chains []*Chain, since *checker) (Checked, error) {
+	all := r.checkChains(ctx, chains, since.Checked)
+	unread := slices.ContainsFunc(all.faults, func(err error) bool { return unlessFault(err) != nil })
+	if unread || since.faults != nil {
+		since.faults = append(since.faults, all.faults...)
+	} else if damage := all.failure(); damage != nil {
+		since.Replaced = damage
+	} else {
+		since.Checked = all.Checked
+	}
+	return since.Checked, cmp.Or(ctx.Err(), since.failure())
+}
+
+// checkChains counts on from what has been found so far, and reads no attachment that is known to be sound.
+func (r *Repository) checkChains(ctx context.Context, chains []*Chain, soFar Checked) *checker {
+	k := &checker{Checked: soFar, listed: map[string]bool{}}
+	k.group.SetLimit(blobsAtOnce)
 	for _, c := range chains {
 		k.note(k.checkChain(ctx, c), nil)
 	}
-	_ = k.group.Wait() // failures are noted
+	maps.DeleteFunc(k.listed, func(hash string, _ bool) bool { return k.Files[hash] })
 	for hash, late := range k.listed {
 		k.group.Go(func() error {
 			size, err := r.checkFile(ctx, hash)
@@ -94,22 +134,20 @@ func (r *Repository) check(ctx context.Context) (Checked, error) {
 			return nil
 		})
 	}
-	_ = k.group.Wait() // likewise
-	if ctx.Err() != nil {
-		return k.Checked, ctx.Err()
-	}
-	if k.Points == 0 && k.faults == nil {
-		return k.Checked, r.noPoint()
-	}
+	_ = k.group.Wait() // failures are noted
+	return k
+}
+
+func (k *checker) failure() error {
 	if k.notCopied > 0 && k.faults == nil {
-		return k.Checked, fmt.Errorf("%w: %d", ErrNotCopied, k.notCopied)
+		return fmt.Errorf("%w: %d", ErrNotCopied, k.notCopied)
 	}
 	slices.SortFunc(k.faults, func(a, b error) int { return strings.Compare(b.Error(), a.Error()) }) // increments before files
 	k.faults = slices.CompactFunc(k.faults, func(a, b error) bool { return a.Error() == b.Error() })
 	if more := len(k.faults) - mostFaults; more > 0 {
 		k.faults = append(k.faults[:mostFaults], fmt.Errorf("and %d more", more))
 	}
-	return k.Checked, errors.Join(k.faults...)
+	return errors.Join(k.faults...)
 }
 
 // note records a failure, or else calls sound, if that is set, under the lock.
@@ -132,7 +170,7 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 	if err != nil {
 		return err
 	}
-	oldest := uint64(math.MaxUint64)
+	oldest, faults := uint64(math.MaxUint64), len(k.faults)
 	for _, name := range kept {
 		p, listed := points[name]
 		oldest = min(oldest, numberOf(name))
@@ -143,6 +181,7 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 			k.note(nil, func() { k.count(p.Point) })
 		}
 	}
+	runs := map[*Point][]Run{}
 	for name, p := range points {
 		if numberOf(name) < oldest {
 			continue
@@ -155,6 +194,17 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 			k.note(c.missingPoint(p.Previous), nil)
 		}
 		k.checkBlobs(ctx, c, p.Point)
+		k.group.Go(func() error {
+			found, err := c.runsOf(ctx, p.Log)
+			k.note(inIncrement(name, err), func() { runs[p.Point], k.Bytes = found, k.Bytes+p.Log.Size })
+			return nil
+		})
+	}
+	_ = k.group.Wait() // failures are noted
+
+	// An object that is lost leaves a gap too, but has been named.
+	if len(k.faults) == faults {
+		k.faults = append(k.faults, c.gaps(runs)...)
 	}
 	_, err = c.note(ctx, c.headPath())
 	k.note(err, nil)
@@ -163,14 +213,19 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 }
 
 func (k *checker) count(p *Point) {
-	if k.Points == 0 {
-		k.First = untilOf(p.Name)
+	until := untilOf(p.Name)
+	if k.Points == 0 || until.Before(k.First) {
+		k.First = until
 	}
-	k.Points, k.Last = k.Points+1, untilOf(p.Name)
+	if until.After(k.Last) {
+		k.Last = until
+	}
+	k.Points++
 }
 
+// checkBlobs checks all but the log.
 func (k *checker) checkBlobs(ctx context.Context, c *Chain, p *Point) {
-	blobs, lists := []Blob{p.Log, p.Settings}, []Blob{p.Files, p.Lacking}
+	blobs, lists := []Blob{p.Settings}, []Blob{p.Files, p.Lacking}
 	for _, base := range p.Bases {
 		blobs, lists = append(blobs, base.Blob), append(lists, base.Files)
 	}

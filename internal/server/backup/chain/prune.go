@@ -108,15 +108,16 @@ func (r *Repository) removeAll(ctx context.Context, folder string, unwanted func
 }
 
 // PruneFiles deletes the attachments that no list in any chain has, unless the cluster has them, as it does those on their way into a list.
-func (r *Repository) PruneFiles(ctx context.Context, catalogued func(ctx context.Context, hash string) (bool, error)) error {
+// It waits until other epochs' chains have been pruned, since nothing says which attachments their clusters have on the way.
+func (c *Chain) PruneFiles(ctx context.Context, catalogued func(ctx context.Context, hash string) (bool, error)) error {
 	// The start of a hash takes less memory. At worst, it keeps a file for longer.
 	short := func(hash string) [16]byte { return [16]byte([]byte(hash)) }
 	listed := map[[16]byte]struct{}{}
-	err := r.objects.List(ctx, chainsFolder, func(name string) error {
+	err := c.objects.List(ctx, chainsFolder, func(name string) error {
 		if !strings.Contains(name, "."+kindFiles+".") || isUnfinished(name) {
 			return nil
 		}
-		data, err := r.get(ctx, name)
+		data, err := c.get(ctx, name)
 		for _, e := range decodeList(data) {
 			listed[short(e.Hash)] = struct{}{}
 		}
@@ -125,7 +126,11 @@ func (r *Repository) PruneFiles(ctx context.Context, catalogued func(ctx context
 	if err != nil {
 		return err
 	}
-	return r.removeAll(ctx, filesFolder, func(name string) (bool, error) {
+	spans, err := c.spans(ctx)
+	if err != nil || slices.ContainsFunc(spans, func(s span) bool { return s.Epoch != c.Epoch() }) {
+		return err
+	}
+	return c.removeAll(ctx, filesFolder, func(name string) (bool, error) {
 		hash, _, _ := strings.Cut(path.Base(name), ".")
 		if !record.IsFileHash(hash) {
 			return false, nil

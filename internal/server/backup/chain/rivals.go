@@ -41,8 +41,8 @@ func (r *Repository) CheckAlone(ctx context.Context, epoch uint64, since time.Ti
 	return err
 }
 
-// rivals returns the chains that were written at the same time as one of another epoch.
-func (r *Repository) rivals(ctx context.Context) ([]span, error) {
+// spans returns that of each chain with a point.
+func (r *Repository) spans(ctx context.Context) ([]span, error) {
 	chains, err := r.Chains(ctx)
 	var all []span
 	for _, c := range chains {
@@ -54,6 +54,12 @@ func (r *Repository) rivals(ctx context.Context) ([]span, error) {
 			all = append(all, span{c.Epoch(), untilOf(names[0]), untilOf(names[len(names)-1])})
 		}
 	}
+	return all, err
+}
+
+// rivals returns the chains that were written at the same time as one of another epoch.
+func (r *Repository) rivals(ctx context.Context) ([]span, error) {
+	all, err := r.spans(ctx)
 	return slices.DeleteFunc(slices.Clone(all), func(s span) bool {
 		return !slices.ContainsFunc(all, func(other span) bool { return s.outlasts(other) || other.outlasts(s) })
 	}), err
