@@ -240,6 +240,7 @@ type Arrival struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // in the source; empty if the move has ended there
 	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	Imprint       []byte                 `protobuf:"bytes,4,opt,name=imprint,proto3" json:"imprint,omitempty"` // what imports have given it, if any has
+	Hops          []*Hop                 `protobuf:"bytes,5,rep,name=hops,proto3" json:"hops,omitempty"`       // as in the source's Arrived. In History.Record.departure, this move's own comes last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +303,143 @@ func (x *Arrival) GetImprint() []byte {
 	return nil
 }
 
+func (x *Arrival) GetHops() []*Hop {
+	if x != nil {
+		return x.Hops
+	}
+	return nil
+}
+
+// Hop is a move that has succeeded.
+type Hop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Departure     uint64                 `protobuf:"varint,3,opt,name=departure,proto3" json:"departure,omitempty"` // Move.position
+	Arrival       uint64                 `protobuf:"varint,4,opt,name=arrival,proto3" json:"arrival,omitempty"`     // Verdict.position
+	Revision      uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`   // of the departure
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hop) Reset() {
+	*x = Hop{}
+	mi := &file_moves_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hop) ProtoMessage() {}
+
+func (x *Hop) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hop.ProtoReflect.Descriptor instead.
+func (*Hop) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Hop) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Hop) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *Hop) GetDeparture() uint64 {
+	if x != nil {
+		return x.Departure
+	}
+	return 0
+}
+
+func (x *Hop) GetArrival() uint64 {
+	if x != nil {
+		return x.Arrival
+	}
+	return 0
+}
+
+func (x *Hop) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// Arrived says when a move last brought a record with some id to a region.
+type Arrived struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Hops          []*Hop                 `protobuf:"bytes,2,rep,name=hops,proto3" json:"hops,omitempty"` // the id's last known move out of each region, oldest first. Releases before 0.5.0 noted none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrived) Reset() {
+	*x = Arrived{}
+	mi := &file_moves_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrived) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrived) ProtoMessage() {}
+
+func (x *Arrived) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrived.ProtoReflect.Descriptor instead.
+func (*Arrived) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Arrived) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Arrived) GetHops() []*Hop {
+	if x != nil {
+		return x.Hops
+	}
+	return nil
+}
+
 // Verdict is a target's answer, which it keeps. Exactly one of position and rejection is set.
 type Verdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -314,7 +452,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_moves_proto_msgTypes[3]
+	mi := &file_moves_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +464,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[3]
+	mi := &file_moves_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +477,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{3}
+	return file_moves_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Verdict) GetMove() uint64 {
@@ -374,7 +512,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_moves_proto_msgTypes[4]
+	mi := &file_moves_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +524,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[4]
+	mi := &file_moves_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +537,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{4}
+	return file_moves_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ending) GetMove() *Move {
@@ -429,7 +567,7 @@ type LocateCall struct {
 
 func (x *LocateCall) Reset() {
 	*x = LocateCall{}
-	mi := &file_moves_proto_msgTypes[5]
+	mi := &file_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +579,7 @@ func (x *LocateCall) String() string {
 func (*LocateCall) ProtoMessage() {}
 
 func (x *LocateCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[5]
+	mi := &file_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +592,7 @@ func (x *LocateCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateCall.ProtoReflect.Descriptor instead.
 func (*LocateCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{5}
+	return file_moves_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateCall) GetRegion() string {
@@ -499,7 +637,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_moves_proto_msgTypes[6]
+	mi := &file_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +649,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[6]
+	mi := &file_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +662,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{6}
+	return file_moves_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Location) GetHere() bool {
@@ -579,7 +717,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_moves_proto_msgTypes[7]
+	mi := &file_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +729,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[7]
+	mi := &file_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +742,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{7}
+	return file_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *End) GetPosition() uint64 {
@@ -628,7 +766,7 @@ type RedirectsCall struct {
 
 func (x *RedirectsCall) Reset() {
 	*x = RedirectsCall{}
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +778,7 @@ func (x *RedirectsCall) String() string {
 func (*RedirectsCall) ProtoMessage() {}
 
 func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[8]
+	mi := &file_moves_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +791,7 @@ func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedirectsCall.ProtoReflect.Descriptor instead.
 func (*RedirectsCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{8}
+	return file_moves_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RedirectsCall) GetRegion() string {
@@ -702,7 +840,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_moves_proto_msgTypes[9]
+	mi := &file_moves_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +852,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[9]
+	mi := &file_moves_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +865,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{9}
+	return file_moves_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Redirects) GetMovedTo() map[string]string {
@@ -753,17 +891,22 @@ func (x *Redirects) GetReached() []*Reached {
 
 // Claim reserves a conflict or a refused call for one attempt to apply it in the region that its record has moved to.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Attempt       uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`   // random
-	Edits         []uint32               `protobuf:"varint,3,rep,packed,name=edits,proto3" json:"edits,omitempty"` // of a refused call: those that the attempt makes, by index
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Region  string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Attempt uint64                 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`   // random
+	Edits   []uint32               `protobuf:"varint,3,rep,packed,name=edits,proto3" json:"edits,omitempty"` // of a refused call: those that the attempt makes, by index
+	// Releases before 0.5.0 noted none of the rest.
+	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // of the item's shard
+	Home          string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`          // the region that lists the item
+	Refused       uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`   // the item's number, or else
+	Conflict      string `protobuf:"bytes,7,opt,name=conflict,proto3" json:"conflict,omitempty"`  // its id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +918,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[10]
+	mi := &file_moves_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +931,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{10}
+	return file_moves_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claim) GetRegion() string {
@@ -812,11 +955,100 @@ func (x *Claim) GetEdits() []uint32 {
 	return nil
 }
 
+func (x *Claim) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Claim) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *Claim) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Claim) GetConflict() string {
+	if x != nil {
+		return x.Conflict
+	}
+	return ""
+}
+
+// Reviewed is an item as it was before a successful attempt took it, or some of its edits, off the list.
+type Reviewed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Refused       *Refused               `protobuf:"bytes,2,opt,name=refused,proto3" json:"refused,omitempty"`
+	Conflict      *Conflict              `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reviewed) Reset() {
+	*x = Reviewed{}
+	mi := &file_moves_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reviewed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reviewed) ProtoMessage() {}
+
+func (x *Reviewed) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reviewed.ProtoReflect.Descriptor instead.
+func (*Reviewed) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Reviewed) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Reviewed) GetRefused() *Refused {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *Reviewed) GetConflict() *Conflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
 var File_moves_proto protoreflect.FileDescriptor
 
 const file_moves_proto_rawDesc = "" +
 	"\n" +
-	"\vmoves.proto\x12\vgrouplog.v1\x1a\vstore.proto\x1a\n" +
+	"\vmoves.proto\x12\vgrouplog.v1\x1a\rrefused.proto\x1a\vstore.proto\x1a\n" +
 	"sync.proto\"\xd3\x03\n" +
 	"\x04Move\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
@@ -838,12 +1070,22 @@ const file_moves_proto_rawDesc = "" +
 	"\x06author\x18\x19 \x01(\tR\x06author\x12\x1a\n" +
 	"\brevision\x18\x1a \x01(\x04R\brevision\"0\n" +
 	"\x05Moves\x12'\n" +
-	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"p\n" +
+	"\x05moves\x18\x01 \x03(\v2\x11.grouplog.v1.MoveR\x05moves\"\x96\x01\n" +
 	"\aArrival\x12%\n" +
 	"\x04move\x18\x01 \x01(\v2\x11.grouplog.v1.MoveR\x04move\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x18\n" +
-	"\aimprint\x18\x04 \x01(\fR\aimprint\"k\n" +
+	"\aimprint\x18\x04 \x01(\fR\aimprint\x12$\n" +
+	"\x04hops\x18\x05 \x03(\v2\x10.grouplog.v1.HopR\x04hops\"\x89\x01\n" +
+	"\x03Hop\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x12\x1c\n" +
+	"\tdeparture\x18\x03 \x01(\x04R\tdeparture\x12\x18\n" +
+	"\aarrival\x18\x04 \x01(\x04R\aarrival\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"K\n" +
+	"\aArrived\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
+	"\x04hops\x18\x02 \x03(\v2\x10.grouplog.v1.HopR\x04hops\"k\n" +
 	"\aVerdict\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
@@ -879,11 +1121,19 @@ const file_moves_proto_rawDesc = "" +
 	"\areached\x18\x05 \x03(\v2\x14.grouplog.v1.ReachedR\areached\x1a:\n" +
 	"\fMovedToEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x14\n" +
-	"\x05edits\x18\x03 \x03(\rR\x05editsB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"\x05edits\x18\x03 \x03(\rR\x05edits\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04home\x18\x05 \x01(\tR\x04home\x12\x18\n" +
+	"\arefused\x18\x06 \x01(\x04R\arefused\x12\x1a\n" +
+	"\bconflict\x18\a \x01(\tR\bconflict\"\x97\x01\n" +
+	"\bReviewed\x12(\n" +
+	"\x05claim\x18\x01 \x01(\v2\x12.grouplog.v1.ClaimR\x05claim\x12.\n" +
+	"\arefused\x18\x02 \x01(\v2\x14.grouplog.v1.RefusedR\arefused\x121\n" +
+	"\bconflict\x18\x03 \x01(\v2\x15.grouplog.v1.ConflictR\bconflictB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_moves_proto_rawDescOnce sync.Once
@@ -897,44 +1147,53 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_moves_proto_goTypes = []any{
 	(*Move)(nil),          // 0: grouplog.v1.Move
 	(*Moves)(nil),         // 1: grouplog.v1.Moves
 	(*Arrival)(nil),       // 2: grouplog.v1.Arrival
-	(*Verdict)(nil),       // 3: grouplog.v1.Verdict
-	(*Ending)(nil),        // 4: grouplog.v1.Ending
-	(*LocateCall)(nil),    // 5: grouplog.v1.LocateCall
-	(*Location)(nil),      // 6: grouplog.v1.Location
-	(*End)(nil),           // 7: grouplog.v1.End
-	(*RedirectsCall)(nil), // 8: grouplog.v1.RedirectsCall
-	(*Redirects)(nil),     // 9: grouplog.v1.Redirects
-	(*Claim)(nil),         // 10: grouplog.v1.Claim
-	nil,                   // 11: grouplog.v1.Redirects.MovedToEntry
-	(*Submission)(nil),    // 12: grouplog.v1.Submission
-	(*Edit)(nil),          // 13: grouplog.v1.Edit
-	(*Conflict)(nil),      // 14: grouplog.v1.Conflict
-	(*Error)(nil),         // 15: grouplog.v1.Error
-	(*TableRequest)(nil),  // 16: grouplog.v1.TableRequest
-	(*Reached)(nil),       // 17: grouplog.v1.Reached
+	(*Hop)(nil),           // 3: grouplog.v1.Hop
+	(*Arrived)(nil),       // 4: grouplog.v1.Arrived
+	(*Verdict)(nil),       // 5: grouplog.v1.Verdict
+	(*Ending)(nil),        // 6: grouplog.v1.Ending
+	(*LocateCall)(nil),    // 7: grouplog.v1.LocateCall
+	(*Location)(nil),      // 8: grouplog.v1.Location
+	(*End)(nil),           // 9: grouplog.v1.End
+	(*RedirectsCall)(nil), // 10: grouplog.v1.RedirectsCall
+	(*Redirects)(nil),     // 11: grouplog.v1.Redirects
+	(*Claim)(nil),         // 12: grouplog.v1.Claim
+	(*Reviewed)(nil),      // 13: grouplog.v1.Reviewed
+	nil,                   // 14: grouplog.v1.Redirects.MovedToEntry
+	(*Submission)(nil),    // 15: grouplog.v1.Submission
+	(*Edit)(nil),          // 16: grouplog.v1.Edit
+	(*Conflict)(nil),      // 17: grouplog.v1.Conflict
+	(*Error)(nil),         // 18: grouplog.v1.Error
+	(*TableRequest)(nil),  // 19: grouplog.v1.TableRequest
+	(*Reached)(nil),       // 20: grouplog.v1.Reached
+	(*Refused)(nil),       // 21: grouplog.v1.Refused
 }
 var file_moves_proto_depIdxs = []int32{
-	12, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	13, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
-	14, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
+	15, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	16, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
+	17, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
 	0,  // 3: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
 	0,  // 4: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
-	15, // 5: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
-	0,  // 6: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
-	3,  // 7: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
-	16, // 8: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
-	11, // 9: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	17, // 10: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 5: grouplog.v1.Arrival.hops:type_name -> grouplog.v1.Hop
+	3,  // 6: grouplog.v1.Arrived.hops:type_name -> grouplog.v1.Hop
+	18, // 7: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	0,  // 8: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
+	5,  // 9: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
+	19, // 10: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
+	14, // 11: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	20, // 12: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
+	12, // 13: grouplog.v1.Reviewed.claim:type_name -> grouplog.v1.Claim
+	21, // 14: grouplog.v1.Reviewed.refused:type_name -> grouplog.v1.Refused
+	17, // 15: grouplog.v1.Reviewed.conflict:type_name -> grouplog.v1.Conflict
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }
@@ -942,6 +1201,7 @@ func file_moves_proto_init() {
 	if File_moves_proto != nil {
 		return
 	}
+	file_refused_proto_init()
 	file_store_proto_init()
 	file_sync_proto_init()
 	type x struct{}
@@ -950,7 +1210,7 @@ func file_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

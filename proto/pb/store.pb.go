@@ -377,6 +377,7 @@ type History struct {
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	LogBytes      uint64                 `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // written to the shard up to here, ever
 	Changes       []*History_Change      `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Reviewed      []byte                 `protobuf:"bytes,4,opt,name=reviewed,proto3" json:"reviewed,omitempty"` // an encoded Reviewed, for survivors whose copy of the record's shard lacks the attempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +429,13 @@ func (x *History) GetLogBytes() uint64 {
 func (x *History) GetChanges() []*History_Change {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *History) GetReviewed() []byte {
+	if x != nil {
+		return x.Reviewed
 	}
 	return nil
 }
@@ -1919,6 +1927,7 @@ type History_Record struct {
 	// A record whose first revision was not settled yet: the position of its create, and how far above that this change is.
 	PendingSince  uint64 `protobuf:"varint,11,opt,name=pending_since,json=pendingSince,proto3" json:"pending_since,omitempty"`
 	Step          uint64 `protobuf:"varint,12,opt,name=step,proto3" json:"step,omitempty"`
+	Departure     []byte `protobuf:"bytes,13,opt,name=departure,proto3" json:"departure,omitempty"` // with moved_to: an encoded Arrival, for survivors whose copy of the target lacks it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2035,6 +2044,13 @@ func (x *History_Record) GetStep() uint64 {
 		return x.Step
 	}
 	return 0
+}
+
+func (x *History_Record) GetDeparture() []byte {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
 }
 
 // Change is one upload. Its calls count from 0 and have consecutive positions. store.Calls gives them one by one.
@@ -2197,16 +2213,17 @@ const file_store_proto_rawDesc = "" +
 	"\bsegments\x18\v \x03(\rR\bsegments\x12\x18\n" +
 	"\aoffsets\x18\f \x03(\rR\aoffsets\x12&\n" +
 	"\x0fshard_log_bytes\x18\r \x01(\x04R\rshardLogBytesB\b\n" +
-	"\x06_model\"\xea\a\n" +
+	"\x06_model\"\xa4\b\n" +
 	"\aHistory\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x125\n" +
-	"\achanges\x18\x03 \x03(\v2\x1b.grouplog.v1.History.ChangeR\achanges\x1ae\n" +
+	"\achanges\x18\x03 \x03(\v2\x1b.grouplog.v1.History.ChangeR\achanges\x12\x1a\n" +
+	"\breviewed\x18\x04 \x01(\fR\breviewed\x1ae\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\x04R\x06groups\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x14\n" +
-	"\x05calls\x18\x04 \x03(\rR\x05calls\x1a\xe3\x03\n" +
+	"\x05calls\x18\x04 \x03(\rR\x05calls\x1a\x81\x04\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\rR\x04call\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -2222,7 +2239,8 @@ const file_store_proto_rawDesc = "" +
 	" \x03(\v2+.grouplog.v1.History.Record.AppendedAtEntryR\n" +
 	"appendedAt\x12#\n" +
 	"\rpending_since\x18\v \x01(\x04R\fpendingSince\x12\x12\n" +
-	"\x04step\x18\f \x01(\x04R\x04step\x1a=\n" +
+	"\x04step\x18\f \x01(\x04R\x04step\x12\x1c\n" +
+	"\tdeparture\x18\r \x01(\fR\tdeparture\x1a=\n" +
 	"\x0fAppendedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\v\n" +
