@@ -1,4 +1,4 @@
-// Package sim plays scenarios against real grouplog servers.
+// Package sim plays scenarios against real grouplog servers. DESIGN.md has the steps and checks of a run.
 //
 // A run has parts, which each prepare and play a share of the regions and tablets, and keepers, which each play one
 // server's faults and measure it. Proxies between the servers play the distances and the network's faults. All leave

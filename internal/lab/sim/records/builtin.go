@@ -11,7 +11,7 @@ import (
 )
 
 // BuiltIn returns invented samples of a utility's work orders, assets and field notes. Their records are about as large and as
-// compressible as those made from the public files that docs/simulator.md names.
+// compressible as those made from the public files that ../DESIGN.md names.
 var BuiltIn = sync.OnceValue(func() *Samples {
 	town := newTown()
 	file := func(name string, rows int, row func(n int) map[string]any) File {

@@ -37,7 +37,7 @@ func measure(make func(Ref, Version) []Field) (plain, packed float64) {
 	return float64(len(text)) / 1000, float64(len(encoder.EncodeAll(text, nil))) / 1000
 }
 
-// The wanted figures are what this test prints with -records and the public files that docs/simulator.md names.
+// The wanted figures are what this test prints with -records and the public files that ../DESIGN.md names.
 func TestBuiltInRecordsAreLikeThoseFromPublicFiles(t *testing.T) {
 	samples := BuiltIn()
 	if *folder != "" {
