@@ -148,7 +148,7 @@ func TestTheManualNamesOnlyWhatExists(t *testing.T) {
 	const walkthrough = "docs/walkthrough.md" // where every dotted name is a function's
 	declared := functions(t)
 	for _, page := range files(t, ".md") {
-		if page != "README.md" && path.Dir(page) != "docs" {
+		if page != "README.md" && path.Dir(page) != "docs" && path.Base(page) != "DESIGN.md" {
 			continue
 		}
 		for _, span := range codeSpan.FindAllStringSubmatch(prose(t, page), -1) {
