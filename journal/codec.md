@@ -5,7 +5,7 @@ zstd dictionary, a reconnect took 77 kB against a floor of 49 (one zstd stream o
 for almost every reader, at 42% of the servers' CPU. A throwaway prototype showed that a trained entropy model gets 41 kB.
 It used a range coder, checked nothing, and took 2.7 µs to code an update and 8 µs to decode a record.
 
-**Chosen:** Huffman codes with small decoding tables, and a richer model than the prototype's. [The format](../docs/codec.md).
+**Chosen:** Huffman codes with small decoding tables, and a richer model than the prototype's. [The format](../internal/format/codec/FORMAT.md).
 
 ## Against the prototype
 

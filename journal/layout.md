@@ -106,3 +106,13 @@ One node with `--memory 4GiB`, 62,500 tables of 16 small groups. One run on four
 | `advise --apply`, and until all are folded | | 8 s, 28 s |
 | `groups` | | 3.4 s |
 | CPU per group, with all of them synced in turn: first download, and unchanged | | 25 µs, 1.6 µs |
+
+## Sources
+
+- Mahajan, Donahoo, Navathe, Ammar and Malik, [Grouping Techniques for Update Propagation in Intermittently Connected Databases](https://vldb.org/dblp/db/conf/icde/MahajanDNAM98.html), ICDE 1998 (abstract only): the server's work can follow the number of groups rather than of clients.
+- [CockroachDB's load-based splitting](https://www.cockroachlabs.com/docs/stable/load-based-splitting) weighs whether a split would help before it makes one.
+  [TiDB's](https://github.com/pingcap/docs/blob/0487c6aad54c534a25beaf8f35aeb9ef0809e33a/configure-load-base-split.md) waits for sustained load, and keeps hot ranges from merging.
+  Both split to spread load over machines. Here a region stays on one leader, and a hot group is split so that its snapshots are small and its quiet parts stay quiet.
+- [Amazon Kinesis after resharding](https://docs.aws.amazon.com/streams/latest/dev/kinesis-using-sdk-java-after-resharding.html): old records stay in the parent and new ones go to the children, as in our logs.
+- Ting, [Data Sketches for Disaggregated Subset Sum and Frequent Item Estimation](https://ar5iv.labs.arxiv.org/html/1709.04048) (abstract only): a bounded sample that keeps frequent items and gives unbiased sums.
+- [Good–Turing frequency estimation](https://en.wikipedia.org/wiki/Good-Turing_discounting): what was seen once tells how much has not been seen.

@@ -1,5 +1,5 @@
 // Package costmodel chooses the boundaries of a table's groups. It is pure: a description of the table and a sample of
-// what syncs needed go in, and cuts and joins come out. docs/grouping.md explains the model.
+// what syncs needed go in, and cuts and joins come out. DESIGN.md explains the model.
 //
 // A Table is surveyed into cells, the smallest pieces worth telling apart. A group's cost depends only on its own
 // cells, so a shortest path over cell boundaries finds the cheapest layout exactly.

@@ -1,6 +1,6 @@
 // Package codec codes a table's updates and records, each alone, with a static model that is trained on samples of them.
 // A model is a set of Huffman codes: one for each field's common values and patterns of digits, and some for free text.
-// What a model fits badly goes as zstd. docs/codec.md has the format, and journal/codec.md the reasons.
+// What a model fits badly goes as zstd. FORMAT.md has the format, and journal/codec.md the reasons.
 //
 // A code does not say where it ends: keep its length, and decode exactly those bytes.
 package codec

@@ -53,7 +53,7 @@ func (b *bed) awaitCompaction() {
 	b.check(b.Admin().Call(b.t.Context(), http.MethodPost, "/admin/v1/trim", nil, nil))
 }
 
-// BenchmarkGroupsPerTable is the curve in docs/grouping.md: shift-change's reconnects on one node, with every table halved again and again.
+// BenchmarkGroupsPerTable is the curve in journal/layout.md: shift-change's reconnects on one node, with every table halved again and again.
 func BenchmarkGroupsPerTable(b *testing.B) {
 	for halvings := range 8 {
 		b.Run(strconv.Itoa(1<<halvings), func(b *testing.B) {
