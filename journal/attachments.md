@@ -49,7 +49,7 @@ A stranger who writes the hash into the very record that had it replaces that re
 
 ## What it costs
 
-The aim is 10 CPU-ms a megabyte over all servers. [The scenario takes 10.8](../docs/attachments.md#measured), so **it is narrowly missed.**
+The aim is 10 CPU-ms a megabyte over all servers. [The scenario takes 10.8](#the-scenario-with-photos), so **it is narrowly missed.**
 
 **The floor** for three copies, from timing each step alone on the same kind of machine, with other work on it. TCP's share is read from profiles.
 
@@ -91,6 +91,38 @@ On a good link three photos take 1 s more than that need, and losing the server 
 Sending the next file while one awaits its acknowledgement would save about 0.7 s, but takes a second connection.
 
 An import of 100,000 records into one node took 4.1 s without references, 5.1 s with a different file in each, and 2.2 s with the same file in all. The noise is larger than the cost.
+
+## The scenario with photos
+
+The scenario `photos` at scale 0.1: 12,000 tablets reconnect in 60 s, while four of the five servers are killed in turn. Links have slow start, and every drop is silent.
+To fit the disk, 8% of the tablets carried photos and not 20%: 2,997 files, 16.6 GB. Servers and simulator shared a quiet 32-core AMD EPYC virtual machine and its one disk,
+with the timer slack that `deploy/grouplog.service` sets. Its memory had been touched beforehand, and other runs went on beside the slow tail of the photos. Each column is one run, on [public records](../bench/README.md#bytes-on-the-wire-for-real-records).
+
+```sh
+sed 's/^tablet_share = .*/tablet_share = 0.08/' scenarios/photos.toml > photos.toml
+grouplog sim run photos.toml --scale 0.1 --records FOLDER --full-copies 0 --harsh-links --report out.json
+```
+
+| Seconds, on good, weak and fringe links | With photos | Without | Without, and drops 15 s apart on average |
+|---|--:|--:|--:|
+| Records current, p50 | 0.81, 1.48, 2.37 | 0.83, 1.49, 2.38 | 0.83, 1.50, 2.42 |
+| Records current, p99 | 1.22, 2.84, 9.28 | 1.21, 2.77, 9.28 | 6.81, 12.25, 14.99 |
+| `first_need_p99_s` | 1.04, 2.14, 7.90 | 1.01, 2.09, 7.91 | 6.39, 7.61, 9.34 |
+| `over_link_p99_s` | 0.22, 0.38, 0.44 | 0.24, 0.39, 0.52 | 0.27, 0.40, 0.56 |
+
+Every file read back whole, and no promise broke. The photos were sent 1.01 times. A tablet's three took 1.04 times what its link needs at the median, and 1.21 at p99.
+The slowest are on good links and lose their server in the middle, which that need does not allow for.
+
+**A megabyte costs 10.8 CPU-ms over all servers**, for three copies. That is the run's 277 CPU-s, less the 102 of a run that lasts as long with 0.4 GB of photos
+(`tablet_share = 0.002`, each of 8 MB), over the 16.1 GB between them. The report's `cpu_ms_per_mb` also holds the reconnects and nine minutes of the servers' idle work, and was 16.7.
+
+`go test ./internal/server/files -run - -bench Uploads -benchtime 1x` on the same machine, also for five servers and net of their idle work:
+
+| Uploads | CPU-ms a megabyte |
+|---|--:|
+| One of 1 GiB, with no server over 71 MB of memory | 6.9 |
+| 100 of 5 MB, each at 1 MB/s | 10.0 |
+| 200 of 3 MB, each at 100 kB/s (three runs) | 11.1 to 12.3 |
 
 ## Power loss
 
