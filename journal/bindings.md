@@ -38,7 +38,28 @@ Fewer cores (`GOMAXPROCS=4`, or pinning to four) changed little.
 - **Node cannot do that behind a promise.** Running a query inline for a few milliseconds and then moving it to the background was considered, and not built: it would block the event loop on a slow disk, unasked.
   So there are `Sync` forms, as in Node's own modules.
 
-[The manual](../docs/c.md#cost) has the results, and which of them miss 1.2.
+## Results
+
+The Go library's CPU time, and each binding's as a multiple of it, with 3,000 and with 200,000 records. The goal is 1.2 at most, and **bold** figures miss it.
+
+| | Go | TypeScript | Its `Sync` forms | Kotlin | Swift |
+|---|--:|--:|--:|--:|--:|
+| A first sync | 61 ms, 3.7 s | 1.06, 0.94 | | **1.32**, 1.04 | 1.09, 1.05 |
+| A sync of 1,000 changes | 34 ms, 278 ms | 1.11, 1.04 | | **1.21**, 1.01 | 0.96, 1.04 |
+| An indexed query of 100 records | 3.8 ms, 4.2 ms | **1.21**, 1.20 | 1.06, 1.09 | 1.05, 1.07 | 1.04, 1.01 |
+| One edit | 0.82 ms, 0.87 ms | **1.92**, **1.81** | **1.37**, **1.32** | **1.25**, **1.21** | 1.13, 1.14 |
+| One `get` | 0.14 ms, 0.15 ms | **2.60**, **2.65** | 1.17, 1.14 | **1.55**, **1.53** | **1.65**, **1.58** |
+| Peak memory over idle, after the syncs | 12 MiB, 37 MiB | 0.91, 0.99 | | 1.17, 1.02 | 0.77, 0.92 |
+| The same, after 25,000 more calls | 19 MiB, 49 MiB | **1.72**, **1.35** | **1.55**, **1.32** | **4.06**, **2.12** | 0.87, 0.97 |
+| The idle process, with its runtime | 12 MiB | 59 MiB | | 65 MiB | 37 MiB |
+
+A promise costs two switches of thread, so put many edits in one `apply`. Kotlin's calls switch threads too, which its figures for a query, an edit and a `get` leave out. Its heap is 64 MiB.
+Go decodes each record with `Fields.Decode`, and the bindings into their own values. Each figure is a median over three rounds of new processes, which took turns on a busy 32-core AMD EPYC virtual machine.
+After both CI scripts, this measures it:
+
+```sh
+go test ./sdk/conformance -run NONE -bench Bindings -benchtime 3x -timeout 30m -bindings typescript,typescript-blocking,kotlin,swift
+```
 
 ## What the conformance suite found
 
