@@ -48,3 +48,9 @@ A link with a deep shared queue adds its delay to each round trip. That was not 
 - Changes during a bulk of under about 85 kB, which pays for no handshake. Below 200 kbit/s that is more than a few seconds.
 - Behind a proxy, changes that stand behind a long stream of small ones, since there is no turn to time.
 - Changes during a long upload: under `Live` for one request of 256 kB or more, and under `Sync` to its end.
+
+## Uploads that went twice
+
+A busy node sends each shard's receipts and tables as they become ready, so a receipt can stand behind another shard's bulk. The tablet then took its own unanswered upload for urgent work, and sent it again on a second connection.
+It applied once, but an overloaded cluster got long queues twice, and the simulator took the second receipt for a violation: for 75 to 84 of 2,400 tablets, in `return-after-21-days` at scale 0.02 in 5 s.
+Now only a new edit sends it again, and an observer hears each receipt once. `TestAnUploadWhoseReceiptIsBehindTheBulkIsSentAgainOnlyWithANewEdit` shows both.

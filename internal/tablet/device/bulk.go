@@ -25,6 +25,7 @@ type bulk struct {
 	served  time.Time // until then the bulk has the device to itself
 	ranked  int       // the revision of the needs whose order it has been checked against
 	uploads bool      // the outbox may not be empty
+	edited  bool      // the app has made an edit meanwhile
 
 	side     *reading
 	needs    []Need // the side's
@@ -90,14 +91,17 @@ func (x *reading) uploadUrgent() error {
 	r, b := x.run, &x.bulk
 	if r.device.takeEdited() {
 		b.uploads = true
+		before := r.lastEdit
 		if added, err := r.takeUpEdits(x.ctx); err != nil {
 			return err
 		} else if !added && r.live {
 			r.current = false
 			return errOutdated
 		}
+		b.edited = b.edited || r.lastEdit != before
 	}
-	if !b.uploads {
+	// A busy node's receipts may come behind the bulk. Their uploads would go again, which only a new edit is worth.
+	if !b.uploads || x.owed > 0 && !b.edited {
 		return nil
 	}
 	o, err := r.outboxAndTransfers(x.ctx)

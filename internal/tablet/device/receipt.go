@@ -18,6 +18,8 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 	u := x.uploads[receipt.Upload]
 	x.answered[receipt.Upload] = true
 	x.owed -= len(x.frames[receipt.Upload].Content)
+	// A request beside this one may have brought the receipt already.
+	repeated := receipt.Error == nil && u.writes() && u.probes == nil && !slices.Contains(x.run.device.queue.pending[u.ChainID], u)
 	if err := x.answer(u, receipt); err != nil {
 		return err
 	}
@@ -25,7 +27,7 @@ func (x *reading) receipt(receipt *pb.Receipt) error {
 	if x.beside && receipt.Error != nil && u.writes() { // its edits may be in a table of the open reply, by another copy's upload
 		x.transient = cmp.Or(x.transient, errOutdated)
 	}
-	if observe := x.run.device.config.Observer.Receipt; observe != nil {
+	if observe := x.run.device.config.Observer.Receipt; observe != nil && !repeated {
 		observe(u, receipt)
 	}
 	return nil
