@@ -15,11 +15,14 @@ const (
 	pulse = 100 * time.Millisecond
 	// keepalivePulses without a message are followed by a keepalive.
 	keepalivePulses = 2
-	// silentPulses without a byte end the connection. It has longer until the first timestamp, and while the peer is overloaded.
+	// silentPulses without a byte end the connection. It has longer until the first timestamp, and while the peer is overloaded or starved.
 	silentPulses, patientPulses = 7, 18
+	// A node is starved for starvedMemory once two of its pulses have come starvedGap apart. Its frames then wait for a core, which
+	// its peers would take for a fault. A flood shows in this within a moment, and in the node's use of CPU only after a second.
+	starvedGap, starvedMemory = 2 * pulse, 5 * time.Second
 
 	// The peer is late while its newest timestamp is older than this.
-	lateAfter = 500 * time.Millisecond
+	lateAfter, starvedLateAfter = 500 * time.Millisecond, patientPulses * pulse
 	// After slowPulses of that the link counts as slow at both ends, unless it has carried fullBytes a pulse: that is load.
 	// So is what the other links would hardly beat (capacity.go).
 	slowPulses, fullBytes = 12, 200 << 10
@@ -31,6 +34,8 @@ const (
 
 	// slowFlag is set in a timestamp while the receiver's frames reach the sender slowly.
 	slowFlag = 1 << 63
+	// starvedFlag is set while the sender is starved. Release 0.4.0 loses it, by overflow, in making nanoseconds of the timestamp.
+	starvedFlag = 1 << 62
 )
 
 var (
@@ -44,7 +49,7 @@ type health struct {
 	// The reader sets these. leastDelay is the quickest crossing so far, plus the difference between the two clocks.
 	newestStamp, leastDelay atomic.Int64
 	stampSent               atomic.Bool
-	slow                    atomic.Bool
+	slow, peerStarved       atomic.Bool
 
 	// These belong to the keepalive goroutine.
 	unstamped, silent, late int
@@ -58,6 +63,9 @@ func (s *session) stamp() uint64 {
 	if s.slow.Load() {
 		stamp |= slowFlag
 	}
+	if s.link.t.starved.Load() {
+		stamp |= starvedFlag
+	}
 	return stamp
 }
 
@@ -68,7 +76,8 @@ func (s *session) noteStamp(stamp uint64) {
 	if stamp&slowFlag != 0 {
 		s.link.slowAt.Store(new(clock.Now()))
 	}
-	sent := int64(stamp&^slowFlag) * int64(time.Millisecond)
+	s.peerStarved.Store(stamp&starvedFlag != 0)
+	sent := int64(stamp&^(slowFlag|starvedFlag)) * int64(time.Millisecond)
 	if delay := int64(clock.Since(s.since)) - sent; s.newestStamp.Load() == 0 || delay < s.leastDelay.Load() {
 		s.leastDelay.Store(delay)
 	}
@@ -78,7 +87,10 @@ func (s *session) noteStamp(stamp uint64) {
 // judge runs once per pulse, and returns why the connection should end, if it should.
 func (s *session) judge() error {
 	received := s.sock.received.Swap(0)
-	stamp, limit := s.newestStamp.Load(), silentPulses
+	stamp, limit, oldest := s.newestStamp.Load(), silentPulses, lateAfter
+	if s.peerStarved.Load() {
+		limit, oldest = patientPulses, starvedLateAfter
+	}
 	if overloaded := s.link.t.cfg.Overloaded; stamp == 0 || overloaded != nil && overloaded(s.link.node) {
 		limit = patientPulses
 	}
@@ -93,7 +105,7 @@ func (s *session) judge() error {
 	// Clocks drift apart, so the quickest crossing is slowly forgotten.
 	age := clock.Since(s.since) - time.Duration(stamp+s.leastDelay.Add(int64(pulse/1000)))
 	s.lateBytes += received
-	if stamp == 0 || age < lateAfter {
+	if stamp == 0 || age < oldest {
 		s.late, s.lateBytes = 0, 0
 	} else if s.sock.awaitsNetwork() {
 		s.late++
@@ -112,14 +124,14 @@ func (s *session) judge() error {
 	return nil
 }
 
-// keepalive runs once per pulse.
-func (s *session) keepalive() {
+// keepalive runs once per pulse. After a late one it does not wait for the next, which may be later still.
+func (s *session) keepalive(late bool) {
 	s.unstamped++
 	if s.stampSent.Swap(false) {
 		s.unstamped = 0
 	}
 	// If a large frame is being written the peer hears that, and the other sessions must not wait for it.
-	if s.unstamped < keepalivePulses || !s.mu.TryLock() {
+	if s.unstamped < keepalivePulses && !late || !s.mu.TryLock() {
 		return
 	}
 	defer s.mu.Unlock()
@@ -134,14 +146,22 @@ func (s *session) keepalive() {
 }
 
 func (t *Transport) runPulses() {
+	last, lateAt := clock.Now(), time.Time{}
 	for ticker := loops.NewTicker(pulse); ticker.Wait(t.ctx, nil); {
+		now := clock.Now()
+		late := now.Sub(last) >= starvedGap
+		if late {
+			lateAt = now
+		}
+		last = now
+		t.starved.Store(now.Sub(lateAt) < starvedMemory)
 		for _, s := range t.sessions() {
 			wasSlow := s.slow.Load()
 			if err := s.judge(); err != nil {
 				s.close(err)
 				continue
 			}
-			s.keepalive()
+			s.keepalive(late)
 			if s.slow.Load() && !wasSlow && s.via == 0 && !t.cfg.NoDetours {
 				t.wg.Go(func() { s.link.tryDetour(s.ctx) }) // it takes this session's place
 			}

@@ -75,6 +75,35 @@ func TestAnOverloadedPeerMayBeSilentForLonger(t *testing.T) {
 	})
 }
 
+// In a flood a node's goroutines wait longer and longer for a core, well before it has measured and announced its load.
+func TestANodeThatFallsBehindKeepsItsConnectionsAndIsJudgedAsUsualAfterwards(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		network, stalls := peertest.NewNetwork(), make(chan time.Duration, 8)
+		flooded := network.Config(t, 2)
+		flooded.Overloaded = func(peer.NodeID) bool { // the goroutine that sends keepalives asks this
+			if len(stalls) > 0 {
+				time.Sleep(<-stalls)
+			}
+			return false
+		}
+		judge := start(t, network.Config(t, 1))
+		start(t, flooded)
+		judge.Connect(2)
+		time.Sleep(5 * time.Second)
+		var changes atomic.Int32
+		judge.Watch(func(peer.NodeID, bool) { changes.Add(1) })
+		for _, ms := range []time.Duration{250, 0, 900, 0, 1400, 0, 0, 0, 1400} {
+			stalls <- ms * time.Millisecond
+		}
+		time.Sleep(12 * time.Second)
+		if changes.Load() > 0 || !judge.SlowAt(2).IsZero() {
+			t.Error("its connection was dropped, or taken for slow")
+		}
+		network.Cut(1, 2)
+		within(t, 900*time.Millisecond, "its silence is noticed", func() bool { return !judge.Alive(2) })
+	})
+}
+
 func TestABrokenLinkGoesThroughAThirdNodeUntilItHeals(t *testing.T) {
 	faults := map[string]struct {
 		strike func(*peertest.Network)

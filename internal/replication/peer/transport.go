@@ -27,6 +27,7 @@ type Transport struct {
 	piggyback atomic.Pointer[func(NodeID)]
 	linkCount atomic.Int64
 	markers   markers
+	starved   atomic.Bool // see starvedGap
 
 	mu       sync.RWMutex // guards the fields below
 	started  bool
