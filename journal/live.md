@@ -97,3 +97,9 @@ A receipt that is an error ends the reply, since the upload may be in the next u
 **Wrong guess: a turn comes within a round trip.** A tablet that commits more slowly than the office writes has minutes of rounds waiting in sockets, and its turn is behind them. 0.4.0 dropped those with the connection. So after 3 s of other rounds, the device does the same.
 
 The node waits beneath TLS, and reads through it only while it holds the reply's lock. A client's `KeyUpdate` makes `Read` write, which could otherwise block a sender.
+
+## At the limit of open files
+
+With 20,000 files a node holds 10,500 live replies. With the manual's 100,000 its default memory is the bound, at 57,344.
+Three nodes with 2,048 files, on two cores, were offered 2.6 times the replies that they hold, and 3.9 times with one frozen. In that one run load caused no election, and reconnects beside them took 0.06 s at p99.
+The surplus tablets polled, at about 1.2 CPU-ms each time, and had every change within 12 s at p99. Their own edits wait for the next poll too. The reserve of files was left as it is, since a store that cannot open one stops its node.

@@ -1,16 +1,22 @@
 # Load alone can cause an election
 
-**Open.** **Found by** the project's runs [on separate machines](../scale.md#for-030) and [under a long overload](../overload.md#a-long-overload).
+**Open for hand-overs.** **Found by** the project's runs [on separate machines](../scale.md#for-030) and [under a long overload](../overload.md#a-long-overload). It has had three causes.
 
-**Cause, as far as it is known.** A peer that sends nothing for 0.7 s counts as gone. Each past case was beside heavy steal, a compiler on the same core, or a large trim. A process that gets no CPU cannot be told from a paused one, and a longer limit would delay every real failover.
+| Cause | State | Test |
+|---|---|---|
+| A write to a table that thousands followed live made all their goroutines ready at once, ahead of Raft's | [A few senders](../live.md) do that work. 15,000 readers on one core had 22 elections, and have none | `TestWritesToALiveCrowdCauseNoElection` |
+| In a flood, keepalives wait for a core. A peer was allowed 1.8 s in place of 0.7 only once it had announced its load, which takes a second | A node whose pulse comes late sets a flag in every timestamp for 5 s. Its peers then allow it 1.8 s, of silence and of lateness | `TestANodeThatFallsBehindKeepsItsConnectionsAndIsJudgedAsUsualAfterwards` |
+| The balancer hands a shard over, and the successor's votes take longer than `electionTimeout`, which allows for distance and disks but not for CPU | Open | None |
 
-**Attempt.** It did not repeat on a quiet machine. 6,000 tablets with edits arrived in 4 s at five servers that shared one core, a backlog of 32 s (`sim run scenarios/shift-change.toml --scale 0.05 --window 4s --server-cpus 1 --no-faults`). In three runs no node logged a silent peer.
-The count of elections was not read, and no large trim was tried. Nothing was changed.
+**Method.** Five servers share one core in [the run of returning tablets](returning-tablets-stall-others.md), with logs added for late pulses, late writes and campaigns.
 
-**A trim did not show it either.** Three nodes of 512 MiB with eight shards took 290,500 records of 400 bytes in 400 regions, and then `trim 0s`, which ran for 14 s. In that one run, on a busy machine, no node logged anything about a peer during the trim. The count of elections was again not read.
+**The second cause.** In the first seconds a node had 120 to 230 goroutines ready. Its pulses came 223, 255, 203, 122 and 442 ms apart, and frames then waited up to 708 ms for the goroutine that writes them. No connection was dropped in that run, so only the test shows the drop.
+The flag costs a second of failover if a machine goes silent within 5 s of having been starved. TCP's acknowledgements could tell a starved process from a lost machine, but a proxy sends them too, and so does the kernel of a frozen process.
 
-**One cause is fixed.** A write to a table that thousands followed live made all their goroutines ready at once, ahead of Raft's. [A few senders](../live.md) now do that work.
-`TestWritesToALiveCrowdCauseNoElection` has 15,000 readers on three nodes that share a core. It had 22 elections before, and has none. No test shows a flood or a trim causing one.
+**The third.** Two runs before the flag had 3 elections and none. Of seven after it, one had 2, while a compiler shared the core. In that one a successor had been a candidate for 1.15 s when it stood again, and a follower stood 0.48 s after it had lost its leader with no connection dropped.
+Each touches one shard. The next step is to lengthen only the wait that follows a hand-over, while a voter has the flag. No script shows it reliably.
 
-**Another is narrowed.** A peer that has said that its requests queue for a core may be silent for 1.8 s. That takes a second to become known, so it does not cover a flood's start.
-Ten servers that shared two cores of a busy machine still had 46 elections for about 32 lost leaders, in `worst-minute` at scale 0.025 in 30 s.
+**Wrong guesses.**
+
+- That ten servers on two cores showed this bug, with 184 elections in `worst-minute` at scale 0.025. No node had logged a pulse or a write as 0.4 s late before the first 67 connections were dropped. The simulator carries the traffic between sites, and was itself seconds late.
+- That a large trim would show it. Trims of 14 and 28 s, the second with five servers on two cores, dropped no connection.

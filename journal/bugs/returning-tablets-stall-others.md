@@ -1,10 +1,24 @@
-# On small nodes, returning tablets hold up the others
+# Returning tablets held up the others
 
-**Open.** **Found by** the project's run of `return-after-21-days` at scale 0.1, with 350 MiB a node, on six saturated cores of a busy machine. Ordinary tablets waited 10 to 13 s.
+**Found by** the project's run of `return-after-21-days` at scale 0.1, with 350 MiB a node, on six saturated cores. Ordinary tablets waited 10 to 13 s.
 
-**Attempt.** A smaller run on a quiet machine: `--scale 0.03 --window 180s --server-memory 350MiB --drop-page-cache 1s`, with the servers on two cores. In three runs ordinary tablets waited 0.29 to 0.34 s on the servers at p99, and the largest node took 278 to 303 MB.
-But the slowest tablet on a good link took 6.3 to 6.5 s, against 0.9 s at p99, and that was not traced. The first setting was not played again, and nothing was changed.
+**Cause.** CPU, and not memory. The returning tablets are 15% of the reconnects and two thirds of the work. Their snapshots were bounded only by memory, so they took that share of a node that was shedding ordinary tablets.
 
-**Attempt at a short script.** `--scale 0.01 --window 15s --server-memory 350MiB --drop-page-cache 1s --no-faults`, on eight cores that other work shared, had written only 61 of the history's 263 stops after 101 s. It could not have reached the window in three minutes and was stopped, so it says nothing about the bug.
+**Fix.** While a node sheds, and over a sixteenth of its requests are bulk transfers, it starts one of those a second for each core, and tells the rest when to return. Fewer are left alone: `worst-minute`'s few long queues already wait longest.
 
-**Test.** None shows it.
+**Method.** That scenario without drops, at `--scale 0.02 --window 5s --server-memory 350MiB --no-faults`, with five servers on one core of a busy machine. Each figure is one run's p99 wait on the servers, in seconds. In those with a star, the simulator was 4 to 7 s late.
+
+| | Ordinary, good link | Returning, weak link |
+|---|--:|--:|
+| No returning tablets, which is the floor | 4.4 | |
+| As it was | 11.8, 13.0\*, 13.9\* | 12.0, 16.5\*, 15.4\* |
+| The same, but they have short queues | 11.8 | 8.7 |
+| Two large commits for each core, in place of eight | 9.2\* | 14.8\* |
+| That only for a crowd of them, on a full node | 11.3, 12.4\* | 15.6, 15.1\* |
+| **Bulk transfers give way,** and [no upload goes twice](../urgent-first.md#uploads-that-went-twice) | 5.9, 8.9 | 8.9, 11.1 |
+
+The last row's two changes were not timed apart, and the first setting was not played again. Transfers that start before the queue forms still run beside the ordinary reconnects.
+
+**Wrong guess.** That the long queues were the cause. With short ones the wait was the same, so limiting commits was dropped.
+
+**Test.** `TestOnlyACrowdOfBulkTransfersGivesWayAndOnlyInAnOverload`.

@@ -9,9 +9,10 @@ const reservedFiles = 6000
 func connectionBudget() Budget {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only on bad arguments
-	files := int64(min(limit.Cur, 1<<30))
-	return newBudget(files - min(files/2, reservedFiles))
+	return connectionsFor(int64(min(limit.Cur, 1<<30)))
 }
+
+func connectionsFor(files int64) Budget { return newBudget(files - min(files/2, reservedFiles)) }
 
 // Crowded reports whether a device that is shed should lose its connection too. Keeping it saves a handshake, but a
 // whole fleet that is waiting would not fit.

@@ -140,6 +140,9 @@ func (t *Ticket) goBulkLocked(floor int64) error {
 		return nil
 	}
 	if t.share == nil {
+		if err := t.giveWayLocked(); err != nil {
+			return err
+		}
 		if err := t.bulkRefusalLocked(); err != nil {
 			return err
 		}

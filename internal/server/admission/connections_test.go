@@ -1,0 +1,22 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestLiveRepliesOfANodeWithTheDefaultMemoryLeaveRoomForOtherRequests(t *testing.T) {
+	for files, want := range map[int64]int64{20_000: 10_500, 100_000: 57_344} {
+		c := New(3584 << 20)
+		c.Connections = connectionsFor(files)
+		var held int64
+		for ; held <= files; held++ {
+			if ticket, _ := c.Admit(fmt.Sprint(held)); ticket.GoLiveKeeping(smallLive) != nil {
+				break
+			}
+		}
+		if held != want || c.Shed(0) != nil {
+			t.Errorf("with %d files it holds %d, not %d, and a sync gets %v", files, held, want, c.Shed(0))
+		}
+	}
+}
