@@ -67,3 +67,4 @@ A snapshot had been built between a put of 3.8 MB and the patch that made the re
 A group now counts as large if its snapshot is, and a result that has shrunk is copied. The wrong guesses were shared receipts, a leak in the database's cache, and someone's unfinished change.
 
 A node of 256 MiB later reached 258 on starved cores. Leaving 128 MiB outside the heap, in place of 116, took the peaks of the ten tests with huge records from 206-227 MiB to 193-207, in one run each on cores that were not starved.
+With twelve busy loops and three such tests on four cores, 36 runs of a hundred reads of a large record peaked at 201 to 243 MiB. That did not repeat the excess, but leaves too little margin to rule it out.

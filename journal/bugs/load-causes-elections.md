@@ -13,10 +13,10 @@
 **The second cause.** In the first seconds a node had 120 to 230 goroutines ready. Its pulses came 223, 255, 203, 122 and 442 ms apart, and frames then waited up to 708 ms for the goroutine that writes them. No connection was dropped in that run, so only the test shows the drop.
 The flag costs a second of failover if a machine goes silent within 5 s of having been starved. TCP's acknowledgements could tell a starved process from a lost machine, but a proxy sends them too, and so does the kernel of a frozen process.
 
-**The third.** Two runs before the flag had 3 elections and none. Of seven after it, one had 2, while a compiler shared the core. In that one a successor had been a candidate for 1.15 s when it stood again, and a follower stood 0.48 s after it had lost its leader with no connection dropped.
+**The third.** Two runs before the flag had 3 elections and none. Of eight after it, one had 2, while a compiler shared the core. In that one a successor had been a candidate for 1.15 s when it stood again, and a follower stood 0.48 s after it had lost its leader with no connection dropped.
 Each touches one shard. The next step is to lengthen only the wait that follows a hand-over, while a voter has the flag. No script shows it reliably.
 
 **Wrong guesses.**
 
-- That ten servers on two cores showed this bug, with 184 elections in `worst-minute` at scale 0.025. No node had logged a pulse or a write as 0.4 s late before the first 67 connections were dropped. The simulator carries the traffic between sites, and was itself seconds late.
+- That ten servers on two cores showed this bug, with 184 elections in `worst-minute` at scale 0.025. No node had logged a pulse or a write as 0.4 s late before the first sixty connections were dropped. The simulator carries the traffic between sites, and was itself seconds late.
 - That a large trim would show it. Trims of 14 and 28 s, the second with five servers on two cores, dropped no connection.
