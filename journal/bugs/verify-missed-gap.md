@@ -10,6 +10,8 @@ The test renews its bases after 10 s. That run's cluster was destroyed just afte
 **Fix.** The check, `--quick` too, reads the heads of each log's runs while it sums them. One pass over the points then follows each shard, and names every increment that lacks entries which a whole point needs. A gap before a base is none, since an outage may outlast the Raft log.
 Planning a restore of each point would have shared more code, but is quadratic, and a week has 10,000 points. The fix reads no more bytes than before.
 
+**A bug in the fix.** It first judged also the points that pruning leaves only for their entries, and so reported a gap where their bases had been. `sim chaos --continuous --seed 47020` showed that, and `TestAPrunedBaseIsNoGap` holds it.
+
 **Still not found:** an entry whose index is right and whose content is wrong, unless it spoils a digest in the one point that is assembled.
 
 **Test.** `TestCheckFindsAGapBeforeAnyPoint` and `TestATwinNeitherMakesNorFillsAGap`. The new check also names the gaps in that run's record.

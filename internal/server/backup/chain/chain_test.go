@@ -39,12 +39,13 @@ type step struct {
 	index, base uint64
 	runs        [][2]uint64 // each one's first and last index
 	partial     bool
+	oldest      uint64
 	files       []files.Entry
 }
 
 func add(t *testing.T, c *Chain, previous *Point, s step) *Point {
 	const shard = 2
-	p := &Point{Number: previous.Number + 1, Previous: previous.Name, Until: time.Now(), Whole: !s.partial, Oldest: 1}
+	p := &Point{Number: previous.Number + 1, Previous: previous.Name, Until: time.Now(), Whole: !s.partial, Oldest: max(s.oldest, 1)}
 	p.Indexes = map[replica.ShardID]uint64{shard: s.index}
 	if s.base > 0 {
 		p.Bases = []Base{{Shard: shard, Index: s.base}}
@@ -97,6 +98,18 @@ func TestCheckFindsAGapBeforeAnyPoint(t *testing.T) {
 				t.Errorf("the check says: %v", err)
 			}
 		})
+	}
+}
+
+// Point 2 is left only for the entries that point 3 needs.
+func TestAPrunedBaseIsNoGap(t *testing.T) {
+	c := begin(t, newRepository(t), 1, 1)
+	p := add(t, c, new(Point), step{index: 10, base: 10})
+	p = add(t, c, p, step{index: 20, runs: [][2]uint64{{11, 20}}})
+	p = add(t, c, p, step{index: 30, runs: [][2]uint64{{21, 30}}, base: 15, oldest: 2})
+	must(t, c.Prune(t.Context(), time.Now().Add(time.Hour), p.Number))
+	if checked, err := c.Check(t.Context()); err != nil || checked.Points != 1 {
+		t.Errorf("the check counts %d points, and says: %v", checked.Points, err)
 	}
 }
 

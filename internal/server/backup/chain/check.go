@@ -204,7 +204,7 @@ func (k *checker) checkChain(ctx context.Context, c *Chain) error {
 
 	// An object that is lost leaves a gap too, but has been named.
 	if len(k.faults) == faults {
-		k.faults = append(k.faults, c.gaps(runs)...)
+		k.faults = append(k.faults, c.gaps(runs, numberOf(kept[0]))...)
 	}
 	_, err = c.note(ctx, c.headPath())
 	k.note(err, nil)

@@ -53,8 +53,9 @@ func (s coverage) reaching(index uint64, p *Point) coverage {
 	return s
 }
 
-// gaps names the points that lack entries which a whole one needs. Those before a base are not needed, and an outage may have lost them.
-func (c *Chain) gaps(runs map[*Point][]Run) (faults []error) {
+// gaps names the points that lack entries which a whole one needs, from the number kept on. Earlier points may have had their bases pruned.
+// Entries before a base are not needed, and an outage may have lost them.
+func (c *Chain) gaps(runs map[*Point][]Run, kept uint64) (faults []error) {
 	upTo := map[string]map[replica.ShardID]coverage{} // by point, since two nodes may each have written one with the same number
 	for _, p := range slices.SortedFunc(maps.Keys(runs), func(a, b *Point) int { return cmp.Compare(a.Number, b.Number) }) {
 		shards := map[replica.ShardID]coverage{}
@@ -75,7 +76,7 @@ func (c *Chain) gaps(runs map[*Point][]Run) (faults []error) {
 			shards[base.Shard] = s
 		}
 		for id, s := range shards {
-			if p.Whole && s.gapThrough > s.base {
+			if p.Whole && p.Number >= kept && s.gapThrough > s.base {
 				fault := &Fault{Name: c.path(pointsFolder, s.gapIn)}
 				faults = append(faults, inIncrement(s.gapIn, fmt.Errorf("%w: it lacks entries %d to %d of shard %d", fault, max(s.gapAfter, s.base)+1, s.gapThrough, id)))
 				shards[id] = coverage{base: s.base, through: s.through} // so that it is named once
