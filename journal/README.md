@@ -120,6 +120,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | Entry | Question |
 |---|---|
 | [The checker](checker.md) | How are the promises checked, and what has that found? |
+| [Planted bugs](planted-bugs.md) | Which of the checker's own tests passed by luck, and which of its rules were too wide? |
 | [Stories](stories.md) | How is the tablet library checked against its manual, and what has that found? |
 | [Changed tests](changed-tests.md) | Is each test that a fix changed as strict as it was? |
 | [A cluster in one process](cluster-in-one-process.md) | What does virtual time need of the server, and what does it gain? |

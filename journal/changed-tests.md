@@ -140,7 +140,7 @@ A model that wrote none of them read every change to an existing test, checker r
 | `TestEachDamagedOrMissingObjectIsNamedOrNotNeeded` | As strict for what a restore needs. The check may pass over a missing second copy of the access, and another test removes both. |
 | `TestLiveDevicesOnARelayGetEveryChange` | Stricter: a quiet table must cost no rounds, where they had to be cached. |
 | 380de800, `TestAForkWithinOneTermIsFoundByContent` | The same assertions. Its repair now trusts each node that says it has forked. |
-| a80e93c0, the checker's `out_of_turn` | **Looser.** It takes the receipt's word for any edit that names a dependency, without checking that one has failed. A needless refusal would pass, at the cost of a request. The call must still apply once, and in order. |
+| a80e93c0, the checker's `out_of_turn` | **Looser.** It takes the receipt's word for any edit that names a dependency, without checking that one has failed. A needless refusal would pass, at the cost of a request. The call must still apply once, and in order. [Since mended](planted-bugs.md#narrower-rules). |
 | a80e93c0, the audit's `Deferred` | **Looser,** within the manual. After any conflict of a tablet, any of its edits may be out of turn and be overtaken by those to other records. Each must still be answered once, in its record's order. |
 | a80e93c0, three tests that need a call to wait | As strict. It now waits behind a delete. |
 | 5fccf872, the audit's `lacksARecord` | As exact, and the old rule was wrong: 0.4.0 too lets a call delete one record twice. |
@@ -168,7 +168,6 @@ None can hide a stored loss or double. Each should be narrowed as the last colum
 
 | Commit | Rule | It could hide | Narrow it by |
 |---|---|---|---|
-| `6acf17fe` | The checker excuses a live mover's "not found" if `Get` agrees | A parcel that wrongly vanishes from reads | Requiring a move or a refusal in the history |
 | `4da02979` | The stories' `shownThrough` | A missing `overwrote` | Comparing with the put's value plus the tablet's own adds |
 | `6646e2bb` | `judgeParked` accepts any parked retry of an inherited add. The manual was changed with it | A needless parking | Checking that the library cannot tell |
 | `33a28a04` | `counts` accepts any put of the id | An add that shows twice | Requiring that put to be laid on this row |

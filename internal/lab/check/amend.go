@@ -12,6 +12,9 @@ import (
 
 const amendHeader = "Grouplog-Amend"
 
+// LiveUploads counts the uploads that went over a live reply's connection, and were acknowledged there.
+const LiveUploads = "uploads acknowledged on a live connection"
+
 // relayBothWays passes on a live reply that takes amendments, until the link's budget is spent.
 func (t *tap) relayBothWays(ctx context.Context, cancel func(), w http.ResponseWriter, c *call, seen *tapped, budget int) {
 	conn, in, err := http.NewResponseController(w).Hijack()

@@ -290,6 +290,9 @@ func (c *call) check(f frame) error {
 		}
 		u := c.uploads[m.Upload]
 		c.history.answered(u, m)
+		if amended := c.earlier != nil; amended && m.Error == nil {
+			c.history.count(LiveUploads, 1)
+		}
 		c.minPositions[u.region] = max(c.minPositions[u.region], m.Position)
 	case *pb.TableStart:
 		c.open, c.position = c.table(m.Table), m.Position

@@ -21,7 +21,7 @@ func (u *upload) hasDependentCall() bool {
 		for i := range own {
 			o := u.outcome(first + i)
 			said[i] = o.GetConflict().GetCode()
-			failed = failed || o.GetRejection() != nil || slices.Contains([]string{"deleted", "changed", "moved"}, said[i])
+			failed = failed || hasFailed(o)
 		}
 		if failed {
 			block(blocked, own, said)

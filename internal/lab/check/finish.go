@@ -73,7 +73,7 @@ func (w *Workload) Finish(ctx context.Context, addresses []string) (Report, erro
 
 // timeout is the deadline, but short once the run has failed anyway: after a lost upload, some devices never finish.
 func (w *Workload) timeout() time.Duration {
-	if _, violations := w.Progress(); violations > 0 {
+	if w.Decided() {
 		return min(w.Deadline, 5*time.Second)
 	}
 	return w.Deadline

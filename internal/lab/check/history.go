@@ -99,8 +99,9 @@ type upload struct {
 	// splits are its contents with more calls: each edit of a recalled call becomes a call, and takes a position.
 	splits []content
 
-	behind []uint32 // the edits that any attempt has listed so
-	probed bool
+	premises []premises // of each attempt before it was acknowledged
+	released uint64     // the highest stored_through that its writer had sent by then
+	probed   bool
 
 	frame    *pb.Upload  // as last sent
 	receipt  *pb.Receipt // nil until it is acknowledged
@@ -273,7 +274,10 @@ func (h *history) sending(id uploadID, frame *pb.Upload, asked content) attempt 
 	case len(asked.calls) < len(u.calls):
 		u.content, u.splits = asked, append(u.splits, u.content)
 	}
-	u.frame, u.behind = frame, slices.Concat(u.behind, frame.Behind, frame.Dependencies.GetEdits())
+	u.frame = frame
+	if u.receipt == nil {
+		u.premises = append(u.premises, premises{frame.Behind, frame.Dependencies, asked.edits})
+	}
 	if u.receipt == nil && !slices.ContainsFunc(u.predecessors, func(p *pb.Upload_Predecessor) bool { return proto.Equal(p, frame.After) }) {
 		u.predecessors = append(u.predecessors, frame.After)
 	}
@@ -345,7 +349,7 @@ func (h *history) acknowledgedLocked(u attempt, receipt *pb.Receipt) {
 		}
 		return
 	}
-	u.receipt, u.answered = receipt, time.Now()
+	u.receipt, u.answered, u.released = receipt, time.Now(), h.marks[u.stream]
 	h.report.Counts[Acknowledged]++
 	if u.hasDependentCall() {
 		h.report.Counts[DependentCalls]++

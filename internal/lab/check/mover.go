@@ -24,6 +24,9 @@ type mover struct {
 	owed   map[string]bool // the tags that it has appended, as JSON
 	given  map[string]bool // those of them that it has been told did not apply
 	unmade []string        // tags that Apply has refused
+
+	settled  time.Time // the start of its last sync that left nothing to send or to fetch
+	absences []absence
 }
 
 func (m *mover) session(lossy bool, use func(*client.Client) error) (err error) {
@@ -71,7 +74,7 @@ func (m *mover) move(ctx context.Context, app *client.Client) error {
 		return err
 	}
 	if err := app.Move(from, to.Region, placeName(m.random.IntN(places))); err != nil || m.random.IntN(2) == 0 {
-		return checkGone(app, from, err)
+		return m.checkGone(app, from, err)
 	}
 	return m.append(app, to)
 }
@@ -84,24 +87,10 @@ func (m *mover) nextTag() string {
 func (m *mover) append(app *client.Client, to client.Ref) error {
 	tag := m.nextTag()
 	m.owed[strconv.Quote(tag)] = true
-	err := checkGone(app, to, app.Apply(client.Append(to, client.Fields{trailField: tag})))
+	err := m.checkGone(app, to, app.Apply(client.Append(to, client.Fields{trailField: tag})))
 	if errors.Is(err, errLeft) {
 		delete(m.owed, strconv.Quote(tag))
 		m.unmade = append(m.unmade, strconv.Quote(tag))
-	}
-	return err
-}
-
-// errLeft is a violation unless Live runs, which may take a parcel away at any moment.
-var errLeft = errors.New("a parcel has left since it was shown")
-
-// checkGone returns errLeft for an edit's ErrNotFound, if reads agree.
-func checkGone(app *client.Client, parcel client.Ref, err error) error {
-	if !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
-	if _, read := app.Get(context.Background(), parcel); errors.Is(read, client.ErrNotFound) {
-		return fmt.Errorf("%w: %w", errLeft, err)
 	}
 	return err
 }
@@ -127,7 +116,7 @@ func (m *mover) work(ctx context.Context) {
 			defer cancel()
 			_ = m.rival.finish(racing) // the next session tries again
 			sleep(ctx, between(m.random, 0, 300*time.Millisecond))
-			sync, limit := app.Sync, 2*time.Second
+			sync, limit := func(ctx context.Context) error { return m.settle(ctx, app) }, 2*time.Second
 			var failure error
 			switch m.random.IntN(5) {
 			case 0:
@@ -199,7 +188,8 @@ func (m *mover) finish(ctx context.Context) error {
 }
 
 // verify needs the model to have been checked against every node. It has then followed each move with the record's content.
-func (m *mover) verify(final model, _ []*upload) {
+func (m *mover) verify(final model, acked []*upload) {
+	m.verifyAbsences(acked)
 	for i := range parcels {
 		found := 0
 		for _, region := range m.who.regions {

@@ -53,12 +53,13 @@ type replayer struct {
 	model
 	queues    map[string][]step // by region, what is left to replay
 	positions map[recordName]uint64
+	played    map[uploadID]*upload // without their sums
 }
 
 // replay plays each region in order of position. Regions have no order between them, but for an arrival, which waits until
 // its source has got as far as the record that was moved.
 func (h *history) replay(acked []*upload) model {
-	r := replayer{h, model{}, map[string][]step{}, map[recordName]uint64{}}
+	r := replayer{h, model{}, map[string][]step{}, map[recordName]uint64{}, map[uploadID]*upload{}}
 	for _, u := range acked {
 		r.queues[u.region] = append(r.queues[u.region], step{upload: u})
 		if u.isMove() && u.receipt.TargetPosition > 0 {
@@ -160,7 +161,7 @@ func (r *replayer) play(region string) {
 	}
 	var want []string
 	switch {
-	case s.isMove() && !s.wasOutOfTurn(0, s.edits, map[recordName]bool{}):
+	case s.isMove() && !r.wasOutOfTurn(s.upload, 0, s.edits, map[recordName]bool{}):
 		want = []string{r.depart(s.upload)}
 	case s.calls == nil:
 		want = r.applyEach(s.upload)
@@ -168,6 +169,7 @@ func (r *replayer) play(region string) {
 		want = r.applyCalls(s.upload)
 	}
 	r.verifyOutcomes(s.upload, want)
+	r.played[uploadID{stream: s.stream, sequence: s.sequence}] = s.upload
 }
 
 func (r *replayer) verifyOutcomes(u *upload, want []string) {
@@ -267,7 +269,7 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 		edits, madeMS = edits[call.Edits:], madeMS+call.TimeMs
 		d := draft{r.model, commit{region: u.region, position: u.firstPosition() + uint64(i), madeMS: madeMS}, u, claims}
 		said, failed := slices.Repeat([]string{aborted}, len(own)), true
-		if u.wasOutOfTurn(len(outcomes), own, waiting) {
+		if r.wasOutOfTurn(u, len(outcomes), own, waiting) {
 			outcomes = append(outcomes, slices.Repeat([]string{outOfTurn}, len(own))...)
 			continue
 		} else if slices.ContainsFunc(own, func(edit *pb.Edit) bool { return blocked[nameOf(edit)] }) {
@@ -290,23 +292,6 @@ func (r *replayer) applyCalls(u *upload) (outcomes []string) {
 		}
 	}
 	return outcomes
-}
-
-const outOfTurn = "out_of_turn"
-
-// wasOutOfTurn reports whether a call must have been sent back, or was and may have been. It notes the records of such a call.
-// Which attempt was decided is not known, so the fitters judge whether a call that was behind should have waited.
-func (u *upload) wasOutOfTurn(first int, edits []*pb.Edit, waiting map[recordName]bool) bool {
-	if edits[0].Op == pb.Edit_PATCH && edits[0].Id == "" && u.frame.Dependencies != nil { // its writer has recalled it
-		return true
-	}
-	behind := slices.ContainsFunc(u.behind, func(i uint32) bool { return int(i) >= first && int(i) < first+len(edits) })
-	waits := behind && u.outcome(first).GetRejection().GetCode() == outOfTurn ||
-		slices.ContainsFunc(edits, func(edit *pb.Edit) bool { return waiting[nameOf(edit)] })
-	for _, edit := range edits {
-		waiting[nameOf(edit)] = waits
-	}
-	return waits
 }
 
 // missesRecord reports whether an edit deletes a record that was gone before its call, unknown to its writer.

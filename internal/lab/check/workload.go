@@ -53,6 +53,8 @@ type Options struct {
 	Restores bool
 	// Postings, with Restores, adds an office whose writes are judged by the moments given to Workload.Restored.
 	Postings bool
+	// Sought, if set, is the promise that a planted bug breaks. The breach of another then cuts nothing short.
+	Sought Promise
 	// Deadline is how long everyone may take to finish once the faults have stopped. The default is a minute.
 	Deadline time.Duration
 }
@@ -284,6 +286,15 @@ func (w *Workload) Progress() (acknowledged, violations int) {
 		acknowledged, violations = w.history.report.Counts[Acknowledged], len(w.history.report.Violations)
 	})
 	return acknowledged, violations
+}
+
+// Decided reports whether the run has its verdict, so that more time would add nothing.
+func (w *Workload) Decided() (decided bool) {
+	w.history.locked(func() {
+		broken := w.history.report.Broken
+		decided = w.Sought == "" && len(broken) > 0 || broken[w.Sought] > 0 || broken[Finishes] > 0
+	})
+	return decided
 }
 
 // pagingAddress is anyAddress for a client that needs hundreds of calls in a row to finish. Choosing afresh for each, it would

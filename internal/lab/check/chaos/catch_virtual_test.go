@@ -6,7 +6,6 @@ import (
 	"flag"
 	"os/exec"
 	"testing"
-	"time"
 )
 
 var plantedHere = flag.String("planted", "", "the bug that this test binary was built with")
@@ -14,10 +13,7 @@ var plantedHere = flag.String("planted", "", "the bug that this test binary was 
 // Each bug needs a fault to show: a kill, a power loss, a partition or an old disk.
 func TestCheckerCatchesPlantedFaultsInVirtualTime(t *testing.T) {
 	if planted, built := plantedFaults[*plantedHere]; built {
-		report := playVirtual(t, Options{Seed: 1, Rounds: 8, Faults: []string{planted.fault}, Deadline: 30 * time.Second})
-		if report.Broken[planted.want] == 0 {
-			t.Errorf("the checker found no breach of %q, only %v", planted.want, report.Broken)
-		}
+		planted.requireCaught(t, playVirtual(t, planted.seek(Options{Seed: 1, Rounds: 8}, 0)))
 		return
 	}
 	t.Parallel()

@@ -46,7 +46,8 @@ type Options struct {
 	Strained bool
 	// Least has a run play its rounds again, up to mostRepeats times, until these counts of its report are so high.
 	Least    map[string]int
-	Lookouts bool // as in check.Options
+	Lookouts bool          // as in check.Options
+	Sought   check.Promise // likewise
 	// Sites puts the nodes, six by default, in three sites up to 150 ms apart, and adds the loss of a site to the faults.
 	Sites bool
 	// TieBreaker is Sites with only tie-breakers in the farthest one.
@@ -57,6 +58,8 @@ type Options struct {
 	Restores bool
 	// Continuous is Restores from the latest point of a backup that the cluster writes throughout.
 	Continuous bool
+	// KeepBackups is their retention, and so the age at which bases are renewed. The default has that happen within a run.
+	KeepBackups time.Duration
 	// Survivors is Restores from what the smaller of two sites has when the other is lost.
 	Survivors bool
 	Race      bool      // says that Server has Build.Race
@@ -64,6 +67,8 @@ type Options struct {
 }
 
 const mostRepeats = 20
+
+const faultsWithLiveUploads = "faults during which a live connection carried an upload"
 
 // run is a cluster under test.
 type run struct {
@@ -114,7 +119,7 @@ func Run(ctx context.Context, options Options) (report check.Report, err error) 
 		Admin: r.cluster.Admin(), TLS: r.cluster.TLS(), Addresses: r.addresses, OperatorAddresses: r.operatorAddresses, Seed: r.Seed, Deadline: r.Deadline,
 		Wide: r.Wide, Trim: !r.NoTrim && retention == nil, Retention: retention,
 		Regions: 3, Probes: cmp.Or(r.Probes, 9), Tablets: 2, App: []string{r.Server, "sim", "check-app"}, Dir: r.Dir, Crowd: r.Strained,
-		Restores: r.Restores, Postings: r.Continuous || r.Survivors, Lookouts: r.Lookouts, Platform: r.Machines,
+		Restores: r.Restores, Postings: r.Continuous || r.Survivors, Lookouts: r.Lookouts, Sought: r.Sought, Platform: r.Machines,
 	}
 	if r.OldServer != "" {
 		load.Tablets, load.OldApp = 4, []string{r.OldServer, "sim", "check-app"}
@@ -247,7 +252,7 @@ func (r *run) settle(ctx context.Context) error {
 func (r *run) play(ctx context.Context, rounds [][]injection) error {
 	var err error
 	for _, round := range rounds {
-		if _, violations := r.work.Progress(); violations > 0 {
+		if r.work.Decided() {
 			return nil // more faults would only bury the evidence
 		}
 		if slices.ContainsFunc(round, func(in injection) bool { return in.losesDisk || in.alone }) {
@@ -281,8 +286,12 @@ func (r *run) playRound(ctx context.Context, round []injection) error {
 			}
 			r.log.Printf("%s: %v", in.name, in.victims)
 			r.work.Count("fault: " + in.name)
+			live := r.work.Counted(check.LiveUploads)
 			if err := in.inject(ctx, r, in); err != nil {
 				errs[i] = fmt.Errorf("%s: %w", in.name, err)
+			}
+			if r.work.Counted(check.LiveUploads) > live {
+				r.work.Count(faultsWithLiveUploads)
 			}
 			acknowledged, _ := r.work.Progress()
 			r.log.Printf("%s is over, with %d uploads acknowledged", in.name, acknowledged)

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ func (r *run) startBackups(ctx context.Context) error {
 	r.sightings.keyFolders = append(r.sightings.keyFolders, r.cluster.Dir())
 	authority, err := pki.LoadAuthority(r.cluster.Dir())
 	if err == nil {
-		_, err = shipper.Start(ctx, r.cluster.Admin(), authority, shipper.Options{Target: new(r.backupTarget()), Every: backupEvery, Keep: backupKeep})
+		_, err = shipper.Start(ctx, r.cluster.Admin(), authority, shipper.Options{Target: new(r.backupTarget()), Every: backupEvery, Keep: cmp.Or(r.KeepBackups, backupKeep)})
 	}
 	return err
 }

@@ -79,8 +79,9 @@ var widePlantedFaults = map[string]plantedFault{
 	"a change left out of the feed": {
 		Patch{"internal/server/office/changes.go", "if call.Position <= q.After {", "if call.Position <= q.After || call.Position%20 == 0 {"}, "clock-jump", check.Feed,
 	},
+	// Each request becomes a writer of its own. With no writer at all the nodes would crash, perhaps before any write had been repeated.
 	"an idempotency key ignored": {
-		Patch{"internal/server/office/upload.go", "u.Writer, u.Sequence = xxhash.Sum64String(key), 1", "_, key = xxhash.Sum64String(key), key[:0]"}, "clock-jump", check.Once,
+		Patch{"internal/server/office/upload.go", "u.Writer, u.Sequence = xxhash.Sum64String(key), 1", "u.Writer, u.Sequence = xxhash.Sum64String(rand.Text()), 1"}, "clock-jump", check.Once,
 	},
 	"a move that leaves its record behind": {
 		Patch{"internal/data/decide/moves.go", "if at >= 0 && verdict.Rejection == nil {", "if at >= 0 && verdict.Rejection == nil && m.Position%2 == 0 {"}, "clock-jump", check.Moves,

@@ -94,6 +94,16 @@ func TestTwoSitesWithATieBreakerSurviveTheLossOfEach(t *testing.T) {
 	requirePass(t, playVirtual(t, options), "fault: kill-site", "fault: silent-site", "files compared")
 }
 
+// The seed has three copies, so some nodes must pass such edits on.
+func TestEditsOverALiveConnectionKeepEveryPromise(t *testing.T) {
+	longtest.Only(t)
+	options := Options{Seed: 6, Wide: true, Rounds: 2, Faults: []string{"kill", "partition"}, Least: map[string]int{check.LiveUploads: 10, faultsWithLiveUploads: 2}}
+	if r, err := newRun(options); err != nil || r.copies >= r.Servers {
+		t.Fatalf("the cluster has no more servers than copies (%v)", err)
+	}
+	requirePass(t, playVirtual(t, options), "fault: kill", "fault: partition", check.LiveUploads, faultsWithLiveUploads)
+}
+
 // Every other pair of seeds has the wide workload.
 func TestSeedsInVirtualTime(t *testing.T) {
 	if *seedCount == 0 {
