@@ -101,6 +101,27 @@ Seed 404557 took the model minutes, since `uncover` made a choice for each field
 
 Most of what is left has one root: the store knows a record only by region and id, and guesses whether two names are one record. An identity in each downloaded record would end that, at a cost in every row.
 
+## A later sample
+
+At `216ebe12`, 15 of 29,000 fresh seeds from 1,000,000 on failed. Runs on [an unfinished patch](waiting-edits.md#rows-in-transit) found more, whose shrunk stories fail without it too. All are open, and the verdicts come from reading.
+None lost an edit without a problem, or stored one twice.
+
+| At fault | Seeds | The patch |
+|---|---|---|
+| Reads show an append twice, behind moves that a restore has undone: `restoreArrival` counts only the target's edits | 1009426 | Mends it |
+| Reads show or hide the wrong record while edits wait, where creates, deletes and moves use one id in two regions | 1008304 1207819 1208274 1314023 1300455 | |
+| The office lists a call twice. After a restore one copy of the store hands it in, and the other, told `out_of_turn`, sends it in a new upload, which gives it a new id | 1305297 | |
+| After a restore, `hasLostTrack` takes another record with the id for the same: a needless abort or conflict | 1100020 1100360 1201486 1300198 1303776 1309449 | Mends them |
+| The same, where the later author saw a record | 1207722 1117124 1014272 | |
+| A move is aborted with an edit of another record in its target | 1104477 1303238 1112308 | Mends the first two |
+| The model takes back a failed add twice | 1100039 1310009 | Mends them |
+| The model: what a clone shows, and a conflict with the other copy's value | 1301924 1206115 | Mends them |
+| Not traced | 1100031 1302655 1109955 1207706 1208368 1211001 1211358 1216659 1312130 1312289 | |
+| Too many worlds | 1206526 1310265 | |
+
+Of the earlier seeds, 737051, 5692, 737264 and 738707 now look like faults of the model, and 185796 like the library's, with the cause of 307472. With the patch their shrunk stories pass, as do those of 112584, 166300, 710474, 135114, 165924 and 308179.
+But its fix for 307472 shows a create on its record's stale row (1014922), and nobody else has read its changes to the model. It also narrows [three rules](changed-tests.md#rules-that-a-second-reader-found-too-wide).
+
 ## Where the model was wrong
 
 It demanded these, and the manual does not:

@@ -54,6 +54,21 @@ The model also missed that a put which takes over a failed edit's field replaces
 
 Of 26,000 fresh stories, three then failed on reads. One was the library's and one the model's. Seed 5692 is open: behind a delete that fails after a restore, a create that was made in another region replaces the record's fields, and the model wants it to merge. The manual can be read either way.
 
+## Rows in transit
+
+This is the open bug `edit-hidden-after-move`. A `moved` receipt hides the record's old row, and so does the old region's table. Either can come before the new region's.
+Of 60 edits under `Live` that raced a move, about 50 showed in neither region for a moment, and two showed the new row alone, without the edit. No edit was lost.
+
+| Option | Result |
+|---|---|
+| Refuse a commit that removes an edited row until the sync has asked where the record is | The new row no longer showed alone without the edit, but 49 of 60 still showed nowhere: the receipt is the usual cause |
+| Show the edit's base in the new region | Not built. Reads would show a record that the region never had |
+| Keep the old row, as a departed one, until the new one has come, or the edit or the sync has ended | No unsaved edit left the view between the regions. **Not finished:** it is `bench/experiments/rows-in-transit.patch` |
+
+If edits prefer the new row as soon as it is there, one record's edits can be split between the two rows: 25 of 33,500 stories failed, against 15 of 29,000 without the patch. Seeds 0 to 1,999 did not show that.
+If they stay on the old row, as in the patch, `TestACutSyncShowsAWaitingEditOnItsMovedRecord` fails, rightly. The next thing to try is to drop the old row, for all its edits at once, when the new one has come.
+Withdrawing the edit also drops that row outside a sync, which the model rejects (seeds 1010501, 1016428, 1113263, 1213364). Seeds 1110702 and 1115450 fail only with the patch too.
+
 ## Wrong guesses
 
 - That a create need not be asked after, since a redirect from its region is another record's. The server sends it along all the same, and a lost put looked like one. Once it was located, its failure aborted the calls on that record, but only in the copy of a store that had asked.
