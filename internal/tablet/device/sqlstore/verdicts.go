@@ -12,15 +12,6 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// maxHops bounds how often a call follows its records to another region. After that it is a problem.
-const maxHops = 8
-
-// hopsOfArrivedMove marks a move that found its record in its target, and has become a patch of the place. It follows no further.
-const hopsOfArrivedMove = maxHops + 1
-
-// hopsOfGrounded marks a call that has followed no record, and must not.
-const hopsOfGrounded = -1
-
 // verdicts takes edits out of the queue within one transaction: as saved, as problems, or to follow their records.
 type verdicts struct {
 	*tx
@@ -33,19 +24,6 @@ type verdicts struct {
 	removed  map[device.RecordName][]removal
 	unmoved  map[device.RecordName]failedMove // by the name in the target
 	standIns []*device.Upload                 // not stored yet
-}
-
-// blocked is a record whose edits after a number depend on a call that has failed.
-type blocked struct {
-	device.RecordName
-	origin string // the region that the call was made for, if it has followed its record since
-	after  int64
-	edit   int64 // the one that decides. Those whose authors saw it depend on it, wherever they are
-	base   int64 // of that edit
-	sent   bool  // also those in uploads, which have waited for this outcome since a restore
-	stayed bool  // others are not known to have moved the record, so a move into its region brings another
-	made   bool  // only those that were made for its region: the record never came, so one that leads there is another
-	only   bool  // only those that would take the record away from another region
 }
 
 func (t *tx) newVerdicts() *verdicts {
@@ -206,140 +184,6 @@ func (v *verdicts) dropLost(e *editRow, c *pb.Conflict) {
 	v.dirty[e.name()] = true
 }
 
-// destination returns the region that all of a failed call's records have moved to, if the call is to follow them.
-// A move does not follow a rival's move to somewhere else: it would undo what its writer never saw.
-func destination(rows []*editRow, outcome func(*editRow) *pb.Outcome) (target string) {
-	for _, e := range rows {
-		if e.Op == opArrival {
-			continue
-		}
-		// A conflict with an id is on the office's list, from where it may be applied.
-		c := outcome(e).Conflict
-		target = cmp.Or(target, c.GetMovedTo())
-		if c.GetCode() != record.ConflictMoved || c.Id != "" || c.MovedTo != target || e.hops >= maxHops || e.hops == hopsOfGrounded || e.MovedTo != "" && e.MovedTo != target {
-			return ""
-		}
-	}
-	return target
-}
-
-// FollowsRecords implements device.Store.
-func (*Store) FollowsRecords() bool { return true }
-
-// putBack queues a call again that was out of turn. It now counts as one that has followed a record, and so waits for its namesakes.
-func (v *verdicts) putBack(rows []*editRow) {
-	for _, e := range rows {
-		v.vacate(e)
-		v.unsave(e)
-		v.dirty[e.name()] = true
-	}
-	hops := max(rows[0].hops, 1)
-	if rows[0].hops == hopsOfGrounded {
-		hops = maxHops
-	}
-	v.setHops(rows[0].call, rows[0].span, hops)
-}
-
-// requeue queues a call again for the region that its records have gone to.
-func (v *verdicts) requeue(rows []*editRow, target string) {
-	for _, e := range rows {
-		v.dirty[e.name()] = true
-		if e.Op == opArrival {
-			v.deleteEdit(e)
-			continue
-		}
-		v.noteVacated(e)
-		// Later edits of the record will follow it too, and edits made in its new region must not overtake them.
-		e.goesTo = v.learnMoved(e, target)
-		e.hops++
-		if e.Op == pb.Edit_MOVE { // somebody else has taken the record there, and only its place is left to set
-			e.Op, e.MovedTo, e.span, e.hops = pb.Edit_PATCH, "", 1, hopsOfArrivedMove
-		}
-		// The redirect lets the server tell the record from another with its id. In the region that the edit was made for, the id is enough.
-		// An edit is also sent back there if the row that it has reached is another record's, which must stay in view.
-		e.Followed = nil
-		if origin := cmp.Or(e.origin, e.Region); origin != target {
-			e.Followed = &pb.Followed{Origin: origin, From: e.Region, Position: v.answered.Receipt.GetPosition()}
-			v.noteDeparture(e.name())
-		}
-		e.Region = target
-		v.follow(e)
-		v.dirty[e.name()] = true
-	}
-}
-
-// learnMoved tells a record's later edits what an edit's receipt says of it, and returns the region. A receipt names only the next one,
-// so what a sync has found further on holds.
-func (v *verdicts) learnMoved(e *editRow, target string) string {
-	if target == e.origin { // it may only have been sent back, and the record here be another
-		return target
-	}
-	if e.Op != pb.Edit_MOVE && e.goesTo != e.Region {
-		target = cmp.Or(e.goesTo, target)
-	}
-	if v.told[e.name()] != target { // an earlier edit of the upload has told them all
-		v.told[e.name()] = target
-		for _, region := range v.regionsOf(e.name()) {
-			v.dirty[in(e.name(), region)] = true
-		}
-		v.noteMoved(e.name(), target, e.number, e.upload)
-	}
-	return target
-}
-
-// noteDeparture hides the row of a record that the receipt says has moved away. It would show without the edits that have followed it.
-func (v *verdicts) noteDeparture(name device.RecordName) {
-	d := &editRow{
-		Edit: Edit{name.Region, &pb.Edit{Op: opDeparture, Type: name.Type, Id: name.ID}}, span: 1,
-		saved: true, epoch: v.answered.Epoch, position: record.Position(v.answered.Receipt.GetPosition()),
-	}
-	const noted = "SELECT 1 FROM edits INDEXED BY edits_by_id WHERE " + ofRecord + " AND settled = 0 AND number < 0 AND position = ?"
-	d.key = v.shown(name).Key // the row may be of a saved create
-	copies := v.copies(name)
-	if len(copies) > 0 {
-		d.key = copies[0].Key
-	}
-	if d.key != "" && (len(copies) == 0 || !d.heldBy(copies[0].group)) && v.number(noted, name, d.position) == 0 {
-		d.number = min(v.number("SELECT min(number) FROM edits"), 0) - 1 // it comes before the app's edits
-		d.call = d.number
-		v.insertEdit(d)
-	}
-}
-
-// groundCreates keeps a create from following a redirect if an earlier delete of its type and id has been removed.
-// The app meant a new record, and the redirect may lead to the one that it took for deleted.
-func (v *verdicts) groundCreates() {
-	deleted := map[[2]string]removal{}
-	for _, removed := range v.removed {
-		for _, e := range removed {
-			id := [2]string{e.Type, e.Id}
-			if first, found := deleted[id]; e.Op == pb.Edit_DELETE && (!found || e.number < first.number) {
-				deleted[id] = e
-			}
-		}
-	}
-	if len(deleted) == 0 {
-		return
-	}
-	const creates = "SELECT region, type, id, number FROM edits INDEXED BY edits_unanswered WHERE " + isUnsent + " AND op = ?"
-	var puts []*editRow
-	for r := range v.rows(creates, int(pb.Edit_PUT)) {
-		name := r.name(0)
-		if e, found := deleted[[2]string{name.Type, name.ID}]; found && e.Region != name.Region && e.number < r.ColumnInt64(3) {
-			puts = append(puts, v.edits("number = ?", r.ColumnInt64(3))...)
-		}
-	}
-	for _, e := range puts {
-		switch {
-		case e.SeenPlace != nil: // it overwrites a record that its author saw
-		case e.hops > 0:
-			v.setHops(e.call, e.span, maxHops)
-		default:
-			v.setHops(e.call, e.span, hopsOfGrounded)
-		}
-	}
-}
-
 // reject makes problems of edits that did not apply.
 func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 	v.retainListed(rows, outcome)
@@ -388,96 +232,9 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{e, parked})
 	}
-	if !e.decides {
-		return
+	if e.decides {
+		v.block(e, parked)
 	}
-	reoffered := v.answered.Upload != nil && v.answered.Upload.Reoffered
-	again := e.origin != "" || reoffered || v.number("SELECT 1 FROM vacated WHERE number = ? AND upload != ?", e.number, e.upload) == 1
-	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, edit: e.number, base: e.base, sent: e.saved || again && !parked, only: parked}
-	b.stayed = e.origin == "" && (e.goesTo == e.MovedTo || e.goesTo == e.Region && !v.liesBeneathMove(e))
-	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
-	v.blocked = append(v.blocked, b)
-	if e.goesTo != "" && (e.Op != pb.Edit_PUT || e.SeenPlace != nil) { // the record that a create would have merged with does not depend on it
-		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !again && !parked
-		v.blocked = append(v.blocked, b)
-	}
-	if e.Op != pb.Edit_MOVE && e.Op != pb.Edit_DELETE && !parked && v.hasLostTrack(e) {
-		for _, region := range v.editedIn(e.name()) {
-			b.Region = region
-			v.blocked = append(v.blocked, b)
-		}
-	}
-	if e.origin != "" && !parked {
-		// It still stands for the regions that it has been through. Only after a restore have the uploads to those waited for it.
-		for _, region := range v.sentTo(e) {
-			if e.Followed != nil || region == e.origin { // not those that have sent it back
-				b.Region, b.sent = region, reoffered
-				v.blocked = append(v.blocked, b)
-			}
-		}
-	}
-}
-
-// liesBeneathMove reports whether the author of a move into an edit's region may have seen the edit on its record.
-func (t *tx) liesBeneathMove(e *editRow) bool {
-	const moves = "SELECT base FROM edits INDEXED BY edits_going WHERE goes_to = ? AND type = ? AND id = ? AND op = ? AND number > ?"
-	for r := range t.rows(moves, e.name(), int(pb.Edit_MOVE), e.number) {
-		if b := t.loadBase(r.ColumnInt64(0)); b == nil || b.includes(e) {
-			return true
-		}
-	}
-	return false
-}
-
-// rejectDependents makes problems of the calls that edit a record whose creation, move or precondition has failed, and so on.
-func (v *verdicts) rejectDependents() {
-	const waiting = `type = ?2 AND id = ?3 AND number > ?4 AND ` + isMade + ` AND (NOT ?10 OR coalesce(origin, region) = ?1)
-		AND (upload IS NULL AND position IS NULL OR ?5 AND EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND NOT retained))`
-	const saw = "(base = ?12 OR EXISTS (SELECT 1 FROM bases b, json_each(beneath) WHERE b.number = base AND value = ?11))"
-	const dependents = `SELECT call FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND NOT ?6 AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND region != ?1 AND (op != ?8 OR ?6 OR NOT ?9) AND ` + waiting +
-		` UNION SELECT call FROM edits INDEXED BY edits_drafted WHERE base IS NOT NULL AND region != ?1 AND NOT ?6 AND ` + saw + ` AND ` + waiting +
-		// Before a restore, they may have followed the record elsewhere.
-		` UNION SELECT call FROM edits NOT INDEXED WHERE number IN (SELECT number FROM vacated) AND origin IN (?1, ?7) AND NOT ?6 AND ` + waiting + ` ORDER BY call`
-	causes, searched := map[int64]device.RecordName{}, map[blocked]int64{}
-	var calls []int64 // in order, so that the problems are too
-	for v.err == nil {
-		for _, b := range v.blocked {
-			kind := b
-			kind.after, kind.edit = 0, 0
-			if after, found := searched[kind]; found && after <= b.after {
-				continue
-			}
-			searched[kind] = b.after
-			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed, b.made, b.edit, b.base) {
-				call := r.ColumnInt64(0)
-				if at, found := slices.BinarySearch(calls, call); !found {
-					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName
-				}
-			}
-		}
-		v.blocked = nil
-		if len(calls) == 0 {
-			v.saveStandIns()
-			return
-		}
-		v.rejectDependent(v.callRows(calls[0]), causes[calls[0]], false)
-		calls = calls[1:]
-	}
-}
-
-// rejectDependent makes problems of a call. known says that the server has given it to the office.
-func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName, known bool) {
-	why := &pb.Outcome{Rejection: &pb.Error{Code: record.CodeAborted, Message: fmt.Sprintf("it depends on an edit of %s/%s that did not apply", cause.Table, cause.ID)}}
-	why.Listed = known || v.reviewed[[2]string{cause.Type, cause.ID}] && v.handIn(rows)
-	for _, e := range rows {
-		// It was still in a region that the record has left, and the later edits there were made on top of it.
-		if e.Op != opArrival && e.Type == cause.Type && e.Id == cause.ID && e.Region != cause.Region && e.origin == "" {
-			v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call + e.span - 1})
-		}
-	}
-	v.standIn(rows)
-	v.reject(rows, func(*editRow) *pb.Outcome { return why })
 }
 
 // finish brings the later edits and the overlay up to date. A record with a long queue is worked out once for each request, not for each receipt.
