@@ -83,7 +83,7 @@ a needless conflict was a call that had been overtaken, and another, with one fi
 **100,000 stories do not pass yet**, and no run was that long. About one in 2,900 fails, nearly each for a cause of its own. Of the last 16, two were [a call that outlived a failed condition](bugs/dependent-outlives-condition-that-moved-twice.md), and none counted an edit twice.
 CI plays seeds 0 to 1,999. Library and model were mended until those passed, so they guard against regressions and are no sample.
 
-These seeds still fail, with `-only SEED`. The verdicts come from reading their shrunk stories.
+These seeds failed then, with `-only SEED`; [some are mended since](#a-later-sample). The verdicts come from reading their shrunk stories.
 
 | At fault | Seeds |
 |---|---|
@@ -103,24 +103,25 @@ Most of what is left has one root: the store knows a record only by region and i
 
 ## A later sample
 
-At `216ebe12`, 15 of 29,000 fresh seeds from 1,000,000 on failed. Runs on [an unfinished patch](waiting-edits.md#rows-in-transit) found more, whose shrunk stories fail without it too. All are open, and the verdicts come from reading.
+At `216ebe12`, 15 of 29,000 fresh seeds from 1,000,000 on failed. Runs on [an unfinished patch](waiting-edits.md#rows-in-transit) found more, whose shrunk stories fail without it too. The verdicts come from reading.
 None lost an edit without a problem, or stored one twice.
 
-| At fault | Seeds | The patch |
+| At fault | Seeds | Fixed |
 |---|---|---|
-| Reads show an append twice, behind moves that a restore has undone: `restoreArrival` counts only the target's edits | 1009426 | Mends it |
+| Reads show an append twice, behind moves that a restore has undone: `restoreArrival` counts only the target's edits | 1009426 | Yes |
 | Reads show or hide the wrong record while edits wait, where creates, deletes and moves use one id in two regions | 1008304 1207819 1208274 1314023 1300455 | |
 | The office lists a call twice. After a restore one copy of the store hands it in, and the other, told `out_of_turn`, sends it in a new upload, which gives it a new id | 1305297 | |
-| After a restore, `hasLostTrack` takes another record with the id for the same: a needless abort or conflict | 1100020 1100360 1201486 1300198 1303776 1309449 | Mends them |
+| After a restore, `hasLostTrack` takes another record with the id for the same: a needless abort or conflict | 1100020 1100360 1201486 1300198 1303776 1309449 | Yes |
 | The same, where the later author saw a record | 1207722 1117124 1014272 | |
-| A move is aborted with an edit of another record in its target | 1104477 1303238 1112308 | Mends the first two |
-| The model takes back a failed add twice | 1100039 1310009 | Mends them |
-| The model: what a clone shows, and a conflict with the other copy's value | 1301924 1206115 | Mends them |
+| A move is aborted with an edit of another record in its target | 1104477 1303238 1112308 | The first two |
+| The model takes back a failed add twice | 1100039 1310009 | Yes |
+| The model: what a clone shows, and a conflict with the other copy's value | 1301924 1206115 | Yes |
 | Not traced | 1100031 1302655 1109955 1207706 1208368 1211001 1211358 1216659 1312130 1312289 | |
 | Too many worlds | 1206526 1310265 | |
 
-Of the earlier seeds, 737051, 5692, 737264 and 738707 now look like faults of the model, and 185796 like the library's, with the cause of 307472. With the patch their shrunk stories pass, as do those of 112584, 166300, 710474, 135114, 165924 and 308179.
-But its fix for 307472 shows a create on its record's stale row (1014922), and nobody else has read its changes to the model. It also narrows [three rules](changed-tests.md#rules-that-a-second-reader-found-too-wide).
+Of the earlier seeds, 737051, 5692, 737264 and 738707 now look like faults of the model, and 185796 like the library's, with the cause of 307472. The shrunk stories of the first four now pass, as do those of 112584, 166300, 710474, 135114, 165924 and 308179.
+Freezing the edits behind a delete that finds nothing mended the other two, but showed a create merged with its record's stale row (1014922), and was taken out.
+The model's [three wide rules](changed-tests.md#rules-that-a-second-reader-found-too-wide) have been narrowed. Nobody else has read these changes to the model.
 
 ## Where the model was wrong
 

@@ -97,6 +97,8 @@ func (c *call) sharesID(earlier *call, counts func(*edit) bool) bool {
 
 func (e *edit) grows() bool { return e.op == client.OpAdd || e.op == client.OpAppend }
 
+func (e *edit) growsIn(s slot) bool { return e.grows() && s != place && e.values[s] != "" }
+
 // guards reports whether later calls to the record depend on the edit: it creates, moves or has a condition.
 func (e *edit) guards() bool {
 	return e.op == client.OpMove || e.creates() || e.mustBeNew || e.require != values{}

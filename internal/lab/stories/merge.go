@@ -14,6 +14,7 @@ import (
 type fates struct {
 	failed set
 	unsure set // applied in part, or perhaps by another copy of the store
+	parked set // those of the unsure that the store has given up
 }
 
 // expectation is what an edit's author may count on finding: what they saw, less the effects of their own calls that have failed.
@@ -22,6 +23,7 @@ type expectation struct {
 	records []content
 	thinned bool
 	wished  set // the slots that failed calls have changed
+	parked  set // the slots that parked adds and appends have
 }
 
 func (x expectation) some(is func(content) bool) bool { return slices.ContainsFunc(x.records, is) }
@@ -42,7 +44,7 @@ type expectationKey struct {
 // expects works out an edit's expectation.
 func (m *model) expects(e *edit, f fates) expectation {
 	earlier := m.touching(one(e.call.number)-1, e.id) // the fates of the others would only multiply the keys
-	f = fates{f.failed & earlier, f.unsure & earlier}
+	f = fates{f.failed & earlier, f.unsure & earlier, f.parked & earlier}
 	key := expectationKey{e, f}
 	x, known := m.expectations[key]
 	if known {
@@ -58,9 +60,20 @@ func (m *model) expects(e *edit, f fates) expectation {
 			for _, failed := range m.calls[n].edits {
 				if failed.id == e.id && failed.grows() {
 					x.wished |= failed.values.slots()
+					if f.parked.has(n) {
+						x.parked |= failed.values.slots() &^ one(int(place))
+					}
 				} else if failed.id == e.id {
 					x.wished |= failed.sets()
 				}
+			}
+		}
+	}
+	// "A put gives the record its fields even if an earlier edit fails": a restore may bring a deleted record back to a create's name.
+	for n := range (e.call.after & f.failed & m.restored).each() {
+		for _, d := range m.calls[n].edits {
+			if e.creates() && d.op == client.OpDelete && d.ref == e.ref {
+				x.records = x.thin(append(x.records, m.expects(d, f).records...))
 			}
 		}
 	}
@@ -165,18 +178,30 @@ func (m *model) uncover(c *call, later *edit, record content, b base, f fates, t
 	return record
 }
 
-// shownThrough reports whether a later author has seen another value than a put's, so that the put cannot have covered the field.
+// shownThrough reports whether a later author has seen a value that a put and the tablet's edits since cannot have made,
+// so that the put cannot have covered the field.
 func (m *model) shownThrough(put, later *edit, s slot) bool {
-	return later.seen.exists() && later.seen[s] != put.values[s] && !m.between(put.call, later, func(e *edit) bool { return e.sets().has(int(s)) })
+	own := []string{put.values[s]}
+	for _, e := range m.between(put.call, later) {
+		if e.sets().has(int(s)) {
+			return false
+		}
+		if e.growsIn(s) {
+			for _, value := range own {
+				own = addNew(own, grown(s, value, e.values[s]))
+			}
+		}
+	}
+	return later.seen.exists() && !slices.Contains(own, later.seen[s])
 }
 
-// between reports whether counts accepts any edit that lies between a call and a later edit, and has that one's id.
-func (m *model) between(c *call, later *edit, counts func(*edit) bool) bool {
-	edits := later.call.edits[:slices.Index(later.call.edits, later)]
+// between returns the edits that lie between a call and a later edit, and have that one's id.
+func (m *model) between(c *call, later *edit) (edits []*edit) {
 	for n := range (later.call.after &^ (one(c.number+1) - 1)).each() {
 		edits = slices.Concat(edits, m.calls[n].edits)
 	}
-	return slices.ContainsFunc(edits, func(e *edit) bool { return e.id == later.id && counts(e) })
+	edits = slices.Concat(edits, later.call.edits[:slices.Index(later.call.edits, later)])
+	return slices.DeleteFunc(edits, func(e *edit) bool { return e.id != later.id })
 }
 
 // takeBack is uncover for a call that the record holds, with the store's later calls on top of it.
@@ -187,7 +212,8 @@ func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch
 			// Somebody else has replaced the call's value since, and would have replaced the one beneath.
 			left := func(o *edit) bool { return o.id == e.id && o.alone(o.seen)[s] == held[s] }
 			grown := func(o *edit) bool { return o.grows() && o.values[s] != "" }
-			if e.id == later.id && record.exists() && held.exists() && !slices.ContainsFunc(c.edits, left) && !m.between(c, later, grown) {
+			covered := f.parked.has(c.number) && later.seen[s] == e.alone(e.seen)[s] // a clone has laid it over the other copy's value
+			if e.id == later.id && !covered && record.exists() && held.exists() && !slices.ContainsFunc(c.edits, left) && !slices.ContainsFunc(m.between(c, later), grown) {
 				record[s] = held[s]
 			}
 		}
@@ -195,7 +221,11 @@ func (m *model) takeBack(c *call, later *edit, held content, b base, f fates, ch
 	uncovered := record
 	for _, e := range slices.Backward(c.edits) {
 		for s, value := range e.values.each() {
-			if e.id == later.id && e.grows() && s != place && uncovered[s] == held[s] && held[s] != "" {
+			// Taking back a later call that replaced the sum has left what its author expected, which lacks this call's part already.
+			replaced := func(o *edit) bool {
+				return (b.holds & f.failed).has(o.call.number) && (o.op == client.OpPut || o.sets().has(int(s))) && m.expects(o, f).mayHave(s, held[s]) && o.seen[s] != held[s]
+			}
+			if e.id == later.id && e.growsIn(s) && uncovered[s] == held[s] && held[s] != "" && !slices.ContainsFunc(m.between(c, later), replaced) {
 				record[s] = shrunk(s, record[s], value, e.seen[s] == "")
 			}
 		}
@@ -280,8 +310,8 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 				r.record[s] = grown(s, record[s], value)
 			}
 		case record[s] == stored(value):
-		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))):
-			// A put merges as a patch of what it changes, and this it does not.
+		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value) || x.parked.has(int(s)) && e.seen[s] == value, x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))):
+			// A put merges as a patch of what it changes, and this it does not. "It does not repeat a parked add or append."
 		case !ch.allowed(x.mayLack(s, record[s]) && (onServer || s == serverWins), x.mayHave(s, record[s]) || e.seen[s] == record[s] || !onServer):
 			r.record[s] = stored(value)
 		case s == serverWins:

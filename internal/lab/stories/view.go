@@ -46,7 +46,7 @@ type showing struct {
 
 // showings returns the ways in which the copy's record in a region may be shown.
 func (m *model) showings(w *world, v *view, at ref) (all []showing) {
-	f := fates{failed: v.dropped(), unsure: v.parked}
+	f := fates{failed: v.dropped(), unsure: v.parked, parked: v.parked}
 	for _, p := range v.problems {
 		if p.applies() && p.Code != "overwrote" {
 			f.unsure |= one(p.call)
@@ -107,6 +107,9 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	saw := first.seen.exists() && !slices.ContainsFunc(first.bases, func(b base) bool { return b.who != s.who || !b.content.exists() })
 	found := s.base.content.exists() && saw && s.who == w.now[i].at(s.version).owner(c.region) && !v.shows(i, s.region) && !m.awaitsArrival(w.now[i], first)
 	must = must || found && (v.unsaved&v.synced).has(n) && o == nil && c.edits[0].op != client.OpMove && c.retries&s.holds == 0 && s.content.exists()
+	if (m.restored & v.inherited & v.saved).has(n) && c.region != s.region && v.records[i][c.region].exists() {
+		must = false // another copy of the store may have taken it here since a restore, while this one still shows it where it had applied
+	}
 	// A call that another copy of the store has saved is still unsaved in this one.
 	unaware := (v.inherited & v.unsaved).has(n)
 	if !ch.allowed(may && (!s.holds.has(n) || unaware), !must || s.holds.has(n)) {
@@ -117,7 +120,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		beneath := s.content
 		switch {
 		case e.id != i:
-		case e.grows() && m.counts(s, e, v, ch):
+		case e.grows() && m.counts(w, s, e, v, ch):
 			if s.content.exists() && ch.either() {
 				s.content[place] = cmp.Or(e.values[place], s.content[place])
 			}
@@ -131,21 +134,27 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 			last := saw[ch.among(len(saw))]
 			s.base, s.content, s.region = last.base, e.alone(last.content), e.to
 		}
-		for lost := range v.lost(e).each() {
-			if s.content.exists() && s.content[lost] != beneath[lost] && ch.either() {
-				s.content[lost] = beneath[lost]
-			}
-		}
+		s.content = withoutLost(s.content, beneath, v.lost(e), ch)
 	}
-	// A call that may or may not be laid, and changes nothing, would only double the ways.
-	if changed := s != before; !s.holds.has(n) && (changed || must && (s.content.exists() || s.base.content.exists())) {
+	// A call that may or may not be laid, and changes nothing, would only double the ways. But on its own record, its fate may yet change a later put.
+	if changed := s != before; !s.holds.has(n) && (changed || (must || found) && (s.content.exists() || s.base.content.exists())) {
 		s.laid |= one(n)
 	}
 	return s
 }
 
+// withoutLost may take back the values that an edit has laid on a record, in the slots where a problem says that they did not apply.
+func withoutLost(record, beneath content, lost set, ch *choices) content {
+	for s := range lost.each() {
+		if record.exists() && record[s] != beneath[s] && ch.either() {
+			record[s] = beneath[s]
+		}
+	}
+	return record
+}
+
 // counts reports whether a record has an add or an append in it already. An unsaved call that is laid over the copy may have replaced the sum.
-func (m *model) counts(s showing, e *edit, v *view, ch *choices) bool {
+func (m *model) counts(w *world, s showing, e *edit, v *view, ch *choices) bool {
 	c := e.call
 	field := number
 	if e.op == client.OpAppend {
@@ -154,8 +163,9 @@ func (m *model) counts(s showing, e *edit, v *view, ch *choices) bool {
 	replaced := !s.base.content.exists() || s.content[field] != s.base.content[field]
 	laid := (c.after|one(c.number))&v.unsaved | s.laid
 	for n := range laid.each() { // "A put gives the record its fields even if an earlier edit fails"
-		if slices.ContainsFunc(m.calls[n].edits, func(o *edit) bool { return o.id == e.id && o.op == client.OpPut }) {
-			laid |= m.calls[n].after & v.dropped()
+		onThisRow := s.laid.has(n) || s.holds.has(n) && w.outcomes[n].applied() && w.outcomes[n].identities[e.id] == s.who
+		if onThisRow && slices.ContainsFunc(m.calls[n].edits, func(o *edit) bool { return o.id == e.id && o.op == client.OpPut }) {
+			laid |= m.calls[n].after & (v.dropped() | v.parked)
 		}
 	}
 	for n := range laid.each() {
@@ -344,7 +354,9 @@ func (m *model) lastKnown(w *world, v *view, e *edit, f fates) (all []showing) {
 			for n := range m.touching(e.call.after&^past.holds, e.id).each() {
 				ways = spread(ways, func(s showing, ch *choices) showing {
 					if ch.allowed(true, !v.live().has(n)) {
+						beneath := s.content
 						s.content, s.laid = m.lay(m.calls[n].edits, e.id, s.content, f, ch), s.laid|one(n)
+						s.content = withoutLost(s.content, beneath, v.lost(&edit{call: m.calls[n], ref: e.ref}), ch)
 					}
 					return s
 				})

@@ -22,6 +22,7 @@ type blocked struct {
 	stayed bool  // others are not known to have moved the record, so a move into its region brings another
 	made   bool  // only those that were made for its region: the record never came, so one that leads there is another
 	only   bool  // only those that would take the record away from another region
+	saw    bool  // only those whose authors saw a record: it is a guess that theirs is the same
 }
 
 // block notes the names under which later calls may depend on an edit that has been removed.
@@ -36,10 +37,11 @@ func (v *verdicts) block(e *editRow, parked bool) {
 		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !again && !parked
 		v.blocked = append(v.blocked, b)
 	}
-	if e.Op != pb.Edit_MOVE && e.Op != pb.Edit_DELETE && !parked && v.hasLostTrack(e) {
+	if e.Op != pb.Edit_MOVE && !parked && v.hasLostTrack(e) {
 		for _, region := range v.editedIn(e.name()) {
-			b.Region = region
-			v.blocked = append(v.blocked, b)
+			guess := b
+			guess.Region, guess.saw = region, true
+			v.blocked = append(v.blocked, guess)
 		}
 	}
 	if e.origin != "" && !parked {
@@ -86,7 +88,8 @@ func (v *verdicts) rejectDependents() {
 			searched[kind] = b.after
 			for r := range v.rows(dependents, b.RecordName, b.after, b.sent, b.only, b.origin, int(pb.Edit_MOVE), b.stayed, b.made, b.edit, b.base) {
 				call := r.ColumnInt64(0)
-				if at, found := slices.BinarySearch(calls, call); !found {
+				saw := func(e *editRow) bool { return e.Type == b.Type && e.Id == b.ID && e.SeenPlace != nil }
+				if at, found := slices.BinarySearch(calls, call); !found && (!b.saw || slices.ContainsFunc(v.callRows(call), saw)) {
 					calls, causes[call] = slices.Insert(calls, at, call), b.RecordName
 				}
 			}
@@ -108,7 +111,7 @@ func (v *verdicts) rejectDependent(rows []*editRow, cause device.RecordName, kno
 	for _, e := range rows {
 		// It was still in a region that the record has left, and the later edits there were made on top of it.
 		if e.Op != opArrival && e.Type == cause.Type && e.Id == cause.ID && e.Region != cause.Region && e.origin == "" {
-			v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call + e.span - 1})
+			v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call + e.span - 1, stayed: true})
 		}
 	}
 	v.standIn(rows)

@@ -86,7 +86,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 // hasLostTrack reports whether an edit's record has left the copy since that held the edit.
 // Nobody tells the store where the record of a saved edit goes, so any with its id may be the same.
 func (t *tx) hasLostTrack(e *editRow) bool {
-	return e.heldIn != 0 && t.overlayState.needed(e.table(), e.key) && len(t.copies(e.name())) == 0
+	return e.heldIn != 0 && e.Op != pb.Edit_DELETE && t.overlayState.needed(e.table(), e.key) && len(t.copies(e.name())) == 0
 }
 
 // editsBehind returns the later edits of a record. If the store has lost track of that, only the fingerprints keep a stranger's apart.

@@ -63,7 +63,11 @@ func (t *tx) restoreArrival(move *editRow) *editRow {
 	}
 	if copies := t.copies(arrival.name()); len(copies) > 0 {
 		arrival.key, arrival.moving = copies[0].Key, blob(copies[0].Body)
-		arrival.movingThrough = t.number("SELECT max(number) FROM edits WHERE "+ofRecord+" AND held_in >= ?", arrival.name(), copies[0].group.Epoch)
+		const held = "SELECT max(number) FROM edits WHERE " + ofRecord + " AND held_in >= ?"
+		// That row also has the edits that were made where the store's later moves took the record.
+		for _, e := range t.historyIn(move.name(), t.editedIn(move.name()), "op = ?", int(pb.Edit_MOVE)).trail(move.number, move.Region, "").edits {
+			arrival.movingThrough = max(arrival.movingThrough, t.number(held, in(move.name(), e.MovedTo), copies[0].group.Epoch))
+		}
 	}
 	t.insertEdit(arrival)
 	return arrival

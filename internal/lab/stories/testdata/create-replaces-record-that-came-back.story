@@ -1,0 +1,13 @@
+# A create gives the record its fields if the delete before it fails, also if that record was elsewhere meanwhile.
+user ben
+office move x B
+backup 1
+delete x
+user ana
+sync
+create x
+user ben
+sync
+restore 1
+office move x A
+office patch x -n
