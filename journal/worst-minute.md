@@ -80,3 +80,13 @@ These runs share one seed and preparation, and took 95 core-hours together. No t
 - **Two cores miss the limit,** though the tunnels had the other two to themselves. The first minute's refusals still make work.
 - The CPU leaves out the filling of each node's Bloom filter before time 0, which took about 20 CPU-seconds a node in run 7. That is 0.8 CPU-ms a reconnect, or most of the gain over run 8. The largest server's memory rose from 3.8 to 5.2 GB.
 - Preparing still took 16.5 minutes, on `d18bc455`.
+
+## The fourth question
+
+Every run so far had one seed, which the changes were tuned on, and no backup. Only separate machines can hold scale 1, so they are asked:
+
+1. Does the worst minute hold on new seeds, with a continuous backup to a bucket, and with tablets that keep SQLite copies? What does the backup cost?
+2. What does `connected-day` give at scale 1, where a process may open 20,000 files and a survivor is offered 25,000 connections?
+3. What does `shift-change` give on five servers, and how long does a restore of its 60 million records take?
+
+The three run side by side, on 26, 30 and 12 machines. One of each holds the bucket, and checks the record.
