@@ -377,3 +377,18 @@ func TestTheFenceIsRaisedThoughEveryMemberAnswers(t *testing.T) {
 		}
 	})
 }
+
+// A fence reaches the members in any order, so the leader may first learn of it from a follower's refusal.
+func TestALeaderKeepsItsShardThoughAFollowerIsFencedFirst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, 1, nil)
+		c.must(c.node(2).TransferLeader(c.ctx, 0, 2))
+		c.expect(0, c.ids...)
+		follower, fence := c.node(3), c.state(3).Term+2
+		c.must(follower.locked(func() { follower.raftGroups[0].fenceAt(fence) }))
+		c.eventually("a leader is elected past the fence", func() bool { return c.state(3).Leader != 0 })
+		if s := c.state(3); s.Term <= fence || s.Leader != 2 {
+			t.Errorf("node %d leads in term %d, after a fence at %d", s.Leader, s.Term, fence)
+		}
+	})
+}

@@ -184,6 +184,7 @@ func (g *raftGroup) receive(m *pb.Message) {
 			g.step(m)
 		}
 	case pb.MsgAppResp:
+		g.learnFence(m.GetTerm())
 		g.receiveAck(m)
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
 		g.step(m)

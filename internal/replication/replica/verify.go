@@ -16,6 +16,8 @@ const (
 	orphanCheck = 2 * time.Second
 	// unwantedAfter is how long a replica that no configuration names is kept.
 	unwantedAfter = 30 * time.Second
+	// fenceHeight is how far a fence lies above the witnesses' terms. A candidate's term can be one above theirs.
+	fenceHeight = 2
 )
 
 // verification is the way back for a replica whose disk may be an old copy that no peer has noticed.
@@ -235,6 +237,14 @@ func (g *raftGroup) fenceAt(term uint64) {
 	}
 }
 
+// learnFence treats a follower's refusal as the fence that it has passed, which may be slower to reach the leader.
+// An election or a hand-over raises the term by less, and standing again would only disturb it.
+func (g *raftGroup) learnFence(followersTerm uint64) {
+	if g.lead != nil && followersTerm >= g.term+fenceHeight {
+		g.fenceAt(followersTerm)
+	}
+}
+
 // takeReports acts on the peers' reports about this shard.
 func (g *raftGroup) takeReports(reports map[NodeID]report) {
 	newest := g.members
@@ -308,7 +318,7 @@ func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 		return
 	}
 	if d.fence == 0 {
-		d.fence = term + 2
+		d.fence = term + fenceHeight
 	}
 	d.fencing = true
 	if fenced == witnesses {
