@@ -20,7 +20,7 @@ import (
 
 // The server's value wins every conflict, so a false one would show in the record too.
 func TestNobodyConflictsWithTheirOwnFailedEdit(t *testing.T) {
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := devicetest.NewSite(t, 1)
 	must(t, site.Admin().Call(site.Ctx, http.MethodPost, office.PolicyPath, office.Rule{Type: "order", Winner: office.WinnerServer}, nil))
 	failing := map[string]func(client.Ref, int) client.Edit{
@@ -103,7 +103,7 @@ func (a *app) anyEdit(random *rand.Rand, ref client.Ref) client.Edit {
 
 // With no other writer there is nobody to conflict with, whichever calls fail or are withdrawn.
 func TestALoneWriterMeetsNoConflict(t *testing.T) {
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := siteWithRule(t, "new == null || !has(new.refused)", "refused", "true")
 	for seed := range *loneSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -86,7 +86,7 @@ func (a *app) wantNotes(want int) {
 
 // The file's layers meet in ways that depend on the key, on how the last run ended, on open readers and on the size.
 func TestEditsSurviveKeysKillsAndReaders(t *testing.T) {
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := devicetest.NewSite(t, 1)
 	for way := range 8 {
 		keyed, killed, reading := way&1 != 0, way&2 != 0, way&4 != 0

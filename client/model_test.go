@@ -98,7 +98,7 @@ func siteWithRule(t *testing.T, check, field, value string) *devicetest.Site {
 
 // Two users share a tablet, and nobody else writes. Whichever calls are refused or withdrawn, the records must end as the others make them.
 func TestRecordsEndAsTheSavedCallsMakeThem(t *testing.T) {
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := siteWithRule(t, "new == null || !has(new.a) || new.a < 8", "a", "9")
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

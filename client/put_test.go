@@ -25,7 +25,7 @@ func (a *app) withdrawFirst() *app {
 
 // The server's value wins every conflict, so a false one would show in the record too.
 func TestPutKeepsItsFieldsWhateverBecomesOfEarlierEdits(t *testing.T) {
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := devicetest.NewSite(t, 1)
 	must(t, site.Admin().Call(site.Ctx, http.MethodPost, office.PolicyPath, office.Rule{Type: "order", Winner: office.WinnerServer}, nil))
 	earlier := map[string]func(client.Ref) client.Edit{

@@ -16,7 +16,7 @@ import (
 
 func TestUploadsOfAnySizeRepeatLittleOnALinkThatDropsEachMegabyte(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := devicetest.NewSite(t, 3)
 	for _, c := range []struct{ uploads, records, size, inFlight int }{{1, 2, 3 << 20, 8}, {25, 1, 600_000, 2}, {1500, 1, 5000, 1}} {
 		t.Run(fmt.Sprint(c.uploads, " uploads"), func(t *testing.T) {

@@ -23,7 +23,7 @@ func (tab *tablet) copyOpen() string {
 
 // The copy is made with an add of 10 queued. The tally's digits count how often each add applied.
 func TestCopyOfAnOpenStoreDoublesNoEdit(t *testing.T) {
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := devicetest.NewSite(t, 1)
 	for name, c := range map[string]struct {
 		play          func(original, copied *tablet, table record.Table)

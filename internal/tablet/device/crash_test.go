@@ -70,7 +70,7 @@ func (f *dyingFile) Sync(vfs.SyncFlag) error {
 
 func TestKilledAtEveryStorageWrite(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := devicetest.NewSite(t, 1)
 	tables := threeTables
 	copyOfTablet := busyHistory(t, site, tables)

@@ -16,7 +16,7 @@ import (
 
 // Each add is a different power of ten, so the tally's digits count how often each one applied.
 func TestRestoredTabletNeitherDoublesNorLoses(t *testing.T) {
-	t.Parallel()
+	// Not parallel, or its subtests would queue behind other tests while the site's time runs out.
 	site := devicetest.NewSite(t, 1)
 	for name, c := range map[string]struct {
 		original func(*tablet, record.Table) // what it does after the backup, which holds an unsent add of 10
