@@ -316,8 +316,8 @@ $ grouplog restore monday 127.0.0.1 --dir restored --keys-only
 `)
 }
 
-// One node of the surviving site has been down, and has that site's only copy of some shards.
-func TestRecoverNamesWhatASurvivorThatWasBehindHasLost(t *testing.T) {
+// newLopsidedOutage has two sites of two nodes. names sets $current to a region that n3 has, and $behind to one that n4 has in its place.
+func newLopsidedOutage(t *testing.T) (_ *outage, names string) {
 	t.Parallel()
 	const shards = 8
 	shell := doctest.New(t, localcluster.Options{Nodes: 4, Shards: shards, Node: func(i int) localcluster.NodeOptions {
@@ -332,7 +332,35 @@ func TestRecoverNamesWhatASurvivorThatWasBehindHasLost(t *testing.T) {
 		region := fmt.Sprint("r", i)
 		regions[slices.Contains(status.Shards[placement.ShardOf(region, shards)].Holders, "n3")] = region
 	}
-	names := fmt.Sprintf("$ current=%s behind=%s; office() { grouplog office \"$@\" > /dev/null; }\n", regions[true], regions[false])
+	return o, fmt.Sprintf("$ current=%s behind=%s; office() { grouplog office \"$@\" > /dev/null; }\n", regions[true], regions[false])
+}
+
+// One node of the surviving site has been down, and has that site's only copy of some shards.
+func TestRecoverMendsTheMovesThatASurvivorHasMissed(t *testing.T) {
+	o, names := newLopsidedOutage(t)
+	names += `$ ana() { grouplog device --profile clerk.json --store ana.db "$@" > /dev/null; }` + "\n"
+	o.Run(names + `$ office put $current orders leaves '{"a":1}' && office put $behind orders comes '{"hours":1}' && office list $behind orders --server ` + o.Addrs()[3] + "\n")
+	o.must(o.Stop(3))
+	o.Run(names + `$ ana sync $behind/orders $current/orders && ana add $behind orders comes hours=10 && ana sync
+$ office move $current orders leaves $behind && office move $behind orders comes $current && office list $current orders --server ` + o.Addrs()[2] + "\n")
+	o.must(o.Kill(0), o.Kill(1))
+	o.start(3)
+	o.Run(names + `$ grouplog recover n3 n4
+..."comes"...may have writes...Formed cluster ...
+$ ana sync --server ` + o.Addrs()[2] + ` 2> /dev/null; export GROUPLOG_PROFILE=recovered/operator.json
+$ grouplog office get $current orders comes && grouplog office get $behind orders leaves
+comes    {"hours":11}
+leaves    {"a":1}
+$ grouplog office list $current orders | grep -c leaves; grouplog office list $behind orders | grep -c comes
+0
+0
+$ office move $behind orders leaves $current && office move $current orders comes $behind && office move $behind orders comes $current && echo moved
+moved
+`)
+}
+
+func TestRecoverNamesWhatASurvivorThatWasBehindHasLost(t *testing.T) {
+	o, names := newLopsidedOutage(t)
 	o.Run(names + `$ office put $behind orders reused '{}' && office delete $behind orders reused
 $ office put $current orders twice '{}' && office move $current orders twice $behind && office delete $behind orders twice
 $ for id in plain reused twice deleted; do office put $current orders $id '{}'; done
@@ -344,6 +372,8 @@ $ sleep 1; grouplog trim 0s > /dev/null && office list $current orders --server 
 	o.must(o.Kill(0), o.Kill(1))
 	o.start(3)
 	o.Run(names + `$ grouplog recover n3 n4
+...has missed the moves of 3 records...
+$ grouplog recover n3 n4 --accept-lost-records
 ...Formed cluster ...
 $ grep 'in neither' recovered/may-be-missing.txt | cut -d '"' -f 2
 plain

@@ -285,7 +285,8 @@ func (r *run) noteInHistory(t *touch, call uint32, appendedAt map[string]uint32)
 	}
 	note := &pb.History_Record{Call: call, Type: t.table.Name.Type, Id: after.ID, MovedTo: after.movedTo, AppendedAt: appendedAt}
 	if step := r.u.step; step != nil {
-		note.MovedFrom, note.Revision = step.from, step.revision
+		note.MovedFrom, note.Revision, note.Departure = step.from, step.revision, step.departure
+		r.Entry.LogBytes += uint64(len(step.departure)) // so that the log's limit bounds these too
 	}
 	if t.table.keepPrevious {
 		note.Created = !before.Exists()

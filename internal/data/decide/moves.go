@@ -40,9 +40,10 @@ type arrivalName struct {
 
 // moveStep marks the put or the delete that the server makes for a move.
 type moveStep struct {
-	from     string        // of the put
-	original record.Record // likewise
-	revision uint64        // of the delete
+	from      string        // of the put
+	original  record.Record // likewise
+	revision  uint64        // of the delete
+	departure []byte        // likewise, for the history
 }
 
 func (b *Batch) loadMoves() (err error) {
@@ -215,6 +216,7 @@ func (b *Batch) arrive(a *pb.Arrival, trail Trail) (_ *pb.Verdict, awaits *pb.Mo
 	if err != nil {
 		return nil, nil, err
 	}
+	b.skipTo(record.Position(m.Position)) // so a record's moves have rising positions
 	if taken {
 		b.Entry.Position++
 		verdict = &pb.Verdict{Move: m.Position, Rejection: idTaken(m.Target)}
@@ -250,28 +252,33 @@ func (b *Batch) keptForAnother(m *pb.Move, trail Trail) (bool, error) {
 	return trail.Taken, nil
 }
 
+// putOf returns the upload that brings a record to its target.
+func putOf(a *pb.Arrival) *Upload {
+	m := a.Move
+	step := moveStep{from: m.Submission.Upload.Region, original: record.Record{Key: record.Key(a.Key), Body: a.Body}}
+	u := stepOf(m, m.Target, &pb.Edit{Op: pb.Edit_PUT, Place: &m.Place, RequireHash: new(uint64(0))}, step)
+	u.prepared[0].body = a.Body
+	return u
+}
+
 func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 	m := a.Move
 	imprint, err := b.arrivingImprint(a)
 	if err != nil {
 		return nil, err
 	}
-	b.skipTo(record.Position(m.Position)) // so a record's moves have rising positions
 	if rejection, err := b.tryRow(a, imprint); rejection != nil || err != nil {
 		b.Entry.Position++
 		return &pb.Verdict{Move: m.Position, Rejection: rejection}, err
 	}
-	step := moveStep{from: m.Submission.Upload.Region, original: record.Record{Key: record.Key(a.Key), Body: a.Body}}
-	u := stepOf(m, m.Target, &pb.Edit{Op: pb.Edit_PUT, Place: &m.Place, RequireHash: new(uint64(0))}, step)
-	u.prepared[0].body = a.Body
-	receipt, err := b.applyEdits(u, nil)
+	receipt, err := b.applyEdits(putOf(a), nil)
 	switch {
 	case err != nil:
 		return nil, err
 	case len(receipt.Outcomes) == 0:
 		b.carryImprint(m, imprint)
-		b.Entry.SetArrival(record.Table{Region: m.Target, Type: m.Type}, m.Id)
-		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, nil
+		err := b.noteArrival(record.Table{Region: m.Target, Type: m.Type}, m.Id, append(slices.Clip(a.Hops), hopOf(m, receipt.Position))...)
+		return &pb.Verdict{Move: m.Position, Position: receipt.Position}, err
 	case receipt.Outcomes[0].Rejection.GetCode() == record.CodePrecondition:
 		return &pb.Verdict{Move: m.Position, Rejection: idTaken(m.Target)}, nil
 	}
@@ -287,8 +294,11 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 	at := slices.IndexFunc(b.moves.list, func(listed *pb.Move) bool { return listed.Position == m.Position })
 	mover := &Upload{Submission: m.Submission, sum: m.Sum}
 	if at >= 0 && verdict.Rejection == nil {
-		departure := &pb.Edit{Op: pb.Edit_DELETE, MovedTo: m.Target}
-		receipt, err = b.applyEdits(stepOf(m, mover.Upload.Region, departure, moveStep{revision: max(m.Revision, m.Position)}), nil)
+		step := moveStep{revision: max(m.Revision, m.Position)}
+		step.departure, err = b.departureOf(m, verdict)
+		if err == nil {
+			receipt, err = b.applyEdits(stepOf(m, mover.Upload.Region, &pb.Edit{Op: pb.Edit_DELETE, MovedTo: m.Target}, step), nil)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -34,6 +34,7 @@ func appendUnlessEmpty[S string | []byte](dst []byte, field protowire.Number, va
 // The fields of History, History.Change and History.Table.
 const (
 	historyTime, historyLogBytes, historyChanges             = 1, 2, 3
+	historyReviewed                                          = 4
 	changePosition, changeDevice, changeRegion, changeTables = 1, 2, 3, 4
 	changeUser, changeMade, changeRecords                    = 5, 6, 7
 	changeRevision, changeCreating                           = 8, 9
@@ -115,6 +116,12 @@ func (c *Changes) Add(a *Applied) {
 		c.encoded = slices.Grow(c.encoded, len(c.encoded)+len(change)+8)
 	}
 	c.encoded = appendField(c.encoded, historyChanges, change)
+}
+
+// SetReviewed notes what the entry takes off a list.
+func (c *Changes) SetReviewed(item *pb.Reviewed) {
+	encoded, err := proto.Marshal(item)
+	c.encoded, c.err = appendField(c.encoded, historyReviewed, encoded), cmp.Or(c.err, err)
 }
 
 // SetChanges lists the entry's log blocks, if it has any, under its last position.

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"io"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -33,6 +35,20 @@ func (s *Shard) Moves() ([]*pb.Move, error) {
 // SetMoves writes what Moves returns.
 func (e *Entry) SetMoves(moves []*pb.Move) {
 	e.setMessage(e.shard.rowKey(movesRow), &pb.Moves{Moves: moves})
+}
+
+// ArrivalOf returns what the target of one of this shard's moves is sent.
+func (s *Shard) ArrivalOf(m *pb.Move) (*pb.Arrival, error) {
+	table := record.Table{Region: m.Submission.Upload.Region, Type: m.Type}
+	moving, _, getErr := s.Get(table, m.Id)
+	imprints, imprintErr := s.Imprints(table, []string{m.Id})
+	hops, err := s.Hops(table, m.Id)
+	return &pb.Arrival{Move: m, Key: []byte(moving.Key), Body: moving.Body, Imprint: imprints[m.Id], Hops: hops}, cmp.Or(getErr, imprintErr, err)
+}
+
+// MoveFrom returns as much of a move as names its verdict.
+func MoveFrom(region, typ, id string) *pb.Move {
+	return &pb.Move{Type: typ, Id: id, Submission: &pb.Submission{Upload: &pb.Upload{Region: region}}}
 }
 
 func (s *Shard) verdictKey(m *pb.Move) key {

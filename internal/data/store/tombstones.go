@@ -13,8 +13,8 @@ import (
 // Nothing removes one when its id is used again: a record that exists, or has moved, comes first.
 const tombstoneRows = "deleted/"
 
-// idHash stands for an id in a row that outlives its record.
-func idHash(id string) string {
+// IDHash stands for an id in a row that outlives its record.
+func IDHash(id string) string {
 	sum := sha256.Sum256([]byte(id))
 	return string(sum[:8])
 }
@@ -27,7 +27,7 @@ func HashIDs(ids ...string) HashedIDs {
 	return sync.OnceValues(func() ([]string, map[string]string) {
 		byHash := make(map[string]string, len(ids))
 		for _, id := range ids {
-			byHash[idHash(id)] = id
+			byHash[IDHash(id)] = id
 		}
 		return slices.Sorted(maps.Keys(byHash)), byHash
 	})
@@ -35,7 +35,7 @@ func HashIDs(ids ...string) HashedIDs {
 
 // SetTombstone records that a record was deleted. lastImport, which may be empty, identifies the last row that an import gave it.
 func (e *Entry) SetTombstone(t record.Table, id string, lastImport []byte) {
-	e.set(append(e.shard.rowKey(tombstoneRows).table(t), idHash(id)...), lastImport)
+	e.set(append(e.shard.rowKey(tombstoneRows).table(t), IDHash(id)...), lastImport)
 }
 
 // Tombstones returns those of these ids that have one, with a value that is not nil.

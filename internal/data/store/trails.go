@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -13,12 +14,12 @@ import (
 // whatever has the id now. Like tombstones they stay for good, so they hold only a hash of the id.
 const (
 	endRows      = "ended/"    // table, id: an End
-	arrivalRows  = "arrived/"  // table, id: the position at which a move last brought a record with the id
+	arrivalRows  = "arrived/"  // table, id: an Arrived
 	handoverRows = "handover/" // table, id, source: a Verdict, for the last move from there by a tablet of 0.1.0. None is written now
 )
 
 func (s *Shard) trailKey(rows string, t record.Table, id string) key {
-	return append(s.rowKey(rows).table(t), idHash(id)...)
+	return append(s.rowKey(rows).table(t), IDHash(id)...)
 }
 
 // SetEnd records that the id is free as of the entry's position.
@@ -46,15 +47,33 @@ func (s *Shard) LastDelete() (uint64, error) {
 }
 
 // SetArrival records that a move has brought a record with the id as of the entry's position.
-func (e *Entry) SetArrival(t record.Table, id string) {
-	e.setMessage(e.shard.trailKey(arrivalRows, t, id), wrapperspb.UInt64(uint64(e.Position)))
+func (e *Entry) SetArrival(t record.Table, id string, hops ...*pb.Hop) {
+	e.setMessage(e.shard.trailKey(arrivalRows, t, id), &pb.Arrived{Position: uint64(e.Position), Hops: hops})
 }
 
-// Arrival returns what SetArrival has last recorded, or zero.
+// Arrival returns the position that SetArrival has last recorded, or zero.
 func (s *Shard) Arrival(t record.Table, id string) (uint64, error) {
-	var position wrapperspb.UInt64Value
-	_, err := s.getMessage(s.trailKey(arrivalRows, t, id), &position)
-	return position.Value, err
+	row := new(pb.Arrived)
+	_, err := s.getMessage(s.trailKey(arrivalRows, t, id), row)
+	return row.Position, err
+}
+
+// Hops returns the moves that SetArrival has last recorded.
+func (s *Shard) Hops(t record.Table, id string) ([]*pb.Hop, error) {
+	row := new(pb.Arrived)
+	_, err := s.getMessage(s.trailKey(arrivalRows, t, id), row)
+	return row.Hops, err
+}
+
+// EachArrival visits the Hops of all of a table's ids, by their IDHash.
+func (s *Shard) EachArrival(t record.Table, visit func(idHash string, hops []*pb.Hop)) error {
+	all := s.rowKey(arrivalRows).table(t)
+	return scan(s.store.db, all, all.end(), func(k, value []byte) error {
+		row := new(pb.Arrived)
+		err := proto.Unmarshal(value, row)
+		visit(string(k[len(all):]), row.Hops)
+		return err
+	})
 }
 
 // Arrived reports whether a move has brought a record with the id since the id was last free.
@@ -85,7 +104,7 @@ func (s *Shard) MayHaveEnded(t record.Table, id, from string, asOf record.Positi
 
 // LastMove returns the positions of the id's latest move from a region, there and here. arrival is zero if none is known to have succeeded.
 func (s *Shard) LastMove(t record.Table, id, from string) (departure, arrival uint64, _ error) {
-	verdict, err := s.Verdict(&pb.Move{Type: t.Type, Id: id, Submission: &pb.Submission{Upload: &pb.Upload{Region: from}}})
+	verdict, err := s.Verdict(MoveFrom(from, t.Type, id))
 	if err != nil {
 		return 0, 0, err
 	}

@@ -16,8 +16,10 @@ import (
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/backup/chain"
+	"github.com/grouplog/grouplog/internal/server/backup/mend"
 )
 
 // salvage is one run of Salvage.
@@ -53,7 +55,7 @@ func (s *Survivors) Salvage(ctx context.Context, dir string, open func(settings 
 	if unread == nil && continuous != nil {
 		unread = run.readContinuous(ctx, continuous, work)
 	}
-	losses, err := run.copyShards(ctx, work)
+	losses, err := run.copyShards(ctx, work, view.Format)
 	if err := errors.Join(err, os.RemoveAll(work)); err != nil {
 		return nil, nil, err
 	}
@@ -102,13 +104,26 @@ func (s *salvage) isBehind(shard replica.ShardID, committed uint64) bool {
 	return end.Commit < committed
 }
 
-func (s *salvage) copyShards(ctx context.Context, work string) (losses *Losses, err error) {
-	b := s.backup
-	err = withScratchStore(work, func(scratch *store.Store) (err error) {
-		if err := b.makeShards(ctx, func(ctx context.Context, shard *Shard) error { return s.copyShard(ctx, shard.ID, scratch) }); err != nil {
+func (s *salvage) copyShards(ctx context.Context, work string, format int) (*Losses, error) {
+	b, losses := s.backup, new(Losses)
+	err := withScratchStore(work, func(scratch *store.Store) error {
+		copies := make([]shardCopy, dataShards(b.Cluster))
+		err := b.makeShards(ctx, func(ctx context.Context, shard *Shard) error {
+			return s.copyShard(ctx, shard.ID, scratch, &copies[shard.ID-placement.FleetShard])
+		})
+		if err != nil {
 			return err
 		}
-		losses, err = findLosses(scratch, b.Cluster)
+		committed := map[*store.Shard]record.Position{}
+		for _, c := range copies {
+			committed[c.Shard] = c.committed
+			if err := losses.addShard(c.Shard); err != nil {
+				return err
+			}
+		}
+		losses.Report, err = mend.Shards(ctx, committed, func(region string) *store.Shard {
+			return copies[placement.ShardOf(region, b.Cluster.Shards)-placement.FleetShard].Shard
+		}, b.Cluster.Epoch, format)
 		if err != nil {
 			return err
 		}
@@ -123,18 +138,31 @@ func (s *salvage) copyShards(ctx context.Context, work string) (losses *Losses, 
 	return losses, err
 }
 
-func (s *salvage) copyShard(ctx context.Context, id replica.ShardID, scratch *store.Store) error {
+// shardCopy is a shard in the scratch store.
+type shardCopy struct {
+	*store.Shard
+	committed record.Position // of its snapshot. The entries after that may not be the cluster's
+}
+
+func (c *shardCopy) Restore(index uint64, snapshot io.Reader) error {
+	err := c.Shard.Restore(index, snapshot)
+	c.committed = c.Counters().Position
+	return err
+}
+
+func (s *salvage) copyShard(ctx context.Context, id replica.ShardID, scratch *store.Store, into *shardCopy) (err error) {
+	into.Shard, err = scratch.Shard(uint16(id))
+	if err != nil {
+		return err
+	}
 	if s.point != nil {
 		if backedUp := s.point.Shards[id-placement.FleetShard]; s.isBehind(id, backedUp.Index) {
 			return s.point.read(backedUp.name(), func(r io.Reader) error {
 				_, err := install(ctx, scratch, backedUp, r)
+				into.committed = into.Counters().Position
 				return err
 			})
 		}
-	}
-	into, err := scratch.Shard(uint16(id))
-	if err != nil {
-		return err
 	}
 	return s.fetch(ctx, id, into)
 }

@@ -3,7 +3,6 @@ package backup_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,31 +56,18 @@ func loseAmidMoves(t *testing.T, zones ...string) (gone []string, _ *backup.Loss
 func TestASurvivingSiteHasNoStepOfAMoveWithoutTheOneBefore(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	if gone, losses := loseAmidMoves(t, "lost/a", "lost/b", "left/a"); gone != nil || len(losses.TornMoves) > 0 || len(losses.Shards) != 7 {
+	if gone, losses := loseAmidMoves(t, "lost/a", "lost/b", "left/a"); gone != nil || len(losses.Lost)+len(losses.Doubts) > 0 || len(losses.Shards) != 7 {
 		t.Errorf("%v are gone, and it says %+v", gone, losses)
 	}
 }
 
-func TestSurvivorsThatAreNoSiteNameEachRecordThatAMoveHasLost(t *testing.T) {
+// Which moves are torn is left to chance here. The tests of package mend tear them at will.
+func TestSurvivorsThatAreNoSiteLoseNoMovingRecord(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for range 10 { // until the failure has met a move
-		gone, losses := loseAmidMoves(t, "", "", "")
-		var named []string
-		for _, move := range losses.TornMoves {
-			if strings.Contains(move, "in neither") {
-				named = append(named, strings.Split(move, `"`)[1])
-			}
-		}
-		slices.Sort(gone)
-		if !slices.Equal(gone, slices.Compact(named)) {
-			t.Fatalf("%v are gone, and it says %q", gone, losses.TornMoves)
-		}
-		if gone != nil {
-			return
-		}
+	if gone, losses := loseAmidMoves(t, "", "", ""); gone != nil || losses.Lost != nil {
+		t.Errorf("%v are gone, and it says %q", gone, losses.Lost)
 	}
-	t.Error("no move was torn")
 }
 
 func TestSalvageRefusesWhileThereIsAnotherWayOrWithoutTheCAsKey(t *testing.T) {

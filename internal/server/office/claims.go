@@ -2,7 +2,6 @@ package office
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
@@ -27,11 +26,12 @@ type claimable struct {
 	Refused uint64 `json:",omitzero"`
 }
 
-func (c claimable) row() string {
-	if c.Refused != 0 {
-		return fmt.Sprintf("reviewing/%d", c.Refused)
-	}
-	return "resolving/" + c.ID.String() + "/" + c.Region
+func (c claimable) row() string { return decide.ClaimRow(c.Region, c.Refused, c.ID.String()) }
+
+// describe has a claim name its item.
+func (c claimable) describe(claim *pb.Claim) *pb.Claim {
+	claim.Home, claim.Refused, claim.Conflict = c.Region, c.Refused, c.ID.String()
+	return claim
 }
 
 // checkUnclaimed runs on the leader, in an entry of its own.
@@ -51,6 +51,7 @@ type distantEdit struct {
 	Edits      []uint32       `json:",omitzero"` // of a part, by their indexes in the call
 	Credit     *decide.Credit `json:",omitzero"`
 	Attempt    uint64
+	Claim      *pb.Claim `json:",omitzero"` // a node of 0.4.0 sends none
 	Verdict    string
 }
 
@@ -78,14 +79,16 @@ func (s *Server) decideVerdict(ctx context.Context, local *route.Local, w write)
 	err = local.Do(ctx, decide.Job{Region: name.Region, Alone: true, Decide: func(b *decide.Batch) error {
 		err := w.checkClaimable(b.Shard, name)
 		if err == nil {
-			b.Entry.SetRow(name.row(), claim)
+			b.Entry.Position++
+			claim.Position = uint64(b.Entry.Position)
+			b.Entry.SetRow(name.row(), name.describe(claim))
 		}
 		return err
 	}})
 	if err != nil {
 		return nil, err
 	}
-	w.Distant.Attempt, w.Distant.Verdict = claim.Attempt, w.Verdict
+	w.Distant.Attempt, w.Distant.Claim, w.Distant.Verdict = claim.Attempt, claim, w.Verdict
 	receipt, failure := s.editDistant(ctx, s.router.ShardOf(claim.Region), *w.Distant)
 	if err := s.endClaim(ctx, name, claim); err != nil {
 		return nil, err
@@ -171,6 +174,9 @@ func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, err
 	} else if err := e.checkRecord(b); err != nil {
 		return nil, err
 	}
+	if e.Claim != nil {
+		b.NoteClaim(e.Claim)
+	}
 	receipt, err := b.Upload(u)
 	if err != nil || receipt.Error != nil { // a move has no receipt yet, and its end does the rest
 		return receipt, err
@@ -232,13 +238,11 @@ func (s *Server) decideDrop(ctx context.Context, local *route.Local, e endedClai
 			return err
 		}
 		b.Entry.DeleteRow(name.row())
-		switch {
-		case !e.Succeeded:
+		if !e.Succeeded {
 			return nil
-		case name.Refused != 0:
-			return b.DropRefusedEdits(name.Refused, now.Edits)
 		}
-		return b.DropConflict(name.Region, name.ID)
+		_, err := b.DropClaimed(name.describe(now)) // an earlier release's claim names no item
+		return err
 	}})
 }
 

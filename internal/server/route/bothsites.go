@@ -13,7 +13,7 @@ import (
 const storedPoll = 5 * time.Millisecond
 
 // awaitBothSites comes between the steps of a move. If a shard lies in just two sites, one commits without the other, from which
-// a cluster may have to be formed. That must not have a later step without the earlier, or it would lose the record, or have it twice.
+// a cluster may have to be formed. If that has a later step without the earlier, the record can be mended, but not its writers' receipts.
 // The moves of one site must go on without the other, so after one wait in vain there is none until that has caught up.
 func (r *Router) awaitBothSites(ctx context.Context, local *Local) {
 	shard, view, own := replica.ShardID(local.ID()), r.cluster.View(), r.cluster.Self().Site()

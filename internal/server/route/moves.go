@@ -65,17 +65,12 @@ func interrupted(err error) error {
 func (r *Router) Carry(ctx context.Context, source *Local, m *pb.Move) (*pb.Receipt, error) {
 	region := m.Submission.Upload.Region
 	// If the record is no longer as the move locked it, the target has given its verdict already, and ignores what it is sent.
-	table := record.Table{Region: region, Type: m.Type}
-	moving, _, err := source.Get(table, m.Id)
-	if err != nil {
-		return nil, err
-	}
-	imprints, err := source.Imprints(table, []string{m.Id})
+	arrival, err := source.ArrivalOf(m)
 	if err != nil {
 		return nil, err
 	}
 	r.awaitBothSites(ctx, source)
-	verdict, err := r.moves.arrive.Call(ctx, r.ShardOf(m.Target), &pb.Arrival{Move: m, Key: []byte(moving.Key), Body: moving.Body, Imprint: imprints[m.Id]})
+	verdict, err := r.moves.arrive.Call(ctx, r.ShardOf(m.Target), arrival)
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func (r *run) salvage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, move := range losses.TornMoves {
+	for _, move := range append(losses.Lost, losses.Doubts...) {
 		r.work.Violate(check.Moves, "%s", move)
 	}
 	r.work.Add("shards that may lack writes", len(losses.Shards))

@@ -45,6 +45,8 @@ type Job struct {
 	Epoch         uint64
 	// AsNew makes a cluster that is unrelated to the old one. KeysOnly stops once the nodes' identities are written.
 	AsNew, KeysOnly bool
+	// AcceptLost lets Recover go on although the survivors have lost whole records.
+	AcceptLost bool
 	// Office is the device that may sync while tablets are held.
 	Office string
 	Console

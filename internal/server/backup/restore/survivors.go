@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/pki"
@@ -69,6 +70,10 @@ func (j *Job) salvage(ctx context.Context, fresh bool) (_ *backup.Backup, needsK
 		return nil, false, fmt.Errorf("the new cluster could accept what the old one had stopped accepting, since its continuous backup may have later revocations:\n  %w\n"+
 			"Name that with --backup and --key, or pass --accept-outdated-access to go on without it", losses.Unread)
 	}
+	if len(losses.Lost) > 0 && !j.AcceptLost {
+		return nil, false, fmt.Errorf("a survivor has missed the moves of %d records, and the log that had them has been trimmed since:\n  %s\n"+
+			"Restore a backup that has them, or pass --accept-lost-records to go on without", len(losses.Lost), strings.Join(losses.Lost[:min(len(losses.Lost), 20)], "\n  "))
+	}
 	WarnUnlogged(j, backup.AccessLogIn(b.Folder).NoteBackup(b))
 	return b, true, errors.Join(b.Sync(), j.tellLosses(losses))
 }
@@ -122,9 +127,9 @@ func (j *Job) openContinuous(ctx context.Context, settings map[string][]byte) (*
 
 func (j *Job) tellLosses(losses *backup.Losses) error {
 	var text []byte
-	for _, move := range losses.TornMoves {
-		j.Warn("%s", move)
-		text = fmt.Appendln(text, move)
+	for _, line := range slices.Concat(losses.Lost, losses.Doubts) {
+		j.Warn("%s", line)
+		text = fmt.Appendln(text, line)
 	}
 	var latest time.Time
 	for _, shard := range losses.Shards {

@@ -1,0 +1,56 @@
+package decide
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// The survivors of a lost quorum may have one shard's part in a move without the other's. So each side notes what redo.go needs for
+// the other: the target notes where the record has been, and the source keeps the record in its history until that is trimmed.
+
+// maxHops bounds the regions that are remembered for an id.
+const maxHops = 64
+
+func hopOf(m *pb.Move, arrival uint64) *pb.Hop {
+	return &pb.Hop{Source: m.Submission.Upload.Region, Target: m.Target, Departure: m.Position, Arrival: arrival, Revision: max(m.Revision, m.Position)}
+}
+
+// noteArrival records that a move has brought a record, and adds to the hops that are known of its id.
+func (b *Batch) noteArrival(table record.Table, id string, hops ...*pb.Hop) error {
+	if !b.leader.AtLeast(5) {
+		hops = nil
+	}
+	known, err := b.Shard.Hops(table, id)
+	for _, hop := range hops {
+		at := slices.IndexFunc(known, func(other *pb.Hop) bool { return other.Source == hop.Source })
+		if at < 0 {
+			known = append(known, hop)
+		} else if known[at].Departure < hop.Departure {
+			known = append(slices.Delete(known, at, at+1), hop)
+		}
+	}
+	b.Entry.SetArrival(table, id, known[max(len(known)-maxHops, 0):]...)
+	return err
+}
+
+// departureOf returns the history's copy of a record that its target has taken.
+func (b *Batch) departureOf(m *pb.Move, verdict *pb.Verdict) ([]byte, error) {
+	if !b.leader.AtLeast(5) {
+		return nil, nil
+	}
+	a, err := b.Shard.ArrivalOf(m)
+	if err != nil {
+		return nil, err
+	}
+	s := m.Submission
+	a.Hops = append(a.Hops, hopOf(m, verdict.Position))
+	a.Move = &pb.Move{
+		Type: m.Type, Id: m.Id, Target: m.Target, Place: m.Place, MadeMs: m.MadeMs, ByImport: m.ByImport, Author: m.Author,
+		Submission: &pb.Submission{Device: s.Device, Machine: s.Machine, User: s.User, Upload: &pb.Upload{Region: s.Upload.Region}},
+	}
+	return proto.Marshal(a)
+}

@@ -1,0 +1,106 @@
+// Package mend makes shards agree that have each lost the end of their history at another moment, as a lost quorum's survivors may have.
+//
+// A move, and a review of a record that has moved, take steps in two shards. Either may have kept its step while the other has lost
+// the one before. A store cannot undo an entry, so the lost step of a move is taken again, from what the other side has noted.
+// A review's item leaves the list or returns to it, by whether its edit is there.
+package mend
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// Report has a sentence for each thing that the operator must know.
+type Report struct {
+	// Lost names the records that are in no region, since a trim has dropped their last copy.
+	Lost []string
+	// Doubts names what may be applied a second time.
+	Doubts []string
+}
+
+// shard is one that nothing else uses.
+type shard struct {
+	*store.Shard
+	decider *decide.Decider
+	// sure is a position up to which it has all that the cluster had, and found is its position before any mending.
+	// In between it may have entries that were never committed, in place of some that were.
+	sure, found uint64
+}
+
+// mender is one run of Shards.
+type mender struct {
+	Report
+	shards  []*shard
+	shardOf func(region string) *shard
+
+	steps    map[stepName]step
+	reviewed []*pb.Reviewed // whose attempts are not known to have succeeded
+}
+
+// Shards mends a cluster's shards. sure gives each a position that is known to have been committed.
+func Shards(ctx context.Context, sure map[*store.Shard]record.Position, shardOf func(region string) *store.Shard, epoch uint64, format int) (Report, error) {
+	leader, byStore := decide.NewLeader(), map[*store.Shard]*shard{}
+	m := &mender{steps: map[stepName]step{}, shardOf: func(region string) *shard { return byStore[shardOf(region)] }}
+	var floor uint64
+	for s, position := range sure {
+		highest, err := s.HighestRevision()
+		if err != nil {
+			return Report{}, err
+		}
+		floor = max(floor, highest)
+		apply := func(entry []byte) (bool, error) { return s.Apply(s.Applied()+1, entry) }
+		byStore[s] = &shard{s, leader.Decider(s, apply), uint64(position), uint64(s.Counters().Position)}
+		m.shards = append(m.shards, byStore[s])
+	}
+	reserve := leader.Reserve
+	leader.Reserve = func(ctx context.Context, above, count uint64) (uint64, error) {
+		return reserve(ctx, max(above, floor), count)
+	}
+	leader.Epoch = func() uint64 { return epoch }
+	leader.AtLeast = func(wanted int) bool { return format >= wanted }
+
+	for _, s := range m.shards {
+		if err := m.readHistory(s); err != nil {
+			return Report{}, err
+		}
+		if err := m.readArrivals(s); err != nil {
+			return Report{}, err
+		}
+	}
+	for _, stage := range []func(context.Context) error{m.mendMoves, m.passLostPositions, m.endAnswered, m.mendReviews, m.findLost} {
+		if err := stage(ctx); err != nil {
+			return Report{}, err
+		}
+	}
+	return m.Report, nil
+}
+
+func (s *shard) do(ctx context.Context, work func(*decide.Batch) error) error {
+	return s.decider.Do(ctx, decide.Job{Alone: true, Decide: work})
+}
+
+func (s *shard) skipTo(ctx context.Context, position record.Position) error {
+	return s.decider.Do(ctx, decide.Job{After: position, Decide: func(*decide.Batch) error { return nil }})
+}
+
+// readHistory finds the records and items that have left a shard.
+func (m *mender) readHistory(s *shard) error {
+	return s.History(0, s.Counters().Position, func(_ record.Position, h *pb.History) error {
+		for _, change := range h.Changes {
+			for _, r := range change.Records {
+				a := new(pb.Arrival)
+				if err := proto.Unmarshal(r.Departure, a); err != nil {
+					return err
+				}
+				m.addSteps(recordName{r.Type, r.Id}, a.Hops, a)
+			}
+		}
+		return m.addReviewed(h.Reviewed)
+	})
+}

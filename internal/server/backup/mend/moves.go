@@ -1,0 +1,202 @@
+package mend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+type recordName struct{ typ, id string }
+
+// slot is an id in one region.
+type slot struct {
+	table record.Table
+	id    string
+}
+
+func (n recordName) in(region string) slot {
+	return slot{record.Table{Region: region, Type: n.typ}, n.id}
+}
+
+type stepName struct {
+	slot
+	position uint64 // in the slot's shard
+}
+
+// step is a departure or an arrival that its shard may have lost.
+type step struct {
+	hop     *pb.Hop
+	arrives bool
+	brings  *pb.Arrival // nil if the source has no copy
+}
+
+// doubtful reports whether either shard may have lost its part in a move.
+func (m *mender) doubtful(hop *pb.Hop) bool {
+	return hop.Departure > m.shardOf(hop.Source).sure || hop.Arrival > m.shardOf(hop.Target).sure
+}
+
+// addSteps takes in some moves of an id. last, unless it is nil, is what the last of them brought.
+func (m *mender) addSteps(name recordName, hops []*pb.Hop, last *pb.Arrival) {
+	for i, hop := range hops {
+		if hop.Departure > m.shardOf(hop.Source).sure {
+			m.steps[stepName{name.in(hop.Source), hop.Departure}] = step{hop: hop}
+		}
+		if at := (stepName{name.in(hop.Target), hop.Arrival}); hop.Arrival > m.shardOf(hop.Target).sure {
+			brings := m.steps[at].brings
+			if i == len(hops)-1 {
+				brings = cmp.Or(last, brings)
+			}
+			m.steps[at] = step{hop, true, brings}
+		}
+	}
+}
+
+// readArrivals finds where the records that have come to a shard have been. Those notes outlast a trim, and have only a hash of the id.
+func (m *mender) readArrivals(s *shard) error {
+	tables, err := s.Tables()
+	for _, table := range tables {
+		byHash, regions := map[string][]*pb.Hop{}, map[string]bool{}
+		err := s.EachArrival(table, func(idHash string, hops []*pb.Hop) {
+			for _, hop := range hops {
+				if m.doubtful(hop) {
+					byHash[idHash], regions[table.Region], regions[hop.Source] = hops, true, true
+				}
+			}
+		})
+		match := func(id string) error {
+			m.addSteps(recordName{table.Type, id}, byHash[store.IDHash(id)], nil)
+			return nil
+		}
+		for region := range regions {
+			holder, passed := m.shardOf(region), record.Table{Region: region, Type: table.Type}
+			err = cmp.Or(err, holder.EachID(passed, match), holder.eachRedirect(passed, match))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// mendMoves takes the lost steps again, each shard's in the order that they had there.
+func (m *mender) mendMoves(ctx context.Context) error {
+	behind := map[slot]bool{}
+	stale := map[slot]record.Record{} // what was there at the first lost departure
+	for _, at := range slices.SortedFunc(maps.Keys(m.steps), func(a, b stepName) int { return cmp.Compare(a.position, b.position) }) {
+		s, step := m.shardOf(at.table.Region), m.steps[at]
+		if kept, err := s.has(at.slot, step); err != nil {
+			return err
+		} else if kept && !behind[at.slot] {
+			continue
+		}
+		behind[at.slot] = true
+		was, _, err := s.Get(at.table, at.id)
+		if err := cmp.Or(err, s.redo(ctx, at.slot, step, was.Exists())); err != nil {
+			return fmt.Errorf("the move of %q from %q to %q: %w", at.id, step.hop.Source, step.hop.Target, err)
+		}
+		if _, known := stale[at.slot]; !known && !step.arrives {
+			stale[at.slot] = was
+		}
+	}
+	for from, was := range stale {
+		if err := m.doubtEdits(ctx, from, was); err != nil {
+			return err
+		}
+	}
+	slices.Sort(m.Doubts)
+	return nil
+}
+
+// has reports whether the shard has kept a step, given that it has the slot's earlier ones.
+func (s *shard) has(at slot, step step) (bool, error) {
+	hop := step.hop
+	if step.arrives {
+		answered, _, err := s.LastMove(at.table, at.id, hop.Source)
+		return answered >= hop.Departure, err
+	}
+	where, locateErr := s.Locate(at.table, at.id)
+	moves, movesErr := s.Moves()
+	hops, hopsErr := s.Hops(at.table, at.id)
+	freed, err := s.End(at.table, at.id)
+	begun := slices.ContainsFunc(moves, func(m *pb.Move) bool { return m.Position == hop.Departure && m.Id == at.id && m.Target == hop.Target })
+	returned := slices.ContainsFunc(hops, func(h *pb.Hop) bool { return h.Source == hop.Source && h.Departure >= hop.Departure })
+	return hop.Departure <= s.found && (begun || where.MovedTo == hop.Target || returned || freed > hop.Departure), cmp.Or(locateErr, movesErr, hopsErr, err)
+}
+
+func (s *shard) redo(ctx context.Context, at slot, step step, occupied bool) error {
+	if !step.arrives {
+		return s.do(ctx, func(b *decide.Batch) error { return b.RedoDeparture(at.table, at.id, step.hop) })
+	}
+	if occupied { // by a record whose delete is lost, or the move would have been refused
+		if err := s.do(ctx, func(b *decide.Batch) error { return b.RedoDeparture(at.table, at.id, nil) }); err != nil {
+			return err
+		}
+	}
+	return s.do(ctx, func(b *decide.Batch) error { return b.RedoArrival(at.table, at.id, step.hop, step.brings) })
+}
+
+// doubtEdits deals with the edits that a record has taken along from a region which has lost their receipts. Tablets will offer them
+// again, and an add must then meet a conflict rather than apply twice.
+func (m *mender) doubtEdits(ctx context.Context, from slot, was record.Record) error {
+	end, err := m.follow(from)
+	if err != nil || !end.exists {
+		return err
+	}
+	holder := m.shardOf(end.table.Region)
+	now, _, err := holder.Get(end.table, from.id)
+	if err != nil || slices.Equal(now.Body, was.Body) {
+		return err
+	}
+	m.Doubts = append(m.Doubts, fmt.Sprintf("The record %q of type %q is in %q, and may have writes that %q has lost. Look at it before you repeat any.",
+		from.id, from.table.Type, end.table.Region, from.table.Region))
+	return holder.do(ctx, func(b *decide.Batch) error { return b.DoubtTotals(end.table, was, now) })
+}
+
+// passLostPositions keeps a later move from meeting the answer to a lost one. A move is named by its position, which its target passes.
+func (m *mender) passLostPositions(ctx context.Context) (err error) {
+	var furthest uint64
+	for at := range m.steps {
+		furthest = max(furthest, at.position)
+	}
+	for _, s := range m.shards {
+		furthest = max(furthest, s.found)
+	}
+	for _, s := range m.shards {
+		err = cmp.Or(err, s.skipTo(ctx, record.Position(furthest)))
+	}
+	return err
+}
+
+// endAnswered ends the moves that have their verdicts, so that redirects show where each record is. It drops those that could never end,
+// since their targets have refused a later one that the source has lost.
+func (m *mender) endAnswered(ctx context.Context) error {
+	for _, s := range m.shards {
+		moves, err := s.Moves()
+		if err != nil {
+			return err
+		}
+		for _, move := range moves {
+			verdict, err := m.shardOf(move.Target).Verdict(move)
+			if err == nil && verdict.Move >= move.Position {
+				err = s.do(ctx, func(b *decide.Batch) error {
+					if verdict.Move > move.Position {
+						return b.AbandonMove(record.Table{Region: move.Submission.Upload.Region, Type: move.Type}, move.Id)
+					}
+					_, err := b.EndMove(move, verdict)
+					return err
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
