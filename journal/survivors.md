@@ -23,11 +23,10 @@ Each shard's leader sends to the other site in its own time. So that site can ha
 | Option | Result |
 |---|---|
 | Go back to the last consistent cut | A store cannot undo entries |
-| Mend it afterwards | Not built. The source's edits that are lost with their receipts are in the moved record, and would apply twice |
+| Mend it afterwards | [Built later](bugs/recover-tears-moves.md), for the cases that waiting does not cover |
 | With just two sites, let each step wait until the other site has the one before | Chosen. A move pays two more round trips between the sites, and nothing else does |
 
-It gives up on a site that is 2.5 s behind, until that has caught up. For that case, and for survivors that are no site, the command follows each redirect and each logged arrival, and names the torn moves.
-A review or resolution across regions also has two commits, and is neither held back nor checked.
+It gives up on a site that is 2.5 s behind, until that has caught up.
 
 ## Stopping the lost site
 
@@ -56,8 +55,19 @@ Writing the test for a restart just before the commit showed one more: an old no
 
 A second tester found [three ways to undo a revocation, and two losses that it did not name](bugs/recover-overlooked-evidence.md).
 
-## Left open
+## Revocations that nobody logged
 
-- A torn move loses its record, however old. One survivor that was down during the move is enough, if it has its site's only copy of the target's shard. The source could keep the record's body until the other site has the arrival, which needs a new stored row that P9 must cover.
-- A founder that is lost for good in the seconds between its last answer and its first start leaves a cluster that waits for it, as in any restore. `node trust-disk` for each of the others ends the wait, if they are a majority. The copy in the new folder is an ordinary backup, but without the attachments.
-- Without a continuous backup, nothing can tell of a revocation that the survivors missed, if it came from a program, or from a folder that they had not heard of.
+A revocation from a program, or from a folder that the survivors had not heard of, was undone with only a warning.
+
+| Option | Result |
+|---|---|
+| Refuse only if every survivor has restarted since it had a quorum | Rejected. One that was cut off while the others went on sees just what it would if they had died |
+| Fail a folder's first withdrawal until every node has heard of that folder | Rejected. One dead machine would fail programs that work today |
+| Refuse without a running continuous backup, or the files of a majority | Chosen. Without either, every `recover` needs `--accept-outdated-access`. It refuses before it copies records |
+
+## A founder that is lost at the commit
+
+The others waited for it until `node trust-disk`. A new log has no mark, so each founder took its own disk for a possible old copy, and two such cannot witness for each other. The commit also went to one node only, and the command waited for all.
+
+Trusting every log that has just been bootstrapped is wrong: an image of a prepared node bootstraps again, and could make a majority with one that never started. So a founder trusts its disk only if the same process was handed the genesis, which happens before any commit.
+One that restarts in between counts as rebooted. The commit now goes to every founder, and the command ends once the cluster has served for 15 s without some.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/cluster/forming"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 )
@@ -21,7 +22,7 @@ func initCommand() *cobra.Command {
 	var shards, copies int
 	var epoch uint64
 	var names []string
-	var nodes founders
+	var nodes forming.Nodes
 	var deadAfter time.Duration
 	var keysOnly bool
 	cmd := &cobra.Command{
@@ -33,7 +34,7 @@ Each NODE is ` + pki.MemberSyntax + `. Tablets use PORT (default 7400), and
 other nodes the next one. If init is interrupted, run it again: it keeps the keys.`,
 		Example: "  grouplog init sync1.example.com@east sync2.example.com@west sync3.example.com@north",
 		RunE: func(cmd *cobra.Command, args []string) error {
-			nodes.storage = args
+			nodes.Storage = args
 			authority, err := pki.LoadAuthority(dir)
 			fresh := errors.Is(err, pki.ErrNoAuthority)
 			if fresh {
@@ -48,14 +49,14 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 			if authority.Formed {
 				return fmt.Errorf("%s: %w", dir, cluster.ErrFormed)
 			}
-			if err := cluster.ResolveFounding(cmd.Context(), authority, sayWaiting(cmd)); err != nil {
+			if err := cluster.ResolveFounding(cmd.Context(), authority, forming.SayWaiting(console{cmd})); err != nil {
 				return err
 			}
 			if changed := cmd.Flags().Changed; changed("shards") && shards != authority.Cluster.Shards ||
 				changed("epoch") && epoch != authority.Cluster.Epoch || changed("tls-name") && !slices.Equal(names, authority.Names) {
 				return pki.OtherKeys(dir)
 			}
-			if err := nodes.enrol(authority); err != nil {
+			if err := nodes.Enrol(authority); err != nil {
 				return err
 			}
 			copies, deadAfter = cmp.Or(copies, authority.Copies), cmp.Or(deadAfter, authority.DeadAfter)
@@ -68,20 +69,20 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 				return err
 			}
 			if authority.Formed {
-				return awaitFormed(cmd, authority, genesis)
+				return forming.Await(cmd.Context(), console{cmd}, authority, genesis)
 			}
 			if err := authority.Save(); err != nil {
 				return err
 			}
 			if fresh {
-				sayHowToStart(cmd, authority, authority.Members...)
+				forming.SayHowToStart(console{cmd}, authority, authority.Members...)
 			}
 			saySites(cmd, &genesis.View)
 			if keysOnly {
 				say(cmd, "Then form the cluster: grouplog init --dir %s", dir)
 				return nil
 			}
-			return form(cmd, authority, genesis)
+			return forming.Form(cmd.Context(), console{cmd}, authority, genesis)
 		},
 	}
 	flags := cmd.Flags()
@@ -91,8 +92,8 @@ other nodes the next one. If init is interrupted, run it again: it keeps the key
 	flags.DurationVar(&deadAfter, "dead-after", 0, "silence after which a node's replicas move to spare nodes (default 5m)")
 	flags.Uint64Var(&epoch, "epoch", 1, "the data's epoch; above every earlier one if tablets have used another cluster")
 	flags.StringSliceVar(&names, "tls-name", nil, "further host `name` for every node's certificate, such as a load balancer's")
-	flags.StringSliceVar(&nodes.relays, "relay", nil, "a further `node` that holds no replicas")
-	nodes.tieBreakerFlag(cmd)
+	flags.StringSliceVar(&nodes.Relays, "relay", nil, "a further `node` that holds no replicas")
+	tieBreakerFlag(cmd, &nodes)
 	flags.BoolVar(&keysOnly, "keys-only", false, "make the keys and stop; run init again to form the cluster")
 	return cmd
 }
@@ -107,82 +108,8 @@ func saySites(cmd *cobra.Command, view *placement.View) {
 	}
 }
 
-// founders are the descriptions of a new cluster's nodes, by role.
-type founders struct{ storage, relays, tieBreakers []string }
-
-func (f *founders) tieBreakerFlag(cmd *cobra.Command) {
-	cmd.Flags().StringSliceVar(&f.tieBreakers, "tie-breaker", nil, "a further `node`, in a third site, that votes but serves no tablets")
-}
-
-// enrol gives a new authority its nodes. One that has some must be given the same or none.
-func (f *founders) enrol(authority *pki.Authority) error {
-	known, nodes := len(authority.Members), slices.Concat(f.storage, f.relays, f.tieBreakers)
-	if known+len(f.storage) == 0 {
-		return errors.New("name the cluster's nodes, as " + pki.MemberSyntax)
-	}
-	for i, text := range nodes {
-		breaksTies := i >= len(nodes)-len(f.tieBreakers)
-		if _, err := enrol(authority, text, pki.Member{Relay: i >= len(f.storage) && !breaksTies, TieBreaker: breaksTies}); err != nil {
-			return err
-		}
-	}
-	if known > 0 && (len(authority.Members) != known || len(nodes) > 0 && len(nodes) != known) {
-		return pki.OtherKeys(authority.Dir())
-	}
-	return nil
-}
-
-// enrol adds the node that text describes, in the same role as like.
-func enrol(authority *pki.Authority, text string, like pki.Member) (pki.Member, error) {
-	m, err := pki.ParseMember(text)
-	if err != nil {
-		return m, err
-	}
-	m.Relay, m.TieBreaker = like.Relay, like.TieBreaker
-	return authority.Enrol(m)
-}
-
-func sayHowToStart(cmd *cobra.Command, authority *pki.Authority, members ...pki.Member) {
-	say(cmd, "Copy each identity file to its machine:")
-	for _, m := range members {
-		say(cmd, "  %s  to  %s", authority.IdentityPath(m.Name), m.Address)
-	}
-	say(cmd, "Start the node there:\n  grouplog serve --identity FILE --data DIR")
-}
-
-// sayWaiting returns a function that tells now and then which nodes a new cluster is waiting for.
-func sayWaiting(cmd *cobra.Command) func(pki.Member, error) error {
-	said := map[string]time.Time{}
-	return func(m pki.Member, why error) error {
-		if last, ok := said[m.Name]; !ok {
-			say(cmd, "Waiting for %s at %s", m.Name, m.Address)
-			said[m.Name] = time.Now()
-		} else if time.Since(last) > 15*time.Second {
-			say(cmd, "Still waiting for %s: %v", m.Name, why)
-			said[m.Name] = time.Now()
-		}
-		return nil
-	}
-}
-
-func form(cmd *cobra.Command, authority *pki.Authority, genesis *cluster.Genesis) error {
-	if err := cluster.Found(cmd.Context(), authority, genesis, sayWaiting(cmd)); err != nil {
-		return err
-	}
-	return awaitFormed(cmd, authority, genesis)
-}
-
-func awaitFormed(cmd *cobra.Command, authority *pki.Authority, genesis *cluster.Genesis) error {
-	client, err := cluster.ClientOf(authority)
-	if err != nil {
-		return err
-	}
-	if err := awaitWithProgress(cmd, client, cluster.Unsettled); err != nil {
-		return err
-	}
-	say(cmd, "Formed cluster %s: %d nodes, %d copies of each shard. Keep this folder safe, as it holds the CA's key.\n  grouplog status --profile %s",
-		authority.Cluster.ID, len(authority.Members), genesis.View.Copies(), authority.ProfilePath())
-	return nil
+func tieBreakerFlag(cmd *cobra.Command, nodes *forming.Nodes) {
+	cmd.Flags().StringSliceVar(&nodes.TieBreakers, "tie-breaker", nil, "a further `node`, in a third site, that votes but serves no tablets")
 }
 
 // awaitWithProgress is cluster.Await that says every few seconds what is pending.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/cluster/forming"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -173,7 +174,7 @@ func (m *membership) readdress(args []string) (err error) {
 func (m *membership) add(text string, like pki.Member, replaces string, consent cluster.Consent) (name string, err error) {
 	var member pki.Member
 	err = m.update(func() (err error) {
-		member, err = enrol(m.authority, text, like)
+		member, err = forming.Enrol(m.authority, text, like)
 		if err != nil {
 			return err
 		}
@@ -184,7 +185,7 @@ func (m *membership) add(text string, like pki.Member, replaces string, consent 
 		return m.call("add", cluster.AddRequest{Node: placement.Node{Member: member, Replaces: replaces}, Consent: consent})
 	})
 	if err == nil {
-		sayHowToStart(m.cmd, m.authority, member)
+		forming.SayHowToStart(console{m.cmd}, m.authority, member)
 	}
 	return member.Name, err
 }

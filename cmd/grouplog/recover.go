@@ -3,8 +3,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/grouplog/grouplog/internal/control/pki"
-	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/server/backup/restore"
 )
 
@@ -22,20 +20,15 @@ nodes had is gone, and tablets offer their edits again. If recover is interrupte
 new cluster, restarting the nodes calls it off.`,
 		Example: "  grouplog recover n4 n5 n6 --dir recovered --hold-tablets",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, names []string) error {
-			former, err := pki.LoadAuthority(job.OldFolders[0])
-			if err != nil {
-				return err
-			}
-			survivors, err := backup.NewSurvivors(former, names)
-			if err == nil && from != "" {
+		RunE: func(cmd *cobra.Command, names []string) (err error) {
+			if from != "" {
 				job.From, err = place.parse(from)
 			}
 			if err != nil {
 				return err
 			}
-			job.Console, job.Founder = console{cmd}, founder{cmd: cmd, waiting: sayWaiting(cmd)}
-			return job.Recover(cmd.Context(), survivors)
+			job.Console = console{cmd}
+			return job.Recover(cmd.Context(), names)
 		},
 	}
 	cmd.Flags().StringVar(&job.Dir, "dir", "recovered", "new `folder` for the cluster's keys")

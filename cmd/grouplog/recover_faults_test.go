@@ -99,7 +99,7 @@ type recovery struct {
 func (o *outage) beginRecovery(names ...string) recovery {
 	output, err := os.Create(o.path("output"))
 	o.must(err, syscall.Mkfifo(o.path("revoked"), 0o600))
-	r := recovery{o: o, Cmd: exec.CommandContext(o.t.Context(), localcluster.Binary(o.t), append([]string{"recover", "--revoked", "revoked"}, names...)...)}
+	r := recovery{o: o, Cmd: exec.CommandContext(o.t.Context(), localcluster.Binary(o.t), append([]string{"recover", "--accept-outdated-access", "--revoked", "revoked"}, names...)...)}
 	r.Dir, r.Stdout, r.Stderr = o.path(""), output, output
 	o.must(r.Start(), output.Close())
 	o.site.Eventually("recover reads the pipe", func() bool {
@@ -131,7 +131,7 @@ func TestRecoverKeepsTheSettingsOfASurvivorThatHasRestarted(t *testing.T) {
 	o.Run("$ grouplog device revoke other\n...\n") // which needs the survivor
 	o.must(o.Kill(1), o.Stop(2))
 	o.start(2)
-	o.Run("$ grouplog recover n3\n...Formed cluster ...\n$ export GROUPLOG_PROFILE=recovered/operator.json; " + settings + " | diff settings -\n")
+	o.Run("$ grouplog recover n3 --accept-outdated-access\n...Formed cluster ...\n$ export GROUPLOG_PROFILE=recovered/operator.json; " + settings + " | diff settings -\n")
 	o.expect("before", 2)
 }
 
@@ -144,7 +144,7 @@ func TestRecoverVouchesForNoSurvivorsDisk(t *testing.T) {
 	o.put("after")
 	o.must(o.Kill(0), o.Wipe(1), os.CopyFS(o.DataDir(1), os.DirFS(o.path("image"))))
 	o.start(1, 2)
-	o.Run("$ grouplog recover n2 n3\n...MAY LACK THE LAST WRITES...Formed cluster ...\n$ grep -c north recovered/may-be-missing.txt\n1\n")
+	o.Run("$ grouplog recover n2 n3 --accept-outdated-access\n...MAY LACK THE LAST WRITES...Formed cluster ...\n$ grep -c north recovered/may-be-missing.txt\n1\n")
 	o.expect("between", 1, 2)
 }
 
@@ -169,7 +169,7 @@ func TestRecoverGoesOnWithoutASurvivorThatDiesMeanwhile(t *testing.T) {
 	o.awaitText(o.path("output"), "Waiting for n5", 1)
 	o.must(r.Process.Kill())
 	r.expect(false, "")
-	o.Run("$ grouplog recover n4\n...Formed cluster ...\n")
+	o.Run("$ grouplog recover n4 --accept-outdated-access\n...Formed cluster ...\n")
 	o.expect("before", 3)
 }
 
@@ -191,7 +191,13 @@ func TestRecoverWaitsForASurvivorThatRestartsMeanwhile(t *testing.T) {
 // holdBeforeCommit has the command wait for its folder's lock, with n4 and n5 prepared.
 func (o *outage) holdBeforeCommit() (recovery, *flock.Flock) {
 	o.must(o.Kill(0), o.Kill(1), o.Kill(2))
-	r, lock := o.beginRecovery("n4", "n5"), flock.New(o.path("recovered/.lock"))
+	r := o.beginRecovery("n4", "n5")
+	return r, r.holdBeforeCommit()
+}
+
+// holdBeforeCommit needs n4 and n5 to be the last survivors, and stops n5.
+func (r recovery) holdBeforeCommit() *flock.Flock {
+	o, lock := r.o, flock.New(r.o.path("recovered/.lock"))
 	o.must(o.Pause(4))
 	r.goOn()
 	o.awaitOffer(3)
@@ -199,7 +205,7 @@ func (o *outage) holdBeforeCommit() (recovery, *flock.Flock) {
 	o.must(err, lock.Lock(), o.Resume(4))
 	o.awaitText(o.LogPath(4), cluster.PreparePath, strings.Count(string(before), cluster.PreparePath)+2) // it takes two rounds
 	o.must(o.Stop(4))
-	return r, lock
+	return lock
 }
 
 func TestASurvivorThatIsDownAtTheCommitJoinsTheNewCluster(t *testing.T) {
@@ -210,7 +216,7 @@ func TestASurvivorThatIsDownAtTheCommitJoinsTheNewCluster(t *testing.T) {
 	o.must(r.Process.Kill(), o.Start(4))
 	r.expect(false, "")
 	o.expect("before", 3, 4)
-	o.Run("$ grouplog recover n4 n5 && ls -d grouplog-cluster/n?/data/next recovered/point* 2> /dev/null\nWhen there is time, ...identity file.\n")
+	o.Run("$ grouplog recover n4 n5 --accept-outdated-access && ls -d grouplog-cluster/n?/data/next recovered/point* 2> /dev/null\nWhen there is time, ...identity file.\n")
 }
 
 func TestRecoverStartsAfreshIfItsCommitHasReachedNoFounder(t *testing.T) {
@@ -220,7 +226,7 @@ func TestRecoverStartsAfreshIfItsCommitHasReachedNoFounder(t *testing.T) {
 	o.start(3, 4)
 	o.must(lock.Unlock())
 	r.expect(false, "Run the command again")
-	o.Run("$ grouplog recover n4 n5\n...Formed cluster ...\n")
+	o.Run("$ grouplog recover n4 n5 --accept-outdated-access\n...Formed cluster ...\n")
 	o.expect("before", 3, 4)
 }
 
@@ -296,7 +302,7 @@ func TestASecondRunOfRecoverKeepsTheFirstOnesFolders(t *testing.T) {
 	o.must(r.Process.Kill())
 	r.expect(false, "")
 	o.start(2)
-	o.Run("$ grouplog recover n3\n...Formed cluster ...\n")
+	o.Run("$ grouplog recover n3 --accept-outdated-access\n...Formed cluster ...\n")
 	o.expectRevoked(2)
 }
 
@@ -338,6 +344,7 @@ func newLopsidedOutage(t *testing.T) (_ *outage, names string) {
 // One node of the surviving site has been down, and has that site's only copy of some shards.
 func TestRecoverMendsTheMovesThatASurvivorHasMissed(t *testing.T) {
 	o, names := newLopsidedOutage(t)
+	o.Run("$ grouplog token issue clerk --read '*/*' --write '*/*' --out clerk.json\n")
 	names += `$ ana() { grouplog device --profile clerk.json --store ana.db "$@" > /dev/null; }` + "\n"
 	o.Run(names + `$ office put $current orders leaves '{"a":1}' && office put $behind orders comes '{"hours":1}' && office list $behind orders --server ` + o.Addrs()[3] + "\n")
 	o.must(o.Stop(3))
@@ -345,7 +352,7 @@ func TestRecoverMendsTheMovesThatASurvivorHasMissed(t *testing.T) {
 $ office move $current orders leaves $behind && office move $behind orders comes $current && office list $current orders --server ` + o.Addrs()[2] + "\n")
 	o.must(o.Kill(0), o.Kill(1))
 	o.start(3)
-	o.Run(names + `$ grouplog recover n3 n4
+	o.Run(names + `$ grouplog recover n3 n4 --accept-outdated-access
 ..."comes"...may have writes...Formed cluster ...
 $ ana sync --server ` + o.Addrs()[2] + ` 2> /dev/null; export GROUPLOG_PROFILE=recovered/operator.json
 $ grouplog office get $current orders comes && grouplog office get $behind orders leaves
@@ -371,9 +378,9 @@ $ for i in $(seq 24); do echo $i > $i.jpg && office put $current photos $i '{}' 
 $ sleep 1; grouplog trim 0s > /dev/null && office list $current orders --server ` + o.Addrs()[2] + "\n")
 	o.must(o.Kill(0), o.Kill(1))
 	o.start(3)
-	o.Run(names + `$ grouplog recover n3 n4
+	o.Run(names + `$ grouplog recover n3 n4 --accept-outdated-access
 ...has missed the moves of 3 records...
-$ grouplog recover n3 n4 --accept-lost-records
+$ grouplog recover n3 n4 --accept-outdated-access --accept-lost-records
 ...Formed cluster ...
 $ grep 'in neither' recovered/may-be-missing.txt | cut -d '"' -f 2
 plain
@@ -399,7 +406,7 @@ func TestALostSiteCannotDeleteTheNewClustersAttachments(t *testing.T) {
 	o.put("later")
 	o.awaitCopies("later")
 	o.must(o.Partition([]int{0, 1}, []int{2}), o.Kill(0), o.Kill(1))
-	o.Run("$ grouplog recover n3\n...Formed cluster ...\n")
+	o.Run("$ grouplog recover n3 --accept-outdated-access\n...Formed cluster ...\n")
 	attach("newer")
 	o.must(o.Start(0), o.Start(1), o.WaitReady(o.site.Ctx))
 	o.Run(`$ grouplog office delete north orders older --server ` + o.Addrs()[0] + ` > /dev/null && sleep 15
@@ -414,16 +421,55 @@ func TestSurvivorsCanRecoverAgainAndStopBothEarlierClusters(t *testing.T) {
 	o.Run("$ grouplog tune --copies 7\n...\n")
 	o.awaitCopies("before")
 	o.must(o.Kill(3), o.Kill(4), o.Kill(5), o.Kill(6))
-	o.Run("$ grouplog recover n1 n2 n3\n...Formed cluster ...\n")
+	o.Run("$ grouplog recover n1 n2 n3 --accept-outdated-access\n...Formed cluster ...\n")
 	o.put("after")
 	o.expect("after", 0)
 	o.must(o.Kill(1), o.Kill(2))
-	o.Run(`$ grouplog recover n1 --dir again
+	o.Run(`$ grouplog recover n1 --accept-outdated-access --dir again
 ...name that one first with --old-dir
-$ grouplog recover n1 --dir again --old-dir recovered
+$ grouplog recover n1 --accept-outdated-access --dir again --old-dir recovered
 ...Formed cluster ...
 `)
 	o.must(o.Start(1), o.Start(6))
 	awaitEnded(o.site, 1, 1, 6)
 	o.expect("after", 0)
+}
+
+func TestRecoverRefusesUnlessSomethingTellsOfMissedRevocations(t *testing.T) {
+	o := newOutage(t, 3)
+	o.must(o.Stop(2))
+	o.Run(revokeFromSecondFolder)
+	o.must(o.Stop(0), o.Stop(1))
+	o.start(2)
+	o.Run(`$ grouplog recover n3
+...missed a revocation...--accept-outdated-access...
+$ grouplog recover n3 --audit grouplog-cluster/n3/data
+...missed a revocation...--accept-outdated-access...
+$ grouplog recover n3 --audit grouplog-cluster/n3/data --audit grouplog-cluster/n1/data
+...Formed cluster ...
+`)
+	o.expectRevoked(2)
+}
+
+func TestRecoverEndsWithoutAFounderThatIsLostAtTheCommit(t *testing.T) {
+	o := newOutage(t, 7)
+	o.Run("$ grouplog tune --copies 7\n...\n")
+	o.awaitCopies("before")
+	o.must(o.Kill(0), o.Kill(1), o.Kill(5), o.Kill(6))
+	r := o.beginRecovery("n3", "n4", "n5")
+	o.must(r.holdBeforeCommit().Unlock())
+	r.expect(true, "Going on without n5")
+	o.put("after")
+	o.start(4)
+	o.expect("before", 2, 3, 4)
+	o.expect("after", 4)
+}
+
+func TestRecoverRefusesALoneTieBreakerBeforeItReadsIt(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 3, Shards: 2, Node: func(i int) localcluster.NodeOptions {
+		return localcluster.NodeOptions{Zone: fmt.Sprint("site", i, "/a"), TieBreaker: i == 2}
+	}})
+	devicetest.Must(t, errors.Join(shell.Kill(0), shell.Kill(1)))
+	shell.Run("$ grouplog recover n3 --accept-outdated-access\ngrouplog: a cluster needs a storage node...\n")
 }

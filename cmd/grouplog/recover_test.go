@@ -37,14 +37,14 @@ func TestTheRunbookGoesOnWithOneOfTwoSitesUnderLoad(t *testing.T) {
 	d := newDisaster(t, localcluster.Options{Nodes: 6, Node: inTwoSites})
 	time.Sleep(5 * time.Second)
 	saved := time.Now()
-	d.Run(`$ grouplog recover n4 n5 n6
+	d.Run(`$ grouplog recover n4 n5 n6 --accept-outdated-access
 ...is still running...
 $ grouplog device revoke stolen && grouplog status --wait > /dev/null
 `)
 	time.Sleep(5 * time.Second)
 	devicetest.Must(t, errors.Join(d.Kill(0), d.Kill(1), d.Kill(2)))
 	d.stopOffice()
-	d.Run(d.page("grouplog recover") + "...MAY LACK THE LAST WRITES...Formed cluster ...: 3 nodes, 3 copies...Tablets are held off...\n" +
+	d.Run(d.page("grouplog recover", "--hold-tablets", "--hold-tablets --accept-outdated-access") + "...MAY LACK THE LAST WRITES...Formed cluster ...: 3 nodes, 3 copies...Tablets are held off...\n" +
 		d.page("grouplog tablets release", "restored", "recovered") + `...
 $ grouplog device revoked --profile recovered/operator.json && ls -d grouplog-cluster/n4/data/next recovered/point* 2> /dev/null
 stolen
@@ -75,7 +75,7 @@ $ as ana put north orders 17 hours=1 && as ana sync north/orders > /dev/null && 
 Synced in ...
 `)
 	devicetest.Must(t, errors.Join(shell.Partition([]int{0, 1, 2}, []int{3, 4}), shell.Kill(0), shell.Kill(1), shell.Kill(2)))
-	shell.Run("$ grouplog recover n4 n5\n...Formed cluster ...\n")
+	shell.Run("$ grouplog recover n4 n5 --accept-outdated-access\n...Formed cluster ...\n")
 	devicetest.Must(t, errors.Join(shell.Start(0), shell.Start(1), shell.Start(2)))
 	shell.Run(tools + `$ as ben add north orders 17 hours=10 && as ben sync --server $lost
 Synced in ...
@@ -115,7 +115,7 @@ func TestSurvivorsKeepTheirAttachments(t *testing.T) {
 			shell.Run("$ for i in $(seq 30); do echo $i > $i.jpg && grouplog office put north orders $i '{}' && grouplog office attach north orders $i photo $i.jpg; done > /dev/null; grouplog office list north orders --server " +
 				shell.Addrs()[4] + " > /dev/null; sleep 1\n")
 			devicetest.Must(t, errors.Join(shell.Kill(0), shell.Kill(1), shell.Kill(2)))
-			shell.Run(`$ grouplog recover n4 n5
+			shell.Run(`$ grouplog recover n4 n5 --accept-outdated-access
 ...Formed cluster ...Attachments restored: 0.
 $ for i in $(seq 30); do grouplog office fetch north orders $i photo --out copy$i.jpg --profile recovered/operator.json > /dev/null && cmp $i.jpg copy$i.jpg; done
 `)

@@ -3,7 +3,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/server/backup/restore"
 )
@@ -11,7 +10,6 @@ import (
 func restoreCommand() *cobra.Command {
 	job := restore.Job{UsualDir: defaultDir, Office: officeDevice}
 	var place placeFlags
-	var nodes founders
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP NODE...",
 		Short: "Form a new cluster from a backup, under a new epoch",
@@ -27,13 +25,12 @@ empty data folder. If restore is interrupted, run the same command again: it kee
 			if err != nil {
 				return err
 			}
-			nodes.storage = args[1:]
-			job.Console, job.Founder = console{cmd}, founder{cmd, nodes, sayWaiting(cmd)}
+			job.Console, job.Nodes.Storage = console{cmd}, args[1:]
 			return job.Run(cmd.Context())
 		},
 	}
 	place.add(cmd)
-	nodes.tieBreakerFlag(cmd)
+	tieBreakerFlag(cmd, &job.Nodes)
 	firstStateFlags(cmd, &job)
 	pointFlags(cmd, &job.At, &job.FromEpoch, &job.Keys)
 	flags := cmd.Flags()
@@ -57,20 +54,6 @@ func firstStateFlags(cmd *cobra.Command, job *restore.Job) {
 	flags.BoolVar(&job.AcceptDoubt, "accept-outdated-access", false, "go on although revocations may be missing, or keys may have been rotated since")
 	flags.BoolVar(&job.HoldTablets, "hold-tablets", false, "refuse tablets' syncs until \"grouplog tablets release\", so that the office can send its writes again first")
 	flags.StringVar(&job.Revoked, "revoked", "", "`file` of further devices to revoke, one on each line")
-}
-
-// founder lends a restore the steps of init.
-type founder struct {
-	cmd     *cobra.Command
-	nodes   founders
-	waiting func(pki.Member, error) error
-}
-
-func (f founder) Enrol(a *pki.Authority) error          { return f.nodes.enrol(a) }
-func (f founder) SayHowToStart(a *pki.Authority)        { sayHowToStart(f.cmd, a, a.Members...) }
-func (f founder) Waiting(m pki.Member, why error) error { return f.waiting(m, why) }
-func (f founder) Form(a *pki.Authority, genesis *cluster.Genesis) error {
-	return form(f.cmd, a, genesis)
 }
 
 // console is a command's output.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/base/loops"
@@ -16,6 +17,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
+	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 )
 
@@ -28,6 +30,9 @@ const (
 
 // MaxGenesisBytes bounds a Genesis as JSON. Its settings become one Raft entry, and later travel in one message between nodes.
 const MaxGenesisBytes = 32 << 20
+
+// commitPatience is how long a founding waits for a silent node once another has committed.
+const commitPatience = 2 * time.Second
 
 // ErrFormed refuses to form a cluster twice.
 var ErrFormed = errors.New("this cluster has already been formed: a node with an empty disk rejoins by itself, and a new cluster needs a new folder")
@@ -124,7 +129,21 @@ func Found(ctx context.Context, authority *pki.Authority, genesis *Genesis, wait
 	if err != nil && admin.Code(err) != wire.CodeImpossible {
 		return err
 	}
+	// But it may die before it has dialled. A node that fails here has begun already, or is dialled when it returns.
+	telling, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	rpc.Broadcast(telling, authority.Members, func(ctx context.Context, m pki.Member, none struct{}) (struct{}, error) {
+		return none, client.At(m.AdminAddress()).Call(ctx, "POST", CommitPath, nil, nil)
+	}, struct{}{})
 	return noteFounding(authority, true)
+}
+
+// Serving suits Await: it waits until every shard has a leader.
+func Serving(s *Status) string {
+	if slices.ContainsFunc(s.Shards, func(s ShardStatus) bool { return s.Leader == "" }) {
+		return Unsettled(s)
+	}
+	return ""
 }
 
 func noteFounding(authority *pki.Authority, formed bool) error {

@@ -110,6 +110,9 @@ type Config struct {
 	MarkDir string
 	// Copied says that Dir is known to have been put back from a copy. Two such disks cannot witness for each other, whoever is declared absent.
 	Copied bool
+	// JustFounded says that the caller has followed the cluster's founding from before any node could start, and has now run Bootstrap.
+	// Dir then has no later copy, so no peer need confirm it.
+	JustFounded bool
 	// RetainBytes is how much log is kept for replicas that are behind, or a quarter of it while none is away. The default is 512 MiB.
 	RetainBytes int64
 	// EntryLifetime is how long after it was written an applied entry may still be in one of the log's files, and is at least

@@ -175,7 +175,7 @@ func (h *Host) recover(found *recovered) error {
 			}
 			continue
 		}
-		s.unverified = s.unverified || !proven
+		s.unverified = s.unverified || !proven && !h.cfg.JustFounded
 		g := newRaftGroup(h, shard, m, s, found.log(shard))
 		g.restoringLineage = found.lineages[shard].restoring
 		if g.reconcile() {

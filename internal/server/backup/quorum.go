@@ -16,7 +16,7 @@ import (
 // gapInNodes says why the nodes' files may lack a change, or returns "". A node that was down has missed some, and cannot tell.
 // So it takes as many nodes as a change needs, in each epoch.
 func (r *Remains) gapInNodes(b *Backup, saved settings) string {
-	reaching, present := map[uint64][]*witness{}, false
+	reaching, present := map[uint64][]*witness{}, b.Salvaged // nothing comes after that
 	for _, w := range r.nodes {
 		if w.backedUp {
 			continue

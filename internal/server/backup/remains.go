@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -152,6 +153,9 @@ func (r *Remains) doubts(b *Backup, authority *pki.Authority, saved settings, la
 		doubts = append(doubts, gap)
 	}
 	ofNodes, ofFolders := r.gapInNodes(b, saved), r.gapInFolders(b, latest, absent)
+	if b.Salvaged {
+		ofFolders = cmp.Or(ofFolders, ErrNoWitness.Error())
+	}
 	switch {
 	case ofNodes == "" || ofFolders == "" || b.Origin != nil && b.Origin.complete:
 		return slices.Compact(doubts)

@@ -22,6 +22,10 @@ import (
 	"github.com/grouplog/grouplog/internal/server/backup/mend"
 )
 
+// ErrNoWitness stops Salvage before it has copied anything, if its open returns it. Survivors cannot tell whether the others went on
+// without them, and a program, or a folder that they have not heard of, leaves no other trace.
+var ErrNoWitness = errors.New("without a running continuous backup, nothing tells whether the survivors have missed a revocation: name the data folders of most of the old nodes with --audit")
+
 // salvage is one run of Salvage.
 type salvage struct {
 	*Survivors
@@ -52,6 +56,9 @@ func (s *Survivors) Salvage(ctx context.Context, dir string, open func(settings 
 	}
 	run := &salvage{Survivors: s, backup: b}
 	continuous, unread := open(saved.Values)
+	if errors.Is(unread, ErrNoWitness) {
+		return nil, nil, fmt.Errorf("%w\nOr pass --accept-outdated-access, with the devices that were revoked lately in --revoked", unread)
+	}
 	if unread == nil && continuous != nil {
 		unread = run.readContinuous(ctx, continuous, work)
 	}

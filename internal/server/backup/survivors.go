@@ -110,6 +110,9 @@ func (s *Survivors) check(ctx context.Context) error {
 			return errors.New("every shard has a quorum, so nothing need be lost: take the other nodes out with `grouplog node remove`")
 		}
 	}
+	if !slices.ContainsFunc(s.Members, func(m pki.Member) bool { return !m.Relay && !m.TieBreaker }) {
+		return errors.New("a cluster needs a storage node, and only tie-breakers or relays are left: restore a backup instead")
+	}
 	return nil
 }
 

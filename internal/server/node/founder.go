@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
@@ -22,6 +23,7 @@ type founder struct {
 	identity  *pki.Identity
 	relay     bool
 	loader    *backup.Loader
+	prepared  *atomic.Uint64 // the Node's
 	committed func()
 	// waiting ends at the commit, or when the founder is closed.
 	waiting context.Context
@@ -31,8 +33,8 @@ type founder struct {
 	state founding
 }
 
-func newFounder(dir string, identity *pki.Identity, relay bool, state founding, into *store.Store, committed func()) *founder {
-	f := &founder{dir: dir, identity: identity, relay: relay, state: state, committed: committed}
+func (n *Node) newFounder(dir string, identity *pki.Identity, state founding, into *store.Store, committed func()) *founder {
+	f := &founder{dir: dir, identity: identity, relay: n.Relay, prepared: n.prepared, state: state, committed: committed}
 	f.waiting, f.stop = context.WithCancel(context.Background())
 	f.loader = backup.NewLoader(f.waiting, into, identity.Cluster.Epoch)
 	return f
@@ -72,6 +74,7 @@ func (f *founder) prepare(_ context.Context, offered *cluster.Genesis) (none clu
 	if err := f.check(offered); err != nil {
 		return none, err
 	}
+	f.prepared.Store(offered.Cluster.Epoch)
 	return cluster.Prepared{Format: cluster.Format}, f.updateLocked(founding{Genesis: offered})
 }
 

@@ -86,7 +86,7 @@ func (n *Node) awaitCommit(ctx context.Context, front *front, peers net.Listener
 	}
 	waiting, begin := context.WithCancel(ctx)
 	defer begin()
-	f := newFounder(n.Dir, n.keyring.Identity(), n.Relay, state, st, begin)
+	f := n.newFounder(n.Dir, n.keyring.Identity(), state, st, begin)
 	routes := f.routes()
 	const reason = "the data folder is empty: waiting for `grouplog init` or `restore`, or for a member of the cluster to call"
 	routes.Handle("/", admin.Action(func(context.Context, any) error { return errors.New(reason) }))

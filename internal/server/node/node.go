@@ -100,6 +100,9 @@ type Node struct {
 	audit        *admin.Audit
 	loops        []func(context.Context) error
 	closers      []func() error
+	// prepared is the epoch whose genesis this process has been handed, until it opens that cluster's log. A genesis that is
+	// only found on disk proves less, since the disk may be an old copy.
+	prepared *atomic.Uint64
 	// scaleCaches, once set, bounds the services' caches to a share of their sizes.
 	scaleCaches atomic.Pointer[func(share float64)]
 }
@@ -114,19 +117,20 @@ func (n *Node) OnClose(closer func() error) { n.closers = append(n.closers, clos
 
 // Run serves until ctx ends, then hands over leadership and stops. It returns early if the node fails.
 func Run(ctx context.Context, config Config) error {
+	prepared := new(atomic.Uint64)
 	for {
-		if err := run(ctx, config); !errors.Is(err, errSucceeded) {
+		if err := run(ctx, config, prepared); !errors.Is(err, errSucceeded) {
 			return err
 		}
 	}
 }
 
-func run(ctx context.Context, config Config) (err error) {
+func run(ctx context.Context, config Config, prepared *atomic.Uint64) (err error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	n := &Node{Config: config, Public: http.NewServeMux(), Operator: http.NewServeMux(), Budgets: admission.NewWithLimits(config.Memory, config.Admission), Metrics: prometheus.NewRegistry()}
+	n := &Node{Config: config, prepared: prepared, Public: http.NewServeMux(), Operator: http.NewServeMux(), Budgets: admission.NewWithLimits(config.Memory, config.Admission), Metrics: prometheus.NewRegistry()}
 	n.syncMetrics, n.storeMetrics = gateway.NewMetrics(n.Metrics), store.NewMetrics(n.Metrics)
 	stuck := time.AfterFunc(math.MaxInt64, func() { config.Stuck(stopTimeout) })
 	defer stuck.Stop()
@@ -279,7 +283,8 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		Dir: n.raftDir(), FS: n.FS, MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
 		Transport: n.Transport, Logger: n.Logger, Copied: origin.Copied, TieBreaker: n.Cluster.Self().TieBreaker,
 		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes, PreferredLeaders: n.Cluster.PreferredLeaders,
-		Upgraded: func() bool { return n.Cluster.AtLeast(5) },
+		JustFounded: n.prepared.Swap(0) == n.Cluster.Charter().Epoch,
+		Upgraded:    func() bool { return n.Cluster.AtLeast(5) },
 	})
 	if err != nil {
 		return err

@@ -83,7 +83,7 @@ func (s *succession) found(next *pki.Identity) error {
 	if err != nil {
 		return err
 	}
-	s.founder = newFounder(s.nextDir(), next, s.Relay, founding{}, into, func() { s.Cluster.End(next.Cluster.Epoch) })
+	s.founder = s.newFounder(s.nextDir(), next, founding{}, into, func() { s.Cluster.End(next.Cluster.Epoch) })
 	routes, old := s.founder.routes(), s.Cluster.GuardOperator(s.Operator)
 	routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if admin.MeantFor(r) == next.Cluster.Name() {

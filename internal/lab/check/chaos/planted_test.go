@@ -105,7 +105,7 @@ var widePlantedFaults = map[string]plantedFault{
 		Patch{"internal/server/office/upload.go", "return receipt, receipt.failure()", "return receipt, nil"}, "clock-jump", check.NothingVanishes,
 	},
 	"a moved record's conflict resolved twice": {
-		Patch{"internal/server/office/claims.go", "return b.DropConflict(name.Region, name.ID)", "return nil"}, "clock-jump", check.Resolutions,
+		Patch{"internal/data/decide/claims.go", "return true, b.DropConflict(c.Home, conflictOf(c))", "return true, nil"}, "clock-jump", check.Resolutions,
 	},
 	"added items without their index": {
 		Patch{"internal/server/office/changes.go", " AppendedAt: note.GetAppendedAt(),", ""}, "clock-jump", check.Mirror,
@@ -114,7 +114,7 @@ var widePlantedFaults = map[string]plantedFault{
 		Patch{"internal/data/decide/order.go", "behind && !waits {", "behind && false {"}, "clock-jump", check.Order,
 	},
 	"a refused call applied twice": {
-		Patch{"internal/server/office/claims.go", "case name.Refused != 0:", "case name.Refused != 0 && now.Attempt%8 != 0:\nreturn nil\ncase name.Refused != 0:"},
+		Patch{"internal/data/decide/claims.go", "return true, b.DropRefusedEdits(", "if c.Attempt%8 != 0 {\nreturn true, nil\n}\nreturn true, b.DropRefusedEdits("},
 		"clock-jump", check.Review,
 	},
 	"a revocation ignored": {

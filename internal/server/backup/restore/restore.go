@@ -6,10 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/control/cluster/forming"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/server/backup"
 	"github.com/grouplog/grouplog/internal/server/backup/chain"
@@ -17,22 +17,9 @@ import (
 
 // Console is where the operator is told what happens.
 type Console interface {
-	Say(format string, args ...any)
-	Warn(format string, args ...any)
+	forming.Console
 	// Quote makes another's text safe to print.
 	Quote(text string) string
-	// Progress returns a function that is told again and again what a wait is for.
-	Progress() func(reason string)
-}
-
-// Founder takes the steps that a restore shares with forming an empty cluster.
-type Founder interface {
-	// Enrol gives a new authority its nodes, and fails if one that has some has others.
-	Enrol(*pki.Authority) error
-	SayHowToStart(*pki.Authority)
-	// Waiting is as for cluster.Found.
-	Waiting(pki.Member, error) error
-	Form(*pki.Authority, *cluster.Genesis) error
 }
 
 // Job is one run of a restore.
@@ -49,9 +36,11 @@ type Job struct {
 	AcceptLost bool
 	// Office is the device that may sync while tablets are held.
 	Office string
+	// Nodes are those of a restore. A recovery has its survivors.
+	Nodes forming.Nodes
 	Console
-	Founder
 
+	waiting    func(pki.Member, error) error
 	earlier    Options // of an earlier run into Dir
 	backup     *backup.Backup
 	authority  *pki.Authority
@@ -61,6 +50,7 @@ type Job struct {
 
 // Run restores, or goes on where an earlier run has stopped.
 func (j *Job) Run(ctx context.Context) (err error) {
+	j.waiting = forming.SayWaiting(j)
 	j.earlier, err = readOptions(j.Dir)
 	if err != nil {
 		return err
@@ -101,13 +91,13 @@ func (j *Job) Run(ctx context.Context) (err error) {
 // resume opens the backup, and finds out whether an earlier run has formed the cluster.
 func (j *Job) resume(ctx context.Context, fresh bool) (*backup.Backup, error) {
 	if fresh { // a mistake in the nodes is reported before the download
-		if err := j.Enrol(j.authority); err != nil {
+		if err := j.Nodes.Enrol(j.authority); err != nil {
 			return nil, err
 		}
 	}
 	b, err := j.Open(ctx)
 	if err == nil && !fresh && j.authority.Backup == b.ID {
-		err = cluster.ResolveFounding(ctx, j.authority, j.Waiting)
+		err = cluster.ResolveFounding(ctx, j.authority, j.waiting)
 	}
 	return b, err
 }
@@ -140,7 +130,7 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 		j.Say("Then run this command again without --keys-only.")
 		return nil
 	}
-	if err := j.backup.Load(ctx, j.authority, genesis, j.Waiting); err != nil {
+	if err := j.backup.Load(ctx, j.authority, genesis, j.waiting); err != nil {
 		return err
 	}
 	// The logs come first, since nothing would tell a later run that they were skipped.
@@ -150,7 +140,7 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 			WarnUnlogged(j, backup.AccessLogIn(folder).NoteRestore(j.Dir, j.authority.Cluster.Epoch))
 		}
 	}
-	if err := j.Form(j.authority, genesis); err != nil {
+	if err := forming.Form(ctx, j, j.authority, genesis); err != nil {
 		return err
 	}
 	return j.finish(ctx)
@@ -160,11 +150,11 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 func (j *Job) summon(ctx context.Context, fresh bool) error {
 	if j.survivors != nil {
 		j.Say("Forming a cluster of them under epoch %d.", j.authority.Cluster.Epoch)
-		return j.survivors.Offer(ctx, j.authority, j.Waiting)
+		return j.survivors.Offer(ctx, j.authority, j.waiting)
 	}
 	j.Say("Restoring %s under epoch %d.", j.backup, j.authority.Cluster.Epoch)
 	if fresh {
-		j.SayHowToStart(j.authority)
+		forming.SayHowToStart(j, j.authority, j.authority.Members...)
 	}
 	return nil
 }
@@ -214,13 +204,7 @@ func (j *Job) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = cluster.Await(ctx, client, func(status *cluster.Status) string {
-		if slices.ContainsFunc(status.Shards, func(s cluster.ShardStatus) bool { return s.Leader == "" }) {
-			return cluster.Unsettled(status)
-		}
-		return ""
-	}, j.Progress())
-	if err != nil {
+	if err := cluster.Await(ctx, client, cluster.Serving, j.Progress()); err != nil {
 		return err
 	}
 	lost := j.restoreFiles(ctx, client)

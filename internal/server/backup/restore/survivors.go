@@ -23,12 +23,19 @@ const lossesFile = "may-be-missing.txt"
 
 // Recover is Run for a backup that is made of some survivors, with those as the new nodes. From, if set, is where their continuous backup is.
 //
-// The survivors keep their data until the new cluster is formed. Until then, an earlier run leaves nothing but its options.
-func (j *Job) Recover(ctx context.Context, survivors *backup.Survivors) error {
-	j.survivors = survivors
-	err := j.Run(ctx)
+// The first of OldFolders is their cluster's. They keep their data until the new cluster is formed. Until then, an earlier run leaves nothing but its options.
+func (j *Job) Recover(ctx context.Context, names []string) error {
+	former, err := pki.LoadAuthority(j.OldFolders[0])
+	if err != nil {
+		return err
+	}
+	j.survivors, err = backup.NewSurvivors(former, names)
+	if err != nil {
+		return err
+	}
+	err = j.Run(ctx)
 	switch a := j.authority; {
-	case err == nil || j.Finished || !survivors.Isolated():
+	case err == nil || j.Finished || !j.survivors.Isolated():
 		return err
 	case a != nil && (a.Formed || a.Committing):
 		return fmt.Errorf("%w\nRun the command again to finish", err)
@@ -110,6 +117,9 @@ func (j *Job) openContinuous(ctx context.Context, settings map[string][]byte) (*
 	}
 	place := cmp.Or(j.From, shipper.TargetIn(settings))
 	if place == (chain.Target{}) {
+		if len(j.Audits) == 0 && !j.AcceptDoubt {
+			return nil, backup.ErrNoWitness
+		}
 		return nil, nil
 	}
 	byHand, continuous, err := backup.OpenAny(ctx, place)
@@ -173,12 +183,12 @@ func describeWrite(at time.Time) string {
 func (j *Job) enrol() error {
 	switch a, s := j.authority, j.survivors; {
 	case s == nil:
-		return j.Enrol(a)
+		return j.Nodes.Enrol(a)
 	case a.Members == nil:
 		a.Succeed(s.Former, s.Members)
 	case !slices.EqualFunc(a.Members, s.Members, func(a, b pki.Member) bool { return a.ID == b.ID }):
-		return fmt.Errorf("%s holds a cluster that has been formed of other nodes. If the rest wait for one that is lost, run `grouplog node trust-disk` for each. "+
-			"If they are too few, restore %s as a backup, which has no attachments", j.Dir, filepath.Join(j.Dir, pointFolder))
+		return fmt.Errorf("%s holds a cluster that has been formed of other nodes. To finish, name them all, also those that are down. "+
+			"If too few are left, restore %s as a backup, which has no attachments", j.Dir, filepath.Join(j.Dir, pointFolder))
 	}
 	return nil
 }
