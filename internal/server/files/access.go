@@ -11,6 +11,7 @@ import (
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -97,6 +98,7 @@ type accessCheck struct {
 	*pb.FileClaim
 	writer, claim string // its keys
 	userID        string // the key of the writer's lasting id, if that is another. The writer may upload under a later subject, or have done so under an earlier one
+	proven        bool   // for the connector: the file is known not to be unproven; see requests.go
 }
 
 func newAccessCheck(q *inquiry, claim *pb.FileClaim) *accessCheck {
@@ -141,6 +143,7 @@ func (c *accessCheck) decide(b *decide.Batch, uses []*pb.FileUse) error {
 		if err := setReference(b, use, rows[i]); err != nil {
 			return err
 		}
+		c.noteUnproven(b, use, byFile[use.Hash])
 	}
 	if slices.ContainsFunc(rows, func(row *pb.FileTime) bool { return slices.Contains(row.Claims, c.claim) }) {
 		b.Entry.SetRow(claimRows+c.claim, &pb.FileClaim{Writer: c.Writer, Reads: c.Reads, TimeMs: b.Now.UnixMilli()})
@@ -197,7 +200,7 @@ func (c *accessCheck) earned(rows *store.Shard, hash string) (s entitlement, err
 		s.sponsors = append(s.sponsors, c.userID)
 		s.counts, err = hasRow(rows, uploaderRows+hash+c.userID)
 	}
-	if s.counts || err != nil {
+	if s.counts || err != nil || c.Writer == request.Connector && !c.proven {
 		return s, err
 	}
 	tables, err := c.readableTables(rows, hash)

@@ -94,6 +94,7 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 			}
 			return noRows(local.Shard, tableRows+hash)
 		}, forgetUploaders),
+		prune(ctx, local, unprovenRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
 		prune(ctx, local, decide.DroppedRows, func(name string) (bool, error) {
 			var dropped pb.DroppedFiles
 			found, err := local.Row(decide.DroppedRows+name, &dropped)
@@ -175,7 +176,7 @@ type reference struct {
 	use     *pb.FileUse
 	goneMS  int64
 	pending bool // its row does not say that it counts
-	untold  bool // nor what its writers could read
+	untold  bool // nor what its writers could read, as for one that comes from PostgreSQL
 	isNamed bool
 	expired bool
 	hashID  bool // it has been found gone before, and so is its record now
@@ -287,7 +288,7 @@ func readReferences(rows *store.Shard, names []string, expired func(ms int64) bo
 		}
 		references[i] = reference{
 			name: referenceRows + name, use: parseReference(name), goneMS: row.TimeMs, expired: row.TimeMs != 0 && expired(row.TimeMs),
-			pending: len(row.Sponsors) > 0, untold: len(row.Claims) == 0,
+			pending: len(row.Sponsors) > 0, untold: len(row.Claims) == 0 || slices.Index(row.Sponsors, connectorKey) == 0,
 		}
 		for _, key := range row.Claims {
 			waiting.claims[key] = true

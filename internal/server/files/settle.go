@@ -9,6 +9,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/server/route"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -74,26 +75,42 @@ func (t *settlement) counts(use *pb.FileUse) (bool, *pb.FileTime, error) {
 	}
 	if len(s.claims) == 0 {
 		// Release 0.3.0 kept no scopes. Whoever reads this record reads its table too, and a writer may show its scopes by asking.
-		err = t.try(&s, use.Hash, &pb.FileClaim{Reads: []string{auth.Scope(use.Region, use.Type)}})
+		err = t.try(&s, use.Hash, &pb.FileClaim{Reads: []string{auth.Scope(use.Region, use.Type)}}, false)
 		if err == nil && slices.Contains(row.Sponsors, writerKey(t.asker.Writer)) {
-			err = t.try(&s, use.Hash, t.asker)
+			err = t.try(&s, use.Hash, t.asker, false)
 		}
 	}
-	for i := 0; i < len(s.claims) && !s.counts && err == nil; i++ {
-		claim, found := new(pb.FileClaim), false
-		found, err = t.rows.Row(claimRows+s.claims[i], claim)
-		if found {
-			err = t.try(&s, use.Hash, claim)
-		}
+	var unproven bool
+	if err == nil {
+		unproven, err = t.isUnproven(use.Hash)
+	}
+	if err == nil {
+		err = t.followClaims(&s, use.Hash, !unproven)
+	}
+	if err == nil && !s.counts && slices.Index(row.Sponsors, connectorKey) == 0 { // a reference's first sponsor is its writer
+		s.counts, err = t.namesakeCounts(use)
 	}
 	return s.counts, row, err
 }
 
+// followClaims adds to an entitlement what its claims earn. The connector's earns nothing by its scopes unless the file is proven.
+func (t *settlement) followClaims(s *entitlement, hash string, proven bool) (err error) {
+	for i := 0; i < len(s.claims) && !s.counts && err == nil; i++ {
+		claim, found := new(pb.FileClaim), false
+		found, err = t.rows.Row(claimRows+s.claims[i], claim)
+		if found {
+			err = t.try(s, hash, claim, proven)
+		}
+	}
+	return err
+}
+
 // try adds to an entitlement what a claim earns.
-func (t *settlement) try(s *entitlement, hash string, claim *pb.FileClaim) (err error) {
+func (t *settlement) try(s *entitlement, hash string, claim *pb.FileClaim, proven bool) (err error) {
 	c := newAccessCheck(t.inquiry, claim)
+	c.proven = proven
 	earned, known := t.earned[hash+c.claim]
-	if !known {
+	if !known || claim.Writer == request.Connector {
 		earned, err = c.earned(t.rows, hash)
 		t.earned[hash+c.claim] = earned
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -16,19 +18,37 @@ import (
 func (r *Router) referFor(ctx context.Context, _ *Local, uploads []*decide.Upload) error {
 	var all []*pb.FileUses
 	for _, u := range uploads {
-		uses := u.Files()
+		uses := filesOf(u)
 		if len(uses) == 0 {
 			continue
 		}
-		id := userID(u.Submission)
+		writer, id := u.Device, userID(u.Submission)
+		if u.Machine == request.Connector { // an identity provider has given it another subject
+			writer, id = request.Connector, u.Device
+		}
 		// One call's uploads nearly always come from one request.
-		if last := len(all) - 1; last >= 0 && all[last].Writer == u.Device && all[last].UserId == id && slices.Equal(all[last].Reads, u.ReadScopes) {
+		if last := len(all) - 1; last >= 0 && all[last].Writer == writer && all[last].UserId == id && slices.Equal(all[last].Reads, u.ReadScopes) {
 			all[last].Uses = append(all[last].Uses, uses...)
 		} else {
-			all = append(all, &pb.FileUses{Uses: uses, Writer: u.Device, UserId: id, Reads: u.ReadScopes})
+			all = append(all, &pb.FileUses{Uses: uses, Writer: writer, UserId: id, Reads: u.ReadScopes})
 		}
 	}
 	return r.refer(ctx, all...)
+}
+
+// filesOf returns an upload's references, with those that PostgreSQL could make of its requests.
+func filesOf(u *decide.Upload) []*pb.FileUse {
+	uses := u.Files()
+	if !strings.HasPrefix(u.Upload.Region, request.RegionPrefix) || !slices.Contains(u.Upload.Types, request.Type) || !u.Upload.Surrender && len(u.WriteScopes) == 0 {
+		return uses
+	}
+	edits, _, _ := wire.DecodeUpload(u.Upload) // one that does not decode applies nothing
+	for _, e := range edits.GetEdits() {
+		if e.Type == request.Type && record.Validate(e) == nil {
+			uses = append(uses, request.Files(u.Upload.Region, e)...)
+		}
+	}
+	return uses
 }
 
 // userID returns the lasting id of a submission's user, unless that is its subject.
@@ -44,7 +64,7 @@ func userID(s *pb.Submission) string {
 // awaitBackup keeps uploads that name files waiting while a backup makes its cut. That may have copied the catalog before it had
 // their references, and then must not get the edits either.
 func (r *Router) awaitBackup(ctx context.Context, _ *Local, uploads []*decide.Upload) error {
-	if !r.moves.held() || !slices.ContainsFunc(uploads, func(u *decide.Upload) bool { return len(u.Files()) > 0 }) {
+	if !r.moves.held() || !slices.ContainsFunc(uploads, func(u *decide.Upload) bool { return len(filesOf(u)) > 0 }) {
 		return nil
 	}
 	return r.moves.pass(ctx)
