@@ -71,9 +71,12 @@ func (j judge) requests() (all []asked) {
 func (a asked) sender() string { return request.Sender(a.Fields.Stream) }
 
 func (j judge) publish(ref client.Ref, hours string, included ...asked) {
-	pairs := []string{"hours", hours}
+	pairs, marks := []string{"hours", hours}, map[string]int64{}
 	for _, a := range included {
-		pairs = append(pairs, request.MarksField, fmt.Sprintf(`{%q:%d}`, a.sender(), a.Fields.Number))
+		marks[a.Fields.Marker()] = max(marks[a.Fields.Marker()], a.Fields.Number)
+	}
+	if text, _ := json.Marshal(marks); len(marks) > 0 {
+		pairs = append(pairs, request.MarksField, string(text))
 	}
 	j.Write(ref.Region, devicetest.Edit(pb.Edit_PUT, ref.Type, ref.ID, "p", pairs...))
 }
@@ -310,11 +313,20 @@ func TestTheMarkOfACopyOfTheStoreHidesNoRequest(t *testing.T) {
 	clone := a.sync().clone(j.user("ana")).apply(addHours(4))
 	reopen(t, a.path, j.user("ana")).apply(addHours(8)).sync()
 	later := j.requests()[1]
-	j.publish(seventeen, "11", later)
+	j.publish(seventeen, "11", j.requests()[0], later)
 	clone.sync().want(seventeen, `saved p {"hours":15}`)
-	j.publish(seventeen, "15", later)
+	j.publish(seventeen, "15", j.requests()...)
 	j.decide(j.requests()[2], "")
 	clone.sync().want(seventeen, `synced p {"hours":15}`)
+}
+
+func TestARequestCountsOnceOnARowThatACopyOfTheStoreHasEditedToo(t *testing.T) {
+	j, a := newJudge(t)
+	clone := a.apply(addHours(2)).sync().clone(j.user("ana")).apply(addHours(4)).sync()
+	original := reopen(t, a.path, j.user("ana")).apply(addHours(8)).sync()
+	j.publish(seventeen, "15", j.requests()...)
+	clone.sync().want(seventeen, `synced p {"hours":15}`)
+	original.sync().want(seventeen, `synced p {"hours":15}`)
 }
 
 func TestATabletThatIsUpgradedLearnsWhichTypesTakeRequests(t *testing.T) {

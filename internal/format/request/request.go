@@ -25,7 +25,7 @@ const (
 	// Type and VerdictType are the types of the two records.
 	Type        = "_request"
 	VerdictType = "_verdict"
-	// MarksField is the field of a published record that says which requests it includes: by Sender, the highest Number applied to it.
+	// MarksField is the field of a published record that says which requests it includes: by Marker, the highest Number applied to it.
 	MarksField = "_grouplog_requests"
 	// AuthorField is the name of Request.Author.
 	AuthorField = "author"
@@ -48,15 +48,24 @@ type Request struct {
 	// Stream is a tablet's secret name for a run of its requests, in which Number rises.
 	Stream     string          `json:"stream"`
 	Number     int64           `json:"number"`
-	Made       time.Time       `json:"made"`            // by the tablet's clock
-	AppVersion string          `json:"app_version"`     // when it was queued
-	After      []string        `json:"after,omitempty"` // the ids of the stream's earlier requests, without which this one is refused
-	Edits      json.RawMessage `json:"edits"`           // a list of objects, each with at least the type and the id of a record
-	Key        []byte          `json:"key"`             // random; it seals the verdict
+	Session    uint32          `json:"session,omitempty"` // random for each opening of the store
+	Made       time.Time       `json:"made"`              // by the tablet's clock
+	AppVersion string          `json:"app_version"`       // when it was queued
+	After      []string        `json:"after,omitempty"`   // the ids of the stream's earlier requests, without which this one is refused
+	Edits      json.RawMessage `json:"edits"`             // a list of objects, each with at least the type and the id of a record
+	Key        []byte          `json:"key"`               // random; it seals the verdict
 }
 
 // Place is the place of the request's record. A table so lists each stream's requests in order.
 func (r Request) Place() string { return fmt.Sprintf("%s/%019d", Sender(r.Stream), r.Number) }
+
+// Marker is the request's name in marks. Copies of a store share its stream, so only within a session does a number stand for all lower ones.
+func (r Request) Marker() string {
+	if r.Session == 0 {
+		return Sender(r.Stream)
+	}
+	return Sender(fmt.Sprint(r.Stream, "/", r.Session))
+}
 
 // Next starts the request after this one, or after the zero request a new stream.
 // Its number follows the clock, so that a store which is restored from a backup does not use a number again.

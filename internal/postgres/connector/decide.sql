@@ -15,7 +15,7 @@ DECLARE
 BEGIN
   PERFORM pg_advisory_xact_lock(:lock + retrying::int); -- a connector that has been replaced may still be at work
   PERFORM :signature::regprocedure;                     -- below, a missing function would refuse every request
-  FOR r IN SELECT * FROM json_to_recordset(requests) AS given(verdict_id text, id text, region text, author text, sender text,
+  FOR r IN SELECT * FROM json_to_recordset(requests) AS given(verdict_id text, id text, region text, author text, sender text, marker text,
       number bigint, made text, app_version text, after text[], edits text, key text, code text, message text, slow boolean) LOOP
     cause := CASE WHEN retrying THEN NULL WHEN r.slow THEN 'it is slow'
       WHEN EXISTS (SELECT FROM grouplog.waiting w WHERE w.sender = r.sender) THEN 'an earlier request of its tablet waits' END;
@@ -61,7 +61,7 @@ BEGIN
         END IF;
       END IF;
       IF cause IS NULL THEN
-        INSERT INTO grouplog.request VALUES (r.verdict_id, r.id, r.region, r.author, r.sender, r.number, r.made::timestamptz, r.app_version,
+        INSERT INTO grouplog.request VALUES (r.verdict_id, r.id, r.region, r.author, r.sender, r.marker, r.number, r.made::timestamptz, r.app_version,
           edits, clock_timestamp(), code, message, decode(r.key, 'base64'), now() + keep);
         RETURN NEXT;
       END IF;
@@ -76,9 +76,9 @@ BEGIN
       DELETE FROM grouplog.waiting w WHERE w.verdict_id = r.verdict_id;
     END IF;
     IF code IS NULL AND kept_until IS NULL THEN
-      INSERT INTO grouplog.mark AS m SELECT DISTINCT e->>'id', e->>'type', r.sender, r.number
+      INSERT INTO grouplog.mark AS m SELECT DISTINCT e->>'id', e->>'type', r.marker, r.number
       FROM jsonb_array_elements(edits) e WHERE e->>'type' = ANY (types) AND octet_length(e->>'id') <= 512
-      ON CONFLICT (id, type, sender) DO UPDATE SET number = greatest(m.number, excluded.number);
+      ON CONFLICT (id, type, marker) DO UPDATE SET number = greatest(m.number, excluded.number);
     END IF;
   END LOOP;
   UPDATE grouplog.feed SET cursor = next_cursor WHERE next_cursor <> '';

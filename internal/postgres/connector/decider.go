@@ -52,6 +52,7 @@ type submission struct {
 	Region     string   `json:"region"`
 	Author     string   `json:"author"`
 	Sender     string   `json:"sender"`
+	Marker     string   `json:"marker"`
 	Number     int64    `json:"number,omitempty"`
 	Made       string   `json:"made,omitempty"`
 	AppVersion string   `json:"app_version,omitempty"`
@@ -67,7 +68,7 @@ type submission struct {
 func readSubmission(region, id, author string, fields []byte) submission {
 	r, err := request.Parse(fields)
 	author = cmp.Or(author, r.Author)
-	s := submission{ID: id, Region: region, Author: asText(author), Sender: request.Sender(r.Stream), Edits: string(r.Edits)}
+	s := submission{ID: id, Region: region, Author: asText(author), Sender: request.Sender(r.Stream), Marker: r.Marker(), Edits: string(r.Edits)}
 	s.VerdictID = request.VerdictID(s.Sender, id)
 	if len(r.Key) == request.KeySize {
 		s.Key = r.Key

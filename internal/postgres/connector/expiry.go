@@ -55,9 +55,9 @@ func (s *session) expire(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	const forget = `
-WITH gone AS (UPDATE grouplog.request SET kept_until = NULL WHERE verdict_id = ANY ($1) RETURNING sender, number, edits, code)
+WITH gone AS (UPDATE grouplog.request SET kept_until = NULL WHERE verdict_id = ANY ($1) RETURNING marker, number, edits, code)
 DELETE FROM grouplog.mark m USING gone, jsonb_array_elements(CASE WHEN gone.code IS NULL THEN gone.edits END) e
-WHERE (m.id, m.type, m.sender, m.number) = (e->>'id', e->>'type', gone.sender, gone.number)`
+WHERE (m.id, m.type, m.marker, m.number) = (e->>'id', e->>'type', gone.marker, gone.number)`
 	_, err = s.conn.Exec(ctx, forget, names)
 	return len(expired) == batch, err
 }

@@ -77,13 +77,12 @@ func (a *app) ask(ctx context.Context, random *rand.Rand) error {
 func (a *app) read() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	mayLack := a.r.restored.Load()
 	for order, err := range a.Select(a.r.t.Context(), "type = 'order'") {
 		if err != nil {
 			return err
 		}
 		hours, _ := strconv.Atoi(fmt.Sprintf("%s", order.Fields["hours"]))
-		if got, want := hours/a.weight%share, a.added[order.ID]; got > want || got < want && !mayLack {
+		if got, want := hours/a.weight%share, a.added[order.ID]; got != want {
 			return fmt.Errorf("%s is %s, and shows %d of the %d hours that it has added", order.Ref, order.State, got, want)
 		}
 	}

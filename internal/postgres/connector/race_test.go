@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -37,10 +36,16 @@ type race struct {
 	connectors [2]*process
 	working    sync.RWMutex // read-locked for each piece of work, so that all of it can be held off
 	apps       []*app
-	restored   atomic.Bool // the cluster has been, so tablets may have its backup's rows
 
 	mu    sync.Mutex
-	asked map[string][]int // by sender, the order of each request. Each adds an hour
+	asked map[string][]int    // by sender, the order of each request. Each adds an hour
+	seen  map[string]sighting // each state of an order that a technician has downloaded
+}
+
+type sighting struct {
+	order string
+	hours int
+	marks map[string]int64
 }
 
 // The seed fixes the work and the order of the faults, but not the scheduling.
@@ -51,7 +56,7 @@ func TestBothSidesRaceUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			orders := fmt.Sprintf("INSERT INTO work_order (id, district, crew) SELECT n, 'north', 'a' FROM generate_series(1, %d) n", raceOrders)
 			s := siteWith(t, localcluster.Options{Nodes: 3}, utilitySchema+applyFunction+orders, utilityMapping, "synchronous_commit=off")
-			r := &race{site: s.withRequests().init(), random: rand.New(rand.NewPCG(seed, 0)), asked: map[string][]int{}}
+			r := &race{site: s.withRequests().init(), random: rand.New(rand.NewPCG(seed, 0)), asked: map[string][]int{}, seen: map[string]sighting{}}
 			r.play(seed)
 		})
 	}
@@ -119,6 +124,7 @@ func (r *race) verify(technicians []*technician) {
 		}
 	}
 	r.wantTexts("SELECT array_agg(hours ORDER BY id) FROM work_order", "{"+strings.ReplaceAll(strings.Trim(fmt.Sprint(hours), "[]"), " ", ",")+"}")
+	r.verifyMarks()
 	r.check() // it waits for the copy that a TRUNCATE starts
 	r.wantUtility()
 	if report := r.check(); len(report.Drift)+report.BadRows > 0 {
@@ -127,7 +133,40 @@ func (r *race) verify(technicians []*technician) {
 	for _, a := range r.apps {
 		a.verify(r.texts(utilityRecords + " AND line ~ '^(north|crew-a)/order/'"))
 	}
-	r.restored.Store(false)
+}
+
+// verifyMarks holds all that was downloaded to every party's marks, once each request has been decided.
+func (r *race) verifyMarks() {
+	type added struct {
+		number int64
+		hours  int
+	}
+	requests := map[[2]string][]added{} // by order and marker
+	for _, line := range r.texts("SELECT concat_ws(' ', edits->0->>'id', marker, number, edits->0->'fields'->>'hours') FROM grouplog.request") {
+		var key [2]string
+		var a added
+		_, err := fmt.Sscan(line, &key[0], &key[1], &a.number, &a.hours)
+		must(r.t, err)
+		requests[key] = append(requests[key], a)
+	}
+	for _, s := range r.seen {
+		want := 0
+		for marker, mark := range s.marks {
+			made := requests[[2]string{s.order, marker}]
+			if !slices.ContainsFunc(made, func(a added) bool { return a.number == mark }) {
+				r.t.Errorf("%+v has a mark of %s that no request accounts for", s, marker)
+			}
+			for _, a := range made {
+				if a.number <= mark {
+					want += a.hours
+				}
+			}
+		}
+		if s.hours != want {
+			r.t.Errorf("%+v has marks for %d hours", s, want)
+		}
+	}
+	clear(r.seen)
 }
 
 func (r *race) pause() { time.Sleep(time.Duration(r.random.IntN(1000)) * time.Millisecond) }
@@ -220,7 +259,6 @@ func (r *race) faults() []fault {
 		fault{"restore the cluster", func() {
 			b := r.backUpCluster()
 			r.awaitProgress()
-			r.restored.Store(true)
 			r.restoreCluster(b)
 			for i, p := range r.connectors { // they need the new addresses
 				p.kill()
@@ -298,6 +336,9 @@ func (r *race) askAndSync(ctx context.Context, a *technician, random *rand.Rand)
 		if got, want := hours%share, r.markedHours(ref, order.marks); err != nil || got != want {
 			r.t.Errorf("order %s has %d hours, and marks for %d: %v", ref.ID, got, want, err)
 		}
+		r.mu.Lock()
+		r.seen[fmt.Sprint(ref.ID, order)] = sighting{ref.ID, hours, order.marks}
+		r.mu.Unlock()
 	}
 	return nil
 }

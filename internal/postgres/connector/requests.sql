@@ -5,6 +5,7 @@ CREATE TABLE grouplog.request (
   region      text NOT NULL,
   author      text NOT NULL,
   sender      text NOT NULL,
+  marker      text NOT NULL,
   number      bigint,
   made        timestamptz,
   app_version text,
@@ -17,13 +18,13 @@ CREATE TABLE grouplog.request (
 );
 CREATE INDEX ON grouplog.request (kept_until) WHERE kept_until IS NOT NULL;
 
--- Each sender's latest request that was applied to a row, for as long as that request is kept.
+-- Each marker's latest request that was applied to a row, for as long as that request is kept.
 CREATE TABLE grouplog.mark (
   id     text COLLATE "C",
   type   text COLLATE "C",
-  sender text COLLATE "C",
+  marker text COLLATE "C",
   number bigint NOT NULL,
-  PRIMARY KEY (id, type, sender)
+  PRIMARY KEY (id, type, marker)
 );
 
 -- The requests that could not be decided at once, and their senders' later ones.

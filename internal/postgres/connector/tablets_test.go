@@ -266,3 +266,41 @@ func TestACopyOfTheVerdictsWaitsForTheRowsThatAreStillInTheStream(t *testing.T) 
 		t.Errorf("the row is change %d, and the verdict %d", row, verdict)
 	}
 }
+
+func TestATabletShowsItsAppliedRequestsOnARestoredClustersRows(t *testing.T) {
+	function := strings.Replace(applyFunction, "LOOP\n", "LOOP\nINSERT INTO work_order (id, district) VALUES ((e->>'id')::int, 'north') ON CONFLICT DO NOTHING;", 1)
+	s := newSite(t, utilitySchema+function+"INSERT INTO work_order (id, district) VALUES (1, 'north')", utilityMapping)
+	r, ana := s.withRequests().init().run(), s.crewMember("ana", "north")
+	wantHours := func(want string) {
+		t.Helper()
+		s.held(ana)
+		s.held(ana)
+		hours := map[string]string{}
+		for ref, order := range s.markedOrders(ana) {
+			hours[ref.ID] = order.hours
+		}
+		if got := fmt.Sprint(hours); got != want {
+			t.Fatalf("the hours are %s, and should be %s", got, want)
+		}
+	}
+	s.addHours(ana, 1, 1)
+	s.problemsOf(ana)
+	b := s.backUpCluster()
+	for id := 2; id <= 4; id++ {
+		must(t, ana.Apply(client.Put(orderIn("north", id), client.Fields{"hours": id})))
+	}
+	must(t, ana.Apply(client.Patch(orderIn("north", 1), client.Fields{"status": "lost", "hours": 100})))
+	s.addHours(ana, 1, 2)
+	s.problemsOf(ana)
+	s.sql("UPDATE work_order SET status = 'closed' WHERE id = 3")
+	s.caughtUp()
+	wantHours("map[1:3 2:2 4:4]")
+
+	r.stop()
+	s.restoreCluster(b)
+	wantHours("map[1:3 2:2 4:4]")
+	s.sql("UPDATE work_order SET status = 'closed' WHERE id = 4")
+	s.resync()
+	wantHours("map[1:3 2:2]")
+	s.wantLines(s.held(ana), s.texts(utilityRecords))
+}

@@ -27,6 +27,7 @@ func (r *run) giveUp(table record.Table, cause error) {
 }
 
 // A live sync also puts off a table that keeps meeting transient faults while others work, so that one unavailable region holds up no other.
+// Any sync does that with the verdicts on its requests, which are none of the app's needs.
 const firstOutageRetry, lastOutageRetry = 2 * time.Second, 16 * time.Second
 
 // outage is a table's transient faults since it last arrived.
@@ -46,7 +47,7 @@ func (r *run) noteOutage(table record.Table, cause error) {
 // While no table works, the fault may be the node's, and there is nothing to go on with.
 func (r *run) putOffOutages() (found bool) {
 	for table, o := range r.outages {
-		if r.live && o.fresh && o.faults >= stalledAfter && len(r.done) > 0 {
+		if (r.live || slices.ContainsFunc(r.own, Need{Table: table}.sameTable)) && o.fresh && o.faults >= stalledAfter && len(r.done) > 0 {
 			o.pause = min(max(2*o.pause, firstOutageRetry), lastOutageRetry)
 			o.until, r.refused[table], found = time.Now().Add(o.pause), o.cause, true
 		}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -88,4 +89,31 @@ func TestLiveGoesOnWhileOneRegionIsUnavailable(t *testing.T) {
 	}
 	down.Store(false)
 	site.Eventually("the other table is back", func() bool { return tab.Status().Phase == device.UpToDate })
+}
+
+// withOwnNeed is a store that needs a table for itself, as one with requests does.
+type withOwnNeed struct {
+	device.Store
+	table record.Table
+}
+
+func (s withOwnNeed) BeginSync(time.Time) ([]device.Need, error) { return s.OwnNeeds() }
+func (s withOwnNeed) OwnNeeds() ([]device.Need, error) {
+	return []device.Need{{Table: s.table}}, nil
+}
+
+func TestSyncEndsWhileOnlyItsVerdictsAreUnavailable(t *testing.T) {
+	t.Parallel()
+	site, verdicts := siteWithTally(t, 1), record.Table{Region: "south", Type: "_verdict"}
+	var down atomic.Bool
+	down.Store(true)
+	config := withOutage(t, site, site.Config("ana"), verdicts.Region, &down)
+	tab := newTablet(t, config, orders)
+	var err error
+	tab.Device, err = device.New(withOwnNeed{tab.store, verdicts}, config)
+	must(t, err)
+	tab.sync(site.Ctx)
+	if tab.field(orders, tally, "n") != "0" {
+		t.Error("the app's table has not arrived")
+	}
 }

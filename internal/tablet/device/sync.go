@@ -397,8 +397,8 @@ func (r *run) finish() error {
 func (r *run) refusals() error {
 	var all []error
 	for _, n := range r.wanted {
-		// On a shared tablet, a user who may make no requests goes without the others' verdicts.
-		if err := r.refused[n.Table]; err != nil && (!slices.ContainsFunc(r.own, n.sameTable) || wire.RefusalFor(err).Code != wire.CodeForbidden) {
+		// On a shared tablet, a user who may make no requests goes without the others' verdicts. So does any while their shard is unavailable.
+		if err := r.refused[n.Table]; err != nil && (!slices.ContainsFunc(r.own, n.sameTable) || wire.RefusalFor(err).Code != wire.CodeForbidden && (r.live || !exchange.Retryable(err))) {
 			all = append(all, &TableError{n.Table, err})
 		}
 	}

@@ -90,7 +90,7 @@ func (s *Store) commitKeeping(mode mode, c *device.Commit, leaving ids) error {
 			t.exec("DELETE FROM stages WHERE "+ofStage, table, group)
 			t.exec("DELETE FROM staged WHERE "+ofStage, table, group)
 		}
-		if len(c.Apply) > 0 {
+		if len(c.Apply) > 0 || len(c.Drop) > 0 && !c.Purge {
 			t.noteDownload(table)
 		}
 		if c.Purge {

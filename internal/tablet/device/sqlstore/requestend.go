@@ -20,7 +20,8 @@ func (s *Store) BeginSync(now time.Time) ([]device.Need, error) {
 		return nil, err
 	}
 	return own, s.write(lazy, func(t *tx) {
-		t.noteStale("verdict IS NOT NULL OR "+olderThan, now.UnixMilli(), request.Patience.Milliseconds())
+		t.endRevivals(now)
+		t.noteStale("verdict IS NOT NULL AND NOT unconfirmed OR "+olderThan, now.UnixMilli(), request.Patience.Milliseconds())
 		t.askAgain(now)
 	})
 }
@@ -152,7 +153,7 @@ func (t *tx) withdrawRequest(put *editRow) {
 // AwaitsRecords reports whether PostgreSQL has created a record that has not come. Only another sync can tell that it never will.
 func (s *Store) AwaitsRecords() (awaits bool, err error) {
 	err = s.read(func(t *tx) {
-		awaits = t.number("SELECT 1 FROM "+shownRequests+" AND creates AND NOT marked AND stale IS NULL AND verdict IS NOT NULL") == 1
+		awaits = t.number("SELECT 1 FROM "+shownRequests+" AND creates AND NOT marked AND stale IS NULL AND verdict IS NOT NULL AND NOT unconfirmed") == 1
 	})
 	return awaits, err
 }
@@ -162,7 +163,9 @@ const liveLag = time.Hour
 
 // expireRequests ends a sync.
 func (t *tx) expireRequests(retain time.Duration, now time.Time) {
-	const ended = "SELECT requested.number FROM " + shownRequests + " AND (stale IS NOT NULL OR verdict IS NOT NULL AND " + olderThan + ")"
+	const unpublished = "SELECT requested.number FROM " + shownRequests + " AND revived_until IS NOT NULL AND stale IS NOT NULL AND NOT marked"
+	t.redrawAll("UPDATE requested SET marked = 1 WHERE number IN (" + unpublished + ") RETURNING region, type, id")
+	const ended = "SELECT requested.number FROM " + shownRequests + " AND revived_until IS NULL AND (stale IS NOT NULL OR verdict IS NOT NULL AND " + olderThan + ")"
 	t.redrawAll("UPDATE requested SET shown = 0 WHERE number IN ("+ended+") RETURNING region, type, id", now.UnixMilli(), liveLag.Milliseconds())
 	t.exec("DELETE FROM requests WHERE "+olderThan+` AND (failed OR verdict IS NOT NULL)
 		AND NOT EXISTS (SELECT 1 FROM requested WHERE request = requests.number AND shown)`, now.UnixMilli(), retain.Milliseconds())

@@ -37,6 +37,7 @@ func (w *writer) request(edits []Edit) (others []Edit) {
 	}
 	others = slices.DeleteFunc(slices.Clone(edits), isRequested)
 	r := w.lastRequest().Next(w.now, w.options.AppVersion)
+	r.Session = uint32(w.session)
 	var described []request.Edit
 	for _, e := range edits {
 		if !isRequested(e) {
@@ -58,8 +59,8 @@ func (w *writer) request(edits []Edit) (others []Edit) {
 		return nil
 	}
 	sender := request.Sender(r.Stream)
-	w.exec("INSERT INTO requests (number, id, sender, verdict_id, call, put) VALUES (?, ?, ?, ?, ?, ?)",
-		r.Number, put.Id, sender, request.VerdictID(sender, put.Id), w.next, put)
+	w.exec("INSERT INTO requests (number, id, sender, marker, verdict_id, call, put) VALUES (?, ?, ?, ?, ?, ?, ?)",
+		r.Number, put.Id, sender, r.Marker(), request.VerdictID(sender, put.Id), w.next, put)
 	w.queuePut(sender, put)
 	return others
 }
@@ -163,7 +164,8 @@ func (t *tx) orderRequest(c *device.Call) {
 // noteRequestsSent is for an upload that has just been sealed.
 func (t *tx) noteRequestsSent(u *device.Upload) {
 	if slices.Contains(u.Types, request.Type) {
-		t.exec("UPDATE requests SET author = ?, since_ms = ? WHERE id IN (SELECT id FROM edits WHERE upload = ?)", u.Author, time.Now().UnixMilli(), u.ID)
+		t.exec("UPDATE requests SET author = ?1, since_ms = ?2, sent_ms = coalesce(sent_ms, ?2) WHERE id IN (SELECT id FROM edits WHERE upload = ?3)",
+			u.Author, time.Now().UnixMilli(), u.ID)
 	}
 }
 

@@ -1,17 +1,21 @@
 -- The tables of requests.go, which format 4 has added too.
 
 CREATE TABLE requests (
-  number INTEGER PRIMARY KEY, id TEXT NOT NULL, sender TEXT NOT NULL, verdict_id TEXT NOT NULL,
+  number INTEGER PRIMARY KEY, id TEXT NOT NULL, sender TEXT NOT NULL, marker TEXT NOT NULL, verdict_id TEXT NOT NULL,
   call INTEGER NOT NULL, -- of its first put
   author TEXT, -- once that is sealed
   saved INTEGER NOT NULL DEFAULT 0, failed INTEGER NOT NULL DEFAULT 0, -- what the queue has made of it
   since_ms INTEGER, -- when it was last sent, or got its verdict
+  sent_ms INTEGER, -- when it was first sent
+  revived_until INTEGER, -- see requestrestore.go
+  unconfirmed INTEGER NOT NULL DEFAULT 0, -- it is revived, and the restored cluster has not sent its verdict
   verdict BLOB, -- sealed
   put BLOB NOT NULL,
   tail INTEGER NOT NULL DEFAULT 255 -- must stay last; see zeroed.go
 );
 CREATE INDEX requests_by_id ON requests (id);
 CREATE INDEX requests_by_time ON requests (since_ms);
+CREATE INDEX requests_revived ON requests (revived_until) WHERE revived_until IS NOT NULL;
 
 -- The edits of those requests.
 CREATE TABLE requested (

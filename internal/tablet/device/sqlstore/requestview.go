@@ -23,8 +23,8 @@ type lackedEdit struct {
 
 // lackedBy returns the edits to lay over a record as the copy has it, which may be not at all. It notes those that the record includes.
 func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lackedEdit) {
-	const query = "SELECT requested.number, request, sender, region, marked, stale, saved, edit, requested.tail, verdict IS NOT NULL FROM " + shownRequests +
-		" AND type = ? AND requested.id = ? ORDER BY requested.number"
+	const query = "SELECT requested.number, request, marker, region, marked, iif(revived_until IS NULL, stale, NULL), saved, edit, requested.tail, verdict IS NOT NULL FROM " +
+		shownRequests + " AND type = ? AND requested.id = ? ORDER BY requested.number"
 	var marks map[string]int64
 	var included []int64
 	for r := range t.rows(query, name.Type, name.ID) {
@@ -35,10 +35,10 @@ func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lack
 		if !r.null(5) {
 			r.json(5, &stale)
 		}
-		// A mark that is none of the store's numbers comes from a copy of the store, which may never have had the request.
+		// A mark that is none of the store's numbers comes from a copy of the store that was made while it was open, and may never have had the request.
 		switch mark, marked, decided := marks[r.ColumnText(2)], r.ColumnBool(4), r.ColumnBool(9); {
 		case mark >= r.ColumnInt64(1) && (marked || decided || t.number("SELECT 1 FROM requests WHERE number = ?", mark) == 1):
-			if !marked {
+			if !marked && !t.fromBeforeRestore(name) {
 				included = append(included, r.ColumnInt64(0))
 			}
 		case !held.Exists() && (marked || r.ColumnText(3) != name.Region): // a record that was created and has left must not come back
@@ -121,12 +121,16 @@ func (t *tx) notePut(name device.RecordName) {
 }
 
 // noteDownload is for a commit that has brought records. A row that is new in its table is not tangled yet, so the commit has passed it over.
+// Nor is one that a request had created, and that a restore has taken away.
 func (t *tx) noteDownload(table record.Table) {
 	if table.Type == request.VerdictType {
 		t.takeVerdicts(table)
+		t.noteVerdictsOfRevived(table)
 	}
 	const arrived = `SELECT DISTINCT stored.region, type, id FROM requested INDEXED BY requested_shown CROSS JOIN stored USING (type, id)
-		WHERE requested.shown AND stored.region = ? AND type = ? AND NOT tangled`
+		WHERE requested.shown AND stored.region = ? AND type = ? AND NOT tangled
+		UNION SELECT region, type, requested.id FROM requests INDEXED BY requests_revived CROSS JOIN requested ON request = requests.number
+		WHERE revived_until IS NOT NULL AND shown AND creates AND NOT marked AND region = ?1 AND type = ?2`
 	for _, name := range t.names(arrived, table) {
 		t.redraw(name)
 	}

@@ -102,6 +102,7 @@ func (s *Store) ChangeEpoch(cluster device.Cluster) (again []*device.Upload, err
 	s.dropBuffer()
 	err = s.write(durable, func(t *tx) {
 		t.endEpoch()
+		t.reviveRequests()
 		t.saveSetting("cluster", cluster)
 		t.exec("DELETE FROM dictionaries")
 		t.exec("DELETE FROM stages")

@@ -1,0 +1,55 @@
+package sqlstore
+
+import (
+	"time"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+)
+
+// A restored cluster has its backup's rows until PostgreSQL's are copied again. So the requests that have been sent are shown again,
+// on each row that lacks their marks. The cluster's verdict ends only the wait for records that a request has created,
+// since its shard may have kept more than a row's.
+
+// reviveRequests is for a change of epoch. It leaves out the requests whose marks may have expired, which would count twice.
+func (t *tx) reviveRequests() {
+	var numbers []int64
+	for r := range t.rows("SELECT number, verdict FROM requests WHERE (verdict IS NOT NULL OR NOT failed) AND abs(sent_ms - ?) < ?", time.Now().UnixMilli(), request.Patience.Milliseconds()) {
+		if r.null(1) || !request.Refuses(r.body(1).Get(request.SealedField).Value) {
+			numbers = append(numbers, r.ColumnInt64(0))
+		}
+	}
+	for _, number := range numbers {
+		t.exec("UPDATE requests SET unconfirmed = 1, revived_until = sent_ms + ? WHERE number = ?", request.Patience.Milliseconds(), number)
+		// A record that a request has created stays, unless it has left already.
+		for _, name := range t.names("SELECT region, type, id FROM requested WHERE request = ? AND (marked OR NOT shown)", number) {
+			left := len(t.namesakes(name)) == 1 && len(t.copies(name)) == 0
+			t.exec("UPDATE requested SET marked = ? WHERE request = ? AND "+ofRecord, left, number, name)
+		}
+		t.exec("UPDATE requested SET shown = 1, stale = NULL WHERE request = ?", number)
+	}
+}
+
+// resyncTime is how long revived requests are still shown once the restored cluster has their verdicts. Each costs every download a little.
+const resyncTime = 3 * 24 * time.Hour
+
+// noteVerdictsOfRevived is for a download of verdicts.
+func (t *tx) noteVerdictsOfRevived(table record.Table) {
+	t.exec(`UPDATE requests SET unconfirmed = 0, revived_until = min(revived_until, ?3)
+		WHERE unconfirmed AND EXISTS (SELECT 1 FROM stored WHERE (region, type, stored.id) = (?1, ?2, verdict_id) AND layer = 0)`,
+		table, time.Now().Add(resyncTime).UnixMilli())
+}
+
+// endRevivals lets requests end as others do, once their time is over.
+func (t *tx) endRevivals(now time.Time) {
+	const over = "revived_until <= ?1 OR revived_until > ?1 + 2 * ?2" // a clock that was wrong may have put it ahead
+	t.exec("UPDATE requested SET stale = NULL WHERE request IN (SELECT number FROM requests WHERE "+over+")", now.UnixMilli(), request.Patience.Milliseconds())
+	t.exec("UPDATE requests SET revived_until = NULL, unconfirmed = 0 WHERE "+over, now.UnixMilli(), request.Patience.Milliseconds())
+}
+
+// fromBeforeRestore reports whether the copy's row is one that the restored cluster may lack.
+func (t *tx) fromBeforeRestore(name device.RecordName) bool {
+	copies := t.copies(name)
+	return len(copies) > 0 && copies[0].group.Epoch < t.epoch()
+}
