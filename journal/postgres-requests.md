@@ -10,7 +10,7 @@
 |---|---|---|---|
 | Request | `_requests-NN/_request`, which tablets write and do not read | Random; the sender and the number | `format`, `author`, `stream`, `number`, `made`, `app_version`, `after`, `edits`, `key` |
 | Verdict | `_requests-NN/_verdict` | A hash of the sender and that id; the sender | `sealed`: empty, or PostgreSQL's SQLSTATE and message |
-| A published row | | | Also its *marks*: by sender, the highest number that has been applied to it |
+| A published row | | | Also its *marks*: by sender and opening of its store, the highest number that has been applied to it |
 
 A *stream* is one store's requests, under a random name. Its *sender* is a hash of that name, so a reader of marks cannot write in the stream.
 
@@ -91,10 +91,9 @@ Sending takes 0.35 ms for each of 1,000, and 1.2 to 1.5 ms for each of 10,000, s
 
 ## Open
 
-- Two live copies of one store share a stream. On a row with the other's mark, a request is shown until its verdict comes, and so counts twice if the row comes first.
-- A restored cluster shows its backup's rows until `resync`, unless tablets are held off. Requests that have ended are missing from those.
-- While the shard of its verdicts is unavailable, a tablet gets its other tables, but `Sync` does not return.
 - A request that the office applies from its list of refused calls comes under the reviewer's name, so the function cannot tell who made it.
-- A row has a mark of 40 bytes for each tablet that has edited it in `keep_days`. A counter that the whole fleet adds to should be a table of entries.
-- The connector may read every table. So a request that names a file's hash, and a function that copies it to a row, give its author that file without the bytes having been shown.
+- A row has a mark of 40 bytes for each opening of a store that has edited it in `keep_days`. A counter that the whole fleet adds to should be a table of entries.
 - A reference to a file counts only while the request's record, or the last region's, is known to the servers. A row that is first published long after its request has expired was not tried.
+- A request can still open, by its hash, a file that the same row has in a column which its author may not read. A function that builds a reference from plain text vouches for it.
+- While a request's author has no right to a file that it names, new references to it stay closed in rows that no rightful request names. The file is kept.
+- A copy of a running process shares its marks, and can count a request twice until the verdict comes. A request that was first sent over 30 days before a restore is not shown again.

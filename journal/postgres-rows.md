@@ -139,6 +139,6 @@ The last row shows no growth, but is not a fair comparison: five times the table
 
 - All publishing stops if two of the three witnesses' shards are unavailable, or if a shard can be read but not written.
 - `VACUUM FULL`, or a new partition, has a whole type copied. The stream is served between its pages, but not while `resync` lists the cluster.
-- An upload from before a restore of PostgreSQL could arrive after `resync` has listed its region. The connector would have to be paused for all that time. `check` would show it.
+- An upload from before a restore of PostgreSQL could arrive after `resync` has listed its region. The connector would have to be paused for all that time. `check` would show it. A fix, not built: list each region in the witnesses before a term first writes there, and have `resync` fence them all before it lists.
 - A record is fenced by term only where the server keeps a writer's chain, so a change to that must keep `TestAnEarlierTermsUploadIsRefusedOnceALaterOneHasWrittenTheRegion`.
 - The longest outage of PostgreSQL that was played is seconds. Nothing in the connector counts longer ones.
