@@ -171,3 +171,24 @@ None can hide a stored loss or double. Each should be narrowed as the last colum
 | `4da02979` | The stories' `shownThrough` | A missing `overwrote` | Comparing with the put's value plus the tablet's own adds |
 | `6646e2bb` | `judgeParked` accepts any parked retry of an inherited add. The manual was changed with it | A needless parking | Checking that the library cannot tell |
 | `33a28a04` | `counts` accepts any put of the id | An add that shows twice | Requiring that put to be laid on this row |
+
+## The last changes of 0.5.0
+
+A model that wrote none of these read them, and ran nothing. The three rules above have now been narrowed.
+
+| Change | Verdict |
+|---|---|
+| The stories' `show`, where a call that changes nothing counts as laid | **Looser.** `append-behind-two-removals` was an open bug's script, and passes by this rule alone. Nobody has confirmed that its conflict is right, so the rule could hide a needless one. |
+| The stories' `counts` and `merge`, behind a parked call | **Looser,** on clones only. Both outcomes pass, which could hide an add that shows twice, or a put that leaves out a field which a parked add had grown. |
+| The stories' `expects`, for a create behind a delete that fails after a restore | **Looser.** It could hide a create that replaces the restored record without a conflict, though only with values that the delete expected. |
+| The stories' `show` on a clone after a restore, and `lastKnown` | **Looser,** in what reads show. A saved call, or a value that has lost, may be missing. |
+| The stories' `takeBack` | It expects other values, each with a script. |
+| The simulator's receipts | **Looser.** The tablet no longer reports a second receipt of an upload, so one that differs from the first passes there. The checker still compares them. |
+| The checker's `out_of_turn`, and a mover's absent parcel | Stricter. Each needs a cause in the history. |
+| The planted bugs | As strict, with the same seeds and assertion. They get more rounds and time, so a checker that had become less sensitive would show later. Sound runs keep their deadline. |
+| `TestSurvivorsThatAreNoSiteLoseNoMovingRecord` | Stricter in that no record may be gone, but it passes if no move was torn. Package `mend` tears them with fixed seeds. |
+| The surviving site's test, and the checker's survivors | **Looser.** A tear that is mended without doubt no longer counts, so a site that gets a move's steps out of order can pass. Lost records still fail. |
+| The command `recover` | As strict. Most tests now pass `--accept-outdated-access`, which the runbook's test adds to the printed command. A new test requires the refusal. |
+| `TestBothSidesRaceUnderFaults` | Stricter: exact sums after a restore too, and every party's marks. |
+| `TestTheMarkOfACopyOfTheStoreHidesNoRequest` | As strict. It publishes each copy's mark, and expects the same records. |
+| `bubble.Test`, parents that are no longer parallel, names in design notes | No assertion has changed, and more pages are checked. |
