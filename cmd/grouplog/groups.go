@@ -40,7 +40,7 @@ func groupsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "groups",
 		Short: "List groups, and split, merge, pin or get advice on them",
-		Long: "Lists groups. WRITES covers about the last minute. SUBSCRIBERS counts the sampled syncs that asked for the group,\n" +
+		Long: "Lists groups. WRITES covers about ten seconds. SUBSCRIBERS counts the sampled syncs that asked for the group,\n" +
 			"and WASTED the bytes that they did not need, over about the last ten days. See docs/grouping.md.",
 		Example: "  grouplog groups --sort waste\n  grouplog groups --region north --type work_order --sort key",
 		Args:    cobra.NoArgs,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/sim/link"
@@ -312,10 +313,11 @@ func (r *Report) AddServer(s Server) {
 	}
 }
 
-// AddViolation counts a broken promise.
+// AddViolation counts a broken promise. It is listed before the failed tablets, which could otherwise fill the list.
 func (r *Report) AddViolation(what string) {
+	r.Problems = slices.Insert(r.Problems, min(r.Violations, len(r.Problems)), "violation: "+what)
+	r.Problems = r.Problems[:min(len(r.Problems), maxProblems)]
 	r.Violations++
-	r.noteProblem("violation: %s", what)
 }
 
 // Passed reports whether no promise broke, no tablet failed and no copy needed repair.
