@@ -1,7 +1,22 @@
 # Release 0.5.0 against 0.4.0 and PostgreSQL
 
-The builds are `c58e62dc` and `53ae457`, both under the newer one's simulator (`--server-binary`), and PostgreSQL 18.6. The machine had 32 virtual AMD EPYC cores and one disk.
+0.5.0 is `4f616b3a` where it ran alone, and `c58e62dc` elsewhere. 0.4.0 is `53ae457`, under the newer one's simulator (`--server-binary`), and PostgreSQL 18.6. The machine had 32 virtual AMD EPYC cores and one disk.
 The command was `bench/compare --scale 0.03 --records FOLDER`. Every run is here. No tablet failed or got a wrong answer.
+
+## Each system alone
+
+The servers had eight cores, and the systems took turns. The last column is how long the machine's cores waited for the host's, preparation included.
+
+| System | CPU-ms a reconnect | A day's write | Over the day | p99 on servers, s | For a receipt | Fastest cohort | Slowest | kB | Host's wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 4.33 | 3.82 | 235 | 0.077 | 0.067 | 0.94 | 8.73 | 41 | 0.2 |
+| | 4.48 | 3.56 | 219 | 0.077 | 0.067 | 0.95 | 8.72 | 41 | 0.1 |
+| | 4.84 | 3.94 | 242 | 0.076 | 0.066 | 0.94 | 8.72 | 41 | 0.4 |
+| PostgreSQL | 13.3 | 2.96 | 192 | 0.193 | 0.187 | 1.07 | 9.19 | 60 | 3.3 |
+| | 10.7 | 3.05 | 195 | 0.077 | 0.071 | 1.03 | 9.19 | 60 | 6.8 |
+| | 11.2 | 3.09 | 198 | 0.259 | 0.252 | 1.14 | 9.29 | 60 | 36 |
+
+The run that made the preparation was saturated, on 24 cores: 3.71 CPU-ms a reconnect, and 1,200 a second, with seven of the tablets' eight cores busy.
 
 ## Three clusters side by side
 
@@ -38,27 +53,31 @@ The servers kept only 1.7 to 3.2 of their four cores busy, so those rates are no
 
 ## The tablet
 
-An encrypted store of 50,675 public records synced with one node on loopback, each step in a new process, beside the clusters above. A reconnect is 30 edits up and 1,000 down.
+An encrypted store of 50,675 public records synced with one node on loopback, each step in a new process. The numbered rounds ran beside the three clusters. A reconnect is 30 edits up and 1,000 down.
 
-| Round of 0.5.0 | First sync, CPU-ms | Reconnect, CPU-ms |
+| Round | First sync, CPU-ms | Reconnect, CPU-ms |
 |---|---|---|
-| 1 | 892, 847, 827, 810, 804 | 104, 84, 77, 84, 81 |
+| 0.4.0 | 1,790, 1,661, 1,651, 1,643, 1,584 | 223, 196, 223, 187, 191 |
+| 0.5.0 | 960, 869, 951, 799, 809 | 81, 123, 106, 84, 81 |
+| 0.5.0, round 1 | 892, 847, 827, 810, 804 | 104, 84, 77, 84, 81 |
 | 2 | 1,011, 1,035, 1,000, 953, 915 | 125, 86, 122, 99, 92 |
 | 3 | 1,155, 1,060, 970, 954, 1,034 | 139, 94, 129, 112, 113 |
 
-The script did not start 0.4.0's node. Its earlier figures, from another machine, were 1,112 and 179. `BenchmarkPrefetch` failed on both builds, and its message was not kept.
+Beside the first two rows, on other cores, `BenchmarkPrefetch/nothing_new` took 7.6, 5.6 and 5.4 ms of wall time on 0.5.0.
+In the numbered rounds it failed on both builds, probably because it was run outside its package, and a flag that 0.4.0 lacks kept that node from starting.
+The targets were set on a machine where 0.4.0 took 1,112 and 179 ms, with the same rows imported by another script.
 
 ## The targets
 
 | Measure | Target | Median | Verdict |
 |---|---|---|---|
-| p99 wait on servers | PostgreSQL's | 0.31 s, against 0.24 and 0.13 | Missed, in disturbed runs. The fresh one had 0.08 |
-| Reconnects for each CPU second, over PostgreSQL's | 3 | 1.9, and 1.4 over its cheaper setting | Missed |
+| p99 wait on servers | PostgreSQL's | 0.077 s, against 0.19 | Met alone, where PostgreSQL's best run ties. Missed side by side |
+| Reconnects for each CPU second, over PostgreSQL's | 3 | 2.5, and 1.8 over its cheaper setting | Missed |
 | CPU a saturated reconnect, over 0.4.0's | 0.67 | 1.01 | Missed |
-| CPU a day's write, over PostgreSQL's | 1 | 1.25 | Missed, and 23% dearer than 0.4.0's |
+| CPU a day's write, over PostgreSQL's | 1 | 1.25 | Missed. Side by side it was 23% dearer than 0.4.0's |
 | CPU a record in a bulk load, over 0.4.0's | 0.5 | [0.79](data-path.md#bulk-load), measured earlier | Missed |
-| A tablet's reconnect | 70 ms | 99 | Missed |
-| Its first sync | 750 ms | 1,000 | Missed |
-| Its sync with nothing new | 20 ms | [5](tablet-size.md), measured earlier | Not confirmed |
+| A tablet's reconnect | 70 ms | 84 | Missed |
+| Its first sync | 750 ms | 869 | Missed |
+| Its sync with nothing new | 20 ms | 5.6 | Met |
 
 Not run: scale 0.1, and PostgreSQL saturated. [The worst minute](worst-minute.md) and [long queues](long-queues.md) have their own entries.
