@@ -121,6 +121,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | Entry | Question |
 |---|---|
 | [The checker](checker.md) | How are the promises checked, and what has that found? |
+| [An independent check of 0.5.0](independent-check.md) | Do the promises hold for a checker that was not written beside the code? |
 | [Planted bugs](planted-bugs.md) | Which of the checker's own tests passed by luck, and which of its rules were too wide? |
 | [Stories](stories.md) | How is the tablet library checked against its manual, and what has that found? |
 | [Changed tests](changed-tests.md) | Is each test that a fix changed as strict as it was? |
