@@ -90,3 +90,22 @@ Every run so far had one seed, which the changes were tuned on, and no backup. O
 3. What does `shift-change` give on five servers, and how long does a restore of its 60 million records take?
 
 The three run side by side, on 26, 30 and 12 machines. One of each holds the bucket, and checks the record.
+
+All are single runs of `216ebe12` on seed 4101, checked in full, with about 1% of the tablets on SQLite. Waits are p99, in seconds.
+
+| Run | Worst minute | Calm minute | Worst five seconds on servers | CPU-ms a reconnect | CPU-ms a day's write | Elections | Links' lateness, ms | Violations; failed tablets |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12. `worst-minute` | 1.10 | 0.21 | 1.04 | 8.20 | 10.9 | 32 | 53 | 0; 0 |
+| 13. The same preparation, backup stopped | 0.96 | 0.24 | 1.38 | 8.23 | 11.5 | 37 | 35 | 0; 0 |
+| 14. `shift-change` | 0.61 | 0.05 | 0.44 | 9.02 | 11.6 | 66 | 8 | 0; 0 |
+| 15. `connected-day` | **Failed**; changes 211 | 23.2 | Failed | | 7.7 | 123 | 733 | **12; 82,329** |
+| 16. The same at scale 0.4 | 13.2 | 7.6 | 4.16 | | 8.9 | 41 | 1,479 | 0; **20** |
+
+1. The worst minute holds on a new seed. The backup's CPU does not show. Its effect on the wait lies within the machines' spread, so "under 5%" is not shown either way. Preparing took 12 minutes.
+2. **`connected-day` fails.** A first attempt refused to start, since 16 tablet machines had too few files; it takes 20.
+   - With 20,000 files a node takes 10,500 live replies. So 45,000 tablets polled even before the fault, and about 100,000 during it, with 850,000 new connections a minute. **Polling then crowded out the reconnects,** of which 7,535 timed out. A trial on three small nodes had suggested that it would not: there the handshakes never filled the cores.
+   - Scale 0.4 only just fits six nodes, and up to 7,000 tablets had no live reply. The fault's waits are about one polling period. Its bad calm minute is the one before the fault, so probably holds changes that the fault caught on their way. The simulator was late, too.
+   - Its 20 failed tablets had been sent to an emptier node when the run stopped them. Stopping the others makes the nodes uneven, so that may be the simulator's fault. It is not confirmed.
+3. The restore took 78 s to read 5.6 GB from the bucket, and 92 s to form five nodes with 269,610 groups. The old servers were idle when they were destroyed, and the records were not compared.
+
+A day's write costs three times as much here as at scale 0.03. That is not traced.
