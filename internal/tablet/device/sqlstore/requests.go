@@ -59,7 +59,7 @@ func (w *writer) request(edits []Edit) (others []Edit) {
 		return nil
 	}
 	sender := request.Sender(r.Stream)
-	w.exec("INSERT INTO requests (number, id, sender, marker, verdict_id, call, put) VALUES (?, ?, ?, ?, ?, ?, ?)",
+	w.exec("INSERT INTO requests (number, id, sender, mark_key, verdict_id, call, put) VALUES (?, ?, ?, ?, ?, ?, ?)",
 		r.Number, put.Id, sender, r.Marker(), request.VerdictID(sender, put.Id), w.next, put)
 	w.queuePut(sender, put)
 	return others

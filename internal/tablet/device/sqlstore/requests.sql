@@ -1,7 +1,7 @@
 -- The tables of requests.go, which format 4 has added too.
 
 CREATE TABLE requests (
-  number INTEGER PRIMARY KEY, id TEXT NOT NULL, sender TEXT NOT NULL, marker TEXT NOT NULL, verdict_id TEXT NOT NULL,
+  number INTEGER PRIMARY KEY, id TEXT NOT NULL, sender TEXT NOT NULL, mark_key TEXT NOT NULL, verdict_id TEXT NOT NULL,
   call INTEGER NOT NULL, -- of its first put
   author TEXT, -- once that is sealed
   saved INTEGER NOT NULL DEFAULT 0, failed INTEGER NOT NULL DEFAULT 0, -- what the queue has made of it

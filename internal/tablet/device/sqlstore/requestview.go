@@ -23,7 +23,7 @@ type lackedEdit struct {
 
 // lackedBy returns the edits to lay over a record as the copy has it, which may be not at all. It notes those that the record includes.
 func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lackedEdit) {
-	const query = "SELECT requested.number, request, marker, region, marked, iif(revived_until IS NULL, stale, NULL), saved, edit, requested.tail, verdict IS NOT NULL FROM " +
+	const query = "SELECT requested.number, request, mark_key, region, marked, iif(revived_until IS NULL, stale, NULL), saved, edit, requested.tail, verdict IS NOT NULL FROM " +
 		shownRequests + " AND type = ? AND requested.id = ? ORDER BY requested.number"
 	var marks map[string]int64
 	var included []int64
