@@ -2516,19 +2516,20 @@ func (x *Model) GetContent() []byte {
 // SyncRequest is a request's first frame. Upload frames follow it.
 type SyncRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                                  // 0 on a device that has never synced
-	Tables        []*TableRequest        `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`                                 // most wanted first
-	Roster        uint64                 `protobuf:"fixed64,3,opt,name=roster,proto3" json:"roster,omitempty"`                               // Hello.roster as last seen
-	Live          bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`                                    // stay open after the End frame and send changes as they commit
-	HeadsOnly     bool                   `protobuf:"varint,5,opt,name=heads_only,json=headsOnly,proto3" json:"heads_only,omitempty"`         // send each part without its snapshot and log
-	Home          string                 `protobuf:"bytes,6,opt,name=home,proto3" json:"home,omitempty"`                                     // the region that the device mostly writes to, if that is not its first table's
-	Cluster       uint64                 `protobuf:"fixed64,7,opt,name=cluster,proto3" json:"cluster,omitempty"`                             // Hello.cluster as first seen, or 0
-	UploadsTo     []string               `protobuf:"bytes,8,rep,name=uploads_to,json=uploadsTo,proto3" json:"uploads_to,omitempty"`          // the regions that the request's uploads go to, oldest first, or none
-	Surrender     bool                   `protobuf:"varint,10,opt,name=surrender,proto3" json:"surrender,omitempty"`                         // the device has been ordered erased, and the request only hands in its unsent edits
-	Codecs        []Codec                `protobuf:"varint,16,rep,packed,name=codecs,proto3,enum=grouplog.v1.Codec" json:"codecs,omitempty"` // those that the device reads
-	Locate        []*RecordRef           `protobuf:"bytes,17,rep,name=locate,proto3" json:"locate,omitempty"`                                // the records that the reply's Whereabouts is to tell of
-	Capability    uint32                 `protobuf:"varint,18,opt,name=capability,proto3" json:"capability,omitempty"`                       // what the client understands, as a number of docs/protocol.md. Releases up to 0.4.0 send none
-	OnTrails      *TableRequest          `protobuf:"bytes,22,opt,name=on_trails,json=onTrails,proto3" json:"on_trails,omitempty"`            // with locate: only writers and guards, which Whereabouts is to tell of
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`                                    // 0 on a device that has never synced
+	Tables        []*TableRequest        `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`                                   // most wanted first
+	Roster        uint64                 `protobuf:"fixed64,3,opt,name=roster,proto3" json:"roster,omitempty"`                                 // Hello.roster as last seen
+	Live          bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`                                      // stay open after the End frame and send changes as they commit
+	HeadsOnly     bool                   `protobuf:"varint,5,opt,name=heads_only,json=headsOnly,proto3" json:"heads_only,omitempty"`           // send each part without its snapshot and log
+	Home          string                 `protobuf:"bytes,6,opt,name=home,proto3" json:"home,omitempty"`                                       // the region that the device mostly writes to, if that is not its first table's
+	Cluster       uint64                 `protobuf:"fixed64,7,opt,name=cluster,proto3" json:"cluster,omitempty"`                               // Hello.cluster as first seen, or 0
+	UploadsTo     []string               `protobuf:"bytes,8,rep,name=uploads_to,json=uploadsTo,proto3" json:"uploads_to,omitempty"`            // the regions that the request's uploads go to, oldest first, or none
+	Surrender     bool                   `protobuf:"varint,10,opt,name=surrender,proto3" json:"surrender,omitempty"`                           // the device has been ordered erased, and the request only hands in its unsent edits
+	Codecs        []Codec                `protobuf:"varint,16,rep,packed,name=codecs,proto3,enum=grouplog.v1.Codec" json:"codecs,omitempty"`   // those that the device reads
+	Locate        []*RecordRef           `protobuf:"bytes,17,rep,name=locate,proto3" json:"locate,omitempty"`                                  // the records that the reply's Whereabouts is to tell of
+	Capability    uint32                 `protobuf:"varint,18,opt,name=capability,proto3" json:"capability,omitempty"`                         // what the client understands, as a number of docs/protocol.md. Releases up to 0.4.0 send none
+	OnTrails      *TableRequest          `protobuf:"bytes,22,opt,name=on_trails,json=onTrails,proto3" json:"on_trails,omitempty"`              // with locate: only writers and guards, which Whereabouts is to tell of
+	ScopeRules    *uint32                `protobuf:"varint,30,opt,name=scope_rules,json=scopeRules,proto3,oneof" json:"scope_rules,omitempty"` // asks for Hello.scope_rules: the low half of the hash of those last seen, or 0 for none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2652,6 +2653,13 @@ func (x *SyncRequest) GetOnTrails() *TableRequest {
 		return x.OnTrails
 	}
 	return nil
+}
+
+func (x *SyncRequest) GetScopeRules() uint32 {
+	if x != nil && x.ScopeRules != nil {
+		return *x.ScopeRules
+	}
+	return 0
 }
 
 // RecordRef names a record.
@@ -2804,6 +2812,7 @@ type Hello struct {
 	Authorities    [][]byte               `protobuf:"bytes,8,rep,name=authorities,proto3" json:"authorities,omitempty"`                              // with addresses: the cluster's CAs in DER, once they have been rotated
 	Capability     uint32                 `protobuf:"varint,9,opt,name=capability,proto3" json:"capability,omitempty"`                               // as in SyncRequest, for what every node of the cluster does
 	RequestedTypes []string               `protobuf:"bytes,10,rep,name=requested_types,json=requestedTypes,proto3" json:"requested_types,omitempty"` // with addresses: the types that PostgreSQL owns, whose edits the device is to send as requests
+	ScopeRules     []byte                 `protobuf:"bytes,11,opt,name=scope_rules,json=scopeRules,proto3,oneof" json:"scope_rules,omitempty"`       // if the device's differ: what the identity provider's tokens may read, as JSON. Empty without a provider
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2897,6 +2906,13 @@ func (x *Hello) GetCapability() uint32 {
 func (x *Hello) GetRequestedTypes() []string {
 	if x != nil {
 		return x.RequestedTypes
+	}
+	return nil
+}
+
+func (x *Hello) GetScopeRules() []byte {
+	if x != nil {
+		return x.ScopeRules
 	}
 	return nil
 }
@@ -3889,7 +3905,7 @@ const file_sync_proto_rawDesc = "" +
 	"\tpositions\x18\x03 \x03(\x04R\tpositions\"1\n" +
 	"\x05Model\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\xc0\x03\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xf6\x03\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\x06tables\x18\x02 \x03(\v2\x19.grouplog.v1.TableRequestR\x06tables\x12\x16\n" +
@@ -3908,7 +3924,10 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"capability\x18\x12 \x01(\rR\n" +
 	"capability\x126\n" +
-	"\ton_trails\x18\x16 \x01(\v2\x19.grouplog.v1.TableRequestR\bonTrails\"G\n" +
+	"\ton_trails\x18\x16 \x01(\v2\x19.grouplog.v1.TableRequestR\bonTrails\x12$\n" +
+	"\vscope_rules\x18\x1e \x01(\rH\x00R\n" +
+	"scopeRules\x88\x01\x01B\x0e\n" +
+	"\f_scope_rules\"G\n" +
 	"\tRecordRef\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -3928,7 +3947,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bmendings\x18\x02 \x03(\v2\x14.grouplog.v1.MendingR\bmendings\x1a9\n" +
 	"\vPlacesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb9\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x1c\n" +
@@ -3941,7 +3960,10 @@ const file_sync_proto_rawDesc = "" +
 	"capability\x18\t \x01(\rR\n" +
 	"capability\x12'\n" +
 	"\x0frequested_types\x18\n" +
-	" \x03(\tR\x0erequestedTypes\"\xad\x03\n" +
+	" \x03(\tR\x0erequestedTypes\x12$\n" +
+	"\vscope_rules\x18\v \x01(\fH\x00R\n" +
+	"scopeRules\x88\x01\x01B\x0e\n" +
+	"\f_scope_rules\"\xad\x03\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -4122,6 +4144,8 @@ func file_sync_proto_init() {
 	file_sync_proto_msgTypes[2].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[11].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[14].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[25].OneofWrappers = []any{}
+	file_sync_proto_msgTypes[28].OneofWrappers = []any{}
 	file_sync_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
