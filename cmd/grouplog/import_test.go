@@ -179,6 +179,21 @@ west,1,1,b,done
 `)
 }
 
+// The rule refuses the move without its row. The file's first record goes, so only the row's own reference can give it.
+func TestARowThatAddsAFileAndItsMoveAreOneChange(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1}).Run(`$ load() { echo "$1" | grouplog import - --type order --region-column area --ids unique 2>&1 | grep -Ev '^(regions|[0-9]+ rows read)'; }
+$ grouplog rules add order own --check 'new == null || new.area == region' --message 'Not here.' > /dev/null
+$ until ! grouplog office put south order 0 '{"area":"east"}'; do grouplog office delete south order 0; done > /dev/null 2>&1
+$ load '{"id":"1","area":"east"}' > /dev/null && grouplog office put north pole 1 '{}' > /dev/null
+$ echo leaning > photo && grouplog office attach north pole 1 photo photo > /dev/null
+$ load '{"id":"1","area":"west","photo":{"$file":"'$(sha256sum < photo | cut -c -64)'","size":8}}'
+1 rows: 1 written, ...1 moved from other regions...
+$ grouplog office delete north pole 1 > /dev/null && grouplog office fetch west order 1 photo --out copy > /dev/null && cat copy
+leaning
+`)
+}
+
 func TestTheListOfConflictsHasTheCellsThatAMovedRecordsRowHasEmptied(t *testing.T) {
 	t.Parallel()
 	doctest.New(t, localcluster.Options{Nodes: 1}).Run(importTools + `$ load 1,east,open,a > /dev/null && grouplog office move east order 1 west > /dev/null

@@ -19,7 +19,7 @@ Moving the record back was not chosen: tablets would see both moves, and a rule 
 
 **Fix.** With `Edit.applies_row`, the target applies the row in the commit that takes the record in. The verdict and the move's receipt bring the row's counts and its conflicts' codes, and the importer does not send it again.
 
-**Cost.** A few bytes in each such verdict. During an upgrade, for an importer of 0.5.0, and for a row that adds an attachment, of which the catalog has to be told first, the row still follows its move.
+**Cost.** A few bytes in each such verdict. During an upgrade, and for an importer of 0.5.0, the row still follows its move.
 
 **Test.** `TestARowAndItsMoveAreOneChange`.
 The script that showed it no longer sets itself up, since the rule now refuses the office's edit. With that refusal allowed, it passes, and fails without the fix.

@@ -6,4 +6,8 @@
 
 **Cause.** Such a row follows its move, since the catalog has been told only of the files that the record brings.
 
-**Open.** No fix was tried. The move would have to tell the catalog of its row's files too.
+**Fix.** The move keeps its writer's read scopes, and the target tells the catalog of the row's files with those of the record. So such a row applies in the arrival's commit like any other.
+
+**Cost.** The scopes are stored with each move of an import.
+
+**Test.** `TestARowThatAddsAFileAndItsMoveAreOneChange`.

@@ -1,6 +1,6 @@
 # unseen-renamed-user-escapes-revocation
 
-- **Found by:** An independent tester (a model).
+- **Found by:** An independent tester (a model). 0.5.0's list has it as `renamed-user-escapes-revocation`.
 - **How it shows:** The operator revokes `ana`, whom no node has seen. She is renamed, and then syncs for the first time.
 - **Cause:** No token that a node ever sees [has both the name and her id](../renamed-users.md), so she looks like any new user.
 - **Safe refusal:** `device revoke` and `erase` put such a name in force, and then exit 1 and ask for the id, unless `--accept-unseen` is given. She can still sync until her id is revoked, but no command has reported success.

@@ -45,6 +45,19 @@ func rowOf(m *pb.Move) *Upload {
 	})
 }
 
+// FilesOfRow returns the references that a move's row adds to those which the record brings.
+func FilesOfRow(a *pb.Arrival) []*pb.FileUse {
+	if !a.Move.Asked.GetAppliesRow() {
+		return nil
+	}
+	brought := slices.Collect(record.Body(a.Body).Files())
+	uses := slices.DeleteFunc(rowOf(a.Move).files(false), func(use *pb.FileUse) bool { return slices.Contains(brought, use.Hash) })
+	for _, use := range uses {
+		use.Id = a.Move.Id // the row applies to that record, however it spells the id
+	}
+	return uses
+}
+
 // tryRow changes nothing. It returns the rejection of a move's row, or else whether that is to apply together with the arrival.
 // The rules then see the two as one change. Otherwise the importer sends the row when the move has ended.
 func (b *Batch) tryRow(a *pb.Arrival, last *merge.Imprint) (together bool, _ *pb.Error, _ error) {
@@ -71,10 +84,8 @@ func (b *Batch) tryRow(a *pb.Arrival, last *merge.Imprint) (together bool, _ *pb
 	if result.Failed() {
 		return false, result.Rejection, nil
 	}
-	// The catalog has been told only of the files that the record brings.
-	brought := slices.Collect(arrived.Body.Files())
-	addsFile := slices.ContainsFunc(slices.Collect(u.prepared[0].body.Files()), func(hash string) bool { return !slices.Contains(brought, hash) })
-	together = m.Asked.AppliesRow && b.leader.AtLeast(6) && !addsFile
+	// Without its writer's scopes, which 0.5.0 did not keep in a move, the row's references would give no right to their files.
+	together = m.Asked.AppliesRow && b.leader.AtLeast(6) && len(m.Submission.ReadScopes) > 0
 	if together {
 		r.u = putOf(a)
 	} else if result.Record.Hash() == arrived.Hash() {

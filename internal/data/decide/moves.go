@@ -137,6 +137,9 @@ func (r *run) beginMove(e *pb.Edit, at record.Key, keep record.KeepServer) {
 		},
 	}
 	m.ByImport, m.Request = e.ByImport, r.u.Request
+	if e.AppliesRow {
+		m.Submission.ReadScopes = r.u.ReadScopes
+	}
 	m.Repeats, m.Asked.Repeats = e.Repeats, r.u.ownID(r.call, 0) // which is also its call's
 	m.Revision = r.finalRevision(record.Table{Region: up.Region, Type: e.Type}, e.Id)
 	m.Place, m.Conflict = r.u.policy(e, keep).PlaceMove(at, m.Asked)

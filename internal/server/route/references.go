@@ -70,14 +70,16 @@ func (r *Router) awaitBackup(ctx context.Context, _ *Local, uploads []*decide.Up
 	return r.moves.pass(ctx)
 }
 
-// referForArrival is referFor for a record that is moving here. Its references count as they did where it comes from.
+// referForArrival is referFor for a record that is moving here. Its references count as they did where it comes from,
+// and those of an imported row as its writer's.
 func (r *Router) referForArrival(ctx context.Context, a *pb.Arrival) error {
 	m := a.Move
 	uses := &pb.FileUses{Writer: m.Submission.Device, Reads: []string{auth.Scope(m.Submission.Upload.Region, m.Type)}}
 	for hash := range record.Body(a.Body).Files() {
 		uses.Uses = append(uses.Uses, &pb.FileUse{Hash: hash, Region: m.Target, Type: m.Type, Id: m.Id, MovedFrom: m.Submission.Upload.Region})
 	}
-	return r.refer(ctx, uses)
+	s := m.Submission
+	return r.refer(ctx, uses, &pb.FileUses{Uses: decide.FilesOfRow(a), Writer: s.Device, UserId: userID(s), Reads: s.ReadScopes})
 }
 
 func (r *Router) refer(ctx context.Context, all ...*pb.FileUses) error {
