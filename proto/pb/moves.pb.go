@@ -883,6 +883,7 @@ type Departed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Departure     uint64                 `protobuf:"varint,2,opt,name=departure,proto3" json:"departure,omitempty"` // Move.position
+	Left          *End                   `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"`            // from when on the region has lacked the record, if that is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +930,13 @@ func (x *Departed) GetDeparture() uint64 {
 		return x.Departure
 	}
 	return 0
+}
+
+func (x *Departed) GetLeft() *End {
+	if x != nil {
+		return x.Left
+	}
+	return nil
 }
 
 // RedirectsCall asks a replica about some records of a table.
@@ -1570,10 +1578,11 @@ const file_moves_proto_rawDesc = "" +
 	"\x03End\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMsJ\x04\b\x02\x10\x03\"@\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMsJ\x04\b\x02\x10\x03\"f\n" +
 	"\bDeparted\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1c\n" +
-	"\tdeparture\x18\x02 \x01(\x04R\tdeparture\"\xa1\x02\n" +
+	"\tdeparture\x18\x02 \x01(\x04R\tdeparture\x12$\n" +
+	"\x04left\x18\x03 \x01(\v2\x10.grouplog.v1.EndR\x04left\"\xa1\x02\n" +
 	"\rRedirectsCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
@@ -1694,26 +1703,27 @@ var file_moves_proto_depIdxs = []int32{
 	28, // 9: grouplog.v1.Verdict.row:type_name -> grouplog.v1.Receipt
 	0,  // 10: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
 	6,  // 11: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
-	29, // 12: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
-	19, // 13: grouplog.v1.RedirectsCall.departures:type_name -> grouplog.v1.RedirectsCall.DeparturesEntry
-	20, // 14: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	30, // 15: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
-	26, // 16: grouplog.v1.Redirects.mendings:type_name -> grouplog.v1.Mending
-	21, // 17: grouplog.v1.Redirects.departures:type_name -> grouplog.v1.Redirects.DeparturesEntry
-	14, // 18: grouplog.v1.Claim.bound:type_name -> grouplog.v1.Claim
-	14, // 19: grouplog.v1.Lock.claim:type_name -> grouplog.v1.Claim
-	14, // 20: grouplog.v1.Lock.decisive:type_name -> grouplog.v1.Claim
-	22, // 21: grouplog.v1.Lock.records:type_name -> grouplog.v1.Lock.Record
-	15, // 22: grouplog.v1.Locks.locks:type_name -> grouplog.v1.Lock
-	23, // 23: grouplog.v1.LockedEdits.submission:type_name -> grouplog.v1.Submission
-	14, // 24: grouplog.v1.Reviewed.claim:type_name -> grouplog.v1.Claim
-	31, // 25: grouplog.v1.Reviewed.refused:type_name -> grouplog.v1.Refused
-	25, // 26: grouplog.v1.Reviewed.conflict:type_name -> grouplog.v1.Conflict
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 12: grouplog.v1.Departed.left:type_name -> grouplog.v1.End
+	29, // 13: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
+	19, // 14: grouplog.v1.RedirectsCall.departures:type_name -> grouplog.v1.RedirectsCall.DeparturesEntry
+	20, // 15: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	30, // 16: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
+	26, // 17: grouplog.v1.Redirects.mendings:type_name -> grouplog.v1.Mending
+	21, // 18: grouplog.v1.Redirects.departures:type_name -> grouplog.v1.Redirects.DeparturesEntry
+	14, // 19: grouplog.v1.Claim.bound:type_name -> grouplog.v1.Claim
+	14, // 20: grouplog.v1.Lock.claim:type_name -> grouplog.v1.Claim
+	14, // 21: grouplog.v1.Lock.decisive:type_name -> grouplog.v1.Claim
+	22, // 22: grouplog.v1.Lock.records:type_name -> grouplog.v1.Lock.Record
+	15, // 23: grouplog.v1.Locks.locks:type_name -> grouplog.v1.Lock
+	23, // 24: grouplog.v1.LockedEdits.submission:type_name -> grouplog.v1.Submission
+	14, // 25: grouplog.v1.Reviewed.claim:type_name -> grouplog.v1.Claim
+	31, // 26: grouplog.v1.Reviewed.refused:type_name -> grouplog.v1.Refused
+	25, // 27: grouplog.v1.Reviewed.conflict:type_name -> grouplog.v1.Conflict
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }

@@ -37,9 +37,10 @@ type Refused struct {
 	Identity uint64                 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"` // set if its upload got no receipt, so that a retry is not listed again
 	Position uint64                 `protobuf:"varint,10,opt,name=position,proto3" json:"position,omitempty"` // of the shard when it was listed. Formats before 5 noted none
 	// Set if the item only stands for so many calls that the list had no room for. Its edits then have nothing but their types.
-	LeftOut        uint64  `protobuf:"varint,11,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	ClaimedAuthor  *string `protobuf:"bytes,12,opt,name=claimed_author,json=claimedAuthor,proto3,oneof" json:"claimed_author,omitempty"` // as in Upload.author, which nobody has verified. user is then only the sender
-	MayHaveApplied bool    `protobuf:"varint,13,opt,name=may_have_applied,json=mayHaveApplied,proto3" json:"may_have_applied,omitempty"` // nothing tells whether it has, so a review must be forced
+	LeftOut        uint64   `protobuf:"varint,11,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	ClaimedAuthor  *string  `protobuf:"bytes,12,opt,name=claimed_author,json=claimedAuthor,proto3,oneof" json:"claimed_author,omitempty"` // as in Upload.author, which nobody has verified. user is then only the sender
+	MayHaveApplied bool     `protobuf:"varint,13,opt,name=may_have_applied,json=mayHaveApplied,proto3" json:"may_have_applied,omitempty"` // nothing tells whether it has, so a review must be forced
+	ReviewAfter    []uint64 `protobuf:"fixed64,40,rep,packed,name=review_after,json=reviewAfter,proto3" json:"review_after,omitempty"`    // as in Upload
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -165,6 +166,13 @@ func (x *Refused) GetMayHaveApplied() bool {
 	return false
 }
 
+func (x *Refused) GetReviewAfter() []uint64 {
+	if x != nil {
+		return x.ReviewAfter
+	}
+	return nil
+}
+
 // RefusedTotals is about one shard's list.
 type RefusedTotals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -223,7 +231,7 @@ var File_refused_proto protoreflect.FileDescriptor
 const file_refused_proto_rawDesc = "" +
 	"\n" +
 	"\rrefused.proto\x12\vgrouplog.v1\x1a\n" +
-	"sync.proto\"\xaa\x03\n" +
+	"sync.proto\"\xcd\x03\n" +
 	"\aRefused\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -238,7 +246,8 @@ const file_refused_proto_rawDesc = "" +
 	" \x01(\x04R\bposition\x12\x19\n" +
 	"\bleft_out\x18\v \x01(\x04R\aleftOut\x12*\n" +
 	"\x0eclaimed_author\x18\f \x01(\tH\x00R\rclaimedAuthor\x88\x01\x01\x12(\n" +
-	"\x10may_have_applied\x18\r \x01(\bR\x0emayHaveAppliedB\x11\n" +
+	"\x10may_have_applied\x18\r \x01(\bR\x0emayHaveApplied\x12!\n" +
+	"\freview_after\x18( \x03(\x06R\vreviewAfterB\x11\n" +
 	"\x0f_claimed_author\"9\n" +
 	"\rRefusedTotals\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +

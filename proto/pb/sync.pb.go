@@ -1178,8 +1178,11 @@ type Upload struct {
 	Behind        []uint32             `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	Author        *string              `protobuf:"bytes,20,opt,name=author,proto3,oneof" json:"author,omitempty"` // with surrender: who made the edits, if not the token's user. Empty if the device does not know
 	Dependencies  *Upload_Dependencies `protobuf:"bytes,14,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
-	HasEscrow     bool                 `protobuf:"varint,40,opt,name=has_escrow,json=hasEscrow,proto3" json:"has_escrow,omitempty"`    // some edit has one
-	ValuesFrom    uint32               `protobuf:"varint,24,opt,name=values_from,json=valuesFrom,proto3" json:"values_from,omitempty"` // in a retry: the first edit whose conflicts are to have their values. See Receipt.values_end
+	HasEscrow     bool                 `protobuf:"varint,40,opt,name=has_escrow,json=hasEscrow,proto3" json:"has_escrow,omitempty"`                                                                            // some edit has one
+	LeftOutBefore bool                 `protobuf:"varint,41,opt,name=left_out_before,json=leftOutBefore,proto3" json:"left_out_before,omitempty"`                                                              // of a call that is handed in: the office's list has had no room for it, and has counted it
+	ReviewAfter   []uint64             `protobuf:"fixed64,42,rep,packed,name=review_after,json=reviewAfter,proto3" json:"review_after,omitempty"`                                                              // likewise: the ids of earlier calls to its records, which the office may get only later
+	MadeSince     map[uint32]uint64    `protobuf:"bytes,43,rep,name=made_since,json=madeSince,proto3" json:"made_since,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by an edit's index: an epoch that had begun when that edit and the later ones were made
+	ValuesFrom    uint32               `protobuf:"varint,24,opt,name=values_from,json=valuesFrom,proto3" json:"values_from,omitempty"`                                                                         // in a retry: the first edit whose conflicts are to have their values. See Receipt.values_end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1327,27 @@ func (x *Upload) GetHasEscrow() bool {
 		return x.HasEscrow
 	}
 	return false
+}
+
+func (x *Upload) GetLeftOutBefore() bool {
+	if x != nil {
+		return x.LeftOutBefore
+	}
+	return false
+}
+
+func (x *Upload) GetReviewAfter() []uint64 {
+	if x != nil {
+		return x.ReviewAfter
+	}
+	return nil
+}
+
+func (x *Upload) GetMadeSince() map[uint32]uint64 {
+	if x != nil {
+		return x.MadeSince
+	}
+	return nil
 }
 
 func (x *Upload) GetValuesFrom() uint32 {
@@ -3554,7 +3578,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[38]
+	mi := &file_sync_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3590,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[38]
+	mi := &file_sync_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3630,7 @@ type Whereabouts_Mended struct {
 
 func (x *Whereabouts_Mended) Reset() {
 	*x = Whereabouts_Mended{}
-	mi := &file_sync_proto_msgTypes[39]
+	mi := &file_sync_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3642,7 @@ func (x *Whereabouts_Mended) String() string {
 func (*Whereabouts_Mended) ProtoMessage() {}
 
 func (x *Whereabouts_Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[39]
+	mi := &file_sync_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3779,7 @@ const file_sync_proto_rawDesc = "" +
 	"\bEditList\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12'\n" +
 	"\x05edits\x18\x02 \x03(\v2\x11.grouplog.v1.EditR\x05edits\x12'\n" +
-	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xfd\x05\n" +
+	"\x05calls\x18\x03 \x03(\v2\x11.grouplog.v1.CallR\x05calls\"\xc9\a\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05types\x18\x02 \x03(\tR\x05types\x12\x16\n" +
@@ -3776,7 +3800,11 @@ const file_sync_proto_rawDesc = "" +
 	"\x06author\x18\x14 \x01(\tH\x00R\x06author\x88\x01\x01\x12D\n" +
 	"\fdependencies\x18\x0e \x01(\v2 .grouplog.v1.Upload.DependenciesR\fdependencies\x12\x1d\n" +
 	"\n" +
-	"has_escrow\x18( \x01(\bR\thasEscrow\x12\x1f\n" +
+	"has_escrow\x18( \x01(\bR\thasEscrow\x12&\n" +
+	"\x0fleft_out_before\x18) \x01(\bR\rleftOutBefore\x12!\n" +
+	"\freview_after\x18* \x03(\x06R\vreviewAfter\x12A\n" +
+	"\n" +
+	"made_since\x18+ \x03(\v2\".grouplog.v1.Upload.MadeSinceEntryR\tmadeSince\x12\x1f\n" +
 	"\vvalues_from\x18\x18 \x01(\rR\n" +
 	"valuesFrom\x1a;\n" +
 	"\vPredecessor\x12\x1a\n" +
@@ -3785,7 +3813,10 @@ const file_sync_proto_rawDesc = "" +
 	"\fDependencies\x12\x14\n" +
 	"\x05edits\x18\x01 \x03(\rR\x05edits\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12\x18\n" +
-	"\aindexes\x18\x03 \x03(\rR\aindexesB\t\n" +
+	"\aindexes\x18\x03 \x03(\rR\aindexes\x1a<\n" +
+	"\x0eMadeSinceEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\t\n" +
 	"\a_author\";\n" +
 	"\rStagedContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\tR\x06sha256\x12\x12\n" +
@@ -4027,7 +4058,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                  // 0: grouplog.v1.Codec
 	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
@@ -4070,10 +4101,11 @@ var file_sync_proto_goTypes = []any{
 	(*TableEnd)(nil),            // 38: grouplog.v1.TableEnd
 	(*Upload_Predecessor)(nil),  // 39: grouplog.v1.Upload.Predecessor
 	(*Upload_Dependencies)(nil), // 40: grouplog.v1.Upload.Dependencies
-	nil,                         // 41: grouplog.v1.Receipt.FoundInEntry
-	(*Whereabouts_Left)(nil),    // 42: grouplog.v1.Whereabouts.Left
-	(*Whereabouts_Mended)(nil),  // 43: grouplog.v1.Whereabouts.Mended
-	nil,                         // 44: grouplog.v1.Whereabouts.PlacesEntry
+	nil,                         // 41: grouplog.v1.Upload.MadeSinceEntry
+	nil,                         // 42: grouplog.v1.Receipt.FoundInEntry
+	(*Whereabouts_Left)(nil),    // 43: grouplog.v1.Whereabouts.Left
+	(*Whereabouts_Mended)(nil),  // 44: grouplog.v1.Whereabouts.Mended
+	nil,                         // 45: grouplog.v1.Whereabouts.PlacesEntry
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -4091,48 +4123,49 @@ var file_sync_proto_depIdxs = []int32{
 	39, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	16, // 13: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
 	40, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
-	5,  // 15: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
-	2,  // 16: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
-	17, // 17: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
-	18, // 18: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
-	19, // 19: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
-	17, // 20: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
-	20, // 21: grouplog.v1.Receipt.row:type_name -> grouplog.v1.Receipt
-	41, // 22: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
-	4,  // 23: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	35, // 24: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
-	4,  // 25: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
-	21, // 26: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
-	22, // 27: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	34, // 28: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
-	24, // 29: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
-	3,  // 30: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
-	4,  // 31: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
-	4,  // 32: grouplog.v1.SummaryWanted.range:type_name -> grouplog.v1.Range
-	27, // 33: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
-	23, // 34: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
-	0,  // 35: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
-	30, // 36: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
-	23, // 37: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	42, // 38: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	43, // 39: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
-	44, // 40: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
-	28, // 41: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
-	26, // 42: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	34, // 43: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
-	4,  // 44: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	35, // 45: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	4,  // 46: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	17, // 47: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	25, // 48: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
-	26, // 49: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	30, // 50: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
-	8,  // 51: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	41, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
+	5,  // 16: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
+	2,  // 17: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
+	17, // 18: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
+	18, // 19: grouplog.v1.Outcome.conflict:type_name -> grouplog.v1.Conflict
+	19, // 20: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
+	17, // 21: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
+	20, // 22: grouplog.v1.Receipt.row:type_name -> grouplog.v1.Receipt
+	42, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
+	4,  // 24: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
+	35, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	4,  // 26: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
+	21, // 27: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
+	22, // 28: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
+	34, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
+	24, // 30: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
+	3,  // 31: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
+	4,  // 32: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
+	4,  // 33: grouplog.v1.SummaryWanted.range:type_name -> grouplog.v1.Range
+	27, // 34: grouplog.v1.Reached.added:type_name -> grouplog.v1.Added
+	23, // 35: grouplog.v1.SyncRequest.tables:type_name -> grouplog.v1.TableRequest
+	0,  // 36: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
+	30, // 37: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
+	23, // 38: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
+	43, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	44, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
+	45, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
+	28, // 42: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
+	26, // 43: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
+	34, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
+	4,  // 45: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	35, // 46: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	4,  // 47: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	17, // 48: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	25, // 49: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
+	26, // 50: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	30, // 51: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
+	8,  // 52: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -4153,7 +4186,7 @@ func file_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
