@@ -32,6 +32,7 @@ func (j *Job) Run(ctx context.Context) (report *Report, err error) {
 	options := Options{Mapping: j.Mapping, Name: j.Path, Progress: &log.Progress}
 	input := j.Stdin
 	var info os.FileInfo
+	var regular *os.File
 	if j.Path != "-" {
 		file, err := os.Open(j.Path)
 		if err != nil {
@@ -43,6 +44,9 @@ func (j *Job) Run(ctx context.Context) (report *Report, err error) {
 			return nil, err
 		}
 		input, log.size = file, info.Size()
+		if info.Mode().IsRegular() {
+			regular = file
+		}
 	}
 	if j.RejectsPath != "" {
 		file, createErr := createRejectsFile(j.RejectsPath, input)
@@ -81,7 +85,11 @@ func (j *Job) Run(ctx context.Context) (report *Report, err error) {
 			_ = checkpoint.Advance(log.Saved.Load()) // the last attempt, below, decides whether resuming is offered
 		}
 	})
-	report, err = Run(ctx, input, options)
+	if options.Sender == nil {
+		report, err = Run(ctx, input, options)
+	} else {
+		report, err = runWhole(ctx, input, regular, options)
+	}
 	stop()
 	log.line("")
 	if err != nil && ctx.Err() != nil {
@@ -153,6 +161,9 @@ type progressLog struct {
 const eraseLine = "\r\x1b[K"
 
 func (l *progressLog) tick() {
+	if l.Bytes.Load() == 0 {
+		return // the file is still being read through
+	}
 	text := fmt.Sprintf("%d rows read", l.Rows.Load())
 	if l.size > 0 {
 		text += fmt.Sprintf(" (%d%%)", 100*l.Bytes.Load()/l.size)
