@@ -22,6 +22,7 @@ type postgresTool struct {
 	conn           *connection
 	oldRequests    connector.OldRequests
 	acceptRefusals bool
+	acceptLost     bool
 }
 
 func postgresCommand() *cobra.Command {
@@ -62,7 +63,7 @@ func (p *postgresTool) copyCommand(name, short string, run func(*connector.Conne
 			if err != nil {
 				return err
 			}
-			c.OldRequests, c.AcceptRefusals = p.oldRequests, p.acceptRefusals
+			c.OldRequests, c.AcceptRefusals, c.AcceptLostRequests = p.oldRequests, p.acceptRefusals, p.acceptLost
 			if a := c.OldRequests; a != "" && a != connector.KeepOldRequests && a != connector.ApplyOldRequests {
 				return errors.New("--old-requests must be keep or apply")
 			}
@@ -84,6 +85,7 @@ func (p *postgresTool) resyncCommand() *cobra.Command {
 	const usage = "the `answer` if it asks about requests that the database has no record of: keep if the rows include them, apply if not"
 	cmd.Flags().StringVar((*string)(&p.oldRequests), "old-requests", "", usage)
 	cmd.Flags().BoolVar(&p.acceptRefusals, "accept-refusals", false, "let a restored database refuse requests that had applied")
+	cmd.Flags().BoolVar(&p.acceptLost, "accept-lost-requests", false, "go on with a restored database that lacks requests older than keep_days")
 	return cmd
 }
 

@@ -12,11 +12,13 @@ const testimonyPrefix = "postgres/testimony/"
 type Testimony struct {
 	Batches int64 `json:"batches"`
 	Term    int64 `json:"term"`
+	// Expired is the turn of the latest applied request that has left the cluster. Only the meta shard has it.
+	Expired int64 `json:"expired,omitzero"`
 }
 
 // Raise takes in another's numbers where they are higher.
 func (t *Testimony) Raise(other Testimony) {
-	t.Batches, t.Term = max(t.Batches, other.Batches), max(t.Term, other.Term)
+	t.Batches, t.Term, t.Expired = max(t.Batches, other.Batches), max(t.Term, other.Term), max(t.Expired, other.Expired)
 }
 
 // Testify raises a writer's testimony, and returns it. The zero Testimony only reads it, from this node's settings.

@@ -24,6 +24,8 @@ type Connector struct {
 	OldRequests OldRequests
 	// AcceptRefusals lets Resync refuse requests that had applied before a restore.
 	AcceptRefusals bool
+	// AcceptLostRequests lets Resync go on with a restored database that lacks requests which have left the cluster.
+	AcceptLostRequests bool
 	// LearnAuthorities, if set, is told the cluster's CAs with each heartbeat, once they have been rotated.
 	LearnAuthorities func(profile.Authorities)
 

@@ -44,6 +44,9 @@ func (s *session) planRecovery(ctx context.Context, rule *rules.Rule, resync boo
 		return err
 	}
 	defer own.close()
+	if err := s.askIfExpired(ctx, own.conn); err != nil {
+		return err
+	}
 	var begun bool
 	if err := own.conn.QueryRow(ctx, "SELECT cursor <> '' OR forgotten IS NOT NULL FROM grouplog.feed").Scan(&begun); err != nil {
 		return err

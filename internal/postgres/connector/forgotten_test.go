@@ -203,6 +203,42 @@ func TestAReplayAsksBeforeItRefusesARequestThatHadApplied(t *testing.T) {
 	s.wantTexts("SELECT code FROM grouplog.request", "23503")
 }
 
+func TestResyncAsksIfTheDatabaseLacksRequestsThatHaveExpired(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
+	s.withRequests().init()
+	ana := s.crewMember("ana", "north")
+	expireAll := func() {
+		s.init().sql("UPDATE grouplog.request SET kept_until = now() WHERE kept_until IS NOT NULL")
+		r := s.run()
+		s.awaitSQL("SELECT count(kept_until) = 0 FROM grouplog.request")
+		r.stop()
+		must(t, s.cluster.Admin().Call(t.Context(), "POST", "/admin/v1/trim", nil, nil))
+	}
+	s.addHours(ana, 1, 2)
+	s.init().snapshotDatabase()
+	expireAll()
+	s.restoreDatabase()
+	s.resync() // the backup has that request
+
+	s.addHours(ana, 1, 8)
+	expireAll()
+	published := s.init().records()
+	s.restoreDatabase()
+	for range 2 {
+		_, err := s.connector().Resync(t.Context(), s.cluster.Admin())
+		wantError(t, err, "--accept-lost-requests")
+	}
+	s.wantStop(s.run(), "resync")
+	s.wantLines(s.records(), published)
+
+	c := s.connector()
+	c.AcceptLostRequests = true
+	_, err := c.Resync(t.Context(), s.cluster.Admin())
+	must(t, err)
+	s.resync() // the answer stands
+	s.wantTexts("SELECT sum(hours) FROM work_order", "2")
+}
+
 func TestAReplayChecksTheConditionsOfARequestWithoutAVerdict(t *testing.T) {
 	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
 	s.withRequests().init().snapshotDatabase()
