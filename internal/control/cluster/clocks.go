@@ -130,8 +130,9 @@ func (c *Cluster) watchClocks(ctx context.Context) {
 		}
 		if due {
 			read = clock.Now()
-			c.readClocks(ctx)
+			answered := c.readClocks(ctx)
 			c.Time() // which notes a jump
+			c.followClocks(ctx, answered)
 		}
 		if !c.clocks.votes.Load().enough() {
 			period = firstClockPeriod
@@ -139,8 +140,8 @@ func (c *Cluster) watchClocks(ctx context.Context) {
 	}
 }
 
-// readClocks keeps the last reading of a node that is out of reach, since that still tells the time.
-func (c *Cluster) readClocks(ctx context.Context) {
+// readClocks keeps the last reading of a node that is out of reach, since that still tells the time. It returns who has answered.
+func (c *Cluster) readClocks(ctx context.Context) []peer.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	view := c.View()
@@ -161,6 +162,7 @@ func (c *Cluster) readClocks(ctx context.Context) {
 		peers := slices.SortedFunc(maps.Values(c.clocks.readings), time.Time.Compare)
 		c.clocks.votes.Store(&clockVotes{peers: peers, nodes: len(ids), least: len(holders)/2 + 1})
 	}
+	return slices.Collect(maps.Keys(fresh))
 }
 
 // clockVoters returns this node and the storage nodes that have joined. Relays come in any number, and must not outvote those.

@@ -15,6 +15,8 @@ import (
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 )
 
@@ -26,16 +28,18 @@ const (
 	timelineFormat    = 1
 	saveTimelineEvery = time.Minute // a restart loses as much of all ages, unless a peer ran on
 	maxStretches      = 64
+	// clockLapse is how long a peer's clock may go unread before the peer must say what has happened meanwhile.
+	clockLapse = 3 * (clockPeriod + clockTimeout) / 2
 )
 
 // Ago returns a time such that whatever was stamped before it is at least so old, however any clocks have jumped.
-// While too few clocks are known, it is the zero time.
+// While too few clocks are known, or this node may have missed what they did, it is the zero time.
 func (c *Cluster) Ago(age time.Duration) time.Time {
 	earliest, _ := c.Time()
-	if earliest.IsZero() {
-		return earliest
+	if earliest.IsZero() || clock.Since(c.started) >= time.Duration(c.past.knownUntil.Load()) {
+		return time.Time{}
 	}
-	lowest := c.past.load().lowestSince((clock.Since(c.started) - age).Milliseconds())
+	lowest := c.past.lowestSince((clock.Since(c.started) - age).Milliseconds())
 	return time.UnixMilli(min(lowest, earliest.Add(-age).UnixMilli()))
 }
 
@@ -99,23 +103,30 @@ type pastTime struct {
 	changed chan struct{}
 	current atomic.Pointer[timeline]
 
-	mu sync.Mutex // is held to replace current
+	followed   map[peer.NodeID]time.Time // until when each peer's past is known; belongs to followClocks
+	knownUntil atomic.Int64              // the running time at which that of too many will have lapsed
+
+	mu   sync.Mutex // is held to replace current
+	dips dips       // of all nodes' timelines
 	// final is set once a peer's timeline has been taken, or this node has seen a jump that a peer may have missed.
 	final bool
 }
 
-type timelineFile struct {
+// pastRecord is what a node stores, and tells its peers.
+type pastRecord struct {
 	Stretches timeline `json:"stretches"`
+	Dips      dips     `json:"dips,omitempty"`
 }
 
 func (p *pastTime) open(dir string) {
 	p.path, p.changed = filepath.Join(dir, "timeline.json"), make(chan struct{}, 1)
-	var file timelineFile
+	p.followed = map[peer.NodeID]time.Time{}
+	var file pastRecord
 	if err := jsonfile.Read(p.path, timelineFormat, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read how the clock has run, so all ages count from now", "error", err)
 		file.Stretches = timeline{{}}
 	}
-	p.saved = file.Stretches
+	p.saved, p.dips = file.Stretches, file.Dips
 }
 
 func (p *pastTime) load() timeline {
@@ -163,21 +174,75 @@ func (p *pastTime) adopt(theirs timeline) {
 	}
 }
 
-func (c *Cluster) timelineNow() timeline { return c.past.load().countedFrom(clock.Since(c.started)) }
+// hear takes in a peer's record when this node has been running for so long.
+func (p *pastTime) hear(theirs pastRecord, running time.Duration) {
+	p.addDips(theirs.Dips.countedFrom(-running), running)
+	p.adopt(theirs.Stretches.countedFrom(-running))
+}
+
+// addDips also adds those of this node's timeline, which a peer's may replace. It returns all.
+func (p *pastTime) addDips(more dips, running time.Duration) dips {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dips = joinDips(p.dips, more, p.load().dipsUntil(running.Milliseconds()))
+	return p.dips
+}
+
+func (p *pastTime) record(running time.Duration) pastRecord {
+	return pastRecord{p.load().countedFrom(running), p.addDips(nil, running).countedFrom(running)}
+}
+
+func (p *pastTime) lowestSince(ms int64) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(p.load().lowestSince(ms), p.dips.lowestSince(ms))
+}
+
+func (c *Cluster) pastNow() pastRecord { return c.past.record(clock.Since(c.started)) }
+
+// askForPast returns the peers that have answered, but for those that do not know the time yet.
+func (c *Cluster) askForPast(ctx context.Context, ids []peer.NodeID) (heard []peer.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	// Without an answer, things only last longer.
+	answers, _ := rpc.Broadcast(ctx, ids, stub[struct{}, pastRecord](c, methodTimeline, checksummed), struct{}{})
+	for id, theirs := range answers {
+		if len(theirs.Stretches) > 0 {
+			c.past.hear(theirs, clock.Since(c.started))
+			heard = append(heard, id)
+		}
+	}
+	return heard
+}
+
+// followClocks is told whose clocks have just been read. It asks those that a stop, a pause or a partition had hidden for their past.
+func (c *Cluster) followClocks(ctx context.Context, read []peer.NodeID) {
+	p, now := &c.past, clock.Now()
+	if p.load() == nil {
+		return
+	}
+	followed := func(id peer.NodeID) bool { return id == c.self || now.Sub(p.followed[id]) < clockLapse }
+	heard := c.askForPast(ctx, slices.DeleteFunc(slices.Clone(read), followed))
+	if len(heard) > 0 {
+		loops.Signal(p.changed)
+	}
+	for _, id := range read {
+		if followed(id) || slices.Contains(heard, id) || !c.AtLeast(6) { // release 0.5.0 keeps no past
+			p.followed[id] = now
+		}
+	}
+	if voters := c.clockVoters(c.View()); 2*placement.Count(voters, func(id peer.NodeID) bool { return id == c.self || p.followed[id].Equal(now) }) >= len(voters) {
+		p.knownUntil.Store(int64(now.Sub(c.started) + clockLapse))
+	}
+}
 
 func (c *Cluster) keepTimeline(ctx context.Context) {
 	loops.Every(ctx, saveTimelineEvery, c.past.changed, func(ctx context.Context) {
 		if c.past.load() == nil {
 			return
 		}
-		ctx, cancel := context.WithTimeout(ctx, clockTimeout)
-		defer cancel()
-		// Without an answer, things only last longer.
-		answers, _ := rpc.Broadcast(ctx, c.linked(c.clockVoters(c.View())), stub[struct{}, timeline](c, methodTimeline, checksummed), struct{}{})
-		for _, theirs := range answers {
-			c.past.adopt(theirs.countedFrom(-clock.Since(c.started)))
-		}
-		if err := jsonfile.Write(c.past.path, timelineFormat, timelineFile{c.timelineNow()}); err != nil {
+		c.askForPast(ctx, c.linked(c.clockVoters(c.View())))
+		if err := jsonfile.Write(c.past.path, timelineFormat, c.pastNow()); err != nil {
 			slog.Warn("cannot save how the clock has run", "error", err)
 		}
 	})

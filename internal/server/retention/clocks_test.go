@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
@@ -286,5 +288,46 @@ func TestANodeWhoseClockIsOutsideTheCertificatesDatesServes(t *testing.T) {
 		put(site, "north", years.String())
 		must(t, site.Start(1))
 		must(t, site.WaitSettled(site.Ctx))
+	}
+}
+
+func TestANodeThatHasMissedSlowClocksExpiresNoKey(t *testing.T) {
+	t.Parallel()
+	site := jumpingSite(t, 3)
+	restart := func(skew time.Duration) {
+		for node := range 2 {
+			must(t, site.Kill(node))
+			must(t, hooks.Conditions{Skew: skew}.Impose(site.DataDir(node)))
+		}
+		for node := range 2 {
+			must(t, site.Start(node))
+		}
+	}
+	const regions = 24 // so that each node leads some
+	for i := range regions {
+		put(site, fmt.Sprint("r", i), "a")
+	}
+	must(t, site.Kill(2))
+	restart(-9 * 24 * time.Hour)
+	add := keyedAdds(t, site)
+	var first [regions][]byte
+	for i := range regions {
+		first[i] = add(i, 0)
+	}
+	time.Sleep(2 * cluster.ClockTolerance) // or the others' start would pass for one before the node left
+	restart(0)
+	must(t, site.Start(2))
+	must(t, site.WaitSettled(site.Ctx))
+	site.Eventually("the node that was away leads a shard of regions", func() bool {
+		status, err := site.Status(site.Ctx)
+		return err == nil && slices.ContainsFunc(status.Shards[2:], func(s cluster.ShardStatus) bool { return s.Leader == site.Name(2) })
+	})
+	for i := range regions * 24 { // one key in 32 clears up after the old ones
+		add(i%regions, 1+i)
+	}
+	for i := range regions {
+		if again := add(i, 0); !bytes.Equal(again, first[i]) {
+			t.Errorf("the receipt was %s, and is %s for the same key", first[i], again)
+		}
 	}
 }
