@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -37,16 +38,11 @@ func (c *Cluster) Disk() Disk { return *c.disk.Load() }
 // watchDisk measures the disk, and does so often while it is nearly full, since an import fills 100 MB a second.
 func (c *Cluster) watchDisk(ctx context.Context) {
 	for period := time.Duration(0); loops.Rest(ctx, period); {
-		disk, err := c.config.Disk()
+		disk, err := c.measureDisk()
 		if err != nil {
 			slog.Warn("cannot measure the disk's free space", "error", err)
 			period = time.Minute
 			continue
-		}
-		old := c.disk.Swap(&disk)
-		if old.Low() != disk.Low() {
-			slog.Warn("the disk's free space has crossed its reserve", "low", disk.Low(), "free", disk.Free, "reserve", disk.Reserve)
-			c.tellCondition()
 		}
 		c.stepAsideIfFull(ctx, disk)
 		period = time.Second
@@ -55,6 +51,34 @@ func (c *Cluster) watchDisk(ctx context.Context) {
 		}
 	}
 }
+
+func (c *Cluster) measureDisk() (Disk, error) {
+	disk, err := c.config.Disk()
+	if err != nil {
+		return disk, err
+	}
+	old := c.disk.Swap(&disk)
+	if old.Low() != disk.Low() {
+		slog.Warn("the disk's free space has crossed its reserve", "low", disk.Low(), "free", disk.Free, "reserve", disk.Reserve)
+		c.tellCondition()
+	}
+	return disk, nil
+}
+
+// EntrySpace lets this node catch up until its disk is down to the last share of its reserve.
+func (c *Cluster) EntrySpace() replica.Disk { return entrySpace{c} }
+
+type entrySpace struct{ c *Cluster }
+
+func (s entrySpace) Space() (free, kept int64) {
+	disk := s.c.Disk()
+	if disk.Total == 0 { // it cannot be measured
+		return math.MaxInt64, 0
+	}
+	return int64(disk.Free), int64(disk.Reserve / spentShare)
+}
+
+func (s entrySpace) Remeasure() { _, _ = s.c.measureDisk() } // watchDisk reports a failure
 
 // CheckSpace refuses writes to a shard that could not commit them without a disk which is down to its reserve.
 // While a majority has room, one node's disk holds up nobody, unless it is nearly gone and another shard cannot spare the node.

@@ -95,6 +95,13 @@ type Transport interface {
 	Stream(ctx context.Context, to NodeID, method string, req []byte) (io.ReadCloser, error)
 }
 
+// Disk is the space that the log and the state machines share.
+type Disk interface {
+	// Space returns the free bytes as last measured, and how many of them catching up must leave. It must not block.
+	Space() (free, kept int64)
+	Remeasure()
+}
+
 // Config describes a host. Dir, Transport and Machine are required.
 type Config struct {
 	// Dir holds the Raft log, and nothing else.
@@ -111,6 +118,8 @@ type Config struct {
 	MarkDir string
 	// Room, if set, is asked before and during the download of a snapshot. Its error gives that up, to be tried again later.
 	Room func(ShardID) error
+	// Disk, if set, limits the entries that are taken from leaders.
+	Disk Disk
 	// StoreOverdue, if set, says for how long the state machines have waited in vain for their disk. It must not block.
 	StoreOverdue func() time.Duration
 	// LowOnRoom, if set, says that snapshots must be downloaded one at a time.

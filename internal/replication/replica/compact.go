@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 )
@@ -57,21 +55,8 @@ func (h *Host) startCompaction() {
 
 // flushAndCompact makes the state machines durable, and then drops what it can of the segments before cut.
 func (h *Host) flushAndCompact(cut uint64, overrun bool) {
-	applied, raftGroups := map[*raftGroup]entryID{}, h.ordered
-	for _, g := range raftGroups {
-		applied[g] = g.applied
-	}
 	h.compacting = true
-	h.wg.Go(func() {
-		var flushes errgroup.Group
-		for _, g := range raftGroups {
-			flushes.Go(g.machine.Flush)
-		}
-		if err := flushes.Wait(); err != nil {
-			h.fail(fmt.Errorf("flush the data store: %w", err))
-		}
-		_ = h.locked(func() { h.compact(cut, applied, overrun) })
-	})
+	h.flushMachines(func(flushed map[*raftGroup]entryID) { h.compact(cut, flushed, overrun) })
 }
 
 // followerNeeds reports whether a live follower is catching up from entries before the given segment.

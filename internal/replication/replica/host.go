@@ -75,6 +75,7 @@ type Host struct {
 	writer          writer
 	groupCommit     groupCommit
 	appliers        appliers
+	unflushed       unflushed
 	compacting      bool
 	expiredAt       time.Time // when old segments were last found
 	absences        absences

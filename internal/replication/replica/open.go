@@ -194,6 +194,7 @@ func (h *Host) recover(found *recovered) error {
 		}
 		for _, g := range raftGroups {
 			h.addRaftGroup(g)
+			h.unflushed.bytes += g.log.bytesAfter(g.preapplied)
 			g.restart()
 		}
 	})

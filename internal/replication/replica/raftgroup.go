@@ -180,7 +180,7 @@ func (g *raftGroup) receive(m *pb.Message) {
 			g.setAside(replicaID(m.GetFrom()).node())
 		} else if g.replacesPreapplied(m) {
 			g.startDestroy(g.members) // the store cannot be trusted, and the leader will add a new replica
-		} else if !g.overrun && !g.h.overflowing() && !g.fillsFromOwnSite(m) {
+		} else if !g.overrun && !g.h.overflowing() && !g.fillsFromOwnSite(m) && g.h.hasRoomFor(m) {
 			g.step(m)
 		}
 	case pb.MsgAppResp:
@@ -278,6 +278,7 @@ func (g *raftGroup) appendEntries(entries []*pb.Entry) {
 	g.log.put(first, slots)
 	g.h.writer.add(logChange{shard: g.shard, first: first, entries: entries, slots: slots})
 	g.save()
+	g.h.unflushed.bytes += int64(bytes)
 	g.h.groupCommit.countEntries(g, bytes, g.h.now)
 	g.checkVerified()
 }

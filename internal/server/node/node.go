@@ -289,6 +289,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		Transport: n.Transport, Logger: n.Logger, Room: n.Cluster.RoomForCopy, Copied: origin.Copied, TieBreaker: n.Cluster.Self().TieBreaker,
 		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes, PreferredLeaders: n.Cluster.PreferredLeaders,
 		LowOnRoom:    func() bool { return n.Cluster.Disk().Low() },
+		Disk:         n.Cluster.EntrySpace(),
 		StoreOverdue: services.store.DiskOverdue,
 		Downgradable: func() bool { return !n.Cluster.AtLeast(6) },
 		JustFounded:  n.prepared.Swap(0) == n.Cluster.Charter().Epoch,
