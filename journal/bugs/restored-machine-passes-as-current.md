@@ -26,7 +26,7 @@
   - *The clock* jumps after a pause as well, and need not jump at all. To refuse after a jump would stop a majority after one pause and one crash, which are promised to cost only time, and would still miss restores.
   - *Dead connections* look the same after a partition. To refuse whenever a peer is away is to need every node.
   - *A hypervisor's generation id* does tell a restore from a pause, where there is one. Not every hypervisor has one, or changes it on every kind of restore, so it would narrow the limit and not remove it. None was at hand to test with.
-    A third model looked again for 0.6.0, and found no such device on its machine either. By [Firecracker's account](https://github.com/firecracker-microvm/firecracker/pull/5694), Linux took back the event for that id in 6.9, and has a counter of generations in its VMClock device from 7.0. A node could read that before each vote, where there is one. That was not written, since it could not be run.
+    A third model looked again for 0.6.0, and found no such device on its machine either. By [Firecracker's account](https://github.com/firecracker-microvm/firecracker/pull/5694), Linux took back the event for that id in 6.9, and has a counter of generations in its VMClock device from 7.0. A node can now [read that](#the-hypervisors-counter).
   - *A client* that remembers a later write can show the fork, as tablets and [the feed's cursors](fork-goes-unseen.md) do, but only after others may have been answered.
 - A lost edit waits for its tablet's next upload to the region if no sign shows it: the tablet does not need the table, the other history has overwritten the same values, or the app is killed between the snapshot and the question. The copy is right meanwhile.
 - Tablets on 0.3.0 and earlier are not told.
@@ -34,3 +34,17 @@
 **Cost.** Five bytes in a table's reply if some group is unchanged, and a sum over its groups. One more round trip after a snapshot has replaced a group, if the tablet has written to the region before and not in that request. Not timed. A store that has been through a restore under an earlier release may offer its edits once more without need. The store's cluster setting has two more members.
 
 **Test.** `TestATabletThatMeetsAForkOffersItsEditsAgain` and `TestATabletFollowsARestoreAfterAFork`. Every case fails without the fix.
+
+## The hypervisor's counter
+
+**Fix, where there is one.** `serve --vmclock DEVICE` maps the VMClock page. Replication reads its counter of generations before every step, and the mark's checksum covers it. When it has changed, the node starts again within its process, unverified, as after a reboot. No write is then lost.
+
+**The layout is Linux's,** with the flag in bit 8 and the counter at byte 104. Version 1.0 of the specification, UAPI.13, says bit 7 and byte 100, which overlaps the field before it.
+
+**Tried only on a file in the device's place,** and on no hypervisor. That is why the flag has no default. A device that is named and counts no restores is refused at the start.
+
+**Left.** A machine without such a device, or a node that is not given it. The older VMGenID device is no help: Linux hands its value to nothing but the kernel's random numbers.
+
+**Cost.** With the flag, one load from memory in each step. A snapshot that is resumed with nothing lost also counts as a reboot, and so does the first start with or without the flag.
+
+**Tests.** `TestAMachineThatIsRestoredWithItsMarkWaitsForWitnesses`, `TestARestoredMachineTakesNoFurtherStep` and `TestARunningNodeTakesItsMachinesRestoreForAReboot`. Each fails if the counter is ignored.

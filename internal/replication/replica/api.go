@@ -116,6 +116,8 @@ type Config struct {
 	// MarkDir is a directory that outlives the process, and is never restored with Dir.
 	// A mark there proves after a process crash that the disk is current. The default is under /dev/shm.
 	MarkDir string
+	// Generation, if set, changes whenever the machine is restored from a snapshot. It is read at every step, and not after Close.
+	Generation func() uint64
 	// Room, if set, is asked before and during the download of a snapshot. Its error gives that up, to be tried again later.
 	Room func(ShardID) error
 	// Disk, if set, limits the entries that are taken from leaders.

@@ -34,6 +34,8 @@ type Host struct {
 	wal    *wal.Log
 	mark   *markFile // nil if there is nowhere to keep one
 
+	generation uint64 // Config.Generation at the start
+
 	ctx    context.Context // ends, with the reason, when the host fails or is closed
 	stop   context.CancelCauseFunc
 	failed atomic.Bool
@@ -132,6 +134,7 @@ func (h *Host) locked(f func()) error {
 func (h *Host) run(f func()) (due bool, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.checkGeneration()
 	if h.ctx.Err() != nil {
 		return false, h.Err()
 	}

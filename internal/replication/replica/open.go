@@ -82,7 +82,12 @@ func Open(cfg Config) (*Host, error) {
 	if cfg.Nodes == nil {
 		cfg.Nodes = func() []NodeID { return nil }
 	}
+	var generation uint64
+	if cfg.Generation != nil {
+		generation = cfg.Generation()
+	}
 	h := &Host{
+		generation:    generation,
 		cfg:           cfg,
 		self:          cfg.Transport.Self(),
 		logger:        cmp.Or(cfg.Logger, slog.Default()),
@@ -94,7 +99,7 @@ func Open(cfg Config) (*Host, error) {
 		unread:        map[*pb.Entry]slot{},
 		remotes:       map[NodeID]*remote{},
 		started:       clock.Now(),
-		rand:          rand.New(rand.NewPCG(cmp.Or(cfg.seed, rand.Uint64()), 0)),
+		rand:          rand.New(rand.NewPCG(cmp.Or(cfg.seed, rand.Uint64()), generation)), // two restores of one snapshot draw the same seed
 		routingStale:  true,
 	}
 	if err := checkNodeID(h.self); err != nil {
@@ -152,6 +157,8 @@ func (h *Host) recover(found *recovered) error {
 	h.mark, err = openMark(h.cfg.MarkDir, h.cfg.Dir, h.self)
 	if err != nil {
 		h.warnNoMark(err)
+	} else if h.cfg.Generation != nil {
+		h.mark.kernelBoot = appendUints(h.mark.kernelBoot, h.generation)
 	}
 	proven := h.mark != nil && h.mark.provesDisk(found.identity, h.wal.Last())
 	if proven { // so that the log is never two batches ahead, however often a start fails

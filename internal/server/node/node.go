@@ -52,6 +52,8 @@ type Config struct {
 	Memory int64
 	// MarkDir is replica.Config.MarkDir.
 	MarkDir string
+	// VMClock, if set, is the device in which the hypervisor counts this machine's restores.
+	VMClock string
 	// RaftEntryLifetime is replica.Config.EntryLifetime.
 	RaftEntryLifetime time.Duration
 	// These have no flags. Tests set small values, and zero means the default.
@@ -99,6 +101,7 @@ type Node struct {
 	syncMetrics  *gateway.Metrics
 	storeMetrics *store.Metrics
 	storeFiles   int
+	generation   func() uint64 // nil without VMClock
 	audit        *admin.Audit
 	loops        []func(context.Context) error
 	closers      []func() error
@@ -121,7 +124,7 @@ func (n *Node) OnClose(closer func() error) { n.closers = append(n.closers, clos
 func Run(ctx context.Context, config Config) error {
 	prepared := new(atomic.Uint64)
 	for {
-		if err := run(ctx, config, prepared); !errors.Is(err, errSucceeded) {
+		if err := run(ctx, config, prepared); !errors.Is(err, errSucceeded) && !errors.Is(err, replica.ErrMachineRestored) {
 			return err
 		}
 	}
@@ -155,6 +158,10 @@ func run(ctx context.Context, config Config, prepared *atomic.Uint64) (err error
 		}
 	}
 	n.storeFiles, err = storeFiles()
+	if err != nil {
+		return err
+	}
+	n.generation, err = n.openGeneration()
 	if err != nil {
 		return err
 	}
@@ -290,6 +297,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes, PreferredLeaders: n.Cluster.PreferredLeaders,
 		LowOnRoom:    func() bool { return n.Cluster.Disk().Low() },
 		Disk:         n.Cluster.EntrySpace(),
+		Generation:   n.generation,
 		StoreOverdue: services.store.DiskOverdue,
 		Downgradable: func() bool { return !n.Cluster.AtLeast(6) },
 		JustFounded:  n.prepared.Swap(0) == n.Cluster.Charter().Epoch,
