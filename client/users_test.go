@@ -229,6 +229,7 @@ func TestAnEditDuringTheSecondQuestionIsNotTheLastUsers(t *testing.T) {
 		for ben := site.Token("ben"); t.Context().Err() == nil; {
 			select {
 			case answers <- ben:
+			case <-asked:
 			case <-t.Context().Done():
 			}
 		}
