@@ -16,6 +16,7 @@ import (
 type signingIn struct {
 	*sqlstore.Store
 	o *opening
+	c *Client
 }
 
 func (s signingIn) SignIn(user device.User) (bool, error) {
@@ -23,8 +24,16 @@ func (s signingIn) SignIn(user device.User) (bool, error) {
 	if err == nil {
 		_ = s.o.attributeFiles(user.ID) // records do not wait for files, and the next sync tries again
 		s.o.files.Wake()
+		_, _, _ = s.c.followUser(s.o, true) // or else the next read does
 	}
 	return adopted, err
+}
+
+// SaveCluster may change what a provider's token covers.
+func (s signingIn) SaveCluster(cluster device.Cluster) error {
+	err := s.Store.SaveCluster(cluster)
+	_, _, _ = s.c.followUser(s.o, true) // likewise
+	return err
 }
 
 // Expire ends a sync, which may have found the cluster restored without changing any record.

@@ -34,7 +34,8 @@ type Config struct {
 	PreferServers bool
 
 	// Token returns the signed-in user's token. Unless expired is set, it should return the one that the app has, at once:
-	// it is called at the start of each sync, every few seconds by Live, and from any goroutine. With expired set, it should get a new one.
+	// it is called at the start of each sync, every few seconds by Live, by reads unless User names the store's only user, and from any goroutine.
+	// With expired set, it should get a new one.
 	Token func(ctx context.Context, expired bool) (string, error)
 
 	// User is who is signed in, as UserOf gives it for their token. An edit is sent only under a token of the user who made it.
@@ -123,6 +124,10 @@ func Open(path string, config Config) (*Client, error) {
 		c.config.Dial = exchange.DialThrough(c.proxy.Load)
 	}
 	c.users.named.Store(&config.User)
+	c.users.token.Store(new(""))
+	if config.Token != nil {
+		c.config.Token = c.noting(config.Token)
+	}
 	c.open, c.close = context.WithCancelCause(context.Background())
 	if err := c.openStore(); err != nil {
 		c.close(err)

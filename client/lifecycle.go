@@ -24,6 +24,7 @@ type opening struct {
 
 	erasing    atomic.Int32 // how many syncs are handing in
 	needs      officeNeeds
+	sight      sight
 	swept      atomic.Pointer[sweep]
 	prefetched atomic.Pointer[prefetched]
 }
@@ -66,7 +67,7 @@ func (c *Client) openStore() error {
 			o.noteSource(commit.Table.Name, true)
 		}
 	}
-	o.device, err = device.New(signingIn{store, o}, engine)
+	o.device, err = device.New(signingIn{store, o, c}, engine)
 	if err == nil {
 		err = o.loadNeeds()
 	}
@@ -125,7 +126,10 @@ func (c *Client) use(work func(*opening) error) error {
 		if err != nil {
 			return err
 		}
-		err = work(o)
+		_, _, err = c.followUser(o, false)
+		if err == nil {
+			err = work(o)
+		}
 		if !errors.Is(err, ErrClosed) && !errors.Is(err, ErrDamaged) {
 			return err
 		}

@@ -99,8 +99,8 @@ func decodeNeeds(encoded []device.Need) (needs []Need) {
 
 // Ready reports whether the device holds all of a need, as of some sync. Until then, reads show only part of it.
 func (c *Client) Ready(need Need) (ready bool) {
-	err := c.use(func(o *opening) error {
-		ready = o.ready(need)
+	err := c.read(func(o *opening) error {
+		ready = o.ready(need) && o.store.Sight().Covers(record.Table{Region: need.Region, Type: need.Type})
 		return nil
 	})
 	return ready && err == nil

@@ -42,8 +42,8 @@ type Problem struct {
 // Problems lists the unresolved problems, oldest first.
 func (c *Client) Problems() ([]Problem, error) {
 	var stored []sqlstore.Problem
-	err := c.use(func(o *opening) (err error) {
-		stored, err = o.store.Problems()
+	err := c.read(func(o *opening) (err error) {
+		stored, err = o.store.ShownProblems()
 		return err
 	})
 	problems := make([]Problem, len(stored))

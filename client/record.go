@@ -154,7 +154,7 @@ func (c *Client) Select(ctx context.Context, where string, args ...any) iter.Seq
 		var rows *sql.Rows
 		var more bool
 		// Until the app has seen a row, the query can start again on a store that was erased or repaired.
-		err := c.use(func(o *opening) (err error) {
+		err := c.read(func(o *opening) (err error) {
 			rows, err = o.store.Query(ctx, "SELECT region, type, id, place, state, fields FROM records WHERE "+where, args...)
 			if err != nil {
 				return err
@@ -188,7 +188,7 @@ func (c *Client) Select(ctx context.Context, where string, args ...any) iter.Seq
 // field(fields, 'name') is one field as an SQL value, and field_json(fields, 'name') its exact JSON text.
 // Close the rows when done; they hold up no edit or sync.
 func (c *Client) Query(ctx context.Context, query string, args ...any) (rows *sql.Rows, err error) {
-	err = c.use(func(o *opening) (err error) {
+	err = c.read(func(o *opening) (err error) {
 		rows, err = o.store.Query(ctx, query, args...)
 		return err
 	})

@@ -75,7 +75,7 @@ type Found struct {
 // The nearest come first, or without a circle those that match the text best. It waits for an index that is still being built.
 func (c *Client) Search(ctx context.Context, s Search) ([]Found, error) {
 	var hits []sqlstore.Found
-	err := c.use(func(o *opening) (err error) {
+	err := c.read(func(o *opening) (err error) {
 		hits, err = o.store.Search(ctx, sqlstore.Search{
 			Table: record.Table{Region: s.Region, Type: s.Type}, Text: s.Text, Box: (*geo.Box)(s.Box), Near: (*geo.Circle)(s.Near),
 			Where: s.Where, Args: s.Args, Limit: s.Limit,

@@ -35,6 +35,9 @@ func (c *Client) Status() (status Status, err error) {
 	err = c.use(func(o *opening) error {
 		summary, err := o.store.Summary()
 		status = Status{Progress: progressOf(o.device.Status()), User: summary.User, Problems: summary.Problems, LastSync: summary.Synced}
+		if o.store.Sight() != nil && status.Problems > 0 {
+			status.Problems, err = o.store.CountShownProblems()
+		}
 		byAuthor := summary.HandIns
 		for author, edits := range summary.Unsaved {
 			status.Unsaved += edits
@@ -52,7 +55,7 @@ func (c *Client) Status() (status Status, err error) {
 		for _, need := range decodeNeeds(o.device.Needs()) {
 			encoded, _ := need.encode() // it was accepted
 			download := o.device.Download(encoded.Table)
-			status.Needs = append(status.Needs, NeedStatus{need, o.device.Ready(encoded), download.Bytes, download.Total, refused[Table(encoded.Table)]})
+			status.Needs = append(status.Needs, NeedStatus{need, o.device.Ready(encoded) && o.store.Sight().Covers(encoded.Table), download.Bytes, download.Total, refused[Table(encoded.Table)]})
 		}
 		unsent, filesErr := o.files.CountUnsent()
 		status.UnsentFiles = unsent

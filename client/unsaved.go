@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
@@ -17,7 +18,7 @@ type Call struct {
 
 // Unsaved lists the calls that are not saved yet, oldest first.
 func (c *Client) Unsaved() (calls []Call, err error) {
-	err = c.use(func(o *opening) error {
+	err = c.read(func(o *opening) error {
 		stored, err := o.store.Unsaved()
 		calls = make([]Call, len(stored))
 		for i, call := range stored {
@@ -29,9 +30,12 @@ func (c *Client) Unsaved() (calls []Call, err error) {
 				calls[i].Time = call.Time
 			}
 			for _, e := range call.Edits {
-				calls[i].Edits = append(calls[i].Edits, decodeEdit(e))
+				if o.store.Sight().Shows(call.Author, e) {
+					calls[i].Edits = append(calls[i].Edits, decodeEdit(e))
+				}
 			}
 		}
+		calls = slices.DeleteFunc(calls, func(call Call) bool { return len(call.Edits) == 0 })
 		return err
 	})
 	return calls, err

@@ -30,6 +30,10 @@ type users struct {
 	joined  atomic.Bool            // a later edit has gone without an author too
 	asking  atomic.Bool            // keepAsking is at work
 	saving  sync.RWMutex           // read-locked by each edit, so that a late answer comes after those that have gone without it
+
+	token       atomic.Pointer[string] // the last that Config.Token gave
+	questioning sync.Mutex
+	question    question
 }
 
 // UserOf returns the lasting id of the user that a token names. That is its subject, but for Okta, whose subject is a login that can change.
@@ -37,13 +41,19 @@ func UserOf(token string) string { return device.UserOf(token).ID }
 
 // SetUser says who has signed in, as UserOf gives it for their token. Later edits are theirs. See Config.User.
 func (c *Client) SetUser(user string) {
-	c.users.named.Store(&user)
-	c.current.Load().device.Edited() // so that Live asks for their token
+	o := c.current.Load()
+	if before := *c.users.named.Swap(&user); before != user && before != "" {
+		for _, n := range o.device.Needs() { // they may read other tables
+			c.watchers.changed(n.Table)
+		}
+	}
+	o.device.Edited() // so that Live asks for their token
 }
 
 // asAuthor calls save with the signed-in user: "" for whoever was known last, or sqlstore.Undecided if the app is slow or unable to say.
 func (c *Client) asAuthor(save func(author string) error) error {
 	if named := *c.users.named.Load(); named != "" || c.config.Token == nil {
+		c.askWhoReads() // an edit has seen only what reads show
 		return save(named)
 	}
 	c.users.saving.RLock()

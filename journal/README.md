@@ -118,6 +118,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Import](import.md) | Which row of an id wins, and how are unsorted files loaded? |
 | [Importing again](import-again.md) | How is a changed file told from a changed record? |
 | [Exports that a spreadsheet has saved](resaved-exports.md) | How is a clerk's edit told from a spreadsheet's rewrite? |
+| [Who reads a shared tablet](who-reads.md) | How does a tablet keep one user's tables from the next while it is offline? |
 | [Renamed users](renamed-users.md) | How do revocations and unsent edits follow a user whose name changes? |
 | [Rows from PostgreSQL](postgres-rows.md) | What is the replication stream for, how is an old connector shut out, and how is a restore noticed? |
 | [Requests to PostgreSQL](postgres-requests.md) | How does an edit become a request, and how does a tablet know that a row includes it? |

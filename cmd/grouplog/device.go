@@ -46,22 +46,34 @@ type tabletAction func(cmd *cobra.Command, c *client.Client, args []string) erro
 
 // creating adapts a function that works offline on the store to a command's RunE.
 func (t *commandTablet) creating(run tabletAction) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error { return t.open(client.Config{}, cmd, args, run) }
+	return func(cmd *cobra.Command, args []string) error {
+		var config client.Config
+		if token, _ := t.namedToken(); token != "" { // only an edit needs one
+			config.User, config.Token = client.UserOf(token), client.FixedToken(token)
+		}
+		return t.open(config, cmd, args, run)
+	}
 }
 
-// editing adapts a function that makes edits. Their author is the user of the token or profile that the command line names.
-// Without either, it is whoever used the store last: the default profile is the operator's.
+// namedToken returns the token of the user whom the command line names. Without one, the user is whoever used the store last:
+// the default profile is the operator's.
+func (t *commandTablet) namedToken() (string, error) {
+	if token := cmp.Or(t.conn.token, os.Getenv("GROUPLOG_TOKEN")); token != "" || cmp.Or(t.conn.path, os.Getenv("GROUPLOG_PROFILE")) == "" {
+		return token, nil
+	}
+	p, err := t.conn.load()
+	if err != nil {
+		return "", err
+	}
+	return p.Token, nil
+}
+
+// editing adapts a function that makes edits, which a profile that cannot be read must not give to the last user.
 func (t *commandTablet) editing(run tabletAction) tabletAction {
 	return func(cmd *cobra.Command, c *client.Client, args []string) error {
-		token := cmp.Or(t.conn.token, os.Getenv("GROUPLOG_TOKEN"))
-		if token == "" && cmp.Or(t.conn.path, os.Getenv("GROUPLOG_PROFILE")) != "" {
-			p, err := t.conn.load()
-			if err != nil {
-				return err
-			}
-			token = p.Token
+		if _, err := t.namedToken(); err != nil {
+			return err
 		}
-		c.SetUser(client.UserOf(token))
 		return run(cmd, c, args)
 	}
 }

@@ -158,7 +158,7 @@ func (t *tablet) bind(name string, request []byte) action {
 		built, end = t.builds.take()
 	case m.searches:
 		built = t.builds.taken()
-	case name == "answerToken" && t.tokens.anonymous(): // the write whose turn it is may be waiting to learn its author
+	case name == "answerToken" && t.tokens.missing(): // the write whose turn it is may be waiting to learn its author, or what they may read
 		written = noWait
 	}
 	return func(ctx context.Context) Reply {

@@ -55,11 +55,11 @@ func (k *tokens) get(ctx context.Context, expired bool) (string, error) {
 	}
 }
 
-// anonymous reports whether nothing has said yet who the user is.
-func (k *tokens) anonymous() bool {
+// missing reports whether the app has yet to give the user's token.
+func (k *tokens) missing() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.current == "" && k.named == ""
+	return k.current == ""
 }
 
 // askLocked asks the app for a token. Answers to earlier requests no longer count.

@@ -102,7 +102,7 @@ func (g *Grant) Operates() (admin bool, _ error) {
 	if !slices.ContainsFunc(clientClaims, func(claim string) bool { return g.Claims[claim] == config.Operators.Client }) {
 		return false, fmt.Errorf("this token was not issued to the operators' client, %s", config.Operators.Client)
 	}
-	held, err := config.rolesIn(g.Claims)
+	held, err := config.rules().RolesIn(g.Claims)
 	holds := func(roles []string) bool {
 		return slices.ContainsFunc(roles, func(role string) bool { return slices.Contains(held, role) })
 	}

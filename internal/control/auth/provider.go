@@ -51,6 +51,7 @@ type Provider struct {
 	wanted chan struct{}
 	file   string // where the last key set is kept, if anywhere
 	saved  json.RawMessage
+	rules  []byte // for tablets
 
 	keysChanged atomic.Pointer[func()]
 
@@ -73,14 +74,14 @@ func NewProvider(config ProviderConfig) (*Provider, error) {
 	if !isHTTPS(config.URL) {
 		return nil, fmt.Errorf("the key set's address must start with https://, not %q", config.URL)
 	}
-	if err := cmp.Or(config.check(), config.Operators.check()); err != nil {
+	if err := cmp.Or(config.rules().Check(), config.Operators.check()); err != nil {
 		return nil, err
 	}
 	client, err := providerClient(config.CA)
 	if err != nil {
 		return nil, err
 	}
-	return &Provider{config: config, http: client, wanted: make(chan struct{}, 1), next: &fetch{done: make(chan struct{})}}, nil
+	return &Provider{config: config, rules: config.rules().ForTablets(), http: client, wanted: make(chan struct{}, 1), next: &fetch{done: make(chan struct{})}}, nil
 }
 
 // savedKeys is the content of a provider's file.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/format/scopes"
 )
 
 // Limits on what a token holds.
@@ -105,7 +106,7 @@ type Grant struct {
 	// ReadScopes and WriteScopes include those of its roles.
 	ReadScopes, WriteScopes []string
 
-	read, write []scope
+	read, write scopes.Set
 	signer      signer
 	signIn      *Grant // see Claims.SignIn
 	time        Bounds // its verifier's
@@ -129,8 +130,8 @@ func (g *Grant) CheckExpiry() error {
 
 // CanRead reports whether the device may receive records of this region and type. Verdicts are sealed, and go with the right to ask.
 func (g *Grant) CanRead(region, typ string) bool {
-	return region == fleetRegion && !g.Surrender || covers(g.read, region, typ) || typ == request.VerdictType && g.CanWrite(region, request.Type)
+	return region == fleetRegion && !g.Surrender || g.read.Covers(region, typ) || typ == request.VerdictType && g.CanWrite(region, request.Type)
 }
 
 // CanWrite reports whether the device may edit records of this region and type.
-func (g *Grant) CanWrite(region, typ string) bool { return covers(g.write, region, typ) }
+func (g *Grant) CanWrite(region, typ string) bool { return g.write.Covers(region, typ) }

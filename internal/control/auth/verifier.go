@@ -165,6 +165,14 @@ func (v *Verifier) Cutoffs() Cutoffs { return v.policy.Load().Cutoffs }
 // OrdersErase reports whether a device is ordered to erase its copy, as far as this node has heard.
 func (v *Verifier) OrdersErase(device string) bool { return v.policy.Load().EraseOrdered.Has(device) }
 
+// ScopeRules returns what tablets are told of the provider's tokens. It is empty without a provider, and never nil.
+func (v *Verifier) ScopeRules() []byte {
+	if p := v.policy.Load().Provider; p != nil {
+		return p.rules
+	}
+	return []byte{}
+}
+
 // ProviderFailure is Provider.Failure of the policy's provider, if it has one.
 func (v *Verifier) ProviderFailure() error {
 	if provider := v.policy.Load().Provider; provider != nil {

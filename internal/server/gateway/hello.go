@@ -8,6 +8,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/format/scopes"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/server/rulebook"
@@ -94,6 +95,9 @@ func (s *session) hello() *pb.Hello {
 		hello.Addresses, hello.Home, hello.Authorities = nil, 0, nil
 	} else if requests != nil {
 		hello.RequestedTypes = requests.Types()
+	}
+	if rules, held := s.cluster.Verifier().ScopeRules(), s.request.ScopeRules; held != nil && *held != scopes.Sum(rules) {
+		hello.ScopeRules = rules
 	}
 	return hello
 }

@@ -181,10 +181,13 @@ func (x *reading) hello(h *pb.Hello) error {
 		return &wire.Refusal{Code: wire.CodeEpochChanged, Message: "the reply is from another epoch", Epoch: h.Epoch}
 	}
 	x.run.serverTime, x.run.heardAt = h.TimeS, time.Now()
-	if cluster.ID == h.Cluster && cluster.clusterEpoch() == h.Epoch && len(h.Addresses) == 0 {
+	if cluster.ID == h.Cluster && cluster.clusterEpoch() == h.Epoch && len(h.Addresses) == 0 && h.ScopeRules == nil {
 		return nil
 	}
 	cluster.ID, cluster.Epoch = h.Cluster, h.Epoch+cluster.Forks
+	if h.ScopeRules != nil {
+		cluster.ScopeRules = h.ScopeRules
+	}
 	if len(h.Addresses) > 0 {
 		cluster.Roster, cluster.Addresses, cluster.Home = h.Roster, h.Addresses, int(h.Home)
 		cluster.Requested = h.RequestedTypes

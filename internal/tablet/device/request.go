@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/scopes"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -42,7 +43,7 @@ type plan struct {
 func (r *run) newPlan() *plan {
 	p := &plan{message: &pb.SyncRequest{
 		Cluster: r.device.cluster.ID, Epoch: r.device.cluster.clusterEpoch(), Roster: r.device.cluster.Roster, HeadsOnly: r.headsOnly,
-		Surrender: r.surrender && !r.confirming, Capability: wire.Capability,
+		Surrender: r.surrender && !r.confirming, Capability: wire.Capability, ScopeRules: new(scopes.Sum(r.device.cluster.ScopeRules)),
 	}}
 	if !r.device.config.StandardCodec && r.device.cutModels < maxCutModels {
 		p.message.Codecs = []pb.Codec{pb.Codec_MODEL}

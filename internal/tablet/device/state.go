@@ -31,6 +31,8 @@ type Cluster struct {
 
 	// Requested is the types that PostgreSQL owns, whose edits become requests.
 	Requested []string `json:",omitempty"`
+	// ScopeRules say what the identity provider's tokens may read. They are empty if no node has told of a provider.
+	ScopeRules []byte `json:",omitempty"`
 
 	Forks uint64          `json:",omitempty"` // how many the device has met; see forks.go
 	Began record.Sequence `json:",omitempty"` // the last number given to an upload before this epoch

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"reflect"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/grouplog/grouplog/internal/format/scopes"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
@@ -40,6 +42,19 @@ func UserOf(token string) User {
 
 // Is reports whether an author is this user.
 func (u User) Is(author string) bool { return author == u.ID || author == u.Subject }
+
+// Reads returns the scopes that a token may read, if the device can tell.
+func (c Cluster) Reads(token string) (_ []string, known bool) {
+	var rules scopes.Rules
+	claims := jwt.MapClaims{}
+	parsed, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), claims)
+	// Only the cluster signs with HMAC.
+	if err != nil || parsed.Method != jwt.SigningMethodHS256 && json.Unmarshal(c.ScopeRules, &rules) != nil {
+		return nil, false
+	}
+	reads, _, _ := rules.Of(claims) // a token that the server refuses reads nothing
+	return reads, true
+}
 
 // tokens is what a run knows of the app's tokens.
 type tokens struct {

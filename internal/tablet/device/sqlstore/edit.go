@@ -289,7 +289,7 @@ func (w *writer) record(name device.RecordName) *written {
 
 // hides reports whether the app cannot read a record that the store holds at this key. Groups reach past the needs.
 func (t *tx) hides(name device.RecordName, key record.Key) bool {
-	return !t.overlayState.needed(name.Table, key) && t.number("SELECT 1 FROM records WHERE region = ? AND type = ? AND id = ?", name) == 0
+	return t.outOfSight(name) || !t.overlayState.needed(name.Table, key) && t.number("SELECT 1 FROM records WHERE region = ? AND type = ? AND id = ?", name) == 0
 }
 
 // queue stores an edit and lays it over its record. It returns the rejection that the edit would meet there, if any.

@@ -14,7 +14,10 @@ import (
 
 // restrict lets a connection select from the view and nothing else, so that an app cannot come to depend on the tables beneath it.
 func (r *reader) restrict() error {
-	return r.conn.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, _, overlayState string) sqlite3.AuthorizerReturnCode {
+	if err := r.addSightFunctions(); err != nil {
+		return err
+	}
+	return r.conn.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, schema, overlayState string) sqlite3.AuthorizerReturnCode {
 		if r.unrestricted {
 			return sqlite3.AUTH_OK
 		}
@@ -22,6 +25,9 @@ func (r *reader) restrict() error {
 		case sqlite3.AUTH_SELECT, sqlite3.AUTH_FUNCTION, sqlite3.AUTH_RECURSIVE:
 			return sqlite3.AUTH_OK
 		case sqlite3.AUTH_READ:
+			if r.sight != nil && table == "records" && schema == "main" && overlayState != "records" {
+				break // it would pass by the view of followSight
+			}
 			// A query that reads no column, such as a count, is reported against the table beneath the view.
 			if table == "records" || overlayState == "records" || r.hinted && (table == "unsynced" || overlayState == "unsynced") || column == "" || table == "json_each" || table == "json_tree" {
 				return sqlite3.AUTH_OK

@@ -123,6 +123,7 @@ type reader struct {
 	unrestricted bool                     // it runs the store's own statements
 	statements   map[string]*sqlite3.Stmt // those that it has run
 	hinted       bool                     // its query may read the view "unsynced"
+	sight        *Sight                   // of its query
 
 	mu   sync.Mutex
 	conn *sqlite3.Conn // nil once it is closed
@@ -197,6 +198,9 @@ func (r *rows) start(query string, args []driver.NamedValue) error {
 	var missing []sqlIndex
 	err := r.call(r.ctx, func() (err error) {
 		r.hinted = false
+		if err := r.followSight(); err != nil {
+			return err
+		}
 		r.stmt, err = r.prepare(query, args, 0)
 		if err != nil {
 			return err

@@ -103,6 +103,9 @@ func (s *Store) withReader(ctx context.Context, work func(*reader, *tx)) error {
 	return conn.Raw(func(raw any) error {
 		r := raw.(*reader)
 		err := r.call(ctx, func() error {
+			if err := r.followSight(); err != nil {
+				return err
+			}
 			return r.forStore(func(t *tx) {
 				t.exec("BEGIN")
 				work(r, t)

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -74,6 +75,7 @@ type Store struct {
 	health  health
 	readers *sql.DB
 	queries queries
+	sight   atomic.Pointer[Sight]
 
 	staging sync.Mutex // taken before mu
 	buffer  *buffer

@@ -1,0 +1,146 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/lab/localprovider"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+var (
+	payroll = client.Need{Region: "north", Type: "payroll"}
+	wage    = client.Ref{Region: "north", Type: "payroll", ID: "1"}
+)
+
+func siteWithPayroll(t *testing.T) *devicetest.Site {
+	site := siteWithHours(t)
+	site.Write("north", devicetest.Edit(pb.Edit_PUT, "payroll", "1", "", "text", `"private"`))
+	return site
+}
+
+// wantPayroll tries each kind of read. Everybody may read the order.
+func (a *app) wantPayroll(shown bool) *app {
+	a.t.Helper()
+	found, err := a.Search(a.t.Context(), client.Search{Text: "private"})
+	must(a.t, err)
+	got := []bool{
+		len(found) == 1, a.sees(wage) != "none", a.Ready(payroll), a.status().Needs[0].Ready, a.count("SELECT count(*) FROM records") == 2,
+		a.count("SELECT count(*) FROM records a JOIN records b ON field(b.fields, 'text') = 'private' WHERE a.id = '17'") == 1,
+	}
+	if slices.Contains(got, !shown) || a.sees(seventeen) == "none" {
+		a.t.Fatalf("whether reads show the payroll: %v, not %v. The order is %s", got, shown, a.sees(seventeen))
+	}
+	return a
+}
+
+func payrollApp(t *testing.T, config client.Config) *app {
+	a := newApp(t, config, payroll, north).sync()
+	must(t, errors.Join(a.IndexText("payroll", "text"), a.Index("text")))
+	return a.wantPayroll(true)
+}
+
+func TestReadsShowOnlyWhatTheSignedInUsersTokenCovers(t *testing.T) {
+	t.Parallel()
+	site, provider := siteWithPayroll(t), localprovider.Start(t)
+	trust := func(roles ...auth.Role) {
+		config := auth.ProviderConfig{Issuer: provider.URL, Audience: localprovider.Audience, URL: provider.URL + "/keys", CA: provider.CA, Mapping: auth.Mapping{Roles: roles}}
+		must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/provider", config, nil))
+	}
+	trust(auth.Role{Name: "clerk", Read: []string{"*/*"}}, auth.Role{Name: "crew-{}", Read: []string{"{}/order"}})
+	clerk, crew := provider.Token(jwt.MapClaims{"sub": "ana", "roles": "clerk"}), provider.Token(jwt.MapClaims{"sub": "ben", "groups": "crew-north"})
+	config, user := configFor(site, "unused"), new(signedIn)
+	config.Token = user.token
+	var a *app
+	for _, c := range []struct{ ana, ben string }{{site.Token("ana"), site.Token("ben", "north/order")}, {site.Token("ana"), crew}, {clerk, crew}} {
+		user.Store(c.ana)
+		a = payrollApp(t, config)
+		changes := a.Watch(t.Context())
+		user.Store(c.ben)
+		a.SetUser("ben")
+		a.wantPayroll(false)
+		if tables := <-changes; !slices.Contains(tables, client.Table{Region: "north", Type: "payroll"}) {
+			t.Errorf("the watch names %v", tables)
+		}
+		a = a.as(client.Config{User: "ana"}).wantPayroll(true).as(client.Config{User: "ben"}).wantPayroll(false).as(client.Config{}).wantPayroll(false).as(config)
+		for _, token := range []string{c.ana, c.ben} { // the app names nobody
+			user.Store(token)
+			site.Eventually("reads follow the token", func() bool { return a.Ready(payroll) == (token == c.ana) })
+			a.wantPayroll(token == c.ana)
+		}
+	}
+	trust(auth.Role{Name: "crew-{}", Read: []string{"{}/*"}})
+	a.sync().wantPayroll(true)
+}
+
+func TestAnotherUsersWorkOutsideTheScopesIsHiddenAndKept(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	bonus := client.Ref{Region: "north", Type: "payroll", ID: "2"}
+	a := payrollApp(t, configFor(site, "ana")).apply(client.Patch(wage, client.Fields{"text": "hers"}))
+	site.Write("north", devicetest.Edit(pb.Edit_PATCH, "payroll", "1", "", "text", `"rival"`))
+	a.sync().apply(client.Put(bonus, client.Fields{"n": 1}))
+	state := func() string {
+		calls, err := a.Unsaved()
+		must(t, err)
+		return fmt.Sprint(a.sees(bonus), "; ", len(calls), len(a.problems()), a.status().Problems, a.count("SELECT count(*) FROM records WHERE state = 'pending'"))
+	}
+	ben := configFor(site, "ben", "north/order")
+	ben.User = "ben"
+	a = a.as(ben)
+	for range 2 {
+		if got := state(); got != "none; 0 0 0 0" {
+			t.Errorf("ben reads %s", got)
+		}
+		if err := a.Sync(t.Context()); client.Code(err) != "forbidden" {
+			t.Fatal(err)
+		}
+	}
+	a = a.as(client.Config{User: "ana"})
+	if got := state(); got != `pending  {"n":1}; 1 1 1 1` {
+		t.Errorf("ana reads %s", got)
+	}
+}
+
+func TestAnEditHasNotSeenARecordOutsideItsAuthorsScopes(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	token, err := site.IssueToken(auth.Claims{Device: "ben", Read: []string{"north/order"}, Write: []string{auth.Everything}})
+	must(t, err)
+	ben, own := configFor(site, "unused"), client.Ref{Region: "north", Type: "payroll", ID: "his"}
+	ben.User, ben.Token = "ben", client.FixedToken(token)
+	a := payrollApp(t, configFor(site, "ana")).as(ben)
+	for _, edit := range []client.Edit{client.Move(wage, "south"), client.Patch(wage, client.Fields{"n": 1}).If(client.Fields{"text": "private"})} {
+		if err := a.Apply(edit); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("a %s gave %v", edit.Op, err)
+		}
+	}
+	a.apply(client.Put(wage, client.Fields{"n": 1})).want(wage, "none")
+	a.apply(client.Put(own, client.Fields{"n": 1})).apply(client.Add(own, client.Fields{"n": 1})).want(own, `pending  {"n":2}`)
+	if err := a.Sync(t.Context()); client.Code(err) != "forbidden" {
+		t.Fatal(err)
+	}
+	a.as(configFor(site, "ana")).sync().want(wage, `synced  {"n":1,"text":"private"}`)
+}
+
+func TestReadsGoOnIfTheTokenCallbackHangsOrReads(t *testing.T) {
+	t.Parallel()
+	var a *app
+	a = newApp(t, client.Config{Token: func(ctx context.Context, _ bool) (string, error) {
+		_, err := a.Get(ctx, seventeen)
+		<-ctx.Done()
+		return "", err
+	}})
+	for range 1000 { // which would take minutes if each waited
+		a.want(seventeen, "none")
+	}
+}

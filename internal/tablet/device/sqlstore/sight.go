@@ -1,0 +1,181 @@
+package sqlstore
+
+import (
+	"cmp"
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/scopes"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+)
+
+// A store's users share one copy, so that the next can start without a link. Reads leave out what has come under another's token,
+// and is not covered by the reader's. That is decided in memory, so it holds on a full disk too.
+
+// Sight is what one user of a shared store may read. A nil one sees everything.
+type Sight struct {
+	user  device.User
+	reads scopes.Set
+}
+
+// Covers reports whether the user may read a table.
+func (s *Sight) Covers(table record.Table) bool {
+	return s == nil || table.Region == record.FleetRegion || s.reads.Covers(table.Region, table.Type)
+}
+
+// Shows reports whether the user may read an unsaved or failed edit. One without an author may be theirs.
+func (s *Sight) Shows(author string, e Edit) bool { return s.Covers(e.table()) || s.owns(author) }
+
+func (s *Sight) owns(author string) bool {
+	return author == "" || author == Undecided || s.user.Is(author)
+}
+
+// Sight returns that of the user who reads.
+func (s *Store) Sight() *Sight { return s.sight.Load() }
+
+// grant is what a user's last token has let them read. It is kept for when the app has none.
+type grant struct {
+	User  device.User
+	Reads []string
+}
+
+// ReadAs says who reads from now on, and which token the app gave last. Without either it is whoever read last.
+// It reports whether the copy may have others' records, and if so whether the store can tell which of them the user may read.
+func (s *Store) ReadAs(user, token string) (shared, known bool, err error) {
+	news := map[string]any{}
+	err = s.read(func(t *tx) {
+		var last string
+		t.setting("reader", &last)
+		holder := device.UserOf(token)
+		reader := cmp.Or(user, holder.ID, last, t.user)
+		if reader != last {
+			news["reader"] = reader
+		}
+		granted := t.grantOf(reader)
+		var cluster device.Cluster
+		t.setting("cluster", &cluster)
+		if reads, told := cluster.Reads(token); told {
+			fresh := &grant{holder, reads}
+			for _, name := range []string{holder.ID, holder.Subject} {
+				if !reflect.DeepEqual(fresh, t.grantOf(name)) {
+					news[grantSetting+name] = fresh
+				}
+			}
+			if holder.Is(reader) {
+				granted = fresh
+			}
+		}
+		t.setting("shared", &shared)
+		idOf := t.lastingIDs()
+		shared, known = shared || t.user != "" && idOf(reader) != idOf(t.user), granted != nil
+		var sight *Sight
+		if shared && known {
+			reads, _ := scopes.Parse(granted.Reads) // a token that the server refuses reads nothing
+			sight = &Sight{granted.User, reads}
+		}
+		t.setSight(sight)
+	})
+	if err == nil && len(news) > 0 {
+		_ = s.write(lazy, func(t *tx) { // reads go on without it
+			for name, value := range news {
+				t.saveSetting(name, value)
+			}
+		})
+	}
+	return shared, known, err
+}
+
+const grantSetting = "grant of "
+
+func (t *tx) grantOf(user string) (g *grant) {
+	t.setting(grantSetting+user, &g)
+	return g
+}
+
+func (t *tx) setSight(next *Sight) {
+	before := t.Sight()
+	if reflect.DeepEqual(before, next) {
+		return
+	}
+	const tables = "SELECT region, type FROM needed UNION SELECT region, type FROM unsynced"
+	for r := range t.rows(tables) {
+		if table := r.table(0); !before.Covers(table) || !next.Covers(table) {
+			t.touch(table)
+		}
+	}
+	t.committed = func() { t.sight.Store(next) }
+}
+
+// ownWork is true of a row r of the view that has nothing but the work of the user with these two names. They may write a table without reading it.
+func ownWork(id, subject string) string {
+	const ofRow = "x.region = r.region AND x.type = r.type AND x.id = r.id"
+	others := " NOT IN ('', " + sqlite3.Quote(Undecided) + ", " + id + ", " + subject + ")"
+	// A request's author is that of its call until it is sealed.
+	return `r.state = 'pending' AND NOT EXISTS (SELECT 1 FROM stored x WHERE ` + ofRow + ` AND x.layer <= 0)
+		AND NOT EXISTS (SELECT 1 FROM edits x WHERE ` + ofRow + ` AND NOT x.settled AND x.author` + others + `)
+		AND NOT EXISTS (SELECT 1 FROM requested x CROSS JOIN requests q ON q.number = x.request WHERE ` + ofRow + ` AND x.shown
+			AND coalesce(q.author, (SELECT author FROM edits WHERE number = q.call))` + others + `)`
+}
+
+// outOfSight reports whether a record is kept from the user who reads.
+func (t *tx) outOfSight(name device.RecordName) bool {
+	s := t.Sight()
+	return !s.Covers(name.Table) &&
+		t.number("SELECT 1 FROM records r WHERE region = ?1 AND type = ?2 AND id = ?3 AND "+ownWork("?4", "?5"), name, s.user.ID, s.user.Subject) == 0
+}
+
+func (r *reader) addSightFunctions() error {
+	return errors.Join(
+		r.conn.CreateFunction("reader_may_read", 2, sqlite3.INNOCUOUS, func(out sqlite3.Context, args ...sqlite3.Value) {
+			out.ResultBool(r.sight.Covers(record.Table{Region: args[0].Text(), Type: args[1].Text()}))
+		}),
+		r.conn.CreateFunction("reader_name", 1, sqlite3.INNOCUOUS, func(out sqlite3.Context, args ...sqlite3.Value) {
+			if user := cmp.Or(r.sight, new(Sight)).user; args[0].Bool() {
+				out.ResultText(user.Subject)
+			} else {
+				out.ResultText(user.ID)
+			}
+		}),
+	)
+}
+
+// followSight comes before each query, which keeps that sight to its end. A temporary view takes precedence over the file's.
+func (r *reader) followSight() error {
+	next, change := r.store.Sight(), ""
+	switch {
+	case r.sight == nil && next != nil:
+		change = "CREATE TEMP VIEW records AS SELECT * FROM main.records r WHERE reader_may_read(region, type) OR " + ownWork("reader_name(0)", "reader_name(1)")
+	case r.sight != nil && next == nil:
+		change = "DROP VIEW temp.records"
+	default:
+		r.sight = next
+		return nil
+	}
+	err := r.forStore(func(t *tx) { t.script(change) })
+	if err == nil {
+		r.sight = next
+	}
+	return err
+}
+
+// ShownProblems is Problems without those that are kept from the user who reads.
+func (s *Store) ShownProblems() ([]Problem, error) {
+	problems, err := s.Problems()
+	return slices.DeleteFunc(problems, func(p Problem) bool { return !s.Sight().Shows(p.Author, p.Edit) }), err
+}
+
+// CountShownProblems returns how many those are.
+func (s *Store) CountShownProblems() (count int, err error) {
+	err = s.read(func(t *tx) {
+		for r := range t.rows("SELECT region, type, author, count(*) FROM problems GROUP BY 1, 2, 3") {
+			if sight := t.Sight(); sight.Covers(r.table(0)) || sight.owns(r.ColumnText(2)) {
+				count += r.ColumnInt(3)
+			}
+		}
+	})
+	return count, err
+}
