@@ -212,7 +212,7 @@ func TestResyncAsksIfTheDatabaseLacksRequestsThatHaveExpired(t *testing.T) {
 		r := s.run()
 		s.awaitSQL("SELECT count(kept_until) = 0 FROM grouplog.request")
 		r.stop()
-		must(t, s.cluster.Admin().Call(t.Context(), "POST", "/admin/v1/trim", nil, nil))
+		must(t, s.cluster.Admin().Call(t.Context(), "POST", "/admin/v1/trim", map[string]time.Time{"before": time.Now()}, nil))
 	}
 	s.addHours(ana, 1, 2)
 	s.init().snapshotDatabase()
