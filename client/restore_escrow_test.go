@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 )
 
 func TestSavedEditsOfALostTableReachTheOfficeAfterARestore(t *testing.T) {
@@ -28,4 +29,27 @@ func TestSavedEditsOfALostTableReachTheOfficeAfterARestore(t *testing.T) {
 		wantReview(t, site, "north true", "north true")
 		newApp(t, configFor(site, "cy"), north).sync().want(seventeen, `synced p {"hazard":"gas-leak","hours":2,"status":"open"}`)
 	}
+}
+
+// withoutTheNorth has a user sync once under a token for another region.
+func (a *app) withoutTheNorth(site *devicetest.Site, user string) *app {
+	a.t.Helper()
+	a = a.as(only(site, user, "east/*"))
+	if err := a.Sync(a.t.Context()); client.Code(err) != "forbidden" {
+		a.t.Fatalf("a sync without the table gave %v", err)
+	}
+	return a
+}
+
+func TestACreateInEscrowIsListedWithTheLaterEditsOfItsRecord(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north)
+	restore, nine := site.BackUp(), order("north", 9)
+	ana = ana.apply(client.Put(nine, client.Fields{"status": "open"}).At("p")).sync().withoutTheNorth(site, "ana")
+	ana = ana.as(configFor(site, "ana")).sync().apply(client.Patch(nine, client.Fields{"hazard": "gas-leak"})).sync()
+	ana.apply(client.Add(nine, client.Fields{"hours": 2}))
+	site = restore()
+	ana.as(only(site, "ana")).sync()
+	wantReview(t, site, "north true", "north true", "north true")
+	newApp(t, configFor(site, "cy"), north).sync().want(nine, `synced p {"hazard":"gas-leak","hours":2,"status":"open"}`)
 }

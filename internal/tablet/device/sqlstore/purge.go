@@ -86,18 +86,24 @@ func escrow(e *editRow, key []byte) []byte {
 	return sealed
 }
 
-// handInEscrowed is for edits that have just become problems.
-func (t *tx) handInEscrowed(rows []*editRow) {
+// handInEscrowed is for edits that have just become problems. The calls that depend on them follow them to the office.
+func (v *verdicts) handInEscrowed(rows []*editRow) {
 	var last int64
+	handed := map[int64]bool{}
 	for _, e := range rows {
 		if len(e.Escrow) == 0 || e.call == last {
 			continue
 		}
 		last = e.call
-		if whole := t.handInsOf(slices.Concat(failedCalls(t.problemsWhere("call = ?", e.call))...)); len(whole) == 1 {
+		if whole := v.handInsOf(slices.Concat(failedCalls(v.problemsWhere("call = ?", e.call))...)); len(whole) == 1 {
 			whole[0].List.Calls[0].Reason = record.CodeLostByRestore
-			t.exec("DELETE FROM hand_ins WHERE call = ?", e.call) // retainListed has left these edits out
-			t.keepHandIn(whole[0], false)
+			v.exec("DELETE FROM hand_ins WHERE call = ?", e.call) // retainListed has left these edits out
+			handed[e.call] = v.keepHandIn(whole[0], false)
+		}
+	}
+	for _, e := range rows {
+		if e.decides && handed[e.call] {
+			v.reviewed[[2]string{e.Type, e.Id}] = true
 		}
 	}
 }
