@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
@@ -52,4 +55,41 @@ func TestACreateInEscrowIsListedWithTheLaterEditsOfItsRecord(t *testing.T) {
 	ana.as(only(site, "ana")).sync()
 	wantReview(t, site, "north true", "north true", "north true")
 	newApp(t, configFor(site, "cy"), north).sync().want(nine, `synced p {"hazard":"gas-leak","hours":2,"status":"open"}`)
+}
+
+func TestEditsInEscrowWaitForRoomOnTheOfficesList(t *testing.T) {
+	t.Parallel()
+	const calls = 6
+	for _, scopeThen := range []string{"east/*", "north/note"} { // the second covers half of each call
+		site, ana, _ := pair(t, north)
+		restore := site.BackUp()
+		for i := range calls {
+			note := client.Ref{Region: "north", Type: "note", ID: fmt.Sprint(i)}
+			ana.apply(client.Put(order("north", i), client.Fields{"hazard": "gas-leak", "scan": strings.Repeat("x", 400_000)}), client.Put(note, client.Fields{}))
+		}
+		ana = ana.sync().withoutTheNorth(site, "ana")
+		must(t, ana.SetNeeds())
+		site = restore()
+		ana = ana.as(only(site, "ana", scopeThen)).sync().sync()
+		wantListed(t, site, map[string]int{"gas-leak": 2, `"left_out":4`: 1})
+		must(t, ana.SetNeeds(north))
+		ana.as(only(site, "ana")).sync().sync()
+		wantListed(t, site, map[string]int{"gas-leak": calls})
+	}
+}
+
+func TestEditsInEscrowGoOnAsTheOfficeMakesRoom(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north)
+	restore := site.BackUp()
+	for i := range 30 {
+		ana.apply(client.Put(order("north", 100+i), client.Fields{"hazard": "gas-leak", "scan": strings.Repeat("x", 50_000)}))
+	}
+	ana = ana.sync().withoutTheNorth(site, "ana")
+	site = restore()
+	ana = ana.withoutTheNorth(site, "ana").withoutTheNorth(site, "ana")
+	wantListed(t, site, map[string]int{"gas-leak": 20, `"left_out":10`: 1})
+	wantReview(t, site, append(slices.Repeat([]string{"north true"}, 20), "north false")...)
+	ana.withoutTheNorth(site, "ana")
+	wantListed(t, site, map[string]int{"gas-leak": 10})
 }

@@ -55,7 +55,7 @@ func (o *officeTool) applyRefusedCommand() *cobra.Command {
 		}
 		return o.write(call)
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "even if it may have applied already")
+	cmd.Flags().BoolVar(&force, "force", false, "even if it may have applied already, or follows a call that has yet to be listed")
 	return cmd
 }
 

@@ -1,9 +1,15 @@
-# After a restore, a shared tablet lists an edit ahead of its create
+# After a restore, a shared tablet listed an edit ahead of its create
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model).
 
-**How it shows.** Ben syncs before Ana, so his add is listed again before her create. The review gives it to another record with that id.
+**How it showed.** Ben synced before Ana, so his add was listed again before her create. The review gave it to another record with that id.
 
-**Cause.** `HandIns` passes over other users' calls, and `checkCreates` reads only earlier items.
+**Cause.** `HandIns` passes over other users' calls, and `checkCreates` reads only earlier items. Two patches of one field changed places in the same way, and so could a large call and a small one.
 
-**What would fix it.** A hand-in could wait for another user's earlier one that creates its record, with a way to give that up. Not tried.
+**Fix.** A hand-in names the earlier calls to its records that it may overtake. Its review is refused until those have been applied or dismissed. If one has not come, `--force` goes ahead.
+
+**Cost.** 8 bytes and a lookup for each call that is named, up to 64.
+
+**Rejected.** Holding Ben's call back. Ana may never return, and the office would never see his values.
+
+**Test.** `TestACallThatIsListedAheadOfAnotherUsersIsReviewedAfterIt`.

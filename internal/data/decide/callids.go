@@ -51,6 +51,20 @@ func (b *Batch) listedBefore(item *pb.Refused, id uint64) (uint64, error) {
 	return cmp.Or(b.refused.seen[item.Identity], number), err
 }
 
+// noteOvertaken has an item's review wait for those of these earlier calls that have not been listed yet.
+func (b *Batch) noteOvertaken(item *pb.Refused, earlier []uint64) error {
+	for _, id := range earlier {
+		number, err := b.numberOfCall(id)
+		if err != nil {
+			return err
+		}
+		if number == 0 {
+			item.ReviewAfter = append(item.ReviewAfter, id)
+		}
+	}
+	return nil
+}
+
 // nameItem looks for a call among the items of formats before 5, which noted no ids and told no tablet what they had listed.
 // It gives the call's id to the first that has the same content and stands for no other call, and returns its number, or 0.
 func (b *Batch) nameItem(call *pb.Refused, id uint64) (uint64, error) {

@@ -40,7 +40,7 @@ func (b *Batch) countLeftOut(call *pb.Refused, calls uint64, stranger bool) erro
 		}
 		put(&b.refused.leftOut, name, count)
 	}
-	count.LeftOut, count.TimeMs = count.LeftOut+calls, call.TimeMs
+	count.LeftOut, count.TimeMs = max(count.LeftOut+calls, 1), call.TimeMs
 	count.Reason = &pb.Error{
 		Code:    record.CodeLeftOut,
 		Message: fmt.Sprintf("the list had no room for %d more of this writer's refused calls, which are problems on its tablet", count.LeftOut),
@@ -52,6 +52,14 @@ func (b *Batch) countLeftOut(call *pb.Refused, calls uint64, stranger bool) erro
 		}
 	}
 	return nil
+}
+
+// newlyLeftOut does not count a call again that its tablet sends until there is room.
+func (u *Upload) newlyLeftOut(call refusedCall) uint64 {
+	if u.Upload.LeftOutBefore {
+		return 0
+	}
+	return 1 + call.followers
 }
 
 // leftOutItem returns the listed count with this name, or else a new one.

@@ -173,7 +173,7 @@ func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error
 	if number, err := b.listedBefore(item, id); number != 0 || err != nil {
 		return number, err
 	}
-	if err := b.loadRefusedTotals(); err != nil {
+	if err := cmp.Or(b.loadRefusedTotals(), b.noteOvertaken(item, u.Upload.ReviewAfter)); err != nil {
 		return 0, err
 	}
 	if reviewed(item.Reason) && !u.Upload.Surrender { // admitSurrender has seen to its room
@@ -183,7 +183,7 @@ func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error
 			return 0, err
 		}
 		if size := store.RefusedBytes(item); share+size > limit || b.refused.totals.Bytes+size > maxRefusedBytes {
-			return 0, b.countLeftOut(item, 1+call.followers, limit == strangerShare)
+			return 0, b.countLeftOut(item, u.newlyLeftOut(call), limit == strangerShare)
 		}
 	}
 	if call.GetHandedIn() && (u.Upload.Surrender || call.madeMS == 0) { // after the limits, since it searches the list

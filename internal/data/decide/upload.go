@@ -133,7 +133,8 @@ func (b *Batch) admit(w *writerDraft, u *Upload) (*pb.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if listed || !u.mayWrite() {
+	// A call in escrow comes again if it finds no room, and a stored receipt would answer it.
+	if listed || !u.mayWrite() || u.Upload.HasEscrow && len(u.Unwritable) > 0 {
 		refusal := refused(wire.Refuse(record.CodeForbidden, "the token may not write these types in region %s", u.Upload.Region))
 		refusal.Outcomes, err = b.keepUnwritable(u)
 		refusal.Error.Listed = len(refusal.Outcomes) == 1 && int(refusal.Outcomes[0].More) == len(u.edits)-1

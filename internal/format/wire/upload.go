@@ -133,3 +133,6 @@ func AddMark(e *pb.Edit, madeMS int64) uint64 {
 	}
 	return mark
 }
+
+// MaxReviewAfter bounds Upload.review_after.
+const MaxReviewAfter = 64

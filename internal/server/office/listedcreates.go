@@ -2,6 +2,7 @@ package office
 
 import (
 	"io"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -23,6 +24,9 @@ func checkCreates(shard *store.Shard, name refusedName, item *pb.Refused) error 
 		if earlier.Region != item.Region || earlier.Device != item.Device {
 			return nil
 		}
+		if overtaken, err := overtakenBy(shard, earlier); err != nil || slices.Contains(overtaken, name.Number) {
+			return err
+		}
 		for _, e := range earlier.Edits {
 			if edited[[2]string{e.Type, e.Id}] && creates(e) {
 				return wire.Refuse(wire.CodeImpossible, "the call counts on call %d, which creates record %q: apply or dismiss that one first", number, e.Id)
@@ -34,4 +38,34 @@ func checkCreates(shard *store.Shard, name refusedName, item *pb.Refused) error 
 
 func creates(e *pb.Edit) bool {
 	return e.Op == pb.Edit_PUT && (e.RequireHash != nil && *e.RequireHash == 0 || e.SeenHash != nil && *e.SeenHash == 0)
+}
+
+// overtakenBy returns the numbers of the calls that a tablet made before an item's, and listed after it. One that is yet to come has 0.
+func overtakenBy(shard *store.Shard, item *pb.Refused) (numbers []uint64, err error) {
+	numbers = make([]uint64, len(item.ReviewAfter))
+	for i := 0; i < len(numbers) && err == nil; i++ {
+		numbers[i], err = shard.RefusedCall(item.ReviewAfter[i])
+	}
+	return numbers, err
+}
+
+// checkOvertaken refuses to apply a call before those have been reviewed. One may never come, since only its author can hand it in.
+func checkOvertaken(shard *store.Shard, item *pb.Refused, force bool) error {
+	numbers, err := overtakenBy(shard, item)
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		earlier, err := shard.RefusedItem(number)
+		switch {
+		case err != nil:
+			return err
+		case earlier != nil:
+			return wire.Refuse(wire.CodeImpossible, "the call was made on top of call %d: apply or dismiss that one first", number)
+		case number == 0 && !force:
+			return wire.Refuse(wire.CodeImpossible,
+				"the call was made on top of one that its tablet has yet to hand in: have all of that tablet's users sync, or look at the records and apply it by force")
+		}
+	}
+	return nil
 }

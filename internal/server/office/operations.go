@@ -41,7 +41,7 @@ type operations struct {
 	refusedItem  operation[refusedName, *pb.Refused]
 	verdict      operation[string, *pb.Receipt]
 	redirect     operation[recordQuery, string]
-	departures   operation[refusedName, []string]
+	departures   operation[reviewedCall, []string]
 	lockPart     operation[boundPart, *pb.Receipt]
 	commitBound  operation[*pb.Claim, bool]
 	editDistant  operation[distantEdit, *pb.Receipt]

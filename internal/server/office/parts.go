@@ -20,9 +20,15 @@ type part struct {
 	submission *pb.Submission
 }
 
+// reviewedCall names a refused call that is to be applied.
+type reviewedCall struct {
+	refusedName
+	Force bool `json:",omitzero"`
+}
+
 // partsOf divides what is left of a refused call by where its records are. The part for the call's own region comes last,
 // since the review answers with the last one's position.
-func (s *Server) partsOf(ctx context.Context, r *request, name refusedName, item *pb.Refused) (parts []part, err error) {
+func (s *Server) partsOf(ctx context.Context, r *request, name reviewedCall, item *pb.Refused) (parts []part, err error) {
 	departures, err := s.departures(ctx, s.router.ShardOf(name.Region), name)
 	if err != nil {
 		return nil, err
@@ -112,12 +118,12 @@ func errDeletedSince(id string) error {
 }
 
 // departuresOn returns, for each edit of a refused call, the region that its record has left for, if any.
-func departuresOn(shard *store.Shard, name refusedName) ([]string, error) {
-	item, err := refusedItemOn(shard, name)
+func departuresOn(shard *store.Shard, name reviewedCall) ([]string, error) {
+	item, err := refusedItemOn(shard, name.refusedName)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkCreates(shard, name, item); err != nil {
+	if err := cmp.Or(checkOvertaken(shard, item, name.Force), checkCreates(shard, name.refusedName, item)); err != nil {
 		return nil, err
 	}
 	departures := make([]string, len(item.Edits))

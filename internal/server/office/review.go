@@ -96,7 +96,7 @@ func (s *Server) applyRefused(ctx context.Context, r *request) (any, error) {
 	if isRequest(item) {
 		return s.applyRequest(ctx, r, name, item)
 	}
-	parts, err := s.partsOf(ctx, r, name, item)
+	parts, err := s.partsOf(ctx, r, reviewedCall{name, force == 1}, item)
 	if err != nil {
 		return nil, err
 	}

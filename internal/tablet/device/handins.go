@@ -20,6 +20,13 @@ type HandIn struct {
 	Call     int64
 	List     *pb.EditList // with one call, unless it is damaged
 	Problems []int64      // its own, if it goes only for an erase
+	After    []uint64     // see Upload.review_after
+	LeftOut  bool         // the office's list has had no room for it
+}
+
+// HasEscrow reports whether the call has values that its problems lack.
+func (h HandIn) HasEscrow() bool {
+	return slices.ContainsFunc(h.List.Edits, func(e *pb.Edit) bool { return len(e.Escrow) > 0 })
 }
 
 // addHandIns adds a source for each.
@@ -28,13 +35,14 @@ func (r *run) addHandIns(o *outbox) error {
 	if r.surrender { // it has more room, so an earlier receipt must not answer for it
 		purpose = "erase"
 	}
-	handIns, err := r.device.store.HandIns(r.surrender, func(h HandIn) bool { return r.sendsFor(h.Author) && r.mayTry(h.ChainID) && !r.declined[h.Call] })
+	handIns, err := r.device.store.HandIns(r.surrender, func(h HandIn) bool {
+		return r.sendsFor(h.Author) && r.mayTry(h.ChainID) && !r.declined[h.Call] && (r.surrender || !r.leftOut[h.Call])
+	})
 	for _, h := range handIns {
 		frame, sum, err := wire.SealUpload(h.Region, 0, h.List.Edits, h.List.Calls...)
 		if err != nil {
 			return err
 		}
-		frame.HasEscrow = slices.ContainsFunc(h.List.Edits, func(e *pb.Edit) bool { return len(e.Escrow) > 0 })
 		u := &Upload{
 			ChainID: h.ChainID, ID: record.Sequence(sum>>2 | 1), Writer: r.device.queue.writerFor(h.Author, purpose),
 			Edits: []int64{h.Call}, Large: len(frame.Content) > LargeCall, frame: frame, handIn: &h,
@@ -46,9 +54,9 @@ func (r *run) addHandIns(o *outbox) error {
 				o.large = append(o.large, large)
 				continue
 			}
-			arrived.frame.HasEscrow = frame.HasEscrow
 			u.frame, o.arrived[large.key()] = arrived.frame, true
 		}
+		u.frame.HasEscrow, u.frame.ReviewAfter, u.frame.LeftOutBefore = h.HasEscrow(), h.After, h.LeftOut
 		o.sources = append(o.sources, &source{id: h.ChainID, pending: []*Upload{u}})
 	}
 	return err
@@ -65,7 +73,7 @@ func (r *run) claimedAuthor(u *Upload) *string {
 	return &u.Author
 }
 
-// answerHandIn takes any answer as the last, but for a transient fault. Before an erase, only a receipt lets the call go.
+// answerHandIn takes any answer as the run's last, but for a transient fault. Before an erase, only a receipt lets the call go.
 func (x *reading) answerHandIn(u *Upload, receipt *pb.Receipt) error {
 	switch refusal := wire.ErrorOf(receipt.Error); {
 	case refusal == nil:
@@ -82,6 +90,11 @@ func (x *reading) answerHandIn(u *Upload, receipt *pb.Receipt) error {
 	}
 	x.run.progressed = true
 	delete(x.run.faults, u.ChainID)
-	listed := func(o *pb.Outcome) bool { return o.Listed || o.Rejection.GetCode() == record.CodeErased }
-	return x.run.device.store.EndHandIn(*u.handIn, slices.ContainsFunc(receipt.Outcomes, listed))
+	listed := slices.ContainsFunc(receipt.Outcomes, func(o *pb.Outcome) bool { return o.Listed || o.Rejection.GetCode() == record.CodeErased })
+	if !listed && receipt.Error != nil && u.handIn.HasEscrow() {
+		x.run.leftOut[u.handIn.Call] = true
+		x.run.transfers.keep([]int64{largeUpload{sealed: u}.key()}, nil)
+		return x.run.device.store.PostponeHandIn(u.handIn.Call)
+	}
+	return x.run.device.store.EndHandIn(*u.handIn, listed)
 }

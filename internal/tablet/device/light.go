@@ -276,6 +276,9 @@ func (*Light) HandIns(bool, func(HandIn) bool) ([]HandIn, error) { return nil, n
 // EndHandIn implements Store.
 func (*Light) EndHandIn(HandIn, bool) error { return nil }
 
+// PostponeHandIn implements Store.
+func (*Light) PostponeHandIn(int64) error { return nil }
+
 // Adds implements Store. It shows no records, so it cannot show one twice.
 func (*Light) Adds() ([]Add, error) { return nil, nil }
 

@@ -37,6 +37,7 @@ type run struct {
 	sumsLoaded   bool
 	barred       map[ChainID]bool // other users' chains in which the cluster has refused an upload of the run
 	declined     map[int64]bool   // calls that the cluster has refused to take before an erase
+	leftOut      map[int64]bool   // calls in escrow that the office has had no room for under this token
 	stalled      exchange.Backoff // paces a live sync's backlog
 	stalledUntil time.Time
 	transfers    transfers
@@ -88,6 +89,7 @@ func (d *Device) runOnce(ctx context.Context, r *run, urgent bool) (Result, erro
 	d.report(func(s *Status) { s.Result = Result{} })
 	r.device, r.backoff = d, exchange.Backoff{First: 100 * time.Millisecond, Longest: 30 * time.Second, Patience: d.config.Patience, Roaming: true}
 	r.backlogBytes, r.faults, r.stalled = leastBacklog, map[ChainID]int{}, exchange.Backoff{First: 500 * time.Millisecond, Longest: 30 * time.Second}
+	r.leftOut = map[int64]bool{}
 	r.wholeValues, r.outages, r.declined = map[record.Table]bool{}, map[record.Table]outage{}, map[int64]bool{}
 	r.doubted, r.barred, r.sought = map[ChainID]bool{}, map[ChainID]bool{}, map[record.Sequence]sought{}
 	r.located, r.moved = map[sighting]uint64{}, map[Stray]string{}

@@ -79,6 +79,8 @@ type Store interface {
 	// HandIns returns the first wanted calls that are still to be handed in. EndHandIn is for one that has been answered.
 	HandIns(erasing bool, wanted func(HandIn) bool) ([]HandIn, error)
 	EndHandIn(h HandIn, listed bool) error
+	// PostponeHandIn keeps one that was refused for a later sync.
+	PostponeHandIn(call int64) error
 	// SaveQueue is durable when it returns if the change says Sending.
 	SaveQueue(*QueueChange) error
 	// Expire drops the uploads that have been retained for this long by both clocks. serverTime is zero if the node gave none.

@@ -90,6 +90,7 @@ func (r *run) presentToken(ctx context.Context, expired bool) (string, error) {
 	if r.token != "" && !sameClaims(token, r.token) {
 		clear(r.done)
 		clear(r.refused)
+		clear(r.leftOut)
 	}
 	r.token = token
 	r.device.mu.Lock()

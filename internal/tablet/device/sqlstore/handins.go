@@ -12,9 +12,6 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// handInsAtOnce bounds the calls that are read for one request.
-const handInsAtOnce = 256
-
 // knownToOffice reports whether the office has an edit's values, or is to be given them.
 func knownToOffice(o *pb.Outcome) bool {
 	return o.Listed || o.Rejection.GetListed() || o.Rejection.GetCode() == record.CodeErased || o.Conflict.GetId() != ""
@@ -166,39 +163,6 @@ func (t *tx) dropHandIns(applied map[int64]bool) {
 			t.exec("DELETE FROM hand_ins WHERE call = ?", call)
 		}
 	}
-}
-
-// vacatedByCall, with a call's number after it, selects the uploads in which a restored cluster may have applied that call.
-const vacatedByCall = "SELECT 1 FROM vacated v CROSS JOIN uploads u ON u.number = v.upload WHERE v.number = "
-
-// HandIns implements device.Store.
-func (s *Store) HandIns(erasing bool, wanted func(device.HandIn) bool) (handIns []device.HandIn, err error) {
-	err = s.read(func(t *tx) {
-		waits := func(h device.HandIn) bool {
-			return !wanted(h) || t.number(vacatedByCall+"? AND NOT u.retained", h.Call) == 1
-		}
-		for r := range t.rows("SELECT call, author, region, edits FROM hand_ins WHERE retained = 0 AND server_ms IS NULL ORDER BY call") {
-			h := device.HandIn{ChainID: device.ChainID{Author: r.ColumnText(1), Region: r.ColumnText(2)}, Call: r.ColumnInt64(0)}
-			if len(handIns) == handInsAtOnce || wanted(h) && waits(h) { // the later calls wait too, so that the list has them in order
-				break
-			}
-			if wanted(h) {
-				h.List = new(pb.EditList)
-				if decode(r.ColumnRawBlob(3), h.List) != nil {
-					h.List.Reset() // it is damaged, so the server's refusal ends it
-				}
-				handIns = append(handIns, h)
-			}
-		}
-		if erasing {
-			handIns = append(handIns, slices.DeleteFunc(t.erasedWork(), waits)...)
-		}
-		epoch := t.epoch()
-		for _, h := range handIns {
-			omitEpoch(epoch, h.List.Edits...)
-		}
-	})
-	return handIns, err
 }
 
 // EndHandIn implements device.Store.
