@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
@@ -47,5 +49,21 @@ $ grouplog office refused | grep -c 'for review'
 4
 $ ana add north order 17 hours=1 && sync 2> /dev/null; hours
 9
+`)
+}
+
+func TestATabletThatIsNamedForReviewSavesItsNewEditsWhateverItsClock(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	shell.Run(anaAndHours + `$ grouplog token issue ana --read '*/*' --write '*/*' --out ana.json
+$ (grouplog office put north order 17 '{"hours":10}' && grouplog backup monday) > /dev/null
+$ sync && ana add north order 17 hours=100
+`)
+	// To the tablet, an epoch that lies ahead is the same as a slow clock.
+	restoreOnto(t, shell, fmt.Sprint("monday --epoch ", time.Now().Add(6*time.Hour).UnixMilli()), "...status 0")
+	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog tablets review ana && grouplog tablets release
+$ sync 2> /dev/null; ana add north order 17 hours=5 && sync 2> /dev/null; hours; ana problems | grep -c 'for review'
+15
+1
 `)
 }

@@ -101,6 +101,9 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	if len(s.Upload.ReviewAfter) > wire.MaxReviewAfter || len(s.Upload.ReviewAfter) > 0 && len(list.Calls) != 1 {
 		return &Upload{Submission: s, refusal: wire.Refuse(wire.CodeMalformed, "review_after is for one call, and may name %d others", wire.MaxReviewAfter)}
 	}
+	if len(s.Upload.MadeSince) > wire.MaxMadeSince {
+		return &Upload{Submission: s, refusal: wire.Refuse(wire.CodeMalformed, "made_since may name %d epochs", wire.MaxMadeSince)}
+	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
 	if len(s.Unreadable) > 0 {

@@ -10,7 +10,7 @@ import (
 var errUndone = &pb.Error{Code: record.CodeRule, Message: "after a restore, the operator has sent this device's earlier edits to the office for review"}
 
 // refuseUndone rejects the calls from before the submission's ReviewBefore. That epoch is the time of its restore, which serves for
-// the calls that had not been sent by then, and for devices of 0.5.0, which do not say whether they had.
+// the unsent calls that a device made before it knew of the restore, and for devices of 0.5.0, which do not say what they had sent.
 func (u *Upload) refuseUndone() {
 	if u.ReviewBefore == 0 {
 		return
@@ -22,7 +22,7 @@ func (u *Upload) refuseUndone() {
 	for _, call := range u.callsOrEdits() {
 		first := end
 		end, made = first+int(call.Edits), made+call.TimeMs
-		if call.HandedIn || made >= int64(u.ReviewBefore) && !slices.ContainsFunc(u.edits[first:end], sentBefore) {
+		if call.HandedIn || u.madeSince(first, u.ReviewBefore) || made >= int64(u.ReviewBefore) && !slices.ContainsFunc(u.edits[first:end], sentBefore) {
 			continue
 		}
 		for i := first; i < end; i++ {
@@ -31,4 +31,14 @@ func (u *Upload) refuseUndone() {
 			}
 		}
 	}
+}
+
+// madeSince reports whether an edit's writer knew that an epoch had begun.
+func (u *Upload) madeSince(edit int, epoch uint64) bool {
+	for from, known := range u.Upload.MadeSince {
+		if from <= uint32(edit) && known >= epoch {
+			return true
+		}
+	}
+	return false
 }

@@ -136,3 +136,6 @@ func AddMark(e *pb.Edit, madeMS int64) uint64 {
 
 // MaxReviewAfter bounds Upload.review_after.
 const MaxReviewAfter = 64
+
+// MaxMadeSince bounds Upload.made_since.
+const MaxMadeSince = 16

@@ -188,6 +188,9 @@ func (x *reading) hello(h *pb.Hello) error {
 	if h.ScopeRules != nil {
 		cluster.ScopeRules = h.ScopeRules
 	}
+	if err := x.run.device.meetEpoch(&cluster); err != nil {
+		return err
+	}
 	if len(h.Addresses) > 0 {
 		cluster.Roster, cluster.Addresses, cluster.Home = h.Roster, h.Addresses, int(h.Home)
 		cluster.Requested = h.RequestedTypes

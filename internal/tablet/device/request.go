@@ -38,6 +38,7 @@ type plan struct {
 	forGoals  bool            // it asks for heads, to level tables
 	forScopes bool            // see unneeded.go
 	behind    map[int64]bool  // see namesakes.go
+	met       []MetEpoch
 }
 
 func (r *run) newPlan() *plan {
@@ -138,7 +139,7 @@ func (r *run) addUploads(p *plan, o *outbox, tablesDue func() bool) (left bool, 
 			return false, err
 		}
 	}
-	p.unsent, p.behind = o.unsent(p.uploads), o.behind
+	p.unsent, p.behind, p.met = o.unsent(p.uploads), o.behind, r.device.cluster.Met
 	for _, u := range p.uploads {
 		if !slices.Contains(p.message.UploadsTo, u.Region) {
 			p.message.UploadsTo = append(p.message.UploadsTo, u.Region)
@@ -252,7 +253,7 @@ func (p *plan) encode() (request exchange.Request, err error) {
 		frame := p.frames[i]
 		frame.Writer, frame.Sequence, frame.After = u.Writer, uint64(u.Link.Sequence), nil
 		frame.FirstVersion, frame.Behind, frame.Dependencies = u.Separate || u.Claimless, u.indexesOf(p.behind), u.dependencies()
-		frame.ValuesFrom = cmp.Or(u.probes, u).values.end
+		frame.ValuesFrom, frame.MadeSince = cmp.Or(u.probes, u).values.end, u.madeSince(p.met)
 		frame.Surrender = p.message.Surrender // a 0.3.0 node that has no order goes by this alone, and would otherwise apply it
 		if u.After != nil {
 			frame.After = &pb.Upload_Predecessor{Sequence: uint64(u.After.Sequence), Sum: u.After.Sum}

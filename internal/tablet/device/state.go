@@ -37,6 +37,7 @@ type Cluster struct {
 	Forks uint64          `json:",omitempty"` // how many the device has met; see forks.go
 	Began record.Sequence `json:",omitempty"` // the last number given to an upload before this epoch
 	Ended uint64          `json:",omitempty"` // the cluster's epoch that the device knew before this one
+	Met   []MetEpoch      `json:",omitempty"` // oldest first
 
 	Authorities profile.Authorities `json:",omitempty"`
 }
