@@ -53,3 +53,34 @@ func TestALostMoveIsWithdrawnOnlyAfterTheCallsBehindIt(t *testing.T) {
 	must(t, errors.Join(tablet.Withdraw(calls[1].ID), tablet.Withdraw(calls[0].ID)))
 	tablet.sync().wantProblems(`rejected lost_by_restore {"hazard":"gas"} null`, "rejected lost_by_restore null null")
 }
+
+func TestASavedEditIsNotOfferedAgainByTheHeirOfItsAuthorsLogin(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"", "lopez"} { // by which the app knows the heir
+		for _, heirCameBefore := range []bool{false, true} {
+			site := siteWithHours(t)
+			user := func(uid, login, name string) client.Config {
+				config := oktaUser(t, site, uid, login)
+				config.User, config.Dial = name, site.Dial
+				return config
+			}
+			a := newApp(t, user("00u1", "lopez", "lopez"), north).sync().apply(addHours(1)).sync()
+			restore := site.BackUp()
+			a.apply(addHours(100)).sync()
+			if heirCameBefore {
+				a = a.as(user("00u2", "lopez", name)).sync().apply(addHours(1000)).sync()
+			}
+			site = restore()
+			a = a.as(user("00u2", "lopez", name)).sync()
+			if !heirCameBefore {
+				a.apply(addHours(1000)).sync()
+			}
+			lost := a.wantProblems(`parked author_unknown {"hours":100} null`)[0]
+			wantHours(t, site, "1011")
+			a = a.as(user("00u1", "diaz", ""))
+			must(t, a.Resolve(lost.ID, lost.Edit))
+			a.sync().wantProblems()
+			wantHours(t, site, "1111")
+		}
+	}
+}

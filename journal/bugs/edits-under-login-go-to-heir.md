@@ -14,4 +14,4 @@
 
 **Tests.** `TestEditsUnderALoginDoNotGoOutAsItsNextHolders` and `TestAnEarlierReleasesEditsUnderALoginAreParked`.
 
-**Left.** By the code, an edit that was saved under a login is offered again under its heir's token, if the cluster is restored within `Retain`.
+Saved edits [were mended later](restore-gives-edit-to-heir.md).

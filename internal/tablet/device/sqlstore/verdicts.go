@@ -38,6 +38,9 @@ func (t *tx) newVerdicts() *verdicts {
 func (v *verdicts) answer(a *device.Answer) {
 	v.answered, v.told = a, map[device.RecordName]string{}
 	u := a.Upload
+	if u.FormerHolder != "" && a.Refusal != nil {
+		v.parkDisinherited(u)
+	}
 	v.settleVacated(a)
 	switch {
 	case a.Parked:
