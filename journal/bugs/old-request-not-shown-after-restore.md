@@ -1,17 +1,21 @@
-# old-request-not-shown-after-restore
+# A request that had waited a month was not shown after a restore
 
-This bug is open. Its script is in `internal/lab/openbugs/testdata`.
+**Found by** a developer (a model), by reading.
 
-- **Found by:** A developer (a model), by reading.
-- **How it shows:** A tablet syncs with a restored cluster before `postgres resync`. The backup's row lacks a request that was sent over 30 days ago, and the tablet shows that row as it is.
-- **Cause:** The request's mark may have expired, so a row without it may or may not include the request.
+**How it showed.** A tablet synced with a restored cluster before `postgres resync`. The backup's row lacked a request that had applied lately, but was first sent over 30 days ago. The tablet showed that row as it was.
 
-None of these was built:
+**Cause.** A request whose mark may have expired is not shown again, since it would count twice. The store dated the mark from the request's sealing, but PostgreSQL keeps it from the decision on.
 
-| Option | Against |
+**Fix.** A verdict's `turn` is the time of that decision, and the store now goes by it, unless it lay over a day ahead of the tablet's clock.
+
+**Cost.** One pass over the kept requests at a change of epoch.
+
+A request that applied over 30 days ago is missing only from a backup that is older still. `restore` refuses that without `--accept-old-backup`, as tablets keep their work for 14 days.
+
+| Rejected | Why |
 |---|---|
 | Show it all the same | It counts twice on every row that `resync` has copied |
 | Never expire marks | A row grows by 40 bytes for each opening of a store that has ever edited it |
-| Have `tablets release` wait for `resync` | It would close this, but no tablet could sync any type while PostgreSQL is down, and it does not cover a restore without the hold |
+| Have `tablets release` wait for `resync` | No tablet could sync any type while PostgreSQL is down |
 
-The row is one that PostgreSQL once had, and `resync` mends it. The guide has that run before tablets are released.
+**Test.** `TestARequestThatWaitedAMonthIsShownOnARestoredClustersRow`.

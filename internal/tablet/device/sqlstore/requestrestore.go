@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -18,6 +19,7 @@ func (t *tx) reviveRequests() {
 	if len(t.requestedTypes()) == 0 { // without a connector, no row will get marks
 		return
 	}
+	t.dateByVerdicts()
 	var numbers []int64
 	for r := range t.rows("SELECT number, verdict FROM requests WHERE (verdict IS NOT NULL OR NOT failed) AND abs(sent_ms - ?) < ?", time.Now().UnixMilli(), request.Patience.Milliseconds()) {
 		if r.null(1) || !request.Refuses(r.body(1).Get(request.SealedField).Value) {
@@ -32,6 +34,24 @@ func (t *tx) reviveRequests() {
 			t.exec("UPDATE requested SET marked = ? WHERE request = ? AND "+ofRecord, left, number, name)
 		}
 		t.exec("UPDATE requested SET shown = 1, stale = NULL WHERE request = ?", number)
+	}
+}
+
+// clockSlack is how far PostgreSQL's clock may be ahead of the device's. Marks outlast request.Patience by at least as much.
+const clockSlack = 24 * time.Hour
+
+// dateByVerdicts counts the age of requests from when they applied, as PostgreSQL does for their marks.
+// One may have waited for weeks after it was sealed, for a link or for the connector.
+func (t *tx) dateByVerdicts() {
+	applied := map[int64]int64{}
+	for r := range t.rows("SELECT number, verdict, since_ms FROM requests WHERE verdict IS NOT NULL") {
+		turn, err := strconv.ParseInt(string(r.body(1).Get(request.TurnField).Value), 10, 64)
+		if at := time.UnixMicro(turn); err == nil && at.Sub(time.UnixMilli(r.ColumnInt64(2))) < clockSlack {
+			applied[r.ColumnInt64(0)] = at.UnixMilli()
+		}
+	}
+	for number, at := range applied {
+		t.exec("UPDATE requests SET sent_ms = max(sent_ms, min(?, since_ms)) WHERE number = ?", at, number)
 	}
 }
 

@@ -6,7 +6,7 @@ CREATE TABLE requests (
   author TEXT, -- once that is sealed
   saved INTEGER NOT NULL DEFAULT 0, failed INTEGER NOT NULL DEFAULT 0, -- what the queue has made of it
   since_ms INTEGER, -- when it was last sent, or got its verdict
-  sent_ms INTEGER, -- when it was first sent
+  sent_ms INTEGER, -- when it was first sent, or applied once that is known: its marks are no older
   revived_until INTEGER, -- see requestrestore.go
   unconfirmed INTEGER NOT NULL DEFAULT 0, -- it is revived, and the restored cluster has not sent its verdict
   verdict BLOB, -- sealed
