@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,4 +93,20 @@ func TestEditsInEscrowGoOnAsTheOfficeMakesRoom(t *testing.T) {
 	wantReview(t, site, append(slices.Repeat([]string{"north true"}, 20), "north false")...)
 	ana.withoutTheNorth(site, "ana")
 	wantListed(t, site, map[string]int{"gas-leak": 10})
+}
+
+func TestAnEraseAfterARestoreHandsInWhatIsInEscrow(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north)
+	restore, note := site.BackUp(), client.Ref{Region: "north", Type: "note", ID: "1"}
+	ana.apply(client.Put(note, client.Fields{"text": "first"}))
+	note.ID = "2"
+	ana.apply(client.Put(note, client.Fields{"text": "second"}), client.Patch(seventeen, client.Fields{"hazard": "gas-leak"}))
+	ana = ana.sync().withoutTheNorth(site, "ana")
+	site = restore()
+	command(t, site, "erase", "ana")
+	if err := ana.as(only(site, "ana")).Sync(t.Context()); !errors.Is(err, client.ErrErased) {
+		t.Fatal(err)
+	}
+	wantListed(t, site, map[string]int{"first": 1, "second": 1, "gas-leak": 1})
 }

@@ -290,6 +290,9 @@ func (r *run) tryCall(first, end int, handedIn bool) (guilty int, failure record
 	if handedIn && !r.u.Upload.Surrender {
 		return first, record.Result{Rejection: givenUp}, nil
 	}
+	if at := slices.IndexFunc(r.u.edits[first:end], isVoid); at >= 0 {
+		return first + at, record.Result{Rejection: r.u.rejections[first+at]}, nil
+	}
 	if rejection, err := r.findRepeated(first, end); rejection != nil || err != nil {
 		return first, record.Result{Rejection: rejection}, err
 	}

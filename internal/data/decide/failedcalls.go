@@ -148,6 +148,7 @@ func (r *run) canFollow(call refusedCall, results []record.Result) bool {
 func (r *run) reasonFor(call refusedCall, guilty int, failure record.Result) *pb.Error {
 	var reason *pb.Error
 	switch {
+	case slices.ContainsFunc(r.u.edits[call.first:call.end], isVoid):
 	case failure.Rejection == abortedByEarlier:
 		reason = r.blocked[nameOf(r.u.edits[guilty])]
 		if reason == nil && call.HandedIn && r.keepsWork(r.u) {

@@ -208,6 +208,10 @@ func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error
 // isWork reports whether an edit is worth listing. An import has its own file of rejected rows.
 func isWork(e *pb.Edit) bool { return e.Op != pb.Edit_SKIP && e.Id != "" && e.Import == nil }
 
+// isVoid reports whether an edit only holds the place of one that its tablet cannot send, such as one in escrow. The rest of its call
+// must not be listed: the whole one is handed in later, and an id is listed once.
+func isVoid(e *pb.Edit) bool { return e.Op != pb.Edit_SKIP && e.Type == "" && e.Id == "" }
+
 func (b *Batch) shareLimit(u *Upload, reason *pb.Error) (uint64, error) {
 	if reason.Code == record.CodeRule {
 		return ruleShare, nil
@@ -256,7 +260,8 @@ func (u *Upload) unwritableCalls(yield func(refusedCall) bool) {
 		for i := call.first; i < call.end && waits; i++ {
 			put(&waiting, nameOf(u.edits[i]), true)
 		}
-		if !waits && slices.ContainsFunc(u.edits[call.first:call.end], isWork) && !yield(call) {
+		edits := u.edits[call.first:call.end]
+		if !waits && slices.ContainsFunc(edits, isWork) && !slices.ContainsFunc(edits, isVoid) && !yield(call) {
 			return
 		}
 	}

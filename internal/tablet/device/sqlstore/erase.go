@@ -59,6 +59,7 @@ func (v *verdicts) handedIn(a *device.Answer) {
 		v.remove(e, true)
 		v.addProblem(e, takenForErase, true)
 	}
+	v.handInEscrowed(rows)
 }
 
 // StopIfHandedIn reports whether the server has all of the device's work. If so, the store takes no more.

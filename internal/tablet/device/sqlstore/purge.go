@@ -81,7 +81,9 @@ func (t *tx) voidSaved(table record.Table, escrowKey []byte) {
 // escrow returns nil without a sound key. The values have to go all the same.
 func escrow(e *editRow, key []byte) []byte {
 	kept := proto.CloneOf(e.Edit.Edit)
-	kept.SeenAt, kept.Followed = 0, nil // their positions end with this epoch
+	if kept.Followed != nil { // it is listed where it has applied, and its positions are of other regions
+		kept.SeenAt, kept.Followed = 0, nil
+	}
 	sealed, _ := wire.Escrow(key, e.Region, kept)
 	return sealed
 }
