@@ -878,6 +878,51 @@ func (x *End) GetTimeMs() int64 {
 	return 0
 }
 
+// Successors is a table's recent ones, oldest first.
+type Successors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Successors    []*Successor           `protobuf:"bytes,1,rep,name=successors,proto3" json:"successors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Successors) Reset() {
+	*x = Successors{}
+	mi := &file_moves_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Successors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Successors) ProtoMessage() {}
+
+func (x *Successors) ProtoReflect() protoreflect.Message {
+	mi := &file_moves_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Successors.ProtoReflect.Descriptor instead.
+func (*Successors) Descriptor() ([]byte, []int) {
+	return file_moves_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Successors) GetSuccessors() []*Successor {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 // Departed names the move that has left a redirect, so that a target which lacks it can tell. Releases before 0.6.0 noted none.
 type Departed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -890,7 +935,7 @@ type Departed struct {
 
 func (x *Departed) Reset() {
 	*x = Departed{}
-	mi := &file_moves_proto_msgTypes[11]
+	mi := &file_moves_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +947,7 @@ func (x *Departed) String() string {
 func (*Departed) ProtoMessage() {}
 
 func (x *Departed) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[11]
+	mi := &file_moves_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +960,7 @@ func (x *Departed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departed.ProtoReflect.Descriptor instead.
 func (*Departed) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{11}
+	return file_moves_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Departed) GetTarget() string {
@@ -954,7 +999,7 @@ type RedirectsCall struct {
 
 func (x *RedirectsCall) Reset() {
 	*x = RedirectsCall{}
-	mi := &file_moves_proto_msgTypes[12]
+	mi := &file_moves_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1011,7 @@ func (x *RedirectsCall) String() string {
 func (*RedirectsCall) ProtoMessage() {}
 
 func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[12]
+	mi := &file_moves_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1024,7 @@ func (x *RedirectsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedirectsCall.ProtoReflect.Descriptor instead.
 func (*RedirectsCall) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{12}
+	return file_moves_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RedirectsCall) GetRegion() string {
@@ -1038,7 +1083,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_moves_proto_msgTypes[13]
+	mi := &file_moves_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1095,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[13]
+	mi := &file_moves_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1108,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{13}
+	return file_moves_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Redirects) GetMovedTo() map[string]string {
@@ -1127,7 +1172,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_moves_proto_msgTypes[14]
+	mi := &file_moves_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1184,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[14]
+	mi := &file_moves_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1197,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{14}
+	return file_moves_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Claim) GetRegion() string {
@@ -1223,7 +1268,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_moves_proto_msgTypes[15]
+	mi := &file_moves_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1280,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[15]
+	mi := &file_moves_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1293,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{15}
+	return file_moves_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lock) GetClaim() *Claim {
@@ -1282,7 +1327,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_moves_proto_msgTypes[16]
+	mi := &file_moves_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1339,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[16]
+	mi := &file_moves_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1352,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{16}
+	return file_moves_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -1330,7 +1375,7 @@ type LockedEdits struct {
 
 func (x *LockedEdits) Reset() {
 	*x = LockedEdits{}
-	mi := &file_moves_proto_msgTypes[17]
+	mi := &file_moves_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1387,7 @@ func (x *LockedEdits) String() string {
 func (*LockedEdits) ProtoMessage() {}
 
 func (x *LockedEdits) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[17]
+	mi := &file_moves_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1400,7 @@ func (x *LockedEdits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockedEdits.ProtoReflect.Descriptor instead.
 func (*LockedEdits) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{17}
+	return file_moves_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockedEdits) GetSubmission() *Submission {
@@ -1398,7 +1443,7 @@ type Reviewed struct {
 
 func (x *Reviewed) Reset() {
 	*x = Reviewed{}
-	mi := &file_moves_proto_msgTypes[18]
+	mi := &file_moves_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1455,7 @@ func (x *Reviewed) String() string {
 func (*Reviewed) ProtoMessage() {}
 
 func (x *Reviewed) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[18]
+	mi := &file_moves_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1468,7 @@ func (x *Reviewed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reviewed.ProtoReflect.Descriptor instead.
 func (*Reviewed) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{18}
+	return file_moves_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reviewed) GetClaim() *Claim {
@@ -1457,7 +1502,7 @@ type Lock_Record struct {
 
 func (x *Lock_Record) Reset() {
 	*x = Lock_Record{}
-	mi := &file_moves_proto_msgTypes[22]
+	mi := &file_moves_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1514,7 @@ func (x *Lock_Record) String() string {
 func (*Lock_Record) ProtoMessage() {}
 
 func (x *Lock_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_moves_proto_msgTypes[22]
+	mi := &file_moves_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1527,7 @@ func (x *Lock_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock_Record.ProtoReflect.Descriptor instead.
 func (*Lock_Record) Descriptor() ([]byte, []int) {
-	return file_moves_proto_rawDescGZIP(), []int{15, 0}
+	return file_moves_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Lock_Record) GetType() string {
@@ -1578,7 +1623,12 @@ const file_moves_proto_rawDesc = "" +
 	"\x03End\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMsJ\x04\b\x02\x10\x03\"f\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMsJ\x04\b\x02\x10\x03\"D\n" +
+	"\n" +
+	"Successors\x126\n" +
+	"\n" +
+	"successors\x18\x01 \x03(\v2\x16.grouplog.v1.SuccessorR\n" +
+	"successors\"f\n" +
 	"\bDeparted\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1c\n" +
 	"\tdeparture\x18\x02 \x01(\x04R\tdeparture\x12$\n" +
@@ -1655,7 +1705,7 @@ func file_moves_proto_rawDescGZIP() []byte {
 	return file_moves_proto_rawDescData
 }
 
-var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_moves_proto_goTypes = []any{
 	(*Move)(nil),          // 0: grouplog.v1.Move
 	(*Moves)(nil),         // 1: grouplog.v1.Moves
@@ -1668,62 +1718,65 @@ var file_moves_proto_goTypes = []any{
 	(*LocateCall)(nil),    // 8: grouplog.v1.LocateCall
 	(*Location)(nil),      // 9: grouplog.v1.Location
 	(*End)(nil),           // 10: grouplog.v1.End
-	(*Departed)(nil),      // 11: grouplog.v1.Departed
-	(*RedirectsCall)(nil), // 12: grouplog.v1.RedirectsCall
-	(*Redirects)(nil),     // 13: grouplog.v1.Redirects
-	(*Claim)(nil),         // 14: grouplog.v1.Claim
-	(*Lock)(nil),          // 15: grouplog.v1.Lock
-	(*Locks)(nil),         // 16: grouplog.v1.Locks
-	(*LockedEdits)(nil),   // 17: grouplog.v1.LockedEdits
-	(*Reviewed)(nil),      // 18: grouplog.v1.Reviewed
-	nil,                   // 19: grouplog.v1.RedirectsCall.DeparturesEntry
-	nil,                   // 20: grouplog.v1.Redirects.MovedToEntry
-	nil,                   // 21: grouplog.v1.Redirects.DeparturesEntry
-	(*Lock_Record)(nil),   // 22: grouplog.v1.Lock.Record
-	(*Submission)(nil),    // 23: grouplog.v1.Submission
-	(*Edit)(nil),          // 24: grouplog.v1.Edit
-	(*Conflict)(nil),      // 25: grouplog.v1.Conflict
-	(*Mending)(nil),       // 26: grouplog.v1.Mending
-	(*Error)(nil),         // 27: grouplog.v1.Error
-	(*Receipt)(nil),       // 28: grouplog.v1.Receipt
-	(*TableRequest)(nil),  // 29: grouplog.v1.TableRequest
-	(*Reached)(nil),       // 30: grouplog.v1.Reached
-	(*Refused)(nil),       // 31: grouplog.v1.Refused
+	(*Successors)(nil),    // 11: grouplog.v1.Successors
+	(*Departed)(nil),      // 12: grouplog.v1.Departed
+	(*RedirectsCall)(nil), // 13: grouplog.v1.RedirectsCall
+	(*Redirects)(nil),     // 14: grouplog.v1.Redirects
+	(*Claim)(nil),         // 15: grouplog.v1.Claim
+	(*Lock)(nil),          // 16: grouplog.v1.Lock
+	(*Locks)(nil),         // 17: grouplog.v1.Locks
+	(*LockedEdits)(nil),   // 18: grouplog.v1.LockedEdits
+	(*Reviewed)(nil),      // 19: grouplog.v1.Reviewed
+	nil,                   // 20: grouplog.v1.RedirectsCall.DeparturesEntry
+	nil,                   // 21: grouplog.v1.Redirects.MovedToEntry
+	nil,                   // 22: grouplog.v1.Redirects.DeparturesEntry
+	(*Lock_Record)(nil),   // 23: grouplog.v1.Lock.Record
+	(*Submission)(nil),    // 24: grouplog.v1.Submission
+	(*Edit)(nil),          // 25: grouplog.v1.Edit
+	(*Conflict)(nil),      // 26: grouplog.v1.Conflict
+	(*Mending)(nil),       // 27: grouplog.v1.Mending
+	(*Error)(nil),         // 28: grouplog.v1.Error
+	(*Receipt)(nil),       // 29: grouplog.v1.Receipt
+	(*Successor)(nil),     // 30: grouplog.v1.Successor
+	(*TableRequest)(nil),  // 31: grouplog.v1.TableRequest
+	(*Reached)(nil),       // 32: grouplog.v1.Reached
+	(*Refused)(nil),       // 33: grouplog.v1.Refused
 }
 var file_moves_proto_depIdxs = []int32{
-	23, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
-	24, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
-	25, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
+	24, // 0: grouplog.v1.Move.submission:type_name -> grouplog.v1.Submission
+	25, // 1: grouplog.v1.Move.asked:type_name -> grouplog.v1.Edit
+	26, // 2: grouplog.v1.Move.conflict:type_name -> grouplog.v1.Conflict
 	0,  // 3: grouplog.v1.Moves.moves:type_name -> grouplog.v1.Move
 	0,  // 4: grouplog.v1.Arrival.move:type_name -> grouplog.v1.Move
 	3,  // 5: grouplog.v1.Arrival.hops:type_name -> grouplog.v1.Hop
-	26, // 6: grouplog.v1.Mendings.mendings:type_name -> grouplog.v1.Mending
+	27, // 6: grouplog.v1.Mendings.mendings:type_name -> grouplog.v1.Mending
 	3,  // 7: grouplog.v1.Arrived.hops:type_name -> grouplog.v1.Hop
-	27, // 8: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
-	28, // 9: grouplog.v1.Verdict.row:type_name -> grouplog.v1.Receipt
+	28, // 8: grouplog.v1.Verdict.rejection:type_name -> grouplog.v1.Error
+	29, // 9: grouplog.v1.Verdict.row:type_name -> grouplog.v1.Receipt
 	0,  // 10: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
 	6,  // 11: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
-	10, // 12: grouplog.v1.Departed.left:type_name -> grouplog.v1.End
-	29, // 13: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
-	19, // 14: grouplog.v1.RedirectsCall.departures:type_name -> grouplog.v1.RedirectsCall.DeparturesEntry
-	20, // 15: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	30, // 16: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
-	26, // 17: grouplog.v1.Redirects.mendings:type_name -> grouplog.v1.Mending
-	21, // 18: grouplog.v1.Redirects.departures:type_name -> grouplog.v1.Redirects.DeparturesEntry
-	14, // 19: grouplog.v1.Claim.bound:type_name -> grouplog.v1.Claim
-	14, // 20: grouplog.v1.Lock.claim:type_name -> grouplog.v1.Claim
-	14, // 21: grouplog.v1.Lock.decisive:type_name -> grouplog.v1.Claim
-	22, // 22: grouplog.v1.Lock.records:type_name -> grouplog.v1.Lock.Record
-	15, // 23: grouplog.v1.Locks.locks:type_name -> grouplog.v1.Lock
-	23, // 24: grouplog.v1.LockedEdits.submission:type_name -> grouplog.v1.Submission
-	14, // 25: grouplog.v1.Reviewed.claim:type_name -> grouplog.v1.Claim
-	31, // 26: grouplog.v1.Reviewed.refused:type_name -> grouplog.v1.Refused
-	25, // 27: grouplog.v1.Reviewed.conflict:type_name -> grouplog.v1.Conflict
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	30, // 12: grouplog.v1.Successors.successors:type_name -> grouplog.v1.Successor
+	10, // 13: grouplog.v1.Departed.left:type_name -> grouplog.v1.End
+	31, // 14: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
+	20, // 15: grouplog.v1.RedirectsCall.departures:type_name -> grouplog.v1.RedirectsCall.DeparturesEntry
+	21, // 16: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	32, // 17: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
+	27, // 18: grouplog.v1.Redirects.mendings:type_name -> grouplog.v1.Mending
+	22, // 19: grouplog.v1.Redirects.departures:type_name -> grouplog.v1.Redirects.DeparturesEntry
+	15, // 20: grouplog.v1.Claim.bound:type_name -> grouplog.v1.Claim
+	15, // 21: grouplog.v1.Lock.claim:type_name -> grouplog.v1.Claim
+	15, // 22: grouplog.v1.Lock.decisive:type_name -> grouplog.v1.Claim
+	23, // 23: grouplog.v1.Lock.records:type_name -> grouplog.v1.Lock.Record
+	16, // 24: grouplog.v1.Locks.locks:type_name -> grouplog.v1.Lock
+	24, // 25: grouplog.v1.LockedEdits.submission:type_name -> grouplog.v1.Submission
+	15, // 26: grouplog.v1.Reviewed.claim:type_name -> grouplog.v1.Claim
+	33, // 27: grouplog.v1.Reviewed.refused:type_name -> grouplog.v1.Refused
+	26, // 28: grouplog.v1.Reviewed.conflict:type_name -> grouplog.v1.Conflict
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }
@@ -1734,15 +1787,15 @@ func file_moves_proto_init() {
 	file_refused_proto_init()
 	file_store_proto_init()
 	file_sync_proto_init()
-	file_moves_proto_msgTypes[13].OneofWrappers = []any{}
-	file_moves_proto_msgTypes[17].OneofWrappers = []any{}
+	file_moves_proto_msgTypes[14].OneofWrappers = []any{}
+	file_moves_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moves_proto_rawDesc), len(file_moves_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -388,8 +388,9 @@ type Edit struct {
 	Followed   *Followed `protobuf:"bytes,20,opt,name=followed,proto3" json:"followed,omitempty"`                        // in a call that is sent again after it has met "moved"
 	// In a call: a position of the region that the edit was made for, at which its record had the id there. 0 means whatever has it.
 	SeenAt        uint64       `protobuf:"varint,12,opt,name=seen_at,json=seenAt,proto3" json:"seen_at,omitempty"`
-	SeenIn        uint64       `protobuf:"varint,31,opt,name=seen_in,json=seenIn,proto3" json:"seen_in,omitempty"` // the epoch of seen_at, if that has ended
-	Repeats       uint64       `protobuf:"fixed64,21,opt,name=repeats,proto3" json:"repeats,omitempty"`            // in a call: the failed edit that this one makes again, as its call's id plus its index there
+	SeenIn        uint64       `protobuf:"varint,31,opt,name=seen_in,json=seenIn,proto3" json:"seen_in,omitempty"`                // the epoch of seen_at, if that has ended
+	SucceededAt   uint64       `protobuf:"varint,42,opt,name=succeeded_at,json=succeededAt,proto3" json:"succeeded_at,omitempty"` // with seen_in: the position that TableStart.successors gave for the record, if any
+	Repeats       uint64       `protobuf:"fixed64,21,opt,name=repeats,proto3" json:"repeats,omitempty"`                           // in a call: the failed edit that this one makes again, as its call's id plus its index there
 	Alternative   *Alternative `protobuf:"bytes,22,opt,name=alternative,proto3" json:"alternative,omitempty"`
 	Escrow        []byte       `protobuf:"bytes,40,opt,name=escrow,proto3" json:"escrow,omitempty"` // in a call that is handed in: the Edit that this one stands for, encrypted with an Error.escrow_key
 	Carries       []*Carried   `protobuf:"bytes,23,rep,name=carries,proto3" json:"carries,omitempty"`
@@ -551,6 +552,13 @@ func (x *Edit) GetSeenAt() uint64 {
 func (x *Edit) GetSeenIn() uint64 {
 	if x != nil {
 		return x.SeenIn
+	}
+	return 0
+}
+
+func (x *Edit) GetSucceededAt() uint64 {
+	if x != nil {
+		return x.SucceededAt
 	}
 	return 0
 }
@@ -2045,25 +2053,26 @@ func (x *Staged) GetGoalPosition() uint64 {
 
 // TableRequest is what a device needs and holds of one region and type.
 type TableRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
-	Needs         []*Range               `protobuf:"bytes,3,rep,name=needs,proto3" json:"needs,omitempty"` // none: the whole table
-	Cursors       []*Cursor              `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	Staged        []*Staged              `protobuf:"bytes,5,rep,name=staged,proto3" json:"staged,omitempty"`
-	Dictionaries  uint32                 `protobuf:"varint,6,opt,name=dictionaries,proto3" json:"dictionaries,omitempty"` // how many of the table's dictionaries the device holds
-	Models        []uint32               `protobuf:"varint,7,rep,packed,name=models,proto3" json:"models,omitempty"`      // the table's models that the device holds
-	Own           []uint64               `protobuf:"fixed64,8,rep,packed,name=own,proto3" json:"own,omitempty"`           // the XXH64 of values of over 64 KiB that the device has written, which a log may leave out
-	Levels        bool                   `protobuf:"varint,9,opt,name=levels,proto3" json:"levels,omitempty"`             // leave every settled group and goal as asked: the device brings the table to one position unless follows_records is set
-	Writers       []uint64               `protobuf:"fixed64,10,rep,packed,name=writers,proto3" json:"writers,omitempty"`  // those of which TableStart is to say how far they have got in this region
-	GuardWriter   uint64                 `protobuf:"fixed64,14,opt,name=guard_writer,json=guardWriter,proto3" json:"guard_writer,omitempty"`
-	Guards        []uint64               `protobuf:"fixed64,15,rep,packed,name=guards,proto3" json:"guards,omitempty"` // none, or one for each of writers: the number of an upload of guard_writer; see Reached.guarded
-	Repeats       []*RepeatMarks         `protobuf:"bytes,16,rep,name=repeats,proto3" json:"repeats,omitempty"`        // those of which TableStart is to say whether their records have them
-	Summaries     []*Summary             `protobuf:"bytes,20,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	Number        uint32                 `protobuf:"varint,21,opt,name=number,proto3" json:"number,omitempty"`                                      // in an amendment: the table's in the reply
-	Change        TableRequest_Change    `protobuf:"varint,22,opt,name=change,proto3,enum=grouplog.v1.TableRequest_Change" json:"change,omitempty"` // in an amendment
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Region          string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Type            string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Needs           []*Range               `protobuf:"bytes,3,rep,name=needs,proto3" json:"needs,omitempty"` // none: the whole table
+	Cursors         []*Cursor              `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Staged          []*Staged              `protobuf:"bytes,5,rep,name=staged,proto3" json:"staged,omitempty"`
+	Dictionaries    uint32                 `protobuf:"varint,6,opt,name=dictionaries,proto3" json:"dictionaries,omitempty"` // how many of the table's dictionaries the device holds
+	Models          []uint32               `protobuf:"varint,7,rep,packed,name=models,proto3" json:"models,omitempty"`      // the table's models that the device holds
+	Own             []uint64               `protobuf:"fixed64,8,rep,packed,name=own,proto3" json:"own,omitempty"`           // the XXH64 of values of over 64 KiB that the device has written, which a log may leave out
+	Levels          bool                   `protobuf:"varint,9,opt,name=levels,proto3" json:"levels,omitempty"`             // leave every settled group and goal as asked: the device brings the table to one position unless follows_records is set
+	Writers         []uint64               `protobuf:"fixed64,10,rep,packed,name=writers,proto3" json:"writers,omitempty"`  // those of which TableStart is to say how far they have got in this region
+	GuardWriter     uint64                 `protobuf:"fixed64,14,opt,name=guard_writer,json=guardWriter,proto3" json:"guard_writer,omitempty"`
+	Guards          []uint64               `protobuf:"fixed64,15,rep,packed,name=guards,proto3" json:"guards,omitempty"` // none, or one for each of writers: the number of an upload of guard_writer; see Reached.guarded
+	Repeats         []*RepeatMarks         `protobuf:"bytes,16,rep,name=repeats,proto3" json:"repeats,omitempty"`        // those of which TableStart is to say whether their records have them
+	Summaries       []*Summary             `protobuf:"bytes,20,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	Number          uint32                 `protobuf:"varint,21,opt,name=number,proto3" json:"number,omitempty"`                                          // in an amendment: the table's in the reply
+	Change          TableRequest_Change    `protobuf:"varint,22,opt,name=change,proto3,enum=grouplog.v1.TableRequest_Change" json:"change,omitempty"`     // in an amendment
+	SuccessorsAfter uint64                 `protobuf:"varint,40,opt,name=successors_after,json=successorsAfter,proto3" json:"successors_after,omitempty"` // the last position that TableStart.successors has given in this epoch
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableRequest) Reset() {
@@ -2206,6 +2215,13 @@ func (x *TableRequest) GetChange() TableRequest_Change {
 		return x.Change
 	}
 	return TableRequest_REPLACE
+}
+
+func (x *TableRequest) GetSuccessorsAfter() uint64 {
+	if x != nil {
+		return x.SuccessorsAfter
+	}
+	return 0
 }
 
 // Summary says what a device has of a range, so that a snapshot can leave that out. Without spans it only offers to; see TableEnd.summarize.
@@ -2955,8 +2971,9 @@ type TableStart struct {
 	FollowsRecords bool `protobuf:"varint,8,opt,name=follows_records,json=followsRecords,proto3" json:"follows_records,omitempty"`
 	// The sum of the needed groups' digests at the position, modulo 2^32. It is set if one of them gets no part.
 	Digest        *uint32        `protobuf:"fixed32,9,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
-	Reached       []*Reached     `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty"` // for each of TableRequest.writers, exactly at the position
-	Repeats       []*RepeatMarks `protobuf:"bytes,11,rep,name=repeats,proto3" json:"repeats,omitempty"` // those of TableRequest.repeats that their records have, at least up to the position
+	Reached       []*Reached     `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty"`       // for each of TableRequest.writers, exactly at the position
+	Repeats       []*RepeatMarks `protobuf:"bytes,11,rep,name=repeats,proto3" json:"repeats,omitempty"`       // those of TableRequest.repeats that their records have, at least up to the position
+	Successors    []*Successor   `protobuf:"bytes,40,rep,name=successors,proto3" json:"successors,omitempty"` // the recent ones, oldest first, likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3068,6 +3085,74 @@ func (x *TableStart) GetRepeats() []*RepeatMarks {
 	return nil
 }
 
+func (x *TableStart) GetSuccessors() []*Successor {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+// Successor is a record that has moved into a table under an id that another record has had there.
+type Successor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdSum         uint32                 `protobuf:"fixed32,1,opt,name=id_sum,json=idSum,proto3" json:"id_sum,omitempty"`   // the low half of the id's XXH64
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`           // of its arrival
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // only as stored
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Successor) Reset() {
+	*x = Successor{}
+	mi := &file_sync_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Successor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Successor) ProtoMessage() {}
+
+func (x *Successor) ProtoReflect() protoreflect.Message {
+	mi := &file_sync_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Successor.ProtoReflect.Descriptor instead.
+func (*Successor) Descriptor() ([]byte, []int) {
+	return file_sync_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Successor) GetIdSum() uint32 {
+	if x != nil {
+		return x.IdSum
+	}
+	return 0
+}
+
+func (x *Successor) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Successor) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // RepeatMarks stand for fields of failed adds and appends to one record, as in Carried.mark.
 type RepeatMarks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3080,7 +3165,7 @@ type RepeatMarks struct {
 
 func (x *RepeatMarks) Reset() {
 	*x = RepeatMarks{}
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3177,7 @@ func (x *RepeatMarks) String() string {
 func (*RepeatMarks) ProtoMessage() {}
 
 func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[30]
+	mi := &file_sync_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3190,7 @@ func (x *RepeatMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatMarks.ProtoReflect.Descriptor instead.
 func (*RepeatMarks) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{30}
+	return file_sync_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RepeatMarks) GetId() string {
@@ -3143,7 +3228,7 @@ type SnapshotRun struct {
 
 func (x *SnapshotRun) Reset() {
 	*x = SnapshotRun{}
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3240,7 @@ func (x *SnapshotRun) String() string {
 func (*SnapshotRun) ProtoMessage() {}
 
 func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[31]
+	mi := &file_sync_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3253,7 @@ func (x *SnapshotRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRun.ProtoReflect.Descriptor instead.
 func (*SnapshotRun) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{31}
+	return file_sync_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotRun) GetVersion() uint64 {
@@ -3226,7 +3311,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3323,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[32]
+	mi := &file_sync_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3336,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{32}
+	return file_sync_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Part) GetGroup() uint64 {
@@ -3343,7 +3428,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3440,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[33]
+	mi := &file_sync_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3453,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{33}
+	return file_sync_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Commit) GetApply() []uint64 {
@@ -3405,7 +3490,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3502,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[34]
+	mi := &file_sync_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3515,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_sync_proto_rawDescGZIP(), []int{34}
+	return file_sync_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TableEnd) GetTable() uint32 {
@@ -3464,7 +3549,7 @@ type Upload_Predecessor struct {
 
 func (x *Upload_Predecessor) Reset() {
 	*x = Upload_Predecessor{}
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3561,7 @@ func (x *Upload_Predecessor) String() string {
 func (*Upload_Predecessor) ProtoMessage() {}
 
 func (x *Upload_Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[35]
+	mi := &file_sync_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3604,7 @@ type Upload_Dependencies struct {
 
 func (x *Upload_Dependencies) Reset() {
 	*x = Upload_Dependencies{}
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3616,7 @@ func (x *Upload_Dependencies) String() string {
 func (*Upload_Dependencies) ProtoMessage() {}
 
 func (x *Upload_Dependencies) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[36]
+	mi := &file_sync_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3663,7 @@ type Whereabouts_Left struct {
 
 func (x *Whereabouts_Left) Reset() {
 	*x = Whereabouts_Left{}
-	mi := &file_sync_proto_msgTypes[39]
+	mi := &file_sync_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3675,7 @@ func (x *Whereabouts_Left) String() string {
 func (*Whereabouts_Left) ProtoMessage() {}
 
 func (x *Whereabouts_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[39]
+	mi := &file_sync_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3715,7 @@ type Whereabouts_Mended struct {
 
 func (x *Whereabouts_Mended) Reset() {
 	*x = Whereabouts_Mended{}
-	mi := &file_sync_proto_msgTypes[40]
+	mi := &file_sync_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3727,7 @@ func (x *Whereabouts_Mended) String() string {
 func (*Whereabouts_Mended) ProtoMessage() {}
 
 func (x *Whereabouts_Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_sync_proto_msgTypes[40]
+	mi := &file_sync_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3778,7 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bAPPENDED\x10\x03B\a\n" +
-	"\x05_seen\"\xc8\a\n" +
+	"\x05_seen\"\xeb\a\n" +
 	"\x04Edit\x12$\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x14.grouplog.v1.Edit.OpR\x02op\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -3715,7 +3800,8 @@ const file_sync_proto_rawDesc = "" +
 	"appliesRow\x121\n" +
 	"\bfollowed\x18\x14 \x01(\v2\x15.grouplog.v1.FollowedR\bfollowed\x12\x17\n" +
 	"\aseen_at\x18\f \x01(\x04R\x06seenAt\x12\x17\n" +
-	"\aseen_in\x18\x1f \x01(\x04R\x06seenIn\x12\x18\n" +
+	"\aseen_in\x18\x1f \x01(\x04R\x06seenIn\x12!\n" +
+	"\fsucceeded_at\x18* \x01(\x04R\vsucceededAt\x12\x18\n" +
 	"\arepeats\x18\x15 \x01(\x06R\arepeats\x12:\n" +
 	"\valternative\x18\x16 \x01(\v2\x18.grouplog.v1.AlternativeR\valternative\x12\x16\n" +
 	"\x06escrow\x18( \x01(\fR\x06escrow\x12.\n" +
@@ -3889,7 +3975,7 @@ const file_sync_proto_rawDesc = "" +
 	"\fgoal_version\x18\x06 \x01(\x04R\vgoalVersion\x12\x1f\n" +
 	"\vgoal_digest\x18\a \x01(\x06R\n" +
 	"goalDigest\x12#\n" +
-	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\xe4\x04\n" +
+	"\rgoal_position\x18\b \x01(\x04R\fgoalPosition\"\x8f\x05\n" +
 	"\fTableRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12(\n" +
@@ -3907,7 +3993,8 @@ const file_sync_proto_rawDesc = "" +
 	"\arepeats\x18\x10 \x03(\v2\x18.grouplog.v1.RepeatMarksR\arepeats\x122\n" +
 	"\tsummaries\x18\x14 \x03(\v2\x14.grouplog.v1.SummaryR\tsummaries\x12\x16\n" +
 	"\x06number\x18\x15 \x01(\rR\x06number\x128\n" +
-	"\x06change\x18\x16 \x01(\x0e2 .grouplog.v1.TableRequest.ChangeR\x06change\"-\n" +
+	"\x06change\x18\x16 \x01(\x0e2 .grouplog.v1.TableRequest.ChangeR\x06change\x12)\n" +
+	"\x10successors_after\x18( \x01(\x04R\x0fsuccessorsAfter\"-\n" +
 	"\x06Change\x12\v\n" +
 	"\aREPLACE\x10\x00\x12\f\n" +
 	"\bCONTINUE\x10\x01\x12\b\n" +
@@ -3994,7 +4081,7 @@ const file_sync_proto_rawDesc = "" +
 	" \x03(\tR\x0erequestedTypes\x12$\n" +
 	"\vscope_rules\x18\v \x01(\fH\x00R\n" +
 	"scopeRules\x88\x01\x01B\x0e\n" +
-	"\f_scope_rules\"\xad\x03\n" +
+	"\f_scope_rules\"\xe5\x03\n" +
 	"\n" +
 	"TableStart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -4008,8 +4095,15 @@ const file_sync_proto_rawDesc = "" +
 	"\x06digest\x18\t \x01(\aH\x00R\x06digest\x88\x01\x01\x12.\n" +
 	"\areached\x18\n" +
 	" \x03(\v2\x14.grouplog.v1.ReachedR\areached\x122\n" +
-	"\arepeats\x18\v \x03(\v2\x18.grouplog.v1.RepeatMarksR\arepeatsB\t\n" +
-	"\a_digest\"Q\n" +
+	"\arepeats\x18\v \x03(\v2\x18.grouplog.v1.RepeatMarksR\arepeats\x126\n" +
+	"\n" +
+	"successors\x18( \x03(\v2\x16.grouplog.v1.SuccessorR\n" +
+	"successorsB\t\n" +
+	"\a_digest\"W\n" +
+	"\tSuccessor\x12\x15\n" +
+	"\x06id_sum\x18\x01 \x01(\aR\x05idSum\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"Q\n" +
 	"\vRepeatMarks\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\x12\x1c\n" +
@@ -4058,7 +4152,7 @@ func file_sync_proto_rawDescGZIP() []byte {
 }
 
 var file_sync_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_sync_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_sync_proto_goTypes = []any{
 	(Codec)(0),                  // 0: grouplog.v1.Codec
 	(Field_Kind)(0),             // 1: grouplog.v1.Field.Kind
@@ -4094,18 +4188,19 @@ var file_sync_proto_goTypes = []any{
 	(*Whereabouts)(nil),         // 31: grouplog.v1.Whereabouts
 	(*Hello)(nil),               // 32: grouplog.v1.Hello
 	(*TableStart)(nil),          // 33: grouplog.v1.TableStart
-	(*RepeatMarks)(nil),         // 34: grouplog.v1.RepeatMarks
-	(*SnapshotRun)(nil),         // 35: grouplog.v1.SnapshotRun
-	(*Part)(nil),                // 36: grouplog.v1.Part
-	(*Commit)(nil),              // 37: grouplog.v1.Commit
-	(*TableEnd)(nil),            // 38: grouplog.v1.TableEnd
-	(*Upload_Predecessor)(nil),  // 39: grouplog.v1.Upload.Predecessor
-	(*Upload_Dependencies)(nil), // 40: grouplog.v1.Upload.Dependencies
-	nil,                         // 41: grouplog.v1.Upload.MadeSinceEntry
-	nil,                         // 42: grouplog.v1.Receipt.FoundInEntry
-	(*Whereabouts_Left)(nil),    // 43: grouplog.v1.Whereabouts.Left
-	(*Whereabouts_Mended)(nil),  // 44: grouplog.v1.Whereabouts.Mended
-	nil,                         // 45: grouplog.v1.Whereabouts.PlacesEntry
+	(*Successor)(nil),           // 34: grouplog.v1.Successor
+	(*RepeatMarks)(nil),         // 35: grouplog.v1.RepeatMarks
+	(*SnapshotRun)(nil),         // 36: grouplog.v1.SnapshotRun
+	(*Part)(nil),                // 37: grouplog.v1.Part
+	(*Commit)(nil),              // 38: grouplog.v1.Commit
+	(*TableEnd)(nil),            // 39: grouplog.v1.TableEnd
+	(*Upload_Predecessor)(nil),  // 40: grouplog.v1.Upload.Predecessor
+	(*Upload_Dependencies)(nil), // 41: grouplog.v1.Upload.Dependencies
+	nil,                         // 42: grouplog.v1.Upload.MadeSinceEntry
+	nil,                         // 43: grouplog.v1.Receipt.FoundInEntry
+	(*Whereabouts_Left)(nil),    // 44: grouplog.v1.Whereabouts.Left
+	(*Whereabouts_Mended)(nil),  // 45: grouplog.v1.Whereabouts.Mended
+	nil,                         // 46: grouplog.v1.Whereabouts.PlacesEntry
 }
 var file_sync_proto_depIdxs = []int32{
 	1,  // 0: grouplog.v1.Field.kind:type_name -> grouplog.v1.Field.Kind
@@ -4120,10 +4215,10 @@ var file_sync_proto_depIdxs = []int32{
 	7,  // 9: grouplog.v1.Edit.sent:type_name -> grouplog.v1.Sending
 	6,  // 10: grouplog.v1.EditList.edits:type_name -> grouplog.v1.Edit
 	13, // 11: grouplog.v1.EditList.calls:type_name -> grouplog.v1.Call
-	39, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
+	40, // 12: grouplog.v1.Upload.after:type_name -> grouplog.v1.Upload.Predecessor
 	16, // 13: grouplog.v1.Upload.staged:type_name -> grouplog.v1.StagedContent
-	40, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
-	41, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
+	41, // 14: grouplog.v1.Upload.dependencies:type_name -> grouplog.v1.Upload.Dependencies
+	42, // 15: grouplog.v1.Upload.made_since:type_name -> grouplog.v1.Upload.MadeSinceEntry
 	5,  // 16: grouplog.v1.Conflict.lost:type_name -> grouplog.v1.Field
 	2,  // 17: grouplog.v1.Conflict.op:type_name -> grouplog.v1.Edit.Op
 	17, // 18: grouplog.v1.Outcome.rejection:type_name -> grouplog.v1.Error
@@ -4131,13 +4226,13 @@ var file_sync_proto_depIdxs = []int32{
 	19, // 20: grouplog.v1.Receipt.outcomes:type_name -> grouplog.v1.Outcome
 	17, // 21: grouplog.v1.Receipt.error:type_name -> grouplog.v1.Error
 	20, // 22: grouplog.v1.Receipt.row:type_name -> grouplog.v1.Receipt
-	42, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
+	43, // 23: grouplog.v1.Receipt.found_in:type_name -> grouplog.v1.Receipt.FoundInEntry
 	4,  // 24: grouplog.v1.Cursor.foreign_range:type_name -> grouplog.v1.Range
-	35, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
+	36, // 25: grouplog.v1.Staged.snapshot:type_name -> grouplog.v1.SnapshotRun
 	4,  // 26: grouplog.v1.TableRequest.needs:type_name -> grouplog.v1.Range
 	21, // 27: grouplog.v1.TableRequest.cursors:type_name -> grouplog.v1.Cursor
 	22, // 28: grouplog.v1.TableRequest.staged:type_name -> grouplog.v1.Staged
-	34, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
+	35, // 29: grouplog.v1.TableRequest.repeats:type_name -> grouplog.v1.RepeatMarks
 	24, // 30: grouplog.v1.TableRequest.summaries:type_name -> grouplog.v1.Summary
 	3,  // 31: grouplog.v1.TableRequest.change:type_name -> grouplog.v1.TableRequest.Change
 	4,  // 32: grouplog.v1.Summary.range:type_name -> grouplog.v1.Range
@@ -4147,25 +4242,26 @@ var file_sync_proto_depIdxs = []int32{
 	0,  // 36: grouplog.v1.SyncRequest.codecs:type_name -> grouplog.v1.Codec
 	30, // 37: grouplog.v1.SyncRequest.locate:type_name -> grouplog.v1.RecordRef
 	23, // 38: grouplog.v1.SyncRequest.on_trails:type_name -> grouplog.v1.TableRequest
-	43, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
-	44, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
-	45, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
+	44, // 39: grouplog.v1.Whereabouts.left:type_name -> grouplog.v1.Whereabouts.Left
+	45, // 40: grouplog.v1.Whereabouts.mended:type_name -> grouplog.v1.Whereabouts.Mended
+	46, // 41: grouplog.v1.Whereabouts.places:type_name -> grouplog.v1.Whereabouts.PlacesEntry
 	28, // 42: grouplog.v1.TableStart.models:type_name -> grouplog.v1.Model
 	26, // 43: grouplog.v1.TableStart.reached:type_name -> grouplog.v1.Reached
-	34, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
-	4,  // 45: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
-	35, // 46: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
-	4,  // 47: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
-	17, // 48: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
-	25, // 49: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
-	26, // 50: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
-	30, // 51: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
-	8,  // 52: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	35, // 44: grouplog.v1.TableStart.repeats:type_name -> grouplog.v1.RepeatMarks
+	34, // 45: grouplog.v1.TableStart.successors:type_name -> grouplog.v1.Successor
+	4,  // 46: grouplog.v1.Part.range:type_name -> grouplog.v1.Range
+	36, // 47: grouplog.v1.Part.snapshot:type_name -> grouplog.v1.SnapshotRun
+	4,  // 48: grouplog.v1.Commit.clear:type_name -> grouplog.v1.Range
+	17, // 49: grouplog.v1.TableEnd.error:type_name -> grouplog.v1.Error
+	25, // 50: grouplog.v1.TableEnd.summarize:type_name -> grouplog.v1.SummaryWanted
+	26, // 51: grouplog.v1.Whereabouts.Left.reached:type_name -> grouplog.v1.Reached
+	30, // 52: grouplog.v1.Whereabouts.Mended.record:type_name -> grouplog.v1.RecordRef
+	8,  // 53: grouplog.v1.Whereabouts.Mended.mendings:type_name -> grouplog.v1.Mending
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_sync_proto_init() }
@@ -4186,7 +4282,7 @@ func file_sync_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sync_proto_rawDesc), len(file_sync_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
