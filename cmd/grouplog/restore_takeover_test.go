@@ -3,9 +3,12 @@
 package main
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
@@ -24,13 +27,23 @@ func backedUpByHand(t *testing.T, nodes int) *outage {
 	return &outage{shell, t, devicetest.SiteOf(t, shell.Cluster)}
 }
 
+// releaseBlindly is `tablets release` on a machine that cannot reach the old nodes.
+func (o *outage) releaseBlindly(request string) {
+	keys, err := pki.LoadAuthority(o.path("restored"))
+	o.must(err)
+	answer, err := admin.ClientOf(keys.Profile()).Do(o.site.Ctx, http.MethodPost, "/admin/v1/tablets/release", []byte(request))
+	o.must(err)
+	o.must(answer.Body.Close())
+}
+
 func TestAnOldNodeStopsWhenATabletComesFromItsRestore(t *testing.T) {
 	o := backedUpByHand(t, 1)
 	o.must(o.Kill(0))
 	restoreOnto(t, o.Shell, "monday", "...status 0")
 	o.start(0)
-	o.Run(crossing + "$ grouplog status --wait > /dev/null && grouplog tablets admit ana --profile restored/operator.json && cross " + o.Addrs()[0] + "\n...epoch_changed...\n" +
-		"$ grouplog tablets release --profile restored/operator.json && cross " + o.Addrs()[0] + " > /dev/null\n")
+	o.Run(crossing + "$ grouplog status --wait > /dev/null && grouplog tablets admit ana --profile restored/operator.json && cross " + o.Addrs()[0] + "\n...epoch_changed...\n")
+	o.releaseBlindly("")
+	o.Run(crossing + "$ cross " + o.Addrs()[0] + " > /dev/null\n")
 	o.awaitText(o.LogPath(0), takenOver, 1)
 }
 
@@ -38,8 +51,8 @@ func TestARehearsalOfTheWholeRunbookStopsNoClusterThatWasRunning(t *testing.T) {
 	o := backedUpByHand(t, 3)
 	o.must(o.Kill(2))
 	restoreOnto(t, o.Shell, "monday", "...status 0")
-	o.Run(`$ grouplog tablets release --profile restored/operator.json
-$ for n in n1 n2; do until [ -n "$(find grouplog-cluster/$n -name runs.json -newer restored/restore.json)" ]; do sleep 0.1; done; done
+	o.releaseBlindly("")
+	o.Run(`$ for n in n1 n2; do until [ -n "$(find grouplog-cluster/$n -name runs.json -newer restored/restore.json)" ]; do sleep 0.1; done; done
 `)
 	o.must(o.Kill(0), o.Kill(1))
 	o.start(0, 1, 2)
