@@ -13,4 +13,23 @@
 The old cluster has the one fact that differs: a rehearsal happens beside a running cluster. An epoch is the time of its restore, so each node only needs to know when it has run.
 The record of [ages](ages.md) is saved once a minute, which would take a rehearsal just before a restart for a disaster. So a file's time of modification marks the end of a run, to the second.
 
-A full rehearsal during an outage, on the real backup, is still taken for a takeover. `--ignore-epoch` is for that.
+## The operator's word
+
+That guess was wrong both ways: for [a rehearsal during an outage](bugs/undeclared-rehearsal-stops-cluster.md), and for [an old cluster that nobody stopped](bugs/old-cluster-runs-through-restore.md). Each has the same commands and files as its opposite, so only the operator can tell.
+
+| Option | Result |
+|---|---|
+| Every restore must say `--rehearsal` or `--replace` | The only one without a guess. Not built: it fails every script of 0.5.0 on the day of a disaster, to spare a restart after a rehearsal during an outage |
+| Any restore without `--rehearsal` stops the old nodes | It needs no clocks. But a drill in a network of its own, and one tablet that is carried back, would stop the real cluster |
+| Give the proof once a tablet of the old epoch has come | An old node would go on saving the office's writes until then, and a rehearsal may use such a tablet |
+| **Take the word if it is given, refuse where the old cluster is seen, and else go by its own record** | Chosen |
+
+| The operator says | The old cluster | Then |
+|---|---|---|
+| `--rehearsal` | Any | It is never stopped, and its backup gets no points |
+| Nothing, or `--replace` | Has a quorum, and answers | Tablets are not let in |
+| `--replace` | Any other | Each node stops when it hears |
+| Nothing | Was down, paused, or without a quorum or its backups | It stops when it hears. `--ignore-epoch` undoes that |
+| Nothing | Was in service, out of reach | [It goes on](bugs/unaware-old-node-saves-writes.md) |
+
+The command looks for the old nodes, and not the restored cluster, because only the command has the operator's credential, which nodes of 0.5.0 accept too.

@@ -42,6 +42,7 @@ Tablets are held off until the office has sent its writes again, and you run "gr
 	flags.BoolVar(&job.AcceptOld, "accept-old-backup", false, "go on although the backup is older than tablets keep their saved edits")
 	flags.IntVar(&job.Copies, "copies", 0, "most copies of each shard (default: the backup's, or as many as the nodes allow)")
 	flags.Uint64Var(&job.Epoch, "epoch", 0, "the new epoch, if an earlier restore had a clock that ran ahead (default: the time in milliseconds)")
+	flags.BoolVar(&job.Rehearsal, "rehearsal", false, "never stop the real cluster, or add to its backup")
 	flags.BoolVar(&job.AsNew, "as-new-cluster", false, "make an unrelated cluster with the same records, for practice: no tablet, token or key of the old one works on it")
 	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "audit")
 	cmd.MarkFlagsMutuallyExclusive("as-new-cluster", "keys-from")

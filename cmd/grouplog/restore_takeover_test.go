@@ -3,11 +3,15 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
@@ -86,4 +90,70 @@ $ for step in 1 2 3; do grouplog certs rotate-ca --dir recovered && cp recovered
 `)
 	o.must(o.Start(0), o.Start(1))
 	awaitEnded(o.site, 1, 0, 1)
+}
+
+func TestARehearsalStopsNoClusterThatWasDown(t *testing.T) {
+	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+	b.Run("$ grouplog token issue ana --read '*/*' --out ana.json\n" + awaitPoint)
+	b.must(b.Kill(0))
+	restoreOnto(t, b.Shell, "backups --rehearsal", "...status 0")
+	b.Run(`$ export GROUPLOG_PROFILE=restored/operator.json; grouplog backup start
+grouplog: this is a rehearsal, and ... holds another epoch's backup: ...
+$ grouplog backup start $PWD/elsewhere > /dev/null && grouplog tablets release && grouplog status | grep THIS
+THIS IS A REHEARSAL...
+`)
+	b.start(0)
+	b.Run(crossing + "$ grouplog status --wait > /dev/null && cross " + b.Addrs()[0] + "\n...epoch_changed...\n")
+	b.write("afterwards")
+	b.Run("$ grouplog tablets release --replace --profile restored/operator.json\n" + stillRuns)
+	b.must(b.Kill(0))
+	b.Run("$ grouplog tablets release --replace --profile restored/operator.json\n")
+	b.expectEndByTablet(0)
+}
+
+const stillRuns = "...grouplog: the old cluster still runs at ...\n"
+
+// expectEndByTablet starts an old node, and brings it a tablet from the restored cluster.
+func (o *outage) expectEndByTablet(node int) {
+	o.start(node)
+	o.must(o.WaitReady(o.site.Ctx))
+	o.Run(crossing + "$ cross " + o.Addrs()[node] + " > /dev/null\n")
+	o.awaitText(o.LogPath(node), takenOver, 1)
+}
+
+func TestNoTabletIsLetInWhileTheOldClusterRuns(t *testing.T) {
+	o := backedUpByHand(t, 1)
+	o.Run("$ timeout 60 grouplog restore monday " + newNode(t) + " --dir unheld --hold-tablets=false\n" + stillRuns)
+	restoreOnto(t, o.Shell, "monday", "...status 0")
+	o.Run(crossing + "$ release() { grouplog tablets release --profile restored/operator.json $1; }; release\n" + stillRuns +
+		"$ grouplog status --profile restored/operator.json | grep -c HELD\n1\n$ release --rehearsal && cross " + o.Addrs()[0] + "\n...epoch_changed...\n")
+}
+
+func TestAnOldClusterThatRanOutOfReachStopsOnTheOperatorsWord(t *testing.T) {
+	o := backedUpByHand(t, 1)
+	restoreOnto(t, o.Shell, "monday", "...status 0")
+	o.releaseBlindly(`{"intent":"replace"}`)
+	o.Run(crossing + "$ cross " + o.Addrs()[0] + " > /dev/null\n")
+	o.awaitText(o.LogPath(0), takenOver, 1)
+}
+
+func TestAnOldNodeStopsForAnEpochThatIsNotTheTime(t *testing.T) {
+	o := backedUpByHand(t, 1)
+	o.must(o.Kill(0))
+	restoreOnto(t, o.Shell, fmt.Sprint("monday --epoch ", time.Now().Add(24*time.Hour).UnixMilli()), "...status 0")
+	o.Run("$ grouplog tablets release --profile restored/operator.json && grouplog status --json --profile restored/operator.json | grep -c undated\n1\n")
+	o.expectEndByTablet(0)
+}
+
+func TestAnOldNodeThatWasLeftRunningStopsWithOneThatReturns(t *testing.T) {
+	o := backedUpByHand(t, 3)
+	o.must(o.Kill(1), o.Kill(2))
+	o.site.Eventually("the survivor is out of touch", func() bool {
+		status, err := cluster.ReadStatus(o.site.Ctx, o.Admin().At(o.Addrs()[0]))
+		return err == nil && slices.Contains(status.Nodes[0].Faults, "out of touch with a majority of the meta shard")
+	})
+	restoreOnto(t, o.Shell, "monday", "...status 0")
+	o.Run("$ grouplog tablets release --profile restored/operator.json\n")
+	o.expectEndByTablet(1)
+	o.awaitText(o.LogPath(0), takenOver, 1)
 }

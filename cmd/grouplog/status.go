@@ -159,6 +159,9 @@ func verdict(status *cluster.Status) string {
 	if moving > 0 {
 		text += fmt.Sprintf(" %d replicas are moving.", moving)
 	}
+	if status.Restoration.Intent == cluster.Rehearse {
+		text += "\nTHIS IS A REHEARSAL, until `grouplog tablets release --replace`."
+	}
 	if status.TabletsHeld {
 		text += "\nTABLETS ARE HELD OFF until `grouplog tablets release`."
 	}

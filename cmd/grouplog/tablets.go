@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/server/origins"
 )
 
@@ -33,14 +34,29 @@ func tabletsCommand() *cobra.Command {
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, devices []string) error {
 			return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/tablets/admit", devices, nil)
 		}),
-	}, &cobra.Command{
+	}, releaseTabletsCommand(conn))
+	return cmd
+}
+
+func releaseTabletsCommand(conn *connection) *cobra.Command {
+	var rehearsal, replace bool
+	cmd := &cobra.Command{
 		Use:   "release",
-		Short: "End the hold of a restore, once the office has sent its writes again",
+		Short: "End the hold of a restore, once the office has sent its writes again and the old nodes are stopped",
 		Args:  cobra.NoArgs,
 		RunE: conn.asOperator(func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-			return client.Call(cmd.Context(), http.MethodPost, "/admin/v1/tablets/release", nil, nil)
+			var intent cluster.Intent
+			if rehearsal {
+				intent = cluster.Rehearse
+			} else if replace {
+				intent = cluster.Replace
+			}
+			return cluster.ReleaseTablets(cmd.Context(), client, intent)
 		}),
-	})
+	}
+	cmd.Flags().BoolVar(&rehearsal, "rehearsal", false, "the restore is a rehearsal, and must never stop the real cluster")
+	cmd.Flags().BoolVar(&replace, "replace", false, "the restore is real: old nodes stop when they hear of it, even if they have run on out of reach")
+	cmd.MarkFlagsMutuallyExclusive("rehearsal", "replace")
 	return cmd
 }
 

@@ -6,4 +6,10 @@
 
 **Cause.** `yieldsTo` takes the epoch for the time of the restore.
 
-**Open.** No fix was tried. The proof would have to come with that time.
+**Fix.** If the epoch is ahead of the clock, the restored cluster gives the proof of `--replace`, which needs no time. A node also counts a moment that is still to come as one at which it has not served.
+
+**Rejected.** Sending the time along. Tablets carry only 64 bits, and the proof and the roster need them all.
+
+**Cost.** A rehearsal with such an epoch, without `--rehearsal` and out of the real nodes' reach, stops them once a tablet crosses over.
+
+**Test.** `TestAnOldNodeStopsForAnEpochThatIsNotTheTime`.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestAnOldNodeStopsWhenATabletComesFromItsRestore`, `TestAnOldNodeLearnsOfItsRestoreFromTheBackup`, `TestARehearsalOfTheWholeRunbookStopsNoClusterThatWasRunning`.
 
-**Left.** An old cluster that ran on through the restore looks like the real one beside a rehearsal, and only its `status` tells. An old node answers until it has heard.
+**Since then.** [An old cluster that runs on](old-cluster-runs-through-restore.md) is dealt with. [An old node still answers until it has heard](unaware-old-node-saves-writes.md).

@@ -6,4 +6,8 @@
 
 **Cause.** `yieldToRestores` needs most of all storage nodes to answer that they were down, and a dead one cannot.
 
-**Open.** No fix was tried. A node could count as down while it was out of touch with a majority.
+**Fix.** A node notes when it was in service, not when it ran: in touch with a quorum, not paused, and with backups that were not late. Most of the meta shard's nodes are now enough to stop the cluster, since they are enough to serve some shards.
+
+**Cost.** The file is written anew after each gap of over 3 s, and holds 1,000 periods.
+
+**Tests.** `TestAnOldNodeThatWasLeftRunningStopsWithOneThatReturns`, `TestANodeIsOutOfServiceWhileItIsPausedOrCutOffFromItsBackups`.

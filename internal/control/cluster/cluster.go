@@ -89,12 +89,13 @@ type Cluster struct {
 	mirror mirror
 	view   atomic.Pointer[placement.View]
 	usual  atomic.Pointer[func() (usual, successors []peer.NodeID)] // worked out when first needed
+	pulled atomic.Pointer[time.Time]                                // when the last pull began that succeeded
 	wake   chan struct{}                                            // asks for a pull now
 
 	isolated  atomic.Bool // see succession.go
 	ended     chan Ended
 	takeover  takeover
-	runs      runs
+	service   serviceLog
 	tellEnded func(context.Context, Ended) (map[string]bool, map[string]error)
 
 	pullMu   sync.Mutex
@@ -117,7 +118,9 @@ func Open(config Config) (*Cluster, error) {
 	c.applied = make([]atomic.Uint64, int(placement.FirstRegionShard)+id.Cluster.Shards)
 	c.served = make([]atomic.Uint64, len(c.applied))
 	c.disk.Store(new(Disk))
-	c.runs, c.takeover.rivals = readRuns(config.Dir), make(chan uint64, 1)
+	c.service.open(config.Dir)
+	c.takeover.rivals = make(chan uint64, 1)
+	c.forgetProof()
 	c.clocks.readings = map[peer.NodeID]time.Time{}
 	c.past.open(config.Dir)
 	c.verifier = auth.NewFollower(c.Refresh)
@@ -169,7 +172,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	group.Go(func() error { return c.follow(ctx) })
 	group.Go(func() error { return c.stopOnceEnded(ctx) })
 	group.Go(func() error { c.yieldToRestores(ctx); return nil })
-	group.Go(func() error { c.keepRuns(ctx); return nil })
+	group.Go(func() error { c.keepServiceLog(ctx); return nil })
 	group.Go(func() error { c.reconcile(ctx); return nil })
 	group.Go(func() error { c.balance(ctx); return nil })
 	group.Go(func() error { c.completeUpgrade(ctx); c.makeEscrowSecret(ctx); return nil })

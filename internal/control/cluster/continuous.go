@@ -44,6 +44,13 @@ type BackupStatus struct {
 	OldKeys bool `json:"old_keys,omitempty"`
 }
 
+func (c *Cluster) backupStatus() *BackupStatus {
+	if c.Backups == nil {
+		return nil
+	}
+	return c.Backups.Status()
+}
+
 // SettingsBesideAccess returns all that an AccessState lacks, and separately the least that a restore needs of it, which holds no secret.
 func (c *Cluster) SettingsBesideAccess() (all, least map[string][]byte) {
 	all, _ = c.AllSettings()

@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"net/http"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/wire"
 )
@@ -56,6 +59,30 @@ func (c *Cluster) admitThroughHold(ctx context.Context, devices []string) error 
 	})
 }
 
-func (c *Cluster) releaseTablets(ctx context.Context, _ struct{}) error {
+const releasePath = "/admin/v1/tablets/release"
+
+type release struct {
+	Intent Intent `json:"intent,omitempty"`
+}
+
+// ReleaseTablets ends the hold, unless the old cluster still runs. An intent replaces that of the restore.
+func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent) error {
+	status, err := ReadStatus(ctx, client)
+	if err != nil {
+		return err
+	}
+	status.Restoration.Intent = cmp.Or(intent, status.Restoration.Intent)
+	if err := status.Restoration.CheckOldNodes(ctx, client, status.Cluster); err != nil {
+		return err
+	}
+	return client.Call(ctx, http.MethodPost, releasePath, release{intent}, nil)
+}
+
+func (c *Cluster) releaseTablets(ctx context.Context, r release) error {
+	if recovered := c.Identity().Succession.First != 0; r.Intent != "" && (r.Intent != Replace || !recovered) { // survivors always replace
+		if err := c.setIntent(ctx, r.Intent); err != nil {
+			return err
+		}
+	}
 	return c.Set(ctx, holdKey, nil)
 }

@@ -96,6 +96,7 @@ func (c *Cluster) follow(ctx context.Context) error {
 				return err
 			}
 			c.verifier.Confirm(began)
+			c.pulled.Store(&began)
 		}
 		close(this.done)
 
@@ -184,6 +185,7 @@ func (c *Cluster) absorb(ctx context.Context, u update) error {
 		return nil
 	}
 
+	c.forgetProof()
 	if m.table.Rows[viewKey].Version != m.viewVersion {
 		old := c.View()
 		if err := c.loadView(); err != nil {

@@ -43,6 +43,8 @@ type Status struct {
 	// TabletsHeld means that syncs wait for `grouplog tablets release`.
 	TabletsHeld bool     `json:"tablets_held"`
 	Published   []string `json:"published,omitempty"` // see View
+	// Restoration is zero unless the cluster was restored.
+	Restoration Restoration `json:"restoration,omitzero"`
 	// FolderGaps are the folders whose backups would, if restored, bring back access that has been withdrawn.
 	FolderGaps []FolderGap `json:"folder_gaps,omitempty"`
 	// Backups is nil unless continuous backups are on.
@@ -136,8 +138,9 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 	status.Unsettled = Unsettled(status)
 	status.FolderGaps = c.folderGaps(c.withdrawers()...)
 	status.Connectors = c.connectors()
-	if c.Backups != nil {
-		status.Backups = c.Backups.Status()
+	status.Backups = c.backupStatus()
+	if setting := c.takeoverSetting(); setting != nil {
+		status.Restoration = setting.Restoration
 	}
 	return status, nil
 }

@@ -2,34 +2,92 @@ package cluster
 
 import (
 	"context"
-	"strconv"
+	"encoding/json"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
-// A restore may be a rehearsal, which must not stop the real cluster. So it takes the word of both sides: the restored cluster gives
-// its proof only once it has let the tablets in and gone on with the backups, and the old one heeds that only if most of its nodes
-// were down when the restore was made.
+// A restore must stop the old cluster, and a rehearsal must not. Only the operator knows which it is, and may say so with an Intent.
+// Without one it takes the word of both sides: the restored cluster gives its proof only once it has let the tablets in and gone on with
+// the backups, and the old one heeds that only if it was out of service when the restore was made. See journal/takeover.md.
 
 const (
-	takeoverKey   = OwnPrefix + "takeover"
-	methodWasDown = "cluster.was-down"
+	takeoverKey  = OwnPrefix + "takeover"
+	methodWasOut = "cluster.was-out"
 )
 
-type takeover struct {
-	proof   atomic.Uint64 // this cluster's, once it has taken over
-	rivals  chan uint64   // epochs that have
-	askDown func(context.Context, uint64) (map[string]bool, []string)
+// Intent is what a restore is for, if the operator has said.
+type Intent string
+
+const (
+	// Rehearse stops no old node.
+	Rehearse Intent = "rehearse"
+	// Replace stops each, whether or not it was in service.
+	Replace Intent = "replace"
+)
+
+// Restoration is what a restored cluster knows of the one before it.
+type Restoration struct {
+	Intent Intent `json:"intent,omitempty"`
+	// OldNodes are their addresses for operators.
+	OldNodes []string `json:"old_nodes"`
+	// Undated is set if the epoch is not the time of the restore, so that no old node can tell whether it was in service then.
+	Undated bool `json:"undated,omitempty"`
 }
 
-// TakeOver gives a restored cluster the proof that will stop the old one.
-func (g *Genesis) TakeOver(authority *pki.Authority) {
-	g.Settings[takeoverKey] = strconv.AppendUint(nil, authority.RestoreProof(), 10)
+// takeoverSetting has the proofs under the operator credential of the restore, since the old nodes know no later one.
+type takeoverSetting struct {
+	Restoration
+	Restored uint64 `json:"restored"`
+	Replaced uint64 `json:"replaced"`
+}
+
+type takeover struct {
+	proof  atomic.Pointer[func() uint64] // worked out when first needed after a change of settings
+	rivals chan uint64                   // epochs that have taken over
+	askOut func(context.Context, uint64) (map[string]bool, []string)
+}
+
+// TakeOver gives a restored cluster the proofs that can stop the old one.
+func (g *Genesis) TakeOver(authority *pki.Authority, r Restoration) {
+	g.Settings[takeoverKey], _ = json.Marshal(takeoverSetting{r, authority.RestoreProof(), authority.ReplaceProof()}) // it always encodes
+}
+
+// takeoverSetting is nil unless the cluster was restored.
+func (c *Cluster) takeoverSetting() (setting *takeoverSetting) {
+	value, _ := c.Get(takeoverKey)
+	if json.Unmarshal(value, &setting) != nil {
+		return nil
+	}
+	return setting
+}
+
+// IsRehearsal reports whether the operator has said so.
+func (c *Cluster) IsRehearsal() bool {
+	setting := c.takeoverSetting()
+	return setting != nil && setting.Intent == Rehearse
+}
+
+func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
+	return UpdateJSON(ctx, c, takeoverKey, func(setting *takeoverSetting) error {
+		switch {
+		case intent != Rehearse && intent != Replace:
+			return wire.Refuse(wire.CodeMalformed, "the intent must be %q or %q", Rehearse, Replace)
+		case setting.Replaced == 0:
+			return wire.Refuse(wire.CodeImpossible, "only a cluster that this release has restored can be a rehearsal or a replacement")
+		case intent == Rehearse && c.Proof() != 0:
+			return wire.Refuse(wire.CodeImpossible, "this cluster has already taken over: stop it, and start the real nodes with --ignore-epoch %d", c.Charter().Epoch)
+		}
+		setting.Intent = intent
+		return nil
+	})
 }
 
 // Proof returns what shows earlier epochs that this one has taken their place, or 0 if it has not.
@@ -37,21 +95,25 @@ func (c *Cluster) Proof() uint64 {
 	if succession := c.Identity().Succession; succession.First != 0 {
 		return succession.Proof
 	}
-	if proof := c.takeover.proof.Load(); proof != 0 || c.Charter().Epoch == 1 {
-		return proof
-	}
-	value, restored := c.Get(takeoverKey)
-	if !restored || c.TabletsHeld() {
+	return (*c.takeover.proof.Load())()
+}
+
+func (c *Cluster) forgetProof() { c.takeover.proof.Store(new(sync.OnceValue(c.restoreProof))) }
+
+func (c *Cluster) restoreProof() uint64 {
+	setting := c.takeoverSetting()
+	if setting == nil || setting.Intent == Rehearse || c.TabletsHeld() {
 		return 0
 	}
-	if c.Backups != nil {
-		if status := c.Backups.Status(); status != nil && status.Paused {
-			return 0
-		}
+	switch backups := c.backupStatus(); {
+	case setting.Intent == Replace: // the backups cannot go on while the old cluster still adds to them
+		return setting.Replaced
+	case backups != nil && backups.Paused:
+		return 0
+	case setting.Undated:
+		return setting.Replaced
 	}
-	proof, _ := strconv.ParseUint(string(value), 10, 64) // only TakeOver writes it
-	c.takeover.proof.Store(proof)
-	return proof
+	return setting.Restored
 }
 
 // HearOfEpoch stops this cluster if a number holds another's Proof. It reports whether this node expects that.
@@ -59,6 +121,10 @@ func (c *Cluster) HearOfEpoch(epoch, number uint64) bool {
 	switch id := c.Identity(); {
 	case id.IsSucceededBy(epoch, number):
 		c.End(epoch)
+		return true
+	case epoch <= c.config.IgnoredEpoch:
+	case id.IsReplacedBy(epoch, number):
+		c.end(Ended{By: epoch, Restored: true})
 		return true
 	case id.IsRestoredAs(epoch, number):
 		select {
@@ -70,13 +136,13 @@ func (c *Cluster) HearOfEpoch(epoch, number uint64) bool {
 	return false
 }
 
-// yieldsTo counts on an epoch being the time of its restore.
+// yieldsTo is for an epoch that is the time of its restore.
 func (c *Cluster) yieldsTo(epoch uint64) bool {
-	return epoch > c.config.IgnoredEpoch && c.wasDown(time.UnixMilli(int64(epoch)))
+	return epoch > c.config.IgnoredEpoch && c.service.wasOut(time.UnixMilli(int64(epoch)))
 }
 
 func (c *Cluster) serveTakeover() {
-	c.takeover.askDown = QuickBroadcast(c, methodWasDown, func(_ context.Context, epoch uint64) (bool, error) { return c.yieldsTo(epoch), nil })
+	c.takeover.askOut = QuickBroadcast(c, methodWasOut, func(_ context.Context, epoch uint64) (bool, error) { return c.yieldsTo(epoch), nil })
 }
 
 func (c *Cluster) yieldToRestores(ctx context.Context) {
@@ -84,9 +150,13 @@ func (c *Cluster) yieldToRestores(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case epoch := <-c.takeover.rivals:
-			down, _ := c.takeover.askDown(ctx, epoch)
+			out, _ := c.takeover.askOut(ctx, epoch)
 			view := c.View()
-			if nodes := view.StorageNodes(); 2*placement.Count(nodes, func(id peer.NodeID) bool { return down[view.Name(id)] }) > len(nodes) {
+			most := func(nodes []peer.NodeID) bool {
+				return 2*placement.Count(nodes, func(id peer.NodeID) bool { return out[view.Name(id)] }) > len(nodes)
+			}
+			// Most of the meta shard's nodes are enough to serve some shards. Most of all can tell if those are new.
+			if most(view.Holders(placement.MetaShard)) || most(view.StorageNodes()) {
 				c.end(Ended{By: epoch, Restored: true})
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -60,6 +61,16 @@ func (a *Authority) RestoreProof() uint64 {
 
 // IsRestoredAs reports whether a number holds the RestoreProof of a later epoch.
 func (id *Identity) IsRestoredAs(epoch, number uint64) bool { return id.checkProof(0, epoch, number) }
+
+// ReplaceProof is like RestoreProof, but holds against a cluster that was in service at the time of the restore too.
+func (a *Authority) ReplaceProof() uint64 {
+	return proof(hashCredential(a.Operator.Current), math.MaxUint64, a.Cluster.Epoch)
+}
+
+// IsReplacedBy reports whether a number holds the ReplaceProof of a later epoch.
+func (id *Identity) IsReplacedBy(epoch, number uint64) bool {
+	return id.checkProof(math.MaxUint64, epoch, number)
+}
 
 func (id *Identity) checkProof(first, epoch, number uint64) bool {
 	return epoch > id.Cluster.Epoch && slices.ContainsFunc(id.Operators, func(hash string) bool { return proof(hash, first, epoch) == number&ProofBits })

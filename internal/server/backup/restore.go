@@ -112,6 +112,19 @@ func (b *Backup) Genesis(authority *pki.Authority) (*cluster.Genesis, error) {
 	return genesis, nil
 }
 
+// AdminAddresses lists where operators reached the nodes of the backup's cluster.
+func (b *Backup) AdminAddresses() (addresses []string, _ error) {
+	saved, err := b.settings()
+	if err != nil {
+		return nil, err
+	}
+	view, err := cluster.ViewIn(saved.Values)
+	for _, n := range view.Nodes {
+		addresses = append(addresses, n.AdminAddress())
+	}
+	return addresses, err
+}
+
 // Load sends each node the shards that it is to hold and lacks, after which cluster.Found can form the cluster.
 // It waits for the nodes as that does, and sets the genesis's floor from their answers.
 func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cluster.Genesis, waiting func(pki.Member, error) error) error {

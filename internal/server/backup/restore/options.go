@@ -33,6 +33,8 @@ type Options struct {
 	Revoked     string   `json:"revoked"`
 	AcceptDoubt bool     `json:"accept_outdated_access"`
 	HoldTablets bool     `json:"hold_tablets"`
+	// Rehearsal keeps the new cluster from stopping the old one, and out of its backup.
+	Rehearsal bool `json:"rehearsal,omitempty"`
 	// AcceptCopies is for backup.Remains.CopiesCurrent.
 	AcceptCopies bool `json:"accept_copies,omitempty"`
 	// At, unless it is zero, picks the point of a continuous backup, and Keys are the files of that backup's keys.
@@ -49,6 +51,8 @@ type Options struct {
 	RecordsOnly bool `json:"records_only,omitempty"`
 	// RevokedSum is the namesSum of the list as it was applied.
 	RevokedSum string `json:"revoked_sum,omitempty"`
+	// Undated is for cluster.Restoration.
+	Undated bool `json:"undated,omitempty"`
 	// Finished is set once a second run has nothing left to do.
 	Finished bool `json:"finished,omitempty"`
 }
@@ -86,6 +90,7 @@ func (o *Options) carryOver(earlier Options) {
 		o.Keys = earlier.Keys
 	}
 	o.Revoked, o.KeysFrom = cmp.Or(o.Revoked, earlier.Revoked), cmp.Or(o.KeysFrom, earlier.KeysFrom)
+	o.Rehearsal = o.Rehearsal || earlier.Rehearsal
 	o.AcceptDoubt, o.AcceptCopies = o.AcceptDoubt || earlier.AcceptDoubt, o.AcceptCopies || earlier.AcceptCopies
 }
 
@@ -119,6 +124,9 @@ func (o *Options) refuseLate(earlier Options) error {
 		if !slices.Contains(slices.Concat(earlier.Audits, earlier.namedFolders()), path) {
 			return late(path, "repeat its changes of access, or restore into a new folder")
 		}
+	}
+	if o.Rehearsal && !earlier.Rehearsal {
+		return late("--rehearsal", "give that to `grouplog tablets release`")
 	}
 	if o.HoldTablets && !earlier.HoldTablets {
 		return late("--hold-tablets", "have the office send its writes at once")

@@ -127,13 +127,15 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	if j.HoldTablets {
 		genesis.HoldTablets(j.Office)
 	}
+	if j.survivors == nil && !j.unrelated() {
+		if err := j.takeOver(ctx, genesis); err != nil {
+			return err
+		}
+	}
 	if fresh {
 		if err := j.examine(ctx); err != nil {
 			return err
 		}
-	}
-	if j.survivors == nil && !j.unrelated() {
-		genesis.TakeOver(j.authority)
 	}
 	if err := j.saveFolder(); err != nil {
 		return err
@@ -195,6 +197,7 @@ func (j *Job) settleKeys(fresh bool) (err error) {
 		return fmt.Errorf("the epoch is %d: --epoch can only raise it, and only in a new folder", a.Cluster.Epoch)
 	}
 	a.Cluster.Epoch, a.Copies = cmp.Or(j.Epoch, a.Cluster.Epoch), cmp.Or(j.Copies, a.Copies)
+	j.Undated = j.earlier.Undated || a.Cluster.Epoch > uint64(clock.Now().UnixMilli())
 	return j.enrol()
 }
 
@@ -230,7 +233,7 @@ func (j *Job) finish(ctx context.Context) error {
 		return lost
 	}
 	status, err := cluster.ReadStatus(ctx, client)
-	if err == nil && status.Backups != nil && status.Backups.Paused {
+	if err == nil && status.Backups != nil && status.Backups.Paused && !j.Rehearsal {
 		j.Say("Continuous backups are paused. Unless this is a rehearsal, start them again now:\n  grouplog backup start --profile %s", j.authority.ProfilePath())
 	}
 	if j.HoldTablets && (err != nil || status.TabletsHeld) {

@@ -48,10 +48,25 @@ func (s *Service) try(ctx context.Context, c config, inUse bool) error {
 		if err != nil || inUse {
 			return err
 		}
+		if err := s.checkRehearsal(ctx, repository); err != nil {
+			return err
+		}
 		// An epoch is the time of its restore. What has written since then, and lately, is still running.
 		since := max(int64(charter.Epoch), s.cluster.Now().Add(-lateAfter*c.Every).UnixMilli())
 		return repository.Chain(chain.NameAt(admin.Position{Epoch: charter.Epoch})).CheckAlone(ctx, time.UnixMilli(since), s.latestPlausible())
 	})
+}
+
+// checkRehearsal keeps a rehearsal's points from passing for the real cluster's latest, as they would if that is down.
+func (s *Service) checkRehearsal(ctx context.Context, place *chain.Repository) error {
+	if !s.cluster.IsRehearsal() {
+		return nil
+	}
+	chains, err := place.Chains(ctx)
+	if slices.ContainsFunc(chains, func(c *chain.Chain) bool { return c.Epoch() != s.cluster.Charter().Epoch }) {
+		return fmt.Errorf("this is a rehearsal, and %s holds another epoch's backup: name an empty place, or make this the real cluster with `grouplog tablets release --replace`", place.Target)
+	}
+	return err
 }
 
 func (s *Service) serveSees(ctx context.Context, t trial) (failure string, _ error) {

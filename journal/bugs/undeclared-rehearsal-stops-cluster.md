@@ -1,0 +1,13 @@
+# A rehearsal while the real cluster was down stopped that cluster
+
+**Found by** the model that fixed [old-nodes-save-edits-after-restore](old-nodes-save-edits-after-restore.md), as that fix's price.
+
+**How it showed.** The whole runbook was rehearsed during an outage. The real nodes then exited at each start, until `serve --ignore-epoch`. The rehearsal's points were also the backup's latest.
+
+**Cause.** There was no way to say that a restore is a rehearsal.
+
+**Fix.** `restore --rehearsal`, or `tablets release --rehearsal`. Such a cluster gives no proof, says what it is in `status`, and refuses to back up into a place that holds another epoch. `tablets release --replace` makes it real.
+
+**Test.** `TestARehearsalStopsNoClusterThatWasDown`.
+
+**Open** without that flag. Those commands, on those files, are exactly a real restore's, after which the old nodes must stop. The only refusal is to demand a flag of every restore: see [the options](../takeover.md).
