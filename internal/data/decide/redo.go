@@ -31,6 +31,9 @@ func (b *Batch) RedoDeparture(table record.Table, id string, hop *pb.Hop) error 
 	if err := cmp.Or(err, b.AbandonMove(table, id)); err != nil {
 		return err
 	}
+	if hop != nil {
+		b.Entry.SetDeparted(table, &pb.Move{Id: id, Target: hop.Target, Position: hop.Departure})
+	}
 	if !where.Exists {
 		b.Entry.SetLocation(table, id, store.Location{MovedTo: hop.GetTarget()})
 		return nil

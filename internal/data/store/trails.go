@@ -135,13 +135,20 @@ func (e *Entry) SetDeparted(t record.Table, m *pb.Move) {
 	e.setMessage(e.shard.trailKey(departedRows, t, m.Id), &pb.Departed{Target: m.Target, Departure: m.Position})
 }
 
+// LastDeparture returns what SetDeparted has last recorded, or zeros.
+func (s *Shard) LastDeparture(t record.Table, id string) (*pb.Departed, error) {
+	row := new(pb.Departed)
+	_, err := s.getMessage(s.trailKey(departedRows, t, id), row)
+	return row, err
+}
+
 // Departed returns the position of that move if it was to this region, or zero.
 func (s *Shard) Departed(t record.Table, id, target string) (uint64, error) {
 	if target == "" {
 		return 0, nil
 	}
-	row := new(pb.Departed)
-	if _, err := s.getMessage(s.trailKey(departedRows, t, id), row); err != nil || row.Target != target {
+	row, err := s.LastDeparture(t, id)
+	if err != nil || row.Target != target {
 		return 0, err
 	}
 	return row.Departure, nil

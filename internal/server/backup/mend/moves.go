@@ -78,6 +78,12 @@ func (m *mender) readArrivals(context.Context) (err error) {
 			}
 		}))
 	}
+	// A record that has gone on and been deleted may have left its id only in a history.
+	for _, at := range slices.Collect(maps.Keys(m.steps)) {
+		for _, a := range byHash[recordName{at.table.Type, store.IDHash(at.id)}] {
+			m.addSteps(recordName{at.table.Type, at.id}, a.hops, nil)
+		}
+	}
 	for _, table := range m.tables {
 		match := func(id string) error {
 			for _, a := range byHash[recordName{table.Type, store.IDHash(id)}] {
@@ -134,10 +140,12 @@ func (s *shard) has(at slot, step step) (bool, error) {
 	where, locateErr := s.Locate(at.table, at.id)
 	moves, movesErr := s.Moves()
 	hops, hopsErr := s.Hops(at.table, at.id)
+	left, leftErr := s.LastDeparture(at.table, at.id) // 0.5.0 noted none, so the rest go by what a departure leaves
 	freed, err := s.End(at.table, at.id)
 	begun := slices.ContainsFunc(moves, func(m *pb.Move) bool { return m.Position == hop.Departure && m.Id == at.id && m.Target == hop.Target })
 	returned := slices.ContainsFunc(hops, func(h *pb.Hop) bool { return h.Source == hop.Source && h.Departure >= hop.Departure })
-	return hop.Departure <= s.found && (begun || where.MovedTo == hop.Target || returned || freed > hop.Departure), cmp.Or(locateErr, movesErr, hopsErr, err)
+	gone := left.Departure >= hop.Departure || where.MovedTo == hop.Target || returned || freed > hop.Departure
+	return hop.Departure <= s.found && (begun || gone), cmp.Or(locateErr, movesErr, hopsErr, leftErr, err)
 }
 
 func (s *shard) redo(ctx context.Context, at slot, step step, occupied bool) error {
