@@ -23,6 +23,9 @@ $ (grouplog office put north order 17 '{"hours":8}' && grouplog backup monday &&
 $ sync && ana add north order 17 hours=5 && sync && hours
 15
 `)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
 	restoreOnto(t, shell, "monday", "...Tablets are held off...status 0")
 	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog status | grep HELD
 TABLETS ARE HELD OFF ...

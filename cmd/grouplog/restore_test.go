@@ -144,7 +144,7 @@ func TestAFormedClusterIsPastAFurtherOptionOfItsRestore(t *testing.T) {
 	t.Parallel()
 	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
 	shell.Run("$ grouplog backup monday > /dev/null && echo lost > list\n")
-	restoreOnto(t, shell, "monday --revoked list --hold-tablets=false", "...status 0")
+	restoreOnto(t, shell, "monday --revoked list --hold-tablets=false --rehearsal", "...status 0")
 	shell.Run(`$ sed -i.bak 's/"finished": *true/"finished":false/' restored/restore.json && echo stolen >> list
 $ grouplog restore monday --dir restored --revoked list
 grouplog: ...too late for this list of --revoked...

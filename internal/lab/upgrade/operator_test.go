@@ -66,7 +66,7 @@ $ $OLD office put north order last '{}' > /dev/null; soon '$OLD backup verify ch
 $ export GROUPLOG_PROFILE=restored-$AT/operator.json; grouplog device revoked; grouplog office list north order | awk '{ print $1 }' | xargs
 stolen
 ` + north + `
-$ grouplog tablets release > /dev/null; grouplog token issue ben --read '*/*' --out $AT.json; ben() { grouplog device --profile $AT.json --store $AT.db "$@" > /dev/null; }
+$ grouplog tablets release --rehearsal > /dev/null; grouplog token issue ben --read '*/*' --out $AT.json; ben() { grouplog device --profile $AT.json --store $AT.db "$@" > /dev/null; }
 $ ben sync south/order && ben fetch south order moved photo --out $AT.jpg && cat $AT.jpg
 pole
 `)
