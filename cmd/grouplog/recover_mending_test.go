@@ -93,6 +93,16 @@ $ ana add $behind orders 1 hours=100 && ana sync && office list $current orders 
 `)
 }
 
+func TestATrimKeepsAnyAmountOfMovedRecordsThatAReplicaLacks(t *testing.T) {
+	o, names := newLopsidedOutage(t)
+	o.Run(names + `$ for id in $(seq 14); do echo "{\"id\":\"$id\",\"note\":\"$(head -c 675000 /dev/urandom | base64 | tr -d '\n')\"}"; done > large.jsonl
+$ grouplog import large.jsonl --region $current --type orders --id id &> imported || cat imported; office list $current orders --server ` + o.Addrs()[2] + "\n")
+	o.must(o.Stop(3))
+	o.Run(names + "$ for id in $(seq 14); do office move $current orders $id $behind; done; grouplog trim 0s > /dev/null && grouplog trim 0s > /dev/null\n")
+	o.loseFirstSite()
+	o.Run(names + "$ grouplog export --type orders --profile recovered/operator.json 2> /dev/null | grep -c \"_region.:.$behind\"\n14\n")
+}
+
 func TestAConflictOfAnEditThatRecoverHasKeptIsListedAgain(t *testing.T) {
 	o, names := newLopsidedOutage(t)
 	names += `$ ana() { grouplog device --profile ana.json --store ana.db "$@" &> /dev/null; }` + "\n"

@@ -4,6 +4,10 @@
 
 **How it showed.** 32 records of 900 kB left one region while a node was down, and the log was trimmed. After `recover --accept-lost-records`, four were in no region. Small records all stay.
 
-**Cause.** `MostKeptDepartures` bounds the copies, which are one row.
+**Cause.** The copies were one row, so they had a bound.
 
-**Open.** No fix was tried. The copies would need a row each.
+**Fix.** Each has a row of its own. A trim reads, renews and commits them about 1 MiB at a time, so its memory stays bounded. A version number keeps two trims from replacing each other's later copies.
+
+**Cost.** While a replica is behind, a record whose move has been trimmed takes room in each region that it has left, until the first sweep after the repair.
+
+**Test.** `TestATrimKeepsAnyAmountOfMovedRecordsThatAReplicaLacks`.

@@ -14,4 +14,4 @@
 
 **Rejected.** Holding the trim back, which would keep removed values for as long as a node is down.
 
-**Left.** Beyond 8 MiB for a shard, or during an upgrade, the record is lost as before: `recover` names it and refuses. It does so too for a record that was deleted after its move, whose id a trim must not keep.
+**Limits.** [That of 8 MiB is gone](recover-loses-large-trimmed-moves.md). Until an upgrade is complete, trims are 0.5.0's, whose nodes would never erase a copy: `recover` names such a record and refuses. It does so too for a record that was deleted after its move, whose id a trim must not keep.

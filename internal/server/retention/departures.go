@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,13 +15,21 @@ import (
 
 var errDeparturesChanged = errors.New("another trim of the shard is under way")
 
-// departures gathers the copies of moved records that are to outlast a trim; see route/departures.go.
+// departures keeps the copies of moved records that are to outlast a trim; see route/departures.go.
 type departures struct {
 	*Service
-	atRisk, unasked []*pb.Arrival
-	size            int // of the latter
+	local  *route.Local
+	copier *route.Copier
+
+	waiting []store.KeptDeparture
+	size    int // of those
 }
 
+func (s *Service) departuresOf(local *route.Local) *departures {
+	return &departures{Service: s, local: local, copier: s.router.NewCopier()}
+}
+
+// add takes in an entry that is about to be trimmed. Call flush after the last.
 func (d *departures) add(ctx context.Context, h *pb.History) error {
 	for i := 0; i < len(h.Changes) && d.cluster.AtLeast(6); i++ {
 		copies, err := store.Departures(h.Changes[i])
@@ -30,33 +37,72 @@ func (d *departures) add(ctx context.Context, h *pb.History) error {
 			return err
 		}
 		for _, a := range copies {
-			d.unasked, d.size = append(d.unasked, a), d.size+proto.Size(a)
+			d.waiting, d.size = append(d.waiting, store.KeptAs(a)), d.size+proto.Size(a)
 		}
 	}
-	if d.size > route.MostKeptDepartures {
-		d.atRisk, d.unasked, d.size = d.router.AtRisk(ctx, append(d.atRisk, d.unasked...)), nil, 0
-	}
-	return nil
-}
-
-// keep stores those that are at risk, and renews or drops those that the shard has kept before.
-func (d *departures) keep(ctx context.Context, local *route.Local) error {
-	before, err := local.KeptDepartures()
-	if err != nil {
-		return err
-	}
-	now := d.router.AtRisk(ctx, slices.Concat(before, d.atRisk, d.unasked))
-	if len(before)+len(now) == 0 {
+	if d.size < route.CopiesBytes {
 		return nil
 	}
-	err = commit(ctx, local, func(b *decide.Batch) error {
-		if stored, err := b.Shard.KeptDepartures(); err != nil || !slices.EqualFunc(stored, before, func(a, b *pb.Arrival) bool { return proto.Equal(a, b) }) {
+	return d.flush(ctx)
+}
+
+func (d *departures) flush(ctx context.Context) error {
+	d.size = 0
+	return d.keep(ctx, func(done []store.KeptDeparture) ([]store.KeptDeparture, error) {
+		d.waiting = d.waiting[len(done):]
+		return d.waiting, nil
+	})
+}
+
+// renew brings the copies that the shard has kept before up to date, or drops them.
+func (d *departures) renew(ctx context.Context) error {
+	after := ""
+	return d.keep(ctx, func(done []store.KeptDeparture) ([]store.KeptDeparture, error) {
+		if len(done) > 0 {
+			after = done[len(done)-1].Name
+		}
+		return d.local.KeptDepartures(after, route.CopiesBytes)
+	})
+}
+
+// keep stores or drops copies until next has none. That is told which of its last ones have been dealt with.
+func (d *departures) keep(ctx context.Context, next func(done []store.KeptDeparture) ([]store.KeptDeparture, error)) error {
+	for done := []store.KeptDeparture(nil); ; {
+		version, versionErr := d.local.KeptDeparturesVersion()
+		page, err := next(done)
+		if err := cmp.Or(versionErr, err, ctx.Err()); err != nil || len(page) == 0 {
+			return err
+		}
+		done = d.copier.AtRisk(ctx, page)
+		if err := d.store(ctx, version, done); errors.Is(err, errDeparturesChanged) {
+			done = nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// store fails if the version has changed, so that it replaces no copy that was made after its own.
+func (d *departures) store(ctx context.Context, before uint64, copies []store.KeptDeparture) error {
+	changes := map[string]*pb.Arrival{}
+	for _, k := range copies {
+		stored, err := d.local.KeptDeparture(k.Name)
+		if err != nil {
+			return err
+		}
+		changes[k.Name] = k.Copy
+		if proto.Equal(stored, k.Copy) {
+			delete(changes, k.Name)
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	return commit(ctx, d.local, func(b *decide.Batch) error {
+		if now, err := b.Shard.KeptDeparturesVersion(); err != nil || now != before {
 			return cmp.Or(err, errDeparturesChanged)
 		}
-		return b.Entry.KeepDepartures(now)
+		b.Entry.KeepDepartures(before+1, changes)
+		return nil
 	})
-	if errors.Is(err, errDeparturesChanged) {
-		return d.keep(ctx, local)
-	}
-	return err
 }

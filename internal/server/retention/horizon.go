@@ -52,14 +52,18 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 	if err != nil || horizon == counters.Horizon && (!purge || horizon == 0) {
 		return &pb.TrimReply{Horizon: uint64(horizon)}, err
 	}
-	passed, departed := store.Trimmed{}, departures{Service: s}
+	passed, departed := store.Trimmed{}, s.departuresOf(local)
+	if call.KeepBytes == 0 { // the policy trims every few seconds, so it leaves the earlier copies to sweepIDs
+		if err := departed.renew(ctx); err != nil {
+			return nil, err
+		}
+	}
 	err = local.History(counters.Horizon, horizon, func(_ record.Position, h *pb.History) error {
 		passed.Add(h)
 		return departed.add(ctx, h)
 	})
-	// The policy trims every few seconds, so it leaves the earlier copies to sweepIDs.
-	if err == nil && (call.KeepBytes == 0 || len(departed.atRisk)+len(departed.unasked) > 0) {
-		err = departed.keep(ctx, local)
+	if err == nil {
+		err = departed.flush(ctx)
 	}
 	if err == nil {
 		err = commit(ctx, local, func(b *decide.Batch) error {

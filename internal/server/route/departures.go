@@ -3,6 +3,8 @@ package route
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +15,7 @@ import (
 	"github.com/grouplog/grouplog/internal/base/longlock"
 	"github.com/grouplog/grouplog/internal/base/loops"
 	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -23,11 +26,11 @@ import (
 // and that copy is renewed or dropped by each operator's trim, and as often as erasure needs.
 
 const (
-	// MostKeptDepartures bounds those copies of one shard, in bytes. A recovery names the records that it has lost for that.
-	MostKeptDepartures = 8 << 20
+	// CopiesBytes is about how much of those copies is read or committed at once.
+	CopiesBytes = 1 << 20
 	// replicasPatience is enough for a replica that is only a round trip behind. To take it for absent costs some copies.
 	replicasPatience = 250 * time.Millisecond
-	copiesAtOnce     = 16
+	copiesAtOnce     = 8
 )
 
 // answerCaughtUp reports whether every replica has stored what this leader has committed.
@@ -59,21 +62,21 @@ func decideCopy(ctx context.Context, local *Local, call *pb.LocateCall) (a *pb.A
 	return a, err
 }
 
-// AtRisk returns present copies of those of some departed records that a replica of their shard may lack.
-// A copy stays as it is while its record cannot be reached.
-func (r *Router) AtRisk(ctx context.Context, departed []*pb.Arrival) []*pb.Arrival {
-	caughtUp := map[replica.ShardID]func() (*wrapperspb.BoolValue, error){}
-	for _, shard := range r.Shards() {
-		var asked longlock.Once
-		var answer *wrapperspb.BoolValue
-		var err error
-		caughtUp[shard] = func() (*wrapperspb.BoolValue, error) {
-			asked.Do(func() { answer, err = r.moves.caughtUp.Call(ctx, shard, new(emptypb.Empty)) })
-			return answer, err
-		}
-	}
+// Copier makes those copies for one trim.
+type Copier struct {
+	router *Router
+	behind sync.Map // the shards that have been waited for in vain
+}
+
+// NewCopier returns one.
+func (r *Router) NewCopier() *Copier { return &Copier{router: r} }
+
+// AtRisk returns the first of some departed records, up to about CopiesBytes. Each has a present copy if a replica of its shard may
+// lack it, and else none. A copy stays as it is while its record cannot be reached.
+func (c *Copier) AtRisk(ctx context.Context, departed []store.KeptDeparture) []store.KeptDeparture {
+	r, caughtUp := c.router, c.askOnce(ctx)
 	renew := func(m *pb.Move) (*pb.Arrival, error) {
-		if safe, err := caughtUp[r.ShardOf(m.Target)](); safe.GetValue() || err != nil {
+		if safe, err := caughtUp[r.ShardOf(m.Target)](); safe || err != nil {
 			return nil, err
 		}
 		holder, _, err := r.follow(ctx, &pb.LocateCall{From: m.Submission.Upload.Region, Region: m.Target, Type: m.Type, Id: m.Id}, "")
@@ -84,19 +87,39 @@ func (r *Router) AtRisk(ctx context.Context, departed []*pb.Arrival) []*pb.Arriv
 	}
 	var asking errgroup.Group
 	asking.SetLimit(copiesAtOnce)
-	copies := slices.Clone(departed)
-	for i, a := range departed {
+	var size atomic.Int64
+	copies, begun := slices.Clone(departed), 0
+	for ; begun < len(copies) && size.Load() < CopiesBytes; begun++ {
+		k := &copies[begun]
 		asking.Go(func() error {
-			if now, err := renew(a.Move); err == nil {
-				copies[i] = now
+			if now, err := renew(k.Copy.Move); err == nil {
+				k.Copy = now
 			}
+			size.Add(int64(proto.Size(k.Copy)))
 			return nil
 		})
 	}
 	_ = asking.Wait() // none fails
-	size := 0
-	return slices.DeleteFunc(copies, func(a *pb.Arrival) bool {
-		size += proto.Size(a)
-		return a == nil || size > MostKeptDepartures
-	})
+	return copies[:begun]
+}
+
+// askOnce gives each shard a function that reports whether all its replicas have caught up. A yes holds only for earlier departures.
+func (c *Copier) askOnce(ctx context.Context) map[replica.ShardID]func() (bool, error) {
+	caughtUp := map[replica.ShardID]func() (bool, error){}
+	for _, shard := range c.router.Shards() {
+		var asked longlock.Once
+		var answer *wrapperspb.BoolValue
+		var err error
+		caughtUp[shard] = func() (bool, error) {
+			if _, behind := c.behind.Load(shard); behind {
+				return false, nil
+			}
+			asked.Do(func() { answer, err = c.router.moves.caughtUp.Call(ctx, shard, new(emptypb.Empty)) })
+			if err == nil && !answer.Value {
+				c.behind.Store(shard, true)
+			}
+			return answer.GetValue(), err
+		}
+	}
+	return caughtUp
 }

@@ -8,6 +8,7 @@ package mend
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
@@ -106,23 +107,25 @@ func (s *shard) skipTo(ctx context.Context, position record.Position) error {
 
 // readHistory finds the records and items that have left a shard.
 func (m *mender) readHistory(s *shard) error {
-	kept, err := s.KeptDepartures()
+	kept, err := s.KeptDepartures("", math.MaxInt)
 	if err != nil {
 		return err
 	}
-	add := func(copies []*pb.Arrival) {
+	add := func(copies ...*pb.Arrival) {
 		for _, a := range copies {
 			m.addSteps(recordName{a.Move.Type, a.Move.Id}, a.Hops, a)
 		}
 	}
-	add(kept)
+	for _, k := range kept {
+		add(k.Copy)
+	}
 	return s.History(0, s.Counters().Position, func(_ record.Position, h *pb.History) error {
 		for _, change := range h.Changes {
 			copies, err := store.Departures(change)
 			if err != nil {
 				return err
 			}
-			add(copies)
+			add(copies...)
 		}
 		return m.addReviewed(h.Reviewed)
 	})
