@@ -151,7 +151,7 @@ func (c *Client) apply(ticket sqlstore.Ticket, edits []Edit, dismiss ...int64) e
 }
 
 func (c *Client) applyAs(ticket sqlstore.Ticket, author string, edits []Edit, dismiss []int64) error {
-	return c.use(func(o *opening) error {
+	try := func(o *opening) error {
 		encoded := make([]sqlstore.Edit, len(edits))
 		for i, e := range edits {
 			var err error
@@ -163,7 +163,13 @@ func (c *Client) applyAs(ticket sqlstore.Ticket, author string, edits []Edit, di
 		if err := c.oweFiles(o, author, encoded, len(dismiss) > 0); err != nil {
 			return err
 		}
-		err := o.store.ApplyWith(ticket, author, encoded, dismiss...)
+		return o.store.ApplyWith(ticket, author, encoded, dismiss...)
+	}
+	return c.use(func(o *opening) error {
+		err := try(o)
+		for errors.Is(err, ErrDiskFull) && !errors.Is(err, ErrUnknown) && o.files.GiveWay() {
+			err = try(o)
+		}
 		if err == nil && len(edits) > 0 {
 			o.device.Edited()
 		}

@@ -160,10 +160,12 @@ func (d *Device) purge(ctx context.Context, name record.Table, denied bool, escr
 	return d.commit(change)
 }
 
-// abandon gives up a table that the disk has no room for, and frees what was staged of it.
+// abandon frees what was staged of a table that the disk has no room for, and gives that up unless room can be made.
 func (x *reading) abandon(cause error) error {
 	t := x.table
-	x.run.giveUp(t.Name, cause)
+	if makeRoom := x.run.device.config.MakeRoom; makeRoom == nil || !makeRoom() {
+		x.run.giveUp(t.Name, cause)
+	}
 	x.run.progressed = true
 	return cmp.Or(x.run.device.unstage(t.Table), cause)
 }

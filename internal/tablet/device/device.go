@@ -43,7 +43,9 @@ type Config struct {
 	PreferAddresses bool
 	// Order returns the needs as the app gave them, if a reply would not bring them in that order. It may be nil.
 	Order func() []Need
-	TLS   *tls.Config
+	// MakeRoom frees some of the disk for records that did not fit, and reports whether it has. It may be nil.
+	MakeRoom func() bool
+	TLS      *tls.Config
 	// Token returns the token to present. It is called once per sync, often by a live one, and with expired set if the server says so.
 	Token func(ctx context.Context, expired bool) (string, error)
 	// Dial opens a TCP connection. It must return when ctx ends, and the connection must support read deadlines.

@@ -14,6 +14,23 @@ func (c *Cache) makeRoom(size int64, keep map[string]bool) (fits bool, err error
 	return short <= 0 && err == nil, err
 }
 
+// GiveWay evicts some files for records or edits that did not fit on the disk. It reports whether it has.
+func (c *Cache) GiveWay() (freed bool) {
+	var share int64
+	c.mu.Lock()
+	lacking := c.lacking(0, func(total int64) int64 {
+		share = recordsShare(total)
+		return forPrefetch(total)
+	})
+	c.mu.Unlock()
+	victims, _, _ := c.victims(max(lacking, share), nil) // the caller has a failure to report already
+	for _, file := range victims {
+		freed = c.Evict(file.Hash) == nil || freed
+	}
+	_ = c.Scrub() // or else there is that much less room
+	return freed
+}
+
 // excess returns how many bytes have to go before so many more fit, and by how many the cache is over its limit already.
 func (c *Cache) excess(size int64, free reserve) (excess, overLimit int64, err error) {
 	c.mu.Lock()

@@ -53,7 +53,7 @@ func (c *Cache) stands(last *Prefetched) (bool, error) {
 	case !last.Crowded():
 		return true, nil
 	}
-	excess, overLimit, err := c.excess(last.NoRoom, forDownloads)
+	excess, overLimit, err := c.excess(last.NoRoom, forPrefetch)
 	if others := c.config.Limit + overLimit - last.KeptBytes; err != nil || excess > others {
 		return true, err
 	}
@@ -121,14 +121,14 @@ func (p *prefetch) admit(w Wanted, size, missing int64) error {
 		noteSmallest(&p.Deferred, size)
 		return errUnwanted
 	case p.partial:
-		excess, _, err := c.excess(missing, forDownloads)
+		excess, _, err := c.excess(missing, forPrefetch)
 		if excess > 0 {
 			return cmp.Or(err, ErrListAll)
 		}
 		return err
 	}
 	if missing <= p.room {
-		short, err := c.evictFor(missing, forDownloads, p.keep)
+		short, err := c.evictFor(missing, forPrefetch, p.keep)
 		if short <= 0 || err != nil {
 			return err
 		}

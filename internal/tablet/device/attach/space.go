@@ -21,6 +21,12 @@ func forOwn(int64) int64 { return ownReserve }
 
 func forDownloads(total int64) int64 { return max(sqlstore.DownloadReserve(total), 2*ownReserve) }
 
+// recordsShare is the room that files give up at a time for records.
+func recordsShare(total int64) int64 { return min(4<<20, total/32) }
+
+// forPrefetch leaves that room too, or each sync would fetch again what it has just evicted.
+func forPrefetch(total int64) int64 { return forDownloads(total) + recordsShare(total) }
+
 // lacking returns how many more free bytes the disk needs before it can take so many. The caller holds the mutex.
 func (c *Cache) lacking(size int64, keep reserve) int64 {
 	measure := func() int64 {
