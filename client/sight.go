@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/grouplog/grouplog/internal/tablet/device"
 )
 
 // Reads show what the signed-in user's token covers: see sqlstore/sight.go. This file keeps the store told of that user and token.
@@ -62,25 +64,27 @@ func (c *Client) askWhoReads() {
 	c.users.questioning.Lock()
 	q := c.users.question
 	if first := q.user != named; first || q.outdated.Err() != nil {
-		patience := authorTimeout
-		if first && shared && !known {
+		ctx, patience := c.open, authorTimeout
+		if *named != "" && known {
+			ctx = device.OnlyHeld(ctx)
+		} else if first && shared && !known {
 			patience = strangerTimeout
 		}
-		q = c.ask(named, patience)
+		q = c.ask(ctx, named, patience)
 		c.users.question = q
 	}
 	c.users.questioning.Unlock()
 	<-q.awaited.Done()
 }
 
-func (c *Client) ask(named *string, patience time.Duration) question {
-	awaited, answer := context.WithTimeout(c.open, patience)
-	outdated, outdate := context.WithCancel(c.open)
+func (c *Client) ask(ctx context.Context, named *string, patience time.Duration) question {
+	awaited, answer := context.WithTimeout(ctx, patience)
+	outdated, outdate := context.WithCancel(ctx)
 	go func() {
 		defer answer()
 		began := time.Now()
 		// An app that takes long to find that it is offline must not slow every read.
-		if user, took := c.askForUser(), time.Since(began); user == "" && took > quickFailure {
+		if user, took := c.askForUser(ctx), time.Since(began); user == "" && took > quickFailure {
 			time.AfterFunc(min(10*took, lateAuthorTimeout/4), outdate)
 		} else {
 			outdate()

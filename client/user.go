@@ -63,7 +63,7 @@ func (c *Client) asAuthor(save func(author string) error) error {
 		return save(sqlstore.Undecided)
 	}
 	answer := make(chan string, 1)
-	go func() { answer <- c.askForUser() }()
+	go func() { answer <- c.askForUser(c.open) }()
 	select {
 	case user := <-answer:
 		if user == "" {
@@ -80,8 +80,8 @@ func (c *Client) asAuthor(save func(author string) error) error {
 }
 
 // askForUser returns "" if the app cannot say.
-func (c *Client) askForUser() string {
-	ctx, cancel := context.WithTimeout(c.open, lateAuthorTimeout)
+func (c *Client) askForUser(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, lateAuthorTimeout)
 	defer cancel()
 	token, err := c.config.Token(ctx, false)
 	if err != nil {
@@ -96,7 +96,7 @@ func (c *Client) attribute(user string) {
 	c.users.saving.Lock()
 	for c.users.joined.Swap(false) && user != "" {
 		c.users.saving.Unlock()
-		if c.askForUser() != user {
+		if c.askForUser(c.open) != user {
 			user = ""
 		}
 		c.users.saving.Lock()
@@ -132,7 +132,7 @@ func (c *Client) keepAsking() {
 	}
 	go func() {
 		for wait := time.Second; loops.Sleep(c.open, wait); wait = min(2*wait, lateAuthorTimeout/4) {
-			if user := c.askForUser(); user != "" {
+			if user := c.askForUser(c.open); user != "" {
 				c.users.asking.Store(false)
 				_ = c.use(func(o *opening) error { // after a failure, the next edit or sync signs in
 					defer o.device.Edited()

@@ -37,7 +37,7 @@ func (k *tokens) get(ctx context.Context, expired bool) (string, error) {
 		k.mu.Unlock()
 		return token, nil
 	}
-	if !k.refreshes {
+	if !k.refreshes || device.WantsOnlyHeld(ctx) {
 		k.mu.Unlock()
 		return "", noToken("no token has been set")
 	}

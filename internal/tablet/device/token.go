@@ -56,6 +56,14 @@ func (c Cluster) Reads(token string) (_ []string, known bool) {
 	return reads, true
 }
 
+type heldOnly struct{}
+
+// OnlyHeld marks a call for the token that is not worth a refresh, if the app has none at hand.
+func OnlyHeld(ctx context.Context) context.Context { return context.WithValue(ctx, heldOnly{}, true) }
+
+// WantsOnlyHeld reports whether a call has that mark.
+func WantsOnlyHeld(ctx context.Context) bool { return ctx.Value(heldOnly{}) != nil }
+
 // tokens is what a run knows of the app's tokens.
 type tokens struct {
 	token     string    // the one presented last
