@@ -13,11 +13,13 @@ import {
   type Request,
   type Session,
   type Settings,
+  type Standing,
   signedIn,
   signsIn,
   storeName,
   type ToGuest,
   type ToHost,
+  tabLock,
   tokenLock,
 } from "./messages.js";
 import { isHeldHere, isStopped } from "./pulse.js";
@@ -62,8 +64,7 @@ export class Guest {
   #leave = () => {};
   #host: { name: string; reads: string[]; joined: boolean; send(message: ToHost): void } | undefined;
   #session: Session | undefined;
-  #newcomer: boolean;
-  #worksFor: string;
+  #standing: Standing;
   #opened = false;
   #failure: Raw | undefined;
 
@@ -71,15 +72,17 @@ export class Guest {
   constructor(id: number, settings: Settings, listener: Listener, forget: () => void) {
     this.#handle = id;
     this.#settings = settings;
-    this.#newcomer = settings.refreshes && !settings.token && !settings.user;
-    this.#worksFor = signedIn({ token: settings.token ?? "", user: settings.user ?? "" });
+    const { token = "", user = "", refreshes } = settings;
+    this.#standing = { newcomer: refreshes && !token && !user, worksFor: signedIn({ token, user }), refreshedAs: "" };
     this.#listener = listener;
     this.#forget = forget;
     const { signal } = this.#life;
     addEventListener("online", () => this.#send({ call: { id: 0, method: "linkUp", request: new Uint8Array() } }), { signal });
     globalThis.document?.addEventListener("freeze", () => this.#leave(), { signal });
     globalThis.document?.addEventListener("resume", () => this.#arrive(), { signal });
-    this.#keepToken(settings.token ?? "");
+    const present = hold(tabLock(settings.path, this.#id)).catch(() => () => {}); // `#arrive` reports a page that gets no locks
+    signal.addEventListener("abort", () => present.then((release) => release()));
+    this.#keepToken(token);
     this.#arrive();
   }
 
@@ -209,8 +212,7 @@ export class Guest {
         session: this.#session,
         signedInAt: this.#signedInAt,
         thawed: this.#arrivals > 1,
-        newcomer: this.#newcomer,
-        worksFor: this.#worksFor,
+        ...this.#standing,
       },
     });
     void gone(name).then(() => {
@@ -252,7 +254,7 @@ export class Guest {
   }
 
   #receive(message: ToGuest): void {
-    if ("session" in message) this.#adopt(message.session, message.newcomer, message.worksFor);
+    if ("session" in message) this.#adopt(message.session, message.standing);
     else if ("reply" in message) this.#answer(message.id, message.reply);
     else if (message.joined[0] === Kind.failed) this.#end(message.joined);
     else if (this.#host) {
@@ -264,12 +266,11 @@ export class Guest {
   }
 
   /** A call from before a freeze must neither undo a later sign-in, nor become the next user's. */
-  #adopt(session: Session, newcomer: boolean, worksFor: string): void {
+  #adopt(session: Session, standing: Standing): void {
     const [before, now] = [this.#session?.signIn ?? session.signIn, session.signIn];
     this.#session = session;
     this.#keepToken(now.token);
-    this.#newcomer = newcomer;
-    this.#worksFor = worksFor;
+    this.#standing = standing;
     const otherUser = signedIn(before) !== signedIn(now);
     let failing = otherUser;
     for (const { id, method } of this.#slept.splice(0)) {

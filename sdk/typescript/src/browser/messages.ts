@@ -51,6 +51,17 @@ export function tokenLock(path: string, digest: string): string {
   return `token ${digest} ${storeName(path)}`;
 }
 
+/** The lock that a guest holds for as long as it has the store open, even while it is frozen. */
+export function tabLock(path: string, guest: string): string {
+  return `tab ${storeName(path)} ${guest.split("/")[0]}`;
+}
+
+/** Whether another guest than this one has the store open. */
+export async function hasCompany(path: string, guest: string): Promise<boolean> {
+  const { held = [] } = await navigator.locks.query();
+  return held.some(({ name }) => name?.startsWith(tabLock(path, "")) && name !== tabLock(path, guest));
+}
+
 /** The methods that change who is signed in. */
 export const signsIn = /^set(Token|User)$/;
 /** The methods whose work belongs to whoever is signed in. */
@@ -82,7 +93,17 @@ export interface Call extends Request {
 /** See tickets.ts. The guest will ask after no write before `oldest`. */
 export type Ticket = { caller: string; number: number; oldest: number };
 
-export interface Join {
+/** Whose a guest is. Hosts decide that, and the guest carries it from one to the next. */
+export interface Standing {
+  /** It has only a `refreshToken`, and no host has learned yet whose that is. */
+  newcomer: boolean;
+  /** The user whom its app has given it, by name or by a token, or "". It edits as no other. */
+  worksFor: string;
+  /** The user whom its `refreshToken` gave last, or "". It is asked again before it edits as another. */
+  refreshedAs: string;
+}
+
+export interface Join extends Standing {
   settings: Settings;
   /** Absent until the guest has had the store open. */
   session: Session | undefined;
@@ -90,15 +111,11 @@ export interface Join {
   signedInAt: number;
   /** It has been frozen at some time. */
   thawed: boolean;
-  /** It has only a `refreshToken`, and no host has learned yet whose that is. */
-  newcomer: boolean;
-  /** The user whom its app has given it, by name or by a token, or "". It edits as no other. */
-  worksFor: string;
 }
 
 /** Each message travels in a pair, behind its sender's name. */
 export type ToHost = { join: Join } | { call: Call } | { cancel: number } | { release: number };
-export type ToGuest = { joined: Raw } | { id: number; reply: Raw } | { session: Session; newcomer: boolean; worksFor: string };
+export type ToGuest = { joined: Raw } | { id: number; reply: Raw } | { session: Session; standing: Standing };
 
 /** A worker's last message to its page. Without a failure, another worker may take its place. */
 export type Ended = { failure?: Raw };

@@ -1,3 +1,4 @@
+import { userOf } from "../browser/immediate.js";
 import {
   type Announcement,
   authored,
@@ -90,11 +91,14 @@ export class Host {
       return member.refuse(call, signedOut);
     if (tablet && (await tablet.note(guest, call))) {
       // It holds for the tabs that had the same user. One that was signed out must itself sign in.
-      for (const other of this.#members.values())
+      for (const other of this.#members.values()) {
         if (other === member || (author && other.worksFor === author)) other.worksFor = tablet.author;
+        else if (author && other.user === author) other.refreshedAs = tablet.author;
+      }
       member.signedInAt = Date.now();
       this.#shareSession();
     }
+    member.owesAuthor ||= authored.test(call.method) && !author;
     const answered = member.run(call).then((reply) => member.send({ id: call.id, reply }));
     member.track(call, answered);
     if (call.method === "addFile") await answered; // that is at once, and the next call needs its object
@@ -120,30 +124,48 @@ export class Host {
       const { suspendedBy } = tablet; // which may end before it has joined this host
       if (suspendedBy) void gone(suspendedBy).then(() => this.#inTurn(async () => this.#open?.tablet.left(suspendedBy)));
     }
-    const { tablet, refresher } = this.#open;
+    const { tablet } = this.#open;
     const member = new Member(this.#library, tablet, join, (message) => this.#send(guest, message));
-    const { signIn } = tablet.session;
-    const taken = signIn.user || [...this.#members.values()].some(({ worksFor }) => worksFor && worksFor === signedIn(signIn));
-    if (join.newcomer && !taken && (join.session || this.#members.size > 0)) tablet.doubt(guest);
-    if (join.newcomer && taken) {
-      member.newcomer = new Newcomer(tablet, async () => {
-        const theirs = await refresher.tokenOf(member, newcomerTimeout);
-        this.#inTurn(async () => {
-          for (const [message, refusal] of member.newcomer?.answered(theirs) ?? []) await this.#handle(guest, message, refusal);
-          this.#shareSession();
-        });
-      });
-    }
+    if (join.newcomer && this.#isTaken(tablet)) this.#question(guest, member);
+    else if (join.newcomer && (join.session || this.#members.size > 0)) tablet.doubt(guest);
     this.#members.set(guest, member);
     this.#shareSession();
     return done;
   }
 
+  /** Whether the app has said who is signed in, so that no newcomer's refresh can change that. */
+  #isTaken({ session: { signIn } }: SharedTablet): boolean {
+    return signIn.user !== "" || [...this.#members.values()].some(({ worksFor }) => worksFor && worksFor === signedIn(signIn));
+  }
+
+  /** Has a guest asked for its token before it next edits or syncs. */
+  #question(guest: string, member: Member): void {
+    if (!this.#open || member.newcomer?.known === false) return;
+    const { tablet, refresher } = this.#open;
+    const newcomer = new Newcomer(tablet, async () => {
+      const theirs = await refresher.tokenOf(member, newcomerTimeout);
+      this.#inTurn(async () => {
+        const held = newcomer.answered(theirs);
+        if (newcomer.known) member.refreshedAs = userOf(theirs);
+        for (const [message, refusal] of held) await this.#handle(guest, message, refusal);
+        this.#shareSession();
+      });
+    });
+    member.newcomer = newcomer;
+  }
+
+  /** Brings each guest's standing up to date, and tells it. */
   #shareSession(): void {
     const tablet = this.#open?.tablet;
     if (!tablet) return;
-    for (const [guest, { send, newcomer, worksFor }] of this.#members) {
-      send({ session: tablet.session, newcomer: newcomer?.known === false || tablet.doubts(guest), worksFor });
+    for (const [guest, member] of this.#members) {
+      const { worksFor, refreshedAs } = member;
+      if (tablet.doubts(guest) ? this.#isTaken(tablet) : !worksFor && tablet.refusalOf(refreshedAs, tablet.registered)) {
+        tablet.endDoubt(guest);
+        this.#question(guest, member);
+      }
+      const newcomer = !refreshedAs && (member.newcomer?.known === false || tablet.doubts(guest));
+      member.send({ session: tablet.session, standing: { newcomer, worksFor, refreshedAs } });
     }
   }
 
@@ -151,10 +173,10 @@ export class Host {
     if (method === "tokenRequests") {
       member.send({ id, reply: [Kind.json, id, "null"] });
     } else if (method === "answerToken") {
-      const before = this.#open?.tablet.session.signIn;
+      const before = this.#open?.tablet.registered;
       await this.#open?.refresher.answered(JSON.parse(new TextDecoder().decode(request)));
-      const after = this.#open?.tablet.session.signIn;
-      if (before && after && member.worksFor && member.worksFor === signedIn(before)) member.worksFor = signedIn(after); // its own app has said so
+      const after = this.#open?.tablet.registered;
+      if (after && after !== before && member.worksFor) member.worksFor = after; // its own app has said so
       this.#shareSession();
       member.send({ id, reply: done });
     } else {

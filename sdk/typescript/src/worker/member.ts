@@ -16,7 +16,11 @@ export class Member {
   signedInAt: number;
   /** As in `Join`. */
   worksFor: string;
+  /** As in `Join`. */
+  refreshedAs: string;
   newcomer: Newcomer | undefined;
+  /** It has edited while nobody was known to be signed in. */
+  owesAuthor = false;
   /** Its running calls of `live`. */
   readonly lives = new Set<number>();
 
@@ -29,13 +33,24 @@ export class Member {
   #closing = false;
   #left = false;
 
-  constructor(library: Library, tablet: SharedTablet, { settings, signedInAt, worksFor }: Join, send: (message: ToGuest) => void) {
+  constructor(
+    library: Library,
+    tablet: SharedTablet,
+    { settings, signedInAt, worksFor, refreshedAs }: Join,
+    send: (message: ToGuest) => void,
+  ) {
     this.#library = library;
     this.#tablet = tablet;
     this.refreshes = settings.refreshes;
     this.signedInAt = signedInAt;
     this.worksFor = worksFor;
+    this.refreshedAs = refreshedAs;
     this.send = (message) => this.#left || send(message);
+  }
+
+  /** The user whom it was last known to be for, or "". */
+  get user(): string {
+    return this.worksFor || this.refreshedAs;
   }
 
   /** Starts a call before it returns, unless its object has to be made anew. */

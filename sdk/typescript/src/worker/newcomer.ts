@@ -11,7 +11,7 @@ const downloads = /^(sync|live$|fetch$)/;
 const unknownUser = failure("no_token", "the store is open in another tab, and this one has not said who its user is");
 
 /**
- * A guest that has only a `refreshToken`, and has joined while the app has named a user in another tab.
+ * A guest that has only a `refreshToken`, while the app has named a user in another tab, or another than its last has signed in.
  * It may be somebody else's, so it neither edits nor syncs before it has been asked.
  */
 export class Newcomer {
@@ -42,7 +42,7 @@ export class Newcomer {
   /** Returns the messages that have waited, each with its refusal if it has one. */
   answered(token: string): [ToHost, Raw | undefined][] {
     const user = userOf(token);
-    const refusal = this.#tablet.refusalOf(user);
+    const refusal = this.#tablet.refusalOf(user, this.#tablet.registered);
     this.known = user !== "" && !refusal;
     return this.#held.splice(0).map((message) => {
       const method = methodOf(message);

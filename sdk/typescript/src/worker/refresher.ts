@@ -1,3 +1,4 @@
+import { userOf } from "../browser/immediate.js";
 import { type Call, isPresent, type SignIn } from "../browser/messages.js";
 import { Kind } from "../platform.js";
 import type { Library } from "./library.js";
@@ -8,6 +9,20 @@ type Answer = { token?: unknown; error?: string };
 
 /** How often to look whether the tab that has the token has closed, in milliseconds. To wait for its lock would keep other tabs from sharing it. */
 const thawPoll = 1000;
+
+/** How long a guest has to answer before the next is asked too, in milliseconds. The browser may have stopped it. */
+const headStart = 5000;
+
+/** One of the library's requests. */
+interface Pending {
+  request: number;
+  asked: Question[];
+  /** The latest question has had its head start. */
+  overdue?: boolean;
+  /** The first that a guest has given. */
+  error?: string;
+  thaw?: "awaited" | "ruled out";
+}
 
 interface Question {
   /** Random, since a tab that thaws may answer one that an earlier host has asked. */
@@ -22,12 +37,12 @@ export function isRefresh({ method, madeBy }: Call): boolean {
   return method === "answerToken" || (madeBy?.method ?? method) === "tokenRequests";
 }
 
-/** Passes each of the library's requests for a token to the guest that has signed in last, and to another if that leaves without answering. */
+/** Passes each of the library's requests for a token to the guest that has signed in last, and to others if that gives none. */
 export class Refresher {
   readonly #tablet: SharedTablet;
   readonly #members: ReadonlyMap<string, Member>;
   readonly #questions = new Set<Question>();
-  #pending: { request: number; question?: Question; thaw?: "awaited" | "ruled out" } | undefined;
+  #pending: Pending | undefined;
 
   constructor(library: Library, tablet: SharedTablet, members: ReadonlyMap<string, Member>) {
     this.#tablet = tablet;
@@ -40,8 +55,8 @@ export class Refresher {
     for (;;) {
       const [kind, , request] = await library.call(stream, "next");
       if (kind !== Kind.json) break;
-      if (this.#pending?.question) this.#questions.delete(this.#pending.question);
-      this.#pending = { request: Number(request) };
+      this.#endPending();
+      this.#pending = { request: Number(request), asked: [] };
       this.dispatch();
     }
     this.#pending = undefined;
@@ -49,22 +64,56 @@ export class Refresher {
 
   /** Call it when a guest has left, or has begun to wait. */
   dispatch(): void {
-    const able = [...this.#members.values()].filter((member) => member.refreshes).sort((a, b) => a.signedInAt - b.signedInAt);
-    const [pending, latest] = [this.#pending, able.at(-1)];
-    if (pending && !(pending.question && able.includes(pending.question.member))) {
-      const [{ request }, { signIn }] = [pending, this.#tablet.session];
-      if (signIn.token && (pending.thaw || !latest)) this.#answer(request, { token: signIn.token });
-      else if (latest) pending.question = this.#ask(latest, (answer) => this.#refresh(request, signIn, answer));
-      else if (!this.#awaitsThaw()) this.#answer(request, { error: "no token has been set" });
-    }
+    const able = [...this.#members.values()].filter((member) => member.refreshes);
+    for (const question of this.#questions) if (!able.includes(question.member)) this.#questions.delete(question);
+    if (this.#pending) this.#advance(this.#pending, able);
     for (const question of this.#questions) {
       const { member, number, sent } = question;
-      if (!able.includes(member)) this.#questions.delete(question);
       if (sent || member.tokenCall === undefined) continue;
       member.send({ id: member.tokenCall, reply: [Kind.json, 0, String(number)] });
       member.tokenCall = undefined;
       question.sent = true;
     }
+  }
+
+  #advance(pending: Pending, able: Member[]): void {
+    const [{ request, asked }, { signIn }] = [pending, this.#tablet.session];
+    const waiting = asked.some((question) => this.#questions.has(question));
+    if (waiting && !pending.overdue) return;
+    // While nobody is known to be signed in, another guest's user would become the author of the first one's edits.
+    const final = !this.#tablet.author && asked.some(({ member }) => member.owesAuthor || able.includes(member));
+    const current = ({ user }: Member) => Number(!user || user === this.#tablet.registered);
+    const next = able
+      .filter((member) => !final && !asked.some((question) => question.member === member))
+      .sort((a, b) => current(a) - current(b) || a.signedInAt - b.signedInAt)
+      .at(-1);
+    if (signIn.token && (pending.thaw || able.length === 0)) this.#answer(request, { token: signIn.token });
+    else if (next) this.#askFor(pending, next, signIn, waiting || pending.error !== undefined);
+    else if (!waiting && (pending.error !== undefined || !this.#awaitsThaw()))
+      this.#answer(request, { error: pending.error ?? "no token has been set" });
+  }
+
+  /** A guest that stands in for another can renew the user's token, but not change the user. */
+  #askFor(pending: Pending, member: Member, askedUnder: SignIn, standsIn: boolean): void {
+    const question = this.#ask(member, async ({ token, error = "" }) => {
+      if (typeof token !== "string" || !token) pending.error ??= error;
+      else if (askedUnder !== this.#tablet.session.signIn)
+        return this.#answer(pending.request, { token }); // the library ignores it too
+      else {
+        const taken = !(standsIn && this.#tablet.refusalOf(userOf(token))) && (await this.#tablet.refreshed(token, member));
+        member.refreshedAs = userOf(token);
+        if (taken) return this.#answer(pending.request, { token });
+        pending.error ??= "another user has signed in in another tab";
+      }
+      pending.overdue = true;
+    });
+    pending.asked.push(question);
+    pending.overdue = false;
+    setTimeout(() => {
+      if (this.#pending !== pending || pending.asked.at(-1) !== question) return;
+      pending.overdue = true;
+      this.dispatch();
+    }, headStart);
   }
 
   /** Tabs thaw in any order, so one that is live may be back before the one that has the token. */
@@ -98,8 +147,9 @@ export class Refresher {
   async answered({ request, ...answer }: Answer & { request: number }): Promise<void> {
     const question = [...this.#questions].find(({ number }) => number === request);
     if (!question) return;
-    this.#questions.delete(question);
     await question.answered(answer);
+    this.#questions.delete(question);
+    this.dispatch();
   }
 
   #ask(member: Member, answered: Question["answered"]): Question {
@@ -108,14 +158,13 @@ export class Refresher {
     return question;
   }
 
-  async #refresh(request: number, askedUnder: SignIn, { token, error = "" }: Answer): Promise<void> {
-    if (typeof token !== "string" || !token) return this.#answer(request, { error });
-    if (askedUnder === this.#tablet.session.signIn) await this.#tablet.refreshed(token); // otherwise the library ignores it too
-    this.#answer(request, { token });
+  #endPending(): void {
+    for (const question of this.#pending?.asked ?? []) this.#questions.delete(question);
+    this.#pending = undefined;
   }
 
   #answer(request: number, answer: Answer): void {
-    if (this.#pending?.request === request) this.#pending = undefined;
+    if (this.#pending?.request === request) this.#endPending();
     void this.#tablet.call("answerToken", { request, ...answer });
   }
 }

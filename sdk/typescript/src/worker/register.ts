@@ -12,6 +12,8 @@ export interface Entry {
   digest: string;
   /** When one of those last changed. */
   at: number;
+  /** The `signedInAt` of the guest that brought this user. */
+  since: number;
   metered: boolean;
   /** A guest's name, or "". */
   suspendedBy: string;

@@ -4,6 +4,7 @@ import {
   digestOf,
   done,
   failure,
+  hasCompany,
   isPresent,
   type Join,
   type Request,
@@ -19,7 +20,7 @@ import type { Library } from "./library.js";
 import { type Entry, Register } from "./register.js";
 
 const nobody: SignIn = { token: "", user: "" };
-const blank: Entry = { user: "", named: false, digest: "", at: 0, metered: false, suspendedBy: "" };
+const blank: Entry = { user: "", named: false, digest: "", at: 0, since: 0, metered: false, suspendedBy: "" };
 
 /**
  * The one open tablet that all guests use, with one user and one set of settings.
@@ -51,16 +52,19 @@ export class SharedTablet {
     const stored = await register.read();
     if (join.session && !stored) return failure("failed", "the store does not say who is signed in, and must be opened again");
     const entry = stored ?? blank;
-    const returning = returns(join, entry);
-    const signIn = returning ? await adopt(entry, join) : { token, user };
+    const [returning, company] = [returns(join, entry), await hasCompany(settings.path, guest)];
+    const adopts = returning && (company || !join.newcomer);
+    const signIn = adopts ? await adopt(entry, join) : { token, user };
     // A later guest may be able to refresh the token, even if this one is not.
     const reply = await library.call(0, "open", { ...settings, ...signIn, path: "/store", refreshes: true });
     if (reply[0] === Kind.failed) return reply;
     const tablet = new SharedTablet(library, reply[1], { settings, signIn }, register, entry);
-    if (!returning && (token || user || settings.refreshes)) await tablet.#signIn(signIn);
+    // A tab that has yet to say who it is for signs no frozen tab's user out.
+    if (!adopts && join.newcomer && company) tablet.doubt(guest);
+    else if (!adopts && (token || user || join.newcomer)) await tablet.#signIn(signIn);
 
     const suspender = sameGuest(guest, entry.suspendedBy) ? guest : entry.suspendedBy;
-    await tablet.#save({ metered: returning && entry.metered, suspendedBy: (await isPresent(suspender)) ? suspender : "" });
+    await tablet.#save({ metered: (returning || company) && entry.metered, suspendedBy: (await isPresent(suspender)) ? suspender : "" });
     await tablet.call("setMetered", tablet.#entry.metered);
     if (tablet.suspendedBy) await tablet.call("suspend");
     return tablet;
@@ -73,6 +77,11 @@ export class SharedTablet {
   /** Whose an edit would be, or "" if a refresh has yet to say. */
   get author(): string {
     return this.#unasked.size > 0 ? "" : signedIn(this.session.signIn);
+  }
+
+  /** Who signed in last, though no guest that is awake may be theirs. */
+  get registered(): string {
+    return this.#entry.user;
   }
 
   /** The lock of the user's latest token, if that is with guests that have frozen or closed. Otherwise "". */
@@ -110,13 +119,16 @@ export class SharedTablet {
     this.#tellLibrary();
   }
 
+  endDoubt(guest: string): void {
+    if (this.#unasked.delete(guest)) this.#tellLibrary();
+  }
+
   doubts(guest: string): boolean {
     return this.#unasked.has(guest);
   }
 
   /** The refusal for a guest that works for this user, if another is signed in. */
-  refusalOf(theirs: string): Raw | undefined {
-    const ours = signedIn(this.session.signIn);
+  refusalOf(theirs: string, ours = signedIn(this.session.signIn)): Raw | undefined {
     if (!ours || !theirs || theirs === ours || theirs === userOf(this.session.signIn.token)) return undefined;
     return failure("in_use", `the store is open in another tab, for ${JSON.stringify(ours)}`);
   }
@@ -135,15 +147,21 @@ export class SharedTablet {
     return true;
   }
 
-  /** Notes a refreshed token, which says who the user is unless the app has. */
-  async refreshed(token: string): Promise<void> {
-    const { user } = this.session.signIn;
-    if (!user || user === userOf(token)) await this.#signIn({ token, user });
+  /**
+   * Notes a guest's refreshed token, which says who the user is unless the app has. It returns false for one that would undo a later sign-in:
+   * the guest's last user's, or any other user's from a guest that had given none by then.
+   */
+  async refreshed(token: string, from: { user: string; signedInAt: number }): Promise<boolean> {
+    const [{ user }, theirs] = [this.session.signIn, userOf(token)];
+    const overtaken = from.user ? from.user === theirs : from.signedInAt < this.#entry.since;
+    if (!user && overtaken && this.refusalOf(theirs, this.registered)) return false;
+    if (!user || user === theirs) await this.#signIn({ token, user }, from.user ? Date.now() : from.signedInAt);
+    return true;
   }
 
   /** Ends the doubt and the suspension that a guest has left behind. */
   async left(guest: string): Promise<void> {
-    if (this.#unasked.delete(guest)) this.#tellLibrary();
+    this.endDoubt(guest);
     if (guest !== this.suspendedBy) return;
     await this.#save({ suspendedBy: "" });
     void this.call("resume");
@@ -160,10 +178,11 @@ export class SharedTablet {
     void this.call("replaceSignIn", this.#unasked.size > 0 ? nobody : this.session.signIn); // the library keeps calls in order
   }
 
-  async #signIn(signIn: SignIn): Promise<void> {
+  async #signIn(signIn: SignIn, signedInAt = Date.now()): Promise<void> {
     const user = signedIn(signIn);
     const digest = signIn.token || user !== this.#entry.user ? await digestOf(signIn.token) : this.#entry.digest;
-    await this.#save({ user, named: Boolean(signIn.user), digest, at: Date.now() });
+    const since = user === this.#entry.user ? this.#entry.since : signedInAt;
+    await this.#save({ user, named: Boolean(signIn.user), digest, at: Date.now(), since });
     this.session.signIn = signIn;
     this.#unasked.clear();
   }
