@@ -14,4 +14,4 @@
 
 **Test.** `sdk/conformance/cases/browser/stopped-host.jsonl`.
 
-**Left.** A call that the host had when it stopped waits until that tab wakes or closes, since nobody can know its outcome before.
+The calls that the host already had were [ended later](stopped-tab-keeps-calls-waiting.md).

@@ -30,13 +30,15 @@ import { beginningOf, Tickets } from "./tickets.js";
 const repeatable = /^(set[A-Z]|index|dropIndex$|removeFile$|suspend$|resume$)/;
 /** The methods whose object can be made anew. A query's pages and a file that is being written cannot. */
 const resumable = /^(watch[A-Z]|(changes|progress|fileProgress|tokenRequests|syncFirst|fetch|openFile)$)/;
-/** The methods, with their objects, that wait for a stopped host. The app does not wait for them, or they must not guess. */
-const patient = /^(watch[A-Z]|(changes|progress|fileProgress|tokenRequests|answerToken|live|outcome)$)/;
+/** The methods, with their objects, that wait for a stopped host. They have no end that the app waits for. */
+const patient = /^(watch[A-Z]|(changes|progress|fileProgress|tokenRequests|answerToken|live)$)/;
+const isPatient = ({ method, madeBy }: Call) => patient.test(madeBy?.method ?? method);
 
 const lostHost = "the tab that held the store has closed";
 const unknownOutcome = failure("unknown_outcome", `${lostHost} during the call, which may have taken effect`);
 const interrupted = failure("interrupted", `${lostHost}, and the call has had no effect`);
 const stopped = failure("in_use", "the browser has stopped the tab that holds the store: show that tab, or close it");
+const stoppedMidway = failure("unknown_outcome", "the browser has stopped the tab that holds the store, and the call may yet take effect");
 const overtaken = failure("in_use", "another tab has signed in while this one was frozen");
 
 /** One Tablet's link to the host of its store. It carries the tablet's calls and streams over to each new host. */
@@ -52,6 +54,7 @@ export class Guest {
   /** What waits for a sign that the host is awake. */
   #outbox: ToHost[] = [];
   #probing: object | undefined;
+  #watching = false;
   readonly #tickets = new Tickets();
   #token: { token: string; held: Promise<() => void> } | undefined;
   readonly #life = new AbortController();
@@ -123,6 +126,21 @@ export class Guest {
 
   #flush(): void {
     for (const message of this.#outbox.splice(0)) this.#host?.send(message);
+    void this.#watchHost();
+  }
+
+  /** Notices a host that is stopped while it has calls. */
+  async #watchHost(): Promise<void> {
+    const store = storeName(this.#settings.path);
+    if (this.#watching || isHeldHere(store)) return;
+    this.#watching = true;
+    const isAwaited = () => !isHeldHere(store) && [...this.#calls.values()].some((call) => !isPatient(call));
+    while (isAwaited()) {
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+      const host = this.#host;
+      if (isAwaited() && (await isStopped(store).catch(() => false)) && host === this.#host) this.#giveUp();
+    }
+    this.#watching = false;
   }
 
   /** Sends the outbox if the host is awake. It goes on until one is joined. */
@@ -133,7 +151,7 @@ export class Guest {
     for (;;) {
       const asleep = await isStopped(storeName(this.#settings.path)).catch(() => false);
       if (this.#probing !== probe || this.#failure) return;
-      if (asleep) this.#refuseUnsent();
+      if (asleep) this.#giveUp();
       else this.#flush();
       if (this.#host?.joined && this.#outbox.length === 0) break;
       await new Promise((resolve) => setTimeout(resolve, 1000));
@@ -145,12 +163,18 @@ export class Guest {
     return new Set(this.#host?.joined ? this.#outbox.flatMap((message) => ("call" in message ? message.call : [])) : this.#calls.values());
   }
 
-  #refuseUnsent(): void {
+  /** Ends the calls that wait for a stopped host. It will make the writes that it has, if it wakes. */
+  #giveUp(): void {
     if (!this.#opened) this.#end(stopped);
-    for (const { id, method, object, madeBy } of this.#unsent()) {
-      if (patient.test(madeBy?.method ?? method)) continue;
+    const unsent = this.#unsent();
+    for (const call of this.#calls.values()) {
+      if (isPatient(call)) continue;
+      const { id, method, object, madeBy } = call;
+      const holder = unsent.has(call) ? undefined : this.#host;
+      const writes = holder && (object === undefined ? !holder.reads.includes(method) && method !== "addFile" : method === "finish");
       if (!madeBy && this.objects.has(object ?? id)) this.objects.set(object ?? id, null); // a file must not go on without a piece
-      this.#answer(id, method === "close" ? done : stopped);
+      if (!writes) holder?.send({ cancel: id });
+      this.#answer(id, method === "close" ? done : writes || method === "outcome" ? stoppedMidway : stopped);
     }
     this.#outbox = this.#outbox.filter((message) => !("call" in message) || this.#calls.has(message.call.id));
   }
@@ -261,6 +285,7 @@ export class Guest {
       this.#host.joined = true;
       this.#probing = undefined;
       for (const call of this.#calls.values()) this.#host.send({ call });
+      void this.#watchHost();
       this.#finishOpening([Kind.json, this.#handle, "null"]);
     }
   }
@@ -288,6 +313,7 @@ export class Guest {
 
   #answer(id: number, reply: Raw): void {
     const call = this.#calls.get(id);
+    if (!call && reply[1] !== 0 && !this.objects.get(id)) this.#send({ release: id }); // it has been given up
     if (!call) return;
     this.#calls.delete(id);
     if (beginningOf(call) === id && call.method !== "addFile") this.#tickets.end(id);

@@ -1,5 +1,5 @@
 // A browser may stop a tab without a `freeze` event. Its worker then keeps the store's files, and nothing can take them from it.
-// A call that was sent to it would take effect whenever it woke. So other tabs first make sure that it is awake, and can still refuse the call.
+// A write that was sent to it takes effect whenever it wakes. So other tabs first make sure that it is awake, and can still refuse the call.
 import { isPresent } from "./messages.js";
 
 /** How many questions, a second apart, a tab may miss. Time that the asking tab has slept through does not count. */
