@@ -68,6 +68,7 @@ async function perform(line: string): Promise<string> {
     tell: () => page.evaluate((event) => void document.dispatchEvent(new Event(event)), step.event),
     signalHost: async () => void process.kill((await largestTab(page.context())).id, step.signal),
     setQuota: () => tools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: step.bytes }),
+    clearSiteData: () => tools.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" }),
     grantPersistence: () => tools.send("Browser.grantPermissions", { origin, permissions: ["durableStorage"] }),
     installErrors: async () => (await tools.send("Page.getInstallabilityErrors")).installabilityErrors,
     peakMiB: async () => (await largestTab(page.context())).peakMiB,

@@ -18,24 +18,27 @@ export class Disk {
   readonly files = new Map<string, Slot>();
   readonly #folder: FileSystemDirectoryHandle;
   readonly #slots: Slot[];
+  readonly #cleared: () => void;
   readonly #free: Slot[] = [];
   #count: number;
   #generation = 0;
   #measured = { at: Number.NEGATIVE_INFINITY, free: 0, reserved: 0 };
   #measuring: Promise<void> | undefined;
 
-  private constructor(folder: FileSystemDirectoryHandle, slots: Slot[]) {
+  private constructor(folder: FileSystemDirectoryHandle, slots: Slot[], cleared: () => void) {
+    this.#cleared = cleared;
     this.#folder = folder;
     this.#slots = slots;
     this.#count = slots.length;
   }
 
-  static async mount(name: string): Promise<Disk> {
+  /** `cleared` is called once the site's data is found to have been deleted. */
+  static async mount(name: string, cleared: () => void): Promise<Disk> {
     const folder = await (await navigator.storage.getDirectory()).getDirectoryHandle(name, { create: true });
     await prepareProbes(folder);
     let length = firstSlots;
     for await (const entry of folder.keys()) length = Math.max(length, Number(entry) + 1 || 0);
-    const disk = new Disk(folder, await Promise.all(Array.from({ length }, (_, number) => Slot.open(folder, number))));
+    const disk = new Disk(folder, await Promise.all(Array.from({ length }, (_, number) => Slot.open(folder, number))), cleared);
     const labelled = disk.#slots.map((slot) => ({ slot, ...parseLabel(slot.readLabel()) }));
     for (const { slot, name, generation } of labelled.sort((a, b) => b.generation - a.generation)) {
       disk.#generation = Math.max(disk.#generation, generation);
@@ -57,6 +60,17 @@ export class Disk {
     }
     return this.files.get(name) as Slot;
   }
+
+  /** Makes a file durable. Its handle goes on writing after the site's data has been cleared, so this also looks for the folder. */
+  async sync(slot: Slot): Promise<void> {
+    slot.flush();
+    await this.#folder.getFileHandle("0").catch(this.#noteCleared);
+  }
+
+  readonly #noteCleared = (error: Error): never => {
+    if (error.name === "NotFoundError") this.#cleared();
+    throw error;
+  };
 
   #label(slot: Slot, name: string): void {
     slot.writeLabel({ format: 1, name, generation: ++this.#generation });
@@ -107,7 +121,7 @@ export class Disk {
       this.#measuring ??= measureQuota(this.#folder)
         .then((free) => {
           this.#measured = { at: performance.now(), free, reserved: this.#reserved };
-        })
+        }, this.#noteCleared)
         .finally(() => {
           this.#measuring = undefined;
         });

@@ -45,8 +45,12 @@ async function take(name: string): Promise<void> {
 async function serve(name: string, wasm: Blob | undefined): Promise<void> {
   // When its turn comes, the device may be offline, or the app's files may have been replaced.
   const [blob] = await Promise.all([wasm ?? keepCode().catch(() => undefined), take(name)]);
-  const [module, disk] = await Promise.all([compile(blob ?? downloadWasm()), Disk.mount(name)]);
+  const [module, disk] = await Promise.all([compile(blob ?? downloadWasm()), Disk.mount(name, cleared)]);
   host = new Host(name, await Library.start(module, disk, crashed), disk, end);
+}
+
+function cleared(): void {
+  end({ failure: failure("failed", "the site's data has been cleared, and the store must be opened again") });
 }
 
 function crashed(reason: string): void {

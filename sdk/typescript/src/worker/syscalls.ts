@@ -84,7 +84,7 @@ function operations(disk: Disk) {
     write: transfer("write"),
     fsync(fd: number) {
       const { file } = opened(fd);
-      if (file instanceof Slot) file.flush();
+      return file instanceof Slot ? disk.sync(file) : undefined;
     },
     ftruncate: (fd: number, size: number) => slotOf(opened(fd).file).truncate(size),
     fstat: (fd: number) => describe(opened(fd).file),

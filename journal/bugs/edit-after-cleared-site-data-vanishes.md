@@ -1,0 +1,13 @@
+# An edit after the site's data was cleared vanishes
+
+**Found by** an independent tester (a model).
+
+**How it showed.** For about ten seconds `apply` still returned, and after a reload its edit was gone.
+
+**Cause.** The open handles went on writing to deleted files.
+
+**Fix.** Each flush also looks for the store's folder. If that is gone the worker ends, and the store must be opened again.
+
+**Cost.** One more call to the browser for each flush.
+
+**Test.** `sdk/conformance/cases/browser/cleared-site.jsonl`.
