@@ -39,7 +39,7 @@ func (s signingIn) SaveCluster(cluster device.Cluster) error {
 // Expire ends a sync, which may have found the cluster restored without changing any record.
 func (s signingIn) Expire(retain time.Duration, deviceTime, serverTime time.Time) error {
 	defer s.o.files.Wake()
-	return s.Store.Expire(retain, deviceTime, serverTime)
+	return errors.Join(s.Store.Expire(retain, deviceTime, serverTime), s.ForgetResults())
 }
 
 // ChangeEpoch adds to what an erase hands in.

@@ -1,7 +1,10 @@
 package sqlstore
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 )
@@ -54,10 +57,44 @@ func (t *tx) keepTicket(ticket Ticket) {
 	t.saveSetting(ticketsSetting+ticket.Caller, kept)
 }
 
+// ForgetResults drops the attachments that tickets still have once the edits that named them are gone, as deleted values must be.
+func (s *Store) ForgetResults() error {
+	const withResults = "SELECT name, value FROM settings WHERE name GLOB '" + ticketsSetting + `*' AND instr(value, '"$file"')`
+	var old []json.RawMessage
+	err := s.read(func(t *tx) {
+		for r := range t.rows(withResults) {
+			var kept tickets
+			r.json(1, &kept)
+			old = slices.AppendSeq(old, maps.Values(kept.Values))
+		}
+	})
+	if len(old) == 0 || err != nil {
+		return err
+	}
+	uses, err := s.FileUses()
+	old = slices.DeleteFunc(old, func(value json.RawMessage) bool {
+		return slices.ContainsFunc(uses, func(use FileUse) bool { return bytes.Contains(value, []byte(use.Hash)) })
+	})
+	if len(old) == 0 || err != nil {
+		return err
+	}
+	defer s.forgetDeleted()
+	return s.write(lazy, func(t *tx) {
+		for _, value := range old {
+			t.exec("UPDATE settings SET value = replace(value, ?, ?) WHERE name GLOB ?", string(value), forgotten, ticketsSetting+"*")
+		}
+	})
+}
+
+const forgotten = "null"
+
 // Outcome reports whether a write has taken effect, and returns its result.
 func (s *Store) Outcome(ticket Ticket) (done bool, value json.RawMessage, err error) {
 	var kept tickets
 	err = s.read(func(t *tx) { t.setting(ticketsSetting+ticket.Caller, &kept) })
 	done = slices.ContainsFunc(kept.Spans, func(span [2]int64) bool { return span[0] <= ticket.Number && ticket.Number <= span[1] })
+	if string(kept.Values[ticket.Number]) == forgotten {
+		return done, nil, errors.New("the file was attached, but the store no longer has that edit")
+	}
 	return done, kept.Values[ticket.Number], err
 }
