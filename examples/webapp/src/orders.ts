@@ -45,14 +45,25 @@ function leftWithDrafts(user: string, mine: LocalRecord[]): LocalRecord[] {
     .map(({ id, title }) => ({ ...orders, id, place: "", state: "synced", fields: { summary: title, status: "no longer yours" } }));
 }
 
+let lastNote: Promise<unknown> = Promise.resolve();
+
+/** Only a list can be appended to, and the office has written plain text. Notes take turns, so that each sees the one before. */
+function addToText(tablet: Tablet, order: LocalRecord, note: string): Promise<void> {
+  const added = lastNote.then(async () => {
+    const notes = (await tablet.get(order))?.fields.notes;
+    await tablet.apply(typeof notes === "string" ? patch(order, { notes: [notes, note] }) : append(order, { notes: note }));
+  });
+  lastNote = added.catch(() => {});
+  return added;
+}
+
 function fillMine(tablet: Tablet, user: string, item: HTMLElement, order: LocalRecord): void {
   const { status, notes } = order.fields;
   const active = ["open", "claimed", "done"].includes(String(status ?? "open"));
   find("h3", item).textContent = titleOf(order);
   find(".state", item).textContent = !active ? String(status) : order.state === "pending" ? "not sent yet" : "";
   find(".notes", item).textContent = [notes].flat().join("\n");
-  // Only a list can be appended to, and the office may have written plain text.
-  const addNote = (note: string) => tablet.apply(typeof notes === "string" ? patch(order, { notes: [notes, note] }) : append(order, { notes: note }));
+  const addNote = (note: string) => (typeof notes === "string" ? addToText(tablet, order, note) : tablet.apply(append(order, { notes: note })));
   onEntry(find("form", item), user, { id: order.id, title: titleOf(order) }, addNote);
 
   const done = find<HTMLInputElement>(".done", item);

@@ -82,6 +82,7 @@ async function perform(line: string): Promise<string> {
         while (tapped.isConnected) await new Promise((resolve) => setTimeout(resolve, 10));
         document.querySelector(on).dispatchEvent(second);
       }, step.on),
+    inPage: () => page.evaluate(step.expression),
     inWorker: async () => page.workers().at(-1)?.evaluate(step.expression),
     pause: () => page.waitForTimeout(step.ms),
     type: () => page.keyboard.type(step.text),
