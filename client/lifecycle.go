@@ -73,9 +73,7 @@ func (c *Client) openStore() error {
 		err = o.loadNeeds()
 	}
 	if earlier := c.current.Load(); earlier != nil && err == nil {
-		err = errors.Join(store.InheritSearchIndexes(earlier.store), store.NoteStart(earlier.store))
-	} else if err == nil {
-		err = store.NoteStart(nil)
+		err = store.InheritSearchIndexes(earlier.store)
 	}
 	if err == nil {
 		o.files, err = c.openFiles(o)

@@ -190,7 +190,7 @@ func TestAnEarlierReleasesEditsUnderALoginAreParked(t *testing.T) {
 	}
 }
 
-func TestEditsWithoutAnAuthorAreTheOnlyUsersUntilTheAppCloses(t *testing.T) {
+func TestEditsWithoutAnAuthorAreNotTheOnlyUsers(t *testing.T) {
 	t.Parallel()
 	site := siteWithHours(t)
 	config, failing := withFailingToken(configFor(site, "ana"))
@@ -198,6 +198,9 @@ func TestEditsWithoutAnAuthorAreTheOnlyUsersUntilTheAppCloses(t *testing.T) {
 	failing.Store(true)
 	must(t, errors.Join(a.apply(addHours(1)).Suspend(), a.Resume()))
 	failing.Store(false)
+	first := a.sync().wantProblems(`parked author_unknown {"hours":1} null`)[0]
+	wantHours(t, site, "10")
+	must(t, a.Resolve(first.ID, first.Edit))
 	a.sync().wantProblems()
 
 	failing.Store(true)

@@ -185,7 +185,7 @@ func TestAnEditWhoseAuthorCannotBeKnownIsAProblem(t *testing.T) {
 	}
 }
 
-func TestLiveSendsAnEditOnceTheTokenCallbackWorksAgain(t *testing.T) {
+func TestLiveListsAnEditOnceTheTokenCallbackWorksAgain(t *testing.T) {
 	t.Parallel()
 	site := devicetest.NewSite(t, 1)
 	config, failing := configFor(site, "ana"), new(atomic.Bool)
@@ -202,7 +202,10 @@ func TestLiveSendsAnEditOnceTheTokenCallbackWorksAgain(t *testing.T) {
 	failing.Store(true)
 	a.apply(client.Put(seventeen, client.Fields{}))
 	failing.Store(false)
-	site.Eventually("the edit is saved", func() bool { return a.status().Unsaved == 0 })
+	site.Eventually("the edit is a problem", func() bool { return a.status().Problems == 1 })
+	p := a.wantProblems("parked author_unknown {} null")[0]
+	must(t, a.Resolve(p.ID, p.Edit))
+	site.Eventually("it is saved", func() bool { return a.sees(seventeen) == "synced  {}" })
 }
 
 func TestAnEditDuringTheSecondQuestionIsNotTheLastUsers(t *testing.T) {

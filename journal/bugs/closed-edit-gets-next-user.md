@@ -24,4 +24,4 @@
 
 **Test.** `TestEditsWithoutAnAuthorAreTheOnlyUsersUntilTheAppCloses`.
 
-**Left.** Within one run of the app, also across `Suspend`, the only user still gets such edits. A store's first user gets those from before anybody had signed in.
+[A later fix](unseen-user-edits-as-only-user.md) parks them within one run of the app too. A store's first user still gets those from before anybody had signed in.

@@ -57,19 +57,8 @@ func (t *tx) lastingIDs() func(author string) string {
 	}
 }
 
-// NoteStart tells the store which of its edits are older than this run of the app. earlier is the run's last opening, or nil.
-func (s *Store) NoteStart(earlier *Store) error {
-	return s.read(func(t *tx) {
-		s.beforeStart = t.lastEdit()
-		if earlier != nil {
-			s.beforeStart = min(s.beforeStart, earlier.beforeStart) // an erase starts the numbers again
-		}
-	})
-}
-
-// settleUndecided deals with the edits whose author the app never named, once a user signs in. If that is the only user
-// whom the store has had, and the app has not closed since, they are that user's. Otherwise nobody can tell, and the app is asked.
-// Those whose answer is still to come wait for it.
+// settleUndecided deals with the edits whose author the app never named, once a user signs in. Even the store's only user may have
+// handed the tablet to someone who never got a token, so the app is asked. Those whose answer is still to come wait for it.
 func (t *tx) settleUndecided(user string) {
 	var undecided, shared bool
 	t.setting("shared", &shared)
@@ -90,12 +79,10 @@ func (t *tx) settleUndecided(user string) {
 	}
 	end := cmp.Or(t.awaited, math.MaxInt64)
 	t.saveSetting("undecided", t.awaited > 0)
-	// A tablet may change hands while the app is closed. Earlier releases have promised their edits to the only user all the same.
-	const abandoned = "SELECT 1 FROM edits WHERE author = ? AND number > ? AND number <= ?"
-	if !shared && t.number(abandoned, Undecided, t.lastUnnamed(), t.beforeStart) == 0 {
-		t.setAuthor(Undecided, user, 0, end)
-		t.exec("UPDATE problems SET author = ? WHERE author = ? AND call < ?", user, Undecided, end)
-		return
+	if !shared { // earlier releases have promised theirs to the only user
+		promised := min(t.lastUnnamed()+1, end)
+		t.setAuthor(Undecided, user, 0, promised)
+		t.exec("UPDATE problems SET author = ? WHERE author = ? AND call < ?", user, Undecided, promised)
 	}
 	t.parkAuthorless(Undecided, end, "the app did not say who was signed in")
 	t.exec("UPDATE problems SET author = '' WHERE author = ?", Undecided)

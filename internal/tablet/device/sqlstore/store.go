@@ -84,7 +84,6 @@ type Store struct {
 	inherited   int64 // the last edit that another copy of the store may have
 	user        string
 	awaited     int64          // the first edit whose author the app has been asked for; 0 if no answer is due
-	beforeStart int64          // the last edit that an earlier run of the app has made
 	erasing     bool           // it is about to be erased
 	learned     device.Cluster // as it was by then
 	adopted     bool           // edits have got their author since the engine last asked

@@ -1,0 +1,13 @@
+# An unseen user's edits go out as the only user's
+
+**Found by** the fix of `closed-edit-gets-next-user`.
+
+**How it showed.** The app named no user and stayed open. Its callback never answered for Ben, and the feed gave his edit to Ana.
+
+**Cause.** [The last fix](closed-edit-gets-next-user.md) parked such edits only if the app had closed since.
+
+**Fix.** They always become `author_unknown`. To the library, the history is that of an only user whose callback has failed once, so it cannot tell. Edits that 0.5.0 queued still go to the only user.
+
+**Cost.** An app that names nobody finds a problem for each edit that it made while its callback failed, or that a `Suspend` cut off from its answer. One `ResolveAll` sends them, and naming the user avoids them.
+
+**Test.** `TestEditsWithoutAnAuthorAreNotTheOnlyUsers`. It and `TestLiveListsAnEditOnceTheTokenCallbackWorksAgain` replace two tests that held the old rule.
