@@ -8,6 +8,6 @@
 
 **Fix.** The conversion widens it if the store holds its table's first group, which the true need would have fetched, or no group yet.
 
-**Cost.** Two needs that really were equal may then show more records until `SetNeeds`. A garbled one stays if its first group was garbled too, and holds no record that shows it.
+**Cost.** Two needs that really were equal may then show more records until `SetNeeds`. One whose first group was garbled too was [mended later](garbled-need-with-garbled-group.md).
 
 **Test.** `TestANeedThatEqualsTheOneAboveIsWidenedIfItsTableIsHeldFromTheStart`, on rows that it writes itself.

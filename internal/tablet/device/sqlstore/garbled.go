@@ -33,11 +33,13 @@ func (t *tx) mendRebuilt() {
 }
 
 // mendNeeds widens a range that starts where the one above does. The app may have meant that, but a need that is too wide hides nothing.
-// Equal ranges are common, so such a one stays if the held groups start later than its table.
+// Equal ranges are common, so such a one stays if the held groups start later than its table. That proves nothing if one starts
+// where an earlier table's does, since it may have been garbled too.
 func (t *tx) mendNeeds() {
 	var above record.Range
 	var garbled []int64
-	const startsLater = "(SELECT min(low) FROM groups g WHERE g.region = needs.region AND g.type = needs.type) > x''"
+	const startsLater = `(SELECT min(low) > x'' AND NOT max(low IN (SELECT low FROM groups WHERE (region, type) < (needs.region, needs.type)))
+		FROM groups g WHERE g.region = needs.region AND g.type = needs.type)`
 	for r := range t.rows("SELECT rank, low, high, " + startsLater + " FROM needs WHERE low IS NOT NULL ORDER BY rank") {
 		keys := r.keys(1)
 		if keys.Low == above.Low && (keys.High != above.High || !r.ColumnBool(3)) && keys.High != "" && keys != record.PlacesUnder(string(keys.Low)) {

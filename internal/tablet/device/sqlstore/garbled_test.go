@@ -25,3 +25,21 @@ func TestANeedThatEqualsTheOneAboveIsWidenedIfItsTableIsHeldFromTheStart(t *test
 		}
 	}))
 }
+
+func TestAGarbledNeedIsWidenedThoughItsFirstGroupWasGarbledToo(t *testing.T) {
+	t.Parallel()
+	s := open(t, Options{}, filepath.Join(t.TempDir(), "store.db"))
+	must(t, s.write(lazy, func(tx *tx) {
+		// The need and the group of b had no start, and took those of a.
+		for _, kind := range []string{"a", "b"} {
+			table, group := record.Table{Region: "north", Type: kind}, device.Group{Range: record.Range{Low: "k"}}
+			tx.exec("INSERT INTO needs (region, type, low, high) VALUES (?, ?, ?, ?)", table, record.Places("m", "p"))
+			tx.saveGroup(table, group)
+			tx.mendFirstGroup(&device.Table{Name: table, Groups: device.Groups{group}})
+		}
+		tx.mendNeeds()
+		if low := tx.loadNeeds()[1].Ranges[0].Low; low != "" {
+			t.Errorf("the need still starts at %q, which hides the records before it", low)
+		}
+	}))
+}
