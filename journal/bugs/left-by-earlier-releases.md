@@ -10,7 +10,7 @@
 | [`old-tablet-resends-failed-call-after-reinstate`](old-tablet-resends-failed-call-after-reinstate.md) | Let it erase itself before it is reinstated |
 | [`old-call-listed-again-at-erase`](old-call-listed-again-at-erase.md) | Fixed for converted stores. Check what an app of 0.4.0 hands in |
 | [`edit-lands-on-stranger-after-delete-under-0.3.0`](edit-lands-on-stranger-after-delete-under-0.3.0.md) | Fixed while the log has the delete. Sync tablets before leaving 0.3.0 |
-| [`old-sealed-upload-overwrites-unseen`](old-sealed-upload-overwrites-unseen.md) | Fixed for sealed uploads, and open for the rest. Check the puts that 0.3.0 made outside its needs |
+| [`old-sealed-upload-overwrites-unseen`](old-sealed-upload-overwrites-unseen.md) | Fixed. Resolve the conflicts that the tablet lists |
 | [`half-done-move-of-0.1.0-doubles-record`](half-done-move-of-0.1.0-doubles-record.md) | Delete one of the two records |
 | [`upgrade-hides-add-or-record`](upgrade-hides-add-or-record.md) | Sync |
 | [`edit-before-dropped-need-false-conflict`](edit-before-dropped-need-false-conflict.md) | Sync before the upgrade |

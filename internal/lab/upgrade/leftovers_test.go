@@ -87,3 +87,26 @@ func shellOf(t *testing.T, release string) (_ shell, upgrade func(binary string)
 		return s
 	}
 }
+
+func TestAPutOf030OverAHiddenRecordListsWhatItReplaces(t *testing.T) {
+	t.Parallel()
+	s, upgrade := shellOf(t, "0.3.0")
+	for _, id := range []string{"sealed", "unsent", "changed"} {
+		s.site.Write("north", devicetest.Edit(pb.Edit_PUT, "order", id, "", "note", `"of `+id+`"`, "n", "0"))
+	}
+	for _, line := range []string{"sync north/order", "need south/order", "put north order sealed n=1"} {
+		s.tablet(line)
+	}
+	s.operator("device revoke ana")
+	if s.tabletWith("ana.json", "sync").Run() == nil {
+		t.Fatal("the sync that was only to seal the upload has succeeded")
+	}
+	s.operator("device reinstate ana")
+	for _, line := range []string{"put north order unsent n=1", "put north order changed n=1", "need north/order"} {
+		s.tablet(line)
+	}
+	s = upgrade(localcluster.Binary(t))
+	s.site.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "changed", "", "n", "2"))
+	s.tablet("sync")
+	s.tablet("problems", `"lost":{"n":0,"note":"of sealed"}`, `"lost":{"n":0,"note":"of unsent"}`, `"lost":{"note":"of changed"}`, `"lost":{"n":2}`)
+}

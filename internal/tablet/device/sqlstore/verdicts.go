@@ -58,6 +58,7 @@ func (v *verdicts) answer(a *device.Answer) {
 	default:
 		v.report(u, a.Receipt.Outcomes)
 		v.handedIn(a)
+		v.reportBlind(u, a.Receipt.Outcomes)
 		for _, name := range v.acknowledge(a) {
 			if !v.dirty[name] {
 				v.dirty[name] = false
