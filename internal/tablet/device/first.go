@@ -77,7 +77,7 @@ func InReplyOrder(needs, wanted []Need) int {
 	return len(needs)
 }
 
-// hasTurn is false of a table that may never come. It is asked for whole, and neither the other tables nor a live reply wait for it.
+// hasTurn is false of a table that may never come. Its own needs keep their order, but neither the other tables nor a live reply wait for it.
 func (r *run) hasTurn(table record.Table) bool {
 	return r.outages[table].faults == 0 && r.refusedBefore[table] == nil
 }
@@ -90,15 +90,20 @@ func (r *run) nextStep(due func(Need) bool) (first []Need, later map[record.Tabl
 	order := r.device.config.Order()
 	var missing []Need
 	var indexes []int
+	doubtful := map[record.Table]bool{}
 	for i, n := range order {
-		if t := r.device.tables[n.Table]; (t == nil || !t.Groups.Cover(n)) && r.device.Wants(n) && due(n) && r.hasTurn(n.Table) {
-			missing, indexes = append(missing, n), append(indexes, i)
+		if t := r.device.tables[n.Table]; (t == nil || !t.Groups.Cover(n)) && r.device.Wants(n) && due(n) {
+			if r.hasTurn(n.Table) {
+				missing, indexes = append(missing, n), append(indexes, i)
+			} else if !doubtful[n.Table] {
+				first, doubtful[n.Table] = append(first, n), true // once that has come, it has its turn again
+			}
 		}
 	}
 	count := InReplyOrder(missing, r.wanted)
 	if count == len(missing) {
 		r.steps = steps{}
-		return nil, nil
+		return first, nil
 	}
 	if indexes[count] != r.steps.at {
 		r.steps = steps{r.steps.taken + 1, indexes[count]}
@@ -110,5 +115,20 @@ func (r *run) nextStep(due func(Need) bool) (first []Need, later map[record.Tabl
 	for i, n := range slices.Backward(missing) {
 		later[n.Table] = i >= count
 	}
-	return missing[:count], later
+	return append(first, missing[:count]...), later
+}
+
+// takesSteps reports whether a live reply has to end for the order of the needs, which an amendment would bring by place.
+func (x *reading) takesSteps(o *outbox) bool {
+	r := x.run
+	for table := range r.inPart {
+		if _, done := r.done[table]; done {
+			return true
+		}
+	}
+	if x.revision == r.seen {
+		return false
+	}
+	first, _ := r.nextStep(func(n Need) bool { return r.due(n, o) })
+	return len(first) > 0
 }

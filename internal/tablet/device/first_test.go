@@ -1,11 +1,13 @@
 package device_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -39,5 +41,41 @@ func TestATableThatCannotComeLosesItsTurn(t *testing.T) {
 				t.Errorf("after %d requests, the other table has come: %v, and one was live: %v", requests.Load(), arrived.Load(), live.Load())
 			}
 		})
+	}
+}
+
+func TestNeedsKeepTheirOrderUnderLiveAndAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	site := siteWithTally(t, 1)
+	south, z := record.Table{Region: "south", Type: orders.Type}, record.Places("z", "z")
+	site.Write(south.Region, devicetest.Noise(south.Type, "1", "a", 1), devicetest.Noise(south.Type, "2", "z", 1))
+	site.Split(south, "m")
+	needs := []device.Need{{Table: orders}, {Table: south, Ranges: []record.Range{z}}, {Table: south}}
+	for _, outage := range []bool{false, true} {
+		var down atomic.Bool
+		var requests atomic.Int64
+		var first atomic.Pointer[record.Range]
+		down.Store(outage)
+		config := withOutage(t, site, site.Config("ana"), south.Region, &down)
+		config.Order = func() []device.Need { return needs }
+		tokens := map[bool]string{true: site.Token("ana", "north/*"), false: site.Token("ana")} // so that the outage lets no group through
+		config.Token = func(context.Context, bool) (string, error) { return tokens[down.Load()], nil }
+		config.Observer.Part = func(table record.Table, part *pb.Part) {
+			if table == south {
+				first.CompareAndSwap(nil, new(record.RangeOf(part.Range)))
+			}
+		}
+		config.Observer.Status = func(s device.Status) { requests.Store(int64(s.Requests)) }
+		tablet := newTablet(t, config, orders)
+		tablet.goLive()
+		site.Eventually("it is live", func() bool { return tablet.Status().Phase == device.UpToDate })
+		before := requests.Load()
+		devicetest.Must(t, tablet.SetNeeds(needs))
+		site.Eventually("it has asked twice", func() bool { return requests.Load() >= before+2 || tablet.Ready(needs[2]) })
+		down.Store(false)
+		site.Eventually("all has come", func() bool { return tablet.Ready(needs[2]) && tablet.Status().Phase == device.UpToDate })
+		if !first.Load().Overlaps(z) {
+			t.Errorf("with an outage: %v, the first need came only with the rest of its table", outage)
+		}
 	}
 }

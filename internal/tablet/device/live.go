@@ -38,7 +38,7 @@ func (x *reading) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !r.ordinary(o) || x.outOfStep() {
+	if !r.ordinary(o) || x.outOfStep() || x.takesSteps(o) {
 		return errOutdated
 	}
 	if !o.empty() || x.revision != r.seen {
