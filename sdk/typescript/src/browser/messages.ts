@@ -132,6 +132,7 @@ export function failure(code: string, message: string): Raw {
   return [Kind.failed, 0, JSON.stringify({ code, message })];
 }
 
+export const cleared = failure("failed", "the site's data has been cleared, and the page must be loaded again");
 export const closed = failure("closed", "the store is closed");
 
 /** Takes a lock, and returns the function that lets go of it. */

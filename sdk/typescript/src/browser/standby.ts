@@ -1,5 +1,5 @@
 import type { Raw } from "../platform.js";
-import { type Code, type FromWorker, failure, type ToWorker } from "./messages.js";
+import { type Code, cleared, type FromWorker, failure, isPresent, type ToWorker } from "./messages.js";
 import { beat } from "./pulse.js";
 
 /** The library's own files. When a tab thaws, the device may be offline, or the app's files may have been replaced. */
@@ -11,6 +11,7 @@ let mayKeep = true;
 export class Standby {
   readonly #worker: Worker;
   #stopBeating = () => {};
+  #stopped = false;
 
   constructor(path: string, ended: (failure: Raw | undefined) => void) {
     const code = mayKeep ? kept : undefined;
@@ -24,8 +25,11 @@ export class Standby {
       : new Worker(new URL("../worker/main.js", import.meta.url), { type: "module", name: "grouplog" });
     this.#worker.onmessage = ({ data }: MessageEvent<FromWorker>) => {
       if ("code" in data) kept ??= { ...data.code, url: URL.createObjectURL(data.code.script) };
-      else if ("holds" in data) this.#stopBeating = beat(data.holds);
-      else end(data.failure);
+      else if ("holds" in data) {
+        this.#stopBeating = beat(data.holds);
+        // A page from before its site's data was cleared shares no locks with a worker from after.
+        void isPresent(data.holds).then((seen) => seen || this.#stopped || end(cleared));
+      } else end(data.failure);
     };
     this.#worker.onerror = ({ message }) => {
       if (code) mayKeep = false;
@@ -42,6 +46,7 @@ export class Standby {
   }
 
   readonly #stop = () => {
+    this.#stopped = true;
     this.#worker.terminate();
     this.#stopBeating();
     globalThis.document?.removeEventListener("freeze", this.#stop);

@@ -1,5 +1,5 @@
 // A guest's worker. It waits its turn, and then hosts the store until the last guest has left.
-import { type Ended, type FromWorker, failure, hold, storeName, type ToWorker } from "../browser/messages.js";
+import { cleared, type Ended, type FromWorker, failure, hold, storeName, type ToWorker } from "../browser/messages.js";
 import { beat } from "../browser/pulse.js";
 import { DamagedName, Disk } from "./disk.js";
 import { Host } from "./host.js";
@@ -45,12 +45,8 @@ async function take(name: string): Promise<void> {
 async function serve(name: string, wasm: Blob | undefined): Promise<void> {
   // When its turn comes, the device may be offline, or the app's files may have been replaced.
   const [blob] = await Promise.all([wasm ?? keepCode().catch(() => undefined), take(name)]);
-  const [module, disk] = await Promise.all([compile(blob ?? downloadWasm()), Disk.mount(name, cleared)]);
+  const [module, disk] = await Promise.all([compile(blob ?? downloadWasm()), Disk.mount(name, () => end({ failure: cleared }))]);
   host = new Host(name, await Library.start(module, disk, crashed), disk, end);
-}
-
-function cleared(): void {
-  end({ failure: failure("failed", "the site's data has been cleared, and the store must be opened again") });
 }
 
 function crashed(reason: string): void {
