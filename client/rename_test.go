@@ -88,12 +88,8 @@ func TestEditsUnderALoginGoWithThoseUnderItsID(t *testing.T) {
 		t.Errorf("%+v", s)
 	}
 	a.sync().want(seventeen, `synced p {"hours":10,"log":[0,1,2,3,4]}`)
-	// The store has still had only one user, whose edits are those without an author.
-	byID, failing := withFailingToken(byID)
-	failing.Store(true)
-	a = a.as(byID).apply(addHours(1))
-	failing.Store(false)
-	a.sync().wantProblems()
+	// The store has still had only one user, from whom it hides nothing before a sync.
+	a.as(configFor(site, "00u1", "south/*")).want(seventeen, `synced p {"hours":10,"log":[0,1,2,3,4]}`)
 }
 
 func TestAFileAndItsRecordMayGoUpOnEitherSideOfARename(t *testing.T) {
