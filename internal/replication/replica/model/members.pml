@@ -13,6 +13,7 @@
  *   NO_TOMBSTONE            a removed replica forgets the members
  *   NO_FENCE                witnesses keep their terms
  *   NO_FENCE_IF_ALL_ANSWER  they do so if no member is silent
+ *   EITHER_VOTES            one of the two voters in a swap casts their vote
  */
 
 #ifndef VOTERS
@@ -26,6 +27,9 @@
 #endif
 #ifndef CHANGES
 #define CHANGES 1
+#endif
+#ifndef SWAPS /* whether a new voter may share a vote with an old one, until either is removed */
+#define SWAPS 0
 #endif
 #ifndef ELECTIONS /* candidacies, at most 3 */
 #define ELECTIONS 1
@@ -48,6 +52,7 @@ typedef Node {
 	byte log;
 	byte config;   /* the latest change that it knows to be committed */
 	byte voterIn;  /* bit e: it votes in the configuration that entry e makes */
+	byte sharesIn; /* bit e: it shares its vote there */
 	byte acked;    /* bit e: the leader of entry e's term holds its acknowledgement */
 	byte granted;  /* bit k: candidacy k holds its vote */
 	unsigned target : 3;
@@ -83,9 +88,15 @@ c_code {
 #define supports(v, c) (takesPart(v) && rank(node[c].log) >= rank(node[v].log) && rank(node[c].log) >= rank(node[v].target))
 #define forNodes for (k : 0 .. N - 1)
 
-/* Counts the voters of configuration c in size, and those among them with the property in count. */
+/* Counts the votes of configuration c in size, and those of the voters with the property in count. */
 #define tally(c, property) size = 0; count = 0; \
-	forNodes { if :: votes(k, c) -> size++; count = count + (property) :: else fi }
+	forNodes { if :: votes(k, c) -> size = size + halves(k, c); count = count + halves(k, c) * (property) :: else fi }; wholeVotes
+#define halves(n, c) (2 - has(node[n].sharesIn, c))
+#ifdef EITHER_VOTES
+#define wholeVotes size = size / 2; count = (count + 1) / 2
+#else
+#define wholeVotes size = size / 2; count = count / 2
+#endif
 #define majority (count > size / 2)
 
 /* Ends node n's candidacy or leadership, and with it the promises that it holds. */
@@ -124,13 +135,14 @@ inline checkTarget(n) {
 	fi
 }
 
-/* Leader i appends an entry. Unless j is N, the entry adds or removes voter j. */
+/* Leader i appends an entry. Unless j is N, the entry adds or removes voter j. A new one shares the vote of node asked - 1. */
 inline propose() {
-	tally(node[i].config, 0);
+	tally(node[i].config, has(node[k].sharesIn, node[i].config));
 	if
 	:: j == N && termOf[node[i].log] != node[i].term
 	:: node[i].established && configOf[node[i].log] == node[i].config &&
-	   (j == N || j != i && changes < CHANGES && (votes(j, node[i].config) -> size > 2 * BAD_DISKS + 1 : !(node[j].voterIn & path[node[i].log])))
+	   (j == N || j != i && changes < CHANGES &&
+	    (count > 0 -> has(node[j].sharesIn, node[i].config) : (votes(j, node[i].config) -> size > 2 * BAD_DISKS + 1 : !(node[j].voterIn & path[node[i].log]))))
 	:: else -> goto proposed
 	fi;
 	entries++;
@@ -142,6 +154,11 @@ inline propose() {
 	:: j < N ->
 		changes++;
 		forNodes { node[k].voterIn = node[k].voterIn | (votes(k, node[i].config) ^ (k == j)) << entries }
+		if
+		:: asked > 0 && !votes(j, node[i].config) && votes(asked - 1, node[i].config) ->
+			forNodes { node[k].sharesIn = node[k].sharesIn | (k == j || k == asked - 1) << entries }
+		:: else
+		fi
 	:: else
 	fi;
 	node[i].log = entries;
@@ -233,7 +250,7 @@ inline verify() {
 	forNodes {
 		if
 		:: votes(k, node[i].config) ->
-			size++;
+			size = size + halves(k, node[i].config);
 			if
 			:: k == i
 			:: k != i && !has(asked, k) -> missing++
@@ -242,8 +259,8 @@ inline verify() {
 				if
 				:: hasReplica(k) ->
 					best = (rank(node[k].log) > rank(best) -> node[k].log : best);
-					count++;
-					unverified = unverified + (node[k].disk != VERIFIED)
+					count = count + halves(k, node[i].config);
+					unverified = unverified + halves(k, node[i].config) * (node[k].disk != VERIFIED)
 				:: else
 				fi
 			fi
@@ -253,6 +270,7 @@ inline verify() {
 #ifndef ANY_WITNESS
 	count = count - unverified;
 #endif
+	wholeVotes;
 #ifdef FEWEST_WITNESSES
 	size = size + !votes(i, node[i].config);
 	size = 2 * (size - size / 2 - 1);
@@ -334,6 +352,7 @@ end:
 		if
 		:: node[i].leads && entries < ENTRIES && votes(i, node[i].config) ->
 			select(j : 0 .. N);
+			select(asked : 0 .. SWAPS * N);
 			step(true, propose())
 		:: node[i].leads ->
 			select(j : 0 .. N - 1);
