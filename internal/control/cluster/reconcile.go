@@ -83,6 +83,41 @@ func surplus(wanted []peer.NodeID, members []replica.Member) []peer.NodeID {
 	return extra
 }
 
+// Replaced is replica.Config.Replaced. The planner moves one replica of a shard at a time.
+func (c *Cluster) Replaced(shard replica.ShardID, by peer.NodeID) peer.NodeID {
+	view := c.View()
+	if !c.AtLeast(6) || int(shard) >= len(view.Placement) {
+		return 0
+	}
+	p := view.Placement[shard]
+	at := slices.IndexFunc(p.Holders, func(id peer.NodeID) bool { return !slices.Contains(p.Target, id) })
+	if at < 0 || !slices.Contains(p.Target, by) || slices.Contains(p.Holders, by) {
+		return 0
+	}
+	return p.Holders[at]
+}
+
+// swapped returns the two nodes that share a vote, or zeros.
+func swapped(members []replica.Member) (joining, leaving peer.NodeID) {
+	for _, m := range members {
+		if m.Replaces != 0 {
+			return m.Node, m.Replaces
+		}
+	}
+	return 0, 0
+}
+
+// swappedOut returns the one of those two that the placement has given up, or zero.
+func swappedOut(p placement.Replicas, members []replica.Member) peer.NodeID {
+	switch joining, leaving := swapped(members); {
+	case !p.Includes(joining):
+		return joining
+	case !p.Includes(leaving):
+		return leaving
+	}
+	return 0
+}
+
 // latest returns a shard's placement and members, if this node still leads it.
 func (c *Cluster) latest(ctx context.Context, shard replica.ShardID) (placement.Replicas, []replica.Member, error) {
 	if err := c.Refresh(ctx); err != nil {
@@ -133,7 +168,10 @@ func (c *Cluster) move(ctx context.Context, shard replica.ShardID) error {
 		if err != nil || !needsWork(p, members) {
 			return err
 		}
+		out := swappedOut(p, members)
 		switch add, due := nextAddition(p, members, c.transport.Alive); {
+		case out != 0:
+			err = c.host.RemoveReplica(ctx, shard, out)
 		case due:
 			err = c.addWhileReached(ctx, shard, add)
 		case p.Target != nil:

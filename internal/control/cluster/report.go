@@ -249,6 +249,11 @@ func votes(members []replica.Member, id peer.NodeID) bool {
 
 // spareFailures is how many of a shard's working voters could stop with a majority left.
 func spareFailures(members []replica.Member, works func(replica.Member) bool) int {
-	working := placement.Count(members, func(m replica.Member) bool { return m.Voter && m.Alive && works(m) })
-	return working - placement.Majority(placement.Count(members, func(m replica.Member) bool { return m.Voter }))
+	without := func(node peer.NodeID) int {
+		votes := func(m replica.Member) bool { return m.Voter && m.Node != node }
+		working := placement.Count(members, func(m replica.Member) bool { return votes(m) && m.Alive && works(m) })
+		return working - placement.Majority(placement.Count(members, votes))
+	}
+	joining, leaving := swapped(members)
+	return min(without(joining), without(leaving))
 }

@@ -152,6 +152,9 @@ type Config struct {
 	Site func(NodeID) (site string, known bool)
 	// PreferredLeaders, if set, names the nodes that stand first and second in a shard's elections. It must not block.
 	PreferredLeaders func(ShardID) (first, second NodeID)
+	// Replaced, if set, names the node whose replica of a shard is to go once this node's votes, or zero. The two then share one
+	// vote, until RemoveReplica is called for either or another change is due. Release 0.5.0 cannot read that. It must not block.
+	Replaced func(shard ShardID, by NodeID) NodeID
 	// Nodes, if set, lists the nodes that may hold replicas, or return with one that has been replaced. It must not block.
 	Nodes  func() []NodeID
 	Logger *slog.Logger
@@ -221,6 +224,8 @@ type ShardStatus struct {
 type Member struct {
 	Node  NodeID
 	Voter bool
+	// Replaces names the node with whose voter this one shares a vote, which counts only if both cast it.
+	Replaces NodeID `json:",omitzero"`
 	// Alive reports that the node is connected and is not known to have lost this replica.
 	Alive bool
 	// Lag counts the entries, committed over a second ago, that the replica lacks. Only the leader knows it.

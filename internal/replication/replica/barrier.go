@@ -183,7 +183,7 @@ func (h *Host) startRounds() {
 		g.reads.next, g.reads.asking = nil, r
 		r.round, r.askedAt = h.rounds, h.now
 		r.target = g.last()
-		g.ask(r, g.members.quorum()-1)
+		g.ask(r, g.members.quorumSize()-1)
 		g.checkRound()
 	}
 }
@@ -300,7 +300,7 @@ func (g *raftGroup) onAnswer(from *remote, n note) {
 
 func (g *raftGroup) checkRound() {
 	r := g.reads.asking
-	if len(r.answered)+1 < g.members.quorum() {
+	if !g.members.hasQuorum(func(id replicaID) bool { return id == g.id || slices.Contains(r.answered, id.node()) }) {
 		return
 	}
 	g.reads.asking, g.reads.awaited = nil, append(g.reads.awaited, r)

@@ -37,7 +37,7 @@ func (g *raftGroup) receiveAck(m *pb.Message) {
 	switch {
 	case slot >= 0 && !behind:
 		r.catchingUp = slices.Delete(r.catchingUp, slot, slot+1)
-	case slot >= 0 || !behind || g.commit < g.last().index && g.keepingUpWithout(from) < g.members.quorum():
+	case slot >= 0 || !behind || g.commit < g.last().index && !g.members.hasQuorum(func(id replicaID) bool { return id != from && g.keepsUp(id) }):
 	case len(r.catchingUp) < parallelCatchUps:
 		r.catchingUp = append(r.catchingUp, catchUp{g, g.lead, from})
 	default:

@@ -24,6 +24,7 @@
 //	synthetic.go                the messages that take the place of Raft's timers
 //	barrier.go                  quorum reads, which need no leader
 //	membership.go, lifecycle.go one change of members at a time, and tombstones
+//	swap.go                     joint consensus, for a replica that takes another's place
 //	compact.go, expiry.go       dropping the log by size and by age
 //	readlog.go                  committed entries for a continuous backup
 //	snapshot.go, catchup.go     replicas that are far behind

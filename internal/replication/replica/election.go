@@ -84,7 +84,7 @@ func (g *raftGroup) campaignIfDue() {
 	if g.hasUsableLeader() || g.unverified || g.forked || g.replacing || !g.members.isVoter(g.id) {
 		return
 	}
-	if len(g.liveVoters()) < g.members.quorum() {
+	if !g.members.hasQuorum(g.alive) {
 		g.election.attempts = 0
 		g.scheduleCampaign(tickInterval / 2)
 		return

@@ -29,7 +29,7 @@ func newSlot(e *pb.Entry) *slot {
 	return &slot{term: e.GetTerm(), entry: e, at: wal.Location{Segment: unwritten}, size: uint32(len(e.GetData())), kind: e.GetType(), run: runID}
 }
 
-func (s *slot) isProposal() bool { return s.kind != pb.EntryConfChange && s.size > 0 }
+func (s *slot) isProposal() bool { return !changesMembers(s.kind) && s.size > 0 }
 
 // load returns the entry, reading it from disk if need be.
 func (s *slot) load(log *wal.Log, index uint64) (*pb.Entry, error) {

@@ -15,7 +15,7 @@ func sampleEntries() []*pb.Entry {
 
 // FuzzLogRecords checks that whatever passes recovery is a log whose entries lie where it says.
 func FuzzLogRecords(f *testing.F) {
-	s := state{id: 7, term: 3, commit: 6, scanned: 5, base: entryID{1, 4}, members: members{2, []replicaID{7, 8}, []replicaID{9}}}
+	s := state{id: 7, term: 3, commit: 6, scanned: 5, base: entryID{1, 4}, members: members{index: 2, voters: []replicaID{7, 8}, learners: []replicaID{9}}}
 	entries, _ := logChange{shard: 1, first: 5, entries: sampleEntries(), slots: make([]*slot, 2)}.append(nil, nil)
 	dropped, _ := logChange{shard: 1, drop: true}.append(bytes.Clone(entries), nil)
 	id := identity{node: 1, boot: boot{2, 99}, history: []logPosition{{boot{1, 98}, 10}}}

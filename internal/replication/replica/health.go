@@ -142,11 +142,7 @@ func (g *raftGroup) tickReach() {
 }
 
 func (g *raftGroup) outOfReach() bool {
-	alive := 0
-	for _, id := range g.members.voters {
-		alive += int(bit(g.alive(id) && (id == g.id || !g.h.health.slowLinks)))
-	}
-	return alive < g.members.quorum()
+	return !g.members.hasQuorum(func(id replicaID) bool { return g.alive(id) && (id == g.id || !g.h.health.slowLinks) })
 }
 
 func (g *raftGroup) cutOff() bool { return g.ticksOutOfReach >= cutOffTicks && g.outOfReach() }

@@ -138,16 +138,14 @@ func (g *raftGroup) resign() {
 	g.h.routingStale = true
 }
 
-// keepingUpWithout counts the voters, the leader included, that are shown to work, leaving one out.
-func (g *raftGroup) keepingUpWithout(id replicaID) int {
-	return len(slices.DeleteFunc(g.liveVoters(), func(voter replicaID) bool {
-		return voter == id || voter != g.id && !g.lead.follower(voter).keepingUp
-	}))
+// keepsUp reports whether a member is shown to work. The leader is.
+func (g *raftGroup) keepsUp(id replicaID) bool {
+	return id == g.id || g.alive(id) && g.lead.follower(id).keepingUp
 }
 
 // checkQuorum steps down if too few voters can be reached, which frees the others to elect a new leader.
 func (g *raftGroup) checkQuorum() {
-	if len(g.liveVoters()) >= g.members.quorum() {
+	if g.members.hasQuorum(g.alive) {
 		return
 	}
 	// The first check marks every follower inactive, and the second acts on that.

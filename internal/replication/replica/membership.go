@@ -129,7 +129,11 @@ func (g *raftGroup) mayChange() bool {
 }
 
 func (g *raftGroup) proposeChange(kind pb.ConfChangeType, id replicaID) {
-	if g.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))}) == nil {
+	g.proposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))})
+}
+
+func (g *raftGroup) proposeConfChange(change pb.ConfChangeI) {
+	if g.raft.ProposeConfChange(change) == nil {
 		g.lead.pendingChange = g.log.next()
 		g.touch()
 	}
@@ -184,6 +188,9 @@ func (h *Host) admit(ctx context.Context, shard ShardID, node NodeID) error {
 		if g.members.has(id) || replaces && len(g.members.on(node)) == 0 {
 			return true, nil
 		}
+		if g.members.swapping() {
+			return false, g.endSwap()
+		}
 		g.proposeChange(pb.ConfChangeAddLearnerNode, id)
 		return false, nil
 	})
@@ -194,6 +201,10 @@ func (h *Host) admit(ctx context.Context, shard ShardID, node NodeID) error {
 func (g *raftGroup) reconcileMembers() {
 	l := g.lead
 	if len(g.lost) == 0 && len(g.members.learners) == 0 || !g.mayChange() {
+		return
+	}
+	if g.members.swapping() {
+		_ = g.endSwap() // the next tick tries again
 		return
 	}
 	for _, lost := range g.lost {
@@ -208,7 +219,7 @@ func (g *raftGroup) reconcileMembers() {
 	}
 	for _, id := range g.members.learners {
 		if l.follower(id).keepingUp && len(g.members.on(id.node())) == 1 {
-			g.proposeChange(pb.ConfChangeAddNode, id)
+			g.promote(id)
 			return
 		}
 	}
@@ -236,21 +247,27 @@ func (g *raftGroup) remove(node NodeID) (done bool, err error) {
 	if len(ids) == 0 {
 		return true, nil
 	}
-	id := ids[0]
+	if g.members.swapping() && !g.members.swap.has(ids[0]) {
+		return false, g.endSwap()
+	}
+	return false, g.removeMember(ids[0])
+}
+
+// removeMember takes the next step in removing one replica.
+func (g *raftGroup) removeMember(id replicaID) error {
 	if g.members.isVoter(id) {
-		left := slices.DeleteFunc(g.liveVoters(), func(other replicaID) bool { return other == id })
-		quorum := (len(g.members.voters)-1)/2 + 1
-		if len(left) < quorum {
-			return false, ErrQuorum
+		left := g.members.without(id)
+		if !left.hasQuorum(g.alive) {
+			return ErrQuorum
 		}
 		// A node that is connected may yet turn out to have lost its replica.
-		if g.keepingUpWithout(id) < quorum {
-			return false, nil
+		if !left.hasQuorum(g.keepsUp) {
+			return nil
 		}
 	}
 	if id != g.id {
-		g.proposeChange(pb.ConfChangeRemoveNode, id)
-		return false, nil
+		g.proposeRemoval(id)
+		return nil
 	}
 	for _, r := range g.h.peers {
 		if to := g.successor(r.node); to != 0 {
@@ -258,7 +275,7 @@ func (g *raftGroup) remove(node NodeID) (done bool, err error) {
 			break
 		}
 	}
-	return false, nil
+	return nil
 }
 
 func (g *raftGroup) transfer(node NodeID) (done bool, err error) {

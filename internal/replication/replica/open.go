@@ -79,6 +79,9 @@ func Open(cfg Config) (*Host, error) {
 	if cfg.Site == nil {
 		cfg.Site = func(NodeID) (string, bool) { return "", true }
 	}
+	if cfg.Replaced == nil {
+		cfg.Replaced = func(ShardID, NodeID) NodeID { return 0 }
+	}
 	if cfg.Nodes == nil {
 		cfg.Nodes = func() []NodeID { return nil }
 	}

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 )
@@ -310,17 +309,17 @@ func (g *raftGroup) respond(responses []*pb.Message) {
 // later and at its own pace, so a slow one holds up neither replication nor elections.
 func (g *raftGroup) scan(entries []*pb.Entry) {
 	for _, e := range entries {
-		if e.GetType() != pb.EntryConfChange || e.GetIndex() <= g.members.index {
+		if !changesMembers(e.GetType()) || e.GetIndex() <= g.members.index {
 			continue
 		}
-		change := new(pb.ConfChange)
-		if err := proto.Unmarshal(e.GetData(), change); err != nil {
+		state, removed, err := g.applyChange(e)
+		if err != nil {
 			panic(fatal{fmt.Errorf("shard %d, entry %d: %w", g.shard, e.GetIndex(), err)})
 		}
-		g.members = membersOf(e.GetIndex(), g.raft.ApplyConfChange(change))
+		g.members = membersOf(e.GetIndex(), state)
 		g.save()
 		g.membersChanged()
-		if change.GetType() == pb.ConfChangeRemoveNode && replicaID(change.GetNodeId()) == g.id {
+		if removed == g.id {
 			g.startDestroy(g.members)
 		}
 	}
@@ -365,7 +364,7 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	h, slots := s.g.h, s.g.log.span(lo, hi, maxSize)
 	entries := make([]*pb.Entry, len(slots))
 	for i, slot := range slots {
-		if slot.entry == nil && slot.kind != pb.EntryConfChange {
+		if slot.entry == nil && !changesMembers(slot.kind) {
 			entries[i] = newEntry(slot.term, lo+uint64(i), slot.kind, make([]byte, slot.size))
 			h.unread[entries[i]] = slot
 		} else {

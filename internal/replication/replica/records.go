@@ -54,11 +54,7 @@ func appendEntry(b []byte, e *pb.Entry) []byte {
 }
 
 func (d *decoder) entry() (term uint64, kind pb.EntryType, data []byte) {
-	term, kind = d.Uvarint(), pb.EntryType(d.atMost(uint64(entryStartsRun)))
-	if kind == pb.EntryConfChangeV2 {
-		d.Fail()
-	}
-	return term, kind, d.Bytes()
+	return d.Uvarint(), pb.EntryType(d.atMost(uint64(entryStartsRun))), d.Bytes()
 }
 
 func appendStateRecord(b []byte, shard ShardID, s *state) []byte {

@@ -38,14 +38,34 @@ func later(a, b entryID) entryID {
 	return a
 }
 
-// members is a shard's committed configuration. It changes by one replica at a time, and a value is never
+// members is a shard's committed configuration. It changes by one replica at a time, or by a swap, and a value is never
 // modified.
 type members struct {
 	index            uint64 // of the entry that made it
 	voters, learners []replicaID
+	swap             swap // of two of the voters, or zero
 }
 
-func (m members) quorum() int { return len(m.voters)/2 + 1 }
+// hasQuorum reports whether the voters that count can decide for the shard.
+func (m members) hasQuorum(counts func(replicaID) bool) bool {
+	seats, votes := 0, 0
+	for _, id := range m.voters {
+		if id != m.swap.leaving {
+			seats++
+			votes += int(bit(counts(id) && (id != m.swap.joining || counts(m.swap.leaving))))
+		}
+	}
+	return votes > seats/2
+}
+
+// quorumSize returns how many voters are a quorum, whichever they are.
+func (m members) quorumSize() int { return (len(m.voters)+int(bit(m.swapping())))/2 + 1 }
+
+// without returns the members that the removal of a voter leaves. During a swap, it must be one of the two.
+func (m members) without(id replicaID) members {
+	m.voters, m.swap = slices.DeleteFunc(slices.Clone(m.voters), func(other replicaID) bool { return other == id }), swap{}
+	return m
+}
 
 func (m members) all() []replicaID { return slices.Concat(m.voters, m.learners) }
 
@@ -58,11 +78,25 @@ func (m members) on(node NodeID) []replicaID {
 }
 
 func (m members) confState() *pb.ConfState {
-	return &pb.ConfState{Voters: convert[uint64](m.voters), Learners: convert[uint64](m.learners)}
+	cs := &pb.ConfState{Voters: convert[uint64](m.without(m.swap.leaving).voters), Learners: convert[uint64](m.learners)}
+	if m.swapping() {
+		cs.VotersOutgoing = convert[uint64](m.without(m.swap.joining).voters)
+	}
+	return cs
 }
 
 func membersOf(index uint64, cs *pb.ConfState) members {
-	return members{index, convert[replicaID](cs.GetVoters()), convert[replicaID](cs.GetLearners())}
+	m := members{index: index, voters: convert[replicaID](cs.GetVoters()), learners: convert[replicaID](cs.GetLearners())}
+	if old := convert[replicaID](cs.GetVotersOutgoing()); len(old) > 0 {
+		m.swap = swap{joining: firstMissing(m.voters, old), leaving: firstMissing(old, m.voters)}
+		m.voters = append(m.voters, m.swap.leaving)
+	}
+	return m
+}
+
+// firstMissing returns the first of ids that others lack. There must be one.
+func firstMissing(ids, others []replicaID) replicaID {
+	return ids[slices.IndexFunc(ids, func(id replicaID) bool { return !slices.Contains(others, id) })]
 }
 
 func convert[To, From ~uint64](from []From) (to []To) {
@@ -72,8 +106,12 @@ func convert[To, From ~uint64](from []From) (to []To) {
 	return to
 }
 
+// append puts a swap behind the voters, after a zero, which is no replica's id.
 func (m members) append(b []byte) []byte {
 	b = appendUints(b, m.index)
+	if m.swapping() {
+		m.voters = slices.Concat(m.voters, []replicaID{0, m.swap.joining, m.swap.leaving})
+	}
 	for _, ids := range [][]replicaID{m.voters, m.learners} {
 		b = appendUints(b, uint64(len(ids)))
 		for _, id := range ids {
@@ -90,7 +128,14 @@ func (d *decoder) members() members {
 		}
 		return ids
 	}
-	return members{d.Uvarint(), ids(), ids()}
+	m := members{index: d.Uvarint(), voters: ids(), learners: ids()}
+	if n := len(m.voters) - 3; n >= 0 && m.voters[n] == 0 {
+		m.voters, m.swap = m.voters[:n], swap{m.voters[n+1], m.voters[n+2]}
+		if !m.isVoter(m.swap.joining) || !m.isVoter(m.swap.leaving) || m.swap.joining == m.swap.leaving {
+			d.Fail()
+		}
+	}
+	return m
 }
 
 // state is what the log keeps for one replica besides its entries.

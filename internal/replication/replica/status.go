@@ -126,6 +126,9 @@ func (g *raftGroup) status() ShardStatus {
 	}
 	for _, id := range g.members.all() {
 		m := Member{Node: id.node(), Voter: g.members.isVoter(id), Alive: g.alive(id)}
+		if id == g.members.swap.joining {
+			m.Replaces = g.members.swap.leaving.node()
+		}
 		if l := g.lead; l != nil && id != g.id {
 			commit := l.recentCommits[0]
 			m.Lag = commit - min(l.follower(id).match, commit)

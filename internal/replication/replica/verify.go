@@ -279,7 +279,6 @@ func (g *raftGroup) isOrphan(newest members) bool {
 func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 	d := &g.verification
 	var target entryID
-	var voters []report
 	term := g.term
 	d.waitingFor, d.copies = nil, nil
 	if g.h.cfg.Copied {
@@ -299,21 +298,16 @@ func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 			// A learner can never lead, so an entry that it alone has must not set the target. No commit counts on
 			// it before it knows itself a voter, since nothing is proposed while its promotion is pending.
 			if m.isVoter(id) {
-				target, voters = later(target, r.last), append(voters, r)
+				target = later(target, r.last)
 			}
 		}
 	}
-	needed, everyone, mayExcuse := m.quorum(), len(d.waitingFor) == 0, len(d.copies) < 2
+	everyone, mayExcuse := len(d.waitingFor) == 0, len(d.copies) < 2
 	excused := everyone || mayExcuse && !slices.ContainsFunc(d.waitingFor, func(node NodeID) bool { return !slices.Contains(g.h.absent, node) })
-	var witnesses, fenced int
-	for _, r := range voters {
-		if r.verified || excused {
-			witnesses++
-			fenced += int(bit(d.fence != 0 && r.term >= d.fence))
-		}
-	}
-	d.absenceHelps = mayExcuse && witnesses < needed && len(voters) >= needed
-	if !everyone && witnesses < needed {
+	reported := func(id replicaID) bool { return id.node() != g.h.self && reports[id.node()].replica == id }
+	witnesses := func(id replicaID) bool { return reported(id) && (reports[id.node()].verified || excused) }
+	d.absenceHelps = mayExcuse && !m.hasQuorum(witnesses) && m.hasQuorum(reported)
+	if !everyone && !m.hasQuorum(witnesses) {
 		d.fencing = false
 		return
 	}
@@ -321,7 +315,7 @@ func (g *raftGroup) countWitnesses(m members, reports map[NodeID]report) {
 		d.fence = term + fenceHeight
 	}
 	d.fencing = true
-	if fenced == witnesses {
+	if !slices.ContainsFunc(m.voters, func(id replicaID) bool { return witnesses(id) && reports[id.node()].term < d.fence }) {
 		g.startRecovery(term, target)
 	}
 }

@@ -298,6 +298,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		LowOnRoom:    func() bool { return n.Cluster.Disk().Low() },
 		Disk:         n.Cluster.EntrySpace(),
 		Generation:   n.generation,
+		Replaced:     n.Cluster.Replaced,
 		StoreOverdue: services.store.DiskOverdue,
 		Downgradable: func() bool { return !n.Cluster.AtLeast(6) },
 		JustFounded:  n.prepared.Swap(0) == n.Cluster.Charter().Epoch,

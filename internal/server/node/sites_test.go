@@ -3,9 +3,11 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/lab/memcluster"
@@ -50,5 +52,32 @@ func TestAFarSiteLeadsOnlyWhileANodeElsewhereIsDown(t *testing.T) {
 		if led, _ := after(80*time.Second, errors.Join(c.Start(0), c.Start(1), c.Start(2), c.Start(3))); led > 0 {
 			t.Errorf("with site a back, site c still leads %d shards", led)
 		}
+	})
+}
+
+func TestAnySiteMayBeLostWhileReplicasMoveWithinOne(t *testing.T) {
+	const sites = "aaabbc"
+	dir := t.TempDir()
+	memcluster.Test(t, func(t *testing.T, machines *memcluster.Machines) {
+		c, err := localcluster.Start(t.Context(), localcluster.Options{Dir: dir, Machines: machines, Nodes: len(sites), Shards: 3, Memory: "192MiB", Node: func(i int) localcluster.NodeOptions {
+			return localcluster.NodeOptions{Zone: fmt.Sprintf("%c/%d", sites[i], i), Distance: map[byte]time.Duration{'b': 15 * time.Millisecond, 'c': 20 * time.Millisecond}[sites[i]]}
+		}})
+		must(t, err)
+		defer func() { _ = c.Close() }() // it only kills the nodes
+		must(t, c.WaitSettled(t.Context()))
+		must(t, c.Admin().Call(t.Context(), http.MethodPost, "/admin/v1/nodes/drain", cluster.NodeRequest{Name: c.Name(0)}, nil))
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+			status, err := c.Status(t.Context())
+			must(t, err)
+			for _, shard := range status.Shards {
+				if len(shard.CannotLose) > 0 && shard.SpareFailures == 2 {
+					t.Fatalf("with every copy at work, shard %d cannot lose %v", shard.Shard, shard.CannotLose)
+				}
+			}
+			if cluster.Drained(c.Name(0))(status) == "" {
+				return
+			}
+		}
+		t.Fatal("the drain has not ended")
 	})
 }
