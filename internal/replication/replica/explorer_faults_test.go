@@ -186,7 +186,7 @@ func (w *world) removeLocked(through *simNode) {
 	shard := w.anyShardLocked()
 	s := w.shards[shard]
 	staying := slices.DeleteFunc(slices.Clone(s.members.voters), func(id replicaID) bool { return slices.Contains(s.leaving, id.node()) })
-	if len(staying) <= 2*len(w.unreliable)+1 {
+	if len(staying)-int(bit(s.members.swapping())) <= 2*len(w.unreliable)+1 {
 		return
 	}
 	node := pick(w, s.members.all()...).node()

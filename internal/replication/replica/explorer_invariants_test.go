@@ -135,10 +135,14 @@ func (w *world) checkLeaderLocked(g *raftGroup, seen *groupCheck) {
 func (w *world) checkMembersLocked(g *raftGroup) {
 	s := w.shards[g.shard]
 	first, known := s.configs[g.members.index]
-	same := slices.Equal(first.voters, g.members.voters) && slices.Equal(first.learners, g.members.learners)
+	same := slices.Equal(first.voters, g.members.voters) && slices.Equal(first.learners, g.members.learners) && first.swap == g.members.swap
 	w.expectLocked(!known || same, "shard %d has two configurations at entry %d", g.shard, g.members.index)
 	s.configs[g.members.index] = g.members
 	if g.members.index > s.members.index {
+		if s.members.swapping() {
+			w.counts["swaps undone"] += int(bit(g.members.has(s.members.swap.leaving)))
+			w.counts["swaps done"] += int(bit(g.members.has(s.members.swap.joining)))
+		}
 		s.members = g.members
 		s.leaving = slices.DeleteFunc(s.leaving, func(node NodeID) bool { return len(g.members.on(node)) == 0 })
 		w.counts["changes of members"]++

@@ -91,6 +91,9 @@ func (p *process) run() {
 		Dir: logDir, MarkDir: filepath.Join(w.markDir, strconv.Itoa(int(n.id))), Transport: p.transport, Machine: p.machine,
 		RetainBytes: w.retainBytes, EntryLifetime: w.entryLifetime, Logger: slog.New(slog.DiscardHandler), afterStep: p.checkStep,
 	}
+	if w.swaps {
+		cfg.Replaced = w.replaced
+	}
 	if len(w.nodes) > 3 {
 		threeSites(&cfg)
 	}

@@ -25,15 +25,23 @@ var (
 // TestExplore runs real hosts in virtual time, through a schedule of faults that each seed draws. Raft's invariants are
 // checked after every step of every host, and every shard must work again once the faults end.
 func TestExplore(t *testing.T) {
+	exploreSeedsOf(t, func(*world) {}, "writes", "reads", "elections", "changes of members", "snapshots", "old disk", "empty disk", "traps sprung")
+}
+
+func exploreSeedsOf(t *testing.T, tune func(*world), expected ...string) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that a seed almost always replays
 	counts := map[string]int{}
 	for seed := *exploreFirst; seed < *exploreFirst+*exploreSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) { newWorld(t, seed, counts).explore(t) })
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, seed, counts)
+				tune(w)
+				w.explore(t)
+			})
 		})
 	}
 	t.Log(counts)
-	for _, what := range []string{"writes", "reads", "elections", "changes of members", "snapshots", "old disk", "empty disk", "traps sprung"} {
+	for _, what := range expected {
 		if counts[what] == 0 && *exploreSeeds >= 100 {
 			t.Errorf("the seeds had no %s", what)
 		}
@@ -46,6 +54,7 @@ type world struct {
 	retainBytes   int64
 	entryLifetime time.Duration
 	began         time.Time
+	swaps         bool // replicas often move, each in another's place
 	// unreliable are the nodes whose disks may turn out old or empty. They stay a minority of each shard's voters.
 	unreliable []*simNode
 	tasks      sync.WaitGroup
@@ -159,6 +168,9 @@ func (w *world) explore(t *testing.T) {
 	w.locked(func() {
 		w.startAllLocked()
 		faults, pace = w.chooseFaultsLocked(), pick(w, 100*time.Millisecond, 400*time.Millisecond, 2*time.Second)/time.Duration(len(w.shards))
+		if w.swaps {
+			faults = append(faults, slices.Repeat(swapFaults, 1+len(faults)/6)...)
+		}
 	})
 	w.repeat(ctx, 60*time.Millisecond, func() { w.locked(w.tendLinksLocked) })
 	loaded, unload := context.WithCancel(ctx)
