@@ -1,6 +1,6 @@
 # Regrouping can outrun a link that keeps dropping
 
-**Open.** **Found by** the model that fixed [moves-starve-later-groups](moves-starve-later-groups.md).
+**Fixed in part.** **Found by** the model that fixed [moves-starve-later-groups](moves-starve-later-groups.md).
 
 **How it shows.** A new tablet needs 100 kB in ten groups. Its link drops every 20 kB, of which under 4 kB reach its store. At each drop, three small records change places. One run of each:
 
@@ -14,6 +14,20 @@ Nothing is lost or shown wrongly. So [thinned snapshots](../thinned-snapshots.md
 
 **Cause,** from a trace of the second row with writes. A begun snapshot is given up when its group is merged with one that the tablet lacks. The summary that would save its bytes takes two connections, and by then the new group has been closed too. The stages of closed groups stay, and crowd each request.
 
-**What would fix it.** The planner would go on with the closed groups: it would finish the begun one, and send a snapshot of its lacking sibling in place of their child's. That changes which snapshots a replica must keep, and does not help once a trim has taken them. Not attempted, since it takes a regrouping of the same range every few seconds.
+A trace of the third row showed two more causes. A thinned snapshot's chunks held 8 kB, which is more than a connection carried, and a begun chunk is lost when a record before it changes. And by the 200th connection the tablet had 195 stages, and a request of 20 kB.
 
-**Test.** The script of this name, which is expected to fail. Without the regrouping it is `TestASyncEndsWhileMovesAndATrimFollowEveryDrop`.
+**Fix.** A thinned snapshot's chunks start at 1 kB and grow to 8. Before a summary, the tablet drops the stages that later ones cover.
+
+| Also at each drop | Connections until the sync ends | With 3 kB more of writes each time |
+|---|--:|--:|
+| A trim | 24 | 36 |
+| A split or a merge | 25 | Over 200 |
+| Both | 33, and 42 on another seed | Over 200; with 1 kB, 109 |
+
+**Cost.** The first 16 kB of a thinned snapshot compress less well. Not measured. One that a node of 0.5.0 began takes one more summary.
+
+**Failed try.** Asking for the finer summary sooner, once a thinned snapshot had been given up. It saved one connection of 33.
+
+**Left.** Writes that take most of what the link carries. A merged group exists only from its merge on, so no part of it can stay at an earlier position, and the link must carry every change. The planner could go on with the closed groups: finish the begun one, and send a snapshot of its lacking sibling. That changes which snapshots a replica must keep, and does not help once a trim has taken them. Not attempted.
+
+**Tests.** `TestASyncEndsWhileARegroupingFollowsEveryDropToo`, which fails without either half of the fix. The script of this name plays it with the writes, and is expected to fail.

@@ -95,19 +95,21 @@ func DecodeThinning(encoded []byte) (t Thinning, err error) {
 	return t, nil
 }
 
-// smallChunkBytes of records fill a chunk. A cut download keeps only whole chunks once its group has changed.
-const smallChunkBytes = 8 << 10
+// A cut download keeps only whole chunks once its group has changed. So a chunk holds half as many bytes of records as all before it,
+// within these bounds, and even a link that carries little keeps most of that.
+const leastChunkBytes, smallChunkBytes = 1 << 10, 8 << 10
 
 // SmallChunks packs records, in key order, as the chunks of a thinned snapshot. A large record is alone in its chunk.
 type SmallChunks struct {
 	chunks  [][]byte
 	records []record.Record
 	size    int
+	packed  int // the size of the records in chunks
 }
 
 // Add keeps the record until its chunk is full.
 func (c *SmallChunks) Add(r record.Record) {
-	if c.size+r.Size() > smallChunkBytes {
+	if c.size+r.Size() > min(max(c.packed/2, leastChunkBytes), smallChunkBytes) {
 		c.End()
 	}
 	c.records, c.size = append(c.records, r), c.size+r.Size()
@@ -116,6 +118,7 @@ func (c *SmallChunks) Add(r record.Record) {
 // End closes the last chunk, and returns them all.
 func (c *SmallChunks) End() [][]byte {
 	if len(c.records) > 0 {
+		c.packed += c.size
 		c.chunks, c.records, c.size = append(c.chunks, AppendZstdChunk(nil, c.records)), nil, 0
 	}
 	return c.chunks

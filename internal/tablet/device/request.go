@@ -114,6 +114,9 @@ func (r *run) planTables(needs []Need, live bool) (*plan, error) {
 }
 
 func (r *run) addTable(p *plan, n Need, fresh func(Group) bool) (_ *pb.TableRequest, err error) {
+	if err := r.device.unstageOverlaid(n.Table); err != nil {
+		return nil, err
+	}
 	table := r.describe(n, fresh)
 	if !r.wholeValues[n.Table] {
 		table.Own, err = r.device.store.OwnValues(n.Table)

@@ -60,6 +60,33 @@ func (d *Device) endOffers() error {
 	return nil
 }
 
+// unstageOverlaid drops the stages of closed groups whose descendants have begun snapshots, which hold what was of use in them.
+// While groups keep being split and merged, they would otherwise crowd the disk and each request.
+func (d *Device) unstageOverlaid(name record.Table) error {
+	t := d.tables[name]
+	if t == nil || len(t.toSummarize) == 0 {
+		return nil
+	}
+	change := &Commit{Table: t}
+	var overlaid []record.Range
+	for _, s := range slices.Backward(t.stagesByAge()) {
+		if slices.ContainsFunc(overlaid, func(r record.Range) bool { return r.Covers(s.Goal.Range) }) {
+			change.Unstage = append(change.Unstage, s.Goal.ID)
+		} else if s.HasSnapshot {
+			overlaid = record.Union(append(overlaid, s.Goal.Range))
+		}
+	}
+	if len(change.Unstage) == 0 {
+		return nil
+	}
+	return d.commit(change)
+}
+
+// stagesByAge relies on a parent's number being below its children's.
+func (t *Table) stagesByAge() []*Stage {
+	return slices.SortedFunc(slices.Values(t.Stages), func(a, b *Stage) int { return cmp.Compare(a.Goal.ID, b.Goal.ID) })
+}
+
 // summarize gives a request's tables their offers, and the summaries that the last reply has asked for.
 func (r *run) summarize(p *plan) error {
 	store, keeps := r.device.store.(recordStore)
@@ -127,8 +154,7 @@ func (t *Table) holding(store recordStore, keys record.Range, epoch uint64) (*ho
 	if err != nil {
 		return nil, err
 	}
-	// A parent's number is below its children's.
-	for _, s := range slices.SortedFunc(slices.Values(t.Stages), func(a, b *Stage) int { return cmp.Compare(a.Goal.ID, b.Goal.ID) }) {
+	for _, s := range t.stagesByAge() {
 		newer := func(g Group) bool {
 			return g.Epoch == epoch && g.ID > s.Goal.ID && g.Range.Overlaps(keys) && g.Range.Overlaps(s.Goal.Range)
 		}
