@@ -150,6 +150,11 @@ func (p *player) enrol(calls []*call, retries set) error {
 		}
 		p.note("%v", c)
 		p.count("calls")
+		if retries != 0 {
+			if err := p.dismissOutdated(c); err != nil {
+				return err
+			}
+		}
 	}
 	problems, err := t.Problems()
 	if err != nil {
@@ -192,7 +197,8 @@ func (p *player) withdraw(nth int) error {
 				return err
 			}
 		}
-		if !t.inherited.has(n) {
+		// A lost call has become a problem. A later restore, of which the store has not heard, may have brought it back.
+		if !t.inherited.has(n) && (!t.everSaved.has(n) || t.restoresHeard == p.Counts["restores"]) {
 			return p.model.keep(func(w *world) *Failure {
 				if w.outcomes[n].applied() {
 					return failf("withdraw", "%v was withdrawn, though it had applied", p.model.calls[n])
@@ -249,7 +255,7 @@ func (p *player) retry(nth int) error {
 			continue
 		}
 		e.repeats = p.model.repeatedBy(old)
-		failed := p.model.calls[old.call].putOf(&e)
+		e.failedPut = p.putOf(old, edits)
 		if r := t.shownIn(e.id); r != anywhere {
 			e.region = r
 		} else if e.op != client.OpPut {
@@ -258,7 +264,7 @@ func (p *player) retry(nth int) error {
 			e.values[place] = placeNames[:1]
 		}
 		if e.values[bad] == "" && (e.op != client.OpMove || e.to != e.region) {
-			p.takeUpChanges(&e, failed, records[e.id][e.region])
+			p.takeUpChanges(&e, e.failedPut, records[e.id][e.region])
 			edits, records[e.id][e.region] = append(edits, &e), e.alone(records[e.id][e.region])
 		}
 	}

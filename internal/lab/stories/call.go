@@ -39,6 +39,9 @@ type edit struct {
 	open    set     // the slots of that put for which the manual allows the stale value too
 	repeats set     // the failed calls whose edit it makes again, back to the last that was told "repeated"
 
+	failedPut *edit // the put that it makes again, if any
+	repeated  bool  // it has been told so itself, and not only aborted with another edit that has
+
 	seen  content
 	bases []base // the ways in which the tablet may have come to show that
 }

@@ -25,7 +25,7 @@ type expectation struct {
 	records []content
 	thinned bool
 	wished  set // the slots that failed calls have changed
-	parked  set // the slots that parked adds and appends have
+	parked  set // the slots whose values, as its author saw them, have parked adds or appends in them
 }
 
 func (x expectation) some(is func(content) bool) bool { return slices.ContainsFunc(x.records, is) }
@@ -62,8 +62,10 @@ func (m *model) expects(e *edit, f fates) expectation {
 			for _, failed := range m.calls[n].edits {
 				if failed.id == e.id && failed.grows() {
 					x.wished |= failed.values.slots()
-					if (f.parked | f.repeated).has(n) {
-						x.parked |= failed.values.slots() &^ one(int(place))
+					for s := range slots {
+						if failed.growsIn(s) && (f.parked.has(n) || f.repeated.has(n) && failed.repeated) && m.sawPart(e, failed, s).may {
+							x.parked |= one(int(s))
+						}
 					}
 				} else if failed.id == e.id {
 					x.wished |= failed.sets()

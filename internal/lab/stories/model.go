@@ -23,6 +23,7 @@ type model struct {
 	versions     map[version]*version
 	outcomes     map[outcome]*outcome
 	expectations map[expectationKey]expectation
+	sums         map[sumKey]certainty
 }
 
 // Failure is a difference between the system and the manual.
@@ -38,7 +39,10 @@ func failf(kind, format string, args ...any) *Failure {
 }
 
 func newModel() *model {
-	m := &model{servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{}, expectations: map[expectationKey]expectation{}}
+	m := &model{
+		servers: map[server]*server{}, versions: map[version]*version{}, outcomes: map[outcome]*outcome{},
+		expectations: map[expectationKey]expectation{}, sums: map[sumKey]certainty{},
+	}
 	var w world
 	for i := range ids {
 		w.now[i] = new(version)

@@ -9,27 +9,33 @@ import (
 // This file is "an add or an append that Resolve makes again counts once", where something else than its first attempt has applied it.
 
 // repeated reports whether a call "retries an edit that has applied since", and whether it has nothing but such adds and appends.
-func (m *model) repeated(s *server, c *call, ch *choices) (repeated, only bool) {
+// A put applies only their sums, so it also returns those whose place is still to be set.
+func (m *model) repeated(s *server, c *call, ch *choices) (repeated, only bool, unplaced []*edit) {
 	only = true
 	for _, e := range c.edits {
-		may, must := m.madeAgain(e, s.now[e.id].holds)
+		retried, carried := m.madeAgain(e, s.now[e.id].holds)
+		again := retried.or(carried)
 		// A call that is on its way to its record has not been told yet.
-		applied := may && ch.allowed(true, !must || s.hasLeft(c, e.id) || m.hasBeenDeleted(s, c, e.id))
+		applied := again.may && ch.allowed(true, !again.must || s.hasLeft(c, e.id) || m.hasBeenDeleted(s, c, e.id))
+		if applied && e.values[place] != "" && ch.allowed(carried.may && !retried.must, retried.may) {
+			applied, unplaced = false, append(unplaced, e)
+		}
 		repeated, only = repeated || applied, only && applied && e.grows()
 	}
-	return repeated, only
+	return repeated, only, unplaced
 }
 
-// madeAgain reports whether one of the calls that a record holds may have, and whether one has, made the edit that this one retries.
-func (m *model) madeAgain(e *edit, holds set) (may, must bool) {
+// madeAgain tells whether one of the calls that a record holds has made the edit that this one retries: as a retry too, or by a put.
+func (m *model) madeAgain(e *edit, holds set) (retried, carried certainty) {
 	for n := range holds.each() {
 		other := m.calls[n]
-		retried := other.retries&e.repeats != 0 && e.op != client.OpMove
-		mayCarry, carries := m.carries(other, e, holds)
-		may = may || retried || mayCarry
-		must = must || carries || retried && e.grows() && slices.ContainsFunc(other.edits, func(o *edit) bool { return o.id == e.id && o.op == e.op && o.values == e.values })
+		if other.retries&e.repeats != 0 && e.op != client.OpMove {
+			same := func(o *edit) bool { return o.id == e.id && o.op == e.op && o.values == e.values }
+			retried = retried.or(certainty{true, e.grows() && slices.ContainsFunc(other.edits, same)})
+		}
+		carried = carried.or(m.carries(other, e))
 	}
-	return may, must
+	return retried, carried
 }
 
 // repeatedBy returns the calls that the retry of a problem's edit stands for. Of one that is "repeated", "another retry applies it".
@@ -43,22 +49,20 @@ func (m *model) repeatedBy(p *problem) set {
 	return calls
 }
 
-// carries reports whether a call may have, and whether it has, a put that leaves the sum of the add which an edit makes again as it saw it.
-func (m *model) carries(c *call, retry *edit, applied set) (may, must bool) {
-	for n := range (retry.call.retries & c.after).each() {
-		for _, put := range c.edits {
-			for s := range slots {
-				if put.op != client.OpPut || put.id != retry.id || !retry.growsIn(s) || put.values[s] != put.seen[s] {
-					continue
+// carries tells whether a call has a put with the sum of the add which an edit makes again.
+func (m *model) carries(c *call, retry *edit) (has certainty) {
+	for n := range retry.call.retries.each() {
+		for _, first := range m.calls[n].edits {
+			for _, put := range c.edits {
+				for s, value := range retry.values.each() {
+					if put.id == retry.id && first.id == retry.id && retry.growsIn(s) && first.growsIn(s) && first.values[s] == value {
+						has = has.or(m.hasPart(put, first, s))
+					}
 				}
-				replaces := func(o *edit) bool { return o.id == put.id && o.sets().has(int(s)) }
-				replaced := slices.ContainsFunc(slices.Concat(m.calls[n].edits, m.between(m.calls[n], put)), replaces)
-				undone := slices.ContainsFunc(m.between(m.calls[n], put), func(o *edit) bool { return replaces(o) && applied.has(o.call.number) && o.values[s] != o.seen[s] })
-				may, must = may || !undone, must || c.liesOn(n) && !replaced
 			}
 		}
 	}
-	return may, must
+	return has
 }
 
 // hasBeenDeleted reports whether any record with an id has since a call's first attempt, so that its adds need not have counted for the present one.

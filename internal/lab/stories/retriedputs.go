@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/grouplog/grouplog/client"
@@ -8,10 +10,11 @@ import (
 
 // This file is "a put that resolves a failed put leaves alone the fields that neither has changed". The app always gives the stale record.
 
-// putOf returns the call's put that a problem holds, or nil.
-func (c *call) putOf(e *edit) *edit {
-	for _, o := range c.edits {
-		if o.op == client.OpPut && o.id == e.id && o.values == e.values {
+// putOf returns the put that a problem holds, or nil. Of equal ones it returns the first that is not among those retried so far.
+func (p *player) putOf(old *problem, retried []*edit) *edit {
+	for _, o := range p.model.calls[old.call].edits {
+		taken := slices.ContainsFunc(retried, func(e *edit) bool { return e.failedPut == o })
+		if o.op == client.OpPut && !taken && o.holds(&old.edit, 0, p.model.restored.has(old.call)) {
 			return o
 		}
 	}
@@ -55,4 +58,40 @@ func (p *player) learnOpenValues(c *call, listed []client.Edit) {
 		e.seen = records[e.id][e.region]
 		records[e.id][e.region] = e.alone(e.seen)
 	}
+}
+
+// dismissOutdated ends the conflict of a put that has just been retried: if "a sum is outdated, a kept_server conflict holds the values that it left out".
+// It leaves any other conflict, which then fails the story.
+func (p *player) dismissOutdated(c *call) error {
+	problems, err := p.tablet.Problems()
+	for _, e := range c.edits {
+		left := p.leftOut(e)
+		for _, found := range problems {
+			lost, failure := valuesOf(found.Lost, found.LostPlace)
+			if n, known := p.tablet.numbers[found.Call]; known && n == c.number && found.Code == "kept_server" && idOf(found.Edit.ID) == e.id && lost == left {
+				err = errors.Join(err, failure, p.tablet.Resolve(found.ID))
+			}
+		}
+	}
+	return err
+}
+
+// leftOut returns the values that a retried put was given and does not set, if one of them is a sum with a failed add or append in it.
+func (p *player) leftOut(e *edit) (left values) {
+	outdated := false
+	for s := place; s < slots && e.stale != nil; s++ {
+		if e.stale[s] == e.values[s] || s == place && e.stale[s] == e.seen[s] {
+			continue
+		}
+		left[s] = cmp.Or(e.stale[s], removed)
+		for n := range p.tablet.dropped().each() {
+			for _, part := range p.model.calls[n].edits {
+				outdated = outdated || part.id == e.id && part.growsIn(s) && p.model.hasPart(e.failedPut, part, s).may
+			}
+		}
+	}
+	if !outdated {
+		return values{}
+	}
+	return left
 }

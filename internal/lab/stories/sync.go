@@ -172,6 +172,7 @@ func (p *player) complete(s *syncing) {
 			}
 		})
 	}
+	t.restoresHeard = p.Counts["restores"]
 	if s.needs == t.needs {
 		t.settled = t.saved & s.queued
 	}

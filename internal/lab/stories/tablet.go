@@ -24,6 +24,8 @@ type tablet struct {
 	unlisted set         // retries that have needed no sending, so that the app has not learned their numbers
 	lastIn   [ids]region // where each id was last shown
 	words    []string    // in the records of the last reading
+
+	restoresHeard int // how many there had been by its last complete sync
 }
 
 func (p *player) open(t *tablet) (err error) {
@@ -215,6 +217,9 @@ func (p *player) readProblems(t *tablet) error {
 		next := problem{Problem: found, call: n, edit: e, lost: lost}
 		t.problems = append(t.problems, next)
 		p.count("problem " + found.Code)
+		for _, made := range p.model.calls[n].edits {
+			made.repeated = made.repeated || found.Code == "repeated" && made.holds(&e, 0, false)
+		}
 		if next.applies() {
 			p.note("call %d meets %s %v {%v}", n+1, found.Code, e.ref, lost)
 			continue

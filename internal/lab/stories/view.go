@@ -182,8 +182,9 @@ func (m *model) counts(w *world, s showing, e *edit, v *view, ch *choices) bool 
 		})
 	}
 	first := s.holds&(c.retries|one(c.number)) != 0
-	_, again := m.madeAgain(e, s.holds)
-	return again || ch.allowed(first, replaced)
+	retried, carried := m.madeAgain(e, s.holds)
+	anew := slices.ContainsFunc(c.edits[:slices.Index(c.edits, e)], func(o *edit) bool { return o.id == e.id && o.sets().has(int(field)) })
+	return retried.or(carried).must && !anew || ch.allowed(first, replaced)
 }
 
 // shows reports whether an id is shown in a region other than this one.

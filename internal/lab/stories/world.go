@@ -38,6 +38,7 @@ type cell struct {
 	content  content
 	identity identity
 	next     region // where it went from here
+	moved    bool   // it has come here by a move that no restore has undone
 }
 
 // identity tells apart the records that have had an id. Zero is none.
@@ -96,6 +97,7 @@ func (v *version) store(r region, c content, fresh identity) {
 
 func (v *version) move(from, to region) {
 	v.cells[to], v.cells[from] = v.cells[from], cell{identity: v.cells[from].identity, next: to}
+	v.cells[to].moved = true
 }
 
 // advance makes next the id's latest version.
@@ -138,7 +140,7 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 	for i, v := range s.now {
 		next[i] = *v
 	}
-	repeated, skipped := m.repeated(&s, c, ch)
+	repeated, skipped, unplaced := m.repeated(&s, c, ch)
 	if repeated && !skipped {
 		failures = addNew(failures, "repeated")
 	}
@@ -157,7 +159,11 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 			failures = addNew(failures, "moved")
 			continue
 		}
-		r := merge(e, v.cells[o.region].content, m.expects(e, f), true, ch)
+		rest := *e
+		if slices.Contains(unplaced, e) {
+			rest.values = values{place: e.values[place]}
+		}
+		r := merge(&rest, v.cells[o.region].content, m.expects(e, f), true, ch)
 		// "An add or an append that Resolve makes again counts once"
 		if e.grows() && c.retries&v.holds != 0 && (r.failure == "" || ch.either()) {
 			continue
@@ -220,7 +226,7 @@ func (m *model) meetsStranger(s *server, e *edit) (may, must bool) {
 	}
 	may = moved && e.seen.exists() && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner })
 	unsure := func(b base) bool { return b.who == owner || m.isOwn(s, e, b, owner) }
-	return may, may && !slices.ContainsFunc(e.bases, unsure)
+	return may, may && now.cells[now.find(owner)].moved && !slices.ContainsFunc(e.bases, unsure)
 }
 
 // isOwn reports whether one of the calls that an edit's author saw has made a record or applied to it, so that it is the edit's too.

@@ -1,0 +1,5 @@
+append x @r log=v2; put y
+put x
+office move x C
+sync
+retry 1
