@@ -74,7 +74,11 @@ func (h *history) countedIn(region string, g device.Group) (marks []uint64) {
 
 // uncounted returns an edit without the parts that the view has had from someone else, and that the leader will skip.
 func (v *view) uncounted(e *editRow) *editRow {
-	counted := func(f *pb.Field) bool { return slices.Contains(v.counted, wire.FieldMark(f, e.firstID())) }
+	// The leader refuses a call that would replace a sum and then go without its add. Until then that call shows whole.
+	counted := func(f *pb.Field) bool {
+		return slices.Contains(v.counted, wire.FieldMark(f, e.firstID())) &&
+			!slices.ContainsFunc(v.laid, func(o *editRow) bool { return o.call == e.call && o.setsAnew(f.Name) })
+	}
 	if len(v.counted) == 0 || !e.accumulates() {
 		return e
 	}

@@ -88,6 +88,11 @@ func (e *editRow) overwrites() bool { return e.Op == pb.Edit_PUT && e.SeenHash =
 
 func (e *editRow) replaces() bool { return e.overwrites() || e.Op == pb.Edit_DELETE }
 
+// setsAnew reports whether the edit leaves nothing of a field's earlier value.
+func (e *editRow) setsAnew(field string) bool {
+	return e.replaces() || !e.accumulates() && fieldOf(e.Edit.Edit, field) != nil
+}
+
 func fieldOf(e *pb.Edit, name string) *pb.Field {
 	for _, f := range e.GetFields() {
 		if f.Name == name {

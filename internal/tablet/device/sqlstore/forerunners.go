@@ -18,7 +18,7 @@ import (
 type follower struct {
 	heir
 	before *pb.Edit
-	kept   func(field string) bool // whether it is a put that leaves the field as its author saw it
+	effect
 }
 
 // asMade is for heirs that are about to change.
@@ -30,16 +30,7 @@ func (v *verdicts) asMade(removed []removal, heirs []*heir) (followers []followe
 		if !e.open {
 			continue
 		}
-		f := follower{heir: *e, before: proto.CloneOf(e.Edit.Edit)}
-		first, own, merges := firstDraft(f.before), outline(nil), e.asked != nil
-		if e.overwrites() {
-			own = v.changes(e.editRow)
-		}
-		f.kept = func(field string) bool {
-			c := own[field]
-			return merges && fieldOf(first, field) == nil || c.Before != nil && c.After != nil && *c.Before == *c.After
-		}
-		followers = append(followers, f)
+		followers = append(followers, follower{heir: *e, before: proto.CloneOf(e.Edit.Edit), effect: v.effectOf(e.editRow)})
 	}
 	return followers
 }
@@ -59,45 +50,39 @@ func bare(e *pb.Edit) *pb.Edit {
 
 // noteForerunners is for those heirs once they have their new drafts.
 func (v *verdicts) noteForerunners(removed []removal, followers []follower) {
-	listed := map[int64]bool{}
-	for i := 0; i < len(removed) && len(followers) > 0; i++ {
-		listed[removed[i].call] = v.number("SELECT 1 FROM hand_ins WHERE call = ?", removed[i].call) == 1
-	}
-	replacedAt := map[string]int64{} // by field, the last heir so far that has set it
+	var failed, unlisted []removal // before the follower
+	sums := failedSums{}
 	for _, f := range followers {
-		seen := slices.DeleteFunc(slices.Clone(removed), func(r removal) bool {
-			return r.parked || r.number > f.number || f.seen != nil && !f.seen.includes(r.editRow) && !f.sawFrozen(r)
-		})
-		var carried []*pb.Carried
-		for _, r := range seen {
-			for _, sum := range r.Fields {
-				if r.accumulates() && r.firstID() != 0 && replacedAt[sum.Name] < r.number && f.kept(sum.Name) {
-					carried = append(carried, &pb.Carried{Field: sum.Name, Mark: wire.FieldMark(sum, r.firstID())})
-				}
+		for ; len(removed) > 0 && removed[0].number < f.number; removed = removed[1:] {
+			r := removed[0]
+			sums.pass(v.effectOf(r.editRow))
+			if r.parked {
+				continue
+			}
+			sums.add(r)
+			failed = append(failed, r)
+			if v.number("SELECT 1 FROM hand_ins WHERE call = ?", r.call) == 0 {
+				unlisted = append(unlisted, r)
 			}
 		}
-		for _, set := range firstDraft(f.before).Fields {
-			if !f.accumulates() && !f.kept(set.Name) {
-				replacedAt[set.Name] = f.number
+		sums.pass(f.effect)
+		for _, last := range slices.Backward(failed) {
+			if !f.saw(last) {
+				continue
 			}
-		}
-		for _, r := range seen { // a delete or an overwriting put also takes away the sums that it does not name
-			for _, sum := range r.Fields {
-				if f.replaces() && !f.kept(sum.Name) {
-					replacedAt[sum.Name] = f.number
-				}
+			var after uint64
+			if !slices.ContainsFunc(unlisted, f.saw) {
+				after = cmp.Or(wire.RepeatMarks(last.Edit.Edit, last.firstID())...)
 			}
+			v.keepForerunners(f, sums.carriedBy(f), after)
+			break
 		}
-		if len(seen) == 0 {
-			continue
-		}
-		var after uint64
-		if !slices.ContainsFunc(seen, func(r removal) bool { return !listed[r.call] }) {
-			last := seen[len(seen)-1]
-			after = cmp.Or(wire.RepeatMarks(last.Edit.Edit, last.firstID())...)
-		}
-		v.keepForerunners(f, carried, after)
 	}
+}
+
+// saw reports whether a removed edit may have lain beneath the heir as that was made.
+func (e *heir) saw(r removal) bool {
+	return e.seen == nil || e.seen.includes(r.editRow) || e.sawFrozen(r)
 }
 
 // firstID is the id of the edit, or of the one that it makes again.

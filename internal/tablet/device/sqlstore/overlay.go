@@ -156,9 +156,7 @@ func (v *view) lacking(e *editRow) *editRow {
 	rest := *e
 	rest.Edit.Edit = &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Place: e.Place, Fields: slices.DeleteFunc(slices.Clone(e.Fields), func(f *pb.Field) bool {
 		if held {
-			return !slices.ContainsFunc(v.laid, func(o *editRow) bool {
-				return o.Op == pb.Edit_DELETE || o.overwrites() || !o.accumulates() && fieldOf(o.Edit.Edit, f.Name) != nil
-			})
+			return !slices.ContainsFunc(v.laid, func(o *editRow) bool { return o.setsAnew(f.Name) })
 		}
 		now := v.fields().Get(f.Name)
 		unchanged := now.Kind == pb.Field_ABSENT || f.Seen != nil && *f.Seen == now.Fingerprint()

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -26,7 +28,8 @@ type unsure struct {
 	computed map[string]bool // the fields that they add or append to
 	made     map[string]bool // those that they set where their writer saw none
 	removed  map[string]bool
-	patched  map[string]*pb.Field // each field as its last patch has it
+	patched  map[string]*pb.Field     // each field as its last patch has it
+	carried  map[string][]*pb.Carried // the failed adds that this value has in it
 }
 
 // share fits the edits of a new upload to each other. It returns those that it has changed, and the numbers of those that have to wait.
@@ -44,7 +47,9 @@ func share(upload []*editRow) (changed []*editRow, early map[int64]bool) {
 		for ; upload[noted].call != e.call; noted++ {
 			if earlier := upload[noted]; !record.IsPremise(earlier.Edit.Edit) || records[earlier.name()] != nil {
 				if records[earlier.name()] == nil {
-					records[earlier.name()] = &unsure{computed: map[string]bool{}, made: map[string]bool{}, removed: map[string]bool{}, patched: map[string]*pb.Field{}}
+					records[earlier.name()] = &unsure{
+						computed: map[string]bool{}, made: map[string]bool{}, removed: map[string]bool{}, patched: map[string]*pb.Field{}, carried: map[string][]*pb.Carried{},
+					}
 				}
 				records[earlier.name()].note(earlier)
 			}
@@ -74,6 +79,7 @@ func (u *unsure) note(e *editRow) {
 	for _, f := range e.Fields {
 		if e.Op == pb.Edit_PATCH && !premise {
 			u.patched[f.Name] = f
+			u.carried[f.Name] = slices.DeleteFunc(slices.Clone(e.Carries), func(sum *pb.Carried) bool { return sum.Field != f.Name })
 		}
 		u.removed[f.Name] = u.removed[f.Name] || !premise && f.Kind == pb.Field_ABSENT
 		u.made[f.Name] = u.made[f.Name] || !premise && e.Op != pb.Edit_PUT && record.SawNoField(e.Edit.Edit, f)
@@ -138,6 +144,9 @@ func (u *unsure) fit(e *editRow) (size int, changed bool) {
 		if f := e.askedFor(name); f != nil && fingerprintOf(f) == fingerprintOf(u.patched[name]) {
 			f.Seen = new(fingerprintOf(f))
 			e.Fields, size, changed = append(e.Fields, f), size+len(name)+len(f.Value), true
+			for _, sum := range u.carried[name] {
+				e.Carries, size = append(e.Carries, sum), size+proto.Size(sum)
+			}
 		}
 	}
 	return size, changed

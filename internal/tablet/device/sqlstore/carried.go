@@ -1,0 +1,78 @@
+package sqlstore
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A put carries a failed add if it sets the sum that its author saw with the add in it. This file follows such sums along a record's edits.
+
+// effect is what an edit, as it was made, does to the sums beneath it.
+type effect struct {
+	keeps    func(field string) bool // it is a put that leaves the field as its author saw it
+	discards func(field string) bool
+}
+
+func (t *tx) effectOf(e *editRow) effect {
+	named, carried, own := map[string]bool{}, map[string]bool{}, outline(nil)
+	for _, f := range firstDraft(e.Edit.Edit).Fields {
+		named[f.Name] = true
+	}
+	for _, sum := range e.Carries {
+		carried[sum.Field] = true
+	}
+	if e.overwrites() {
+		own = t.changes(e)
+	}
+	merges, replaces, accumulates := e.asked != nil, e.replaces(), e.accumulates()
+	keeps := func(field string) bool {
+		c := own[field]
+		return carried[field] || merges && !named[field] || c.Before != nil && c.After != nil && *c.Before == *c.After
+	}
+	return effect{keeps, func(field string) bool { return (replaces || named[field] && !accumulates) && !keeps(field) }}
+}
+
+// failedSums has, by field, the failed adds and appends that are part of its value at some point of the queue.
+type failedSums map[string][]failedSum
+
+type failedSum struct {
+	removal // the add, or a put that was to carry it
+	mark    uint64
+}
+
+func (s failedSums) add(r removal) {
+	for _, f := range r.Fields {
+		if r.accumulates() && r.firstID() != 0 {
+			s[f.Name] = append(s[f.Name], failedSum{r, wire.FieldMark(f, r.firstID())})
+		}
+	}
+	for _, sum := range r.Carries {
+		s[sum.Field] = append(s[sum.Field], failedSum{r, sum.Mark})
+	}
+}
+
+func (s failedSums) pass(e effect) {
+	maps.DeleteFunc(s, func(field string, _ []failedSum) bool { return e.discards(field) })
+}
+
+// carriedBy returns those that a follower keeps, and does not name yet.
+func (s failedSums) carriedBy(f follower) (carried []*pb.Carried) {
+	named := map[uint64]bool{}
+	for _, sum := range f.before.Carries {
+		named[sum.Mark] = true
+	}
+	for _, field := range slices.Sorted(maps.Keys(s)) {
+		if !f.keeps(field) {
+			continue
+		}
+		for _, sum := range s[field] {
+			if !named[sum.mark] && f.saw(sum.removal) {
+				carried, named[sum.mark] = append(carried, &pb.Carried{Field: field, Mark: sum.mark}), true
+			}
+		}
+	}
+	return carried
+}
