@@ -40,6 +40,8 @@ type edit struct {
 	repeats set     // the failed calls whose edit it makes again, back to the last that was told "repeated"
 
 	failedPut *edit // the put that it makes again, if any
+	lost      set   // the slots that a conflict has listed as not applied
+	parked    bool  // by either copy of the store
 	repeated  bool  // it has been told so itself, and not only aborted with another edit that has
 
 	seen  content

@@ -9,8 +9,9 @@ import (
 // This file is "an add or an append that Resolve makes again counts once", where something else than its first attempt has applied it.
 
 // repeated reports whether a call "retries an edit that has applied since", and whether it has nothing but such adds and appends.
-// A put applies only their sums, so it also returns those whose place is still to be set.
-func (m *model) repeated(s *server, c *call, ch *choices) (repeated, only bool, unplaced []*edit) {
+// rest has what is left to do of those. A put applies only their sums, so that may be a place.
+func (m *model) repeated(s *server, c *call, ch *choices) (repeated, only bool, rest map[*edit]values) {
+	rest = map[*edit]values{}
 	only = true
 	for _, e := range c.edits {
 		retried, carried := m.madeAgain(e, s.now[e.id].holds)
@@ -18,22 +19,24 @@ func (m *model) repeated(s *server, c *call, ch *choices) (repeated, only bool, 
 		// A call that is on its way to its record has not been told yet.
 		applied := again.may && ch.allowed(true, !again.must || s.hasLeft(c, e.id) || m.hasBeenDeleted(s, c, e.id))
 		if applied && e.values[place] != "" && ch.allowed(carried.may && !retried.must, retried.may) {
-			applied, unplaced = false, append(unplaced, e)
+			rest[e] = values{place: e.values[place]}
+		} else if applied {
+			rest[e], repeated = values{}, true
 		}
-		repeated, only = repeated || applied, only && applied && e.grows()
+		only = only && applied && e.grows()
 	}
-	return repeated, only, unplaced
+	return repeated, only, rest
 }
 
 // madeAgain tells whether one of the calls that a record holds has made the edit that this one retries: as a retry too, or by a put.
 func (m *model) madeAgain(e *edit, holds set) (retried, carried certainty) {
-	for n := range holds.each() {
+	for n := range (holds &^ one(e.call.number)).each() {
 		other := m.calls[n]
 		if other.retries&e.repeats != 0 && e.op != client.OpMove {
 			same := func(o *edit) bool { return o.id == e.id && o.op == e.op && o.values == e.values }
 			retried = retried.or(certainty{true, e.grows() && slices.ContainsFunc(other.edits, same)})
 		}
-		carried = carried.or(m.carries(other, e))
+		carried = carried.or(m.carries(other, e, e.call.retries))
 	}
 	return retried, carried
 }
@@ -49,14 +52,16 @@ func (m *model) repeatedBy(p *problem) set {
 	return calls
 }
 
-// carries tells whether a call has a put with the sum of the add which an edit makes again.
-func (m *model) carries(c *call, retry *edit) (has certainty) {
-	for n := range retry.call.retries.each() {
+// carries tells whether a call has a put with the sum of the add which an edit makes, as one of some attempts had it.
+func (m *model) carries(c *call, retry *edit, attempts set) (has certainty) {
+	for n := range attempts.each() {
 		for _, first := range m.calls[n].edits {
 			for _, put := range c.edits {
 				for s, value := range retry.values.each() {
 					if put.id == retry.id && first.id == retry.id && retry.growsIn(s) && first.growsIn(s) && first.values[s] == value {
-						has = has.or(m.hasPart(put, first, s))
+						sum := m.hasPart(put, first, s)
+						sum.must = sum.must && !first.parked // "It does not repeat a parked add or append."
+						has = has.or(sum)
 					}
 				}
 			}

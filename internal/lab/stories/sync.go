@@ -183,13 +183,13 @@ func (p *player) complete(s *syncing) {
 
 // judgeParked checks that only those calls are parked that another copy of the store may have sent, "as may be a saved one after a restore".
 // A call that makes an add or an append of such a call again "is parked if the library cannot tell whether the first has applied".
-// It can tell unless the other copy has that call too, and has sent or ended it.
+// A clone "may park a call that retries an older add", that is one from before it was opened. It can tell while the other copy has that unsent.
 func (p *player) judgeParked(parked set) error {
 	for n := range parked.each() {
 		standsFor := one(n)
 		if c := p.model.calls[n]; p.copied && slices.ContainsFunc(c.edits, (*edit).grows) {
 			other := p.tablets[1-p.tablet.store]
-			standsFor |= c.retries & other.all() &^ other.unsent
+			standsFor |= c.retries &^ other.unsent
 		}
 		if !p.copied || p.tablet.inherited&standsFor == 0 && !(p.model.restored&p.tablet.everSaved).has(n) {
 			return failf("false-parked", "%v is parked, though no other copy of the store can have sent it", p.model.calls[n])

@@ -32,6 +32,8 @@ type view struct {
 	whole     places // needed ever since a complete sync
 	records   table
 	states    [ids][regions]client.State
+
+	laidIn [regions]set // while one id is judged, the calls that its record in each region can be seen to have
 }
 
 // showing is one way to show a record of the copy.
@@ -42,6 +44,38 @@ type showing struct {
 	held    bool
 	region  region
 	content content
+}
+
+// allShowings returns the ways in which an id's records may be shown. Until both tables of a move have come, the copy has its record twice.
+// "A sync takes the edit along", so the call is then on one of the two, and need not be on the other.
+func (m *model) allShowings(w *world, v *view, i id) []showing {
+	gather := func(v *view) (all []showing) {
+		for r := range region(regions) {
+			all = append(all, m.showings(w, v, ref{r, i})...)
+		}
+		return all
+	}
+	all, moved := gather(v), *v
+	for _, s := range all {
+		if s.content.exists() && s.content == v.records[i][s.region] && v.shows(i, s.region) {
+			moved.laidIn[s.region] |= m.movedWith(w, s, i)
+		}
+	}
+	if moved.laidIn == v.laidIn {
+		return all
+	}
+	return gather(&moved)
+}
+
+// movedWith returns a showing's calls that were made on its record, if that has been moved since.
+func (m *model) movedWith(w *world, s showing, i id) (calls set) {
+	for n := range m.touching(s.laid|s.holds, i).each() {
+		madeOnIt := func(e *edit) bool { return e.id == i && slices.Contains(w.touched(e), s.who) }
+		if c := m.calls[n]; w.hasLeft(c, i) && slices.ContainsFunc(c.edits, madeOnIt) {
+			calls |= one(n)
+		}
+	}
+	return calls
 }
 
 // showings returns the ways in which the copy's record in a region may be shown.
@@ -98,11 +132,17 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	}
 	saw := first.seen.exists() && !slices.ContainsFunc(first.bases, func(b base) bool { return b.who != s.who || !b.content.exists() })
 	// The record that a call makes behind a delete is another, wherever the deleted one has gone.
-	if saw && c.region != s.region && s.from == s.region && v.listedIn[n] == c.region && o == nil && m.remade(first, s.laid) {
-		return s
+	if saw && c.region != s.region && s.from == s.region && v.listedIn[n] == c.region && o == nil {
+		remade := func(b base) bool { return m.remade(first, b, s.laid) }
+		if ch.allowed(slices.ContainsFunc(first.bases, remade), slices.ContainsFunc(first.bases, func(b base) bool { return !remade(b) })) {
+			return s
+		}
 	}
 	found := s.base.content.exists() && saw && s.who == w.now[i].at(s.version).owner(c.region) && !v.shows(i, s.region) && !m.awaitsArrival(w.now[i], first)
 	must = must || found && (v.unsaved&v.synced).has(n) && o == nil && c.edits[0].op != client.OpMove && c.retries&s.holds == 0 && s.content.exists()
+	for r, calls := range v.laidIn {
+		must = must && (region(r) == s.region || !calls.has(n))
+	}
 	// A call that another copy of the store has saved is still unsaved in this one.
 	unaware := (v.inherited & v.unsaved).has(n)
 	if !ch.allowed(may && (!s.holds.has(n) || unaware), !must || s.holds.has(n)) {
@@ -136,12 +176,12 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	return s
 }
 
-// remade reports whether an edit is of a record that a call has created after one of these had deleted the last.
-func (m *model) remade(e *edit, laid set) bool {
+// remade reports whether an edit on this base is of a record that a call has created after one of these had deleted the last.
+func (m *model) remade(e *edit, b base, laid set) bool {
 	deleted := false
 	for n := range m.touching(e.call.after, e.id).each() {
 		has := func(is func(*edit) bool) bool {
-			return e.call.liesOn(n) && slices.ContainsFunc(m.calls[n].edits, func(o *edit) bool { return o.ref == e.ref && is(o) })
+			return b.laid.has(n) && slices.ContainsFunc(m.calls[n].edits, func(o *edit) bool { return o.ref == e.ref && is(o) })
 		}
 		if deleted && !laid.has(n) && has((*edit).creates) {
 			return true
@@ -183,8 +223,11 @@ func (m *model) counts(w *world, s showing, e *edit, v *view, ch *choices) bool 
 	}
 	first := s.holds&(c.retries|one(c.number)) != 0
 	retried, carried := m.madeAgain(e, s.holds)
+	for n := range s.holds.each() { // the call may have failed on another copy of the store, whose put has then set the sum
+		first = first || m.carries(m.calls[n], e, one(c.number)).must
+	}
 	anew := slices.ContainsFunc(c.edits[:slices.Index(c.edits, e)], func(o *edit) bool { return o.id == e.id && o.sets().has(int(field)) })
-	return retried.or(carried).must && !anew || ch.allowed(first, replaced)
+	return retried.or(carried).must && !anew || ch.allowed(first, replaced || s.holds&(c.retries|one(c.number)) == 0)
 }
 
 // shows reports whether an id is shown in a region other than this one.
@@ -210,10 +253,7 @@ func (m *model) mayConcern(w *world, c *call, i id, s showing) bool {
 // judgeView checks what reads show, and narrows down the versions that the copy may be at.
 func (m *model) judgeView(w *world, v *view) *Failure {
 	for i := range id(ids) {
-		var all []showing
-		for r := range region(regions) {
-			all = append(all, m.showings(w, v, ref{r, i})...)
-		}
+		all := m.allShowings(w, v, i)
 		for r := range region(regions) {
 			if f := m.judgeRecord(w, v, ref{r, i}, all); f != nil {
 				return f
@@ -327,18 +367,16 @@ func describe(all []showing, wanted func(showing) bool) string {
 func (m *model) bases(v *view, at ref) (bases []base) {
 	shown := v.records[at.id][at.region]
 	for i := range m.worlds {
-		for r := range region(regions) {
-			for _, s := range m.showings(&m.worlds[i], v, ref{r, at.id}) {
-				switch {
-				case s.region != at.region:
-				case s.content == shown && (shown.exists() || s.laid != 0 || s.holds&v.live() != 0):
-					bases = addNew(bases, s.base)
-					if !shown.exists() && !v.needs.cover(s.region, s.base.content) {
-						bases = addNew(bases, base{})
-					}
-				case !shown.exists() && !v.needs.cover(s.region, s.content):
-					bases = addNew(bases, base{}) // "An edit has seen only what Get returns"
+		for _, s := range m.allShowings(&m.worlds[i], v, at.id) {
+			switch {
+			case s.region != at.region:
+			case s.content == shown && (shown.exists() || s.laid != 0 || s.holds&v.live() != 0):
+				bases = addNew(bases, s.base)
+				if !shown.exists() && !v.needs.cover(s.region, s.base.content) {
+					bases = addNew(bases, base{})
 				}
+			case !shown.exists() && !v.needs.cover(s.region, s.content):
+				bases = addNew(bases, base{}) // "An edit has seen only what Get returns"
 			}
 		}
 	}

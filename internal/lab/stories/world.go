@@ -140,14 +140,17 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 	for i, v := range s.now {
 		next[i] = *v
 	}
-	repeated, skipped, unplaced := m.repeated(&s, c, ch)
-	if repeated && !skipped {
+	repeated, onlySums, left := m.repeated(&s, c, ch)
+	if repeated && !onlySums {
 		failures = addNew(failures, "repeated")
 	}
 	for _, e := range c.edits {
 		v := &next[e.id]
-		if skipped {
-			break
+		rest := *e
+		if part, counted := left[e]; counted && onlySums && part == (values{}) {
+			continue
+		} else if part != (values{}) {
+			rest.values = part
 		}
 		if may, must := m.meetsStranger(&s, e); may && ch.allowed(true, !must) {
 			if e.op != client.OpDelete || len(c.edits) > 1 {
@@ -158,10 +161,6 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 		if s.now[e.id].leadsTo(o.region) != o.region {
 			failures = addNew(failures, "moved")
 			continue
-		}
-		rest := *e
-		if slices.Contains(unplaced, e) {
-			rest.values = values{place: e.values[place]}
 		}
 		r := merge(&rest, v.cells[o.region].content, m.expects(e, f), true, ch)
 		// "An add or an append that Resolve makes again counts once"
