@@ -9,6 +9,7 @@ import (
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // watchingEdits opens the store again, and requires at each step of a sync that reads show at least so many records with the field "edited".
@@ -102,4 +103,15 @@ func TestACutSyncShowsAnEditThatWaitsBehindOneWhichHasFollowed(t *testing.T) {
 	watched.Store(ana.as(config))
 	must(t, watched.Load().SetNeeds(client.Need{Region: "east", Type: "order"}, north, south))
 	watched.Load().sync().want(order("east", 17), `synced p {"hours":7,"status":"open"}`)
+}
+
+func TestAMoveOntoAnEditedRowHidesNoEdit(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	site.Write("south", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", "10"))
+	ana.sync().apply(client.Add(inTheSouth, client.Fields{"hours": 4})).apply(addHours(3)).apply(client.Move(seventeen, "south"))
+	ana.want(inTheSouth, `pending p {"hours":14}`)
+	ana.want(seventeen, `pending p {"hours":3,"status":"open"}`)
+	ana.sync().want(inTheSouth, `synced p {"hours":14}`)
+	ana.want(seventeen, `problem p {"hours":3,"status":"open"}`)
 }

@@ -5,9 +5,14 @@
 **How it showed.** Twice in 1,355 reads an append showed twice, for under a second. Once an own append was missing for 0.3 s.
 The run ended in a `recover`, but all three came before the loss. The server applied each append once.
 
-**Cause.** Not proven. In both doubles the tablet had made the edit in one region, the edit followed its record and applied in another,
-and the record then moved into the first region again. The tablet first showed no append, and later showed it on top of a row that held it.
+**Cause.** The edit had followed its record and been saved there. Until that region's table came, it was laid on the row in its first region, whatever that row's position. But the record had come back with the edit in it.
 
-**Tried.** 48 stories in which the record leaves and returns while the sync is held or cut at each step. None showed the append twice. They have no `Live`, and no later calls on the record.
+**Fix.** A record's positions rise with each move, so a row holds a saved edit exactly if its group has reached the receipt's position, in any region. The exception for a row that stands in is gone.
 
-**Open.** It has no script.
+**Tried.** 48 stories with one held or cut sync showed nothing. It takes two cuts, so that the second region's table never comes.
+
+**Not explained.** The read that lacked an append. The fixes of [`waiting-moves-misshown`](waiting-moves-misshown.md) end several ways to that.
+
+**Cost.** None.
+
+**Test.** The story `append-shows-once-on-returned-record`.

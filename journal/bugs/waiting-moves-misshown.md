@@ -2,10 +2,21 @@
 
 **Found by** the random stories.
 
-**Fix in part.** A delete of no record no longer follows a trail that an earlier delete will end (1008304). An edit stays on a row between two moves, and a lost move shows its own place (1109955).
+**First fixes.** A delete of no record no longer follows a trail that an earlier delete will end (1008304). An edit stays on a row between two moves, and a lost move shows its own place (1109955).
 
-**The model.** In 1208274 the library was right: the model laid a new record's delete on the deleted one. By reading, 1314023 is the same, but the mended model still objects.
+**The model.** In 1208274 the library was right: the model laid a new record's delete on the deleted one. 1314023 was the same.
 
-**Open.** 1207819 and 1300455, in which chains of moves cannot apply, and 8006827, in which an edit leaves its row when all needs are dropped. Asking after every linked edit did not mend that one.
+**The rest** was found by [checking the store's invariant](../waiting-edits.md#the-invariant), and by a record of reads under load. The fixes are in `sqlstore/viewof.go`.
 
-**Tests.** The stories `blind-delete-stops-at-ended-trail` and `lost-move-shows-its-place`.
+| Reads showed | Now |
+|---|---|
+| A record without its earlier edits, which had heard of a move before the later ones (8006827) | An edit that finds no row joins the one that was made on top of it |
+| A move's record in place of an edited one with its id | Both stay in view until the move is decided |
+| An edit from another region on the record that the tablet had made after its own move (8030072) | It goes with the move |
+| A lost edit on a stranger, where it had followed its record before a restore (8036653) | It stays where the server has found that record |
+| One call on two rows (8037264) | A call's edits of an id lie together |
+| An old row without its edit, once it was needed again (8043137) | A change of needs draws moved records again |
+
+**Cost.** A record with an edit that finds no row is worked out twice. A change of needs reads the moved records that have unsaved edits.
+
+**Tests.** `TestAMoveOntoAnEditedRowHidesNoEdit`, and the stories `blind-delete-stops-at-ended-trail`, `lost-move-shows-its-place`, `edit-joins-later-one-outside-needs`, `create-follows-own-move-past-new-record`, `lost-edit-avoids-stranger-where-it-had-followed`, `lost-edit-stays-on-departing-row`, `call-lies-on-one-row` and `old-row-is-needed-again`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -265,11 +266,17 @@ func (w *writer) move(e *editRow, r *written) error {
 	if e.Place != nil {
 		moving.Key = record.MakeKey(*e.Place, e.Id)
 	}
-	rejection := w.queue(e)
+	rejection, occupied := w.queue(e), target.exists()
 	target.set(moving)
 	target.base, target.based, r.based = r.base, true, false
 	arrival.key, arrival.moving = moving.Key, blob(moving.Body)
 	w.insert(arrival)
+	const followed = "SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ? AND id = ? AND op != ? AND " + isShown +
+		" AND (origin IS NOT NULL OR goes_to != region)"
+	if occupied || w.number(followed, e.Type, e.Id, int(pb.Edit_MOVE)) == 1 { // then the rows do not simply change places
+		maps.DeleteFunc(w.records, func(name device.RecordName, _ *written) bool { return name == e.name() || name == arrival.name() })
+		w.recompute(e.name())
+	}
 	return wire.ErrorOf(rejection)
 }
 

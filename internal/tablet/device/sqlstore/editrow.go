@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -81,6 +82,9 @@ func (e *editRow) made() Edit {
 	}
 	return e.Edit
 }
+
+// home returns the region that the edit was made for.
+func (e *editRow) home() string { return cmp.Or(e.origin, e.Region) }
 
 func (e Edit) accumulates() bool { return record.Accumulates(e.Edit) }
 

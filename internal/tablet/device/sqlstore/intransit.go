@@ -50,7 +50,7 @@ func (e *editRow) boundFor() string {
 func (h *history) noteAwaited(views map[string]*view) {
 	created := map[string]bool{} // the edits that follow show on such a row
 	for _, e := range h.rows {
-		home, target := cmp.Or(e.origin, e.Region), e.boundFor()
+		home, target := e.home(), e.boundFor()
 		created[home] = created[home] || e.Op == pb.Edit_PUT
 		if e.Op == pb.Edit_MOVE && !e.saved { // it cannot take a record that has left, and shows that in its target meanwhile
 			views[home].awaited = ""

@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -117,6 +118,7 @@ func (t *tx) recompute(name device.RecordName) {
 // view is a record in one region, as edits are laid over it.
 type view struct {
 	editing
+	region   string
 	layer    int
 	start    record.Record // what the edits in laid lie on
 	laid     []*editRow
@@ -138,16 +140,22 @@ func (v *view) restart(r record.Record, through int64) {
 	v.start, v.laid, v.through, v.here, v.blurred, v.group, v.counted, v.movedTo = r, nil, through, r.Exists(), false, device.Group{}, nil, nil
 }
 
-// holds reports whether the view's row in the copy includes an edit.
+// holds reports whether the view's row in the copy includes an edit. Positions rise with each move of a record,
+// so that also goes for an edit which was saved in another region, before the record came here.
 func (v *view) holds(e *editRow) bool {
-	return len(v.copies) > 0 && !v.standsInFor(e) && e.heldBy(v.copies[0].group)
+	return len(v.copies) > 0 && e.heldBy(v.copies[0].group)
+}
+
+// isEdited reports whether the view shows its region's own row, with edits that were made on that and have no receipt.
+func (v *view) isEdited() bool {
+	return v.exists() && len(v.copies) > 0 && slices.ContainsFunc(v.laid, func(e *editRow) bool { return !e.saved && e.heldIn == 0 && e.home() == v.region })
 }
 
 // standsInFor reports whether an edit has followed the view's record to a region that is yet to bring it.
 func (v *view) standsInFor(e *editRow) bool { return v.awaited == e.Region && e.heldIn == 0 }
 
 // lacking returns as much of an edit as the view lacks. An add that has applied without a receipt may be in the copy, and is then laid
-// only on the fields that earlier edits set anew. One that only may have is laid on the value that its author saw, or a list without its item.
+// only on the fields to which earlier edits give another value. One that only may have is laid on the value that its author saw, or a list without its item.
 func (v *view) lacking(e *editRow) *editRow {
 	held := e.appliedIn(v.group)
 	if e.saved || !v.exists() || !held && (!e.contested || !e.accumulates()) {
@@ -155,10 +163,10 @@ func (v *view) lacking(e *editRow) *editRow {
 	}
 	rest := *e
 	rest.Edit.Edit = &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Place: e.Place, Fields: slices.DeleteFunc(slices.Clone(e.Fields), func(f *pb.Field) bool {
-		if held {
-			return !slices.ContainsFunc(v.laid, func(o *editRow) bool { return o.setsAnew(f.Name) })
-		}
 		now := v.fields().Get(f.Name)
+		if held {
+			return !slices.ContainsFunc(v.laid, func(o *editRow) bool { return o.setsAnew(f.Name) }) || record.SameValue(now, v.start.Body.Get(f.Name))
+		}
 		unchanged := now.Kind == pb.Field_ABSENT || f.Seen != nil && *f.Seen == now.Fingerprint()
 		return !unchanged && (e.Op == pb.Edit_ADD || bytes.Contains(now.Value, bytes.TrimSpace(f.Value)))
 	})}
@@ -167,20 +175,37 @@ func (v *view) lacking(e *editRow) *editRow {
 
 // overlay is what a history makes of the copy.
 type overlay struct {
-	views map[string]*view           // by region
-	held  []*editRow                 // the saved edits that the copy holds
-	added []*editRow                 // likewise the adds without a receipt
-	moved map[*editRow]record.Record // the arrivals whose records are not as they have stored them
+	views  map[string]*view           // by region
+	held   []*editRow                 // the saved edits that the copy holds
+	added  []*editRow                 // likewise the adds without a receipt
+	moved  map[*editRow]record.Record // the arrivals whose records are not as they have stored them
+	placed []placement                // the edits without a receipt
 
 	cameFrom map[string][]*view // by the region that others have taken a record to, where else it has been edited
 	laidOn   map[string]*view   // by a region that a record has been in, the view that its last edit lies on
 }
 
+// placement is where the overlay has put an edit.
+type placement struct {
+	*editRow
+	view     *view
+	onRecord bool // it has found one there, though the store's own edits may have deleted that
+}
+
 // overlay changes nothing. seen has what redraft has found for the arrivals, if it has run.
 func (h *history) overlay(seen map[int64]record.Record) overlay {
+	o := h.layEdits(seen, nil)
+	if joined := h.joinLater(o); len(joined) > 0 {
+		return h.layEdits(seen, joined)
+	}
+	return o
+}
+
+// layEdits lays each edit in the region that joined has for it, or else in the one that it chooses.
+func (h *history) layEdits(seen map[int64]record.Record, joined map[int64]string) overlay {
 	o := overlay{views: map[string]*view{}, moved: map[*editRow]record.Record{}, laidOn: map[string]*view{}}
 	for _, region := range h.regions {
-		v := &view{editing: editing{copies: h.copies(in(h.name, region))}}
+		v := &view{region: region, editing: editing{copies: h.copies(in(h.name, region))}}
 		if len(v.copies) > 0 {
 			v.restart(h.withPins(region, v.copies[0].Record), 0)
 			v.group, v.unneeded = v.copies[0].group, !h.overlayState.needed(in(h.name, region).Table, v.copies[0].Key)
@@ -190,10 +215,10 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 	}
 	h.noteAwaited(o.views)
 	o.cameFrom = h.cameFrom(o.views)
-	leaving, begun := map[int64]view{}, map[*view]bool{}
+	leaving, staying, begun := map[int64]view{}, map[int64]bool{}, map[*view]bool{}
 	together := companions{history: h}
 	for _, e := range h.rows {
-		v := together.place(e, o.viewOf(e))
+		v := together.place(e, cmp.Or(o.views[joined[e.number]], o.viewOf(e)))
 		o.noteLaid(e, v)
 		// Without a row in the copy, all edits that follow a shown one are shown too, wherever they left the record.
 		// So is the record of a move that a restore has undone, once its source has it again.
@@ -210,6 +235,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 		v.layer, begun[v] = max(v.layer, layerSaved), begun[v] || !held
 		if !e.saved {
 			v.layer = layerPending
+			o.placed = append(o.placed, placement{e, v, v.here || v.exists()})
 			if listed := o.views[e.Region]; listed.holds(e) {
 				listed.layer = layerPending
 			}
@@ -221,6 +247,7 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 			v.restart(record.Record{}, 0)
 			v.left = device.Group{Epoch: e.epoch, Position: max(e.position, v.left.Position)}
 		case e.saved && v.left.Holds(e.epoch, e.position): // it has left with the record
+		case e.Op == opArrival && staying[e.number]:
 		case e.Op == opArrival:
 			if moved := v.arrive(e, source, seen[e.number]); moved.Exists() && (e.movingThrough != 0 || !sameRecord(moved, record.Record{Key: e.key, Body: e.moving})) {
 				o.moved[e] = moved
@@ -230,7 +257,9 @@ func (h *history) overlay(seen map[int64]record.Record) overlay {
 			v.lay(e.Edit.Edit)
 			v.laid = append(v.laid, e)
 			v.noteEnd(e)
-			if e.Op == pb.Edit_MOVE {
+			if e.Op == pb.Edit_MOVE && !e.saved && v.exists() && o.views[e.MovedTo].isEdited() {
+				staying[e.number+1] = true // one row cannot show the edits of both, which may be two records
+			} else if e.Op == pb.Edit_MOVE {
 				leaving[e.number+1] = o.sourceOf(e, v)
 				v.restart(record.Record{}, 0)
 				v.movedTo = o.views[e.MovedTo]

@@ -137,6 +137,10 @@ func (s *Store) SaveNeeds(needs []device.Need) error {
 		t.overlayState.needs = device.CoverageOf(needs)
 		t.followNeeds(s.needs, t.overlayState.needs)
 		t.followNeeds(t.overlayState.needs, s.needs)
+		// Of a moved record's two rows, its edits lie on the one that is needed.
+		for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits INDEXED BY edits_going WHERE goes_to != region AND " + isUnanswered) {
+			t.recompute(name)
+		}
 		s.committed = func() { s.needs = t.overlayState.needs }
 	})
 }

@@ -18,7 +18,8 @@ func (o overlay) viewOf(e *editRow) *view {
 	first, second := o.views[e.Region], o.views[cmp.Or(e.goesTo, e.Region)]
 	if e.origin != "" {
 		first, second = second, o.views[e.origin]
-		if o.views[e.Region].succeeds(first) {
+		undone := e.heldIn != 0 && e.goesTo == e.origin // by a restore: the move that it had followed
+		if !undone && o.views[e.Region].succeeds(first) {
 			first = o.views[e.Region]
 		}
 	} else if first.unneeded && len(second.copies) > 0 && !e.saved { // no download will take the old row away
@@ -34,7 +35,8 @@ func (o overlay) viewOf(e *editRow) *view {
 		}
 	}
 	views := []*view{first, second}
-	if e.goesTo != e.origin { // it may have followed its record further, unless the trail has ended
+	// It may have followed its record further. If the trail has ended, a row there is another record's, unless it is about to go.
+	if there := o.views[e.Region].copies; e.goesTo != e.origin || len(there) > 0 && there[0].departed {
 		views = append(views, o.views[e.Region])
 	}
 	if !e.saved {
@@ -42,7 +44,7 @@ func (o overlay) viewOf(e *editRow) *view {
 	}
 	var old *view // has it from before a restore, so another may need it more
 	for _, v := range views {
-		for hops := 0; v.movedTo != nil && !v.exists() && e.SeenPlace != nil && hops < maxHops; hops++ {
+		for hops := 0; v.sendsOn(e) && hops < maxHops; hops++ {
 			v = v.movedTo
 		}
 		switch {
@@ -55,6 +57,45 @@ func (o overlay) viewOf(e *editRow) *view {
 		}
 	}
 	return cmp.Or(old, first)
+}
+
+// sendsOn reports whether the store's own move has taken an edit's record out of a view. A record that has been made there since
+// has only the edits of its own region: no other's redirect leads to it.
+func (v *view) sendsOn(e *editRow) bool {
+	if v.exists() {
+		return v.movedTo != nil && e.home() != v.region
+	}
+	return v.movedTo != nil && e.SeenPlace != nil
+}
+
+// joinLater returns, by number, the regions for the edits that have found no record, although one that was made on top of them has.
+// A record's edits hear one by one where it has gone, and the row there may be yet to come, or lie outside the needs.
+func (h *history) joinLater(o overlay) map[int64]string {
+	if len(h.regions) == 1 {
+		return nil
+	}
+	joined := map[int64]string{}
+	var later placement
+	var seen *base
+	for _, p := range slices.Backward(o.placed) {
+		if !p.onRecord && p.isUnderWay() && later.editRow != nil {
+			if seen == nil || seen.number != later.base {
+				seen = h.loadBase(later.base)
+			}
+			if seen != nil && seen.includes(p.editRow) {
+				joined[p.number] = later.view.region
+			}
+		}
+		if p.onRecord && p.SeenPlace != nil && p.base != 0 && len(p.view.copies) > 0 {
+			later = p
+		}
+	}
+	return joined
+}
+
+// isUnderWay reports whether an edit's record was last known to exist in another region, or the edit has been sent back to ask again.
+func (e *editRow) isUnderWay() bool {
+	return e.SeenPlace != nil && e.Op != pb.Edit_MOVE && e.hops != hopsOfArrivedMove && (cmp.Or(e.goesTo, e.Region) != e.home() || e.origin == e.Region)
 }
 
 // companions keeps an edit with the one that its author saw beneath it. That one is sent first, and so hears first where their record is.
@@ -71,6 +112,9 @@ func (c *companions) place(e *editRow, own *view) *view {
 		if other := c.beneath(e); other != nil && other.exists() {
 			v = other
 		}
+	}
+	if n := len(c.views); n > 0 && c.rows[n-1].call == e.call && e.Op != opArrival && !e.saved {
+		v = c.views[n-1] // a call applies whole, in one region
 	}
 	c.views = append(c.views, v)
 	return v
