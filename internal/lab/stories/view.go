@@ -159,6 +159,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 			}
 		case e.op != client.OpMove:
 			s.content = m.layOne(e, s.content, f, ch)
+		case s.content.exists() && s.region == e.region && m.staysInView(v, e) && ch.either():
 		case s.content.exists() && (s.region == e.region || s.region == e.to):
 			s.content, s.region = m.layOne(e, s.content, f, ch), e.to
 		case s.region == e.region && ch.either():
@@ -174,6 +175,15 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 		s.laid |= one(n)
 	}
 	return s
+}
+
+// staysInView reports whether a pending move has left its record in view, as it may if that "would hide unsaved edits there".
+func (m *model) staysInView(v *view, move *edit) bool {
+	shown, edited := v.records[move.id], false
+	for n := range m.touching(move.call.after&v.unsaved, move.id).each() {
+		edited = edited || m.calls[n].region == move.to && m.calls[n].edits[0].op != client.OpMove
+	}
+	return edited && v.unsaved.has(move.call.number) && shown[move.region].exists() && shown[move.to].exists()
 }
 
 // remade reports whether an edit on this base is of a record that a call has created after one of these had deleted the last.
