@@ -76,3 +76,20 @@ func (s failedSums) carriedBy(f follower) (carried []*pb.Carried) {
 	}
 	return carried
 }
+
+// giveBackSums is for an add that is parked after a later one has failed. The puts that have taken over that one's sum leave it alone again.
+func giveBackSums(parked removal, heirs []*heir) {
+	for _, part := range parked.Fields {
+		ofField := func(sum *pb.Carried) bool { return sum.Field == part.Name }
+		for _, e := range heirs {
+			if e.number < parked.number || !e.setsAnew(part.Name) {
+				continue
+			}
+			if e.unsent() && e.asked != nil && slices.ContainsFunc(e.Carries, ofField) {
+				e.Fields = slices.DeleteFunc(e.Fields, func(f *pb.Field) bool { return f.Name == part.Name })
+				e.Carries, e.own, e.changed = slices.DeleteFunc(e.Carries, ofField), min(e.own, len(e.Fields)), true
+			}
+			break
+		}
+	}
+}

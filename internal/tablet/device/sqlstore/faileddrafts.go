@@ -16,7 +16,7 @@ import (
 // keepDraft is for the edit of the problem that has just been added.
 func (v *verdicts) keepDraft(e *editRow) {
 	var draft any
-	if e.made().Edit != e.Edit.Edit { // withInherited reads all of the record's problems
+	if e.made().Edit != e.Edit.Edit || e.createsByMerging() && len(v.removed[e.name()]) > 1 {
 		draft = v.withInherited(e)
 	}
 	v.exec("INSERT INTO failed_drafts VALUES (last_insert_rowid(), ?, ?, ?)", e.nonce-uint64(e.number-e.call), e.time.UnixMilli(), draft)
@@ -65,6 +65,8 @@ func (t *tx) failedDraft(p Problem) (Edit, *pb.Call) {
 	draft, call := t.keptDraft(p)
 	if draft.Op != p.Edit.Op {
 		draft.Fields = slices.DeleteFunc(draft.Fields, func(f *pb.Field) bool { return f.Seen == nil })
+	} else {
+		draft.Fields = p.Edit.Fields
 	}
 	return draft, call
 }

@@ -42,6 +42,7 @@ func (e *heir) sawFrozen(r removal) bool {
 func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	slices.SortFunc(removed, func(a, b removal) int { return cmp.Compare(a.number, b.number) })
 	first := removed[0]
+	v.leaveToProblems(first.editRow)
 	if at := slices.IndexFunc(removed, func(r removal) bool { return r.parked }); at >= 0 { // the later bases would miss it
 		for _, e := range v.historyWhere(name, "base IS NOT NULL AND number > ?", removed[at].number).rows {
 			v.freeze(e)
@@ -66,7 +67,9 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 		e.exact = exact && e.unsent()
 	}
 	for _, r := range slices.Backward(removed) {
-		if !r.parked || !r.accumulates() { // the other copy may yet send an add, on top of a put that had repeated it
+		if r.parked && r.accumulates() { // the other copy may yet send an add, on top of a put that had repeated it
+			giveBackSums(r, heirs)
+		} else {
 			v.undo(r, heirs)
 		}
 	}
@@ -89,7 +92,11 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 // hasLostTrack reports whether an edit's record has left the copy since that held the edit.
 // Nobody tells the store where the record of a saved edit goes, so any with its id may be the same.
 func (t *tx) hasLostTrack(e *editRow) bool {
-	return e.heldIn != 0 && e.Op != pb.Edit_DELETE && t.overlayState.needed(e.table(), e.key) && len(t.copies(e.name())) == 0
+	if e.heldIn == 0 || e.Op == pb.Edit_DELETE || !t.overlayState.needed(e.table(), e.key) || len(t.copies(e.name())) > 0 {
+		return false
+	}
+	ownMoves := t.historyIn(e.name(), t.editedIn(e.name()), "op = ?", int(pb.Edit_MOVE))
+	return len(t.copies(in(e.name(), ownMoves.trail(e.number, e.Region, "").at))) == 0
 }
 
 // editsBehind returns the later edits of a record. If the store has lost track of that, only the fingerprints keep a stranger's apart.
@@ -117,7 +124,7 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 			continue
 		}
 		inherits := e.seen == nil || e.seen.includes(r.editRow) && !e.exact || e.sawFrozen(r)
-		if r.Op == pb.Edit_DELETE && (e.Op == pb.Edit_DELETE || e.createsByMerging()) { // in any other region, its author would have seen no record anyway
+		if r.Op == pb.Edit_DELETE && (e.Op == pb.Edit_DELETE || e.createsByMerging() || e.asked != nil) { // in any other region, its author would have seen no record anyway
 			inherits = inherits && slices.Contains(v.shownIn(r.editRow), cmp.Or(e.origin, e.Region)) &&
 				(e.seen != nil && e.seen.includes(r.editRow) || !v.savedOnlyBeyond(r.editRow, cmp.Or(e.origin, e.Region)))
 		}

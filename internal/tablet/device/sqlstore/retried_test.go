@@ -1,7 +1,9 @@
 package sqlstore
 
 import (
+	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -50,4 +52,24 @@ func TestFailingAndRetryingALongQueueTakesWorkInProportion(t *testing.T) {
 		}
 		check("linking", func() { (&writer{tx: tx, call: 1}).noteRetry(retry{calls: upload.Edits, mixed: true}) })
 	}))
+}
+
+// It counts the process's allocations, and so is not parallel.
+func TestFailingALongQueueOfPutsTakesWorkInProportion(t *testing.T) {
+	allocations := func(puts int) uint64 {
+		s := open(t, Options{}, filepath.Join(t.TempDir(), "store.db"))
+		var edits []Edit
+		for i := range puts {
+			edits = append(edits, Edit{"north", &pb.Edit{Type: "note", Id: "1", SeenHash: new(uint64(0)), Fields: []*pb.Field{{Name: "n", Value: fmt.Append(nil, i)}}}})
+		}
+		must(t, s.Apply("ana", edits))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		must(t, s.write(lazy, func(tx *tx) { tx.giveUpLost(tx.callRows(1)) }))
+		runtime.ReadMemStats(&after)
+		return (after.Mallocs - before.Mallocs) / uint64(puts)
+	}
+	if few, many := allocations(100), allocations(1000); many > 2*few {
+		t.Errorf("each of 1000 puts took %d allocations, and each of 100 took %d", many, few)
+	}
 }

@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -91,27 +92,10 @@ const (
 // failed with it. Those claim to have seen no value, and are only for a retry. A sum is not among them: it would replace others' adds.
 func (v *verdicts) withInherited(e *editRow) *pb.Edit {
 	draft, own := proto.CloneOf(e.Edit.Edit), firstDraft(e.Edit.Edit)
-	inherit := func(f *pb.Field) {
-		if asked := e.askedFor(f.Name); asked != nil && !onlyCarried(f) && !sets(draft, f.Name) {
-			draft.Fields = append(draft.Fields, asked)
-		}
-	}
 	for _, f := range own.Fields { // a change that undid a failed edit's is no longer in the draft
-		inherit(f)
+		e.inheritField(draft, f)
 	}
-	for _, r := range v.removed[e.name()] {
-		if r.number >= e.number {
-			continue
-		}
-		if r.Place != nil && *r.Place != r.GetSeenPlace() {
-			draft.Fields = append(draft.Fields, &pb.Field{Name: placeName})
-		}
-		for _, f := range r.Fields {
-			if !r.accumulates() {
-				inherit(f)
-			}
-		}
-	}
+	v.wished[e.name()].leaveTo(e, draft)
 	if own.SeenPlace == nil && e.Place != nil { // it was made as a create
 		draft.Fields = append(draft.Fields, &pb.Field{Name: placeName})
 	}
@@ -121,4 +105,62 @@ func (v *verdicts) withInherited(e *editRow) *pb.Edit {
 		}
 	}
 	return draft
+}
+
+func (e *editRow) inheritField(draft *pb.Edit, f *pb.Field) {
+	put := editRow{asked: cmp.Or(e.asked, e.Edit.Edit)} // a create is its own draft
+	if asked := put.askedFor(f.Name); asked != nil && !onlyCarried(f) && !sets(draft, f.Name) {
+		draft.Fields = append(draft.Fields, asked)
+	}
+}
+
+// wishes has the fields that a record's removed edits were to set, and its place, each with the first such edit's number.
+type wishes map[string]int64
+
+func (v *verdicts) noteWishes(e *editRow) {
+	w := v.wished[e.name()]
+	if w == nil {
+		w = wishes{}
+		v.wished[e.name()] = w
+	}
+	note := func(name string) { w[name] = min(cmp.Or(w[name], e.number), e.number) }
+	if e.Place != nil && *e.Place != e.GetSeenPlace() {
+		note(placeName)
+	}
+	for _, f := range e.Fields {
+		if !e.accumulates() && !onlyCarried(f) {
+			note(f.Name)
+		}
+	}
+	if e.replaces() && e.outline != nil {
+		for name := range v.changes(e) {
+			note(name)
+		}
+	}
+}
+
+func (w wishes) leaveTo(put *editRow, draft *pb.Edit) {
+	for _, name := range slices.Sorted(maps.Keys(w)) {
+		switch f := (&pb.Field{Name: name}); {
+		case w[name] >= put.number:
+		case name != placeName:
+			put.inheritField(draft, f)
+		case fieldOf(draft, name) == nil:
+			draft.Fields = append(draft.Fields, f)
+		}
+	}
+}
+
+// leaveToProblems is withInherited for the puts that have failed first, as when their calls were aborted while an earlier edit was on its way.
+func (v *verdicts) leaveToProblems(first *editRow) {
+	for _, name := range first.names() {
+		for _, p := range v.problemsWhere(ofRecord+" AND call > ? AND number IN (SELECT number FROM failed_drafts WHERE number = problems.number AND draft IS NOT NULL)", name, first.number) {
+			draft, _ := v.keptDraft(p)
+			had := len(draft.Fields)
+			v.wished[first.name()].leaveTo(&editRow{number: p.Call, asked: p.Edit.Edit}, draft.Edit)
+			if len(draft.Fields) > had {
+				v.exec("UPDATE failed_drafts SET draft = ? WHERE number = ?", draft.Edit, p.Number)
+			}
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package sqlstore
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/grouplog/grouplog/proto/pb"
+)
 
 // A put that is drafted again may take over a field from a failed edit. Reads need not have shown that value on a newer copy, as when
 // that edit was an add to a field which others had removed. An edit that was made on such a copy must not claim to have seen it.
@@ -19,10 +23,10 @@ func (t takenOver) note(old, e *editRow) {
 	}
 }
 
-// unshown returns those of a put's that a newer record does not have as the put expects them.
+// unshown returns those of a put's that a newer record lacks, although the put expects them.
 func (t takenOver) unshown(put *editRow, newer *editing) []string {
 	return slices.DeleteFunc(slices.Clone(t[put]), func(name string) bool {
-		return newer.exists() && newer.fields().Get(name).Fingerprint() == fieldOf(put.Edit.Edit, name).GetSeen()
+		return newer.exists() && (newer.fields().Get(name).Kind != pb.Field_ABSENT || fieldOf(put.Edit.Edit, name).GetSeen() == absent)
 	})
 }
 

@@ -22,6 +22,7 @@ type verdicts struct {
 	failed   map[device.RecordName]bool // a call that decides on them has failed
 	reviewed map[[2]string]bool         // by type and id: the office has such a call, and so is to have those that depend on it
 	removed  map[device.RecordName][]removal
+	wished   map[device.RecordName]wishes
 	unmoved  map[device.RecordName]failedMove // by the name in the target
 	callIDs  map[int64]uint64                 // see unnamed.go
 	standIns []*device.Upload                 // not stored yet
@@ -31,7 +32,7 @@ func (t *tx) newVerdicts() *verdicts {
 	return &verdicts{
 		tx: t, answered: new(device.Answer), callIDs: map[int64]uint64{},
 		dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}, reviewed: map[[2]string]bool{},
-		removed: map[device.RecordName][]removal{}, unmoved: map[device.RecordName]failedMove{},
+		removed: map[device.RecordName][]removal{}, wished: map[device.RecordName]wishes{}, unmoved: map[device.RecordName]failedMove{},
 	}
 }
 
@@ -250,6 +251,7 @@ func (v *verdicts) remove(e *editRow, parked bool) {
 	}
 	if e.Op != opArrival && e.Op != pb.Edit_MOVE {
 		v.removed[e.name()] = append(v.removed[e.name()], removal{editRow: e, parked: parked})
+		v.noteWishes(e)
 	}
 	if e.decides {
 		v.block(e, parked)

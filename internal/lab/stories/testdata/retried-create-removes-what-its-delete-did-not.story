@@ -1,0 +1,4 @@
+delete y if:a
+create y
+withdraw 3
+retry 1
