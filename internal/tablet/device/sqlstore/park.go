@@ -15,6 +15,7 @@ func (v *verdicts) park(rows []*editRow, why *pb.Error) {
 	var dependents []int64
 	for {
 		for _, e := range rows {
+			v.sightBehindParked(e)
 			v.remove(e, true)
 			v.addProblem(e, &pb.Outcome{Rejection: why}, true)
 			if e.decides && why.GetCode() != CodeDamaged {

@@ -48,6 +48,13 @@ func (t *tx) sightBehind(a *device.Answer) {
 	}
 }
 
+// sightBehindParked is for a move that will get no receipt. Its record cannot have arrived before the position at which its author saw it.
+func (t *tx) sightBehindParked(e *editRow) {
+	if e.Op == pb.Edit_MOVE {
+		t.sightAfter(&editRow{Edit: Edit{e.MovedTo, e.Edit.Edit}, number: e.number + 1, upload: e.upload}, e.SeenIn, e.SeenAt)
+	}
+}
+
 // sightAfter says of the edits behind a put or an arrival that their record had its id at a position.
 func (t *tx) sightAfter(first *editRow, epoch, position uint64) {
 	const staged = "EXISTS (SELECT 1 FROM uploads u WHERE u.number = upload AND description ->> '$.Large')"
