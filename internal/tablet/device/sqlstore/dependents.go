@@ -28,13 +28,15 @@ type blocked struct {
 // block notes the names under which later calls may depend on an edit that has been removed.
 func (v *verdicts) block(e *editRow, parked bool) {
 	reoffered := v.answered.Upload != nil && v.answered.Upload.Reoffered
-	again := e.origin != "" || reoffered || v.number("SELECT 1 FROM vacated WHERE number = ? AND upload != ?", e.number, e.upload) == 1
+	left := v.number("SELECT max(upload) FROM vacated WHERE number = ? AND upload != ?", e.number, e.upload) // below 0 for its own stand-in
+	sentBefore := e.origin != "" || reoffered || left > 0
+	again := sentBefore || left != 0
 	b := blocked{RecordName: e.name(), origin: e.origin, after: e.call + e.span - 1, edit: e.number, base: e.base, sent: e.saved || again && !parked, only: parked}
 	b.stayed = e.origin == "" && (e.goesTo == e.MovedTo || e.goesTo == e.Region && !v.liesBeneathMove(e))
 	v.failed[b.RecordName] = v.failed[b.RecordName] || !parked
 	v.blocked = append(v.blocked, b)
 	if e.goesTo != "" && (e.Op != pb.Edit_PUT || e.SeenPlace != nil) { // the record that a create would have merged with does not depend on it
-		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !again && !parked
+		b.Region, b.made = e.goesTo, e.Op == pb.Edit_MOVE && e.heldIn == 0 && !sentBefore && !parked
 		v.blocked = append(v.blocked, b)
 	}
 	if e.Op != pb.Edit_MOVE && !parked && v.hasLostTrack(e) {

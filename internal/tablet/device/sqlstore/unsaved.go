@@ -90,6 +90,10 @@ func (t *tx) awaitsAuthor(e *editRow) bool {
 	if e.author == t.user || t.number(open, e.upload, e.number) == 1 {
 		return false
 	}
+	// A retry that has never been sent is not lost. It waits only because a backup may hold its first attempt.
+	if e.upload == 0 && t.number("SELECT 1 FROM vacated WHERE number = ? AND call = ?", e.number, e.call) == 0 {
+		return false
+	}
 	idOf := t.lastingIDs()
 	return idOf(e.author) != idOf(t.user) && t.mayBeHeld(e) && !e.saved && !t.repeatsRequest(e) && !slices.ContainsFunc(t.callRows(e.call), t.hasSealedDependent)
 }
