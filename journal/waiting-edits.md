@@ -69,6 +69,19 @@ If edits prefer the new row as soon as it is there, one record's edits can be sp
 If they stay on the old row, as in the patch, `TestACutSyncShowsAWaitingEditOnItsMovedRecord` fails, rightly. The next thing to try is to drop the old row, for all its edits at once, when the new one has come.
 Withdrawing the edit also drops that row outside a sync, which the model rejects (seeds 1010501, 1016428, 1113263, 1213364). Seeds 1110702 and 1115450 fail only with the patch too.
 
+## The invariant
+
+A waiting edit lies on exactly one shown record, unless its scope is lost. `sqlstore/invariant.go` checks that before each commit in the tests of `sqlstore`, `client` and the stories, for queues of up to 100 edits.
+It works the overlay out afresh, and requires that the stored rows agree, that no row is pending without an edit, and that no edit lacks a row while one that was made on top of it has one. It adds no state.
+
+| Option | Why not, or why |
+|---|---|
+| Leave it to the stories | They read between frames of a sync, and one frame can take several transactions. Four scripts that had always passed broke the invariant in between |
+| `testing.Testing()` | It would also slow the simulator and the benchmarks, and link `testing` into apps |
+| **A variable that tests set** | Chosen |
+
+It does not tell whether a download was right to take a record's last row away. The stories' model judges that.
+
 ## Wrong guesses
 
 - That a create need not be asked after, since a redirect from its region is another record's. The server sends it along all the same, and a lost put looked like one. Once it was located, its failure aborted the calls on that record, but only in the copy of a store that had asked.

@@ -97,6 +97,7 @@ func (t *tx) dropUpload(id record.Sequence) {
 	t.exec("DELETE FROM vacated WHERE upload = ?", id)
 	t.exec("UPDATE edits SET upload = NULL WHERE upload = ?", id)
 	t.exec("DELETE FROM uploads WHERE number = ?", id)
+	delete(t.outlived, id)
 }
 
 // follow queues an edit again for the region that it now names. It keeps its place among the others.

@@ -170,6 +170,7 @@ func (t *tx) saveQueue(change *device.QueueChange) {
 }
 
 func (t *tx) saveUpload(u *device.Upload) {
+	delete(t.outlived, u.ID)
 	t.exec("UPDATE uploads SET description = ? WHERE number = ?", asJSON{u}, u.ID)
 }
 

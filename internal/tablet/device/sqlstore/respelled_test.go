@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -17,6 +18,7 @@ func TestAPutThatFormat4DraftedLosesItsRespelledFields(t *testing.T) {
 		put := t.edits("number = 2")[0]
 		put.Fields = []*pb.Field{{Name: "price", Value: []byte("19.9"), Seen: new(fingerprintOf(put.asked.Fields[0]))}}
 		t.rewrite(put)
+		t.exec("UPDATE stored SET body = ?", record.MakeBody(put.Fields))
 		t.script("PRAGMA user_version = 4")
 	}))
 	must(t, s.Close())

@@ -25,6 +25,7 @@ type tx struct {
 	rowsBefore   map[int64]indexedRow // by rowid, the changed rows as the search indexes still have them
 	redrawn      map[device.RecordName]bool
 	spared       map[device.RecordName]bool // see sparing.go
+	outlived     map[record.Sequence]bool   // see hasOutlived
 }
 
 // overlayState is what the overlay must know of the engine's state.
@@ -58,6 +59,7 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 		return ErrClosed
 	}
 	t := &tx{Store: s, overlayState: overlayState{s.needs, func(table record.Table) device.Groups { return s.groups[table] }}}
+	t.outlived = map[record.Sequence]bool{}
 	user := s.user
 	if mode != readOnly {
 		defer s.restamp()() // a commit may end with a checkpoint
@@ -113,6 +115,7 @@ func (t *tx) run(mode mode, work func(*tx)) (short bool, err error) {
 		t.finishRedrawing()
 	}
 	if mode != readOnly {
+		t.checkInvariant()
 		t.updateSearchIndexes()
 		t.saveFileMark()
 		short = t.checkRoom(mode)

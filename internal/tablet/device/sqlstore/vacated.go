@@ -70,10 +70,19 @@ func (t *tx) turns() (turns []device.Turn) {
 func (t *tx) noteVacated(e *editRow) { t.noteLeft(e, false) }
 
 func (t *tx) noteLeft(e *editRow, failed bool) {
-	if e.upload != 0 && e.Op != opArrival {
-		t.exec(`INSERT OR IGNORE INTO vacated (number, upload, call, held_in, failed) SELECT ?, number, ?, ?, ? FROM uploads
-			WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')`, e.number, e.call, e.heldIn, failed, e.upload)
+	if e.upload != 0 && e.Op != opArrival && t.hasOutlived(e.upload) {
+		t.exec("INSERT OR IGNORE INTO vacated (number, upload, call, held_in, failed) VALUES (?, ?, ?, ?, ?)", e.number, e.upload, e.call, e.heldIn, failed)
 	}
+}
+
+// hasOutlived is device.Upload.Outlived for a stored upload. It reads the description, which lists every edit, only once.
+func (t *tx) hasOutlived(upload record.Sequence) bool {
+	outlived, known := t.outlived[upload]
+	if !known {
+		outlived = t.number("SELECT 1 FROM uploads WHERE number = ? AND (description ->> '$.Reoffered' OR description ->> '$.Unanswered')", upload) == 1
+		t.outlived[upload] = outlived
+	}
+	return outlived
 }
 
 // vacateFailed is for the retained uploads when an epoch ends. A call that failed in an upload's first receipt, or followed its record
