@@ -166,7 +166,13 @@ func (p *player) complete(s *syncing) {
 		t.whole[r] |= s.needs[r]
 		p.model.change(func(w *world) {
 			if s.held {
-				w.freshen(t.store, r, w.began)
+				least := w.began
+				for i := range id(ids) { // a record outside the needs is shown only for its edit, which is not this sync's if it was made meanwhile
+					if shown := t.records[i][r]; shown.exists() && !s.needs.cover(r, shown) && p.model.touching(t.unsaved&s.queued, i) == 0 {
+						least[i] = 0
+					}
+				}
+				w.freshen(t.store, r, least)
 			} else {
 				w.freshen(t.store, r, w.indexes()) // nobody else has written since, so this adds only its own calls
 			}
