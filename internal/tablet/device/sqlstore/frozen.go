@@ -124,9 +124,12 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 			continue
 		}
 		inherits := e.seen == nil || e.seen.includes(r.editRow) && !e.exact || e.sawFrozen(r)
-		if r.Op == pb.Edit_DELETE && (e.Op == pb.Edit_DELETE || e.createsByMerging() || e.asked != nil) { // in any other region, its author would have seen no record anyway
+		if r.Op == pb.Edit_DELETE && (e.Op == pb.Edit_DELETE || e.createsByMerging()) { // in any other region, its author would have seen no record anyway
 			inherits = inherits && slices.Contains(v.shownIn(r.editRow), cmp.Or(e.origin, e.Region)) &&
 				(e.seen != nil && e.seen.includes(r.editRow) || !v.savedOnlyBeyond(r.editRow, cmp.Or(e.origin, e.Region)))
+		}
+		if r.Op == pb.Edit_DELETE && e.asked != nil && e.home() != r.home() { // its author saw a record, and so not this delete
+			inherits = false
 		}
 		if inherits && deleted && e.createsByMerging() && !v.replaceUndeleted(e, r) {
 			return
