@@ -127,6 +127,7 @@ func (s *Store) discardDeparted(c *device.Commit) error {
 		return nil
 	}
 	const alone = `rowid IN (SELECT rowid FROM stored INDEXED BY stored_tangled WHERE region = ? AND type = ? AND tangled AND layer < 0)
-		AND (SELECT count(*) FROM stored s WHERE (s.region, s.type, s.id) = (stored.region, stored.type, stored.id)) = 1 AND NOT ` + waitedFor
+		AND (SELECT count(*) FROM stored s WHERE (s.region, s.type, s.id) = (stored.region, stored.type, stored.id)) = 1
+		AND NOT EXISTS (SELECT 1 FROM edits e WHERE (e.region, e.type, e.id, e.settled) = (stored.region, stored.type, stored.id, 0)) AND NOT ` + waitedFor
 	return s.deleteInBatches(c, "stored", "length(body)", alone, c.Table.Name)
 }

@@ -32,11 +32,13 @@ func (t *tx) checkInvariant() {
 	}
 	explained := map[device.RecordName]bool{}
 	for _, name := range t.names("SELECT DISTINCT region, type, id FROM edits WHERE "+isUnanswered+" AND type != ?", request.Type) {
-		explained[name] = true // its row is drawn again only with a request's last receipt; see verdicts.finish
 		h := t.history(name)
 		o := h.overlay(nil)
+		lags := h.isBetweenReceipts()
 		for region, v := range o.views {
-			if v.layer != layerCopy && v.exists() {
+			if lags {
+				explained[in(name, region)] = true
+			} else if v.layer == layerPending && v.exists() {
 				explained[in(name, region)] = true
 				t.checkShown(in(name, region), v)
 			}
@@ -52,6 +54,12 @@ func (t *tx) checkInvariant() {
 			t.broken(name, "it shows as pending, and no waiting edit lies on it")
 		}
 	}
+}
+
+// isBetweenReceipts reports whether a record may still be drawn as it was before a receipt; see verdicts.finish. That has all of its waiting edits too.
+func (h *history) isBetweenReceipts() bool {
+	return slices.ContainsFunc(h.rows, func(e *editRow) bool { return e.saved && e.Op != opDeparture }) &&
+		slices.ContainsFunc(h.rows, func(e *editRow) bool { return !e.saved && e.upload != 0 })
 }
 
 // checkShown requires reads to have a record as its waiting edits leave it.
