@@ -125,6 +125,7 @@ type FileUse struct {
 	Id            string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"` // the region that the record is arriving from
 	Sender        string                 `protobuf:"bytes,6,opt,name=sender,proto3" json:"sender,omitempty"`                        // the tablet's, if it is in a request to PostgreSQL
+	Column        string                 `protobuf:"bytes,7,opt,name=column,proto3" json:"column,omitempty"`                        // the field of a published row, or of a request's edit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +198,13 @@ func (x *FileUse) GetMovedFrom() string {
 func (x *FileUse) GetSender() string {
 	if x != nil {
 		return x.Sender
+	}
+	return ""
+}
+
+func (x *FileUse) GetColumn() string {
+	if x != nil {
+		return x.Column
 	}
 	return ""
 }
@@ -1085,7 +1093,7 @@ const file_files_proto_rawDesc = "" +
 	"uploadedMs\x12\x12\n" +
 	"\x04sums\x18\x05 \x03(\aR\x04sums\x12\x16\n" +
 	"\x06bucket\x18\x06 \x01(\rR\x06bucket\x12\x12\n" +
-	"\x04lost\x18\a \x01(\bR\x04lost\"\x90\x01\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"\xa8\x01\n" +
 	"\aFileUse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1093,7 +1101,8 @@ const file_files_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\x16\n" +
-	"\x06sender\x18\x06 \x01(\tR\x06sender\"\x93\x01\n" +
+	"\x06sender\x18\x06 \x01(\tR\x06sender\x12\x16\n" +
+	"\x06column\x18\a \x01(\tR\x06column\"\x93\x01\n" +
 	"\bFileUses\x12(\n" +
 	"\x04uses\x18\x01 \x03(\v2\x14.grouplog.v1.FileUseR\x04uses\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x14\n" +

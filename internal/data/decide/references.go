@@ -14,6 +14,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -36,21 +37,26 @@ func (u *Upload) files(reviewed bool) (uses []*pb.FileUse) {
 		if u.rejections[i] != nil && (!reviewed || record.Validate(e) != nil) {
 			continue
 		}
-		use := func(hash string) {
+		use := func(hash, field string) {
 			uses = append(uses, &pb.FileUse{Hash: hash, Region: u.Upload.Region, Type: e.Type, Id: e.Id})
+			if u.machine() == request.Connector {
+				uses[len(uses)-1].Column = field
+			}
 			if composed := e.Import.GetComposedId(); composed != "" { // the row may join the record of that spelling
 				uses = append(uses, &pb.FileUse{Hash: hash, Region: u.Upload.Region, Type: e.Type, Id: composed})
 			}
 		}
 		if body := u.prepared[i].body; record.MayNameFiles(body) {
-			for hash := range body.Files() {
-				use(hash)
+			for f := range body.Fields() {
+				for hash := range record.FilesIn(f.Kind, f.Value) {
+					use(hash, string(f.Name))
+				}
 			}
 		}
 		for _, f := range append(slices.Clip(e.Fields), e.Overwrote.GetLost()...) {
 			if record.MayNameFiles(f.Value) {
 				for hash := range record.FilesIn(f.Kind, f.Value) {
-					use(hash)
+					use(hash, f.Name)
 				}
 			}
 		}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"maps"
 	"regexp"
+	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -16,14 +18,14 @@ const Connector = "grouplog-postgres"
 // Files returns the references that PostgreSQL could copy from the put of a request: each for the request's record,
 // and those of an edit also under the type and the id of that edit's record. All are in the request's region.
 func Files(region string, put *pb.Edit) (uses []*pb.FileUse) {
-	add := func(typ, id string, value []byte) {
+	add := func(typ, id, column string, value []byte) {
 		for hash := range record.FilesIn(pb.Field_JSON, unescaped(value)) {
-			uses = append(uses, &pb.FileUse{Hash: hash, Region: region, Type: typ, Id: id})
+			uses = append(uses, &pb.FileUse{Hash: hash, Region: region, Type: typ, Id: id, Column: column})
 		}
 	}
 	for _, f := range put.Fields {
 		before := len(uses)
-		add(put.Type, put.Id, f.Value)
+		add(put.Type, put.Id, "", f.Value)
 		if len(uses) == before {
 			continue
 		}
@@ -34,7 +36,11 @@ func Files(region string, put *pb.Edit) (uses []*pb.FileUse) {
 		_ = json.Unmarshal(f.Value, &edits) // any other field has none
 		for _, e := range edits {
 			if record.CheckName("type", e.Type) == nil && record.CheckName("id", e.ID) == nil {
-				add(e.Type, e.ID, e.Fields)
+				var fields map[string]json.RawMessage
+				_ = json.Unmarshal(e.Fields, &fields) // the connector refuses any other
+				for _, name := range slices.Sorted(maps.Keys(fields)) {
+					add(e.Type, e.ID, name, fields[name])
+				}
 			}
 		}
 	}

@@ -102,6 +102,25 @@ func TestARequestOpensNoFileFromAColumnThatIsHiddenFromItsAuthor(t *testing.T) {
 	}
 }
 
+func TestAFileFollowsItsRowToOneWhoHasNamedItWithoutARight(t *testing.T) {
+	s := newSite(t, filesSchema, `publish = [{ table = "t", type = "t", region = "CASE WHEN open THEN 'north' ELSE 'east' END", columns = ["photo"] }]`)
+	s.withRequests().init().run()
+	north, east := client.Ref{Region: "north", Type: "t", ID: "1"}, client.Ref{Region: "east", Type: "t", ID: "1"}
+	ana := s.tablet("ana", []string{"north/*"}, mayAsk, client.Need{Region: "north", Type: "t"})
+	ben := s.tablet("ben", []string{"east/*"}, mayAsk, client.Need{Region: "east", Type: "t"})
+	s.held(ana)
+	s.held(ben)
+	hers, err := ana.Attach(north, "photo", "pole.jpg", strings.NewReader("before"))
+	must(t, err)
+	must(t, ana.Sync(t.Context()))
+	s.problemsOf(ana)
+	must(t, ben.Apply(client.Patch(east, client.Fields{"photo": []client.File{hers}})))
+	s.problemsOf(ben)
+	s.sql("UPDATE t SET open = false")
+	s.caughtUp()
+	s.awaitFile(ben, east, hers)
+}
+
 func TestSomeRecordNamesAFileForAsLongAsARowDoes(t *testing.T) {
 	s, r, file := withContract(t)
 	naming := func() (count int) {

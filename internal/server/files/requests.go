@@ -91,17 +91,19 @@ func (t *settlement) rightless(hash string) (claims []string, _ error) {
 }
 
 // namesakeCounts reports whether a reference to the file counts under the same type and id, in any region. That may be in a column
-// which is hidden from this region, so it opens nothing to the author of a rightless request.
+// which is hidden from this region. So for the author of a rightless request, it must be known to be in the same one.
 func (t *settlement) namesakeCounts(use *pb.FileUse, rightless []string) (bool, error) {
-	for _, key := range rightless {
-		var claim pb.FileClaim
-		if found, err := t.rows.Row(claimRows+key, &claim); !found || newAccessCheck(t.inquiry, &claim).reads(record.Table{Region: use.Region, Type: use.Type}) {
-			return false, err
-		}
+	suspect, err := t.anyReads(rightless, record.Table{Region: use.Region, Type: use.Type})
+	var alike map[string]bool
+	if suspect && err == nil {
+		alike, err = inOneColumn(t.rows, use.Hash, use.Type)
+	}
+	if err != nil || suspect && !alike[tableKey(use.Region, use.Type)] {
+		return false, err
 	}
 	tables, err := newAccessCheck(t.inquiry, &pb.FileClaim{Reads: []string{"*/*"}}).readableTables(t.rows, use.Hash)
 	for _, table := range tables {
-		if name, _ := parseTableKey(table.key); name.Type != use.Type {
+		if name, _ := parseTableKey(table.key); name.Type != use.Type || suspect && !alike[table.key] {
 			continue
 		}
 		s, _, err := entitlementOf(t.rows, use.Hash, table.key, use.Id)
@@ -113,6 +115,17 @@ func (t *settlement) namesakeCounts(use *pb.FileUse, rightless []string) (bool, 
 		}
 	}
 	return false, err
+}
+
+// anyReads reports whether one of the claims covers a table, or is no longer known.
+func (t *settlement) anyReads(claims []string, table record.Table) (bool, error) {
+	for _, key := range claims {
+		var claim pb.FileClaim
+		if found, err := t.rows.Row(claimRows+key, &claim); !found || newAccessCheck(t.inquiry, &claim).reads(table) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // neighbourCounts reports whether the file opens from another record of the same table.
