@@ -219,13 +219,16 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 // "It never reaches another record that has taken the id".
 func (m *model) meetsStranger(s *server, e *edit) (may, must bool) {
 	now := s.now[e.id]
-	owner, moved := now.owner(e.region), false
+	owner, moved, succeeded := now.owner(e.region), false, false
 	for v := now; v != nil && owner != 0; v = v.previous {
-		moved = moved || v.find(owner) != anywhere && v.find(owner) != e.region
+		elsewhere := func(who identity) bool { return v.find(who) != anywhere && v.find(who) != e.region }
+		moved = moved || elsewhere(owner)
+		// A restore may have taken the edit's record away again, and brought back the one whose id it had taken.
+		succeeded = succeeded || m.hasRestored && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner && elsewhere(b.who) })
 	}
 	may = moved && e.seen.exists() && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner })
 	unsure := func(b base) bool { return b.who == owner || m.isOwn(s, e, b, owner) }
-	return may, may && now.cells[now.find(owner)].moved && !slices.ContainsFunc(e.bases, unsure)
+	return may || succeeded && e.seen.exists(), may && now.cells[now.find(owner)].moved && !slices.ContainsFunc(e.bases, unsure)
 }
 
 // isOwn reports whether one of the calls that an edit's author saw has made a record or applied to it, so that it is the edit's too.
