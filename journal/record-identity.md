@@ -39,6 +39,6 @@ A wrong guess there shows the wrong row until the next sync, or makes a needless
 | A record that is deleted, put again and then moved loses its predecessor's edits | Kept. The manual says that a call never follows another record, and the edit is a conflict |
 | The group's position is too early behind the tablet's own saved delete or move | Mended: the receipt's counts |
 | An edit behind a create whose reply was lost has no position for days | Mended: it is given the receipt's |
-| A restore clears positions just when many edits are offered again | Mended, but for [a stranger from before the restore](bugs/restore-brings-back-stranger.md) |
+| A restore clears positions just when many edits are offered again | [Mended](bugs/restore-brings-back-stranger.md), but for [a stranger that moves afterwards](bugs/restore-lets-stranger-move-in.md) |
 
 **Cost.** 2 to 6 bytes for each edit of an existing record, before compression, and one lookup for each on the leader.

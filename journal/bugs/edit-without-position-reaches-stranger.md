@@ -8,8 +8,16 @@
 
 **Fix in part.** An id's end notes its time, and an arrival its mover. A call without an id that is older than the end meets `deleted`, if another device has moved a record in since.
 
-**Cost.** A lookup for each edit of such a tablet.
+A later call may have been made on a copy from before the end. It meets `deleted` too if that record has moved on, or has another place or other values than the edit saw. After a sync the tablet can edit it, wherever it is.
 
-**Left.** An edit that is made after the delete, on a copy from before it, has the same bytes as one that is meant for the new record. Refusing both would keep such tablets from ever editing it. The request's cursors would tell them apart in the first sync only, and were not tried.
+**Cost.** A lookup for each edit of such a tablet. On a record that has taken over an id, a rival's change or move is `deleted` for it, where it would have merged or followed.
 
-**Test.** `TestACallWithoutAPositionThatIsOlderThanADeleteReachesNoOtherRecord`. The open bug's script now has the other order.
+**Left.** If the two records agree in all that the edit saw, it has the same bytes as one that is meant for the new record.
+
+| Rejected | Why |
+|---|---|
+| Refuse both | Such tablets could never edit the record |
+| Refuse each tablet's first edits of it | Nearly all of those are honest |
+| Go by the request's cursors | Moves, backlogs and other users' edits come after the download, with new cursors or none |
+
+**Tests.** `TestACallWithoutAPositionThatIsOlderThanADeleteReachesNoOtherRecord`, `TestACallWithoutAPositionFromAnOldCopyReachesNoRecordThatDiffersOrHasLeft`. The open bug's script shows what is left.

@@ -12,6 +12,6 @@
 
 **Cost.** Up to 9 bytes for each edit that is offered again, and 16 for each deleted id. If the office repeats a lost delete and move, a tablet's edit of the second record meets a needless `deleted`.
 
-**Left.** [A stranger that is older than the restore](restore-brings-back-stranger.md).
+[A stranger that is older than the restore](restore-brings-back-stranger.md) was mended later.
 
 **Tests.** The stories `edit-from-before-restore-meets-stranger` and `edit-behind-unanswered-create-meets-stranger`. The testers' two scripts no longer set themselves up, since a restore now holds the tablets, so they have not passed.

@@ -928,7 +928,6 @@ type Departed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Departure     uint64                 `protobuf:"varint,2,opt,name=departure,proto3" json:"departure,omitempty"` // Move.position
-	Left          *End                   `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"`            // from when on the region has lacked the record, if that is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,13 +974,6 @@ func (x *Departed) GetDeparture() uint64 {
 		return x.Departure
 	}
 	return 0
-}
-
-func (x *Departed) GetLeft() *End {
-	if x != nil {
-		return x.Left
-	}
-	return nil
 }
 
 // RedirectsCall asks a replica about some records of a table.
@@ -1628,11 +1620,10 @@ const file_moves_proto_rawDesc = "" +
 	"Successors\x126\n" +
 	"\n" +
 	"successors\x18\x01 \x03(\v2\x16.grouplog.v1.SuccessorR\n" +
-	"successors\"f\n" +
+	"successors\"@\n" +
 	"\bDeparted\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x1c\n" +
-	"\tdeparture\x18\x02 \x01(\x04R\tdeparture\x12$\n" +
-	"\x04left\x18\x03 \x01(\v2\x10.grouplog.v1.EndR\x04left\"\xa1\x02\n" +
+	"\tdeparture\x18\x02 \x01(\x04R\tdeparture\"\xa1\x02\n" +
 	"\rRedirectsCall\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x10\n" +
@@ -1756,27 +1747,26 @@ var file_moves_proto_depIdxs = []int32{
 	0,  // 10: grouplog.v1.Ending.move:type_name -> grouplog.v1.Move
 	6,  // 11: grouplog.v1.Ending.verdict:type_name -> grouplog.v1.Verdict
 	30, // 12: grouplog.v1.Successors.successors:type_name -> grouplog.v1.Successor
-	10, // 13: grouplog.v1.Departed.left:type_name -> grouplog.v1.End
-	31, // 14: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
-	20, // 15: grouplog.v1.RedirectsCall.departures:type_name -> grouplog.v1.RedirectsCall.DeparturesEntry
-	21, // 16: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
-	32, // 17: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
-	27, // 18: grouplog.v1.Redirects.mendings:type_name -> grouplog.v1.Mending
-	22, // 19: grouplog.v1.Redirects.departures:type_name -> grouplog.v1.Redirects.DeparturesEntry
-	15, // 20: grouplog.v1.Claim.bound:type_name -> grouplog.v1.Claim
-	15, // 21: grouplog.v1.Lock.claim:type_name -> grouplog.v1.Claim
-	15, // 22: grouplog.v1.Lock.decisive:type_name -> grouplog.v1.Claim
-	23, // 23: grouplog.v1.Lock.records:type_name -> grouplog.v1.Lock.Record
-	16, // 24: grouplog.v1.Locks.locks:type_name -> grouplog.v1.Lock
-	24, // 25: grouplog.v1.LockedEdits.submission:type_name -> grouplog.v1.Submission
-	15, // 26: grouplog.v1.Reviewed.claim:type_name -> grouplog.v1.Claim
-	33, // 27: grouplog.v1.Reviewed.refused:type_name -> grouplog.v1.Refused
-	26, // 28: grouplog.v1.Reviewed.conflict:type_name -> grouplog.v1.Conflict
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	31, // 13: grouplog.v1.RedirectsCall.writers:type_name -> grouplog.v1.TableRequest
+	20, // 14: grouplog.v1.RedirectsCall.departures:type_name -> grouplog.v1.RedirectsCall.DeparturesEntry
+	21, // 15: grouplog.v1.Redirects.moved_to:type_name -> grouplog.v1.Redirects.MovedToEntry
+	32, // 16: grouplog.v1.Redirects.reached:type_name -> grouplog.v1.Reached
+	27, // 17: grouplog.v1.Redirects.mendings:type_name -> grouplog.v1.Mending
+	22, // 18: grouplog.v1.Redirects.departures:type_name -> grouplog.v1.Redirects.DeparturesEntry
+	15, // 19: grouplog.v1.Claim.bound:type_name -> grouplog.v1.Claim
+	15, // 20: grouplog.v1.Lock.claim:type_name -> grouplog.v1.Claim
+	15, // 21: grouplog.v1.Lock.decisive:type_name -> grouplog.v1.Claim
+	23, // 22: grouplog.v1.Lock.records:type_name -> grouplog.v1.Lock.Record
+	16, // 23: grouplog.v1.Locks.locks:type_name -> grouplog.v1.Lock
+	24, // 24: grouplog.v1.LockedEdits.submission:type_name -> grouplog.v1.Submission
+	15, // 25: grouplog.v1.Reviewed.claim:type_name -> grouplog.v1.Claim
+	33, // 26: grouplog.v1.Reviewed.refused:type_name -> grouplog.v1.Refused
+	26, // 27: grouplog.v1.Reviewed.conflict:type_name -> grouplog.v1.Conflict
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_moves_proto_init() }

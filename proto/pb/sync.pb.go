@@ -388,9 +388,9 @@ type Edit struct {
 	Followed   *Followed `protobuf:"bytes,20,opt,name=followed,proto3" json:"followed,omitempty"`                        // in a call that is sent again after it has met "moved"
 	// In a call: a position of the region that the edit was made for, at which its record had the id there. 0 means whatever has it.
 	SeenAt        uint64       `protobuf:"varint,12,opt,name=seen_at,json=seenAt,proto3" json:"seen_at,omitempty"`
-	SeenIn        uint64       `protobuf:"varint,31,opt,name=seen_in,json=seenIn,proto3" json:"seen_in,omitempty"`                // the epoch of seen_at, if that has ended
-	SucceededAt   uint64       `protobuf:"varint,42,opt,name=succeeded_at,json=succeededAt,proto3" json:"succeeded_at,omitempty"` // with seen_in: the position that TableStart.successors gave for the record, if any
-	Repeats       uint64       `protobuf:"fixed64,21,opt,name=repeats,proto3" json:"repeats,omitempty"`                           // in a call: the failed edit that this one makes again, as its call's id plus its index there
+	SeenIn        uint64       `protobuf:"varint,31,opt,name=seen_in,json=seenIn,proto3" json:"seen_in,omitempty"`    // the epoch of seen_at, if that has ended
+	FreedAt       uint64       `protobuf:"varint,42,opt,name=freed_at,json=freedAt,proto3" json:"freed_at,omitempty"` // with seen_in: as in Successor, if its record is one
+	Repeats       uint64       `protobuf:"fixed64,21,opt,name=repeats,proto3" json:"repeats,omitempty"`               // in a call: the failed edit that this one makes again, as its call's id plus its index there
 	Alternative   *Alternative `protobuf:"bytes,22,opt,name=alternative,proto3" json:"alternative,omitempty"`
 	Escrow        []byte       `protobuf:"bytes,40,opt,name=escrow,proto3" json:"escrow,omitempty"` // in a call that is handed in: the Edit that this one stands for, encrypted with an Error.escrow_key
 	Carries       []*Carried   `protobuf:"bytes,23,rep,name=carries,proto3" json:"carries,omitempty"`
@@ -556,9 +556,9 @@ func (x *Edit) GetSeenIn() uint64 {
 	return 0
 }
 
-func (x *Edit) GetSucceededAt() uint64 {
+func (x *Edit) GetFreedAt() uint64 {
 	if x != nil {
-		return x.SucceededAt
+		return x.FreedAt
 	}
 	return 0
 }
@@ -3092,12 +3092,13 @@ func (x *TableStart) GetSuccessors() []*Successor {
 	return nil
 }
 
-// Successor is a record that has moved into a table under an id that another record has had there.
+// Successor is a record that has an id that another has had in its table, where one of the two has moved.
 type Successor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdSum         uint32                 `protobuf:"fixed32,1,opt,name=id_sum,json=idSum,proto3" json:"id_sum,omitempty"`   // the low half of the id's XXH64
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`           // of its arrival
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // only as stored
+	IdSum         uint32                 `protobuf:"fixed32,1,opt,name=id_sum,json=idSum,proto3" json:"id_sum,omitempty"`      // the low half of the id's XXH64
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`              // at which it came
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`    // only as stored
+	FreedAt       uint64                 `protobuf:"varint,4,opt,name=freed_at,json=freedAt,proto3" json:"freed_at,omitempty"` // the id became free at this position or later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3149,6 +3150,13 @@ func (x *Successor) GetPosition() uint64 {
 func (x *Successor) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Successor) GetFreedAt() uint64 {
+	if x != nil {
+		return x.FreedAt
 	}
 	return 0
 }
@@ -3778,7 +3786,7 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bAPPENDED\x10\x03B\a\n" +
-	"\x05_seen\"\xeb\a\n" +
+	"\x05_seen\"\xe3\a\n" +
 	"\x04Edit\x12$\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x14.grouplog.v1.Edit.OpR\x02op\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x0e\n" +
@@ -3800,8 +3808,8 @@ const file_sync_proto_rawDesc = "" +
 	"appliesRow\x121\n" +
 	"\bfollowed\x18\x14 \x01(\v2\x15.grouplog.v1.FollowedR\bfollowed\x12\x17\n" +
 	"\aseen_at\x18\f \x01(\x04R\x06seenAt\x12\x17\n" +
-	"\aseen_in\x18\x1f \x01(\x04R\x06seenIn\x12!\n" +
-	"\fsucceeded_at\x18* \x01(\x04R\vsucceededAt\x12\x18\n" +
+	"\aseen_in\x18\x1f \x01(\x04R\x06seenIn\x12\x19\n" +
+	"\bfreed_at\x18* \x01(\x04R\afreedAt\x12\x18\n" +
 	"\arepeats\x18\x15 \x01(\x06R\arepeats\x12:\n" +
 	"\valternative\x18\x16 \x01(\v2\x18.grouplog.v1.AlternativeR\valternative\x12\x16\n" +
 	"\x06escrow\x18( \x01(\fR\x06escrow\x12.\n" +
@@ -4099,11 +4107,12 @@ const file_sync_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18( \x03(\v2\x16.grouplog.v1.SuccessorR\n" +
 	"successorsB\t\n" +
-	"\a_digest\"W\n" +
+	"\a_digest\"r\n" +
 	"\tSuccessor\x12\x15\n" +
 	"\x06id_sum\x18\x01 \x01(\aR\x05idSum\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"Q\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x19\n" +
+	"\bfreed_at\x18\x04 \x01(\x04R\afreedAt\"Q\n" +
 	"\vRepeatMarks\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\x12\x1c\n" +

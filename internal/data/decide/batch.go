@@ -167,6 +167,9 @@ func (b *Batch) finish() ([]byte, error) {
 		}
 	}
 	b.finishRevisions()
+	if err := b.finishSuccessors(); err != nil {
+		return nil, err
+	}
 	if err := b.forgetArrivals(); err != nil {
 		return nil, err
 	}

@@ -46,6 +46,7 @@ type editing struct {
 	moves        movesDraft
 	imprints     map[imprintName][]byte    // that it has written
 	tombstones   map[record.Table][]string // likewise, their ids
+	newcomers    []newcomer
 	refused      refusedDraft
 	repeats      map[repeat]bool // that it has stored
 

@@ -61,7 +61,7 @@ func (r *run) apply(i int) (failure record.Result, err error) {
 	if strayed || err != nil {
 		return r.movedAway(e, e.Followed.Origin, nil), err
 	}
-	if stranger, err := r.metStranger(t, e); stranger || err != nil {
+	if stranger, err := r.metStranger(t, i); stranger || err != nil {
 		return r.withoutRecord(i), err
 	}
 	draft := t.records[e.Id]
@@ -243,6 +243,9 @@ func (r *run) logChanges(call uint32) {
 		}
 		if !after.Exists() && after.movedTo == "" {
 			r.setTombstone(t.Name, after.ID)
+		}
+		if !before.Exists() {
+			r.noteCreated(t.Name, r.u.edits[r.touched[i].edit])
 		}
 		r.receipt.Changed++
 		var update record.Update

@@ -292,6 +292,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 		b.carryRepeats(a)
 		put(&b.moves.arrived, imprintName{record.Table{Region: m.Target, Type: m.Type}, m.Id}, true)
 		err := b.noteArrival(putOf(a).machine(), record.Table{Region: m.Target, Type: m.Type}, m.Id, append(slices.Clip(a.Hops), hopOf(m, receipt.Position))...)
+		b.noteTakenIn(a)
 		verdict := &pb.Verdict{Move: m.Position, Position: receipt.Position}
 		if withRow && err == nil {
 			verdict.Row, err = b.applyRow(m)

@@ -29,7 +29,7 @@ func (r *run) seriesOf(first, end int) (*recordDraft, *record.Editor) {
 	if draft == nil || draft.Size < editorBytes || draft.position < r.applied.Position {
 		return nil, nil
 	}
-	if stranger, err := r.metStranger(t, e); stranger || err != nil {
+	if stranger, err := r.metStranger(t, first); stranger || err != nil {
 		return nil, nil
 	}
 	if r.series[draft] == nil {

@@ -20,20 +20,19 @@ func (b *Batch) setEnd(table record.Table, id string) {
 }
 
 // metStranger reports whether that has happened. followed.go sees to an edit that has left the region which it was made for.
-func (r *run) metStranger(t *tableDraft, e *pb.Edit) (bool, error) {
+func (r *run) metStranger(t *tableDraft, i int) (bool, error) {
+	e := r.u.edits[i]
 	if e.Followed != nil || len(r.u.calls) == 0 {
 		return false, nil
 	}
 	if e.SeenAt == 0 {
-		return r.madeBeforeEnd(t.Name, e)
+		return r.mayPrecedeEnd(t, i)
 	}
 	// The shard does not show this batch's deletes and moves yet.
 	draft := t.records[e.Id]
 	justEnded := draft != nil && slices.Contains(r.tombstones[t.Name], e.Id)
-	if draft == nil && e.SeenIn != 0 && e.Op == pb.Edit_PUT {
-		if err := r.noteLostRecord(t.Name, e.Id); err != nil {
-			return false, err
-		}
+	if stranger, err := r.Shard.StrangerByRestore(t.Name, e); stranger && !justEnded || err != nil {
+		return true, err
 	}
 	end, err := r.Shard.LastEnd(t.Name, e.Id)
 	switch {
@@ -51,27 +50,44 @@ func (r *run) metStranger(t *tableDraft, e *pb.Edit) (bool, error) {
 	return r.Shard.Arrived(t.Name, e.Id)
 }
 
-// noteLostRecord is for a put of a record that was seen in an earlier epoch. If a restore has taken that away, the put makes another.
-func (b *Batch) noteLostRecord(table record.Table, id string) error {
-	where, err := b.Shard.Locate(table, id)
-	if err == nil && where == (store.Location{}) {
-		b.setEnd(table, id)
-	}
-	return err
-}
-
-// madeBeforeEnd is for a tablet's call that names neither itself nor a position. If it is older than the id's end, its author cannot have seen
-// a record that another device has moved in since. A slow clock can only make a needless conflict.
-func (r *run) madeBeforeEnd(table record.Table, e *pb.Edit) (bool, error) {
+// mayPrecedeEnd is for a tablet's call that names neither itself nor a position. It may have been made on a copy from before the id's end.
+// That is taken to be so if the next holder has moved, unless that is here and is all that the edit says it saw. So a tablet that has synced
+// can always edit it. A slow clock can only make a needless conflict.
+func (r *run) mayPrecedeEnd(t *tableDraft, i int) (bool, error) {
+	e := r.u.edits[i]
 	if r.call.GetId() != 0 || r.call.madeMS <= 0 || e.SeenPlace == nil || !r.keepsWork(r.u) || !r.u.fromTablet() {
 		return false, nil
 	}
-	end, err := r.Shard.LastEnd(table, e.Id)
-	if err != nil || end.TimeMs <= r.call.madeMS {
+	end, err := r.Shard.LastEnd(t.Name, e.Id)
+	if err != nil || end.Position == 0 {
 		return false, err
 	}
-	arrival, err := r.Shard.LastArrival(table, e.Id)
-	return arrival.Position > end.Position && arrival.Mover != r.u.machine(), err
+	arrival, err := r.Shard.LastArrival(t.Name, e.Id)
+	older, movedIn := r.call.madeMS < end.TimeMs, arrival.Position > end.Position && arrival.Mover != r.u.machine()
+	if err != nil || !older && !movedIn || r.changing(t.records[e.Id]) { // then an earlier edit of the call has passed
+		return false, err
+	}
+	if to, err := r.movedTo(e); to != "" || !movedIn || err != nil {
+		return to != "", err
+	}
+	r.endSeries(t.records[e.Id])
+	holder, err := r.readByID(t, e.Id)
+	return holder.Exists() && (older || !r.u.blind(e.Type) && !r.looksAsSeen(holder.Record, r.u.whole(i))), err
+}
+
+func (r *run) looksAsSeen(holder record.Record, e *pb.Edit) bool {
+	if same := *e.SeenPlace == holder.Key.Place(); !same || e.Op != pb.Edit_PATCH {
+		return same
+	}
+	r.work += openingCost * int64(len(holder.Body))
+	fields := map[string]record.Field{}
+	for f := range holder.Body.Fields() {
+		fields[string(f.Name)] = f
+	}
+	return !slices.ContainsFunc(e.Fields, func(f *pb.Field) bool {
+		held, has := fields[f.Name]
+		return f.Seen != nil && (has && *f.Seen != held.Fingerprint() || !has && *f.Seen != 0)
+	})
 }
 
 // findStranger returns the first of some edits that would meet one, or -1. Their call must not follow its other records.
@@ -84,7 +100,7 @@ func (r *run) findStranger(first, end int) (int, error) {
 		if err != nil {
 			return -1, err
 		}
-		if stranger, err := r.metStranger(t, r.u.edits[i]); stranger || err != nil {
+		if stranger, err := r.metStranger(t, i); stranger || err != nil {
 			return i, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -32,6 +33,8 @@ type Plan struct {
 	request  *pb.TableRequest
 	options  Options
 	ctx      context.Context
+
+	successors []*pb.Successor
 
 	held    map[record.GroupID]*pb.Cursor
 	staged  map[record.GroupID]*pb.Staged
@@ -77,6 +80,10 @@ func New(ctx context.Context, shard *store.Shard, request *pb.TableRequest, opti
 
 func (p *Plan) plan() error {
 	former, err := p.readCursors()
+	if err != nil {
+		return err
+	}
+	p.successors, err = p.shard.SuccessorsFor(p.request, p.position, clock.Now())
 	if err != nil {
 		return err
 	}
@@ -238,6 +245,7 @@ func (p *Plan) Next() *pb.TableRequest {
 	next := &pb.TableRequest{
 		Region: p.request.Region, Type: p.request.Type, Needs: p.request.Needs, Models: p.request.Models,
 		Writers: p.request.Writers, GuardWriter: p.request.GuardWriter, Guards: p.request.Guards, Repeats: p.request.Repeats,
+		SuccessorsAfter: p.request.SuccessorsAfter,
 	}
 	if len(p.awaited()) > 0 { // the device is about to ask again, and has no use for whole snapshots meanwhile
 		return p.request
@@ -248,6 +256,9 @@ func (p *Plan) Next() *pb.TableRequest {
 			held = append(held, m.Id)
 		}
 		next.Models = slices.DeleteFunc(held, func(id uint32) bool { return id < p.table.NewestModel() })
+		if n := len(p.successors); n > 0 {
+			next.SuccessorsAfter = p.successors[n-1].Position
+		}
 	}
 	reached := map[record.GroupID]record.Version{}
 	for _, c := range p.skipped {

@@ -63,6 +63,7 @@ func (p *Plan) Write(w *bufio.Writer, number uint32) error {
 	start := &pb.TableStart{
 		Table: number, Position: uint64(p.position), Models: p.newModels(), Model: p.table.NewestModel(), EstimatedBytes: snapshots + log,
 		FollowsRecords: asksToStay(p.request) && !p.apart && !p.unfinished, Digest: p.digest(), Reached: p.reached, Repeats: p.repeats,
+		Successors: p.successors,
 	}
 	if err := wire.WriteFrame(w, wire.TableStart, start); err != nil {
 		return err

@@ -136,11 +136,12 @@ func departuresOn(shard *store.Shard, name reviewedCall) ([]string, error) {
 			since = 0
 		}
 		stranger, err := shard.PassedToStranger(table, id, since)
-		if err := cmp.Or(locateErr, endErr, err); err != nil {
+		lost, lostErr := shard.StrangerByRestore(table, item.Edits[i])
+		if err := cmp.Or(locateErr, endErr, lostErr, err); err != nil {
 			return nil, err
 		}
 		// An item without a position may be younger than the id's end, and then a record that has moved in is its own.
-		if stranger && (item.Position != 0 || where.MovedTo != "") {
+		if lost || stranger && (item.Position != 0 || where.MovedTo != "") {
 			return nil, errDeletedSince(id)
 		}
 		departures[i] = where.MovedTo

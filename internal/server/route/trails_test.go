@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/tablet/device"
@@ -214,5 +215,27 @@ func TestACallWithoutAPositionThatIsOlderThanADeleteReachesNoOtherRecord(t *test
 		s.travel("south", "north")
 		s.gets("deleted", patchAt(time.Now().Add(-time.Hour)))
 		s.gets("", patchAt(time.Now().Add(time.Minute)))
+	})
+}
+
+func TestACallWithoutAPositionFromAnOldCopyReachesNoRecordThatDiffersOrHasLeft(t *testing.T) {
+	tell(t, newSite(t, localcluster.Options{Nodes: 1, Shards: 2}), "old copy", func(s story) {
+		patch := func(place, seen string) *pb.Receipt {
+			e := order(pb.Edit_PATCH, s.id, "n", "3")
+			e.SeenPlace, e.Fields[0].Seen = &place, new(record.Field{Value: []byte(seen)}.Fingerprint())
+			upload, _, err := wire.SealUpload("north", 1, []*pb.Edit{e}, &pb.Call{Edits: 1, TimeMs: time.Now().Add(time.Minute).UnixMilli()})
+			devicetest.Must(t, err)
+			upload.Writer, upload.Sequence, upload.After = device.NewWriter(), 1, new(pb.Upload_Predecessor)
+			return s.Upload(s.Token("ana"), upload)
+		}
+		s.set("north", "1")
+		s.set("south", "2")
+		s.remove("north")
+		s.travel("south", "north")
+		s.gets("deleted", patch("", "1"))
+		s.gets("deleted", patch("elsewhere", "2"))
+		s.gets("", patch("", "2"))
+		s.travel("north", "west")
+		s.gets("deleted", patch("", "3"))
 	})
 }

@@ -31,7 +31,7 @@ func (r *run) changeEpoch(epoch, forks uint64) error {
 	r.device.cluster = cluster
 	r.device.queue.addPending(again)
 	for _, t := range r.device.tables {
-		t.Models, t.Stages = nil, nil
+		t.Models, t.Stages, t.LastSuccessor = nil, nil, 0
 	}
 	r.forgetPositions()
 	clear(r.doubted)

@@ -313,3 +313,6 @@ func (l *Light) Expire(retain time.Duration, deviceTime, _ time.Time) error {
 	}
 	return nil
 }
+
+// NoteSuccessors implements Store. Its edits name no positions.
+func (*Light) NoteSuccessors(record.Table, []*pb.Successor) error { return nil }

@@ -201,6 +201,7 @@ func (r *run) describe(n Need, fresh func(Group) bool) *pb.TableRequest {
 	if t == nil {
 		return request
 	}
+	request.SuccessorsAfter = t.LastSuccessor
 	for _, m := range t.Models {
 		request.Models = append(request.Models, m.Id)
 	}

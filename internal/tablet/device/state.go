@@ -75,6 +75,8 @@ type Table struct {
 	Models []*pb.Model // the light store keeps only their ids
 	Stages []*Stage
 
+	LastSuccessor uint64 // see TableRequest.successors_after
+
 	download    Download            // the device's mutex guards it
 	dropping    []record.Range      // while a commit deletes their records, which readers may see before Groups changes
 	toSummarize []*pb.SummaryWanted // as the last reply has asked

@@ -63,6 +63,8 @@ type Store interface {
 	// Sums lists the adds and appends that others may make in the store's place, the most pressing first. NoteCounted says which they have.
 	Sums() ([]Sum, error)
 	NoteCounted(record.Table, []*pb.RepeatMarks) error
+	// NoteSuccessors keeps those of a TableStart for a restore.
+	NoteSuccessors(record.Table, []*pb.Successor) error
 	// Strays lists the records with unanswered edits that have moved, or whose ids the copy has in other regions.
 	// With ahead it lists those that a download could make so: their edits are not being sent, and their type is needed elsewhere.
 	Strays(ahead bool) ([]Stray, error)

@@ -67,6 +67,12 @@ func (x *reading) tableStart(start *pb.TableStart) error {
 		x.run.device.tables[need.Table] = t
 		x.run.device.mu.Unlock()
 	}
+	if n := len(start.Successors); n > 0 {
+		if err := x.run.device.store.NoteSuccessors(t.Name, start.Successors); err != nil {
+			return err
+		}
+		t.LastSuccessor = start.Successors[n-1].Position
+	}
 	x.table = &arrival{Table: t, index: start.Table, need: need, position: record.Position(start.Position), model: start.Model, follows: start.FollowsRecords, digest: start.Digest}
 	for _, c := range x.tables[start.Table].request.Cursors {
 		if c.Settled {

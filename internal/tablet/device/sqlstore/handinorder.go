@@ -35,9 +35,11 @@ func (s *Store) HandIns(erasing bool, wanted func(device.HandIn) bool) (handIns 
 			waits := func(h device.HandIn) bool { return !wanted(h) || t.awaitsReceipt(h) }
 			handIns = append(handIns, slices.DeleteFunc(t.erasedWork(), waits)...)
 		}
-		epoch := t.epoch()
+		sights := t.sightsIn(t.epoch())
 		for _, h := range handIns {
-			omitEpoch(epoch, h.List.Edits...)
+			for _, e := range h.List.Edits {
+				sights.tell(Edit{h.Region, e})
+			}
 		}
 	})
 	return handIns, err

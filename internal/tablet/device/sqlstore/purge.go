@@ -66,6 +66,7 @@ func (t *tx) purge(c *device.Commit, dirty ids) {
 // voidSaved leaves of the user's saved edits to a table only the names of their records, and the rest in escrow. If a restored cluster lacks one,
 // its call fails whole, the app hears of it, and the office is handed it. The table's other edits lose their bases, which hold its values.
 func (t *tx) voidSaved(table record.Table, escrowKey []byte) {
+	sights := t.sightsIn(0) // escrow is opened only in a later epoch
 	for _, e := range t.edits("region = ? AND type = ?", table) {
 		if !e.saved {
 			t.freeze(e)
@@ -73,6 +74,7 @@ func (t *tx) voidSaved(table record.Table, escrowKey []byte) {
 		}
 		t.settle(e)
 		if e.author == t.user && e.Op != opLost {
+			sights.tell(e.Edit)
 			t.void(e, escrow(e, escrowKey))
 		}
 	}

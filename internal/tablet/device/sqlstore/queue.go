@@ -63,11 +63,11 @@ func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 		} else {
 			rows = t.sealedEdits(u)
 		}
-		unnamed, epoch := t.lastUnnamed(), t.epoch()
+		unnamed, sights := t.lastUnnamed(), t.sightsIn(t.epoch())
 		t.tellSendings(rows)
 		for _, e := range rows {
 			t.tellSeenTotals(e, u)
-			omitEpoch(epoch, e.Edit.Edit)
+			sights.tell(e.Edit)
 			if e.Alternative.GetAfter() == 0 { // no review could use it
 				e.Alternative = nil
 			}

@@ -72,12 +72,3 @@ func (t *tx) sightAfter(first *editRow, epoch, position uint64) {
 		}
 	}
 }
-
-// omitEpoch leaves the present epoch out of edits that are about to be sent.
-func omitEpoch(epoch uint64, edits ...*pb.Edit) {
-	for _, e := range edits {
-		if e.SeenIn == epoch {
-			e.SeenIn = 0
-		}
-	}
-}

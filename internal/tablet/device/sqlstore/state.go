@@ -48,7 +48,7 @@ func (t *tx) tables() (tables []*device.Table) {
 	table := func(r row) *device.Table {
 		name := r.table(0)
 		if known[name] == nil {
-			known[name] = &device.Table{Name: name}
+			known[name] = &device.Table{Name: name, LastSuccessor: t.lastSuccessor(name)}
 			tables = append(tables, known[name])
 		}
 		return known[name]

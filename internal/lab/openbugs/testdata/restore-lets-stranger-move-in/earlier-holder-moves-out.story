@@ -1,7 +1,7 @@
-office move y B
 backup 1
 office delete y
 office create y
 sync
 restore 1 # trigger
 patch y s=v1
+office move y B

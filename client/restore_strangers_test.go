@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+func TestAnEditDoesNotReachTheEarlierHolderOfItsIDThatARestoreBringsBack(t *testing.T) {
+	t.Parallel()
+	site, _, _ := pair(t, north)
+	byLog := newApp(t, configFor(site, "ana"), north).sync()
+	before := site.BackUp()
+	officeDeletes(site)
+	strangerMovesIn(site)
+	after := site.BackUp()
+	byLog.sync()
+	tablets := func() []*app {
+		fresh := func() *app { return newApp(t, configFor(site, "ana"), north).sync() }
+		return []*app{fresh().apply(addHours(1)), fresh().apply(addHours(1)).sync(), fresh().as(configFor(site, "ana")).sync().apply(addHours(1))}
+	}
+	refused, applied := append(tablets(), byLog.apply(addHours(1))), tablets()
+	inEscrow := newApp(t, configFor(site, "ben"), north).sync().apply(addHours(1)).sync().withoutTheNorth(site, "ben")
+
+	site = before()
+	inEscrow.as(only(site, "ben")).sync()
+	wantReview(t, site, "north false")
+	for _, a := range refused {
+		a = a.as(only(site, "ana")).sync()
+		a.wantProblems(`conflict deleted {"hours":1} {"hours":1}`)
+		a.want(seventeen, `problem p {"status":"open"}`)
+	}
+	site = after()
+	for _, a := range applied {
+		a.as(only(site, "ana")).sync().wantProblems()
+	}
+	wantHours(t, site, "13")
+}
+
+func TestAnEditFindsTheRecordThatTheOfficeHasCreatedAndAssignedAgain(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	restore := site.BackUp()
+	strangerMovesIn(site)
+	a := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(1)).sync()
+	site = restore()
+	site.Write("east", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", "10"))
+	a.as(only(officeMoves(site, "east", "north"), "ana")).sync().wantProblems()
+	wantHours(t, site, "11")
+}
+
+func TestAnEditFollowsTheRecordThatAnotherTabletHasCreatedAgain(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	restore := site.BackUp()
+	ana := newApp(t, configFor(site, "ana"), north).apply(client.Put(seventeen, client.Fields{"hours": 10}).At("p")).sync()
+	ben := newApp(t, configFor(site, "ben"), north, south).sync().apply(addHours(1)).sync()
+	site = restore()
+	ana.as(only(site, "ana")).sync()
+	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().want(inTheSouth, `synced p {"hours":11}`)
+}

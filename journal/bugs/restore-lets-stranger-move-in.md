@@ -1,0 +1,10 @@
+# An edit of a lost record reaches another that moves after the restore
+
+**Found by** a developer (a model), as what is left of [another bug](restore-brings-back-stranger.md). **Open.**
+
+**How it shows.** A restore loses a record. Another with its id then moves in, and gets the first one's edits. Or the first had been put in a deleted one's place, and that one is back and moves out, or has done so in the backup of a second restore.
+
+**Cause.** The server has the same state, and the edit the same bytes, when the office repeats a lost move of the edit's own record, as the runbook tells it to. Refusing both would fail the edits of every order that was reassigned after the backup.
+
+**What would fix it.** An identity in every downloaded record, at [its cost](../record-identity.md). That would refuse the edits of each record that the office creates again.
+The fix of the other bug also knows nothing of redirects that 0.5.0 left, nor of more than a table's last 1,024 successors.
