@@ -16,7 +16,7 @@ Only the first and the last were built. `internal/server/office/locks.go` has th
 A lock stores its edits, so neither the reviewer nor the list's shard is needed to finish. The trial comes after the lock, since a trial's entry is thrown away. It waits for a move that had begun before the lock.
 A part that has passed its trial is not checked by the rules again, or a rule that was added in between would leave half.
 
-Each step waits for a backup's cut, as a move's steps do, so a restored cluster finishes or undoes the review. `recover` mends each part as it mends a review in one region: a part that the survivors lack is listed again.
+Each step waits for a backup's cut, as a move's steps do, so a restored cluster finishes or undoes the review. `recover` mends each part as it mends a review in one region: a part that the survivors lack is listed again, and [the call is named](bugs/recover-halves-review-in-silence.md).
 
 ## Cost
 

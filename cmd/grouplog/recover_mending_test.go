@@ -103,6 +103,21 @@ $ grouplog import large.jsonl --region $current --type orders --id id &> importe
 	o.Run(names + "$ grouplog export --type orders --profile recovered/operator.json 2> /dev/null | grep -c \"_region.:.$behind\"\n14\n")
 }
 
+func TestRecoverNamesTheRecordOfAReviewThatWasTrimmedWhileAReplicaLackedIt(t *testing.T) {
+	o, names := newLopsidedOutage(t)
+	names += `$ ana() { grouplog device --profile ana.json --store ana.db "$@" &> /dev/null; }` + "\n"
+	o.Run(names + `$ grouplog token issue ana --read '*/*' --write '*/*' --out ana.json && office put $current orders 17 '{"status":"open"}'
+$ ana sync $current/orders && office patch $current orders 17 '{"status":"unsafe"}' && ana patch $current orders 17 status=done && ana sync
+$ office move $current orders 17 $behind && office list $behind orders --server ` + o.Addrs()[3] + "\n")
+	o.must(o.Stop(3))
+	o.Run(names + `$ office resolve $current $(grouplog office conflicts --json | grep -o '"id": *"[^"]*' | head -1 | cut -d'"' -f4) --keep lost && grouplog trim 0s > /dev/null` + "\n")
+	o.must(o.Kill(0), o.Kill(1))
+	o.start(3)
+	o.Run(`$ grouplog recover n3 n4 --accept-outdated-access
+...The record "17" of type "orders" may lack an edit that a review or a resolution made...--accept-lost-records...
+`)
+}
+
 func TestAConflictOfAnEditThatRecoverHasKeptIsListedAgain(t *testing.T) {
 	o, names := newLopsidedOutage(t)
 	names += `$ ana() { grouplog device --profile ana.json --store ana.db "$@" &> /dev/null; }` + "\n"

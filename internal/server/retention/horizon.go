@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -52,18 +53,18 @@ func (s *Service) moveHorizon(ctx context.Context, local *route.Local, call *pb.
 	if err != nil || horizon == counters.Horizon && (!purge || horizon == 0) {
 		return &pb.TrimReply{Horizon: uint64(horizon)}, err
 	}
-	passed, departed := store.Trimmed{}, s.departuresOf(local)
+	passed, departed, reviewed := store.Trimmed{}, s.departuresOf(local), s.reviewsOf(local)
 	if call.KeepBytes == 0 { // the policy trims every few seconds, so it leaves the earlier copies to sweepIDs
-		if err := departed.renew(ctx); err != nil {
+		if err := cmp.Or(departed.renew(ctx), reviewed.renew(ctx)); err != nil {
 			return nil, err
 		}
 	}
 	err = local.History(counters.Horizon, horizon, func(_ record.Position, h *pb.History) error {
 		passed.Add(h)
-		return departed.add(ctx, h)
+		return cmp.Or(departed.add(ctx, h), reviewed.add(ctx, h))
 	})
 	if err == nil {
-		err = departed.flush(ctx)
+		err = cmp.Or(departed.flush(ctx), reviewed.flush(ctx))
 	}
 	if err == nil {
 		err = commit(ctx, local, func(b *decide.Batch) error {

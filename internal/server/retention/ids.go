@@ -27,7 +27,7 @@ func (s *Service) sweepIDs(ctx context.Context) {
 		looked = clock.Now()
 		return s.eachLed(func(_ replica.ShardID, local *route.Local) error {
 			if s.cluster.AtLeast(6) {
-				if err := errors.Join(s.departuresOf(local).renew(ctx), regroup.HashOrders(ctx, local)); err != nil {
+				if err := errors.Join(s.departuresOf(local).renew(ctx), s.reviewsOf(local).renew(ctx), regroup.HashOrders(ctx, local)); err != nil {
 					return err
 				}
 			}

@@ -74,9 +74,9 @@ func (r *Router) NewCopier() *Copier { return &Copier{router: r} }
 // AtRisk returns the first of some departed records, up to about CopiesBytes. Each has a present copy if a replica of its shard may
 // lack it, and else none. A copy stays as it is while its record cannot be reached.
 func (c *Copier) AtRisk(ctx context.Context, departed []store.KeptDeparture) []store.KeptDeparture {
-	r, caughtUp := c.router, c.askOnce(ctx)
+	r, caughtUp := c.router, c.CaughtUp(ctx)
 	renew := func(m *pb.Move) (*pb.Arrival, error) {
-		if safe, err := caughtUp[r.ShardOf(m.Target)](); safe || err != nil {
+		if safe, err := caughtUp(m.Target); safe || err != nil {
 			return nil, err
 		}
 		holder, _, err := r.follow(ctx, &pb.LocateCall{From: m.Submission.Upload.Region, Region: m.Target, Type: m.Type, Id: m.Id}, "")
@@ -103,8 +103,8 @@ func (c *Copier) AtRisk(ctx context.Context, departed []store.KeptDeparture) []s
 	return copies[:begun]
 }
 
-// askOnce gives each shard a function that reports whether all its replicas have caught up. A yes holds only for earlier departures.
-func (c *Copier) askOnce(ctx context.Context) map[replica.ShardID]func() (bool, error) {
+// CaughtUp returns a function that reports whether all replicas of a region have what was committed before this call. It asks each shard once.
+func (c *Copier) CaughtUp(ctx context.Context) func(region string) (bool, error) {
 	caughtUp := map[replica.ShardID]func() (bool, error){}
 	for _, shard := range c.router.Shards() {
 		var asked longlock.Once
@@ -121,5 +121,5 @@ func (c *Copier) askOnce(ctx context.Context) map[replica.ShardID]func() (bool, 
 			return answer.GetValue(), err
 		}
 	}
-	return caughtUp
+	return func(region string) (bool, error) { return caughtUp[c.router.ShardOf(region)]() }
 }

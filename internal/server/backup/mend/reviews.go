@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
+	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -74,4 +76,49 @@ func (m *mender) endClaim(ctx context.Context, c *pb.Claim) error {
 		m.Doubts = append(m.Doubts, fmt.Sprintf("A conflict or refused call that %q has lost was applied in %q. If it is listed again, look at its record first.", c.Home, c.Region))
 	}
 	return err
+}
+
+// findLostReviews names the records that lack an edit whose item has left both its list and the history.
+func (m *mender) findLostReviews(context.Context) error {
+	lacking := map[record.Table]map[string]bool{} // by store.TraceID
+	for _, s := range m.shards {
+		traces, err := s.KeptReviews(nil, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		for _, trace := range traces {
+			if succeeded, err := m.succeeded(trace.Claim); err != nil {
+				return err
+			} else if succeeded {
+				continue
+			}
+			for _, e := range trace.Refused.Edits {
+				table := record.Table{Region: trace.Claim.Region, Type: e.Type}
+				if lacking[table] == nil {
+					lacking[table] = map[string]bool{}
+				}
+				lacking[table][e.Id] = true
+			}
+		}
+	}
+	for table, hashes := range lacking {
+		lose := func(what string) {
+			m.Lost = append(m.Lost, fmt.Sprintf("%s of type %q may lack an edit that a review or a resolution made in %q, and that is no longer listed.", what, table.Type, table.Region))
+		}
+		match := func(id string) error {
+			if hash := store.TraceID(id); hashes[hash] {
+				delete(hashes, hash)
+				lose(fmt.Sprintf("The record %q", id))
+			}
+			return nil
+		}
+		s := m.shardOf(table.Region)
+		if err := cmp.Or(s.EachID(table, match), s.eachRedirect(table, match)); err != nil {
+			return err
+		}
+		if len(hashes) > 0 {
+			lose("A lost record")
+		}
+	}
+	return nil
 }

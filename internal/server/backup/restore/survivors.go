@@ -78,7 +78,7 @@ func (j *Job) salvage(ctx context.Context, fresh bool) (_ *backup.Backup, needsK
 			"Name that with --backup and --key, or pass --accept-outdated-access to go on without it", losses.Unread)
 	}
 	if len(losses.Lost) > 0 && !j.AcceptLost {
-		return nil, false, fmt.Errorf("a survivor has missed the moves of %d records, and no copy of them is left, perhaps since they were deleted:%s\n"+
+		return nil, false, fmt.Errorf("a survivor has missed the moves of %d records, or their reviews, and no copy of them is left, perhaps since they were deleted:%s\n"+
 			"Restore a backup that has them, or pass --accept-lost-records to go on without", len(losses.Lost), backup.Indented(losses.Lost))
 	}
 	WarnUnlogged(j, backup.AccessLogIn(b.Folder).NoteBackup(b))
