@@ -38,7 +38,7 @@ Tablets are held off until the office has sent its writes again, and you run "gr
 	flags.StringVar(&job.Dir, "dir", defaultDir, "new `folder` for the cluster's keys")
 	flags.StringArrayVar(&job.OldFolders, "old-dir", nil, "an operator's `folder` of the old cluster, for its access log and any later CA and operator credential; may be repeated, and adds to "+defaultDir+" and the folder that the backup was taken from")
 	flags.StringVar(&job.KeysFrom, "keys-from", "", "like --old-dir, for the `folder` whose CA and operator credential count if an earlier restore's have diverged from the others")
-	flags.BoolVar(&job.AcceptCopies, "accept-copies", false, "trust copies of the operators' folders, since no original has been used since it was copied")
+	flags.BoolVar(&job.AcceptCopies, "accept-copies", false, "trust operators' folders that may be copies or snapshots, since none lacks a later use")
 	flags.BoolVar(&job.AcceptOld, "accept-old-backup", false, "go on although the backup is older than tablets keep their saved edits")
 	flags.IntVar(&job.Copies, "copies", 0, "most copies of each shard (default: the backup's, or as many as the nodes allow)")
 	flags.Uint64Var(&job.Epoch, "epoch", 0, "the new epoch, if an earlier restore had a clock that ran ahead (default: the time in milliseconds)")

@@ -115,3 +115,17 @@ $ grouplog restore monday a.example --dir vouched --keys-only --old-dir copy --a
 ...Restoring backup ...
 `)
 }
+
+func TestARestoreDoesNotTakeASnapshotOfAFolderForTheLatest(t *testing.T) {
+	t.Parallel()
+	shell := doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2})
+	shell.Run(`$ export GROUPLOG_MARK_DIR=$PWD/memory; restore() { grouplog restore monday a.example --dir restored --keys-only $1; }
+$ grouplog backup monday > /dev/null && cp grouplog-cluster/access.log snapshot && grouplog device revoke stolen
+$ cat snapshot > grouplog-cluster/access.log && grouplog device revoke other && restore --accept-copies
+grouplog: the new cluster could accept ...access.log has lost entries...
+$ rm -r memory && restore
+grouplog: the new cluster could accept ...its disk may be a snapshot ...
+$ restore --accept-copies
+...Restoring backup ...
+`)
+}

@@ -8,6 +8,6 @@
 
 **Fix.** If the logs are the only evidence, and one is a copy whose original was not given, `restore` refuses and says when the copy ends. `--accept-copies` vouches for them, and waives no other check.
 
-**Cost.** Folders that are fetched from other machines need that flag, or `--audit`. A file system that is rolled back to a snapshot keeps its inodes, and still passes.
+**Cost.** Folders that are fetched from other machines need that flag, or `--audit`. [A snapshot keeps its inodes](snapshot-of-folder-revives-revoked-device.md).
 
 **Tests.** `TestARestoreDoesNotTakeACopyOfAFolderForTheLatest`.

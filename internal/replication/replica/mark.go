@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -39,14 +40,10 @@ type markFile struct {
 
 func defaultMarkDir() string { return fmt.Sprintf("/dev/shm/grouplog-%d", os.Getuid()) }
 
-// openMark refuses a folder or a file that another user could have put there, since the default lies in a shared place.
-func openMark(markDir, logDir string, node NodeID) (*markFile, error) {
-	logDir, err := filepath.Abs(logDir)
-	if err != nil {
-		return nil, err
-	}
-	// Only Linux has it. Elsewhere there is no default folder either, and one that is given must be in memory.
-	kernelBoot, _ := os.ReadFile(kernelBootFile)
+// OpenInMarkDir opens or creates a file in a Config.MarkDir, with further flags. It refuses a folder or a file that another user
+// could have put there, since the default lies in a shared place.
+func OpenInMarkDir(markDir, name string, flags int) (*os.File, error) {
+	markDir = cmp.Or(markDir, defaultMarkDir())
 	if err := os.Mkdir(markDir, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return nil, err
 	}
@@ -58,8 +55,24 @@ func openMark(markDir, logDir string, node NodeID) (*markFile, error) {
 	if !mode.IsDir() || owner != os.Geteuid() && owner != 0 || mode&0o002 != 0 && mode&fs.ModeSticky == 0 {
 		return nil, fmt.Errorf("%s is a link, or a folder that other users control", markDir)
 	}
-	path := filepath.Join(markDir, fmt.Sprintf("%.12x-%d.mark", sha256.Sum256([]byte(logDir)), node))
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	file, err := os.OpenFile(filepath.Join(markDir, name), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := checkPrivate(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func openMark(markDir, logDir string, node NodeID) (*markFile, error) {
+	logDir, err := filepath.Abs(logDir)
+	if err != nil {
+		return nil, err
+	}
+	// Only Linux has it. Elsewhere there is no default folder either, and one that is given must be in memory.
+	kernelBoot, _ := os.ReadFile(kernelBootFile)
+	file, err := OpenInMarkDir(markDir, fmt.Sprintf("%.12x-%d.mark", sha256.Sum256([]byte(logDir)), node), 0)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,15 @@ func AccessLogIn(dir string) AccessLog {
 }
 
 func (l AccessLog) add(action, request string, status int, at admin.Position) error {
-	return l.file.Append(admin.AuditEntry{Time: clock.Now().UTC(), Action: action, Request: request, Status: status, Position: at})
+	return l.append(admin.AuditEntry{Time: clock.Now().UTC(), Action: action, Request: request, Status: status, Position: at})
+}
+
+func (l AccessLog) append(entry admin.AuditEntry) error {
+	err := l.file.Append(entry)
+	if err == nil {
+		l.mark(entry.Time)
+	}
+	return err
 }
 
 func (l AccessLog) note(action, request string) error {
@@ -98,7 +106,7 @@ func (l AccessLog) addNamed(name, action, request string, at admin.Position) err
 		return err
 	}
 	entry := admin.AuditEntry{Time: clock.Now().UTC(), Node: name, From: identityOf(l.file.Path), Action: action, Request: request, Status: http.StatusOK, Position: at}
-	return errors.Join(file.Close(), l.file.Append(entry))
+	return errors.Join(file.Close(), l.append(entry))
 }
 
 // NoteFolder returns the folder's name for admin.Client.Folder. The log keeps each, so that a restore knows it wherever it is by then.

@@ -193,7 +193,7 @@ func (r *Remains) gapInFolders(b *Backup, latest *cluster.AccessState, absent []
 			return fmt.Sprintf("%s lacks the revocation of %q, so it may lack later ones too: name the other operators' folders with --old-dir", r.folders[kept].path, name)
 		}
 	}
-	return cmp.Or(lackOfFolders(absent), r.gapInCopies())
+	return cmp.Or(lackOfFolders(absent), r.gapInCopies(), r.gapInMarks(b))
 }
 
 // gapInCopies names a log that is only a copy. Nothing in it tells whether its original has gone on.
