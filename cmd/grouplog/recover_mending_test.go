@@ -115,6 +115,8 @@ $ office move $current orders 17 $behind && office list $behind orders --server 
 	o.start(3)
 	o.Run(`$ grouplog recover n3 n4 --accept-outdated-access
 ...The record "17" of type "orders" may lack an edit that a review or a resolution made...--accept-lost-records...
+$ grouplog recover n3 n4 --accept-outdated-access --accept-lost-records &> /dev/null && grep -c '"17"' recovered/may-be-missing.txt
+1
 `)
 }
 

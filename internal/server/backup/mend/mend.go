@@ -19,8 +19,10 @@ import (
 
 // Report has a sentence for each thing that the operator must know.
 type Report struct {
-	// Lost names the records that are in no region, or lack a review, since a trim has dropped the last copy.
+	// Lost names the records that are in no region, since a trim has dropped their last copy.
 	Lost []string
+	// Unreviewed names those that lack the edit of a review, whose item a trim has dropped.
+	Unreviewed []string
 	// Doubts names what may be applied a second time, or is applied in part.
 	Doubts []string
 	// Redone counts the lost steps of moves that were taken again.
@@ -72,6 +74,7 @@ func Shards(ctx context.Context, sure map[*store.Shard]record.Position, shardOf 
 	leader.AtLeast = func(wanted int) bool { return format >= wanted }
 
 	err = run(ctx, m.readArrivals, m.findOldDepartures, m.mendMoves, m.passLostPositions, m.endAnswered, m.mendReviews, m.reclaimLocks, m.findLostReviews, m.doubtHalves, m.doubtNamesakes, m.findLost)
+	slices.Sort(m.Unreviewed)
 	slices.Sort(m.Doubts)
 	return m.Report, err
 }

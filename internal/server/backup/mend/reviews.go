@@ -103,7 +103,7 @@ func (m *mender) findLostReviews(context.Context) error {
 	}
 	for table, hashes := range lacking {
 		lose := func(what string) {
-			m.Lost = append(m.Lost, fmt.Sprintf("%s of type %q may lack an edit that a review or a resolution made in %q, and that is no longer listed.", what, table.Type, table.Region))
+			m.Unreviewed = append(m.Unreviewed, fmt.Sprintf("%s of type %q may lack an edit that a review or a resolution made in %q, and that is no longer listed.", what, table.Type, table.Region))
 		}
 		match := func(id string) error {
 			if hash := store.TraceID(id); hashes[hash] {

@@ -77,9 +77,9 @@ func (j *Job) salvage(ctx context.Context, fresh bool) (_ *backup.Backup, needsK
 		return nil, false, fmt.Errorf("the new cluster could accept what the old one had stopped accepting, since its continuous backup may have later revocations:\n  %w\n"+
 			"Name that with --backup and --key, or pass --accept-outdated-access to go on without it", losses.Unread)
 	}
-	if len(losses.Lost) > 0 && !j.AcceptLost {
+	if lost := slices.Concat(losses.Lost, losses.Unreviewed); len(lost) > 0 && !j.AcceptLost {
 		return nil, false, fmt.Errorf("a survivor has missed the moves of %d records, or their reviews, and no copy of them is left, perhaps since they were deleted:%s\n"+
-			"Restore a backup that has them, or pass --accept-lost-records to go on without", len(losses.Lost), backup.Indented(losses.Lost))
+			"Restore a backup that has them, or pass --accept-lost-records to go on without", len(lost), backup.Indented(lost))
 	}
 	WarnUnlogged(j, backup.AccessLogIn(b.Folder).NoteBackup(b))
 	return b, true, errors.Join(b.Sync(), j.tellLosses(losses))
@@ -153,7 +153,7 @@ func (j *Job) openContinuous(ctx context.Context, settings map[string][]byte) (*
 
 func (j *Job) tellLosses(losses *backup.Losses) error {
 	var text []byte
-	for _, line := range losses.Doubts {
+	for _, line := range slices.Concat(losses.Unreviewed, losses.Doubts) { // the last check adds the lost records
 		j.Warn("%s", line)
 		text = fmt.Appendln(text, line)
 	}
