@@ -41,7 +41,7 @@ type edit struct {
 
 	failedPut *edit // the put that it makes again, if any
 	lost      set   // the slots that a conflict has listed as not applied
-	parked    bool  // by either copy of the store
+	parkedFor set   // the calls that were unsaved in a store as that parked it
 	repeated  bool  // it has been told so itself, and not only aborted with another edit that has
 
 	seen  content

@@ -72,6 +72,16 @@ func (q *queue) lost(e *edit) (lost set) {
 	return lost
 }
 
+// lostBy is lost for the edit alone: it has "applied but for Lost".
+func (q *queue) lostBy(e *edit) (lost set) {
+	for _, p := range q.problems {
+		if p.call == e.call.number && p.applies() && p.Code != "overwrote" && e.holds(&p.edit, q.lost(e), true) {
+			lost |= p.lost.slots()
+		}
+	}
+	return lost
+}
+
 // judgeEndings checks those among some calls that have been saved or have failed between two readings of a queue. Those in due must be on the server.
 func (m *model) judgeEndings(s *server, before, q *queue, among, due set) *Failure {
 	for n := range (among & q.saved & (due | ^before.saved)).each() {

@@ -60,7 +60,7 @@ func (m *model) carries(c *call, retry *edit, attempts set) (has certainty) {
 				for s, value := range retry.values.each() {
 					if put.id == retry.id && first.id == retry.id && retry.growsIn(s) && first.growsIn(s) && first.values[s] == value {
 						sum := m.hasPart(put, first, s)
-						sum.must = sum.must && !first.parked // "It does not repeat a parked add or append."
+						sum.must = sum.must && !first.parkedFor.has(c.number) // "It does not repeat a parked add or append."
 						has = has.or(sum)
 					}
 				}

@@ -219,7 +219,10 @@ func (p *player) readProblems(t *tablet) error {
 		p.count("problem " + found.Code)
 		for _, made := range p.model.calls[n].edits {
 			made.repeated = made.repeated || found.Code == "repeated" && made.holds(&e, 0, false)
-			made.lost, made.parked = made.lost|t.lost(made), made.parked || found.Kind == client.Parked
+			made.lost |= t.lost(made)
+			if found.Kind == client.Parked {
+				made.parkedFor |= t.unsaved
+			}
 		}
 		if next.applies() {
 			clear(p.model.expectations)

@@ -123,12 +123,11 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	}
 	// "A sync takes the edit along to wherever others have moved the record."
 	first := c.edits[slices.IndexFunc(c.edits, func(e *edit) bool { return e.id == i })]
-	if s.base.content.exists() && first.seen.exists() && c.region != s.region && s.from == s.region && !s.holds.has(n) && !slices.Contains(w.touched(first), s.who) {
-		// "It never reaches another record that has taken the id."
+	stranger := s.base.content.exists() && first.seen.exists() && !slices.Contains(w.touched(first), s.who)
+	unmoved := m.restored.has(n) && v.unsaved.has(n) && s.version > c.since[i] && w.now[i].at(s.version).leadsTo(c.region) == c.region
+	if c.region != s.region && s.from == s.region && !s.holds.has(n) && (stranger || unmoved) {
+		// So not to "another record that has taken the id", nor to where a restore has undone that move.
 		may, must = may && !v.synced.has(n) || slices.Contains(m.startsIn(&w.server, c), s.region), false
-	}
-	if m.restored.has(n) && c.region != s.region && v.unsaved.has(n) && !s.holds.has(n) && s.version > c.since[i] && w.now[i].at(s.version).leadsTo(c.region) == c.region {
-		must = false // reads are "as fresh as the last sync", and at that version a restore has undone the move that it had followed
 	}
 	saw := first.seen.exists() && !slices.ContainsFunc(first.bases, func(b base) bool { return b.who != s.who || !b.content.exists() })
 	// The record that a call makes behind a delete is another, wherever the deleted one has gone.
@@ -168,7 +167,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 			last := saw[ch.among(len(saw))]
 			s.base, s.content, s.region = last.base, e.alone(last.content), e.to
 		}
-		s.content = withoutLost(s.content, beneath, v.lost(e), ch)
+		s.content = withoutLost(s.content, beneath, v.lostBy(e))
 	}
 	// A call that may or may not be laid, and changes nothing, would only double the ways.
 	if changed := s != before; !s.holds.has(n) && (changed || must && (s.content.exists() || s.base.content.exists())) {
@@ -201,10 +200,10 @@ func (m *model) remade(e *edit, b base, laid set) bool {
 	return false
 }
 
-// withoutLost may take back the values that an edit has laid on a record, in the slots where a problem says that they did not apply.
-func withoutLost(record, beneath content, lost set, ch *choices) content {
+// withoutLost takes back the values that an edit has laid on a record, in the slots where a problem says that they did not apply.
+func withoutLost(record, beneath content, lost set) content {
 	for s := range lost.each() {
-		if record.exists() && record[s] != beneath[s] && ch.either() {
+		if record.exists() {
 			record[s] = beneath[s]
 		}
 	}
@@ -232,10 +231,15 @@ func (m *model) counts(w *world, s showing, e *edit, v *view, ch *choices) bool 
 		})
 	}
 	first := s.holds&(c.retries|one(c.number)) != 0
-	retried, carried := m.madeAgain(e, s.holds)
-	for n := range s.holds.each() { // the call may have failed on another copy of the store, whose put has then set the sum
-		first = first || m.carries(m.calls[n], e, one(c.number)).must
+	beneath := s.laid
+	for n := range s.holds.each() {
+		if o := w.outcomes[n]; !o.applied() || o.identities[e.id] == s.who || identity(n+1) == s.who || o.region == s.from { // not a namesake's
+			beneath |= one(n)
+		}
+		// The call may have failed on another copy of the store, which has then made it again, or set its sum by a put.
+		first = first || m.calls[n].retries.has(c.number) || m.carries(m.calls[n], e, one(c.number)).must
 	}
+	retried, carried := m.madeAgain(e, beneath)
 	anew := slices.ContainsFunc(c.edits[:slices.Index(c.edits, e)], func(o *edit) bool { return o.id == e.id && o.sets().has(int(field)) })
 	return retried.or(carried).must && !anew || ch.allowed(first, replaced || s.holds&(c.retries|one(c.number)) == 0)
 }
