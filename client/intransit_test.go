@@ -115,3 +115,18 @@ func TestAMoveOntoAnEditedRowHidesNoEdit(t *testing.T) {
 	ana.sync().want(inTheSouth, `synced p {"hours":14}`)
 	ana.want(seventeen, `problem p {"hours":3,"status":"open"}`)
 }
+
+func TestAFailedAddLeavesAWaitingMoveWhoseSourceIsForbidden(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	tablet := newApp(t, configFor(site, "ana"), north, south).sync().apply(addHours(5))
+	tablet = tablet.as(configFor(site, "ben")).apply(client.Move(seventeen, "south")).as(configFor(site, "ana", "south/*"))
+	if err := tablet.Sync(t.Context()); client.Code(err) != "forbidden" {
+		t.Fatal(err)
+	}
+	tablet.wantProblems(`rejected forbidden {"hours":5} null`)
+	if tablet.count("SELECT count(*) FROM records WHERE field(fields, 'hours') = 15") > 0 {
+		t.Error("the failed add still shows")
+	}
+	tablet.as(configFor(site, "ben")).sync().want(inTheSouth, `synced p {"hours":10}`)
+}

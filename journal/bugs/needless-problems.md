@@ -4,6 +4,13 @@
 
 **Fix in part.** An add no longer comes to claim a field that its author never saw. A create no longer takes over from a delete that has found no record.
 
-**Open.** The seeds 713968, 8000615, 8018978 and 8023948. No fix was tried for those.
+| Later seeds | What happened | Fix |
+|---|---|---|
+| 8107703, 8104486 | A lost create failed, and aborted the edits of a namesake. The restored copy lacked its record, which passed for having moved | The end of an epoch notes whether the copy had each edit's record, in `sendings.in_copy`. That is one lookup for each retained edit |
+| | Likewise where the tablet's own move had taken the record | Its own moves are followed first |
+| 8045782 | An aborted move's stand-in passed for an earlier sending, so it aborted a namesake's edit in its target | Stand-ins do not count |
+| 8047139 | Withdrawing another user's unsent retry made it `lost_by_restore` | It counts as sent, as it does for its author |
 
-**Tests.** The stories `append-behind-two-removals` and `create-behind-delete-of-gone-record`.
+**Open.** See the bug's scripts.
+
+**Tests.** The stories `append-behind-two-removals`, `create-behind-delete-of-gone-record`, `lost-create-spares-namesake`, `namesakes-move-aborted-after-restore`, `aborted-move-spares-namesake-in-target` and `unsent-retry-is-not-lost-by-restore`.

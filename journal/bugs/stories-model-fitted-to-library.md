@@ -18,6 +18,6 @@
 | A create expects what a failed delete did | `create-replaces-record-that-came-back` | *create-behind-undone-delete-overwrites* |
 | A put may or may not repeat a parked add | `put-behind-failed-put-and-parked-append` | The manual says that it does not. The model now demands that alone, and the script passes |
 
-`show` still lets a call's own record lack a value that a problem lists as lost, since the manual says "applied but for `Lost`".
+Two more in `show` have since become demands. A record must lack a value that a problem lists as lost. And after a whole sync, an edit must not show where it had followed a move that a restore has undone.
 
 **Cost.** None.

@@ -87,7 +87,7 @@ func (v *view) uncounted(e *editRow) *editRow {
 		return e
 	}
 	rest := *e
-	rest.applied = v.group // so that no base lists it, and lays it whole
+	rest.applied.Epoch = max(v.group.Epoch, 1) // so that no base lists it, and lays it whole
 	rest.Edit.Edit = &pb.Edit{Op: e.Op, Type: e.Type, Id: e.Id, Fields: slices.DeleteFunc(slices.Clone(e.Fields), counted)}
 	if !counted(parts[len(parts)-1]) {
 		rest.Place = e.Place

@@ -143,6 +143,11 @@ func (t *tx) setMoving(arrival *editRow, r record.Record) {
 	t.exec("UPDATE edit_values SET moving = ?, moving_through = 0 WHERE number = ?", blob(r.Body), arrival.number)
 }
 
+// forgetMoving is for a frozen move behind a failed edit, which cannot be taken out of that record. It then shows only what its source has.
+func (t *tx) forgetMoving(move *editRow) {
+	t.exec("UPDATE edit_values SET moving = NULL WHERE number IN (SELECT number FROM edits WHERE number = ? AND op = ?)", move.number+1, int(opArrival))
+}
+
 // setPinned stores the fields that an add is shown on whatever the copy has, or with nil ends that; see formerview.go.
 func (t *tx) setPinned(add *editRow, fields record.Body) {
 	add.pinned = fields

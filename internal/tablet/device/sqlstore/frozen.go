@@ -75,6 +75,9 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	}
 	sealed := map[record.Sequence]bool{}
 	for _, e := range heirs {
+		if e.Op == pb.Edit_MOVE && e.seen == nil && e.heldIn == 0 && !e.saved && slices.ContainsFunc(removed, func(r removal) bool { return !r.parked && r.number < e.number }) {
+			v.forgetMoving(e.editRow)
+		}
 		if e.changed {
 			v.reportKept(e)
 			v.rewrite(e.editRow)
@@ -93,6 +96,9 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 // Nobody tells the store where the record of a saved edit goes, so any with its id may be the same.
 func (t *tx) hasLostTrack(e *editRow) bool {
 	if e.heldIn == 0 || e.Op == pb.Edit_DELETE || !t.overlayState.needed(e.table(), e.key) || len(t.copies(e.name())) > 0 {
+		return false
+	}
+	if t.number("SELECT min(in_copy) FROM sendings WHERE number = ? AND position", e.number) == 1 { // only the restore has taken it
 		return false
 	}
 	ownMoves := t.historyIn(e.name(), t.editedIn(e.name()), "op = ?", int(pb.Edit_MOVE))
@@ -158,9 +164,9 @@ func (v *verdicts) undo(r removal, heirs []*heir) {
 
 func (t *tx) parkedSums(name device.RecordName) map[string]bool {
 	fields := map[string]bool{}
-	for _, p := range t.problemsWhere(ofRecord+" AND parked", name) {
+	for _, p := range t.problemsWhere(ofRecord+" AND (parked OR instr(outcome, ?))", name, []byte(record.CodeRepeated)) {
 		for _, f := range p.Edit.Fields {
-			fields[f.Name] = fields[f.Name] || p.Edit.accumulates()
+			fields[f.Name] = fields[f.Name] || p.Edit.accumulates() && (p.Parked || p.Outcome.Rejection.GetCode() == record.CodeRepeated)
 		}
 	}
 	return fields

@@ -257,6 +257,9 @@ func (h *history) layEdits(seen map[int64]record.Record, joined map[int64]string
 			v.lay(e.Edit.Edit)
 			v.laid = append(v.laid, e)
 			v.noteEnd(e)
+			for _, sum := range e.Carries {
+				v.counted = append(v.counted, sum.Mark)
+			}
 			if e.Op == pb.Edit_MOVE && !e.saved && v.exists() && o.views[e.MovedTo].isEdited() {
 				staying[e.number+1] = true // one row cannot show the edits of both, which may be two records
 			} else if e.Op == pb.Edit_MOVE {

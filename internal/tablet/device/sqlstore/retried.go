@@ -103,9 +103,9 @@ func (e Edit) sameEffect(o Edit) bool {
 // noteRetry links the call that has just been queued to the uploads that the failed ones have left.
 // If the cluster is known to hold one, the new call is saved with it, or parked. A copy that holds that one holds both. It returns the new edits.
 func (w *writer) noteRetry(r retry) []*editRow {
-	const left = `SELECT upload, min(call) AS call, max(applied) AS applied, min(mixed) AS mixed FROM vacated
+	const left = `SELECT upload, min(call) AS call, max(applied) AS applied, min(mixed) AS mixed, max(held_in) AS held_in FROM vacated
 		WHERE call IN (SELECT value FROM json_each(?1)) AND NOT mixed OR number IN (SELECT value FROM json_each(?1)) GROUP BY upload`
-	w.exec(`INSERT INTO vacated (number, upload, call, applied, mixed) SELECT edits.number, l.upload, l.call, applied, mixed OR ?3 FROM (`+left+`) l, edits
+	w.exec(`INSERT INTO vacated (number, upload, call, applied, mixed, held_in) SELECT edits.number, l.upload, l.call, applied, mixed OR ?3, l.held_in FROM (`+left+`) l, edits
 		WHERE edits.number >= ?2 ON CONFLICT DO UPDATE SET applied = max(applied, excluded.applied)`, asJSON{r.calls}, w.call, r.mixed || r.calls[0] > lostParts)
 	if w.number("SELECT mixed FROM vacated WHERE number = ? AND mixed", w.call) == 0 {
 		w.exec("UPDATE edits SET held_in = (SELECT coalesce(max(held_in), 0) FROM vacated WHERE "+vacatedBy+") WHERE number >= ?2", r.calls[0], w.call)

@@ -14,7 +14,8 @@ import (
 // A recovery can keep an edit in a record that has moved, and lose its receipt; see decide/mended.go. So the store remembers what each
 // epoch that has ended said of an edit: the position of its receipt, or 0 if it was sent and had none. The epoch is the cluster's.
 const sendingsSchema = `
-CREATE TABLE IF NOT EXISTS sendings (number INTEGER NOT NULL, epoch INTEGER NOT NULL, region TEXT NOT NULL, position INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS sendings (number INTEGER NOT NULL, epoch INTEGER NOT NULL, region TEXT NOT NULL, position INTEGER NOT NULL,
+  in_copy INTEGER NOT NULL); -- the copy then had its record in that region
 CREATE UNIQUE INDEX IF NOT EXISTS sendings_by_edit ON sendings (number, epoch);`
 
 // hasOldReceipt is true of an edit that an earlier epoch has saved.
@@ -22,7 +23,8 @@ const hasOldReceipt = "EXISTS (SELECT 1 FROM sendings s WHERE s.number = edits.n
 
 // noteSendings is for the end of an epoch.
 func (t *tx) noteSendings(ended uint64) {
-	t.exec(`REPLACE INTO sendings SELECT number, ?, region, iif(epoch = ?, position, 0) FROM edits
+	t.exec(`REPLACE INTO sendings SELECT number, ?, region, iif(epoch = ?, position, 0),
+		EXISTS (SELECT 1 FROM stored s WHERE (s.region, s.type, s.id, s.layer) = (edits.region, edits.type, edits.id, 0)) FROM edits
 		WHERE `+isMade+" AND NOT ("+isUnsent+")", ended, t.epoch())
 }
 

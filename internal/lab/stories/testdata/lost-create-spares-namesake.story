@@ -6,4 +6,4 @@ add x n=400
 sync
 user ben
 restore 1
-office move y C # trigger
+office move y C
