@@ -22,7 +22,7 @@ The same mistake, of judging by the state after the copy, had other forms, which
 
 **After a restore.** A patch that had given way to a saved edit was gone, so its photo was lost if a restored cluster refused that edit. It now waits on a shelf (`sqlstore/shelf.go`) while that edit is retained, with its file, and then becomes the problem `aborted`. `TestAnAttachBehindADeleteThatARestoreUndoesBecomesAProblem` shows it.
 
-**What is left.** If others move the record during the copy, and the app edits the field in the new region before any earlier edit has followed it there, the patch comes last and meets a conflict.
+**Others' moves.** At first the patch came last, and met a conflict, if the app edited its field in the record's new region. A sync now asks where a late patch's record is; the story "retake after another's move" shows it.
 Reads do not show a stream's patch before its last byte.
 
 **Tests.** `TestASlowAttachEndsAsIfItWereAwaited` ends the copy after each step of nineteen stories. The other tests in `client/slow_attach_test.go`, and one in `sdk/typescript/test/client.test.ts`.

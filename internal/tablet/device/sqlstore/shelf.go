@@ -69,6 +69,9 @@ func (v *verdicts) unshelveWithdrawn(doubted map[int64]bool) {
 	for _, call := range slices.DeleteFunc(calls, func(call int64) bool { return !doubted[call] }) {
 		for _, e := range v.unshelve("call = ?", call) {
 			v.addProblem(e, withdrawnTooLate, true)
+			if e.accumulates() { // a put may have taken over its sum
+				v.removed[e.name()] = append(v.removed[e.name()], removal{editRow: e, parked: true})
+			}
 		}
 	}
 }
