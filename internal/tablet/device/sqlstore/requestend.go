@@ -129,6 +129,14 @@ func (t *tx) hasVerdict(call int64) bool {
 	return t.number("SELECT 1 FROM requests WHERE call = ? AND verdict IS NOT NULL", call) == 1
 }
 
+// refusedByPostgres reports whether that verdict is a refusal. It stands whatever a backup or another copy of the store has made of the request's put.
+func (t *tx) refusedByPostgres(call int64) bool {
+	for r := range t.rows("SELECT verdict FROM requests WHERE call = ? AND verdict IS NOT NULL", call) {
+		return request.Refuses(r.body(0).Get(request.SealedField).Value)
+	}
+	return false
+}
+
 func (t *tx) hideRequest(put *editRow) {
 	t.redraftPutsBehind(put)
 	t.redrawAll("UPDATE requested SET shown = 0 WHERE request = (SELECT number FROM requests WHERE id = ?) RETURNING region, type, id", put.Id)

@@ -43,7 +43,7 @@ func (t *tx) retriable(numbers []int64, edits []Edit) []Problem {
 		}
 	}
 	v.saveStandIns()
-	return slices.DeleteFunc(problems, func(p Problem) bool { return !p.inDoubt && inNoUpload(p) })
+	return slices.DeleteFunc(problems, func(p Problem) bool { return !p.inDoubt && inNoUpload(p) || t.refusedByPostgres(p.Call) })
 }
 
 // sentAs returns a problem's edit, or the put of its request. It returns none if PostgreSQL has refused that, which holds for every copy.

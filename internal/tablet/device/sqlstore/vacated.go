@@ -274,7 +274,7 @@ func (v *verdicts) correctProblems(applied map[int64]bool, parked int) {
 	v.dropHandIns(applied)
 	defer v.unshelveWithdrawn(applied)
 	for _, p := range v.problems() {
-		if applied[p.Call] && device.Failed(p.Outcome) {
+		if applied[p.Call] && device.Failed(p.Outcome) && !v.refusedByPostgres(p.Call) {
 			why := &pb.Outcome{Rejection: &pb.Error{Code: wire.CodeSequenceReused, Message: "the edit failed after a restore, but the backup that was restored next holds it"}}
 			if u := v.answered.Upload; v.answered.Parked || u != nil && slices.Contains(u.FailedFirst, p.Call) {
 				why.Rejection.Message = "the edit failed, but another copy of this store may have saved it"

@@ -29,3 +29,26 @@ func TestARequestThatWaitedAMonthIsShownOnARestoredClustersRow(t *testing.T) {
 		s.resync()
 	}
 }
+
+func TestARefusalKeepsItsReasonAndCanBeRetriedAfterTheClusterIsRestored(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
+	r, ana := s.withRequests().init().run(), s.crewMember("ana", "north")
+	s.sql("ALTER TABLE work_order ADD CONSTRAINT overtime CHECK (hours < 8)")
+	s.addHours(ana, 1, 9)
+	s.problemsOf(ana)
+	s.restoreCluster(s.backUpCluster())
+	s.wantStop(r, "resync")
+	s.resync()
+	s.run()
+	s.held(ana)
+	problems, codes := s.problemsOf(ana)
+	if codes != "23514" || !strings.Contains(problems[0].Message, "overtime") {
+		t.Fatal(problems)
+	}
+	s.sql("ALTER TABLE work_order DROP CONSTRAINT overtime")
+	must(t, ana.Resolve(problems[0].ID, problems[0].Edit))
+	if problems, _ := s.problemsOf(ana); len(problems) > 0 {
+		t.Fatal(problems)
+	}
+	s.wantTexts("SELECT hours FROM work_order WHERE id = 1", "9")
+}
