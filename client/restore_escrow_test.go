@@ -110,3 +110,18 @@ func TestAnEraseAfterARestoreHandsInWhatIsInEscrow(t *testing.T) {
 	}
 	wantListed(t, site, map[string]int{"first": 1, "second": 1, "gas-leak": 1})
 }
+
+func TestAReviewedCreateHoldsUpNoAddThatIsOfferedAgain(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	restore := site.BackUp()
+	ana := newApp(t, configFor(site, "ana"), north).apply(client.Put(seventeen, client.Fields{"hours": 10}).At("p")).sync().withoutTheNorth(site, "ana")
+	cy := newApp(t, configFor(site, "cy"), north).sync().apply(addHours(1)).sync()
+	ben := newApp(t, configFor(site, "ben"), north).sync().apply(addHours(100)).sync()
+	site = restore()
+	ana.as(only(site, "ana")).sync()
+	wantReview(t, site, "north true")
+	ben.as(only(site, "ben")).sync().wantProblems()
+	cy.as(only(site, "cy")).sync().wantProblems()
+	wantHours(t, site, "111")
+}

@@ -25,6 +25,9 @@ func offeredAgain(u *Upload, i int) bool {
 // setsTotals reports whether an edit is the office's put or patch. A tablet's is held against what it saw, and meets a conflict otherwise.
 func setsTotals(u *Upload, i int) bool {
 	e, byProgram := u.edits[i], len(u.calls) == 0 && !u.firstVersion()
+	if u.Reviewed && e.Op == pb.Edit_PUT && e.SeenHash != nil && *e.SeenHash == 0 { // its author saw no record, and so nobody's adds
+		return false
+	}
 	return (e.Op == pb.Edit_PUT || e.Op == pb.Edit_PATCH) && u.rejections[i] == nil && u.step == nil && (u.Office || e.Import != nil || byProgram)
 }
 
