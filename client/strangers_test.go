@@ -116,3 +116,14 @@ func TestAWaitingEditFollowsItsRecordFromPlaceToPlaceUnderLive(t *testing.T) {
 	}
 	_ = stop()
 }
+
+func TestAReviewInAFailedMovesTargetGivesItsEditToNoOtherRecord(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north)
+	ana.apply(client.Move(seventeen, "south")).apply(client.Add(inTheSouth, client.Fields{"hours": 5}), client.Put(order("south", 18), client.Fields{}))
+	officeDeletes(site)
+	ana.sync()
+	strangerMovesIn(site)
+	officeMoves(site, "north", "south")
+	wantReview(t, site, "south false")
+}

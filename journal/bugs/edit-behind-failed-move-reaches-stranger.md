@@ -10,6 +10,6 @@
 
 **Cost.** A few bytes for such an edit.
 
-**Left.** By reading: a call that also edits other records of the target is listed there, and its review checks only the trail.
+A call that also edits other records of the target is listed there, and at first its review checked only the trail. It now asks the source's shard too.
 
-**Test.** `TestAReviewGivesAnEditBehindAFailedMoveToNoOtherRecord`.
+**Tests.** `TestAReviewInAFailedMovesTargetGivesItsEditToNoOtherRecord`, `TestAReviewGivesAnEditBehindAFailedMoveToNoOtherRecord`.

@@ -41,6 +41,7 @@ type operations struct {
 	refusedItem  operation[refusedName, *pb.Refused]
 	verdict      operation[string, *pb.Receipt]
 	redirect     operation[recordQuery, string]
+	strangers    operation[sighting, bool]
 	departures   operation[reviewedCall, []string]
 	lockPart     operation[boundPart, *pb.Receipt]
 	commitBound  operation[*pb.Claim, bool]
@@ -74,6 +75,7 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		refusedItem:     onReplica(router, "refused-item", itemToReviewOn),
 		verdict:         onReplica(router, "verdict", decide.Answer),
 		redirect:        onReplica(router, "redirect", redirectOn),
+		strangers:       onReplica(router, "strangers", strangerOn),
 		departures:      onReplica(router, "departures", departuresOn),
 		lockPart:        callOf[boundPart, *pb.Receipt](route.OnLeader(router, methodPrefix+"lock-part", handlerOf(s.decideLock))),
 		commitBound:     callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"commit-bound", handlerOf(s.decideBound))),

@@ -46,6 +46,8 @@ func (s *Server) partsOf(ctx context.Context, r *request, name reviewedCall, ite
 		}
 		if anew[id] {
 			e.Followed = nil
+		} else if err := s.checkOrigin(ctx, e); err != nil {
+			return nil, err
 		} else if departures[i] != "" {
 			if holders[id] == nil {
 				holders[id], err = s.holderForReview(ctx, r, record.Table{Region: name.Region, Type: e.Type}, e.Id, departures[i])
@@ -114,7 +116,7 @@ func (s *Server) holderForReview(ctx context.Context, r *request, left record.Ta
 }
 
 func errDeletedSince(id string) error {
-	return wire.Refuse(wire.CodeImpossible, "the call's record %q has been deleted since", id)
+	return wire.Refuse(wire.CodeImpossible, "the call's record %q has been deleted since, or a restore has taken it away", id)
 }
 
 // departuresOn returns, for each edit of a refused call, the region that its record has left for, if any.
@@ -130,18 +132,13 @@ func departuresOn(shard *store.Shard, name reviewedCall) ([]string, error) {
 	for _, i := range editsLeft(item) {
 		table, id := record.Table{Region: name.Region, Type: item.Edits[i].Type}, item.Edits[i].Id
 		where, locateErr := shard.Locate(table, id)
-		since := item.Position
-		end, endErr := shard.LastEnd(table, id)
-		if e := item.Edits[i]; e.Followed == nil && store.EndedSince(end, e) {
-			since = 0
-		}
-		stranger, err := shard.PassedToStranger(table, id, since)
-		lost, lostErr := shard.StrangerByRestore(table, item.Edits[i])
-		if err := cmp.Or(locateErr, endErr, lostErr, err); err != nil {
+		lost, lostErr := strangerOn(shard, sightingOf(name.Region, item.Edits[i]))
+		stranger, err := shard.PassedToStranger(table, id, item.Position)
+		if err := cmp.Or(locateErr, lostErr, err); err != nil {
 			return nil, err
 		}
 		// An item without a position may be younger than the id's end, and then a record that has moved in is its own.
-		if lost || stranger && (item.Position != 0 || where.MovedTo != "") {
+		if lost && item.Edits[i].Followed == nil || stranger && (item.Position != 0 || where.MovedTo != "") {
 			return nil, errDeletedSince(id)
 		}
 		departures[i] = where.MovedTo

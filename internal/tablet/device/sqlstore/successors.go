@@ -1,6 +1,7 @@
 package sqlstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -61,6 +62,7 @@ func (s sights) tell(e Edit) {
 		e.SeenIn = 0
 		return
 	}
+	e.Region = cmp.Or(e.Followed.GetOrigin(), e.Region)
 	all, loaded := s.known[e.table()]
 	if !loaded {
 		all = s.successors(e.table())
