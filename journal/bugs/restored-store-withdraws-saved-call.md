@@ -12,6 +12,6 @@
 
 **Cost.** One small upload for each such withdrawal. Its values stay in the store until that is answered.
 
-**Left.** Requests to PostgreSQL leave no stand-in.
+A request to PostgreSQL needs no stand-in. It is parked if a verdict says that it has applied.
 
-**Test.** `TestAWithdrawnCallThatAnotherCopyHasSavedIsParked`.
+**Tests.** `TestAWithdrawnRequestThatAnotherCopyHasSentIsParked`, `TestAWithdrawnCallThatAnotherCopyHasSavedIsParked`.

@@ -2,10 +2,13 @@ package connector
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/grouplog/grouplog/client"
 )
 
 func TestARequestThatWaitedAMonthIsShownOnARestoredClustersRow(t *testing.T) {
@@ -51,4 +54,28 @@ func TestARefusalKeepsItsReasonAndCanBeRetriedAfterTheClusterIsRestored(t *testi
 		t.Fatal(problems)
 	}
 	s.wantTexts("SELECT hours FROM work_order WHERE id = 1", "9")
+}
+
+func TestAWithdrawnRequestThatAnotherCopyHasSentIsParked(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
+	s.withRequests().init().run()
+	store, copied, config := s.tabletPath(), s.tabletPath(), s.tabletConfig("ana", []string{"north/*"}, mayAsk)
+	ana := s.openTablet(store, config, northsOrders)
+	s.held(ana)
+	must(t, errors.Join(ana.Apply(client.Add(orderIn("north", 1), client.Fields{"hours": 8})), ana.Close()))
+	file, err := os.ReadFile(store)
+	must(t, errors.Join(err, os.WriteFile(copied, file, 0o600)))
+	s.problemsOf(s.openTablet(store, config, northsOrders))
+
+	ana = s.openTablet(copied, config, northsOrders)
+	calls, err := ana.Unsaved()
+	must(t, err)
+	must(t, ana.Withdraw(calls[0].ID))
+	problems, codes := s.problemsOf(ana)
+	if codes != "sequence_reused" {
+		t.Fatal(problems)
+	}
+	must(t, ana.Resolve(problems[0].ID, problems[0].Edit))
+	s.problemsOf(ana)
+	s.wantTexts("SELECT hours FROM work_order WHERE id = 1", "8")
 }

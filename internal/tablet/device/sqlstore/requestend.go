@@ -108,7 +108,7 @@ func (t *tx) takeVerdict(number int64, put *editRow, sealed record.Body) {
 		t.touch(r.table(0))
 	}
 	t.exec("UPDATE requests SET verdict = ?, since_ms = ? WHERE number = ?", sealed, time.Now().UnixMilli(), number)
-	if verdict.Code == "" {
+	if verdict.Code == "" && t.number("SELECT failed FROM requests WHERE number = ?", number) != failedByWithdrawal {
 		return
 	}
 	v := t.newVerdicts()
@@ -116,6 +116,10 @@ func (t *tx) takeVerdict(number int64, put *editRow, sealed record.Body) {
 	repeated := verdict.Repeated()
 	for i, e := range t.requestedEdits(put) {
 		code := verdict.Code
+		if code == "" {
+			v.addProblem(e, withdrawnTooLate, true)
+			continue
+		}
 		if code == record.CodeRepeated && !slices.Contains(repeated, i) {
 			code = record.CodeAborted
 		}
@@ -164,11 +168,14 @@ func (v *verdicts) failRequest(put *editRow, outcome *pb.Outcome, parked bool) b
 	return true
 }
 
+// failedByWithdrawal is a value of the column "failed". Only another copy of the store can get such a request a verdict.
+const failedByWithdrawal = 2
+
 func (t *tx) withdrawRequest(put *editRow) {
 	if put.Type == request.Type {
 		t.hideRequest(put)
 		// It stays, so that the next request has a higher number.
-		t.exec("UPDATE requests SET failed = 1, since_ms = ? WHERE id = ?", time.Now().UnixMilli(), put.Id)
+		t.exec("UPDATE requests SET failed = ?, since_ms = ? WHERE id = ?", failedByWithdrawal, time.Now().UnixMilli(), put.Id)
 	}
 }
 
