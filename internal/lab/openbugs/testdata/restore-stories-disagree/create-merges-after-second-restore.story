@@ -1,0 +1,11 @@
+user ben
+backup 1
+backup 2
+patch y -b; delete y
+create y
+sync
+restore 1 # trigger
+office delete y
+sync
+user ana
+restore 2 # trigger

@@ -1,0 +1,9 @@
+append y log=v1; create x
+backup 1
+create C/x a=v3
+sync
+restore 1 # trigger
+office move x C
+create x a=v7
+sync
+restore 1 # trigger
