@@ -3,7 +3,7 @@ backup 1
 create C/x a=v3
 sync
 restore 1 # trigger
-office move x C
+office move x C # trigger
 create x a=v7
 sync
 restore 1 # trigger
