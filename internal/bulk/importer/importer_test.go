@@ -210,6 +210,17 @@ func TestLabelsHaveOneSpelling(t *testing.T) {
 	}
 }
 
+func TestOneFilesTwoSpellingsAreOneNameInEitherOrder(t *testing.T) {
+	for _, names := range [][2]string{{"\u00e9", "e\u0301"}, {"e\u0301", "\u00e9"}} {
+		m, spell := newMemory(), strings.NewReplacer("A", names[0], "B", names[1]).Replace
+		o := m.load(spell("id,area\nA,A\nB,A\n1,B\n"), Mapping{Type: "t", RegionColumn: "area"})
+		want := spell(`A/t//1 area="B" id="1"` + "\n" + `A/t//A area="A" id="A"`)
+		if o.err != nil || len(o.reasons) != 1 || m.String() != want {
+			t.Errorf("%+q: %v %q\n%+q", names, o.err, o.reasons, m)
+		}
+	}
+}
+
 func TestVerbatimKeepsSpacesAndEmptyCells(t *testing.T) {
 	m := newMemory()
 	if o := m.load("id,a,b\n1, ,\n", Mapping{Type: "t", Region: "r", Verbatim: true}); m.String() != `r/t//1 a=" " b="" id="1"` {
