@@ -12,6 +12,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/scopes"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -78,11 +79,14 @@ func (s *Server) consumerFor(ctx context.Context, r *request, name string) (Cons
 	defer cancel()
 	consumers, err := s.consumers(ctx)
 	i := slices.IndexFunc(consumers, func(c Consumer) bool { return c.Name == name && c.usableBy(r.grant) })
-	switch {
-	case i < 0:
+	if i < 0 {
 		return Consumer{}, cmp.Or(err, noConsumer(name))
-	case !consumers[i].noteReader(r.grant):
-		return consumers[i], nil
+	}
+	if c := consumers[i]; !c.noteReader(r.grant) {
+		return c, nil
+	}
+	if err := s.checkNothingSkipped(ctx, r, consumers[i]); err != nil {
+		return Consumer{}, err
 	}
 	return s.updateConsumer(ctx, name, func(c *Consumer) error {
 		if c.Name == "" || !c.usableBy(r.grant) {
@@ -91,6 +95,25 @@ func (s *Server) consumerFor(ctx context.Context, r *request, name string) (Cons
 		c.noteReader(r.grant)
 		return nil
 	})
+}
+
+// checkNothingSkipped refuses a token that reads a table which the consumer's last one did not, since the cursor may have passed its changes.
+func (s *Server) checkNothingSkipped(ctx context.Context, r *request, c Consumer) error {
+	if c.Reads == nil {
+		return nil
+	}
+	tables, err := onEach(ctx, s.shardsOf(c.Filter), s.tables, tableScope{Filter: c.Filter, Token: r.token})
+	before, scopesErr := scopes.Parse(c.Reads)
+	if err := cmp.Or(err, scopesErr); err != nil {
+		return err
+	}
+	for _, t := range slices.Concat(tables...) {
+		if !before.Covers(t.Region, t.Type) {
+			return wire.Refuse(wire.CodeImpossible, "consumer %q may have skipped changes that its last token could not read, such as those of %q in %q: "+
+				"give it an earlier cursor, or export those tables and set its device again", c.Name, t.Type, t.Region)
+		}
+	}
+	return nil
 }
 
 // noteReader keeps a token's scopes if it is the consumer's own device's, and reports whether they are new.
@@ -184,10 +207,10 @@ func (s *Server) putConsumer(ctx context.Context, r *request) (any, error) {
 		} else if setup.Filter != (Filter{}) && setup.Filter != c.Filter {
 			return wire.Refuse(wire.CodeImpossible, "consumer %q has another region or type: remove it first", name)
 		}
-		if setup.Device != "" && setup.Device != c.Device {
-			c.Device, c.Reads = setup.Device, nil
+		if setup.Device != "" || from != "" {
+			c.Device, c.Reads = cmp.Or(setup.Device, c.Device), nil
+			c.noteReader(r.grant)
 		}
-		c.noteReader(r.grant)
 		if setup.HoldSeconds != nil {
 			c.HoldSeconds = *setup.HoldSeconds
 		}
@@ -217,7 +240,9 @@ func (s *Server) commitConsumer(ctx context.Context, r *request) (any, error) {
 		if c.Name == "" || !c.usableBy(r.grant) {
 			return noConsumer(name)
 		}
-		c.noteReader(r.grant)
+		if c.Reads == nil { // a change of scopes is left to the next read, which checks it
+			c.noteReader(r.grant)
+		}
 		at, err := s.decodeCursor(commit.Cursor, c.Filter)
 		if err != nil {
 			return err

@@ -216,7 +216,9 @@ paths:
     put:
       operationId: putConsumer
       summary: Add a consumer, or change what is given
-      description: The token must be able to read `*/*`.
+      description: >-
+        The token must be able to read `*/*`.
+        Once a consumer's device may read a table that it could not before, its feed is `impossible` until this gives a `cursor` or its `device`.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerSetup"}}}
       responses: &consumer

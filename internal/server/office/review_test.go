@@ -27,7 +27,7 @@ func TestReview(t *testing.T) {
 	}{
 		{"seen", seenIsOnlyForPatches}, {"bearer", lowerCaseBearer}, {"revoked writers", revokedWriters},
 		{"refused moves", refusedMoves}, {"failed reviews", failedReviewLeavesNoConflict}, {"stalled clients", stalledClientsShutNobodyOut},
-		{"moved records", conflictOfAMovedRecord}, {"appends", appendsSayWhere},
+		{"moved records", conflictOfAMovedRecord}, {"appends", appendsSayWhere}, {"widened consumers", widenedConsumerSkipsNothing},
 		{"writers", moversAreNotWriters}, {"holds", holdDespiteUnreadableChanges}, // these two trim
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(b.user(t, "desk", everything, everything)) })
@@ -145,6 +145,33 @@ func holdDespiteUnreadableChanges(u user) {
 	u.shows(`"state":"behind"`, "GET /v1/consumers", "")
 	u.trim(time.Now().Add(2 * time.Hour))
 	u.shows(`"state":"expired"`, "GET /v1/consumers", "")
+}
+
+func widenedConsumerSkipsNothing(u user) {
+	reader := func(scopes ...string) user { return u.bed.user(u.T, "ledger", scopes, nil) }
+	const read = "GET /v1/feed?consumer=ledger"
+	commit := func(by user, page Feed) { by.ok("POST /v1/consumers/ledger/commit", `{"cursor":"`+page.Cursor+`"}`) }
+	start := get[Consumer](u, "PUT /v1/consumers/ledger", `{"region":"books","device":"ledger"}`)
+	defer u.ok("DELETE /v1/consumers/ledger", "")
+	u.fill("books", "refund", 1, `{"sum":7}`)
+	u.fill("shelves", "refund", 1, "{}")
+	narrow, wide := reader("books/invoice"), reader("books/*")
+	page := get[Feed](narrow, read, "")
+	reader("books/invoice", "books/unused", "shelves/*").ok(read, "") // it has passed nothing of these
+	commit(wide, page)
+	for range 2 {
+		if reply := wide.refused("409 impossible", read, ""); !strings.Contains(reply, "refund") {
+			u.Error(reply)
+		}
+		u.ok("PUT /v1/consumers/ledger", `{"hold_seconds":60}`)
+	}
+	u.ok("PUT /v1/consumers/ledger", `{"cursor":"`+start.Cursor+`"}`)
+	wide.shows(`"sum":7`, read, "")
+
+	commit(narrow, get[Feed](narrow, read, "")) // a role is taken away for a while
+	wide.refused("409 impossible", read, "")
+	u.ok("PUT /v1/consumers/ledger", `{"device":"ledger"}`)
+	wide.shows(`"changes":[]`, read, "")
 }
 
 func refusedMoves(u user) {
