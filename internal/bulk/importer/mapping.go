@@ -161,6 +161,9 @@ func (m *Mapping) fillFromExport(e *pb.Edit, v *values) (to target, err error) {
 		}
 	}
 	if v.columns != nil {
+		if err := m.checkIDColumn(to.baseline, e.Id, v); err != nil {
+			return to, err
+		}
 		to.baseline = to.baseline.Within(v.columns)
 	} else if to.baseline != nil {
 		m.dropPadding(to.baseline, e.Id, v)
@@ -193,6 +196,7 @@ func (v *values) openExport() (identity [4]string, stamp flat.Stamp, err error) 
 		}
 	}
 	cell, _ := scalar(flat.Exported, v.take(flat.Exported)) // one that is damaged counts as none
+	v.take(flat.Derived)                                    // a table that was made of a GeoJSON export still has it
 	for _, f := range v.fields {
 		if err := flat.Restore(f); err != nil {
 			return identity, stamp, err

@@ -57,10 +57,23 @@ func (m *Mapping) checkAdded(baseline flat.Baseline, v *values) error {
 		// A name is cut short, or gets underscores for what the format forbids.
 		altered := len(f.Name) == shapefileName || len(f.Name) == mapInfoName || strings.Contains(f.Name, "_")
 		if altered && len(baseline.Dropped(record.MakeBody(v.fields))) > 0 || filler.Match(f.Value) {
-			return fmt.Errorf("it was exported without %q, which a map program may have added: delete that column, or give --edited %[1]q if it is meant", f.Name)
+			return mayBeAdded(f.Name)
 		}
 	}
 	return nil
+}
+
+// checkIDColumn rejects a row with the column that a map program makes of a feature's id when it saves a table.
+func (m *Mapping) checkIDColumn(baseline flat.Baseline, id string, v *values) error {
+	isID := func(f *pb.Field) bool { return f.Name == "id" && flat.CellText(asField(f)) == id }
+	if baseline != nil && !m.meant("id") && slices.ContainsFunc(v.fields, isID) && !baseline.Index().Named([]byte("id")) {
+		return mayBeAdded("id")
+	}
+	return nil
+}
+
+func mayBeAdded(name string) error {
+	return fmt.Errorf("it was exported without %q, which a map program may have added: delete that column, or give --edited %[1]q if it is meant", name)
 }
 
 // membersOf returns the fields that a file's first rows have, or that the user has edited, by flat.NameMark.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ func (row *merger) checkResaved() *pb.Error {
 			continue
 		}
 		exported := index()
-		if c.given.Kind == pb.Field_ABSENT || !exported.Named(c.given.Name) || exported.Had(c.given) {
+		if !exported.Named(c.given.Name) || exported.Had(c.given) {
 			continue
 		}
 		// If the exported value is gone, the cell makes a conflict, unless the row replaces the record.
@@ -33,7 +34,7 @@ func (row *merger) checkResaved() *pb.Error {
 		if suspect {
 			// The remedy comes first, since a receipt keeps only the start of a message.
 			return &pb.Error{Code: record.CodeInvalid, Message: fmt.Sprintf(
-				"a map program or a spreadsheet may have rewritten it (delete the column, or give --edited): %.40q holds %s", c.given.Name, c.given.Value)}
+				"a map program or a spreadsheet may have rewritten it (delete the column, or give --edited): %.40q holds %s", c.given.Name, cmp.Or(string(c.given.Value), "nothing"))}
 		}
 	}
 	return nil

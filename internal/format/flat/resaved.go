@@ -31,6 +31,10 @@ var (
 	dayAndMonth = regexp.MustCompile(`^\d\d?\.\d+$`)
 	countOfDays = regexp.MustCompile(`^\d{5,7}([.,]\d+)?$`)
 	century     = regexp.MustCompile(`\b(?:19|20)(\d\d)\b`)
+
+	// GDAL reads these as truth values too.
+	yesWord = regexp.MustCompile(`(?i)^(t|y|yes|on)$`)
+	noWord  = regexp.MustCompile(`(?i)^(f|n|no|off)$`)
 )
 
 // longestTyped is in bytes, and saves matching each note.
@@ -60,6 +64,10 @@ func Resaved(exported, now string) bool {
 		return false
 	case isTruth(exported): // as TRUE, WAHR or 1
 		return strings.EqualFold(exported, now) || now == strings.ToUpper(now) && (!isTruth(now) || exported != strings.ToUpper(exported))
+	case yesWord.MatchString(exported):
+		return now == "1" || strings.EqualFold(now, "true")
+	case noWord.MatchString(exported):
+		return now == "0" || strings.EqualFold(now, "false")
 	case oneWord.MatchString(exported): // which may be "true" in the spreadsheet's language
 		return now == strings.ToUpper(exported)
 	}
@@ -82,8 +90,10 @@ func CellText(f record.Field) string {
 	return string(text)
 }
 
-// normal leaves out outer spaces, and how accents and wide characters are encoded.
-func normal(text string) string { return norm.NFKC.String(strings.TrimSpace(text)) }
+// normal leaves out zero bytes, outer spaces, and how accents and wide characters are encoded.
+func normal(text string) string {
+	return norm.NFKC.String(strings.TrimSpace(strings.ReplaceAll(text, "\x00", "")))
+}
 
 func isTruth(text string) bool {
 	return strings.EqualFold(text, "true") || strings.EqualFold(text, "false")

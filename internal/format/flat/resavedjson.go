@@ -23,6 +23,9 @@ var listAsText = regexp.MustCompile(`^"\(\d+:`)
 // ResavedField is Resaved for two different values of a field. A map program gives each column one type, so it also turns numbers,
 // lists and objects into text and back, wraps values in lists, and cuts off whole numbers at 64 bits. It rounds a geometry's coordinates too.
 func ResavedField(exported, now record.Field) bool {
+	if exported.Kind == pb.Field_JSON && now.Kind == pb.Field_ABSENT { // in a table that was made of GeoJSON, these are empty cells
+		return string(exported.Value) == "null" || string(exported.Value) == `""`
+	}
 	if exported.Kind != pb.Field_JSON || now.Kind != pb.Field_JSON {
 		return false
 	}
@@ -90,7 +93,7 @@ func isStoredAs(was, is string) bool {
 	if nearest, err := strconv.ParseInt(was, 10, 64); errors.Is(err, strconv.ErrRange) && b == float64(nearest) {
 		return true
 	}
-	return notA == nil && notB == nil && a == b && strings.ContainsAny(is, ".eE")
+	return a == b && (math.IsInf(a, 0) || notA == nil && notB == nil && strings.ContainsAny(is, ".eE"))
 }
 
 // scalars returns the texts of a JSON value's names and plain values, also those of a list or object that it holds as text.

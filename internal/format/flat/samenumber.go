@@ -34,12 +34,18 @@ func readings(number string) (all []reading) {
 
 func digitsOf(text string) string { return strings.Join(digitRuns.FindAllString(text, -1), "") }
 
+// significant returns a number's digits without its exponent and its outer zeros.
+func significant(number string) string {
+	mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
+	return strings.Trim(digitsOf(mantissa), "0")
+}
+
 // storedDigits is how many a spreadsheet keeps of a number.
 const storedDigits = 15
 
 // mayBeSameNumber reports whether one number is the other, padded, trimmed or rounded.
 func mayBeSameNumber(exported, now string) bool {
-	was, is := strings.Trim(digitsOf(exported), "0"), strings.Trim(digitsOf(now), "0")
+	was, is := significant(exported), significant(now)
 	for _, a := range readings(exported) {
 		for _, b := range readings(now) {
 			off := math.Abs(a.value - b.value)
