@@ -256,3 +256,11 @@ $ grouplog device reinstate 'Diaz before 2026-01-02T12:00:00Z' && answers $FORME
 served served
 `)
 }
+
+func TestATabletsProfileHoldsNoOperatorCredential(t *testing.T) {
+	t.Parallel()
+	doctest.New(t, localcluster.Options{Nodes: 1, Shards: 2}).Run(`$ grouplog token issue ana --read '*/*' --out ana.json
+$ grep -lF -e "$(jq -r .operator grouplog-cluster/operator.json)" ana.json grouplog-cluster/operator.json
+grouplog-cluster/operator.json
+`)
+}

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -88,6 +89,22 @@ func TestNoBackupPassesWithoutAnAttachment(t *testing.T) {
 	must(t, err)
 	if _, err := b.Verify(site.Ctx); err == nil || !strings.Contains(err.Error(), "lacks 1 attachments") {
 		t.Errorf("a backup without its files: %v", err)
+	}
+}
+
+func TestABackupOutlastsTheOneWithWhichItSharesAttachments(t *testing.T) {
+	t.Parallel()
+	site, parent := smallSite(t), t.TempDir()
+	ana := officeOf(t, site)
+	must(t, attach(t, ana, "1", uploadPhoto(t, ana)))
+	_, err := backup.Take(site.Ctx, site.Admin(), filepath.Join(parent, "monday"), backup.Options{})
+	must(t, err)
+	noFiles := answering(t, site, files.ContentPath, nil, wire.Refuse(wire.CodeNotFound, "not here"))
+	tuesday, err := backup.Take(site.Ctx, noFiles, filepath.Join(parent, "tuesday"), backup.Options{})
+	must(t, err)
+	must(t, os.RemoveAll(filepath.Join(parent, "monday")))
+	if _, err := tuesday.Verify(site.Ctx); err != nil || tuesday.Files.Count != 1 {
+		t.Errorf("%+v, %v", tuesday.Files, err)
 	}
 }
 
