@@ -38,6 +38,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Which record an edit is for](record-identity.md) | How is a record told from a later one with its id? |
 | [Code for old programs](old-programs.md) | What can go, and what does old data still need? |
 | [The manual's caveats](caveats.md) | Which warnings were bugs, and which can no design remove? |
+| [Narrowed promises](promises-reviewed.md) | Which of the promises that 0.5.0 narrowed or cut are back, and why not the rest? |
 | [Rules](rules.md) | How can the leader check every change cheaply? |
 | *[Lookups](lookups.md)*, *[the write path](ceiling.md)* | What limits one region's writes? The leader's cache of all records is gone |
 | [Boundaries](layout.md) | Where should groups be cut, given a small sample of needs? |
