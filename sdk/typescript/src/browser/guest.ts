@@ -1,4 +1,5 @@
 import { Kind, type Listener, type Raw } from "../platform.js";
+import { userOf } from "./immediate.js";
 import {
   type Announcement,
   authored,
@@ -13,8 +14,10 @@ import {
   type Request,
   type Session,
   type Settings,
+  type SignIn,
   type Standing,
   signedIn,
+  signInOf,
   signsIn,
   storeName,
   type ToGuest,
@@ -61,6 +64,7 @@ export class Guest {
   readonly #id = crypto.randomUUID();
   #arrivals = 0;
   #signedInAt = Date.now();
+  #lastSignIn = 0; // the call's id
   /** The calls that were made before the last thaw, until it is known who is signed in now. */
   #slept: Call[] = [];
   #standby: Standby | undefined;
@@ -82,7 +86,7 @@ export class Guest {
     const { signal } = this.#life;
     addEventListener("online", () => this.#send({ call: { id: 0, method: "linkUp", request: new Uint8Array() } }), { signal });
     globalThis.document?.addEventListener("freeze", () => this.#leave(), { signal });
-    globalThis.document?.addEventListener("resume", () => this.#arrive(), { signal });
+    globalThis.document?.addEventListener("resume", () => this.#arrive(), { signal, capture: true }); // before the app's own
     const present = hold(tabLock(settings.path, this.#id)).catch(() => () => {}); // `#arrive` reports a page that gets no locks
     signal.addEventListener("abort", () => present.then((release) => release()));
     this.#keepToken(token);
@@ -95,13 +99,21 @@ export class Guest {
       this.#listener(call.id, ...(call.method === "close" ? done : (this.#failure ?? interrupted)));
       return;
     }
-    if (signsIn.test(call.method)) this.#signedInAt = Date.now();
+    if (signsIn.test(call.method)) [this.#signedInAt, this.#lastSignIn] = [Date.now(), call.id];
+    if (authored.test(call.method)) call.made = { at: Date.now(), by: this.#author() };
     if (madeBy) call.object = handle;
     if (madeBy && resumable.test(madeBy.method)) call.madeBy = madeBy;
     if (call.method === "addFile") this.objects.set(call.id, call); // its caller does not wait for the reply
     this.#tickets.issue(call);
     this.#calls.set(call.id, call);
     this.#send({ call });
+  }
+
+  #author(): string {
+    const { newcomer, worksFor, refreshedAs } = this.#standing;
+    const due = this.#calls.get(this.#lastSignIn);
+    if (due) return signedIn(signInOf(due));
+    return worksFor || refreshedAs || (newcomer || !this.#session ? "" : signedIn(this.#session.signIn));
   }
 
   cancel(id: number): void {
@@ -297,8 +309,12 @@ export class Guest {
     this.#keepToken(now.token);
     this.#standing = standing;
     const otherUser = signedIn(before) !== signedIn(now);
+    const slept = this.#slept.splice(0);
+    const inForce = ({ token, user }: SignIn) =>
+      token ? token === now.token || (!now.token && userOf(token) === now.user) : user === now.user;
+    if (slept.some((call) => signsIn.test(call.method) && inForce(signInOf(call)))) return; // only its answer was lost
     let failing = otherUser;
-    for (const { id, method } of this.#slept.splice(0)) {
+    for (const { id, method } of slept) {
       failing ||= signsIn.test(method) && before.token !== now.token; // the edits behind it were meant for its user
       if (!failing || !(signsIn.test(method) || authored.test(method))) continue;
       if (this.objects.has(id)) this.objects.set(id, null);

@@ -64,6 +64,12 @@ export async function hasCompany(path: string, guest: string): Promise<boolean> 
 
 /** The methods that change who is signed in. */
 export const signsIn = /^set(Token|User)$/;
+/** The sign-in that one of those asks for. */
+export function signInOf({ method, request }: Request): SignIn {
+  const value = String(JSON.parse(new TextDecoder().decode(request) || '""'));
+  return method === "setToken" ? { token: value, user: "" } : { token: "", user: value };
+}
+
 /** The methods whose work belongs to whoever is signed in. */
 export const authored = /^(apply|resolve|addFile)$/;
 
@@ -86,6 +92,8 @@ export interface Call extends Request {
   /** The call that made the object, if a new host may repeat that. */
   madeBy?: Request;
   ticket?: Ticket;
+  /** Of an authored one: when it was made, and who was then signed in as far as its guest knew, or "". */
+  made?: { at: number; by: string };
   /** Of an `outcome`: the call that took the ticket. */
   about?: number;
 }

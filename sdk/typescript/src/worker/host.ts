@@ -89,6 +89,7 @@ export class Host {
     const author = tablet?.author;
     if (authored.test(call.method) && member.worksFor && (!author || tablet.refusalOf(member.worksFor)))
       return member.refuse(call, signedOut);
+    if (tablet?.hasOvertaken(call)) return member.refuse(call, signedOut);
     if (tablet && (await tablet.note(guest, call))) {
       // It holds for the tabs that had the same user. One that was signed out must itself sign in.
       for (const other of this.#members.values()) {

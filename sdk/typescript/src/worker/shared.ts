@@ -1,6 +1,7 @@
 import { userOf } from "../browser/immediate.js";
 import {
   authored,
+  type Call,
   digestOf,
   done,
   failure,
@@ -131,6 +132,11 @@ export class SharedTablet {
   refusalOf(theirs: string, ours = signedIn(this.session.signIn)): Raw | undefined {
     if (!ours || !theirs || theirs === ours || theirs === userOf(this.session.signIn.token)) return undefined;
     return failure("in_use", `the store is open in another tab, for ${JSON.stringify(ours)}`);
+  }
+
+  /** Whether another user has signed in since a call was made, as while it waited for a host. */
+  hasOvertaken({ made }: Call): boolean {
+    return made !== undefined && made.at <= this.#entry.at && this.refusalOf(made.by, this.registered) !== undefined;
   }
 
   /** Notes a guest's call that is about to start, and reports whether it has changed the session. */
