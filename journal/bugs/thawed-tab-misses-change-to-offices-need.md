@@ -12,4 +12,4 @@
 
 **Test.** `sdk/conformance/cases/browser/thawed-offline.jsonl`.
 
-**Left.** A table that has stopped being any of those during the freeze is not named. Nor are the further ones while the store is suspended.
+**A second fix.** A table that had stopped being any of those during the freeze was not named, nor were the further ones while the store was suspended. A tab now carries every table that its watches have known to the next host. `thawed-dropped-need.jsonl` shows it.

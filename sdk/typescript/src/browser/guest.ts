@@ -1,4 +1,5 @@
 import { Kind, type Listener, type Raw } from "../platform.js";
+import type { Table } from "../types.js";
 import { userOf } from "./immediate.js";
 import {
   type Announcement,
@@ -72,6 +73,7 @@ export class Guest {
   #host: { name: string; reads: string[]; joined: boolean; send(message: ToHost): void } | undefined;
   #session: Session | undefined;
   #standing: Standing;
+  readonly #tables: Table[] = [];
   #opened = false;
   #failure: Raw | undefined;
 
@@ -248,6 +250,7 @@ export class Guest {
         session: this.#session,
         signedInAt: this.#signedInAt,
         thawed: this.#arrivals > 1,
+        tables: this.#tables,
         ...this.#standing,
       },
     });
@@ -291,6 +294,7 @@ export class Guest {
 
   #receive(message: ToGuest): void {
     if ("session" in message) this.#adopt(message.session, message.standing);
+    else if ("tables" in message) this.#tables.push(...message.tables);
     else if ("reply" in message) this.#answer(message.id, message.reply);
     else if (message.joined[0] === Kind.failed) this.#end(message.joined);
     else if (this.#host) {

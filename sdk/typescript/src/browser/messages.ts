@@ -4,6 +4,7 @@
 // Each host and guest has a random name. It listens on the BroadcastChannel of that name, and holds the Web Lock of that name,
 // by which the others learn of its end, however sudden.
 import { Kind, type Raw } from "../platform.js";
+import type { Table } from "../types.js";
 import { userOf } from "./immediate.js";
 
 /** Raise it when these messages change. A tab can stay open across a release of its app. */
@@ -119,11 +120,13 @@ export interface Join extends Standing {
   signedInAt: number;
   /** It has been frozen at some time. */
   thawed: boolean;
+  /** Those that its watches may have shown records of. */
+  tables: Table[];
 }
 
 /** Each message travels in a pair, behind its sender's name. */
 export type ToHost = { join: Join } | { call: Call } | { cancel: number } | { release: number };
-export type ToGuest = { joined: Raw } | { id: number; reply: Raw } | { session: Session; standing: Standing };
+export type ToGuest = { joined: Raw } | { id: number; reply: Raw } | { tables: Table[] } | { session: Session; standing: Standing };
 
 /** A worker's last message to its page. Without a failure, another worker may take its place. */
 export type Ended = { failure?: Raw };

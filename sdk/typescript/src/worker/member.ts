@@ -5,6 +5,8 @@ import type { Library } from "./library.js";
 import type { Newcomer } from "./newcomer.js";
 import type { SharedTablet } from "./shared.js";
 
+const keyOf = ({ region, type }: Table) => JSON.stringify([region, type]);
+
 /** What the host keeps for a guest that has joined: its running calls and its objects, which end when it leaves. */
 export class Member {
   readonly send: (message: ToGuest) => void;
@@ -30,13 +32,14 @@ export class Member {
   readonly #objects = new Map<number, number>(); // the library's handles, by the guest's
   readonly #refused = new Map<number, Raw>(); // why a file was not begun, which only its next call tells the app
   readonly #writes = new Set<Promise<void>>(); // until each is answered
+  readonly #watched: Map<string, Table>; // as in `Join`
   #closing = false;
   #left = false;
 
   constructor(
     library: Library,
     tablet: SharedTablet,
-    { settings, signedInAt, worksFor, refreshedAs }: Join,
+    { settings, signedInAt, worksFor, refreshedAs, tables }: Join,
     send: (message: ToGuest) => void,
   ) {
     this.#library = library;
@@ -45,6 +48,7 @@ export class Member {
     this.signedInAt = signedInAt;
     this.worksFor = worksFor;
     this.refreshedAs = refreshedAs;
+    this.#watched = new Map(tables.map((table) => [keyOf(table), table]));
     this.send = (message) => this.#left || send(message);
   }
 
@@ -62,6 +66,8 @@ export class Member {
     const handle = call.object === undefined ? this.#tablet.handle : this.#objects.get(call.object);
     const reply = await (handle ? this.#library.call(handle, call.method, call.request, canceller) : this.#remake(call, canceller));
     this.cancel(call.id);
+    if (call.method === "changes") void this.#watchAll();
+    else if (call.madeBy?.method === "changes" && reply[0] === Kind.json) this.#watch(JSON.parse(reply[2] as string) ?? []);
     return this.#adopt(call.id, reply);
   }
 
@@ -72,25 +78,32 @@ export class Member {
     if (this.#adopt(object, made)[0] === Kind.failed) return made;
     if (madeBy.method !== "changes") return this.#library.call(this.#objects.get(object) ?? made[1], method, request, canceller);
     // Any table may have changed in between.
-    return [Kind.json, 0, JSON.stringify(await this.#tables())];
+    await this.#watchAll();
+    return [Kind.json, 0, JSON.stringify([...this.#watched.values()])];
   }
 
-  /** The tables that the app or the office needs, or that have an edit or a problem. A suspended store tells only of the first. */
-  async #tables(): Promise<Table[]> {
-    const tables = new Map<string, Table>();
+  #watch(tables: Table[]): void {
+    const news: Table[] = [];
+    for (const { region, type } of tables) {
+      const table = { region, type };
+      if (!this.#watched.has(keyOf(table))) news.push(table);
+      this.#watched.set(keyOf(table), table);
+    }
+    if (news.length > 0) this.send({ tables: news });
+  }
+
+  /** Adds the tables that the app or the office needs, or that have an edit or a problem. A suspended store tells only of the first. */
+  async #watchAll(): Promise<void> {
     const read = async <T>(method: string): Promise<T | undefined> => {
       const [kind, , text] = await this.#tablet.call(method);
       return kind === Kind.json ? JSON.parse(text as string) : undefined;
     };
-    for (const { region, type } of [
+    this.#watch([
       ...((await read<Table[]>("needs")) ?? []),
       ...((await read<{ needs: { need: Table }[] }>("status"))?.needs.map(({ need }) => need) ?? []),
       ...((await read<{ edits: Table[] }[]>("unsaved"))?.flatMap(({ edits }) => edits) ?? []),
       ...((await read<{ edit: Table }[]>("problems"))?.map(({ edit }) => edit) ?? []),
-    ]) {
-      tables.set(JSON.stringify([region, type]), { region, type });
-    }
-    return [...tables.values()];
+    ]);
   }
 
   /** Gives the object in a reply the guest's number. */
