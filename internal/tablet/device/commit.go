@@ -76,7 +76,7 @@ func (x *reading) commit(asked Need, change *Commit) error {
 	for _, n := range x.run.device.Needs() {
 		if n.Table == asked.Table && !slices.Equal(n.Ranges, asked.Ranges) && slices.ContainsFunc(change.Drop, n.Overlaps) {
 			x.run.endFirstPart(n.Table)
-			x.run.steps.taken = mostSteps + 1 // or the same part would be asked for again
+			x.run.stepFailed = true // or the same part would be asked for again
 			return errOutdated
 		}
 	}

@@ -53,15 +53,6 @@ func (r *run) endFirstPart(table record.Table) {
 	r.first = slices.DeleteFunc(slices.Clone(r.first), Need{Table: table}.sameTable)
 }
 
-// mostSteps bounds the requests that a download takes only to keep the order of its needs.
-const mostSteps = 32
-
-// steps is how far a run has got with needs that a reply would bring in another order.
-type steps struct {
-	taken int
-	at    int // the index of the need that the last one stopped before
-}
-
 // InReplyOrder returns how many of the needs, from the first, one reply brings in their order. wanted has the tables in the reply's.
 func InReplyOrder(needs, wanted []Need) int {
 	ranks := make(map[record.Table]int, len(wanted))
@@ -89,12 +80,11 @@ func (r *run) nextStep(due func(Need) bool) (first []Need, later map[record.Tabl
 	}
 	order := r.device.config.Order()
 	var missing []Need
-	var indexes []int
 	doubtful := map[record.Table]bool{}
-	for i, n := range order {
+	for _, n := range order {
 		if t := r.device.tables[n.Table]; (t == nil || !t.Groups.Cover(n)) && r.device.Wants(n) && due(n) {
 			if r.hasTurn(n.Table) {
-				missing, indexes = append(missing, n), append(indexes, i)
+				missing = append(missing, n)
 			} else if !doubtful[n.Table] {
 				first, doubtful[n.Table] = append(first, n), true // once that has come, it has its turn again
 			}
@@ -102,13 +92,10 @@ func (r *run) nextStep(due func(Need) bool) (first []Need, later map[record.Tabl
 	}
 	count := InReplyOrder(missing, r.wanted)
 	if count == len(missing) {
-		r.steps = steps{}
+		r.stepFailed = false
 		return first, nil
 	}
-	if indexes[count] != r.steps.at {
-		r.steps = steps{r.steps.taken + 1, indexes[count]}
-	}
-	if r.steps.taken > mostSteps {
+	if r.stepFailed {
 		return nil, nil
 	}
 	later = map[record.Table]bool{}

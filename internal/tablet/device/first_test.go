@@ -2,6 +2,8 @@ package device_test
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -77,5 +79,26 @@ func TestNeedsKeepTheirOrderUnderLiveAndAfterAnOutage(t *testing.T) {
 		if !first.Load().Overlaps(z) {
 			t.Errorf("with an outage: %v, the first need came only with the rest of its table", outage)
 		}
+	}
+}
+
+func TestManyNeedsComeInTheirOrder(t *testing.T) {
+	t.Parallel()
+	site, south := siteWithTally(t, 1), record.Table{Region: "south", Type: orders.Type}
+	var needs []device.Need
+	for i := range 40 {
+		place := strconv.Itoa(199 - i)
+		site.Write(south.Region, devicetest.Noise(south.Type, place, place, 1))
+		site.Split(south, place)
+		needs = append(needs, device.Need{Table: south, Ranges: []record.Range{record.Places(place, place)}})
+	}
+	config := site.Config("ana")
+	config.Order = func() []device.Need { return needs }
+	var starts []record.Key
+	config.Observer.Part = func(_ record.Table, part *pb.Part) { starts = append(starts, record.RangeOf(part.Range).Low) }
+	tablet := newTablet(t, config, south)
+	_, err := tablet.Sync(site.Ctx)
+	if slices.Reverse(starts); err != nil || len(starts) != len(needs) || !slices.IsSorted(starts) {
+		t.Errorf("the groups came in the reverse of %q: %v", starts, err)
 	}
 }

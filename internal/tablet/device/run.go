@@ -64,7 +64,7 @@ type run struct {
 	places map[RecordName]string     // of the strays that have been found
 	kept   map[record.Table][]string // see kept.go
 
-	steps         steps                   // see first.go
+	stepFailed    bool                    // a request for only some needs would have purged others; see first.go
 	inPart        map[record.Table]bool   // likewise
 	refusedBefore map[record.Table]error  // in a live run's earlier rounds
 	checkedWith   map[record.Table]string // the token; see unneeded.go
