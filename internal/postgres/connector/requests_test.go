@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -131,6 +132,9 @@ type markedOrder struct {
 	marks map[string]int64
 }
 
+// earlierMarks matches the lists beside the highest numbers. PostgreSQL sorts longer keys last.
+var earlierMarks = regexp.MustCompile(`,"[^"]+<":\[[\d,]+\]`)
+
 // markedOrders reads the field that the library hides, as of one moment.
 func (s *site) markedOrders(c *client.Client) map[client.Ref]markedOrder {
 	const query = "SELECT region, id, field_json(fields, 'hours'), coalesce(field_json(fields, ?), '{}') FROM records WHERE type = 'order'"
@@ -145,7 +149,7 @@ func (s *site) markedOrders(c *client.Client) map[client.Ref]markedOrder {
 		var region, id, marks string
 		var order markedOrder
 		err = rows.Scan(&region, &id, &order.hours, &marks)
-		err = errors.Join(err, json.Unmarshal([]byte(marks), &order.marks))
+		err = errors.Join(err, json.Unmarshal([]byte(earlierMarks.ReplaceAllString(marks, "")), &order.marks))
 		orders[orderIn(region, id)] = order
 	}
 	if err := errors.Join(err, rows.Err()); err != nil {
