@@ -475,3 +475,15 @@ func TestARowThatIsKeptWithoutItsNeedStillShowsAnAppliedRequest(t *testing.T) {
 	}
 	a.want(seventeen, `pending p {"hours":11}`)
 }
+
+func TestARequestCountsOnceOnARowThatACopyOfTheRunningAppHasEditedToo(t *testing.T) {
+	j, a := newJudge(t)
+	a.apply(addHours(2)).sync()
+	own := j.requests()[0].Fields
+	// The copy adds 4 hours under a higher number. The row first lacks the request, and then has it.
+	for _, row := range [][3]string{{"5", "[]", "saved"}, {"7", fmt.Sprint("[", own.Number, "]"), "synced"}} {
+		marks := fmt.Sprintf(`{%q:%d,%q:%s}`, own.Marker(), own.Number+1000, own.Marker()+request.Earlier, row[1])
+		j.Write("north", devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", row[0], request.MarksField, marks))
+		a.sync().want(seventeen, row[2]+` p {"hours":7}`)
+	}
+}

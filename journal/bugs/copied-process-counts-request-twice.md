@@ -1,10 +1,14 @@
 # copied-process-counts-request-twice
 
-This bug is open. Its script is in `internal/lab/openbugs/testdata`.
+It is fixed but for a remainder, whose script is in `internal/lab/openbugs/testdata`.
 
 - **Found by:** A developer (a model), by reading.
 - **How it shows:** Two copies of one running app add to the same row. One then shows 9 hours for 7, until its verdict comes. The script plays the copy's mark, and copies no process.
 - **Cause:** The copies share their marker, so the row has only the higher number. A store cannot tell whether a number that is not its own comes after its request, and so shows the request.
+- **Fix:** A row also names the last 16 other numbers of each marker, so a store finds its own among them.
+- **Cost:** The column `grouplog.mark.earlier`. A row that one session has edited several times grows by about 14 bytes for each, up to about 260.
+- **Test:** `TestARequestCountsOnceOnARowThatACopyOfTheRunningAppHasEditedToo` and `TestARowNamesItsLastRequestsThoughAHigherNumberHasApplied`.
+- **Left:** The same, if the copy has 17 further requests applied to that row before the first has its verdict. An exact mark has to grow with their number.
 
 None of these was built:
 
@@ -13,3 +17,4 @@ None of these was built:
 | A mark for each request | Exact, but a row grows by 40 bytes for each request in `keep_days` |
 | Give a session marks of that kind once the connector sees it fork | A request from before the copy is still in doubt |
 | Take such a number to include the request | It hides a request that has not applied, as `TestTheMarkOfACopyOfTheStoreHidesNoRequest` forbids |
+| Take it to include a request that is saved, unless the store has met a fork | Wrong for the copy that has not met it, if the other's request came first |

@@ -28,6 +28,8 @@ const (
 	VerdictType = "_verdict"
 	// MarksField is the field of a published record that says which requests it includes: by Marker, the highest Number applied to it.
 	MarksField = "_grouplog_requests"
+	// Earlier follows a Marker there, as the name of a list of its last few other numbers.
+	Earlier = "<"
 	// AuthorField and the others are the names of those members of a Request.
 	AuthorField, AfterField, EditsField, FallbacksField = "author", "after", "edits", "fallbacks"
 	RepeatsField, ReadsField                            = "repeats", "reads"
@@ -132,11 +134,22 @@ func Region(sender string) string {
 // InRegion reports whether a region is one of those. A record of Type in any other is no request.
 func InRegion(region string) bool { return strings.HasPrefix(region, RegionPrefix) }
 
-// Marks reads a published record's MarksField.
-func Marks(body record.Body) map[string]int64 {
-	marks := map[string]int64{}
+// Marks is a published record's MarksField.
+type Marks map[string]json.RawMessage
+
+// MarksOf reads that.
+func MarksOf(body record.Body) Marks {
+	marks := Marks{}
 	_ = json.Unmarshal(body.Get(MarksField).Value, &marks) // most records have none
 	return marks
+}
+
+// Of returns the numbers of a marker's requests that the record names, the highest first. That is 0 if there is none.
+func (m Marks) Of(marker string) []int64 {
+	var highest int64
+	var earlier []int64
+	_, _ = json.Unmarshal(m[marker], &highest), json.Unmarshal(m[marker+Earlier], &earlier) // either may be missing
+	return append([]int64{highest}, earlier...)
 }
 
 // VerdictID is the id of the verdict on a sender's request.

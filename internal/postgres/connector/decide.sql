@@ -122,6 +122,7 @@ BEGIN
   IF code IS NULL AND kept_until IS NULL THEN
     INSERT INTO grouplog.mark AS m SELECT DISTINCT e->>'id', e->>'type', r.marker, r.number
     FROM jsonb_array_elements(edits) e WHERE e->>'type' = ANY (types) AND octet_length(e->>'id') <= 512
-    ON CONFLICT (id, type, marker) DO UPDATE SET number = greatest(m.number, excluded.number);
+    ON CONFLICT (id, type, marker) DO UPDATE SET number = greatest(m.number, excluded.number),
+      earlier = (least(m.number, excluded.number) || m.earlier)[:16];
   END IF;
 END $$

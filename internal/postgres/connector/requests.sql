@@ -32,6 +32,7 @@ CREATE TABLE grouplog.mark (
   type   text COLLATE "C",
   marker text COLLATE "C",
   number bigint NOT NULL,
+  earlier bigint[], -- the last 16 others, since copies of a running app share their marker
   PRIMARY KEY (id, type, marker)
 );
 

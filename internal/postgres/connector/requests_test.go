@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -379,4 +380,28 @@ CREATE FUNCTION gate(id int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT p
 			t.Error("one change has ", fields)
 		}
 	}
+}
+
+func TestARowNamesItsLastRequestsThoughAHigherNumberHasApplied(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+"INSERT INTO work_order (id, crew, contractor) VALUES (1, 'x', true)", utilityMapping)
+	s.withRequests().init().run()
+	ana := s.technician("ana", []string{"crew-x/*"}, client.Need{Region: "crew-x", Type: "order"})
+	for i, number := range []int64{20, 30, 10} { // as from two copies of a running app
+		r := ana.draft(1, `{"status":"open"}`)
+		r.Number = number
+		must(t, errors.Join(ana.Apply(requestPut(fmt.Sprint("request-", i), r)), ana.Sync(t.Context())))
+		s.awaitSQL(fmt.Sprint("SELECT count(*) > ", i, " FROM grouplog.request WHERE code IS NULL"))
+	}
+	s.eventually("the row names all three", func() bool {
+		must(t, ana.Sync(t.Context()))
+		rows, err := ana.Query(t.Context(), "SELECT fields FROM records WHERE type = 'order'")
+		must(t, err)
+		defer rows.Close()
+		var body []byte
+		if rows.Next() {
+			must(t, rows.Scan(&body))
+		}
+		must(t, rows.Err())
+		return slices.Equal(request.MarksOf(body).Of(ana.sender()), []int64{30, 10, 20})
+	})
 }

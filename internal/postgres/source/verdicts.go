@@ -42,7 +42,8 @@ var marksColumns = []string{"type", "id"}
 // askForMarks gives records their marks. They are read in the same snapshot as the values, and so agree with them.
 func (r *reading) askForMarks(conn *pgx.Conn, t *Type, ids []string) {
 	r.queries = append(r.queries, query{
-		sql:    "SELECT id, jsonb_object_agg(marker, number) FROM " + marksTable + " WHERE type = ANY ($1) AND id = ANY ($2) GROUP BY id",
+		sql: "SELECT id, jsonb_object_agg(marker, number) || jsonb_strip_nulls(jsonb_object_agg(marker || '" + request.Earlier + "', earlier)) FROM " +
+			marksTable + " WHERE type = ANY ($1) AND id = ANY ($2) GROUP BY id",
 		values: given{{t.Name}, ids}.encode(conn),
 		take: func(values [][]byte) {
 			marks := &pb.Field{Name: request.MarksField, Value: bytes.ReplaceAll(values[1], []byte(" "), nil)}

@@ -27,19 +27,22 @@ type lackedEdit struct {
 func (t *tx) lackedBy(name device.RecordName, held record.Record) (lacked []lackedEdit) {
 	const query = "SELECT requested.number, request, mark_key, region, marked, iif(revived_until IS NULL, stale, NULL), saved, edit, requested.tail, verdict IS NOT NULL, requests.id, asked IS NOT NULL FROM " +
 		shownRequests + " AND type = ? AND requested.id = ? ORDER BY requested.number"
-	var marks map[string]int64
+	var marks request.Marks
 	var included []int64
 	for r := range t.rows(query, name.Type, name.ID) {
 		if marks == nil {
-			marks = request.Marks(held.Body)
+			marks = request.MarksOf(held.Body)
 		}
 		var stale []uint64
 		if !r.null(5) {
 			r.json(5, &stale)
 		}
 		// A mark that is none of the store's numbers comes from a copy of the store that was made while it was open, and may never have had the request.
-		switch mark, marked, decided := marks[r.ColumnText(2)], r.ColumnBool(4), r.ColumnBool(9); {
-		case mark >= r.ColumnInt64(1) && (marked || decided || t.number("SELECT 1 FROM requests WHERE number = ?", mark) == 1):
+		ownAndNoEarlier := func(mark int64) bool {
+			return mark >= r.ColumnInt64(1) && t.number("SELECT 1 FROM requests WHERE number = ?", mark) == 1
+		}
+		switch numbers, marked, decided := marks.Of(r.ColumnText(2)), r.ColumnBool(4), r.ColumnBool(9); {
+		case numbers[0] >= r.ColumnInt64(1) && (marked || decided || slices.ContainsFunc(numbers, ownAndNoEarlier)):
 			if !marked && !t.fromBeforeRestore(name) {
 				included = append(included, r.ColumnInt64(0))
 			}
