@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -68,5 +69,71 @@ func TestTabsShareOneUser(t *testing.T) {
 			do("apply", object{"edits": edits})
 			do("unsaved", object{"want": object{"$last": object{"author": user}}})
 		}
+	}
+}
+
+// TestNoTabEditsAsAnothersUser gives each new tab a user of its own, in any of the ways that an app can, and a refreshToken that stays with that user.
+// However they freeze, thaw and die, an edit that returns is its own tab's user's, one that fails has no effect, and the last to sign in is not refused.
+func TestNoTabEditsAsAnothersUser(t *testing.T) {
+	if !slices.Contains(bindings(t), "browser") {
+		t.Skip("it needs -bindings browser")
+	}
+	t.Parallel()
+	p := newPlay(t, driverOf("browser"))
+	p.serveWeb()
+	var tabs [3]struct {
+		user   string // "" while it is closed
+		frozen bool
+	}
+	random, latest := rand.New(rand.NewPCG(*tabsSeed, 1)), ""
+	for turn := range 40 {
+		number := random.IntN(len(tabs))
+		tab := &tabs[number]
+		do := func(name string, step object, mayFail bool) bool {
+			step["app"], step["tab"], step["do"] = "ana", number, name
+			answer := p.perform(step)
+			t.Logf("%d: tab %d of %s: %s %v gave %v", turn, number, tab.user, name, step["event"], answer["error"])
+			if refused := answer["error"] == "in_use" || answer["error"] == "no_token"; !expected(step, answer) && (!mayFail || !refused) {
+				t.Fatalf("seed %d: while %s is signed in, that gave %v", *tabsSeed, latest, answer)
+			}
+			return answer["error"] == nil
+		}
+		opened := tab.user == ""
+		switch choice := random.IntN(4); {
+		case opened:
+			kind := random.IntN(4)
+			tab.user = fmt.Sprint("user-", turn, "-of-kind-", kind)
+			token := p.token("ana", "--user", tab.user)
+			config := []object{{"token": token}, {"token": nil, "user": tab.user}, {"token": nil}, {"token": nil}}[kind]
+			config["refresh"] = token
+			if !do("open", object{"config": config}, true) {
+				tab.user = ""
+			}
+		case tab.frozen || choice < 2:
+			tab.frozen = !tab.frozen
+			do("tell", object{"event": map[bool]string{true: "freeze", false: "resume"}[tab.frozen]}, false)
+		case choice == 2:
+			do("closeTab", object{}, false)
+			tab.user = ""
+		}
+		if tab.user == "" || tab.frozen {
+			continue
+		}
+		if opened || random.IntN(2) == 0 {
+			do("sync", object{}, tab.user != latest)
+		}
+		if do("apply", object{"edits": []any{object{"op": "put", "ref": fmt.Sprint("north/order/", turn), "fields": object{}}}}, tab.user != latest) {
+			if !opened && tab.user != latest {
+				t.Fatalf("seed %d: %s has replaced %s", *tabsSeed, tab.user, latest)
+			}
+			latest = tab.user
+			do("sync", object{}, false)
+			feed := strings.Split(p.operator(nil, "office", "feed", "--json"), "\n")
+			feed = slices.DeleteFunc(feed, func(change string) bool { return !strings.Contains(change, fmt.Sprintf(`"id":"%d"`, turn)) })
+			if len(feed) != 1 || !strings.Contains(feed[0], `"author":"`+latest+`"`) {
+				t.Fatalf("seed %d: the edit of %s was saved as %s", *tabsSeed, latest, feed)
+			}
+		}
+		do("query", object{"sql": "SELECT id FROM records WHERE state = 'pending'", "want": []any{}}, false)
 	}
 }

@@ -23,6 +23,7 @@ import { isRefresh, Refresher } from "./refresher.js";
 import { SharedTablet } from "./shared.js";
 
 const signedOut = failure("in_use", "another tab has signed this one's user out");
+const signingIn = failure("in_use", "another tab has yet to say who is signed in");
 
 /** Serves a store to its guests. It is open while any of them has it open. */
 export class Host {
@@ -89,6 +90,9 @@ export class Host {
     const author = tablet?.author;
     if (authored.test(call.method) && member.worksFor && (!author || tablet.refusalOf(member.worksFor)))
       return member.refuse(call, signedOut);
+    // The next refresh gives it its author, so that must be its own tab's.
+    if (authored.test(call.method) && !author && member.refreshes && this.#open?.refresher.speaker !== member)
+      return member.refuse(call, signingIn);
     if (tablet?.hasOvertaken(call)) return member.refuse(call, signedOut);
     if (tablet && (await tablet.note(guest, call))) {
       // It holds for the tabs that had the same user. One that was signed out must itself sign in.
@@ -147,7 +151,7 @@ export class Host {
       const theirs = await refresher.tokenOf(member, newcomerTimeout);
       this.#inTurn(async () => {
         const held = newcomer.answered(theirs);
-        if (newcomer.known) member.refreshedAs = userOf(theirs);
+        member.refreshedAs = userOf(theirs) || member.refreshedAs;
         for (const [message, refusal] of held) await this.#handle(guest, message, refusal);
         this.#shareSession();
       });
@@ -160,12 +164,12 @@ export class Host {
     const tablet = this.#open?.tablet;
     if (!tablet) return;
     for (const [guest, member] of this.#members) {
-      const { worksFor, refreshedAs } = member;
-      if (tablet.doubts(guest) ? this.#isTaken(tablet) : !worksFor && tablet.refusalOf(refreshedAs, tablet.registered)) {
+      const { worksFor, refreshedAs, unasked: newcomer } = member;
+      const maySignIn = tablet.doubts(guest) && !this.#isTaken(tablet) && !tablet.hasChangedSince(member.signedInAt);
+      if (newcomer ? tablet.registered && !maySignIn : !worksFor && tablet.refusalOf(refreshedAs, tablet.registered)) {
         tablet.endDoubt(guest);
         this.#question(guest, member);
       }
-      const newcomer = !refreshedAs && (member.newcomer?.known === false || tablet.doubts(guest));
       member.send({ session: tablet.session, standing: { newcomer, worksFor, refreshedAs } });
     }
   }

@@ -33,13 +33,14 @@ export class Member {
   readonly #refused = new Map<number, Raw>(); // why a file was not begun, which only its next call tells the app
   readonly #writes = new Set<Promise<void>>(); // until each is answered
   readonly #watched: Map<string, Table>; // as in `Join`
+  readonly #cameUnasked: boolean;
   #closing = false;
   #left = false;
 
   constructor(
     library: Library,
     tablet: SharedTablet,
-    { settings, signedInAt, worksFor, refreshedAs, tables }: Join,
+    { settings, signedInAt, worksFor, refreshedAs, newcomer, tables }: Join,
     send: (message: ToGuest) => void,
   ) {
     this.#library = library;
@@ -48,6 +49,7 @@ export class Member {
     this.signedInAt = signedInAt;
     this.worksFor = worksFor;
     this.refreshedAs = refreshedAs;
+    this.#cameUnasked = newcomer;
     this.#watched = new Map(tables.map((table) => [keyOf(table), table]));
     this.send = (message) => this.#left || send(message);
   }
@@ -55,6 +57,11 @@ export class Member {
   /** The user whom it was last known to be for, or "". */
   get user(): string {
     return this.worksFor || this.refreshedAs;
+  }
+
+  /** It has only a `refreshToken`, which has yet to give a token. */
+  get unasked(): boolean {
+    return this.#cameUnasked && !this.user;
   }
 
   /** Starts a call before it returns, unless its object has to be made anew. */

@@ -76,17 +76,23 @@ export class Refresher {
     }
   }
 
+  /** The guest that is being asked for a token, or that would be. */
+  get speaker(): Member | undefined {
+    return this.#pending?.asked.at(-1)?.member ?? this.#choose([...this.#members.values()].filter((member) => member.refreshes));
+  }
+
+  #choose(able: Member[]): Member | undefined {
+    const current = ({ user, newcomer }: Member) => Number(user ? user === this.#tablet.registered : !newcomer);
+    return able.sort((a, b) => current(a) - current(b) || a.signedInAt - b.signedInAt).at(-1);
+  }
+
   #advance(pending: Pending, able: Member[]): void {
     const [{ request, asked }, { signIn }] = [pending, this.#tablet.session];
     const waiting = asked.some((question) => this.#questions.has(question));
     if (waiting && !pending.overdue) return;
     // While nobody is known to be signed in, another guest's user would become the author of the first one's edits.
     const final = !this.#tablet.author && asked.some(({ member }) => member.owesAuthor || able.includes(member));
-    const current = ({ user }: Member) => Number(!user || user === this.#tablet.registered);
-    const next = able
-      .filter((member) => !final && !asked.some((question) => question.member === member))
-      .sort((a, b) => current(a) - current(b) || a.signedInAt - b.signedInAt)
-      .at(-1);
+    const next = this.#choose(able.filter((member) => !final && !asked.some((question) => question.member === member)));
     if (signIn.token && (pending.thaw || able.length === 0)) this.#answer(request, { token: signIn.token });
     else if (next) this.#askFor(pending, next, signIn, waiting || pending.error !== undefined);
     else if (!waiting && (pending.error !== undefined || !this.#awaitsThaw()))

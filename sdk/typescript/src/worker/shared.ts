@@ -134,6 +134,11 @@ export class SharedTablet {
     return failure("in_use", `the store is open in another tab, for ${JSON.stringify(ours)}`);
   }
 
+  /** Whether the user was brought by a guest that signed in after this time. */
+  hasChangedSince(signedInAt: number): boolean {
+    return signedInAt < this.#entry.since;
+  }
+
   /** Whether another user has signed in since a call was made, as while it waited for a host. */
   hasOvertaken({ made }: Call): boolean {
     return made !== undefined && made.at <= this.#entry.at && this.refusalOf(made.by, this.registered) !== undefined;
@@ -159,7 +164,7 @@ export class SharedTablet {
    */
   async refreshed(token: string, from: { user: string; signedInAt: number }): Promise<boolean> {
     const [{ user }, theirs] = [this.session.signIn, userOf(token)];
-    const overtaken = from.user ? from.user === theirs : from.signedInAt < this.#entry.since;
+    const overtaken = from.user ? from.user === theirs : this.hasChangedSince(from.signedInAt);
     if (!user && overtaken && this.refusalOf(theirs, this.registered)) return false;
     if (!user || user === theirs) await this.#signIn({ token, user }, from.user ? Date.now() : from.signedInAt);
     return true;
