@@ -10,6 +10,16 @@
 
 **Cost.** Up to 2 s for the downloads that meet the hung node, twice a minute. A timer for each read from a peer.
 
-**Not covered.** The hung node's own downloads wait for its disk. Repairs and `?recheck` still wait for every holder's answer.
+**Not covered.** The hung node's own downloads wait for its disk.
 
 **Test.** `TestSoundNodesSendAttachmentsWhileAHoldersDiskHangs`.
+
+## Repairs
+
+Repairs and `?recheck` still waited for every holder's answer, so one hung disk stopped the repair of all of a leader's files.
+
+**Fix.** A holder answers with an error once its check of a file has stood still for 10 s, and at once while that check, or four, still wait. That is no word that the copy is lost. A pass takes such a node for one that is down, and is repeated after 5 s.
+
+**Cost.** A goroutine and a timer for each check, not timed. The hung node's copies count until it is drained or stopped, and `status` names its fault.
+
+**Test.** `TestRepairsGoOnWhileAHoldersDiskHangs`, which fails without the fix.

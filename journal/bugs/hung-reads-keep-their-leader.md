@@ -10,6 +10,6 @@
 
 **Cost.** Two atomic additions for each read or write of the store, which is on a cold reconnect's path. Not timed.
 
-**Not covered.** Reads of attachments and of old Raft entries, and renames and deletions, are not timed.
+**Later,** the same count took in reads of attachments and of old Raft entries, and all renames and deletions (`Store.WatchReads`). `TestRepairsGoOnWhileAHoldersDiskHangs` demands the fault for attachments.
 
 **Test.** `TestANodeWhoseStoreHangsOnReadsLosesItsShardsAndIsNotReady`.

@@ -12,6 +12,6 @@
 
 **Cost.** One entry for each shard in an operator's trim, and one atomic load in each plan of a reply. Not timed. A late node sends tablets elsewhere until it has trimmed, or for as long as its disk has no room for that.
 
-**Left.** A trim during an upgrade commits no such entry. A backup does not wait for it.
+**Left at first,** and gone since: a trim during an upgrade committed no such entry, and a backup did not wait for it. Every release that may run beside this one has the entry, and `Shard.BackupSnapshot` checks it.
 
 **Tests.** `TestAReplicaIsOverdueFromATrimsReportUntilItHasTrimmed`, and `TestANodeThatHasMissedATrimSendsNoRemovedValue`, which failed 3 times in 5 without the fix.

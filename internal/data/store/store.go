@@ -121,7 +121,7 @@ func Open(options Options) (*Store, error) {
 			os.Exit(1)
 		}
 	}
-	disk := &watchedFS{FS: options.FS}
+	disk := newWatchedFS(options.FS)
 	options.FS = disk
 	s := &Store{options: options, disk: disk, opened: clock.Now().Truncate(time.Millisecond), wake: make(chan struct{}, 1), shards: map[uint16]*Shard{}}
 	s.filterDue, s.scrubWanted = make(chan struct{}, 1), make(chan struct{})

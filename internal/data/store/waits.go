@@ -19,6 +19,16 @@ func (s *Store) DiskOverdue() time.Duration {
 	return max(s.disk.reads.oldest()-readGrace, s.disk.writes.oldest()-writeGrace, 0)
 }
 
+// WatchReads has DiskOverdue cover the reads, renames and deletions of other files on the disk. Their owners judge their writes.
+func (s *Store) WatchReads(fs vfs.FS) vfs.FS {
+	return &watchedFS{FS: fs, reads: s.disk.reads, writes: new(pending), renames: s.disk.renames}
+}
+
+func newWatchedFS(fs vfs.FS) *watchedFS {
+	writes := new(pending)
+	return &watchedFS{FS: fs, reads: new(pending), writes: writes, renames: writes}
+}
+
 // pending counts the operations that are under way, in two generations, so that none of them has to read the clock.
 type pending struct {
 	counts  [2]atomic.Int64
@@ -50,7 +60,8 @@ func (p *pending) oldest() time.Duration {
 // watchedFS knows which of its operations are under way.
 type watchedFS struct {
 	vfs.FS
-	reads, writes pending
+	reads, writes *pending
+	renames       *pending // and deletions
 }
 
 func (fs *watchedFS) Unwrap() vfs.FS { return fs.FS }
@@ -82,9 +93,29 @@ func (fs *watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return fs.watch(fs.FS.Create(name, category))
 }
 
+func (fs *watchedFS) Stat(name string) (vfs.FileInfo, error) {
+	defer fs.reads.begin().Add(-1)
+	return fs.FS.Stat(name)
+}
+
+func (fs *watchedFS) Rename(from, to string) error {
+	defer fs.renames.begin().Add(-1)
+	return fs.FS.Rename(from, to)
+}
+
+func (fs *watchedFS) Remove(name string) error {
+	defer fs.renames.begin().Add(-1)
+	return fs.FS.Remove(name)
+}
+
 type watchedFile struct {
 	vfs.File
 	fs *watchedFS
+}
+
+func (f watchedFile) Read(p []byte) (int, error) {
+	defer f.fs.reads.begin().Add(-1)
+	return f.File.Read(p)
 }
 
 func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {

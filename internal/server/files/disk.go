@@ -37,6 +37,7 @@ type disk struct {
 	dir   string
 	room  room
 	probe probe
+	stuck stuckChecks
 	// A partial is synced before it grows past a multiple of syncEvery. That bounds what a power cut can spoil,
 	// and keeps a large file from saving up a flush that would hold up the Raft log's.
 	syncEvery int64

@@ -1,9 +1,12 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,4 +69,58 @@ func (s *Service) watchUpload() func(offset int64) bool {
 		}
 		return clock.Since(since) >= suspectAfter && len(s.liveNodes()) > 1 && s.Trial(true) >= cluster.DiskHungAfter
 	}
+}
+
+// mostStuck checks may wait for a disk that hangs. Further ones fail at once.
+const mostStuck = repairsAtOnce
+
+// stuckChecks holds, by hash, the checks that have been given up and still wait for the disk.
+type stuckChecks struct {
+	mu     sync.Mutex
+	hashes []string
+}
+
+// run returns what check does, or errHung once that has not called moved for cluster.DiskHungAfter.
+func (s *stuckChecks) run(ctx context.Context, hash string, check func(moved func()) (bool, error)) (bool, error) {
+	s.mu.Lock()
+	hopeless := len(s.hashes) >= mostStuck || slices.Contains(s.hashes, hash)
+	s.mu.Unlock()
+	if hopeless {
+		return false, errHung
+	}
+	var has bool
+	var err error
+	var still atomic.Int64 // counted in ticks, so that a pause of the process is not taken for the disk's
+	done, ticker := make(chan struct{}), time.NewTicker(time.Second)
+	defer ticker.Stop()
+	go func() {
+		defer close(done)
+		has, err = check(func() { still.Store(0) })
+	}()
+	for time.Duration(still.Add(1))*time.Second <= cluster.DiskHungAfter {
+		select {
+		case <-done:
+			return has, err
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-ticker.C:
+		}
+	}
+	s.keepUntil(done, hash)
+	return false, errHung
+}
+
+func (s *stuckChecks) keepUntil(done <-chan struct{}, hash string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.Contains(s.hashes, hash) {
+		return
+	}
+	s.hashes = append(s.hashes, hash)
+	go func() {
+		<-done
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.hashes = slices.DeleteFunc(s.hashes, func(other string) bool { return other == hash })
+	}()
 }

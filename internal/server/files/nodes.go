@@ -192,16 +192,27 @@ func fill(from io.Reader, buffer []byte) (n int, err error) {
 func (s *Service) check(ctx context.Context, c *pb.FileCheck) (_ *pb.FileFlags, err error) {
 	reply := &pb.FileFlags{Flags: make([]bool, len(c.Hashes)), Unreadable: make([]bool, len(c.Hashes))}
 	for i := 0; i < len(c.Hashes) && err == nil; i++ {
-		if c.Pin {
-			s.disk.touch(c.Hashes[i])
-		}
-		reply.Flags[i] = s.disk.has(c.Hashes[i])
-		if c.Verify || s.disk.doubts(c.Hashes[i]) {
-			reply.Flags[i], err = s.disk.verify(ctx, c.Hashes[i], nil)
-		}
+		reply.Flags[i], err = s.checkCopy(ctx, c, c.Hashes[i])
 		reply.Unreadable[i] = s.disk.doubts(c.Hashes[i])
 	}
 	return reply, err
+}
+
+func (s *Service) checkCopy(ctx context.Context, c *pb.FileCheck, hash string) (bool, error) {
+	return s.disk.stuck.run(ctx, hash, func(moved func()) (bool, error) {
+		if c.Pin {
+			s.disk.touch(hash)
+		}
+		if !c.Verify && !s.disk.doubts(hash) {
+			return s.disk.has(hash), nil
+		}
+		return s.disk.verify(ctx, hash, func(file io.Reader) io.Reader {
+			return readerFunc(func(p []byte) (int, error) {
+				moved()
+				return file.Read(p)
+			})
+		})
+	})
 }
 
 func (s *Service) self() peer.NodeID { return s.transport.Self() }

@@ -134,7 +134,8 @@ func (s *Service) mendSoon(hash string) {
 // repairs is what a node knows of the files in the shards that it leads.
 type repairs struct {
 	mu        sync.Mutex
-	returns   int // of any node, each of which may have come back with an empty disk
+	returns   int       // of any node, each of which may have come back with an empty disk
+	askAgain  time.Time // when a node that has failed to answer counts as having returned, or zero
 	downSince map[peer.NodeID]time.Time
 	placed    map[replica.ShardID]int // how often a file that the catalog had has been stored again
 	astray    map[replica.ShardID]int // how often a file has been given a row that calls for a pass
@@ -159,6 +160,13 @@ func (r *repairs) notePlaced(id replica.ShardID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.placed[id]++
+}
+
+// noteUnanswered calls for another pass after a while, since no connection shows when a disk works again.
+func (r *repairs) noteUnanswered() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.askAgain = clock.Now().Add(retryEvery)
 }
 
 // noteIfAstray calls for a pass if a file is lost, has been uploaded to one site or zone only, or has been stored by a node that had not heard of the bucket yet.
@@ -200,6 +208,9 @@ func (s *Service) situation() (counted []peer.NodeID, text string) {
 	alive := s.liveNodes()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.askAgain.IsZero() && clock.Until(r.askAgain) <= 0 {
+		r.returns, r.askAgain = r.returns+1, time.Time{}
+	}
 	for _, n := range view.Nodes {
 		since, down := r.downSince[n.ID]
 		switch {

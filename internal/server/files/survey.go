@@ -142,7 +142,7 @@ func (s *Service) inspect(ctx context.Context, page []*pb.FileAnswer, counted []
 	view := s.cluster.View()
 	reachable := map[string][]peer.NodeID{}
 	alive := s.liveNodes()
-	for _, node := range alive {
+	for _, node := range slices.Clone(alive) {
 		var hashes []string
 		for _, a := range page {
 			if slices.Contains(a.File.Holders, uint64(node)) {
@@ -153,8 +153,12 @@ func (s *Service) inspect(ctx context.Context, page []*pb.FileAnswer, counted []
 			continue
 		}
 		has, err := s.nodes.check(ctx, node, &pb.FileCheck{Hashes: hashes})
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 		if err != nil && slices.Contains(counted, node) { // one that is leaving may be doing so for its disk
-			return nil, err
+			s.repairs.noteUnanswered()
+			alive = slices.DeleteFunc(alive, func(id peer.NodeID) bool { return id == node }) // as if it were down, so that it holds up no other's files
 		}
 		for i, is := range has.GetFlags() {
 			if is {

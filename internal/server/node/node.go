@@ -292,7 +292,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		return err
 	}
 	n.Host, err = replica.Open(replica.Config{
-		Dir: n.raftDir(), FS: n.FS, MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
+		Dir: n.raftDir(), FS: services.store.WatchReads(n.FS), MarkDir: n.MarkDir, EntryLifetime: n.RaftEntryLifetime, RetainBytes: n.RaftRetainBytes, BufferBytes: buffers,
 		Transport: n.Transport, Logger: n.Logger, Room: n.Cluster.RoomForCopy, Copied: origin.Copied, TieBreaker: n.Cluster.Self().TieBreaker,
 		Machine: n.Cluster.Machines(services.machine), Site: n.Cluster.Site, Nodes: n.Cluster.StorageNodes, PreferredLeaders: n.Cluster.PreferredLeaders,
 		LowOnRoom:    func() bool { return n.Cluster.Disk().Low() },

@@ -87,7 +87,7 @@ func (s *services) start(n *Node) error {
 	n.Go(untilStopped(back.Run))
 	leader.KeepServer, leader.KeepPrevious, trimmer.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds
 
-	attachments, err := files.New(router, n.Cluster, n.Host, n.Transport, n.FS, filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
+	attachments, err := files.New(router, n.Cluster, n.Host, n.Transport, s.store.WatchReads(n.FS), filepath.Join(n.Dir, "files"), n.Memory, n.Metrics)
 	if err != nil {
 		return err
 	}
