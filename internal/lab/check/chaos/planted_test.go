@@ -162,7 +162,7 @@ var plantedForTests = map[string]plantedForTest{
 		"a leader that is cut off has answered a tablet", "a follower that is cut off has answered a tablet"),
 	"the office's barrier skipped": forCutOff(Patch{"internal/replication/replica/barrier.go", "range b.reads {", "range b.reads[:0] {"},
 		"has answered tables/north/order/records/1", "has answered feed"),
-	"a leader that asks no majority": forCutOff(Patch{"internal/replication/replica/barrier.go", "if len(r.answered)+1 <", "if g.leader != g.id && len(r.answered)+1 <"},
+	"a leader that asks no majority": forCutOff(Patch{"internal/replication/replica/barrier.go", "if !g.members.hasQuorum(", "if g.leader != g.id && !g.members.hasQuorum("},
 		"a leader that is cut off has answered a tablet", "a leader that is cut off has answered tables/north/order/records/1"),
 
 	"acknowledging before fsync": {
