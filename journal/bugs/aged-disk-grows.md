@@ -17,4 +17,17 @@ The later days are alike, so the thresholds are not what holds the space, and th
 
 **Attempt at a short script.** With the built-in records, `--scale 0.01 --window 2s --no-faults` still took 37 s for each of its first two days, on eight cores that other work shared. The 35 days do not fit in three minutes, so it was stopped.
 
-**Test.** The command above. It takes a quarter of an hour, and passes at the scales that CI could afford, so CI does not play it.
+**Traced.** One more run ended at 1.34. One server's files were sampled every 2 s, and its rows counted at the end.
+
+| MB, the least of the day | Day 6 | Day 34 |
+|---|--:|--:|
+| Segments | 49 | 57 |
+| The database | 19 | 37 |
+
+- **Keys that no real cluster would keep.** The simulator ages the log by trims, but five weeks pass in 40 minutes, so no idempotency key reaches its seven days. All 99,595 of the office's were still there, with their receipts: 22 MB of rows before compression, of which a fifth would be left.
+- **Deleted ids.** Each of 105,312 had left two rows, 7.7 MB before compression. They stay for good, so that no import revives a record and no redirect leads to a stranger. Of what was found, only this grows without end.
+- **The peaks.** The simulator's erasures run nearly all the time, and one doubles so small a database for a few seconds. At the peak of day 24, the segments also held 28 MB more for a while.
+
+The check and its workload are unchanged.
+
+**Tests.** The script of this name shows the deleted ids in under a minute, and is expected to fail. The command above passes at the scales that CI could afford, so CI does not play it.

@@ -22,3 +22,16 @@ The last row's two changes were not timed apart, and the first setting was not p
 **Wrong guess.** That the long queues were the cause. With short ones the wait was the same, so limiting commits was dropped.
 
 **Test.** `TestOnlyACrowdOfBulkTransfersGivesWayAndOnlyInAnOverload`.
+
+## Played again
+
+By the same method, one run each but for the last row. Other work shared the machine, at a load of 37 to 155. Scale 0.1 itself did not fit the cores and disk at hand. No run broke a promise, or passed 337 MB.
+
+| Window | Servers' CPU, in windows | p99 wait: ordinary, good link | Returning, weak link |
+|---|--:|--:|--:|
+| 72 s, which is the first setting's rate for each core | 0.6 | 0.8 | 1.1 |
+| 24 s | 1.4 | 5.2 | 9.7 |
+| 5 s | 8 to 9 | 13.5, 18.2 | 21.8, 24.4 |
+
+So nobody is stalled while the servers have the CPU for all. **Beyond that the others still wait,** for over half as long as those who return, and the last row is no better than before the fix. The floor was not played beside these, so it is not known how much of that is the machine's.
+It is back among the known issues, without a script: the preparation alone takes six minutes. Left to try: bulk transfers give way only once ordinary tablets are being shed, and could do so before.

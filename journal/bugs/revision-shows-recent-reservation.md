@@ -6,5 +6,5 @@
 - **Fix:** A node that finds it over a second ahead goes on from there by its monotonic clock.
 - **Left:** A token that creates without pause can still tell that some shard has reserved within the last milliseconds, or count reservations while the floor is under a second ahead. Response times tell about as much.
 - **Cost:** The floor stays ahead after such a jump, where it used to wait for the clock.
-- **Test:** `TestAFloorThatIsAheadOfTheClockStillRisesWithTheTime`. It calls new code; a script on a real node failed before the fix and passes after it, in `internal/lab/openbugs`. What is left is listed as `revision-hints-at-reservation`.
+- **Test:** `TestAFloorThatIsAheadOfTheClockStillRisesWithTheTime`. It calls new code; a script on a real node failed before the fix and passes after it, in `internal/lab/openbugs`. What is left is listed as `revision-hints-at-reservation`, whose script guessed right in 28 rounds of 30, and in 19 without the trigger.
 - **Wrong guess:** That no fix existed. A second model saw that the floor needs only something that rises steadily.
