@@ -64,6 +64,11 @@ func (u *Upload) files(reviewed bool) (uses []*pb.FileUse) {
 	return uses
 }
 
+// Computes reports whether the connector to PostgreSQL gives a field of a table's type by an expression.
+func (b *Batch) Computes(t record.Table, field string) bool {
+	return b.leader.Rules != nil && b.leader.Rules(t).Computes(field)
+}
+
 // DroppedRows starts the rows that say when a record stopped naming files. Who could read them until then may name them again.
 const DroppedRows = "files/d/"
 

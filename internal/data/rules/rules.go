@@ -35,12 +35,19 @@ type Rule struct {
 	Message string `json:"message"` // what the writer of a refused edit is told
 	// Requested is set on the connector's rule of requests: the types whose edits tablets are to send as such.
 	Requested []string `json:"requested,omitempty"`
+	// Computed is set on a connector's rule: the type's fields that come from an expression, for some audience.
+	Computed []string `json:"computed,omitempty"`
 	// ShutOut is set on a connector's rule: the numbers of the writers that have had the type before, whose edits it refuses.
 	ShutOut []uint64 `json:"shut_out,omitempty"`
 }
 
 // Set is one type's rules, compiled. It may be used concurrently.
 type Set struct{ rules []compiled }
+
+// Computes reports whether a field is among Rule.Computed. The set may be nil.
+func (s *Set) Computes(field string) bool {
+	return s != nil && slices.ContainsFunc(s.rules, func(rule compiled) bool { return slices.Contains(rule.Computed, field) })
+}
 
 type compiled struct {
 	Rule

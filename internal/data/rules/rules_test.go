@@ -97,13 +97,13 @@ func TestRulesSeeTheChangeAndItsWriter(t *testing.T) {
 
 func TestABadRuleIsRefusedWithItsCause(t *testing.T) {
 	for want, rule := range map[string]Rule{
-		"Syntax error":            {"order", "r", "new.a ==", "m", nil, nil},
-		"undeclared reference to": {"order", "r", "status == 1", "m", nil, nil},
-		"true or false":           {"order", "r", "1 + 1", "m", nil, nil},
-		"invalid matches":         {"order", "r", `new.a.matches("(")`, "m", nil, nil},
-		"its message":             {"order", "r", "true", " ", nil, nil},
-		"up to 2048":              {"order", "r", strings.Repeat("true && ", 300) + "true", "m", nil, nil},
-		"the type is empty":       {"", "r", "true", "m", nil, nil},
+		"Syntax error":            {"order", "r", "new.a ==", "m", nil, nil, nil},
+		"undeclared reference to": {"order", "r", "status == 1", "m", nil, nil, nil},
+		"true or false":           {"order", "r", "1 + 1", "m", nil, nil, nil},
+		"invalid matches":         {"order", "r", `new.a.matches("(")`, "m", nil, nil, nil},
+		"its message":             {"order", "r", "true", " ", nil, nil, nil},
+		"up to 2048":              {"order", "r", strings.Repeat("true && ", 300) + "true", "m", nil, nil, nil},
+		"the type is empty":       {"", "r", "true", "m", nil, nil, nil},
 	} {
 		if _, err := Compile(rule); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q in it", err, want)

@@ -102,6 +102,31 @@ func TestARequestOpensNoFileFromAColumnThatIsHiddenFromItsAuthor(t *testing.T) {
 	}
 }
 
+func TestARequestOpensNoFileThatAnExpressionHidesFromItsAuthor(t *testing.T) {
+	s := newSite(t, strings.Replace(filesSchema, "SELECT photo, contract", "SELECT t.photo || photo, contract", 1), `publish = [
+  { table = "t", type = "t", region = "'staff'", columns = ["photo"] },
+  { table = "t", type = "t", region = "'crew'", fields = { photo = "photo - 'hidden'" } }]`)
+	s.sql("UPDATE t SET photo = '{}'")
+	s.withRequests().init().run()
+	staff, crew := client.Ref{Region: "staff", Type: "t", ID: "1"}, client.Ref{Region: "crew", Type: "t", ID: "1"}
+	ana := s.tablet("ana", []string{"staff/*"}, mayAsk, client.Need{Region: "staff", Type: "t"})
+	ben := s.tablet("ben", []string{"crew/*"}, mayAsk, client.Need{Region: "crew", Type: "t"})
+	s.held(ana)
+	s.held(ben)
+	file, err := ana.AddFile("contract.pdf", strings.NewReader("the rates"))
+	must(t, err)
+	must(t, ana.Apply(client.Patch(staff, client.Fields{"photo": map[string]any{"hidden": file}})))
+	must(t, ana.Sync(t.Context()))
+	s.problemsOf(ana)
+	s.awaitFile(ana, staff, file)
+	must(t, ben.Apply(client.Patch(crew, client.Fields{"photo": map[string]any{"shown": file}})))
+	s.problemsOf(ben)
+	s.wantTexts("SELECT photo->'shown'->>'$file' FROM t", file.Hash)
+	if _, err := ben.Fetch(t.Context(), crew, file); client.Code(err) != "not_uploaded" {
+		t.Error("the fetch ends with ", err)
+	}
+}
+
 func TestAFileFollowsItsRowToOneWhoHasNamedItWithoutARight(t *testing.T) {
 	s := newSite(t, filesSchema, `publish = [{ table = "t", type = "t", region = "CASE WHEN open THEN 'north' ELSE 'east' END", columns = ["photo"] }]`)
 	s.withRequests().init().run()

@@ -53,7 +53,9 @@ func (s *session) addRules(ctx context.Context, operator *admin.Client, ruled co
 	m, isConnector := &s.state.Mapping, fmt.Sprintf("user == %q && device == %[1]q", Name)
 	var all []rules.Rule
 	for _, typ := range append(s.plan.TypeNames(), witnessType) {
-		all = append(all, rules.Rule{Type: typ, Name: ruleName, Check: isConnector, Message: s.signed("These records come from PostgreSQL, and can be changed only there")})
+		all = append(all, rules.Rule{
+			Type: typ, Name: ruleName, Check: isConnector, Message: s.signed("These records come from PostgreSQL, and can be changed only there"), Computed: m.Computed(typ),
+		})
 	}
 	if m.Requests != nil {
 		all = append(all, rules.Rule{

@@ -5,6 +5,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -12,8 +13,14 @@ import (
 const columnRows = "files/o/"
 
 func noteColumn(b *decide.Batch, use *pb.FileUse) {
-	if use.Column != "" {
-		b.Entry.SetRow(columnRows+use.Hash+tableKey(use.Region, use.Type)+writerKey(use.Column), new(emptypb.Empty))
+	if use.Column == "" {
+		return
+	}
+	name := columnRows + use.Hash + tableKey(use.Region, use.Type)
+	b.Entry.SetRow(name+writerKey(use.Column), new(emptypb.Empty))
+	// An expression may hide a part of its column, or take another, so it counts as a second one.
+	if b.Computes(record.Table{Region: use.Region, Type: use.Type}, use.Column) {
+		b.Entry.SetRow(name, new(emptypb.Empty))
 	}
 }
 

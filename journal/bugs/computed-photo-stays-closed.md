@@ -1,0 +1,9 @@
+# A photo in a computed field stays closed for a reassigned user
+
+**Found by** the model that fixed [resent-request-closes-rows-photos](resent-request-closes-rows-photos.md), of which this is the rest.
+
+**How it shows.** A column of photos is published through an expression. Ben adds a photo beside Ana's, and syncs after he has been reassigned. Hers is `not_uploaded` when the order reaches his new region, until he uploads it.
+
+**Cause.** His request names a file that he can no longer read, and the nodes cannot tell that the field has no [hidden source](field-of-same-name-opens-hidden-file.md).
+
+**Open.** Going by the field's name alone was tried, and leaked. The connector could name each field's source column, which would leave only real expressions.
