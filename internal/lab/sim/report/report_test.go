@@ -52,3 +52,11 @@ func TestAgingFailsOnlyForGrowthThatOutrunsTheRecords(t *testing.T) {
 		t.Error("memory grew by 30%")
 	}
 }
+
+func TestEachKindOfFaultFailsARun(t *testing.T) {
+	for kind, r := range map[string]*Report{"failed": {Failed: 1}, "violated": {Violations: 1}, "unchecked": {Unchecked: 1}, "repaired": {DigestRepairs: 1}} {
+		if r.Passed() || r.Err() == nil {
+			t.Errorf("a run that is %s passes", kind)
+		}
+	}
+}
