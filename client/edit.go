@@ -167,7 +167,7 @@ func (c *Client) applyAs(ticket sqlstore.Ticket, author string, edits []Edit, di
 	}
 	return c.use(func(o *opening) error {
 		err := try(o)
-		for errors.Is(err, ErrDiskFull) && !errors.Is(err, ErrUnknown) && o.files.GiveWay() {
+		for errors.Is(err, ErrDiskFull) && !errors.Is(err, ErrUnknown) && o.files.GiveWayToEdits() {
 			err = try(o)
 		}
 		if err == nil && len(edits) > 0 {

@@ -57,7 +57,7 @@ func (c *Client) openStore() error {
 	o := &opening{store: store}
 	engine := c.config.forEngine()
 	engine.Order = o.orderOfNeeds
-	engine.MakeRoom = func() bool { return o.files.GiveWay() }
+	engine.MakeRoom = func() bool { return o.files.GiveWayToRecords() }
 	engine.Observer.Table = func(table record.Table, _ record.Position, _ device.Groups) {
 		if table.Type == NeedType {
 			o.noteSource(table, false)

@@ -151,6 +151,7 @@ var errTooLarge = wire.Refuse(wire.CodeTooLarge, "a file may be at most %d bytes
 
 // Add copies content into the cache, durably, to be uploaded under its author's token. With no author, any token will do.
 func (c *Cache) Add(content io.Reader, author string) (file transfer.File, err error) {
+	defer c.settleLog()
 	var id int64
 	if err := c.transact(lazy, func(d *db) { id = d.number("INSERT INTO files DEFAULT VALUES RETURNING id") }); err != nil {
 		return file, err

@@ -3,6 +3,7 @@ package attach
 import (
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/internal/tablet/transfer"
 )
 
@@ -14,16 +15,25 @@ func (c *Cache) makeRoom(size int64, keep map[string]bool) (fits bool, err error
 	return short <= 0 && err == nil, err
 }
 
-// GiveWay evicts some files for records or edits that did not fit on the disk. It reports whether it has.
-func (c *Cache) GiveWay() (freed bool) {
+// GiveWayToRecords evicts some files for a download that did not fit on the disk. It reports whether it has.
+func (c *Cache) GiveWayToRecords() bool { return c.giveWay(sqlstore.DownloadReserve) }
+
+// GiveWayToEdits does so for edits.
+func (c *Cache) GiveWayToEdits() bool { return c.giveWay(forOwn) }
+
+// giveWay evicts nothing if even all files would not bring back the reserve.
+func (c *Cache) giveWay(needed reserve) (freed bool) {
 	var share int64
 	c.mu.Lock()
 	lacking := c.lacking(0, func(total int64) int64 {
 		share = recordsShare(total)
-		return forPrefetch(total)
+		return needed(total)
 	})
 	c.mu.Unlock()
-	victims, _, _ := c.victims(max(lacking, share), nil) // the caller has a failure to report already
+	victims, spare, _ := c.victims(max(lacking, 0)+share, nil) // the caller has a failure to report already
+	if spare <= lacking {
+		return false
+	}
 	for _, file := range victims {
 		freed = c.Evict(file.Hash) == nil || freed
 	}

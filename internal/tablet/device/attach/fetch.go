@@ -17,6 +17,7 @@ var errWrongHash = wire.Refuse(wire.CodeWrongHash, "the bytes that the server se
 
 // Fetch downloads what the device lacks of a file, whatever the link and the cache's limit, and opens it.
 func (s *Session) Fetch(ctx context.Context, source transfer.Source) (*Reader, error) {
+	defer s.cache.settleLog()
 	if content, err := s.cache.Open(source.Hash); !errors.Is(err, ErrNotHeld) {
 		return content, err
 	}

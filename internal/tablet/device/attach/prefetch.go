@@ -142,6 +142,7 @@ func (p *prefetch) admit(w Wanted, size, missing int64) error {
 // With what the last one left, it needs only the files that are newly wanted or were missed, and may return ErrListAll. With nil it needs all.
 // A live one is repeated by its caller, so it waits for no file that is unavailable, and stops for uploads. After a failure, only Missed counts.
 func (s *Session) Prefetch(ctx context.Context, last *Prefetched, wanted []Wanted, live bool, skip func(hash string) bool) (Prefetched, error) {
+	defer s.cache.settleLog()
 	c := s.cache
 	p := &prefetch{cache: c, partial: last != nil, room: math.MaxInt64}
 	if p.partial {

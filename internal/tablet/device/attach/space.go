@@ -54,3 +54,18 @@ func (c *Cache) checkRoom(keep reserve) error {
 	}
 	return nil
 }
+
+// settleLog copies new files out of the log while the disk has the room that was checked for them.
+// Left until something else has filled it, that copy would take the store's reserve, and still fail.
+func (c *Cache) settleLog() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conn == nil {
+		return
+	}
+	var size int64
+	_ = c.transactLocked(ifAny, func(d *db) { size = d.number("PRAGMA page_count") * d.number("PRAGMA page_size") }) // the next use reports it
+	if file, err := os.Stat(c.file.Path); err == nil && size > file.Size() && c.conn != nil {
+		_ = dbfile.EmptyLog(c.conn) // the files are safe in the log
+	}
+}
