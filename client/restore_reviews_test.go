@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 )
 
 func TestACallThatIsListedAheadOfAnotherUsersIsReviewedAfterIt(t *testing.T) {
@@ -36,5 +38,55 @@ func TestACallThatIsListedAheadOfAnotherUsersIsReviewedAfterIt(t *testing.T) {
 			}
 		}
 		newApp(t, configFor(site, "cy"), north).sync().want(seventeen, `synced p {"status":"done"}`)
+	}
+}
+
+func TestACallIsReviewedAfterAnEarlierOneThatHasToWait(t *testing.T) {
+	t.Parallel()
+	site, tablet, _ := pair(t, north)
+	restore := site.BackUp()
+	shift := func(user string) {
+		tablet = tablet.as(only(site, user, "east/*"))
+		if err := tablet.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
+			must(t, err)
+		}
+	}
+	users := []string{"ben", "ana", "ben"}
+	for i, user := range users {
+		tablet = tablet.as(configFor(site, user)).apply(client.Patch(seventeen, client.Fields{"status": i}))
+	}
+	must(t, tablet.SetNeeds())
+	for _, user := range users {
+		shift(user)
+	}
+	site = restore()
+	shift("ana")
+	shift("ben")
+	wantReview(t, site, "north false", "north true", "north false")
+	wantReview(t, site, "north true", "north true")
+	newApp(t, configFor(site, "cy"), north).sync().want(seventeen, `synced p {"status":2}`)
+}
+
+func TestADeleteInEscrowIsReviewedAfterTheMoveBeforeIt(t *testing.T) {
+	t.Parallel()
+	for _, scopeLeft := range []string{"east/*", "north/*"} {
+		site := devicetest.NewSite(t, 1)
+		ana := newApp(t, configFor(site, "ana"), north, south).apply(client.Put(inTheSouth, client.Fields{})).sync()
+		restore := site.BackUp()
+		ana = ana.apply(client.Move(inTheSouth, "north")).apply(client.Delete(seventeen)).sync().as(only(site, "ana", scopeLeft))
+		if err := ana.Sync(t.Context()); client.Code(err) != "forbidden" {
+			t.Fatal(err)
+		}
+		site = restore()
+		ana.as(only(site, "ana")).sync()
+		if scopeLeft == "north/*" { // the delete is in no escrow, and is listed behind the move
+			wantReview(t, site, "south true", "south true")
+		} else {
+			wantReview(t, site, "north false", "south true")
+			wantReview(t, site, "north true")
+		}
+		if left := newApp(t, configFor(site, "cy"), north, south).sync().count("SELECT count(*) FROM records"); left != 0 {
+			t.Errorf("with %s the record lives", scopeLeft)
+		}
 	}
 }

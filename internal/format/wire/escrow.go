@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -60,8 +61,21 @@ func RedeemUpload(secret []byte, upload *pb.Upload, room int) ([]byte, error) {
 		if shut != nil {
 			holder.Escrow = nil
 			encoded, err = proto.Marshal(holder)
+		} else if holder.Followed != nil {
+			encoded, err = withOrigin(encoded, holder)
 		}
 		content = protowire.AppendBytes(protowire.AppendTag(content, listEdits, protowire.BytesType), encoded)
 	}
 	return content, err
+}
+
+// withOrigin tells an encoded edit where its record must come from, as its holder does behind a move that has failed.
+// A field's last value counts, so the positions are written even if they are zero.
+func withOrigin(encoded []byte, holder *pb.Edit) ([]byte, error) {
+	m := holder.ProtoReflect()
+	for _, name := range []protoreflect.Name{"seen_in", "seen_at", "freed_at"} {
+		field := m.Descriptor().Fields().ByName(name)
+		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, field.Number(), protowire.VarintType), m.Get(field).Uint())
+	}
+	return proto.MarshalOptions{}.MarshalAppend(encoded, &pb.Edit{Followed: holder.Followed})
 }

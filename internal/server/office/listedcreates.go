@@ -9,10 +9,12 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
-// checkCreates refuses to apply a call while its device's create of one of its records is still listed. Another record may have the id.
-func checkCreates(shard *store.Shard, name refusedName, item *pb.Refused) error {
-	edited := map[[2]string]bool{}
+// checkEarlier refuses to apply a call while its device's create of one of its records is still listed. Another record may have the id.
+// Nor may it pass a call to one of them that has been put off by checkOvertaken, except by force.
+func checkEarlier(shard *store.Shard, name reviewedCall, item *pb.Refused) error {
+	edited, touched := map[[2]string]bool{}, map[[2]string]bool{}
 	for _, e := range item.Edits {
+		touched[[2]string{e.Type, e.Id}] = true
 		if !creates(e) { // otherwise it may be the retry of the earlier one
 			edited[[2]string{e.Type, e.Id}] = true
 		}
@@ -21,15 +23,18 @@ func checkCreates(shard *store.Shard, name refusedName, item *pb.Refused) error 
 		if number >= name.Number {
 			return io.EOF
 		}
-		if earlier.Region != item.Region || earlier.Device != item.Device {
+		if earlier.Region != item.Region {
 			return nil
 		}
 		if overtaken, err := overtakenBy(shard, earlier); err != nil || slices.Contains(overtaken, name.Number) {
 			return err
 		}
 		for _, e := range earlier.Edits {
-			if edited[[2]string{e.Type, e.Id}] && creates(e) {
+			if edited[[2]string{e.Type, e.Id}] && creates(e) && earlier.Device == item.Device {
 				return wire.Refuse(wire.CodeImpossible, "the call counts on call %d, which creates record %q: apply or dismiss that one first", number, e.Id)
+			}
+			if touched[[2]string{e.Type, e.Id}] && len(earlier.ReviewAfter) > 0 && !name.Force {
+				return errOnTopOf(number)
 			}
 		}
 		return nil
@@ -61,11 +66,15 @@ func checkOvertaken(shard *store.Shard, item *pb.Refused, force bool) error {
 		case err != nil:
 			return err
 		case earlier != nil:
-			return wire.Refuse(wire.CodeImpossible, "the call was made on top of call %d: apply or dismiss that one first", number)
+			return errOnTopOf(number)
 		case number == 0 && !force:
 			return wire.Refuse(wire.CodeImpossible,
 				"the call was made on top of one that its tablet has yet to hand in: have all of that tablet's users sync, or look at the records and apply it by force")
 		}
 	}
 	return nil
+}
+
+func errOnTopOf(number uint64) error {
+	return wire.Refuse(wire.CodeImpossible, "the call was made on top of call %d: apply or dismiss that one first", number)
 }

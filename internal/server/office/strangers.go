@@ -44,7 +44,7 @@ func (s *Server) reviewFailure(ctx context.Context, p part, receipt *Receipt) er
 			return err
 		}
 		if redirect != e.Followed.Origin {
-			return wire.Refuse(wire.CodeImpossible, "a record that the call has followed from the region %q has been deleted", e.Followed.Origin)
+			return wire.Refuse(wire.CodeImpossible, "a record that the call has followed from the region %q has been deleted, or its move from there is still listed", e.Followed.Origin)
 		}
 	}
 	return callFailure(receipt)

@@ -154,9 +154,13 @@ func (t *tx) setPinned(add *editRow, fields record.Body) {
 	t.exec("UPDATE edits SET pinned = ? WHERE number = ?", nullUnless(fields != nil, fields), add.number)
 }
 
-// void leaves of a saved edit only the name of its record, and what is in escrow.
+// void leaves of a saved edit only the name of its record, where that was and went, and what is in escrow.
 func (t *tx) void(e *editRow, escrow []byte) {
-	e.Edit.Edit, e.asked, e.outline = &pb.Edit{Op: opLost, Type: e.Type, Id: e.Id, Escrow: escrow}, nil, nil
+	left := &pb.Edit{Op: opLost, Type: e.Type, Id: e.Id, MovedTo: e.MovedTo, SeenIn: e.SeenIn, SeenAt: e.SeenAt, Escrow: escrow}
+	if e.Op == pb.Edit_DELETE {
+		left.SeenHash = new(uint64(0)) // see takesAway
+	}
+	e.Edit.Edit, e.asked, e.outline = left, nil, nil
 	t.rewrite(e)
 	t.exec("UPDATE edits SET key = ? WHERE number = ?", record.MakeKey("", e.Id), e.number)
 }

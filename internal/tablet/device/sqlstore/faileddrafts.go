@@ -42,7 +42,7 @@ func (t *tx) handInsOf(problems []Problem) (handIns []device.HandIn) {
 	for i, p := range problems {
 		edit, call := t.failedDraft(p)
 		if edit.Op == opLost { // the rest of its call must not apply without it, and no record meets this patch
-			edit.Edit = &pb.Edit{Op: pb.Edit_PATCH, Type: edit.Type, Id: edit.Id, RequireHash: new(uint64(0)), Escrow: edit.Escrow}
+			edit.Edit = &pb.Edit{Op: pb.Edit_PATCH, Type: edit.Type, Id: edit.Id, RequireHash: new(uint64(0)), Escrow: edit.Escrow, Followed: edit.Followed, SeenIn: edit.SeenIn, SeenAt: edit.SeenAt}
 		}
 		if size.add(edit) != nil || i == 0 {
 			size = callSize{}

@@ -43,14 +43,19 @@ func (v *verdicts) withSource(e *editRow, edit *pb.Edit) *pb.Edit {
 	return edit
 }
 
+// takesAway reports whether an edit is a move or a delete, also once it is void.
+func (e *editRow) takesAway() bool {
+	return e.MovedTo != "" || e.Op == pb.Edit_DELETE || e.Op == opLost && e.SeenHash != nil
+}
+
 // noteUnmoved is for each edit that fails, in order.
 func (v *verdicts) noteUnmoved(e *editRow) {
 	move := failedMove{source: e.Region, seenIn: e.SeenIn, seenAt: e.SeenAt}
-	if v.sourceOf(e) != e.Region && (e.Op == pb.Edit_MOVE || e.Op == pb.Edit_DELETE) { // later edits there mean a new record
+	if v.sourceOf(e) != e.Region && e.takesAway() { // later edits there mean a new record
 		move = v.unmoved[e.name()]
 		delete(v.unmoved, e.name())
 	}
-	if e.Op == pb.Edit_MOVE {
+	if e.MovedTo != "" {
 		move.number = e.number
 		v.unmoved[in(e.name(), e.MovedTo)] = move
 	}
@@ -61,7 +66,7 @@ func regionFor(edits []*pb.Edit, named string) string {
 	source := ""
 	for _, e := range edits {
 		source = cmp.Or(source, e.Followed.GetOrigin())
-		if source == "" || !proto.Equal(e.Followed, &pb.Followed{Origin: source}) {
+		if source == "" || !proto.Equal(e.Followed, &pb.Followed{Origin: source}) || len(e.Escrow) > 0 { // which opens only in its own
 			return named
 		}
 	}
