@@ -61,3 +61,28 @@ func TestAnEditFollowsTheRecordThatAnotherTabletHasCreatedAgain(t *testing.T) {
 	ana.as(only(site, "ana")).sync()
 	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().want(inTheSouth, `synced p {"hours":11}`)
 }
+
+func TestAnEditFollowsAMoveThatIsOfferedAgainOnARecordThatTheOfficeHasPutAgain(t *testing.T) {
+	t.Parallel()
+	site, create := devicetest.NewSite(t, 1), devicetest.Edit(pb.Edit_PUT, "order", "17", "p", "hours", "10")
+	restore := site.BackUp()
+	site.Write("north", create)
+	ben := newApp(t, configFor(site, "ben"), north, south).sync().apply(addHours(1)).sync()
+	ana := newApp(t, configFor(site, "ana"), north).sync().apply(client.Move(seventeen, "south")).sync()
+	site = restore()
+	site.Write("north", create)
+	ana.as(only(site, "ana")).sync()
+	ben.as(only(site, "ben")).sync().want(inTheSouth, `synced p {"hours":11}`)
+}
+
+func TestAnEditFollowsTheRecordThatAReviewHasCreatedAgain(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	restore := site.BackUp()
+	ana := newApp(t, configFor(site, "ana"), north).apply(client.Put(seventeen, client.Fields{"hours": 10}).At("p")).sync().withoutTheNorth(site, "ana")
+	ben := newApp(t, configFor(site, "ben"), north, south).sync().apply(addHours(1)).sync()
+	site = restore()
+	ana.as(only(site, "ana")).sync()
+	wantReview(t, site, "north true")
+	ben.as(only(officeMoves(site, "north", "south"), "ben")).sync().want(inTheSouth, `synced p {"hours":11}`)
+}

@@ -314,6 +314,7 @@ func (b *Batch) EndMove(m *pb.Move, verdict *pb.Verdict) (receipt *pb.Receipt, e
 	mover := &Upload{Submission: m.Submission, sum: m.Sum}
 	if at >= 0 && verdict.Rejection == nil {
 		step := moveStep{revision: max(m.Revision, m.Position)}
+		b.noteMovedOut(m)
 		b.Entry.SetDeparted(record.Table{Region: mover.Upload.Region, Type: m.Type}, m)
 		step.departure, err = b.departureOf(m, verdict)
 		if err == nil {

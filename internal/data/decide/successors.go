@@ -25,10 +25,17 @@ func (r *run) noteCreated(table record.Table, e *pb.Edit) {
 		return
 	}
 	r.newcomers = append(r.newcomers, newcomer{imprintName: imprintName{table, e.Id}, position: r.Entry.Position})
-	// One that a tablet creates again after a restore is the same that others have seen. A tablet of 0.5.0 does not say whether it does.
-	again := r.keepsWork(r.u) && r.u.fromTablet() && e.SeenIn == 0 && (e.Sent != nil || r.call.GetId() == 0)
+	// One that a tablet or a review creates again after a restore is the same that others have seen. A tablet of 0.5.0 does not say whether it does.
+	again := e.SeenIn == 0 && (r.u.Reviewed || r.keepsWork(r.u) && r.u.fromTablet() && (e.Sent != nil || r.call.GetId() == 0))
 	if !again && r.leader.restored() {
 		r.Entry.SetCreated(table, e.Id, r.leader.Epoch())
+	}
+}
+
+// noteMovedOut is for a record that leaves. A move from an earlier epoch has taken it for the record of then, so that one's other edits follow it.
+func (b *Batch) noteMovedOut(m *pb.Move) {
+	if m.Asked.GetSeenIn() != 0 || m.Asked.GetSent() != nil {
+		b.Entry.SetCreated(record.Table{Region: m.Submission.Upload.Region, Type: m.Type}, m.Id, 0)
 	}
 }
 
