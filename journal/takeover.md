@@ -26,8 +26,9 @@ That guess was wrong both ways: for [a rehearsal during an outage](bugs/undeclar
 
 | The operator says | The old cluster | Then |
 |---|---|---|
-| `--rehearsal` | Any | It is never stopped, and its backup gets no points |
+| `--rehearsal` | Any | It is never stopped, and its backup is only read. That is final |
 | Nothing, or `--replace` | Has a quorum, and answers | Tablets are not let in |
+| Nothing | Has been seen so since the restore | [The same](bugs/replace-undoes-later-revocation.md) |
 | `--replace` | Any other | Each node stops when it hears |
 | Nothing | Was down, paused, or without a quorum or its backups | It stops when it hears. `--ignore-epoch` undoes that |
 | Nothing | Was in service, out of reach | [It goes on](bugs/unaware-old-node-saves-writes.md) |

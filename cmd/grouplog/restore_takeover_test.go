@@ -105,10 +105,34 @@ THIS IS A REHEARSAL...
 	b.start(0)
 	b.Run(crossing + "$ grouplog status --wait > /dev/null && cross " + b.Addrs()[0] + "\n...epoch_changed...\n")
 	b.write("afterwards")
-	b.Run("$ grouplog tablets release --replace --profile restored/operator.json\n" + stillRuns)
 	b.must(b.Kill(0))
-	b.Run("$ grouplog tablets release --replace --profile restored/operator.json\n")
-	b.expectEndByTablet(0)
+	// It has left nothing that a real restore would stumble over.
+	b.Run(`$ grouplog tablets release --replace --profile restored/operator.json
+grouplog: a rehearsal lacks ...
+$ ls backups/chains | grep -c . && grouplog restore backups a.example --dir real --keys-only
+1
+...Restoring backup ...
+`)
+}
+
+func TestARestoreThatTheOldClusterHasOutlivedNeedsTheOperatorsWord(t *testing.T) {
+	for _, seenBy := range []string{"restore", "release"} {
+		t.Run(seenBy, func(t *testing.T) {
+			const release = "$ grouplog tablets release --profile restored/operator.json"
+			o := backedUpByHand(t, 1)
+			if seenBy == "release" {
+				o.must(o.Kill(0))
+			}
+			restoreOnto(t, o.Shell, "monday", "...status 0")
+			if seenBy == "release" {
+				o.must(o.Start(0), o.WaitReady(o.site.Ctx))
+				o.Run(release + "\n" + stillRuns)
+			}
+			o.must(o.Kill(0))
+			o.Run(release + "\ngrouplog: the old cluster ran on after this restore...\n" + release + " --replace\n")
+			o.expectEndByTablet(0)
+		})
+	}
 }
 
 const stillRuns = "...grouplog: the old cluster still runs at ...\n"

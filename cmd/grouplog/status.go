@@ -160,7 +160,7 @@ func verdict(status *cluster.Status) string {
 		text += fmt.Sprintf(" %d replicas are moving.", moving)
 	}
 	if status.Restoration.Intent == cluster.Rehearse {
-		text += "\nTHIS IS A REHEARSAL, until `grouplog tablets release --replace`."
+		text += "\nTHIS IS A REHEARSAL. Keep real tablets away."
 	}
 	if status.TabletsHeld {
 		text += "\nTABLETS ARE HELD OFF until `grouplog tablets release`."

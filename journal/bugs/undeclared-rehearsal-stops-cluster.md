@@ -6,7 +6,7 @@
 
 **Cause.** There was no way to say that a restore is a rehearsal.
 
-**Fix.** `restore --rehearsal`, or `tablets release --rehearsal`. Such a cluster gives no proof, says what it is in `status`, and refuses to back up into a place that holds another epoch. `tablets release --replace` makes it real.
+**Fix.** `restore --rehearsal`, or `tablets release --rehearsal`. Such a cluster gives no proof, says what it is in `status`, and refuses to back up into a place that holds another epoch. [It cannot become real](replace-undoes-later-revocation.md).
 
 **Test.** `TestARehearsalStopsNoClusterThatWasDown`.
 

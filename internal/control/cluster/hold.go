@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -63,6 +64,8 @@ const releasePath = "/admin/v1/tablets/release"
 
 type release struct {
 	Intent Intent `json:"intent,omitempty"`
+	// Outlived only sets that of the Restoration, and releases nothing.
+	Outlived bool `json:"outlived,omitempty"`
 }
 
 // ReleaseTablets ends the hold, unless the old cluster still runs. An intent replaces that of the restore.
@@ -71,14 +74,26 @@ func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent) er
 	if err != nil {
 		return err
 	}
-	status.Restoration.Intent = cmp.Or(intent, status.Restoration.Intent)
-	if err := status.Restoration.CheckOldNodes(ctx, client, status.Cluster); err != nil {
-		return err
+	r := status.Restoration
+	if r.Intent != Rehearse {
+		r.Intent = cmp.Or(intent, r.Intent)
 	}
-	return client.Call(ctx, http.MethodPost, releasePath, release{intent}, nil)
+	if err := r.CheckOldNodes(ctx, client, status.Cluster); err != nil {
+		return errors.Join(err, client.Call(ctx, http.MethodPost, releasePath, release{Outlived: true}, nil))
+	}
+	if r.Outlived && r.Intent == "" {
+		return errors.New("the old cluster ran on after this restore, which lacks its later writes and revocations: restore again, or repeat those here and pass --replace")
+	}
+	return client.Call(ctx, http.MethodPost, releasePath, release{Intent: intent}, nil)
 }
 
 func (c *Cluster) releaseTablets(ctx context.Context, r release) error {
+	if r.Outlived {
+		return UpdateJSON(ctx, c, takeoverKey, func(setting *takeoverSetting) error {
+			setting.Outlived = true
+			return nil
+		})
+	}
 	if recovered := c.Identity().Succession.First != 0; r.Intent != "" && (r.Intent != Replace || !recovered) { // survivors always replace
 		if err := c.setIntent(ctx, r.Intent); err != nil {
 			return err

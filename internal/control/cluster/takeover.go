@@ -27,7 +27,7 @@ const (
 type Intent string
 
 const (
-	// Rehearse stops no old node.
+	// Rehearse stops no old node, and is final.
 	Rehearse Intent = "rehearse"
 	// Replace stops each, whether or not it was in service.
 	Replace Intent = "replace"
@@ -38,8 +38,10 @@ type Restoration struct {
 	Intent Intent `json:"intent,omitempty"`
 	// OldNodes are their addresses for operators.
 	OldNodes []string `json:"old_nodes"`
-	// Undated is set if the epoch is not the time of the restore, so that no old node can tell whether it was in service then.
+	// Undated is set if the epoch is not a time at which the old nodes had to be stopped, so that they cannot go by it.
 	Undated bool `json:"undated,omitempty"`
+	// Outlived is set if they have been seen with a quorum since their revocations were read.
+	Outlived bool `json:"outlived,omitempty"`
 }
 
 // takeoverSetting has the proofs under the operator credential of the restore, since the old nodes know no later one.
@@ -82,6 +84,8 @@ func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
 			return wire.Refuse(wire.CodeMalformed, "the intent must be %q or %q", Rehearse, Replace)
 		case setting.Replaced == 0:
 			return wire.Refuse(wire.CodeImpossible, "only a cluster that this release has restored can be a rehearsal or a replacement")
+		case intent == Replace && setting.Intent == Rehearse:
+			return wire.Refuse(wire.CodeImpossible, "a rehearsal lacks the real cluster's later writes and revocations, and cannot replace it: restore again")
 		case intent == Rehearse && c.Proof() != 0:
 			return wire.Refuse(wire.CodeImpossible, "this cluster has already taken over: stop it, and start the real nodes with --ignore-epoch %d", c.Charter().Epoch)
 		}

@@ -153,6 +153,8 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	// The logs come first, since nothing would tell a later run that they were skipped.
 	if !j.unrelated() {
 		WarnUnlogged(j, backup.AccessLogIn(j.Dir).NoteInherited(genesis, carried))
+	}
+	if !j.unrelated() && !j.Rehearsal {
 		for _, folder := range j.oldFolders {
 			WarnUnlogged(j, backup.AccessLogIn(folder).NoteRestore(j.Dir, j.authority.Cluster.Epoch))
 		}

@@ -25,9 +25,12 @@ func (j *Job) takeOver(ctx context.Context, genesis *cluster.Genesis) error {
 	if j.Rehearsal {
 		r.Intent = cluster.Rehearse
 	}
+	running := r.CheckOldNodes(ctx, admin.ClientOf(j.authority.Profile()), j.authority.Cluster)
+	r.Outlived = running != nil
 	genesis.TakeOver(j.authority, r)
-	if j.HoldTablets || j.KeysOnly {
-		return nil
+	if running == nil || !j.HoldTablets && !j.KeysOnly {
+		return running
 	}
-	return r.CheckOldNodes(ctx, admin.ClientOf(j.authority.Profile()), j.authority.Cluster)
+	j.Undated = true // for a later run, should they be stopped by then
+	return nil
 }

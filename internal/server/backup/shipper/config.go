@@ -287,7 +287,7 @@ func (s *Service) stop(ctx context.Context, how Leaving) (Outcome, error) {
 
 // markEnded must come before the setting changes, since no withdrawal of access waits for that chain afterwards.
 func (s *Service) markEnded(ctx context.Context, old config, how Leaving) (unmarked string, _ error) {
-	if old.Chain == "" {
+	if old.Chain == "" || !s.runs(old) && s.cluster.IsRehearsal() {
 		return "", nil
 	}
 	if !s.runs(old) {

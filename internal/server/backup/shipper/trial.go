@@ -64,7 +64,7 @@ func (s *Service) checkRehearsal(ctx context.Context, place *chain.Repository) e
 	}
 	chains, err := place.Chains(ctx)
 	if slices.ContainsFunc(chains, func(c *chain.Chain) bool { return c.Epoch() != s.cluster.Charter().Epoch }) {
-		return fmt.Errorf("this is a rehearsal, and %s holds another epoch's backup: name an empty place, or make this the real cluster with `grouplog tablets release --replace`", place.Target)
+		return fmt.Errorf("this is a rehearsal, and %s holds another epoch's backup: name an empty place", place.Target)
 	}
 	return err
 }
