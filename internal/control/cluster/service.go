@@ -13,12 +13,16 @@ import (
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/base/loops"
+	"github.com/grouplog/grouplog/internal/control/placement"
+	"github.com/grouplog/grouplog/internal/replication/peer"
 )
 
 const (
 	serviceFormat, keptPeriods = 1, 1000
-	// longestSilence is how long a node may go without a quorum, as in an election, and still count as in service.
-	longestSilence = 3 * time.Second
+	// longestSilence is how long a node may stand still, as on a busy machine, and count as in service.
+	longestSilence = 10 * time.Second
+	// longestElection is the same for a majority that is linked, but commits nothing.
+	longestElection = 30 * time.Second
 )
 
 // serviceLog is when this node has been in service, by its own clock: in touch with a quorum, whose backups were not late.
@@ -73,6 +77,13 @@ func (l *serviceLog) note(at time.Time, backups *BackupStatus) {
 	}
 }
 
+// interrupt ends the last period.
+func (l *serviceLog) interrupt() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ongoing = false
+}
+
 // wasOut reports whether the node is known not to have been in service at a moment, which may be still to come.
 func (l *serviceLog) wasOut(at time.Time) (out bool) {
 	l.mu.Lock()
@@ -105,7 +116,13 @@ func (l *serviceLog) save() {
 
 func (c *Cluster) keepServiceLog(ctx context.Context) {
 	for live := c.Refresh(ctx) == nil; live; live = loops.Rest(ctx, time.Second) {
-		c.service.note(*c.pulled.Load(), c.backupStatus())
+		voters := c.Holders(placement.MetaShard)
+		linked := placement.Count(voters, func(id peer.NodeID) bool { return id == c.self || c.transport.Alive(id) })
+		if 2*linked <= len(voters) || clock.Since(*c.pulled.Load()) > longestElection {
+			c.service.interrupt()
+			continue
+		}
+		c.service.note(clock.Now(), c.backupStatus())
 		c.service.save()
 	}
 }

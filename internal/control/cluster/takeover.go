@@ -131,13 +131,17 @@ func (c *Cluster) HearOfEpoch(epoch, number uint64) bool {
 		c.end(Ended{By: epoch, Restored: true})
 		return true
 	case id.IsRestoredAs(epoch, number):
-		select {
-		case c.takeover.rivals <- epoch:
-		default:
-		}
+		c.takeover.consider(epoch)
 		return c.yieldsTo(epoch)
 	}
 	return false
+}
+
+func (t *takeover) consider(epoch uint64) {
+	select {
+	case t.rivals <- epoch:
+	default:
+	}
 }
 
 // yieldsTo is for an epoch that is the time of its restore.
@@ -154,7 +158,7 @@ func (c *Cluster) yieldToRestores(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case epoch := <-c.takeover.rivals:
-			out, _ := c.takeover.askOut(ctx, epoch)
+			out, silent := c.takeover.askOut(ctx, epoch)
 			view := c.View()
 			most := func(nodes []peer.NodeID) bool {
 				return 2*placement.Count(nodes, func(id peer.NodeID) bool { return out[view.Name(id)] }) > len(nodes)
@@ -162,6 +166,8 @@ func (c *Cluster) yieldToRestores(ctx context.Context) {
 			// Most of the meta shard's nodes are enough to serve some shards. Most of all can tell if those are new.
 			if most(view.Holders(placement.MetaShard)) || most(view.StorageNodes()) {
 				c.end(Ended{By: epoch, Restored: true})
+			} else if len(silent) > 0 && c.yieldsTo(epoch) { // no further tablet may come
+				c.takeover.consider(epoch)
 			}
 		}
 	}
