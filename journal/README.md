@@ -71,6 +71,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Survivors](survivors.md) | How does one of two sites go on, and the other stop? |
 | [Takeover](takeover.md) | When does a restore stop the old cluster? |
 | [Edits in a mended record](mended-edits.md) | How is an offered edit recognised whose receipt is lost? |
+| [Recorded recoveries](recorded-recoveries.md) | What does an independent checker find when moves are torn? |
 | [Operators' own names](operators-sign-in.md) | What proves who an operator is, and what may a viewer do? |
 | [An idle node](idle.md) | Why does doing nothing cost CPU? |
 | [Operating](operator.md) | How are upgrades, full disks, cloned nodes and load balancers handled? |

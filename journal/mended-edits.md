@@ -31,9 +31,10 @@ The notes on totals, which guarded only adds and appends, are no longer made by 
 
 ## What it does not give
 
+- [Most unanswered edits are parked needlessly](bugs/recover-parks-unanswered-edit.md).
 - A tablet of 0.5.0 gets `outcome_unknown` also for edits that it had never sent, and may show an absent user's add twice.
-- If the record has come back to the edit's region, an absent user's add shows twice between the request that brings the table and the next one of that sync.
-- A copy of a store that was made before the edit was sent knows of no receipt, and sends the edit as new.
+- If the record has come back to the edit's region, an absent user's add [shows twice](bugs/mended-edit-shows-twice-mid-sync.md) between the request that brings the table and the next one of that sync.
+- A copy of a store that was made before the edit was sent knows of no receipt, and [sends the edit as new](bugs/copied-store-doubles-mended-edit.md).
 - The office's own writes have no positions. `may-be-missing.txt` names the records that have changed.
 
 **Cost.** 9 bytes in each hop of a tablet's move. After a restore, a row on the tablet for each retained edit, about 15 bytes for each that is offered before compression, and a lookup for each on the leader. Calls of 0.5.0's tablets take that lookup in any restored cluster. Nothing was timed.
