@@ -8,4 +8,6 @@
 
 **Fix.** [Such a release needs `--replace`](replace-undoes-later-revocation.md). If the nodes were stopped between two runs of `restore`, the cluster gives that proof by itself.
 
+**Failed try.** It first gave that proof although the second run had seen the nodes too, which `TestARehearsalOfTheWholeRunbookStopsNoClusterThatWasRunning` caught.
+
 **Test.** `TestARestoreThatTheOldClusterHasOutlivedNeedsTheOperatorsWord`.

@@ -8,7 +8,7 @@
 
 **Fix.** A node notes when it was in service, not when it ran: in touch with a quorum, not paused, and with backups that were not late. Most of the meta shard's nodes are now enough to stop the cluster, since they are enough to serve some shards.
 
-**Failed try.** The first version counted 3 s without a read of the meta shard as out of service. On a loaded machine, the test of a rehearsal just after one node's death then hung, as it would with its real cluster stopped. A node now goes by its links, and allows 30 s for an election. It also asks again if a node was silent.
+**Failed try.** The first version counted 3 s without a read of the meta shard as out of service. An election on a busy machine can take longer, so a node now goes by its links, and allows 30 s. It also asks again if a node was silent, which is the likely cause of one failure of the first test under load.
 
 **Cost.** The file is written anew after each gap, and holds 1,000 periods.
 

@@ -114,7 +114,7 @@ func (c *Cluster) restoreProof() uint64 {
 		return setting.Replaced
 	case backups != nil && backups.Paused:
 		return 0
-	case setting.Undated:
+	case setting.Undated && !setting.Outlived:
 		return setting.Replaced
 	}
 	return setting.Restored
