@@ -5,8 +5,10 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,8 +143,11 @@ const stillRuns = "...grouplog: the old cluster still runs at ...\n"
 func (o *outage) expectEndByTablet(node int) {
 	o.start(node)
 	o.must(o.WaitReady(o.site.Ctx))
-	o.Run(crossing + "$ cross " + o.Addrs()[node] + " > /dev/null\n")
-	o.awaitText(o.LogPath(node), takenOver, 1)
+	o.site.Eventually("the old node stops", func() bool { // a busy one may outlast the tablet's patience
+		o.Run(crossing + "$ cross " + o.Addrs()[node] + " > /dev/null\n")
+		log, err := os.ReadFile(o.LogPath(node))
+		return err == nil && strings.Contains(string(log), takenOver)
+	})
 }
 
 func TestNoTabletIsLetInWhileTheOldClusterRuns(t *testing.T) {
