@@ -130,3 +130,35 @@ func TestAFailedAddLeavesAWaitingMoveWhoseSourceIsForbidden(t *testing.T) {
 	}
 	tablet.as(configFor(site, "ben")).sync().want(inTheSouth, `synced p {"hours":10}`)
 }
+
+func TestAWaitingEditFollowsItsRecordToATableThatIsNotNeeded(t *testing.T) {
+	t.Parallel()
+	for scope, want := range map[string]string{"*/*": `pending p {"hours":25}`, "north/*": "none"} {
+		site := siteWithHours(t)
+		tablet := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).as(configFor(site, "ben", scope))
+		officeMoves(site, "north", "south").Write("south", devicetest.Edit(pb.Edit_PATCH, "order", "17", "p", "hours", "20"), devicetest.Edit(pb.Edit_PUT, "order", "18", "p"))
+		for range 2 {
+			must(t, tablet.Sync(t.Context()))
+			tablet.want(inTheSouth, want)
+			tablet.want(seventeen, "none")
+			tablet.want(order("south", 18), "none")
+		}
+		tablet.as(configFor(site, "ana")).sync().want(inTheSouth, "none")
+	}
+}
+
+func TestAWaitingEditFollowsItsRecordToATableThatIsNotNeededUnderLive(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	tablet := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).as(configFor(site, "ben"))
+	stop, from := tablet.live(), "north"
+	for _, to := range []string{"south", "north", "east"} {
+		site.Eventually("it is up to date", func() bool { return tablet.status().Activity == client.UpToDate })
+		officeMoves(site, from, to)
+		site.Eventually("the record is shown only in the "+to, func() bool {
+			return tablet.sees(order(to, 17)) == `pending p {"hours":15}` && tablet.sees(order(from, 17)) == "none"
+		})
+		from = to
+	}
+	_ = stop()
+}

@@ -10,6 +10,7 @@
 
 **Cost.** Their groups stay on the tablet, unless its disk is short. Two more queries of the store in each sync.
 
-**Left.** A record in a table that is not needed at all stays as it was, and one that moves to such a table is not shown.
+**Other tables.** A record that others moved to a table which was not needed at all still vanished with its edit. A sync now asks after an edited record that has left its table.
+If the token may read it where it is, that sync fetches its place once, and the row is then kept like one of a dropped need. Neither is refreshed: only needed records are promised to be fresh.
 
-**Tests.** The stories `kept-record-*`, and `TestAWaitingEditFollowsItsRecordOutOfTheNeededPlaces`.
+**Tests.** The stories `kept-record-*`, `TestAWaitingEditFollowsItsRecordOutOfTheNeededPlaces` and `TestAWaitingEditFollowsItsRecordToATableThatIsNotNeeded`.

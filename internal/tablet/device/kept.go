@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // A record is shown even outside the needs while an edit of it waits for another user. So that it stays as fresh as the rest of its table,
-// a run needs its place too.
+// a run needs its place too. So it does to fetch one that others have moved to a table which is not needed.
 
 // takeUpKept reports whether those places have changed, so that a table is due again.
 func (r *run) takeUpKept() (bool, error) {
@@ -22,15 +23,16 @@ func (r *run) takeUpKept() (bool, error) {
 	return true, nil
 }
 
-// withKept adds them to the needs of their tables, unless that would pass the limits of a request.
+// withKept adds them to the needs, unless that would pass the limits of a request.
 func (r *run) withKept(needs []Need) []Need {
 	if len(r.kept) == 0 {
 		return needs
 	}
 	all := slices.Clone(needs)
-	for _, n := range needs {
-		for _, place := range r.kept[n.Table] {
-			all = append(all, Need{n.Table, []record.Range{record.Places(place, place)}})
+	byName := func(a, b record.Table) int { return cmp.Compare(a.String(), b.String()) }
+	for _, table := range slices.SortedFunc(maps.Keys(r.kept), byName) {
+		for _, place := range r.kept[table] {
+			all = append(all, Need{table, []record.Range{record.Places(place, place)}})
 		}
 	}
 	if joined, err := JoinNeeds(all); err == nil {

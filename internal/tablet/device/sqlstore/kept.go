@@ -66,6 +66,8 @@ func (t *tx) othersWait() bool {
 func (s *Store) Kept(found map[device.RecordName]string) (map[record.Table][]string, error) {
 	const shown = `SELECT DISTINCT s.region, s.type, s.key FROM edits e INDEXED BY edits_unanswered CROSS JOIN stored s INDEXED BY stored_by_id
 		ON (s.region, s.type, s.id) = (iif(op = ?, e.region, coalesce(goes_to, e.region)), e.type, e.id) WHERE layer <= 0 AND ` + isUnanswered
+	const awaited = `SELECT 1 FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND id = ?3 AND coalesce(origin, region) != ?1 AND ` + isUnanswered + `
+		AND NOT EXISTS (SELECT 1 FROM stored WHERE region = ?1 AND type = ?2 AND id = ?3)`
 	places := map[record.Table][]string{}
 	err := s.read(func(t *tx) {
 		if !t.othersWait() {
@@ -81,6 +83,9 @@ func (s *Store) Kept(found map[device.RecordName]string) (map[record.Table][]str
 		}
 		for name, place := range found {
 			add(name.Table, record.MakeKey(place, name.ID))
+			if s.needs[name.Table] == nil && t.number(awaited, name) == 1 { // it comes once, and is then kept
+				places[name.Table] = append(places[name.Table], place)
+			}
 		}
 	})
 	for table, all := range places {

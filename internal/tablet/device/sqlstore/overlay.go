@@ -3,6 +3,7 @@ package sqlstore
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -210,6 +211,8 @@ func (h *history) layEdits(seen map[int64]record.Record, joined map[int64]string
 			v.restart(h.withPins(region, v.copies[0].Record), 0)
 			v.group, v.unneeded = v.copies[0].group, !h.overlayState.needed(in(h.name, region).Table, v.copies[0].Key)
 			v.counted = h.countedIn(region, v.group)
+		} else if slices.ContainsFunc(h.rows, (*editRow).accumulates) { // the leader keeps an id's marks after a delete
+			v.counted = h.countedIn(region, device.Group{Epoch: h.epoch(), Position: math.MaxInt64})
 		}
 		o.views[region] = v
 	}

@@ -17,7 +17,8 @@ func (s *Store) Strays(ahead bool) (strays []device.Stray, err error) {
 				FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND " + isMade + ` AND op != ?2 GROUP BY home, at, type, id
 			UNION SELECT region, region, type, id, author != ?1, 0, 1 FROM edits INDEXED BY edits_unanswered WHERE ` + isUnanswered + " AND op = ?2 AND " + hasOldReceipt + `
 			UNION SELECT region, coalesce(goes_to, region), type, id, 1, 0, 0 FROM late) e
-		WHERE (waits OR NOT ?3) AND (at != home OR lost OR linked OR EXISTS (SELECT 1 FROM needed WHERE type = e.type AND (region != home OR ?5 AND (low, high) != (x'', x'ff')))) GROUP BY home, type, id, at`
+		WHERE (waits OR NOT ?3) AND (at != home OR lost OR linked OR ?5 AND EXISTS (SELECT 1 FROM departed d WHERE (d.region, d.type, d.id) = (home, e.type, e.id))
+			OR EXISTS (SELECT 1 FROM needed WHERE type = e.type AND (region != home OR ?5 AND (low, high) != (x'', x'ff')))) GROUP BY home, type, id, at`
 	const rows = "SELECT region, body, layer < 0 FROM stored INDEXED BY stored_by_id WHERE region IN (SELECT region FROM needed WHERE type = ?1) AND type = ?1 AND id = ?2 AND layer <= 0"
 	err = s.read(func(t *tx) {
 		for r := range t.rows(records, t.user, int(pb.Edit_MOVE), ahead, int(pb.Edit_PUT), t.othersWait()) {
