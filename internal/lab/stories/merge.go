@@ -130,7 +130,8 @@ func (m *model) replay(e *edit, b base, f fates, x *expectation) []content {
 			if f.failed.has(n) || f.unsure.has(n) && ch.either() {
 				return m.uncover(m.calls[n], e, record, b, f, x.thinned, ch)
 			}
-			return m.lay(m.calls[n].edits, e.id, record, f, ch)
+			counted := func(o *edit) bool { return m.hasCounted(o, b.holds|b.laid&(one(n)-1)) }
+			return m.lay(slices.DeleteFunc(slices.Clone(m.calls[n].edits), counted), e.id, record, f, ch)
 		})
 	}
 	return spread(records, func(record content, ch *choices) content {

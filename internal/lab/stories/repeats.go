@@ -41,6 +41,16 @@ func (m *model) madeAgain(e *edit, holds set) (retried, carried certainty) {
 	return retried, carried
 }
 
+// hasCounted reports whether reads must leave out a retried add or append, since one of the calls beneath it has made it.
+func (m *model) hasCounted(e *edit, beneath set) bool {
+	if !e.grows() || e.call.retries == 0 {
+		return false
+	}
+	retried, carried := m.madeAgain(e, beneath)
+	replaces := func(o *edit) bool { return o.id == e.id && o.sets()&e.values.slots()&^one(int(place)) != 0 }
+	return retried.or(carried).must && !slices.ContainsFunc(e.call.edits[:slices.Index(e.call.edits, e)], replaces)
+}
+
 // repeatedBy returns the calls that the retry of a problem's edit stands for. Of one that is "repeated", "another retry applies it".
 func (m *model) repeatedBy(p *problem) set {
 	calls := one(p.call)
@@ -60,7 +70,8 @@ func (m *model) carries(c *call, retry *edit, attempts set) (has certainty) {
 				for s, value := range retry.values.each() {
 					if put.id == retry.id && first.id == retry.id && retry.growsIn(s) && first.growsIn(s) && first.values[s] == value {
 						sum := m.hasPart(put, first, s)
-						sum.must = sum.must && !first.parkedFor.has(c.number) // "It does not repeat a parked add or append."
+						outlasted := first.parkedFor.has(c.number) && put.parkedFor == 0
+						sum.must = sum.must && !outlasted // "It does not repeat a parked add or append."
 						has = has.or(sum)
 					}
 				}

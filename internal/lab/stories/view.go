@@ -233,15 +233,21 @@ func (m *model) counts(w *world, s showing, e *edit, v *view, ch *choices) bool 
 	first := s.holds&(c.retries|one(c.number)) != 0
 	beneath := s.laid
 	for n := range s.holds.each() {
-		if o := w.outcomes[n]; !o.applied() || o.identities[e.id] == s.who || identity(n+1) == s.who || o.region == s.from { // not a namesake's
+		if !m.isNamesakes(w, m.calls[n], e.id, s) {
 			beneath |= one(n)
 		}
 		// The call may have failed on another copy of the store, which has then made it again, or set its sum by a put.
 		first = first || m.calls[n].retries.has(c.number) || m.carries(m.calls[n], e, one(c.number)).must
 	}
-	retried, carried := m.madeAgain(e, beneath)
-	anew := slices.ContainsFunc(c.edits[:slices.Index(c.edits, e)], func(o *edit) bool { return o.id == e.id && o.sets().has(int(field)) })
-	return retried.or(carried).must && !anew || ch.allowed(first, replaced || s.holds&(c.retries|one(c.number)) == 0)
+	return m.hasCounted(e, beneath) || ch.allowed(first, replaced || s.holds&(c.retries|one(c.number)) == 0)
+}
+
+// isNamesakes reports whether a call has applied to another record with the id. Once a restore has undone it, that is the one which its author saw.
+func (m *model) isNamesakes(w *world, c *call, i id, s showing) bool {
+	if o := w.outcomes[c.number]; o.applied() {
+		return o.identities[i] != s.who && identity(c.number+1) != s.who && o.region != s.from
+	}
+	return c.region != s.from && identity(c.number+1) != s.who && !slices.ContainsFunc(c.edits, func(e *edit) bool { return e.id == i && slices.Contains(w.touched(e), s.who) })
 }
 
 // shows reports whether an id is shown in a region other than this one.
