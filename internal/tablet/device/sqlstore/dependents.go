@@ -57,6 +57,19 @@ func (v *verdicts) block(e *editRow, parked bool) {
 	}
 }
 
+// blockAgain is for a call that has come back out of turn. The one that it was behind may have failed meanwhile, as it could not follow the record.
+func (v *verdicts) blockAgain(rows []*editRow) {
+	for _, e := range rows {
+		const meanwhile = `number IN (SELECT number FROM problems INDEXED BY problems_by_id WHERE region != ? AND type = ? AND id = ?) AND call < ? AND time_ms >= ? AND epoch = ?`
+		for _, p := range v.problemsWhere(meanwhile, e.name(), e.call, e.time.UnixMilli(), v.answered.Epoch) {
+			if p.Outcome.Conflict.GetMovedTo() == e.Region && len(p.Edit.Require) > 0 {
+				v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call - 1, stayed: true})
+				v.reviewed[[2]string{e.Type, e.Id}] = knownToOffice(p.Outcome)
+			}
+		}
+	}
+}
+
 // liesBeneathMove reports whether the author of a move into an edit's region may have seen the edit on its record.
 func (t *tx) liesBeneathMove(e *editRow) bool {
 	const moves = "SELECT base FROM edits INDEXED BY edits_going WHERE goes_to = ? AND type = ? AND id = ? AND op = ? AND number > ?"

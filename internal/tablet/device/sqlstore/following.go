@@ -51,6 +51,7 @@ func (v *verdicts) putBack(rows []*editRow) {
 		hops = maxHops
 	}
 	v.setHops(rows[0].call, rows[0].span, hops)
+	v.blockAgain(rows)
 }
 
 // requeue queues a call again for the region that its records have gone to.

@@ -87,6 +87,7 @@ func (v *verdicts) passOn(name device.RecordName, removed []removal) {
 	for upload, open := range sealed {
 		if open { // its later calls must not count on what an edit has taken over
 			v.keepShared(upload)
+			v.vacateEarly(upload)
 		}
 	}
 	v.history(name).redraft(first.upload) // only now, since a frozen edit expects what the drafts before it were

@@ -96,7 +96,7 @@ func (v *verdicts) withInherited(e *editRow) *pb.Edit {
 		e.inheritField(draft, f)
 	}
 	v.wished[e.name()].leaveTo(e, draft)
-	if own.SeenPlace == nil && e.Place != nil { // it was made as a create
+	if e.Place != nil && (own.SeenPlace == nil || *own.SeenPlace != *e.Place) { // as it was made, it created its record or changed the place
 		draft.Fields = append(draft.Fields, &pb.Field{Name: placeName})
 	}
 	for _, sum := range e.Carries {

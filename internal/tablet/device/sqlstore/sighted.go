@@ -63,7 +63,9 @@ func (t *tx) sightAfter(first *editRow, epoch, position uint64) {
 			return
 		}
 		last := e.replaces() && e.SeenIn == epoch // its own receipt sees to the rest
-		if e.origin == "" && (e.SeenIn < epoch || e.SeenAt < position) {
+		// A put that has followed its record here says nothing of one that another edit's author had seen here before.
+		own := first.home() == first.Region || first.Op == pb.Edit_MOVE || e.SeenAt == 0 || e.goesTo != ""
+		if e.origin == "" && own && (e.SeenIn < epoch || e.SeenAt < position) {
 			e.SeenIn, e.SeenAt = epoch, position
 			t.rewrite(e)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -60,6 +61,8 @@ func (s *Store) WithdrawWith(ticket Ticket, call int64) error {
 		switch {
 		case len(rows) == 0:
 			t.fail(fmt.Errorf("call %d: %w", call, ErrNotFound))
+		case t.awaitsAuthor(rows[0]) && t.wasNeverAnswered(rows[0]):
+			t.withdrawUnanswered(rows)
 		case t.awaitsAuthor(rows[0]):
 			t.giveUpLost(rows)
 		case t.mayBeHeld(rows[0]):
@@ -103,6 +106,24 @@ func (t *tx) hasSealedDependent(e *editRow) bool {
 	return (e.decides || e.createsByMerging() || e.Op == pb.Edit_MOVE) && slices.ContainsFunc(t.editedIn(e.name()), func(region string) bool {
 		return t.number("SELECT 1 FROM edits WHERE "+ofRecord+" AND number >= ? AND upload IS NOT NULL", in(e.name(), region), e.call+e.span) == 1
 	})
+}
+
+// wasNeverAnswered reports whether an edit was sent in the epochs that have ended, and had no receipt in any.
+func (t *tx) wasNeverAnswered(e *editRow) bool {
+	return e.heldIn == 0 && e.Type != request.Type && t.number("SELECT max(position) = 0 FROM sendings WHERE number = ?", e.number) == 1
+}
+
+// withdrawUnanswered is for such a call. It becomes a problem only if a later restore shows that it had been saved.
+func (t *tx) withdrawUnanswered(rows []*editRow) {
+	v := t.newVerdicts()
+	for _, e := range rows {
+		v.noteLeft(e, true)
+		if e.Op != opArrival {
+			v.shelve(e, 0)
+		}
+		v.remove(e, false)
+	}
+	v.finish()
 }
 
 // giveUpLost makes a problem of such a call, so that its values stay and nothing waits for it. Its upload will go with a Void in its place.

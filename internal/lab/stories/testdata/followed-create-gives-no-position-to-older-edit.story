@@ -1,0 +1,5 @@
+office delete x
+office create C/x
+create C/x
+put x
+office move x A
