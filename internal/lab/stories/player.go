@@ -288,13 +288,15 @@ func (p *player) finish() error {
 			if t.unsaved != 0 && (syncs == 0 || t.unsaved != before) {
 				continue
 			}
-			status, err := t.Status()
-			if err != nil {
-				return err
-			}
-			for _, author := range slices.Sorted(maps.Keys(status.Waiting)) { // who have failed calls to hand in, or that a retry waits for
-				if err := cmp.Or(play("user", author), play("sync")); err != nil {
+			for range len(users) { // one's hand-in may wait for the other's receipt
+				status, err := t.Status()
+				if err != nil {
 					return err
+				}
+				for _, author := range slices.Sorted(maps.Keys(status.Waiting)) { // who have failed calls to hand in, or that a retry waits for
+					if err := cmp.Or(play("user", author), play("sync")); err != nil {
+						return err
+					}
 				}
 			}
 		}

@@ -124,7 +124,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	// "A sync takes the edit along to wherever others have moved the record."
 	first := c.edits[slices.IndexFunc(c.edits, func(e *edit) bool { return e.id == i })]
 	stranger := s.base.content.exists() && first.seen.exists() && !slices.Contains(w.touched(first), s.who)
-	unmoved := m.restored.has(n) && v.unsaved.has(n) && s.version > c.since[i] && w.now[i].at(s.version).leadsTo(c.region) == c.region
+	unmoved := (m.restored & v.unsaved).has(n) && v.listedIn[n] == s.region && s.version > c.since[i] && w.now[i].at(s.version).leadsTo(c.region) == c.region
 	if c.region != s.region && s.from == s.region && !s.holds.has(n) && (stranger || unmoved) {
 		// So not to "another record that has taken the id", nor to where a restore has undone that move.
 		may, must = may && !v.synced.has(n) || slices.Contains(m.startsIn(&w.server, c), s.region), false
