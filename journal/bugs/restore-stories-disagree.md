@@ -6,7 +6,6 @@
 |---|---|---|
 | 2071 | `clone-parks-retry` | A copy of the store parks a retry that the other copy never had |
 | 8066901 | `clone-parks-fresh-add` | The original parks an add that it made after the copy |
-| 3569 | `withdrawn-call-called-lost` | A withdrawn call is `lost_by_restore` though it was never saved. The store cannot tell it from one whose receipt was lost |
 | 8068485 | `put-conflicts-after-second-restore` | A put expects what its record had in the first restored cluster |
 | 8069094 | `create-merges-after-second-restore` | A create behind a delete that found nothing merges with the record that the next restore brings back |
 | 34494 | `put-overwrites-own-sum-silently` | A put replaces a sum of its own tablet with no conflict, where the model wants one |

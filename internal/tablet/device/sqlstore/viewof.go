@@ -71,23 +71,28 @@ func (v *view) sendsOn(e *editRow) bool {
 // joinLater returns, by number, the regions for the edits that have found no record, although one that was made on top of them has.
 // A record's edits hear one by one where it has gone, and the row there may be yet to come, or lie outside the needs.
 func (h *history) joinLater(o overlay) map[int64]string {
-	if len(h.regions) == 1 {
+	stranded := func(p placement) bool { return !p.onRecord && p.isUnderWay() }
+	if !slices.ContainsFunc(o.placed, stranded) {
 		return nil
 	}
 	joined := map[int64]string{}
-	var later placement
-	var seen *base
+	type laterEdit struct {
+		seen   *base
+		region string
+	}
+	var later []laterEdit // one for each base, the nearest last
 	for _, p := range slices.Backward(o.placed) {
-		if !p.onRecord && p.isUnderWay() && later.editRow != nil {
-			if seen == nil || seen.number != later.base {
-				seen = h.loadBase(later.base)
-			}
-			if seen != nil && seen.includes(p.editRow) {
-				joined[p.number] = later.view.region
+		for i := 0; i < len(later) && stranded(p); i++ {
+			if later[i].seen.includes(p.editRow) {
+				joined[p.number] = later[i].region
 			}
 		}
-		if p.onRecord && p.SeenPlace != nil && p.base != 0 && len(p.view.copies) > 0 {
-			later = p
+		known := slices.ContainsFunc(later, func(l laterEdit) bool { return l.seen.number == p.base })
+		if known || !p.onRecord || p.SeenPlace == nil || len(p.view.copies) == 0 {
+			continue
+		}
+		if seen := h.loadBase(p.base); seen != nil {
+			later = append(later, laterEdit{seen, p.view.region})
 		}
 	}
 	return joined
