@@ -60,8 +60,13 @@ func (m *model) hasCounted(e *edit, beneath set) bool {
 		return false
 	}
 	retried, carried := m.madeAgain(e, beneath)
+	return retried.or(carried).must && !e.startsAnew()
+}
+
+// startsAnew reports whether an earlier edit of its call replaces the sum of an add or an append.
+func (e *edit) startsAnew() bool {
 	replaces := func(o *edit) bool { return o.id == e.id && o.sets()&e.values.slots()&^one(int(place)) != 0 }
-	return retried.or(carried).must && !slices.ContainsFunc(e.call.edits[:slices.Index(e.call.edits, e)], replaces)
+	return slices.ContainsFunc(e.call.edits[:slices.Index(e.call.edits, e)], replaces)
 }
 
 // repeatedBy returns the calls that the retry of a problem's edit stands for. Of one that is "repeated", "another retry applies it".

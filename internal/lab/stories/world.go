@@ -151,6 +151,9 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 			continue
 		} else if part != (values{}) {
 			rest.values = part
+			if e.startsAnew() { // a call is "impossible if that would spoil a sum"
+				failures = addNew(failures, "impossible")
+			}
 		}
 		if may, must := m.meetsStranger(&s, e); may && ch.allowed(true, !must) {
 			if e.op != client.OpDelete || len(c.edits) > 1 {
