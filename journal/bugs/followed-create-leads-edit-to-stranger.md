@@ -6,7 +6,7 @@
 
 **Cause.** A put's receipt gave its position to all later edits of its name, also to one whose author had seen another record there.
 
-**Fix.** A put that has followed its record leaves alone the edits that have a position of their own, and were not linked to it.
+**Fix.** A put that has followed its record leaves alone the edits that have a position of their own, unless their authors saw it.
 
 **Cost.** None.
 

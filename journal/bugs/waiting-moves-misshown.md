@@ -17,6 +17,8 @@
 | One call on two rows (8037264) | A call's edits of an id lie together |
 | An old row without its edit, once it was needed again (8043137) | A change of needs draws moved records again |
 
+**Open.** 1207819 and 1300455. Each move of a chain that cannot apply has stored the record as its own author saw it, and a later put is shown on that. No fix was tried.
+
 **Cost.** A record with an edit that finds no row is worked out twice. A change of needs reads the moved records that have unsaved edits.
 
 **Tests.** `TestAMoveOntoAnEditedRowHidesNoEdit`, and the stories `blind-delete-stops-at-ended-trail`, `lost-move-shows-its-place`, `edit-joins-later-one-outside-needs`, `create-follows-own-move-past-new-record`, `lost-edit-avoids-stranger-where-it-had-followed`, `lost-edit-stays-on-departing-row`, `call-lies-on-one-row` and `old-row-is-needed-again`.

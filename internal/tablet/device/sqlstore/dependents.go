@@ -61,8 +61,10 @@ func (v *verdicts) block(e *editRow, parked bool) {
 func (v *verdicts) blockAgain(rows []*editRow) {
 	for _, e := range rows {
 		const meanwhile = `number IN (SELECT number FROM problems INDEXED BY problems_by_id WHERE region != ? AND type = ? AND id = ?) AND call < ? AND time_ms >= ? AND epoch = ?`
+		leadsHere := map[string]bool{}
 		for _, p := range v.problemsWhere(meanwhile, e.name(), e.call, e.time.UnixMilli(), v.answered.Epoch) {
-			if p.Outcome.Conflict.GetMovedTo() == e.Region && len(p.Edit.Require) > 0 {
+			leadsHere[p.Edit.Region] = leadsHere[p.Edit.Region] || p.Outcome.Conflict.GetMovedTo() == e.Region
+			if leadsHere[p.Edit.Region] && device.Failed(p.Outcome) && len(p.Edit.Require) > 0 {
 				v.blocked = append(v.blocked, blocked{RecordName: e.name(), after: e.call - 1, stayed: true})
 				v.reviewed[[2]string{e.Type, e.Id}] = knownToOffice(p.Outcome)
 			}
@@ -74,7 +76,7 @@ func (v *verdicts) blockAgain(rows []*editRow) {
 func (t *tx) liesBeneathMove(e *editRow) bool {
 	const moves = "SELECT base FROM edits INDEXED BY edits_going WHERE goes_to = ? AND type = ? AND id = ? AND op = ? AND number > ?"
 	for r := range t.rows(moves, e.name(), int(pb.Edit_MOVE), e.number) {
-		if b := t.loadBase(r.ColumnInt64(0)); b == nil || b.includes(e) {
+		if t.mayHaveSeen(&editRow{base: r.ColumnInt64(0)}, e) {
 			return true
 		}
 	}

@@ -36,6 +36,12 @@ func (t *tx) loadBase(number int64) (b *base) {
 	return b
 }
 
+// mayHaveSeen reports whether an earlier edit lay beneath one as that was made. Of a frozen edit it cannot be told.
+func (t *tx) mayHaveSeen(e, earlier *editRow) bool {
+	b := t.loadBase(e.base)
+	return b == nil || b.includes(earlier)
+}
+
 // saveBase returns the number of a base, or 0 for none, which it stores if it is new. It is deleted with the last edit that has it.
 func (t *tx) saveBase(b *base) int64 {
 	if b == nil {

@@ -64,7 +64,7 @@ func (t *tx) sightAfter(first *editRow, epoch, position uint64) {
 		}
 		last := e.replaces() && e.SeenIn == epoch // its own receipt sees to the rest
 		// A put that has followed its record here says nothing of one that another edit's author had seen here before.
-		own := first.home() == first.Region || first.Op == pb.Edit_MOVE || e.SeenAt == 0 || e.goesTo != ""
+		own := first.home() == first.Region || first.Op == pb.Edit_MOVE || e.SeenAt == 0 || e.goesTo != "" && t.mayHaveSeen(e, first)
 		if e.origin == "" && own && (e.SeenIn < epoch || e.SeenAt < position) {
 			e.SeenIn, e.SeenAt = epoch, position
 			t.rewrite(e)
