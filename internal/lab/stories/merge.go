@@ -62,7 +62,10 @@ func (m *model) expects(e *edit, f fates) expectation {
 		for n := range ((b.laid | b.holds) & (f.failed | f.unsure)).each() {
 			for _, failed := range m.calls[n].edits {
 				if failed.id == e.id && failed.grows() {
-					x.wished, x.lost = x.wished|failed.values.slots(), x.lost|failed.lost&failed.values.slots()
+					x.wished |= failed.values.slots()
+					if m.restored.has(e.call.number) || f.parked != 0 {
+						x.lost |= failed.lost & failed.values.slots()
+					}
 					for s := range slots {
 						if failed.growsIn(s) && (f.parked.has(n) || f.repeated.has(n) && failed.repeated) && m.sawPart(e, failed, s).may {
 							x.parked |= one(int(s))

@@ -305,6 +305,7 @@ func (m *model) backUp(name int) {
 
 func (m *model) restore(name int) {
 	m.restored, m.hasRestored = one(len(m.calls))-1, true
+	clear(m.expectations)
 	m.change(func(w *world) {
 		w.outcomes = w.backups[name].outcomes
 		for i, v := range w.backups[name].now {

@@ -158,7 +158,7 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 			}
 		case e.op != client.OpMove:
 			s.content = m.layOne(e, s.content, f, ch)
-		case s.content.exists() && s.region == e.region && m.staysInView(v, e) && ch.either():
+		case s.content.exists() && s.region == e.region && m.staysInView(w, v, e, ch):
 		case s.content.exists() && (s.region == e.region || s.region == e.to):
 			s.content, s.region = m.layOne(e, s.content, f, ch), e.to
 		case s.region == e.region && ch.either():
@@ -176,13 +176,23 @@ func (m *model) show(w *world, v *view, i id, s showing, c *call, f fates, ch *c
 	return s
 }
 
-// staysInView reports whether a pending move has left its record in view, as it may if that "would hide unsaved edits there".
-func (m *model) staysInView(v *view, move *edit) bool {
-	shown, edited := v.records[move.id], false
-	for n := range m.touching(move.call.after&v.unsaved, move.id).each() {
-		edited = edited || m.calls[n].region == move.to && m.calls[n].edits[0].op != client.OpMove
+// staysInView reports whether a pending move leaves its record in its source, since it "would hide unsaved edits" on the target's own row.
+// The only choice is the version that the copy of the target is at.
+func (m *model) staysInView(w *world, v *view, move *edit, ch *choices) bool {
+	edited := false
+	for n := range m.touching(move.call.after&v.unsaved&^v.everSaved, move.id).each() {
+		for _, e := range m.calls[n].edits {
+			if e.ref == (ref{move.to, move.id}) {
+				edited = e.op != client.OpMove && e.op != client.OpDelete
+			}
+		}
 	}
-	return edited && v.unsaved.has(move.call.number) && shown[move.region].exists() && shown[move.to].exists()
+	hasRow, lacksRow := false, false
+	for index := range w.copies[v.store][move.id][move.to].each() {
+		row := w.now[move.id].at(index).cells[move.to].content
+		hasRow, lacksRow = hasRow || row.exists(), lacksRow || !v.whole.cover(move.to, row)
+	}
+	return edited && v.unsaved.has(move.call.number) && ch.allowed(hasRow, lacksRow)
 }
 
 // remade reports whether an edit on this base is of a record that a call has created after one of these had deleted the last.
