@@ -14,4 +14,19 @@
 
 **The model.** It lacked two sentences of the manual, for 1211358 and 1216659.
 
-**Open.** By reading, the library is right or safe and the model too narrow in 1211001, 1302655, 7000548, 8000813, 8005462, 8015467, 8004733, 8010355, 8020118, 8021158, 8022002 and 8013005. The model was not loosened for them. Nor for 8019012, 8021187 and 8021584, in which a retried put reports an outdated sum as `kept_server`: the manual now says so. In 8020451 a copy shows an add twice. 8002452, 8012734, 8013007 and 8024622 are not traced.
+**A later hunt** began at about one failure in 400 fresh seeds. A third of those were retries of an add that a put had carried, where both the library and the model guessed.
+The library's faults have their own entries: [carried adds](second-put-doubles-carried-add.md), [puts behind failed edits](put-misses-fields-of-failed-edit.md), [a namesake's delete](put-takes-over-namesakes-delete.md),
+strangers behind [a parked move](edit-behind-parked-move-reaches-stranger.md) and [a followed create](followed-create-leads-edit-to-stranger.md), [premises](sealed-call-outlives-failed-premise.md) and [reads](waiting-moves-misshown.md).
+About ten seeds still failed after their shrunk story passed.
+
+**Open.** About one fresh seed in 1,000 still fails, so 50,000 do not pass. The verdicts come from reading the shrunk stories.
+
+| At fault | Seeds |
+|---|---|
+| Reads show a moved record's old row without an edit, or with a doomed one | 8032010 8064554 8065412 8069996 8107141 8111679 8136559 8144207 |
+| A frozen put does not set the sum of a failed add, which stays in its problem | 8130398 8135071 8138243 |
+| A needless conflict, failure or wait | 713968 1302655 8102909 8107703 8109332 8130733 8136444 8141958 8144024 8144637 8146311 8146886 |
+| A call applies behind a failed overwriting create | 8143613 |
+| The office lacks a clone's aborted call | 8013005 |
+| The model seems too narrow | 1211001 7000548 8049749 8060945 8062182 8065804 8104580 8105613 8113149 |
+| Not traced | 8018978 8030000 8030087 8033347 8115562 |
