@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/exchange"
 	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
@@ -83,6 +85,9 @@ func (c *credentials) token(ctx context.Context, refused bool) (_ string, err er
 		if p.Token == "" {
 			c.issued, err = ownToken(ctx, admin.ClientOf(p), c.device, p.Renew != nil)
 		}
+	}
+	if late, ok := errors.AsType[net.Error](err); ok && late.Timeout() { // the command's patience covers this as any other request
+		return "", wire.Refuse(wire.CodeUnavailable, "%v", err)
 	}
 	return c.issued, err
 }
