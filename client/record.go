@@ -136,8 +136,13 @@ type Record struct {
 }
 
 // Get returns a record, or ErrNotFound.
-func (c *Client) Get(ctx context.Context, ref Ref) (Record, error) {
-	for r, err := range c.Select(ctx, "region = ? AND type = ? AND id = ?", ref.Region, ref.Type, ref.ID) {
+func (c *Client) Get(ctx context.Context, ref Ref) (Record, error) { return get(ctx, c.read, ref) }
+
+// access is Client.read or Client.use.
+type access func(work func(*opening) error) error
+
+func get(ctx context.Context, use access, ref Ref) (Record, error) {
+	for r, err := range selectRecords(ctx, use, "region = ? AND type = ? AND id = ?", ref.Region, ref.Type, ref.ID) {
 		return r, err
 	}
 	return Record{}, fmt.Errorf("%s: %w", ref, ErrNotFound)
@@ -150,11 +155,15 @@ func (c *Client) List(ctx context.Context, region, typ string) iter.Seq2[Record,
 
 // Select yields the records that match an SQL condition over the columns that Query describes. It may end in ORDER BY or LIMIT.
 func (c *Client) Select(ctx context.Context, where string, args ...any) iter.Seq2[Record, error] {
+	return selectRecords(ctx, c.read, where, args...)
+}
+
+func selectRecords(ctx context.Context, use access, where string, args ...any) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		var rows *sql.Rows
 		var more bool
 		// Until the app has seen a row, the query can start again on a store that was erased or repaired.
-		err := c.read(func(o *opening) (err error) {
+		err := use(func(o *opening) (err error) {
 			rows, err = o.store.Query(ctx, "SELECT region, type, id, place, state, fields FROM records WHERE "+where, args...)
 			if err != nil {
 				return err

@@ -67,7 +67,7 @@ func (c *Client) askWhoReads() {
 		ctx, patience := c.open, authorTimeout
 		if *named != "" && known {
 			ctx = device.OnlyHeld(ctx)
-		} else if first && shared && !known {
+		} else if *named == "" || first && shared && !known {
 			patience = strangerTimeout
 		}
 		q = c.ask(ctx, named, patience)
@@ -94,7 +94,7 @@ func (c *Client) ask(ctx context.Context, named *string, patience time.Duration)
 }
 
 const (
-	// strangerTimeout is how long the first read waits for the token of a user whose scopes a shared store has never seen.
+	// strangerTimeout is how long a read waits for the token if nothing else says who reads, or what they may.
 	strangerTimeout = 2 * time.Second
 	quickFailure    = 5 * time.Millisecond
 )

@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/localprovider"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -143,4 +145,25 @@ func TestReadsGoOnIfTheTokenCallbackHangsOrReads(t *testing.T) {
 	for range 1000 { // which would take minutes if each waited
 		a.want(seventeen, "none")
 	}
+}
+
+func TestAUserWithoutATokenReadsOnlyWhatEveryKnownUserMay(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	ben := configFor(site, "ben", "north/order")
+	ben.User = "ben"
+	payrollApp(t, configFor(site, "ana")).as(ben).wantPayroll(false).as(client.Config{User: "cy"}).wantPayroll(false)
+}
+
+func TestAReadWaitsForTheSlowTokenOfAnAppThatNamesNobody(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	a, ben := payrollApp(t, configFor(site, "ana")), site.Token("ben", "north/order")
+	must(t, a.Close())
+	bubble.Test(t, func(t *testing.T) {
+		reopen(t, a.path, client.Config{Token: func(context.Context, bool) (string, error) {
+			time.Sleep(time.Second)
+			return ben, nil
+		}}).wantPayroll(false)
+	})
 }

@@ -19,12 +19,13 @@ import (
 // Sight is what one user of a shared store may read. A nil one sees everything.
 type Sight struct {
 	user  device.User
-	reads scopes.Set
+	reads []scopes.Set // each must cover a table
 }
 
 // Covers reports whether the user may read a table.
 func (s *Sight) Covers(table record.Table) bool {
-	return s == nil || table.Region == record.FleetRegion || s.reads.Covers(table.Region, table.Type)
+	return s == nil || table.Region == record.FleetRegion ||
+		!slices.ContainsFunc(s.reads, func(set scopes.Set) bool { return !set.Covers(table.Region, table.Type) })
 }
 
 // Shows reports whether the user may read an unsaved or failed edit. One without an author may be theirs.
@@ -74,8 +75,9 @@ func (s *Store) ReadAs(user, token string) (shared, known bool, err error) {
 		shared, known = shared || t.user != "" && idOf(reader) != idOf(t.user), granted != nil
 		var sight *Sight
 		if shared && known {
-			reads, _ := scopes.Parse(granted.Reads) // a token that the server refuses reads nothing
-			sight = &Sight{granted.User, reads}
+			sight = &Sight{granted.User, []scopes.Set{granted.scopes()}}
+		} else if shared {
+			sight = t.commonSight(reader)
 		}
 		t.setSight(sight)
 	})
@@ -90,6 +92,22 @@ func (s *Store) ReadAs(user, token string) (shared, known bool, err error) {
 }
 
 const grantSetting = "grant of "
+
+func (g *grant) scopes() scopes.Set {
+	reads, _ := scopes.Parse(g.Reads) // a token that the server refuses reads nothing
+	return reads
+}
+
+// commonSight is for a user whose scopes are unknown. It has what every known user may read, so that a shift can start offline.
+func (t *tx) commonSight(user string) *Sight {
+	sight := &Sight{user: device.User{ID: user, Subject: user}}
+	for r := range t.rows("SELECT value FROM settings WHERE name GLOB ?", grantSetting+"*") {
+		var known grant
+		r.json(0, &known)
+		sight.reads = append(sight.reads, known.scopes())
+	}
+	return sight
+}
 
 func (t *tx) grantOf(user string) (g *grant) {
 	t.setting(grantSetting+user, &g)
