@@ -1,8 +1,11 @@
 package dbfile
 
 import (
+	"errors"
+	"syscall"
 	"unsafe"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
 )
 
@@ -36,5 +39,9 @@ func (f directFile) WriteAt(p []byte, offset int64) (int, error) {
 	if writeDirectly(f.fd, unsafe.Pointer(unsafe.SliceData(p)), uint32(len(p)), float64(offset)) {
 		return len(p), nil
 	}
-	return f.File.WriteAt(p, offset)
+	n, err := f.File.WriteAt(p, offset)
+	if errors.Is(err, syscall.ENOSPC) { // SQLite's library names that only on Unix and Windows
+		return n, sqlite3.FULL
+	}
+	return n, err
 }
