@@ -109,3 +109,81 @@ Another model that wrote none of them read the changes from c68990bd up to **da5
 | f0bd1264 | A test's helper gains a field, which is zero in the older tests | As strict |
 
 The story and the script have since been put back.
+
+## 4. Changes after da5faf6e
+
+A third model that wrote none of them read the changes up to **130bad14**. It judged the stories' model by the manual of da5faf6e. Verdicts are by reading, unless a run is named.
+
+### Looser
+
+| Commit | Change | What restores it | Restored |
+|---|---|---|---|
+| 279df1b2 | The planted leader that asks no majority patched a line that was gone, which failed a run | Patch the new line | By 4aa2136e |
+| baaf8136 | A time limit of CI went from 30 to 50 minutes | Put it back | By a7ffb8f2 |
+| dbf6561e | A pending move may show in its source or its target. The manual said the target, and was changed | Demand one | By 452e9204, for the changed promise |
+| d7ea399d | A put may or may not set a sum whose add met `removed`. In a run, the library did both | Demand one | In part: 452e9204 narrows and lists it |
+| 7b82fd86 | An edit may fail, or reach the earlier holder of its id that a restore brought back | Demand the failure, which passed 60 seeds | No |
+| 6d60c3e1 | A retry that has counted may also fail, if its record is gone | Take the choice out of `decide` | No |
+| 8ce14691 | A retry whose sum a namesake has carried may count or not | Demand that it counts | No |
+| 4e825b8e | `move-behind-one-that-cannot-apply.story` is deleted, and still fails in a run. Its bug keeps a row and another story | Put it back | No |
+| 71dc988f | `withdrawn-call-called-lost.story` is deleted. It passes in a run | Keep it among the scripts | No |
+| a5cc0ab7 | A tablet visits an old node until that stops. One visit had to be enough | One visit, with more patience | No |
+
+### The rest
+
+| Commit | Change | Verdict |
+|---|---|---|
+| b54e2f68, a03804c6, 65a30469, 6af9ee41, d1e365f1 | Two choices become demands; the store's invariant; swaps of replicas; scripts that must pass | Stricter |
+| 92bb7633, 53a35b3d, the rest of d7ea399d | The model follows sums, a clone's retry, a record on two rows and one outside the needs | Allowed by the earlier manual. An edit may now reach a stranger whose move a restore has undone, as it does one that never moved |
+| c6cf90c6, d1745295, 2e2296ca, ac97d88e | Edits of an unknown author are parked, and a rehearsal is final | As strict, of changed promises |
+| 642535db | A tablet's retry that would spoil a sum must be `impossible` | As strict, but the earlier manual gave that code only to the office's review |
+| 81a5165e, 1846abbe, 1e7e8c54, 678224ba, 34441665, 9a1594a7, a144d6a4, a8f0102f, fb357214, 56c83b69, f64e33fd | Set-ups, helpers, and how CI shares out tests | As strict |
+| 01c168c3, 25a6a6ec, 6bc3b9b5, e4f36f8d | Open bugs' scripts show what is left, or mend their control | As strict. The fixed cases have tests |
+| Other stories that left the open bugs | Their steps are in other files | As strict |
+
+Each row that left the README has an entry and a test, and a new row for what is left. The deleted `check` scripts were not played again. The exceptions:
+
+- `append-shows-twice-on-returned-record` and `needs-under-live-come-by-place` left too early. The first is back, and the second has since been fixed.
+- `unseen-user-edits-as-only-user` still holds for edits that 0.5.0 queued, with no row or script.
+- `reboot-moves-leader` left after 12,000 runs had passed. Its cause is not proven.
+
+### Bugs said to have no fix
+
+These rest on the entries and scripts. Nothing was built.
+
+| Bug | Verdict |
+|---|---|
+| `header-among-words-taken-for-data` | CONFIRMED. It has the bytes of a sound file |
+| `upgrade-refuses-waiting-condition`, `recover-parks-unanswered-edit`, `repeated-create-and-move-fail-edit` | CONFIRMED. Each is the safe refusal, and what would decide it is not stored |
+| `unaware-old-node-saves-writes`, a node that returns | CONFIRMED. It sees what it would after a power cut |
+| The same for a cluster that ran on, and `undeclared-rehearsal-stops-cluster` | **A safe refusal is left:** `tablets release` demands `--replace` or `--rehearsal` if it cannot reach the old nodes. Scripts would need that flag |
+| `import-filter-makes-false-conflicts` | **A fix is left:** begin a larger filter when one is half full, for a few bytes a value |
+| `user-without-token-reads-whole-copy` | **A safe refusal is left:** show him only what every known user may read. Where the store has known one user, only showing nothing helps |
+| `edit-without-position-reaches-stranger` | No fix. **A safe refusal is left,** which its entry rejects. It costs only old tablets' edits of reused ids |
+| `own-cursor-skips-newly-readable` | **A safe refusal is left:** a hash of the scopes in the cursor, and a parameter that accepts a change |
+| `copied-store-doubles-mended-edit` | **A safe refusal is left:** park the waiting adds and appends of a mended record |
+| `computed-photo-stays-closed`, `mended-edit-shows-twice-mid-sync` | **Fixes are left:** name each field's source column; trace why two tries failed |
+
+### The mended checks, with their subjects broken
+
+The reader had mended none of them. All were run on e4f36f8d or a little later.
+
+| Check | What was broken | What it said |
+|---|---|---|
+| The simulator's audit | A writer has failed, and the tablets' digests are spoiled | 18 violations, and an unchecked region. With the survey's spoiled alike, only the region |
+| The run's verdict | It ignores unchecked regions | **Passed.** With the test of c9524c3d: "a run that is unchecked passes" |
+| A second receipt | The witness takes any | Its test fails. A server that gives repeats another position failed two simulated runs, though no violation that they printed was of this check |
+| Survivors that are no site | Mending redoes no departure; no arrival | "record 24 is in 2 regions"; "in 0 regions" |
+| A surviving site | A move does not wait for the other site | Steps were redone, in both cases |
+| The stories, 60 seeds, without the store's own invariant | An append behind another edit is not shown; pending shows as saved; a move leaves its source | 13, 26 and 9 seeds fail. The three planted bugs are caught too |
+| A cut-off node | The tablets' barrier is skipped; a leader asks no majority | "a leader that is cut off has answered a tablet", in 5 runs of 5 each |
+| The chain | Its own planted bug, which blanks entries | "leave shard 2 with 102 records ... and its next base has 190" |
+| The delete that the meta shard missed | Creates and deletes await no reservation | "the new record has the revision 1, and the delete 1002", and likewise after the leader's failure |
+| The console's top line | Every node has a false notice | The verdict is not good |
+| A recalled call | The checker ignores positions | Its test finds a wrong receipt passed |
+| The race of amendments | No limit on the wait for a turn; a change of ranges is ignored | **Passed both.** `TestUnderLiveEditsAndNeedsCostTheirOwnBytes` caught the second |
+| Open bugs' scripts | One passes; one cannot set up; a fixed one fails | "the bug no longer shows"; "never got as far as the bug"; "it must pass" |
+
+The movers' schedule and the rolling upgrade were not broken, and `connected-day` was not played again.
+
+**Allowances are left** that the manual does not give: [ten that are listed](stories.md#what-the-model-allows-beyond-the-manuals-words), and those above. Skips are for a missing program, flag or feature of the machine, but for one in `server/files/clock_test.go`, on a machine that is too slow.
