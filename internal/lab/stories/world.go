@@ -227,11 +227,12 @@ func (m *model) meetsStranger(s *server, e *edit) (may, must bool) {
 		elsewhere := func(who identity) bool { return v.find(who) != anywhere && v.find(who) != e.region }
 		moved = moved || elsewhere(owner)
 		// A restore may have taken the edit's record away again, and brought back the one whose id it had taken.
-		succeeded = succeeded || m.hasRestored && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner && elsewhere(b.who) })
+		succeeded = succeeded || m.hasRestored && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner && v.cells[e.region].identity == b.who && elsewhere(b.who) })
 	}
 	may = moved && e.seen.exists() && slices.ContainsFunc(e.bases, func(b base) bool { return b.who != owner })
 	unsure := func(b base) bool { return b.who == owner || m.isOwn(s, e, b, owner) }
-	return may || succeeded && e.seen.exists(), may && now.cells[now.find(owner)].moved && !slices.ContainsFunc(e.bases, unsure)
+	succeeded = succeeded && e.seen.exists()
+	return may || succeeded, (succeeded || may && now.cells[now.find(owner)].moved) && !slices.ContainsFunc(e.bases, unsure)
 }
 
 // isOwn reports whether one of the calls that an edit's author saw has made a record or applied to it, so that it is the edit's too.
