@@ -42,6 +42,9 @@ func TestATabletsMistakeStaysUndoneIfItIsNamedForReview(t *testing.T) {
 $ (for id in 17 18; do grouplog office put north order $id '{"hours":8}'; done && grouplog backup monday) > /dev/null
 $ sync && ana add north order 17 hours=5 && ana move north order 18 south depot && ana put north order 19 hours=1 && sync && ana delete north order 17 && sync
 `)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
 	restoreOnto(t, shell, "monday", "...status 0")
 	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog tablets review Ana && grouplog tablets release && grouplog tablets review ben
 grouplog: tablets are not being held off...
@@ -62,6 +65,9 @@ func TestATabletThatIsNamedForReviewSavesItsNewEditsWhateverItsClock(t *testing.
 $ (grouplog office put north order 17 '{"hours":10}' && grouplog backup monday) > /dev/null
 $ sync && ana add north order 17 hours=100
 `)
+	if err := shell.Kill(0); err != nil {
+		t.Fatal(err)
+	}
 	// To the tablet, an epoch that lies ahead is the same as a slow clock.
 	restoreOnto(t, shell, fmt.Sprint("monday --epoch ", time.Now().Add(6*time.Hour).UnixMilli()), "...status 0")
 	shell.Run(anaAndHours + `$ export GROUPLOG_PROFILE=restored/operator.json; grouplog tablets review ana && grouplog tablets release
