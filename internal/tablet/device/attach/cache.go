@@ -151,7 +151,6 @@ var errTooLarge = wire.Refuse(wire.CodeTooLarge, "a file may be at most %d bytes
 
 // Add copies content into the cache, durably, to be uploaded under its author's token. With no author, any token will do.
 func (c *Cache) Add(content io.Reader, author string) (file transfer.File, err error) {
-	defer c.settleLog()
 	var id int64
 	if err := c.transact(lazy, func(d *db) { id = d.number("INSERT INTO files DEFAULT VALUES RETURNING id") }); err != nil {
 		return file, err
@@ -181,6 +180,7 @@ func (c *Cache) Add(content io.Reader, author string) (file transfer.File, err e
 	}
 	file.Hash = hex.EncodeToString(sum.Sum(nil))
 	var old entry
+	c.settleLog()
 	err = c.transact(durable, func(d *db) {
 		// The new bytes are known to be right, so they replace an old copy, unless that is being read.
 		old = d.entry(file.Hash)
