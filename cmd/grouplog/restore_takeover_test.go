@@ -5,10 +5,8 @@ package main
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -143,11 +141,11 @@ const stillRuns = "...grouplog: the old cluster still runs at ...\n"
 func (o *outage) expectEndByTablet(node int) {
 	o.start(node)
 	o.must(o.WaitReady(o.site.Ctx))
-	o.site.Eventually("the old node stops", func() bool { // a busy one may outlast the tablet's patience
-		o.Run(crossing + "$ cross " + o.Addrs()[node] + " > /dev/null\n")
-		log, err := os.ReadFile(o.LogPath(node))
-		return err == nil && strings.Contains(string(log), takenOver)
-	})
+	o.Run(anaAndHours + `$ GROUPLOG_PROFILE=restored/operator.json sync
+$ grouplog device --profile ana.json --store ana.db sync --server ` + o.Addrs()[node] + ` --patience 60s &> /dev/null &
+$ while kill -0 $! 2> /dev/null && ! grep -q '` + takenOver + `' ` + o.LogPath(node) + `; do sleep 0.1; done; { kill $!; wait; } 2> /dev/null
+`)
+	o.awaitText(o.LogPath(node), takenOver, 1)
 }
 
 func TestNoTabletIsLetInWhileTheOldClusterRuns(t *testing.T) {
