@@ -7,7 +7,6 @@ needs C
 sync
 clone
 office delete x
-move x B
 needs A B C
 sync
 user ana
