@@ -155,8 +155,6 @@ Nothing counts these, so the share of stories that fail is a lower bound. No bug
 |---|---|
 | A conflict with the tablet's own parked edit, which the other copy may or may not have saved. A put may repeat that edit's fields | `replay`, `merge` |
 | A clone that parks the retry of an inherited add | `judgeParked` |
-| After a restore or behind a parked call, a put that does or does not set a sum whose add has met `removed` | `merge` |
-| A retry that does or does not count, if a namesake has carried its sum or its record is gone | `repeated`, `decide` |
 | Any code for a call that may be aborted | `judgeEndings` |
 | With a clone, a failed call from before a restore that the office lacks | `judgeFailedCalls` |
 | A waiting edit of a moved record that does not show, until a whole sync has run undisturbed. Also one that saw no record, or that waits behind a move | `show` |

@@ -26,7 +26,6 @@ type expectation struct {
 	thinned bool
 	wished  set // the slots that failed calls have changed
 	parked  set // the slots whose values, as its author saw them, have parked adds or appends in them
-	lost    set // the slots in which such calls' adds and appends have met a removal
 }
 
 func (x expectation) some(is func(content) bool) bool { return slices.ContainsFunc(x.records, is) }
@@ -63,9 +62,6 @@ func (m *model) expects(e *edit, f fates) expectation {
 			for _, failed := range m.calls[n].edits {
 				if failed.id == e.id && failed.grows() {
 					x.wished |= failed.values.slots()
-					if m.restored.has(e.call.number) || f.parked != 0 {
-						x.lost |= failed.lost & failed.values.slots()
-					}
 					for s := range slots {
 						if failed.growsIn(s) && (f.parked.has(n) || f.repeated.has(n) && failed.repeated) && m.sawPart(e, failed, s).may {
 							x.parked |= one(int(s))
@@ -313,8 +309,6 @@ func merge(e *edit, record content, x expectation, onServer bool, ch *choices) m
 		case record[s] == stored(value):
 		case e.op == client.OpPut && x.parked.has(int(s)) && e.seen[s] == value:
 			// "It does not repeat a parked add or append."
-		case e.op == client.OpPut && x.lost.has(int(s)) && e.seen[s] == value && ch.either():
-			// Its sum has a part that has not failed, but "applied but for the fields in Lost, which someone had removed".
 		case (e.op == client.OpPut || s == place) && ch.allowed(x.mayHave(s, value), x.mayLack(s, value) || e.seen[s] != value || s == place || x.wished.has(int(s))):
 			// A put merges as a patch of what it changes, and this it does not.
 		case !ch.allowed(x.mayLack(s, record[s]) && (onServer || s == serverWins), x.mayHave(s, record[s]) || e.seen[s] == record[s] || !onServer):

@@ -16,8 +16,6 @@ func (m *model) repeated(s *server, c *call, ch *choices) (repeated, only bool, 
 	for _, e := range c.edits {
 		retried, carried := m.madeAgain(e, s.now[e.id].holds)
 		again := retried.or(carried)
-		_, onItsRecord := m.madeAgain(e, s.appliedTo(e))
-		again.must = retried.must || onItsRecord.must
 		// A call that is on its way to its record has not been told yet.
 		applied := again.may && ch.allowed(true, !again.must || s.hasLeft(c, e.id) || m.hasBeenDeleted(s, c, e.id))
 		if applied && e.values[place] != "" && ch.allowed(carried.may && !retried.must, retried.may) {
@@ -28,17 +26,6 @@ func (m *model) repeated(s *server, c *call, ch *choices) (repeated, only bool, 
 		only = only && applied && e.grows()
 	}
 	return repeated, only, rest
-}
-
-// appliedTo returns the calls that have applied to an edit's record, and not to a namesake.
-func (s *server) appliedTo(e *edit) (calls set) {
-	who := s.now[e.id].owner(e.region)
-	for n := range s.now[e.id].holds.each() {
-		if s.outcomes[n].identities[e.id] == who || identity(n+1) == who {
-			calls |= one(n)
-		}
-	}
-	return calls
 }
 
 // madeAgain tells whether one of the calls that a record holds has made the edit that this one retries: as a retry too, or by a put.

@@ -147,7 +147,7 @@ func (m *model) decide(s server, q *queue, c *call, f fates, ch *choices) server
 	for _, e := range c.edits {
 		v := &next[e.id]
 		rest := *e
-		if part, counted := left[e]; counted && onlySums && part == (values{}) && (v.owner(o.region) != 0 || ch.either()) {
+		if part, counted := left[e]; counted && onlySums && part == (values{}) {
 			continue
 		} else if part != (values{}) {
 			rest.values = part
