@@ -6,7 +6,7 @@
 
 **Cause.** [The last fix](closed-edit-gets-next-user.md) parked such edits only if the app had closed since.
 
-**Fix.** They always become `author_unknown`. To the library, the history is that of an only user whose callback has failed once, so it cannot tell. That holds for those that 0.5.0 has queued too.
+**Fix.** They always become `author_unknown`. To the library, the history is that of an only user whose callback has failed once, so it cannot tell. Edits that 0.5.0 queued still go to the only user.
 
 **Cost.** An app that names nobody finds a problem for each edit that it made while its callback failed, or that a `Suspend` cut off from its answer. One `ResolveAll` sends them, and naming the user avoids them.
 

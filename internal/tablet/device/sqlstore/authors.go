@@ -72,8 +72,18 @@ func (t *tx) settleUndecided(user string) {
 	if !undecided {
 		return
 	}
+	// Stores of format 2 did not note it.
+	idOf := t.lastingIDs()
+	for r := range t.rows("SELECT DISTINCT author FROM chains WHERE author NOT IN ('', ?)", Undecided) {
+		shared = shared || idOf(r.ColumnText(0)) != idOf(user)
+	}
 	end := cmp.Or(t.awaited, math.MaxInt64)
 	t.saveSetting("undecided", t.awaited > 0)
+	if !shared { // earlier releases have promised theirs to the only user
+		promised := min(t.lastUnnamed()+1, end)
+		t.setAuthor(Undecided, user, 0, promised)
+		t.exec("UPDATE problems SET author = ? WHERE author = ? AND call < ?", user, Undecided, promised)
+	}
 	t.parkAuthorless(Undecided, end, "the app did not say who was signed in")
 	t.exec("UPDATE problems SET author = '' WHERE author = ?", Undecided)
 }
