@@ -70,3 +70,14 @@ The same comparison, on a quiet host:
 | kB downloaded | 41 | 41 |
 
 A reconnect costs the same. A day's write costs 8% more at the median, with ranges that overlap. No fix was timed by itself. [The connector's requests](bugs/requests-share-locks-and-now.md) are not in this comparison, and are much slower.
+
+## With the fixes of escrow, takeovers and shared tablets
+
+The same comparison:
+
+| | a39c1db1 | 3e34ca90 |
+|---|---|---|
+| CPU-ms a reconnect | 4.53, 5.55, 4.90 | 4.76, 5.17, 5.16 |
+| p99 wait on the servers, s | 0.08 | 0.08 |
+
+The median is 5% higher, which is within the spread of either. No fix was timed by itself.

@@ -187,3 +187,15 @@ The reader had mended none of them. All were run on e4f36f8d or a little later.
 The movers' schedule and the rolling upgrade were not broken, and `connected-day` was not played again.
 
 **Allowances are left** that the manual does not give: [ten that are listed](stories.md#what-the-model-allows-beyond-the-manuals-words), and those above. Skips are for a missing program, flag or feature of the machine, but for one in `server/files/clock_test.go`, on a machine that is too slow.
+
+## 5. Changes up to 68186d76
+
+The same reader went on to 28798721. By then 7b82fd86, a5cc0ab7 and the two stories above had been restored.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 3e34ca90 | Three allowances that had been called looser leave the stories' model | Stricter |
+| 00ec5c95 | No sentence of the manual passes the script of kept requests | Stricter |
+| 7b876989 | A test's set-up | As strict |
+| db03d5cc | A process that edits without a token names its user | No longer covers an edit with neither a token nor a user |
+| 772b9591 | A story loses a step that the player skips | **Looser** |
