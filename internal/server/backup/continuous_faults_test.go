@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -26,7 +27,9 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 	"github.com/grouplog/grouplog/internal/server/backup/chain"
 	"github.com/grouplog/grouplog/internal/server/backup/shipper"
+	"github.com/grouplog/grouplog/internal/server/files"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/internal/tablet/transfer"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -263,4 +266,43 @@ func TestTheDutyPassesFromANodeThatCannotWrite(t *testing.T) {
 	unable.Store(b.onDuty())
 	b.await()
 	must(t, site.Admin().Revoke(site.Ctx, "stolen"))
+}
+
+// A new setting starts the duty afresh, as another node would that takes it over from a paused one.
+func TestAFileThatALateDeleteTakesFromTheBackupIsPutBack(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	photo, err := transfer.Describe(strings.NewReader("photo"))
+	must(t, err)
+	var deleting, putAgain atomic.Bool
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	target := refusingBucket(t, func(r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, photo.Hash) {
+			if r.Method == http.MethodDelete && !deleting.Swap(true) {
+				<-held.Done()
+			}
+			putAgain.Store(putAgain.Load() || r.Method == http.MethodPut && held.Err() != nil)
+		}
+		return false
+	})
+	site := smallSite(t)
+	b := startBackups(t, site, shipper.Options{Target: target, Keep: 10 * time.Second})
+	_, err = b.PutFile(site.Ctx, files.Entry{Hash: photo.Hash, Size: photo.Size}, func(_ context.Context, to io.Writer) error {
+		_, err := io.WriteString(to, "photo")
+		return err
+	})
+	must(t, err)
+	site.Eventually("it is being pruned", deleting.Load)
+	b = startBackups(t, site, shipper.Options{Target: target, Keep: time.Hour})
+	ana := officeOf(t, site)
+	must(t, ana.Files().Upload(site.Ctx, photo, strings.NewReader("photo"), nil))
+	must(t, attach(t, ana, "17", photo))
+	b.await()
+	release()
+	site.Eventually("it is put back", putAgain.Load)
+	site.Eventually("the backup has it", func() bool {
+		checked, _, _, err := b.Verify(site.Ctx, time.Time{})
+		return err == nil && checked.Files[photo.Hash]
+	})
 }

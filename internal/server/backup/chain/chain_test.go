@@ -174,7 +174,7 @@ func TestPruningSparesWhatAnotherEpochIsCopying(t *testing.T) {
 		add(t, begin(t, r, epochs[1], 1), new(Point), step{index: 10, partial: true})
 		photo := putFile(t, r, "photo")
 		spared := func() bool {
-			must(t, own.PruneFiles(t.Context(), func(context.Context, string) (bool, error) { return false, nil }))
+			must(t, own.PruneFiles(t.Context(), func(context.Context, string) (bool, error) { return false, nil }, func(string) {}))
 			_, err := r.checkFile(t.Context(), photo.Hash)
 			return err == nil
 		}
@@ -208,7 +208,7 @@ func TestAFileThatIsUploadedAgainAsItIsPrunedDoesNotPassForCopied(t *testing.T) 
 	must(t, r.Chain("1-1").PruneFiles(t.Context(), func(context.Context, string) (bool, error) {
 		err = copyAgain()
 		return false, nil
-	}))
+	}, func(string) {}))
 	if err != nil { // the next point tries again
 		must(t, copyAgain())
 	}

@@ -172,13 +172,13 @@ func (r *Repository) listedFiles(ctx context.Context) (func(hash string) bool, e
 
 // PruneFiles deletes the attachments that no list in any chain has, unless the cluster has them, as it does those on their way into a list.
 // It waits until other epochs' chains have been pruned, since nothing says which attachments their clusters have on the way.
-func (c *Chain) PruneFiles(ctx context.Context, catalogued func(ctx context.Context, hash string) (bool, error)) error {
+// A delete can be so late that another node has taken the file for copied, so removed is called after each, to put it back if need be.
+func (c *Chain) PruneFiles(ctx context.Context, catalogued func(ctx context.Context, hash string) (bool, error), removed func(hash string)) error {
 	listed, err := c.listedFiles(ctx)
 	if err != nil {
 		return err
 	}
-	spans, err := c.spans(ctx)
-	if err != nil || slices.ContainsFunc(spans, func(s span) bool { return s.Epoch != c.Epoch() }) {
+	if shared, err := c.sharesPlace(ctx); shared || err != nil {
 		return err
 	}
 	return c.removeAll(ctx, filesFolder, func(name string) (bool, error) {
@@ -192,6 +192,26 @@ func (c *Chain) PruneFiles(ctx context.Context, catalogued func(ctx context.Cont
 		if wanted, err := catalogued(ctx, hash); wanted || err != nil {
 			return false, err
 		}
-		return false, c.objects.Remove(ctx, name)
+		if shared, err := c.sharesPlace(ctx); shared || err != nil { // a pass can outlast a restore
+			return false, err
+		}
+		err := c.objects.Remove(ctx, name) // which may have acted although it fails
+		c.pruning.Delete(name)
+		removed(hash)
+		return false, err
 	})
+}
+
+// sharesPlace reports whether a chain of another epoch has a point.
+func (c *Chain) sharesPlace(ctx context.Context) (bool, error) {
+	chains, err := c.Chains(ctx)
+	for _, other := range chains {
+		if other.Epoch() == c.Epoch() {
+			continue
+		}
+		if points, err := other.points(ctx); len(points) > 0 || err != nil {
+			return true, err
+		}
+	}
+	return false, err
 }

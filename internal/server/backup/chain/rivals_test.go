@@ -144,7 +144,7 @@ func TestACheckThatPruningOvertakesEndsAndNamesOnlyRealFaults(t *testing.T) {
 				prunings := <-turn
 				if prunings < 20 {
 					renew()
-					_ = errors.Join(c.Prune(t.Context(), time.Now().Add(time.Hour), last.Number-1), c.PruneFiles(t.Context(), func(context.Context, string) (bool, error) { return false, nil }))
+					_ = errors.Join(c.Prune(t.Context(), time.Now().Add(time.Hour), last.Number-1), c.PruneFiles(t.Context(), func(context.Context, string) (bool, error) { return false, nil }, func(string) {}))
 				}
 				turn <- prunings + 1
 			}}}
@@ -154,4 +154,17 @@ func TestACheckThatPruningOvertakesEndsAndNamesOnlyRealFaults(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPruningSparesWhatAnEpochCopiesThatBeginsMeanwhile(t *testing.T) {
+	r := newRepository(t)
+	own := begin(t, r, 1, 1)
+	add(t, own, new(Point), step{index: 10, base: 10})
+	photo := putFile(t, r, "photo")
+	must(t, own.PruneFiles(t.Context(), func(context.Context, string) (bool, error) {
+		add(t, begin(t, r, 2, 1), new(Point), step{index: 10, base: 10, files: []files.Entry{photo}})
+		return false, nil
+	}, func(string) {}))
+	_, err := r.checkFile(t.Context(), photo.Hash)
+	must(t, err)
 }

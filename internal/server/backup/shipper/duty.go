@@ -29,6 +29,7 @@ type duty struct {
 	config
 	chain       *chain.Chain
 	attachments *copier
+	lifetime    context.Context // the service's, which outlasts the turn
 	// pointAdded wakes the copying of bases, and basesDone asks for a point before its time.
 	pointAdded, basesDone chan struct{}
 
@@ -38,8 +39,8 @@ type duty struct {
 	reported time.Time
 }
 
-func (s *Service) startDuty(ctx context.Context, running *sync.WaitGroup, value []byte) (stop func()) {
-	ctx, stop = context.WithCancel(ctx)
+func (s *Service) startDuty(lifetime context.Context, running *sync.WaitGroup, value []byte) (stop func()) {
+	ctx, stop := context.WithCancel(lifetime)
 	c := decodeSetting[config](value)
 	if !s.runs(c) {
 		return stop
@@ -50,7 +51,7 @@ func (s *Service) startDuty(ctx context.Context, running *sync.WaitGroup, value 
 		return stop
 	}
 	d := &duty{
-		Service: s, config: c, chain: own, attachments: newCopier(s, own, running),
+		Service: s, config: c, chain: own, attachments: newCopier(s, own, running), lifetime: lifetime,
 		pointAdded: make(chan struct{}, 1), basesDone: make(chan struct{}, 1), ready: map[replica.ShardID]chain.Base{}, failures: map[string]string{},
 	}
 	running.Go(func() { d.repeat(ctx, "add a point", d.awaitIncrement, d.increment) })
