@@ -43,6 +43,7 @@ Ctrl-C stops them all, and the next run carries on with the same nodes and data.
 				if !isNew {
 					return errors.New("--restore needs a new --dir")
 				}
+				options.Rehearsal = true
 				options.Backup, err = openForRehearsal(cmd, from, options.Dir, keys)
 				if err != nil {
 					return err

@@ -184,3 +184,61 @@ func TestAnOldNodeThatWasLeftRunningStopsWithOneThatReturns(t *testing.T) {
 	o.expectEndByTablet(1)
 	o.awaitText(o.LogPath(0), takenOver, 1)
 }
+
+func TestOldNodesThatAreOutOfReachNeedTheOperatorsWord(t *testing.T) {
+	const release = "$ grouplog tablets release --profile restored/operator.json"
+	t.Run("rehearsal", func(t *testing.T) {
+		o := backedUpByHand(t, 1)
+		o.must(o.Pause(0))
+		restoreOnto(t, o.Shell, fmt.Sprint("monday --epoch ", time.Now().Add(24*time.Hour).UnixMilli()), "...status 0")
+		o.Run(release + "\ngrouplog: the old cluster is out of reach...\n" + release + " --rehearsal\n")
+		o.must(o.Resume(0))
+		o.Run(crossing + "$ grouplog status --wait > /dev/null && cross " + o.Addrs()[0] + "\n...epoch_changed...\n")
+		o.Run("$ grouplog office put north order afterwards '{}' > /dev/null\n")
+	})
+	t.Run("stopped only afterwards", func(t *testing.T) {
+		o := backedUpByHand(t, 1)
+		o.must(o.Pause(0))
+		o.Run("$ timeout 60 grouplog restore monday " + newNode(t) + " --dir unheld --hold-tablets=false\n...grouplog: leave out --hold-tablets=false...\n")
+		restoreOnto(t, o.Shell, "monday", "...status 0")
+		o.must(o.Kill(0))
+		o.Run(release + "\ngrouplog: ...or was out of reach...\n" + release + " --replace\n")
+		o.expectEndByTablet(0)
+	})
+}
+
+func TestARehearsalStaysOneThroughRecoverAndItsOwnBackup(t *testing.T) {
+	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+	b.Run(awaitPoint)
+	b.must(b.Kill(0))
+	b.Run("$ grouplog restore backups " + newNode(t) + " " + newNode(t) + " " + newNode(t) + " --rehearsal --dir restored --keys-only\n...Restoring backup ...\n")
+	serveIn(t, b.Shell, "restored/nodes/n1.json", "new1")
+	second, third := serveIn(t, b.Shell, "restored/nodes/n2.json", "new2"), serveIn(t, b.Shell, "restored/nodes/n3.json", "new3")
+	b.Run("$ grouplog restore backups --dir restored > /dev/null && grouplog status --wait --profile restored/operator.json > /dev/null\n")
+	b.must(second.Process.Kill(), third.Process.Kill())
+	b.Run(`$ for try in $(seq 300); do grouplog recover n1 --old-dir restored --accept-outdated-access &> said && break; sleep 0.2; done; grep Formed said || cat said
+Formed cluster ...
+$ export GROUPLOG_PROFILE=recovered/operator.json; grouplog backup start
+grouplog: this is a rehearsal, and ... holds another epoch's backup: ...
+$ grouplog tablets release --replace
+grouplog: a rehearsal lacks ...
+$ grouplog backup start $PWD/elsewhere > /dev/null && grouplog tablets release --rehearsal && grouplog status | grep THIS
+THIS IS A REHEARSAL...
+$ grouplog restore elsewhere a.example --dir second --keys-only
+...grouplog: this is a rehearsal's backup...
+$ grouplog restore elsewhere a.example --dir second --keys-only --rehearsal
+...Restoring backup ...
+$ ls backups/chains | grep -c . && grouplog restore backups a.example --dir real --keys-only
+1
+...Restoring backup ...
+`)
+}
+
+func TestARestoreOnThisMachineIsARehearsal(t *testing.T) {
+	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+	b.Run(awaitPoint + `$ grouplog dev --restore backups --dir rehearsal --nodes 1 --port 0 &> dev.log &
+$ while kill -0 $! && ! grep -q 'is ready' dev.log; do sleep 0.1; done; grouplog backup stop --profile rehearsal/operator.json > /dev/null; kill $!; wait
+$ ls backups/chains | grep -c .
+1
+`)
+}

@@ -55,7 +55,7 @@ func releaseTabletsCommand(conn *connection) *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&rehearsal, "rehearsal", false, "the restore is a rehearsal, and must never stop the real cluster")
-	cmd.Flags().BoolVar(&replace, "replace", false, "old nodes stop when they hear of the restore, even if they ran on after it; first repeat any revocation that they took")
+	cmd.Flags().BoolVar(&replace, "replace", false, "the restore is real, though old nodes are out of reach or ran on after it; they stop when they hear of it, so first repeat any revocation that they took")
 	cmd.MarkFlagsMutuallyExclusive("rehearsal", "replace")
 	return cmd
 }

@@ -68,7 +68,7 @@ type release struct {
 	Outlived bool `json:"outlived,omitempty"`
 }
 
-// ReleaseTablets ends the hold, unless the old cluster still runs. An intent replaces that of the restore.
+// ReleaseTablets ends the hold, unless the old cluster still runs or may. An intent replaces that of the restore.
 func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent) error {
 	status, err := ReadStatus(ctx, client)
 	if err != nil {
@@ -82,7 +82,7 @@ func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent) er
 		return errors.Join(err, client.Call(ctx, http.MethodPost, releasePath, release{Outlived: true}, nil))
 	}
 	if r.Outlived && r.Intent == "" {
-		return errors.New("the old cluster ran on after this restore, which lacks its later writes and revocations: restore again, or repeat those here and pass --replace")
+		return errors.New("the old cluster ran on after this restore, or was out of reach, so its later writes and revocations may be missing: restore again, repeat those here and pass --replace, or pass --rehearsal")
 	}
 	return client.Call(ctx, http.MethodPost, releasePath, release{Intent: intent}, nil)
 }
@@ -94,7 +94,8 @@ func (c *Cluster) releaseTablets(ctx context.Context, r release) error {
 			return nil
 		})
 	}
-	if recovered := c.Identity().Succession.First != 0; r.Intent != "" && (r.Intent != Replace || !recovered) { // survivors always replace
+	replaces := c.Identity().Succession.First != 0 && !c.IsRehearsal() // as survivors do from the start
+	if r.Intent != "" && (r.Intent != Replace || !replaces) {
 		if err := c.setIntent(ctx, r.Intent); err != nil {
 			return err
 		}

@@ -15,8 +15,9 @@ import (
 )
 
 // A restore must stop the old cluster, and a rehearsal must not. Only the operator knows which it is, and may say so with an Intent.
-// Without one it takes the word of both sides: the restored cluster gives its proof only once it has let the tablets in and gone on with
-// the backups, and the old one heeds that only if it was out of service when the restore was made. See journal/takeover.md.
+// That is demanded unless the old nodes are seen to be down. Then it takes the word of both sides: the restored cluster gives its proof
+// only once it has let the tablets in and gone on with the backups, and the old one heeds that only if it was out of service when
+// the restore was made. See journal/takeover.md.
 
 const (
 	takeoverKey  = OwnPrefix + "takeover"
@@ -40,7 +41,7 @@ type Restoration struct {
 	OldNodes []string `json:"old_nodes"`
 	// Undated is set if the epoch is not a time at which the old nodes had to be stopped, so that they cannot go by it.
 	Undated bool `json:"undated,omitempty"`
-	// Outlived is set if they have been seen with a quorum since their revocations were read.
+	// Outlived is set if they have been seen with a quorum, or have been out of reach, since their revocations were read.
 	Outlived bool `json:"outlived,omitempty"`
 }
 
@@ -63,8 +64,12 @@ func (g *Genesis) TakeOver(authority *pki.Authority, r Restoration) {
 }
 
 // takeoverSetting is nil unless the cluster was restored.
-func (c *Cluster) takeoverSetting() (setting *takeoverSetting) {
+func (c *Cluster) takeoverSetting() *takeoverSetting {
 	value, _ := c.Get(takeoverKey)
+	return decodeTakeover(value)
+}
+
+func decodeTakeover(value []byte) (setting *takeoverSetting) {
 	if json.Unmarshal(value, &setting) != nil {
 		return nil
 	}
@@ -72,10 +77,14 @@ func (c *Cluster) takeoverSetting() (setting *takeoverSetting) {
 }
 
 // IsRehearsal reports whether the operator has said so.
-func (c *Cluster) IsRehearsal() bool {
-	setting := c.takeoverSetting()
-	return setting != nil && setting.Intent == Rehearse
+func (c *Cluster) IsRehearsal() bool { return c.takeoverSetting().rehearses() }
+
+// IsRehearsalIn is IsRehearsal for all of a cluster's settings.
+func IsRehearsalIn(settings map[string][]byte) bool {
+	return decodeTakeover(settings[takeoverKey]).rehearses()
 }
+
+func (s *takeoverSetting) rehearses() bool { return s != nil && s.Intent == Rehearse }
 
 func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
 	return UpdateJSON(ctx, c, takeoverKey, func(setting *takeoverSetting) error {
@@ -86,7 +95,7 @@ func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
 			return wire.Refuse(wire.CodeImpossible, "only a cluster that this release has restored can be a rehearsal or a replacement")
 		case intent == Replace && setting.Intent == Rehearse:
 			return wire.Refuse(wire.CodeImpossible, "a rehearsal lacks the real cluster's later writes and revocations, and cannot replace it: restore again")
-		case intent == Rehearse && c.Proof() != 0:
+		case intent == Rehearse && setting.Intent != Rehearse && c.Proof() != 0:
 			return wire.Refuse(wire.CodeImpossible, "this cluster has already taken over: stop it, and start the real nodes with --ignore-epoch %d", c.Charter().Epoch)
 		}
 		setting.Intent = intent

@@ -38,7 +38,9 @@ type Options struct {
 	Epoch     uint64        // default 1
 	// Backup, if set, is what a new cluster is restored from. It decides Shards and Epoch.
 	Backup *backup.Backup
-	Memory string // each node's --memory, such as "512MiB"
+	// Rehearsal keeps that cluster out of the real one's backup.
+	Rehearsal bool
+	Memory    string // each node's --memory, such as "512MiB"
 	// BasePort, if set, gives node i the ports BasePort+2i and BasePort+2i+1. Default: free ports.
 	BasePort int
 	// Ports, if set, hold the cluster's ports, also after Close, so that nobody takes one before it is started again.

@@ -58,7 +58,11 @@ func (c *Cluster) reserveOldPorts() (err error) {
 
 func (c *Cluster) genesis() (*cluster.Genesis, error) {
 	if from := c.options.Backup; from != nil {
-		return from.Genesis(c.authority)
+		genesis, err := from.Genesis(c.authority)
+		if err == nil && c.options.Rehearsal {
+			genesis.TakeOver(c.authority, cluster.Restoration{Intent: cluster.Rehearse})
+		}
+		return genesis, err
 	}
 	return cluster.NewGenesis(c.authority)
 }

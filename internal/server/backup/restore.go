@@ -125,6 +125,15 @@ func (b *Backup) AdminAddresses() (addresses []string, _ error) {
 	return addresses, err
 }
 
+// IsOfRehearsal reports whether the backup's cluster was one.
+func (b *Backup) IsOfRehearsal() (bool, error) {
+	saved, err := b.settings()
+	if err != nil {
+		return false, err
+	}
+	return cluster.IsRehearsalIn(saved.Values), nil
+}
+
 // Load sends each node the shards that it is to hold and lacks, after which cluster.Found can form the cluster.
 // It waits for the nodes as that does, and sets the genesis's floor from their answers.
 func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cluster.Genesis, waiting func(pki.Member, error) error) error {

@@ -2,6 +2,8 @@ package restore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
@@ -11,6 +13,15 @@ import (
 
 // takeOver tells the new cluster of the one whose place it takes. Without a hold there will be no release to look for that one.
 func (j *Job) takeOver(ctx context.Context, genesis *cluster.Genesis) error {
+	if err := j.inheritRehearsal(); err != nil {
+		return err
+	}
+	if j.Rehearsal {
+		genesis.TakeOver(j.authority, cluster.Restoration{Intent: cluster.Rehearse})
+	}
+	if j.Rehearsal || j.survivors != nil { // those have a proof of their own
+		return nil
+	}
 	addresses, err := j.backup.AdminAddresses()
 	if err != nil {
 		return err
@@ -22,15 +33,29 @@ func (j *Job) takeOver(ctx context.Context, genesis *cluster.Genesis) error {
 	}
 	slices.Sort(addresses)
 	r := cluster.Restoration{OldNodes: slices.Compact(addresses), Undated: j.Undated}
-	if j.Rehearsal {
-		r.Intent = cluster.Rehearse
-	}
 	running := r.CheckOldNodes(ctx, admin.ClientOf(j.authority.Profile()), j.authority.Cluster)
 	r.Outlived = running != nil
 	genesis.TakeOver(j.authority, r)
-	if running == nil || !j.HoldTablets && !j.KeysOnly {
+	switch unheld := !j.HoldTablets && !j.KeysOnly; {
+	case unheld && errors.Is(running, cluster.ErrOutOfReach):
+		return fmt.Errorf("leave out --hold-tablets=false, since %w", running)
+	case unheld || running == nil:
 		return running
 	}
 	j.Undated = true // for a later run, should they be stopped by then
+	return nil
+}
+
+// inheritRehearsal keeps a rehearsal from becoming real by way of its survivors or its backup.
+func (j *Job) inheritRehearsal() error {
+	was, err := j.backup.IsOfRehearsal()
+	switch {
+	case err != nil || !was:
+		return err
+	case j.survivors != nil:
+		j.Rehearsal = true
+	case !j.Rehearsal && !j.AcceptDoubt:
+		return errors.New("this is a rehearsal's backup, which lacks the real cluster's later writes and revocations: pass --rehearsal, or --accept-outdated-access if it is to replace that cluster")
+	}
 	return nil
 }
