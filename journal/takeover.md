@@ -31,6 +31,18 @@ That guess was wrong both ways: for [a rehearsal during an outage](bugs/undeclar
 | Nothing | Has been seen so since the restore | [The same](bugs/replace-undoes-later-revocation.md) |
 | `--replace` | Any other | Each node stops when it hears |
 | Nothing | Was down, paused, or without a quorum or its backups | It stops when it hears. `--ignore-epoch` undoes that |
-| Nothing | Was in service, out of reach | [It goes on](bugs/unaware-old-node-saves-writes.md) |
+| Nothing | Has a machine that does not answer, at the restore or the release | Tablets are not let in |
+| Nothing | Was in service, though it passed for down | [It goes on](bugs/unaware-old-node-saves-writes.md) |
 
 The command looks for the old nodes, and not the restored cluster, because only the command has the operator's credential, which nodes of 0.5.0 accept too.
+
+## Machines that do not answer
+
+A second reader asked for a flag whenever the old nodes cannot be reached. There are two such cases, and the command can tell them apart.
+
+| The old address | Tells | So |
+|---|---|---|
+| Times out, has no route or has no name | Nothing. It is a lost site, a partition, or a drill in a network of its own | The release needs `--replace` or `--rehearsal`, and `--hold-tablets=false` is refused |
+| Refuses the connection, answers without a quorum, or is another program's or the restored cluster's | Step 1 of the runbook is done | The restore is real, as the runbook says |
+
+A flag in the second case too would end [the last bug of rehearsals](bugs/undeclared-rehearsal-stops-cluster.md), which loses nothing and takes a restart to undo. But it would fail every release that follows 0.5.0's runbook, so it was not built.

@@ -242,3 +242,15 @@ $ ls backups/chains | grep -c .
 1
 `)
 }
+
+// The node was in service at the epoch's time, so its own record takes the restore for a rehearsal.
+func TestAnOldNodeThatWasStoppedBetweenTwoRunsOfItsRestoreStaysStopped(t *testing.T) {
+	o := backedUpByHand(t, 1)
+	o.Run("$ grouplog restore monday " + newNode(t) + ` --dir restored --keys-only > /dev/null
+$ until [ -n "$(find grouplog-cluster/n1 -name runs.json -newer restored/restore.json)" ]; do sleep 0.1; done
+`)
+	o.must(o.Kill(0))
+	serveIn(t, o.Shell, "restored/nodes/n1.json", "new")
+	o.Run("$ grouplog restore monday --dir restored > /dev/null && grouplog tablets release --profile restored/operator.json\n")
+	o.expectEndByTablet(0)
+}

@@ -10,6 +10,6 @@
 
 **Rejected.** Sending the time along. Tablets carry only 64 bits, and the proof and the roster need them all.
 
-**Cost.** A rehearsal with such an epoch, without `--rehearsal` and out of the real nodes' reach, stops them once a tablet crosses over.
+**Cost.** It caused [a bug of rehearsals](rehearsal-ahead-of-clock-stops-running-cluster.md).
 
 **Test.** `TestAnOldNodeStopsForAnEpochThatIsNotTheTime`.

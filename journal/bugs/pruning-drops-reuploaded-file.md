@@ -12,4 +12,7 @@
 
 **Tests.** `TestAFileThatIsUploadedAgainAsItIsPrunedDoesNotPassForCopied`.
 
-**Left.** A node that is paused between the two steps until another has taken over the duty can still do it.
+**A late delete.** That guard is in one node's memory, so a node that was paused between the two steps until another had the duty could still do it. It now waits for the delete's answer, asks the catalog again, and copies the file back, even after its duty has ended. That costs one more question for each deleted file.
+`TestAFileThatALateDeleteTakesFromTheBackupIsPutBack` holds the delete in a proxy, and fails without that.
+
+If that node also dies, or stays cut off for a minute, the shard's next base copies the file, and `verify` names it meanwhile. The cluster has it throughout, and the promise lets an attachment come later. A lease would only move the gap, since neither a folder nor every bucket has a conditional delete.

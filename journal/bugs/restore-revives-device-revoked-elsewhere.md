@@ -26,7 +26,7 @@ A folder's name was its host and path, which changes with each run of a containe
 **Two remainders were fixed** by a second model, which was asked to refute them. A rotation of the CA or the operator credential now announces its folder like a withdrawal, and is refused while a restore would not ask for it.
 A backup folder that 100 later ones push off the list leaves an entry in its place, which holds up withdrawals until it is forgotten.
 
-**Left, and confirmed by that model.** In each case no file that the restore is given differs from one without the withdrawal:
+**The limit, confirmed by that model,** is [in the README](../../README.md#limits): a restore knows only what the folders that it is given have logged. In each case no file that the restore is given differs from one without the withdrawal:
 - a withdrawal whose command failed, or that a program made by itself, if every node is lost while `status` still warns;
 - a restore that is given an old copy of a folder;
 - backups from a folder that has taken none with this release, which is an upgrade step.

@@ -6,7 +6,6 @@
 
 **Fix.** No attachment is pruned while the place has points of another epoch. After an ordinary restore that delays little, since the old chain holds its attachments until it is pruned itself.
 
-**Left as it is.** A cluster deletes another epoch's chain once that has had no point for all of `--keep`, even a later epoch's. Nothing tells a rehearsal from the real cluster, and erased values must leave a rehearsal's chain too.
-A pass that is already deleting does not notice a chain that begins meanwhile.
+**Two remainders, since fixed.** A cluster deleted even a later epoch's chain after `--keep`: see [that entry](rival-cluster-prunes-chain.md). And a pass that was already deleting did not notice a chain that began meanwhile. It now looks before each delete, which costs a listing of the chains for each.
 
-**Test.** `TestPruningSparesWhatAnotherEpochIsCopying`.
+**Tests.** `TestPruningSparesWhatAnotherEpochIsCopying`, and `TestPruningSparesWhatAnEpochCopiesThatBeginsMeanwhile`, which fails without that look.

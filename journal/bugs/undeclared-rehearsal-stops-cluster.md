@@ -10,4 +10,4 @@
 
 **Test.** `TestARehearsalStopsNoClusterThatWasDown`.
 
-**Open** without that flag. Those commands, on those files, are exactly a real restore's, after which the old nodes must stop. The only refusal is to demand a flag of every restore: see [the options](../takeover.md).
+**Open** without that flag, if the real nodes' addresses refuse connections or answer without a quorum. Those commands, on those files, are exactly a real restore's, after which the old nodes must stop. The only refusal is to demand a flag of every restore: see [the options](../takeover.md).

@@ -14,4 +14,4 @@
 
 **Tests.** `TestAnEntryWithTheRightIndexAndWrongContentIsFound`, `TestVerifyAndRestoreRefuseABackupThatHasTornAMove` and `TestTheCheckNamesTornRecordsAndNoMendedOne`.
 
-**Left.** Rows without a digest, such as receipts, are not compared. Wrong entries that agree with each other show only once a right one, or a base, follows them. An earlier chain is replayed only with `--at`.
+**What it does not check.** The manual claims none of these, and they take a bug in the writer, since a checksum covers every stored byte. Rows without a digest, such as receipts, are not compared. Wrong entries that agree with each other show only once a right one, or a base, follows them. An earlier chain is replayed only with `--at`.
