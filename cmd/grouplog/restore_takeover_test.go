@@ -13,6 +13,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
+	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
@@ -141,6 +142,11 @@ const stillRuns = "...grouplog: the old cluster still runs at ...\n"
 func (o *outage) expectEndByTablet(node int) {
 	o.start(node)
 	o.must(o.WaitReady(o.site.Ctx))
+	o.bringTablet(node)
+}
+
+// bringTablet expects that to stop the node.
+func (o *outage) bringTablet(node int) {
 	o.Run(anaAndHours + `$ GROUPLOG_PROFILE=restored/operator.json sync
 $ grouplog device --profile ana.json --store ana.db sync --server ` + o.Addrs()[node] + ` --patience 60s &> /dev/null &
 $ while kill -0 $! 2> /dev/null && ! grep -q '` + takenOver + `' ` + o.LogPath(node) + `; do sleep 0.1; done; { kill $!; wait; } 2> /dev/null
@@ -253,4 +259,20 @@ $ until [ -n "$(find grouplog-cluster/n1 -name runs.json -newer restored/restore
 	serveIn(t, o.Shell, "restored/nodes/n1.json", "new")
 	o.Run("$ grouplog restore monday --dir restored > /dev/null && grouplog tablets release --profile restored/operator.json\n")
 	o.expectEndByTablet(0)
+}
+
+func TestTwoOldNodesOfFourStopIfTheyCanServe(t *testing.T) {
+	o := backedUpByHand(t, 4)
+	status, err := o.Status(o.site.Ctx)
+	o.must(err, o.Kill(0), o.Kill(1), o.Kill(2), o.Kill(3))
+	var voters []int
+	for i := range o.Size() {
+		if slices.Contains(status.Shards[placement.MetaShard].Holders, o.Name(i)) {
+			voters = append(voters, i)
+		}
+	}
+	restoreOnto(t, o.Shell, "monday", "...status 0")
+	o.Run("$ grouplog tablets release --profile restored/operator.json\n")
+	o.start(voters[:2]...)
+	o.bringTablet(voters[0])
 }
