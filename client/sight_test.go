@@ -167,3 +167,21 @@ func TestAReadWaitsForTheSlowTokenOfAnAppThatNamesNobody(t *testing.T) {
 		}}).wantPayroll(false)
 	})
 }
+
+func TestATokenThatLeavesItsGroupsOutKeepsItsUsersLastScopes(t *testing.T) {
+	t.Parallel()
+	site, provider := siteWithPayroll(t), localprovider.Start(t)
+	roles := auth.Mapping{Roles: []auth.Role{{Name: "clerks", Read: []string{"*/*"}}}}
+	trusted := auth.ProviderConfig{Issuer: provider.URL, Audience: localprovider.Audience, URL: provider.URL + "/keys", CA: provider.CA, Mapping: roles}
+	must(t, site.Admin().Call(site.Ctx, http.MethodPost, "/admin/v1/provider", trusted, nil))
+	with := func(claims jwt.MapClaims) client.Config {
+		config := configFor(site, "unused")
+		config.Token = client.FixedToken(provider.Token(claims))
+		return config
+	}
+	a := payrollApp(t, configFor(site, "ben")).as(with(jwt.MapClaims{"sub": "ana", "groups": "clerks"})).sync()
+	a = a.as(with(jwt.MapClaims{"sub": "ana", "hasgroups": true})).wantPayroll(true).as(client.Config{User: "ana"}).wantPayroll(true)
+	a = a.as(with(jwt.MapClaims{"sub": "cy", "hasgroups": true}))
+	a.want(wage, "none")                               // he has had no scopes
+	a.as(client.Config{User: "dan"}).wantPayroll(true) // and is not one of those whose scopes are known
+}

@@ -44,16 +44,17 @@ func UserOf(token string) User {
 func (u User) Is(author string) bool { return author == u.ID || author == u.Subject }
 
 // Reads returns the scopes that a token may read, if the device can tell.
-func (c Cluster) Reads(token string) (_ []string, known bool) {
+// Servers refuse some tokens, such as one that leaves its groups out. Those read nothing, and say nothing of what their user may.
+func (c Cluster) Reads(token string) (_ []string, known, refused bool) {
 	var rules scopes.Rules
 	claims := jwt.MapClaims{}
 	parsed, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), claims)
 	// Only the cluster signs with HMAC.
 	if err != nil || parsed.Method != jwt.SigningMethodHS256 && json.Unmarshal(c.ScopeRules, &rules) != nil {
-		return nil, false
+		return nil, false, false
 	}
-	reads, _, _ := rules.Of(claims) // a token that the server refuses reads nothing
-	return reads, true
+	reads, _, err := rules.Of(claims)
+	return reads, true, err != nil
 }
 
 type heldOnly struct{}

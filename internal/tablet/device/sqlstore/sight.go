@@ -59,14 +59,14 @@ func (s *Store) ReadAs(user, token string) (shared, known bool, err error) {
 		granted := t.grantOf(reader)
 		var cluster device.Cluster
 		t.setting("cluster", &cluster)
-		if reads, told := cluster.Reads(token); told {
+		if reads, told, refused := cluster.Reads(token); told {
 			fresh := &grant{holder, reads}
 			for _, name := range []string{holder.ID, holder.Subject} {
-				if !reflect.DeepEqual(fresh, t.grantOf(name)) {
+				if !refused && !reflect.DeepEqual(fresh, t.grantOf(name)) {
 					news[grantSetting+name] = fresh
 				}
 			}
-			if holder.Is(reader) {
+			if holder.Is(reader) && (!refused || granted == nil) {
 				granted = fresh
 			}
 		}
