@@ -23,7 +23,7 @@ import (
 // MaxFileSize is the largest attachment.
 const MaxFileSize = record.MaxFileSize
 
-// ErrFileNotHeld is returned by OpenFile for a file that has not been fetched.
+// ErrFileNotHeld is returned by OpenFile for a file that has not been fetched, or that the user may not read.
 var ErrFileNotHeld = attach.ErrNotHeld
 
 // File refers to an attachment. It is an ordinary JSON value: put it in a field, append it to a list, or nest it in an object.
@@ -154,7 +154,11 @@ func (c *Client) Fetch(ctx context.Context, ref Ref, file File) (content FileRea
 	if !record.IsFileHash(file.Hash) {
 		return nil, wire.Refuse(wire.CodeMalformed, "%q is not the hash of a file", file.Hash)
 	}
+	c.askWhoReads()
 	err = c.run(ctx, func(ctx context.Context, o *opening) error {
+		if hidden, err := o.hiddenFiles(ctx, file.Hash); err != nil || hidden[file.Hash] {
+			return cmp.Or[error](err, wire.Refuse(wire.CodeForbidden, "no record that this user may read names the file"))
+		}
 		session := o.files.Session()
 		defer session.Close()
 		fetched, err := session.Fetch(ctx, sourceOf(ref, file.Hash))
@@ -198,7 +202,10 @@ func sourceOf(ref Ref, hash string) transfer.Source {
 
 // OpenFile opens a file that is on the device, or returns ErrFileNotHeld. It does not use the network.
 func (c *Client) OpenFile(file File) (content FileReader, err error) {
-	err = c.use(func(o *opening) error {
+	err = c.read(func(o *opening) error {
+		if hidden, err := o.hiddenFiles(c.open, file.Hash); err != nil || hidden[file.Hash] {
+			return cmp.Or(err, ErrFileNotHeld)
+		}
 		held, err := o.files.Open(file.Hash)
 		if err == nil {
 			content = held
@@ -230,15 +237,28 @@ func (c *Client) FileStatus(file File) (status FileStatus, err error) {
 	return status, err
 }
 
-// UnsentFiles returns the files that the cluster has not acknowledged, oldest first.
+// UnsentFiles returns the files that the cluster has not acknowledged, oldest first, but for those that the user may not read.
 func (c *Client) UnsentFiles() (unsent []FileStatus, err error) {
-	err = c.use(func(o *opening) error {
+	err = c.read(func(o *opening) error {
 		all, err := o.files.Unsent()
-		unsent = make([]FileStatus, len(all))
-		for i, s := range all {
-			unsent[i] = fileStatusOf(s)
+		if err != nil {
+			return err
 		}
-		return err
+		hashes := make([]string, len(all))
+		for i, s := range all {
+			hashes[i] = s.Hash
+		}
+		hidden, err := o.hiddenFiles(c.open, hashes...)
+		if err != nil {
+			return err
+		}
+		unsent = make([]FileStatus, 0, len(all))
+		for _, s := range all {
+			if !hidden[s.Hash] {
+				unsent = append(unsent, fileStatusOf(s))
+			}
+		}
+		return nil
 	})
 	return unsent, err
 }

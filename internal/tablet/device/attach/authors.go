@@ -54,3 +54,11 @@ func (c *Cache) Acknowledged(hash string) (sent bool, err error) {
 	})
 	return sent, err
 }
+
+// Authors returns who has added a file on this device, or names one that was, and whether the cluster has yet to acknowledge it for each.
+func (c *Cache) Authors(hash string) (map[string]bool, error) {
+	unsent := map[string]bool{}
+	return unsent, c.transact(ifAny, func(d *db) {
+		d.each("SELECT author, acknowledged_ms IS NULL FROM uploads WHERE hash = ?", func(s *sqlite3.Stmt) { unsent[s.ColumnText(0)] = s.ColumnBool(1) }, hash)
+	})
+}

@@ -28,10 +28,11 @@ func (s *Sight) Covers(table record.Table) bool {
 		!slices.ContainsFunc(s.reads, func(set scopes.Set) bool { return !set.Covers(table.Region, table.Type) })
 }
 
-// Shows reports whether the user may read an unsaved or failed edit. One without an author may be theirs.
-func (s *Sight) Shows(author string, e Edit) bool { return s.Covers(e.table()) || s.owns(author) }
+// Shows reports whether the user may read an unsaved or failed edit.
+func (s *Sight) Shows(author string, e Edit) bool { return s.Covers(e.table()) || s.Owns(author) }
 
-func (s *Sight) owns(author string) bool {
+// Owns reports whether an author's work may be the user's own.
+func (s *Sight) Owns(author string) bool {
 	return author == "" || author == Undecided || s.user.Is(author)
 }
 
@@ -114,13 +115,14 @@ func (t *tx) grantOf(user string) (g *grant) {
 	return g
 }
 
+const shownTables = "SELECT region, type FROM needed UNION SELECT region, type FROM unsynced"
+
 func (t *tx) setSight(next *Sight) {
 	before := t.Sight()
 	if reflect.DeepEqual(before, next) {
 		return
 	}
-	const tables = "SELECT region, type FROM needed UNION SELECT region, type FROM unsynced"
-	for r := range t.rows(tables) {
+	for r := range t.rows(shownTables) {
 		if table := r.table(0); !before.Covers(table) || !next.Covers(table) {
 			t.touch(table)
 		}
@@ -190,7 +192,7 @@ func (s *Store) ShownProblems() ([]Problem, error) {
 func (s *Store) CountShownProblems() (count int, err error) {
 	err = s.read(func(t *tx) {
 		for r := range t.rows("SELECT region, type, author, count(*) FROM problems GROUP BY 1, 2, 3") {
-			if sight := t.Sight(); sight.Covers(r.table(0)) || sight.owns(r.ColumnText(2)) {
+			if sight := t.Sight(); sight.Covers(r.table(0)) || sight.Owns(r.ColumnText(2)) {
 				count += r.ColumnInt(3)
 			}
 		}
