@@ -185,3 +185,27 @@ func TestATokenThatLeavesItsGroupsOutKeepsItsUsersLastScopes(t *testing.T) {
 	a.want(wage, "none")                               // he has had no scopes
 	a.as(client.Config{User: "dan"}).wantPayroll(true) // and is not one of those whose scopes are known
 }
+
+func TestNoQueryPassesByTheUsersSight(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	a := payrollApp(t, configFor(site, "ana")).as(configFor(site, "ben", "north/order"))
+	for _, query := range []string{
+		"SELECT id FROM main.records", "SELECT count(*) FROM main.records", "SELECT count(*) FROM Stored", "SELECT count(*) FROM main.stored",
+		"WITH records AS (SELECT * FROM main.records) SELECT fields FROM records", "WITH records AS (SELECT body FROM stored) SELECT * FROM records",
+		"WITH unsynced AS (SELECT body FROM stored) SELECT * FROM unsynced, records r WHERE r.state = 'pending'",
+	} {
+		rows, err := a.Query(t.Context(), query)
+		if err == nil {
+			t.Errorf("%s is not refused (%v)", query, errors.Join(rows.Err(), rows.Close()))
+		}
+	}
+	for _, query := range []string{
+		"WITH problems AS (SELECT DISTINCT type FROM records) SELECT count(*) FROM problems", "SELECT count(*) FROM records, json_each('[1]')",
+		"WITH records AS (SELECT * FROM temp.records) SELECT count(*) FROM records", "SELECT 1 + count(*) FROM records WHERE state = 'pending'",
+	} {
+		if n := a.count(query); n != 1 {
+			t.Errorf("%s gives %d", query, n)
+		}
+	}
+}

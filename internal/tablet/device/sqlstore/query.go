@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"strconv"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -17,7 +18,7 @@ func (r *reader) restrict() error {
 	if err := r.addSightFunctions(); err != nil {
 		return err
 	}
-	return r.conn.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, schema, overlayState string) sqlite3.AuthorizerReturnCode {
+	return r.conn.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, schema, view string) sqlite3.AuthorizerReturnCode {
 		if r.unrestricted {
 			return sqlite3.AUTH_OK
 		}
@@ -25,16 +26,25 @@ func (r *reader) restrict() error {
 		case sqlite3.AUTH_SELECT, sqlite3.AUTH_FUNCTION, sqlite3.AUTH_RECURSIVE:
 			return sqlite3.AUTH_OK
 		case sqlite3.AUTH_READ:
-			if r.sight != nil && table == "records" && schema == "main" && overlayState != "records" {
-				break // it would pass by the view of followSight
-			}
-			// A query that reads no column, such as a count, is reported against the table beneath the view.
-			if table == "records" || overlayState == "records" || r.hinted && (table == "unsynced" || overlayState == "unsynced") || column == "" || table == "json_each" || table == "json_tree" {
+			if r.mayRead(table, column, schema, view) {
 				return sqlite3.AUTH_OK
 			}
 		}
 		return sqlite3.AUTH_DENY
 	})
+}
+
+// mayRead reports whether a query may read a column, from within a view if that is not "".
+func (r *reader) mayRead(table, column, schema, view string) bool {
+	switch {
+	case table == "json_each" || table == "json_tree" || r.hinted && (table == "unsynced" || view == "unsynced"):
+		return true
+	case r.sight == nil: // a query that reads no column, such as a count, is reported against the table beneath the view
+		return table == "records" || view == "records" || column == ""
+	case column == "": // that may also be a table of a WITH clause
+		return !strings.EqualFold(table, "stored")
+	}
+	return view == sightView || schema == "temp" && (table == "records" || table == sightView)
 }
 
 func addFunctions(conn *sqlite3.Conn) error {

@@ -2,9 +2,11 @@ package sqlstore
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -163,23 +165,35 @@ func (r *reader) addSightFunctions() error {
 	)
 }
 
+// sightView is the only view that reads the file's tables while there is a sight.
+// SQLite's authorizer knows a view only by its name, which a WITH clause can take too, so this one's cannot be guessed.
+var sightView = "sight_" + rand.Text()
+
 // followSight comes before each query, which keeps that sight to its end. A temporary view takes precedence over the file's.
 func (r *reader) followSight() error {
-	next, change := r.store.Sight(), ""
-	switch {
-	case r.sight == nil && next != nil:
-		change = "CREATE TEMP VIEW records AS SELECT * FROM main.records r WHERE reader_may_read(region, type) OR " + ownWork("reader_name(0)", "reader_name(1)")
-	case r.sight != nil && next == nil:
-		change = "DROP VIEW temp.records"
-	default:
-		r.sight = next
-		return nil
-	}
-	err := r.forStore(func(t *tx) { t.script(change) })
+	next := r.store.Sight()
+	err := r.forStore(func(t *tx) {
+		switch {
+		case r.sight == nil && next != nil:
+			t.createSightViews()
+		case r.sight != nil && next == nil:
+			t.script("DROP VIEW temp.records; DROP VIEW temp." + sightView)
+		}
+	})
 	if err == nil {
 		r.sight = next
 	}
+	r.broken = r.broken || err != nil // it may have only one of the views
 	return err
+}
+
+func (t *tx) createSightViews() {
+	var all string
+	for r := range t.rows("SELECT sql FROM main.sqlite_schema WHERE name = 'records'") {
+		_, all, _ = strings.Cut(r.ColumnText(0), " AS")
+	}
+	t.script("CREATE TEMP VIEW " + sightView + " AS SELECT * FROM (" + all + ") r WHERE reader_may_read(region, type) OR " +
+		ownWork("reader_name(0)", "reader_name(1)") + "; CREATE TEMP VIEW records AS SELECT * FROM " + sightView)
 }
 
 // ShownProblems is Problems without those that are kept from the user who reads.
