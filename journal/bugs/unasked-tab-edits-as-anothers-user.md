@@ -8,6 +8,6 @@
 
 **Fix.** Only the tab that is asked may edit in that state. One that has given no token when a user signs in is asked before it edits.
 
-**Cost.** While a new tab has yet to give a token, the older ones' edits fail with `in_use`.
+**Cost.** While a new tab had yet to give a token, the older ones' edits failed with `in_use`. They now [wait for it to be asked](second-tab-offline-parks-first-tabs-edits.md).
 
 **Test.** `TestNoTabEditsAsAnothersUser`, and `sdk/conformance/cases/browser/stale-tab-refreshes.jsonl`.

@@ -18,7 +18,7 @@ import { Kind, type Raw } from "../platform.js";
 import type { Disk } from "./disk.js";
 import type { Library } from "./library.js";
 import { Member } from "./member.js";
-import { Newcomer, newcomerTimeout } from "./newcomer.js";
+import { Newcomer, newcomerTimeout, silentTimeout } from "./newcomer.js";
 import { isRefresh, Refresher } from "./refresher.js";
 import { SharedTablet } from "./shared.js";
 
@@ -71,6 +71,7 @@ export class Host {
 
   async #handle(guest: string, message: ToHost, refusal?: Raw): Promise<void> {
     const member = this.#members.get(guest);
+    if (member && !refusal && this.#awaitsNewcomers(guest, member, message)) return;
     if ("join" in message) this.#send(guest, { joined: await this.#join(guest, message.join) });
     else if ("cancel" in message) member?.cancel(message.cancel);
     else if ("release" in message) member?.release(message.release);
@@ -87,6 +88,7 @@ export class Host {
     }
     if (isRefresh(call)) return this.#refresh(member, call);
     const tablet = this.#open?.tablet;
+    if (call.object === undefined) tablet?.renewDoubt(guest);
     const author = tablet?.author;
     if (authored.test(call.method) && member.worksFor && (!author || tablet.refusalOf(member.worksFor)))
       return member.refuse(call, signedOut);
@@ -157,6 +159,33 @@ export class Host {
       });
     });
     member.newcomer = newcomer;
+  }
+
+  /** Keeps back an edit while a newer guest may sign its user out, and the messages behind it. If that one gives no token, it does not. */
+  #awaitsNewcomers(guest: string, member: Member, message: ToHost): boolean {
+    if (!this.#open || ("call" in message && isRefresh(message.call))) return false;
+    if (member.waiting) return member.waiting.push(message) > 0;
+    const { tablet, refresher } = this.#open;
+    const edits = "call" in message && authored.test(message.call.method);
+    if (!edits || tablet.author || tablet.doubts(guest) || !signedIn(tablet.session.signIn)) return false;
+    member.waiting = [message];
+    const asked = [...this.#members].filter(([other]) => tablet.doubts(other)).sort(([, a], [, b]) => b.signedInAt - a.signedInAt);
+    void Promise.all(asked.map(([, other]) => refresher.tokenOf(other, other.silent ? silentTimeout : newcomerTimeout))).then((tokens) =>
+      this.#inTurn(async () => {
+        for (const [i, [name, other]] of asked.entries()) {
+          const token = tokens[i];
+          other.silent = !token;
+          if (token && tablet.doubts(name)) await tablet.refreshed(token, other);
+          if (token) other.refreshedAs = userOf(token);
+        }
+        tablet.setDoubtAside();
+        this.#shareSession();
+        const held = member.waiting ?? [];
+        member.waiting = undefined;
+        for (const each of held) await this.#receive(guest, each);
+      }),
+    );
+    return true;
   }
 
   /** Brings each guest's standing up to date, and tells it. */

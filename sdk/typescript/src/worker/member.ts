@@ -1,4 +1,4 @@
-import { type Call, closed, type Join, type ToGuest } from "../browser/messages.js";
+import { type Call, closed, type Join, type ToGuest, type ToHost } from "../browser/messages.js";
 import { Kind, type Raw } from "../platform.js";
 import type { Table } from "../types.js";
 import type { Library } from "./library.js";
@@ -21,6 +21,10 @@ export class Member {
   /** As in `Join`. */
   refreshedAs: string;
   newcomer: Newcomer | undefined;
+  /** Its edit that waits for other guests to say whose they are, and the messages behind that. */
+  waiting: ToHost[] | undefined;
+  /** It has been asked for a token while another guest's edit waited, and has given none. */
+  silent = false;
   /** It has edited while nobody was known to be signed in. */
   owesAuthor = false;
   /** Its running calls of `live`. */

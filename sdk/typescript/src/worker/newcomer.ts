@@ -6,6 +6,8 @@ import type { SharedTablet } from "./shared.js";
 
 /** How long a newcomer's calls wait for its `refreshToken`, in milliseconds. */
 export const newcomerTimeout = 5000;
+/** How long another guest's edits wait for it once it has failed. It is as long as the library waits for an author. */
+export const silentTimeout = 250;
 
 const downloads = /^(sync|live$|fetch$)/;
 const unknownUser = failure("no_token", "the store is open in another tab, and this one has not said who its user is");

@@ -37,6 +37,8 @@ export class SharedTablet {
   #entry: Entry;
   /** The guests that may be a new user's, and have not been asked. While there are any, the library is kept from the sign-in. */
   readonly #unasked = new Set<string>();
+  /** Those have given no token when another guest edited. The library has the sign-in again, until one of them makes a call. */
+  #doubtSetAside = false;
 
   private constructor(library: Library, handle: number, session: Session, register: Register, entry: Entry) {
     this.#library = library;
@@ -77,7 +79,11 @@ export class SharedTablet {
 
   /** Whose an edit would be, or "" if a refresh has yet to say. */
   get author(): string {
-    return this.#unasked.size > 0 ? "" : signedIn(this.session.signIn);
+    return this.#inDoubt ? "" : signedIn(this.session.signIn);
+  }
+
+  get #inDoubt(): boolean {
+    return this.#unasked.size > 0 && !this.#doubtSetAside;
   }
 
   /** Who signed in last, though no guest that is awake may be theirs. */
@@ -117,7 +123,19 @@ export class SharedTablet {
   /** Has the next edit or sync ask who the user is, since this guest's page may have loaded because somebody else has signed in. */
   doubt(guest: string): void {
     this.#unasked.add(guest);
+    this.#doubtSetAside = false;
     this.#tellLibrary();
+  }
+
+  /** Lets the user who is signed in work on. */
+  setDoubtAside(): void {
+    this.#doubtSetAside = true;
+    this.#tellLibrary();
+  }
+
+  /** Comes before a guest's call, which must not run as the last user while it may be another's. */
+  renewDoubt(guest: string): void {
+    if (this.#doubtSetAside && this.doubts(guest)) this.doubt(guest);
   }
 
   endDoubt(guest: string): void {
@@ -186,7 +204,7 @@ export class SharedTablet {
 
   #tellLibrary(): void {
     this.session.signIn = { ...this.session.signIn }; // by which the refresher knows that an answer that is due no longer counts
-    void this.call("replaceSignIn", this.#unasked.size > 0 ? nobody : this.session.signIn); // the library keeps calls in order
+    void this.call("replaceSignIn", this.#inDoubt ? nobody : this.session.signIn); // the library keeps calls in order
   }
 
   async #signIn(signIn: SignIn, signedInAt = Date.now()): Promise<void> {
