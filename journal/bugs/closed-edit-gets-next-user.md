@@ -22,6 +22,6 @@
 
 **Cost.** It is a real one. An app with one user that names nobody, and has no token while offline, finds that work as problems if it restarts before it gets one. In a binding, that is an app with only `refreshToken`. The guides now pass `user` too.
 
-**Test.** `TestEditsWithoutAnAuthorAreTheOnlyUsersUntilTheAppCloses`.
+**Test.** `TestEditsWithoutAnAuthorAreNotTheOnlyUsers`, and `sdk/conformance/cases/no-author.jsonl`.
 
 [A later fix](unseen-user-edits-as-only-user.md) parks them within one run of the app too. A store's first user still gets those from before anybody had signed in.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model).
 
-**How it showed.** A device's attempts were not found in another letter case, an ended tablet still had `live` rows, a conflict said nothing of its record's move, focus and clicks were lost to a redraw, an idle map was dark red, and a name with outer spaces could not be typed.
+**How it showed.** A device's attempts were not found in another letter case, an ended tablet still had `live` rows, a conflict said nothing of its record's move, focus and clicks were lost to a redraw, an idle map was dark red, and a name with outer spaces could not be typed (`console-cannot-type-spaced-name`).
 
 **Cause.** Attempts went by the exact name. An amendment began a new attempt without ending the last. The page replaced elements regardless, and shaded rates that it showed as 0.
 

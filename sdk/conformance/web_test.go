@@ -15,7 +15,7 @@ func forBrowser(t *testing.T, common []string) []string {
 	own, err := filepath.Glob("cases/browser/*.jsonl")
 	must(t, err)
 	return slices.DeleteFunc(append(own, common...), func(file string) bool {
-		return file == "cases/live-watch.jsonl" || file == "cases/slow-attach.jsonl" || file == "cases/damaged-store.jsonl"
+		return slices.Contains([]string{"cases/live-watch.jsonl", "cases/slow-attach.jsonl", "cases/damaged-store.jsonl", "cases/no-author.jsonl"}, file)
 	})
 }
 
