@@ -131,7 +131,7 @@ func (c *Client) syncRecords(ctx context.Context, o *opening, options device.Syn
 			return err
 		}
 		// An author may have been named too late for the run to send their edits. Any that is named after that is of newer ones.
-		late, err := c.checkUserSince(o, answers)
+		late, err := c.checkUserSince(ctx, o, answers)
 		awaits, awaitsErr := o.store.AwaitsRecords()
 		if !late && !awaits || again {
 			return cmp.Or(err, awaitsErr, o.followOffice())

@@ -18,7 +18,7 @@ const (
 	authorTimeout = 250 * time.Millisecond
 	// lateAuthorTimeout ends that call.
 	lateAuthorTimeout = 2 * time.Minute
-	// partingTimeout is how long Close and Suspend wait for it. A phone gives an app about five seconds to leave the screen.
+	// partingTimeout is how long Close, Suspend and the end of a sync wait for it. A phone gives an app about five seconds to leave the screen.
 	partingTimeout = 2 * time.Second
 )
 
@@ -26,6 +26,7 @@ const (
 type users struct {
 	named   atomic.Pointer[string] // by the app
 	overdue atomic.Int32           // calls of Config.Token that an edit has stopped waiting for, and that have yet to return
+	calling atomic.Int32           // calls of Config.Token for a user's name that are running
 	answers atomic.Int64           // how many of those have returned, and have been stored
 	joined  atomic.Bool            // a later edit has gone without an author too
 	asking  atomic.Bool            // keepAsking is at work
@@ -60,7 +61,7 @@ func (c *Client) asAuthor(save func(author string) error) error {
 	defer c.users.saving.RUnlock()
 	if c.users.overdue.Load() > 0 {
 		c.users.joined.Store(true)
-		return save(sqlstore.Undecided)
+		return c.saveAwaited(save)
 	}
 	answer := make(chan string, 1)
 	go func() { answer <- c.askForUser(c.open) }()
@@ -71,18 +72,24 @@ func (c *Client) asAuthor(save func(author string) error) error {
 		}
 		return save(cmp.Or(user, sqlstore.Undecided))
 	case <-time.After(authorTimeout):
-		if c.users.overdue.Add(1) == 1 {
-			_ = c.use(func(o *opening) error { return o.store.AwaitAuthor() }) // saving reports it
-		}
+		c.users.overdue.Add(1)
 		go func() { c.attribute(<-answer) }()
-		return save(sqlstore.Undecided)
+		return c.saveAwaited(save)
 	}
+}
+
+// saveAwaited saves an edit that gets its author with the next answer.
+func (c *Client) saveAwaited(save func(author string) error) error {
+	_ = c.use(func(o *opening) error { return o.store.AwaitAuthor() }) // saving reports it
+	return save(sqlstore.Undecided)
 }
 
 // askForUser returns "" if the app cannot say.
 func (c *Client) askForUser(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, lateAuthorTimeout)
 	defer cancel()
+	c.users.calling.Add(1)
+	defer c.users.calling.Add(-1)
 	token, err := c.config.Token(ctx, false)
 	if err != nil {
 		return ""
@@ -146,7 +153,13 @@ func (c *Client) keepAsking() {
 }
 
 // checkUserSince is checkUser, unless a late answer has been stored since there were that many.
-func (c *Client) checkUserSince(o *opening, answers int64) (late bool, err error) {
+// It waits briefly for one that is due, and for as long as one takes to be stored: on a busy device even a prompt callback is late.
+func (c *Client) checkUserSince(ctx context.Context, o *opening, answers int64) (late bool, err error) {
+	for began := time.Now(); c.users.overdue.Load() > 0 && c.users.answers.Load() == answers; {
+		if time.Since(began) > partingTimeout && c.users.calling.Load() > 0 || !loops.Sleep(ctx, 10*time.Millisecond) {
+			break
+		}
+	}
 	c.users.saving.RLock()
 	defer c.users.saving.RUnlock()
 	if c.users.answers.Load() != answers {

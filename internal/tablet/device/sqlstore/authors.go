@@ -17,7 +17,7 @@ const CodeAuthorUnknown = "author_unknown"
 
 // AwaitAuthor says that the app has been asked who makes the next edits, and that Decide will bring its answer.
 func (s *Store) AwaitAuthor() error {
-	return s.read(func(t *tx) { s.awaited = t.lastEdit() + 1 })
+	return s.read(func(t *tx) { s.awaited = cmp.Or(s.awaited, t.lastEdit()+1) })
 }
 
 // Decide gives the awaited edits their author. An empty one means that the app could not say.
