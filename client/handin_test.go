@@ -128,7 +128,7 @@ func TestAnotherUsersFileIsNotHandedInWithoutAnOrder(t *testing.T) {
 	_, err := van.AddFile("", bytes.NewReader(noise(1000)))
 	must(t, err)
 	van = van.reinstatedAt(t, site, site.NewProxy(), as("ben"), "van", 3).sync()
-	if unsent, err := van.UnsentFiles(); len(unsent) != 1 {
+	if unsent, err := van.as(offline(as("ana"))).UnsentFiles(); len(unsent) != 1 {
 		t.Errorf("the file no longer waits for its author: %v, %v", unsent, err)
 	}
 }
