@@ -116,7 +116,9 @@ func setMemory(budget string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	node.PreferHugePages(min(size, 4<<30))
+	if size >= 512<<20 { // a huge page is resident whole, however little of it is used, and a small node has no room for that
+		node.PreferHugePages(min(size, 4<<30))
+	}
 	return size, nil
 }
 

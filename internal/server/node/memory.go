@@ -18,7 +18,7 @@ func (n *Node) governMemory(ctx context.Context) {
 	self := process.Process{Pid: int32(os.Getpid())}
 	ticker := loops.NewTicker(time.Second / 2)
 	caches := cacheShare{share: 1}
-	for limit, percent := int64(0), 0; ; {
+	for limit, percent, before := int64(0), 0, readHeap(); ; {
 		heap := readHeap()
 		var uncounted int64
 		if memory, err := self.MemoryInfo(); err == nil {
@@ -28,8 +28,9 @@ func (n *Node) governMemory(ctx context.Context) {
 		if scale := n.scaleCaches.Load(); scale != nil {
 			(*scale)(caches.next(heap.collections, heap.live, allowed))
 		}
-		// Either setting stops the world, so each moves in steps.
-		if next := max(allowed, heap.leastLimit()); max(next-limit, limit-next) > n.Memory/64 && os.Getenv("GOMEMLIMIT") == "" {
+		// Either setting stops the world, so each moves in steps. A collection counts as live all that was allocated while it ran,
+		// so one high figure may be a burst's garbage, and must not raise the limit for the rest of that burst.
+		if next := max(allowed, min(heap.leastLimit(), before.leastLimit())); max(next-limit, limit-next) > n.Memory/64 && os.Getenv("GOMEMLIMIT") == "" {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
@@ -37,6 +38,7 @@ func (n *Node) governMemory(ctx context.Context) {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
+		before = heap
 		if !ticker.Wait(ctx, nil) {
 			return
 		}
@@ -68,11 +70,15 @@ func (h heapState) leastLimit() int64 { return h.overhead + h.live + h.live/3 }
 // heapLimit keeps the resident memory within budget. The runtime counts neither the program's text nor, in a build with cgo, the
 // database's cache and what malloc wastes on it. A tenth is left for bursts, which outrun the collector.
 func heapLimit(budget, uncounted int64) int64 {
-	// The text and a burst of the largest uploads need this much however small the node, and before uncounted shows it:
-	// at the start, the heap has mapped pages that are not resident.
-	// A node that admits more such uploads at once allocates up to 100 MB during one collection.
-	leastLeft := min(max(budget*5/16, 128<<20), 160<<20)
-	return max(budget-max(budget/10+max(uncounted, 0), leastLeft), budget/2)
+	// A small node needs more than a tenth: its largest requests allocate up to 100 MB during one collection.
+	// The text counts before uncounted shows it, since at the start the heap has mapped pages that are not resident.
+	const text = 70 << 20
+	leastLeft := min(budget*5/16, 128<<20) + max(uncounted, text)
+	leastHeap := budget / 2
+	if budget < 512<<20 { // the text alone is a quarter of 256 MiB
+		leastHeap = min(leastHeap, 96<<20)
+	}
+	return max(budget-max(budget/10+max(uncounted, 0), leastLeft), leastHeap)
 }
 
 // cacheShare is how much of their sizes the caches may use.

@@ -21,6 +21,17 @@ func TestTheHeapLeavesRoomForWhatTheRuntimeDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestASmallNodeLeavesAQuarterForBursts(t *testing.T) {
+	const text = 68 << 20
+	for _, budget := range []int64{256 << 20, 384 << 20, 512 << 20} {
+		for _, uncounted := range []int64{-100 << 20, text, text + budget/10} {
+			if resident := heapLimit(budget, uncounted) + max(uncounted, text); resident > budget*3/4 {
+				t.Errorf("a node of %d MiB is steered to %d", budget>>20, resident>>20)
+			}
+		}
+	}
+}
+
 func TestCachesGiveWayToRequestsAndComeBack(t *testing.T) {
 	const limit, caches = 1000, 450
 	share, governor := 1.0, cacheShare{share: 1}

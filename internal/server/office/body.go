@@ -23,8 +23,8 @@ const decodingFactor = 4
 // The decoder's own check for repeated names holds every name of an object, at ten times their size. checkShape makes it where it matters.
 var anyNames = jsontext.AllowDuplicateNames(true)
 
-// A body is read in pieces that grow to this size, so that its memory follows what has arrived.
-const largestPiece = 256 << 10
+// A body is read in pieces that grow, so that its memory follows what has arrived.
+const firstPiece, largestPiece = 4 << 10, 256 << 10
 
 // receive reads the body and returns its size. Only the ticket is charged meanwhile, and only for what has arrived. So a slow or
 // stalled client is held to its device's share, and is cut off if slow links hold too much.
@@ -33,14 +33,16 @@ func (r *request) receive() (size int64, err error) {
 		return 0, errBodySize
 	}
 	for err == nil && size != r.ContentLength {
-		var piece []byte
-		wanted := min(max(size, 32<<10), largestPiece)
-		piece, err = io.ReadAll(io.LimitReader(r.Body, wanted))
+		// ReadFrom would grow a buffer that has less room left than MinRead.
+		wanted := min(max(size, firstPiece), largestPiece) - bytes.MinRead
+		buffer := bytes.NewBuffer(make([]byte, 0, wanted+bytes.MinRead))
+		_, err = buffer.ReadFrom(io.LimitReader(r.Body, wanted))
+		piece := buffer.Bytes()
 		r.body, size = append(r.body, piece), size+int64(len(piece))
 		if size > maxBodyBytes {
 			return 0, errBodySize
 		}
-		err = cmp.Or(err, r.ticket.Add(len(piece)))
+		err = cmp.Or(err, r.ticket.Add(2*len(piece))) // the pieces, and their copy once they are joined
 		if int64(len(piece)) < wanted {
 			break
 		}
@@ -50,15 +52,21 @@ func (r *request) receive() (size int64, err error) {
 
 // decode reads the body into v. An empty one leaves v as it is.
 func (r *request) decode(v any) (err error) {
-	body := bytes.Join(r.body, nil)
-	r.body = nil
-	if len(body) == 0 {
+	var size int64
+	for _, piece := range r.body {
+		size += int64(len(piece))
+	}
+	if size == 0 {
 		return nil
 	}
-	r.decoded, err = r.decoding.take(r.Context(), decodingFactor*int64(len(body)))
+	r.decoded, err = r.decoding.take(r.Context(), decodingFactor*size)
 	if err != nil {
 		return err
 	}
+	makeRoom(decodingFactor * size)
+	body := bytes.Join(r.body, nil)
+	r.body = nil
+	makeRoom((decodingFactor - 1) * size) // the pieces are garbage now
 	err = checkShape(jsontext.NewDecoder(bytes.NewBuffer(body), anyNames), "")
 	if err == nil {
 		err = jsonv2.Unmarshal(body, v, jsonv2.RejectUnknownMembers(true), anyNames)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/format/wire"
+	"github.com/grouplog/grouplog/internal/replication/peer/rpc"
 )
 
 // budget bounds the memory that JSON requests have in hand on one node, so that the office cannot crowd out the tablets.
@@ -62,10 +63,44 @@ func (b budget) collectAfter(reply int) {
 	if b.large.bytes.Add(int64(reply)) < b.most/4 {
 		return
 	}
+	makeRoom(8 * b.most)
+	b.large.bytes.Store(0)
+}
+
+// makeRoom waits for a collection unless so many more bytes fit within the heap's limit. The runtime would allocate them first.
+func makeRoom(bytes int64) {
+	if bytes < largeReply {
+		return
+	}
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
 	metrics.Read(heap)
-	if heap[0].Value.Uint64()+8*uint64(b.most) > heap[1].Value.Uint64() {
+	if heap[0].Value.Uint64()+uint64(bytes) > heap[1].Value.Uint64() {
 		runtime.GC()
 	}
-	b.large.bytes.Store(0)
+}
+
+// turns bounds the values that are encoded or decoded at once. A request is charged for what it keeps, but while it does either it
+// holds two more copies, whose size shows only afterwards. A turn waits for nothing but a core.
+type turns chan struct{}
+
+func newTurns(memory int64) turns { return make(turns, max(memory/(256<<20), 1)) }
+
+func (t turns) marshal(marshal func(any) ([]byte, error), v any) ([]byte, error) {
+	t <- struct{}{}
+	defer func() { <-t }()
+	return marshal(v)
+}
+
+// over returns a codec that takes turns.
+func (t turns) over(codec rpc.Codec) rpc.Codec {
+	return rpc.Codec{
+		Marshal: func(v any) ([]byte, error) { return t.marshal(codec.Marshal, v) },
+		Unmarshal: func(data []byte, v any) error {
+			if len(data) >= largeReply {
+				t <- struct{}{}
+				defer func() { <-t }()
+			}
+			return codec.Unmarshal(data, v)
+		},
+	}
 }

@@ -11,6 +11,13 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
+func TestAReplyKeepsNoMoreThanItIsChargedFor(t *testing.T) {
+	line, err := Marshal(Feed{Changes: []FeedChange{{Update: Update{Content: Content{Bytes: map[string][]byte{"mask": make([]byte, 3<<20)}}}}}})
+	if err != nil || cap(line) > len(line)*9/8 {
+		t.Errorf("a reply of %d bytes keeps %d: %v", len(line), cap(line), err)
+	}
+}
+
 func TestAReadOfALargeRecordIsChargedForIt(t *testing.T) {
 	shard, table := decidetest.New(t, 1, 32<<20), record.Table{Region: "north", Type: "asset"}
 	for id, size := range map[string]int{"small": 100, "large": 3 << 20} {

@@ -55,36 +55,36 @@ type operations struct {
 
 // New returns a node's server. Call it before the transport starts.
 func New(router *route.Router, host *replica.Host, leader *decide.Leader, budgets *admission.Control, settings *Settings, memory int64) *Server {
-	s := &Server{Settings: settings, router: router, host: host, leader: leader, budgets: budgets, busy: newBudget(memory), decoding: newBudget(memory)}
+	s := &Server{Settings: settings, router: router, host: host, leader: leader, budgets: budgets, busy: newBudget(memory), decoding: newBudget(memory), copying: newTurns(memory)}
 	s.operations = operations{
-		counters:        onReplica(router, "counters", headOn),
-		tables:          onReplica(router, "tables", s.tablesOn),
-		search:          onReplica(router, "search", s.searchOn),
-		record:          callOf[recordQuery, Record](route.OnReplica(router, methodPrefix+"record", handlerOf(s.recordOrTrail))),
-		records:         onReplica(router, "records", recordsOn),
-		groups:          onReplica(router, "groups", s.groupsOn),
-		group:           onReplica(router, "group", s.groupOn),
-		feed:            callOf[feedQuery, shardFeed](route.OnHolder(router, methodPrefix+"feed", handlerOf(s.feedOn))),
-		settleNew:       callOf[record.Position, struct{}](route.OnLeader(router, methodPrefix+"settle-new", handlerOf(decideSettlement))),
-		conflict:        onReplica(router, "conflict", conflictOn),
-		sides:           onReplica(router, "sides", sidesOn),
-		currentSide:     onReplica(router, "current-side", currentSideOn),
-		conflicts:       onReplica(router, "conflicts", s.conflictsOn),
-		refused:         onReplica(router, "refused", s.refusedOn),
-		repeated:        onReplica(router, "repeated", repeatedOn),
-		refusedItem:     onReplica(router, "refused-item", itemToReviewOn),
-		verdict:         onReplica(router, "verdict", decide.Answer),
-		redirect:        onReplica(router, "redirect", redirectOn),
-		strangers:       onReplica(router, "strangers", strangerOn),
-		departures:      onReplica(router, "departures", departuresOn),
-		lockPart:        callOf[boundPart, *pb.Receipt](route.OnLeader(router, methodPrefix+"lock-part", handlerOf(s.decideLock))),
-		commitBound:     callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"commit-bound", handlerOf(s.decideBound))),
-		editDistant:     onceOnLeader(router, "edit-distant", s.decideDistantEdit),
-		closeAttempt:    callOf[*pb.Claim, bool](route.OnLeader(router, methodPrefix+"close-attempt", handlerOf(s.decideClose))),
-		settleClaim:     callOf[claimable, struct{}](route.OnLeader(router, methodPrefix+"settle-claim", handlerOf(s.decideSettle))),
-		dropClaim:       callOf[endedClaim, struct{}](route.OnLeader(router, methodPrefix+"drop-claim", handlerOf(s.decideDrop))),
-		writeOnce:       onceOnLeader(router, "write-once", s.decideWrite),
-		writeRepeatably: callOf[write, *pb.Receipt](route.OnLeader(router, methodPrefix+"write", handlerOf(s.decideWrite))),
+		counters:        onReplica(s, "counters", headOn),
+		tables:          onReplica(s, "tables", s.tablesOn),
+		search:          onReplica(s, "search", s.searchOn),
+		record:          callOf[recordQuery, Record](s, route.OnReplica(router, methodPrefix+"record", handlerOf(s, s.recordOrTrail))),
+		records:         onReplica(s, "records", recordsOn),
+		groups:          onReplica(s, "groups", s.groupsOn),
+		group:           onReplica(s, "group", s.groupOn),
+		feed:            callOf[feedQuery, shardFeed](s, route.OnHolder(router, methodPrefix+"feed", handlerOf(s, s.feedOn))),
+		settleNew:       onLeader(s, "settle-new", decideSettlement),
+		conflict:        onReplica(s, "conflict", conflictOn),
+		sides:           onReplica(s, "sides", sidesOn),
+		currentSide:     onReplica(s, "current-side", currentSideOn),
+		conflicts:       onReplica(s, "conflicts", s.conflictsOn),
+		refused:         onReplica(s, "refused", s.refusedOn),
+		repeated:        onReplica(s, "repeated", repeatedOn),
+		refusedItem:     onReplica(s, "refused-item", itemToReviewOn),
+		verdict:         onReplica(s, "verdict", decide.Answer),
+		redirect:        onReplica(s, "redirect", redirectOn),
+		strangers:       onReplica(s, "strangers", strangerOn),
+		departures:      onReplica(s, "departures", departuresOn),
+		lockPart:        onLeader(s, "lock-part", s.decideLock),
+		commitBound:     onLeader(s, "commit-bound", s.decideBound),
+		editDistant:     onceOnLeader(s, "edit-distant", s.decideDistantEdit),
+		closeAttempt:    onLeader(s, "close-attempt", s.decideClose),
+		settleClaim:     onLeader(s, "settle-claim", s.decideSettle),
+		dropClaim:       onLeader(s, "drop-claim", s.decideDrop),
+		writeOnce:       onceOnLeader(s, "write-once", s.decideWrite),
+		writeRepeatably: onLeader(s, "write", s.decideWrite),
 	}
 	return s
 }
@@ -105,28 +105,32 @@ var storedJSON = rpc.Codec{
 	Unmarshal: func(data []byte, v any) error { return jsonv2.Unmarshal(data, v, asStored) },
 }
 
-func handlerOf[In, Out any](run route.Handler[In, Out]) route.Handler[[]byte, []byte] {
-	return rpc.Handler(storedJSON, run)
+func handlerOf[In, Out any](s *Server, run route.Handler[In, Out]) route.Handler[[]byte, []byte] {
+	return rpc.Handler(s.copying.over(storedJSON), run)
 }
 
-func callOf[In, Out any](op *route.Op[[]byte, []byte]) operation[In, Out] {
-	return rpc.Stub[In, Out](storedJSON, func(ctx context.Context, id replica.ShardID, request []byte) ([]byte, error) {
+func callOf[In, Out any](s *Server, op *route.Op[[]byte, []byte]) operation[In, Out] {
+	return rpc.Stub[In, Out](s.copying.over(storedJSON), func(ctx context.Context, id replica.ShardID, request []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return op.Call(ctx, id, request)
 	})
 }
 
-func onReplica[In, Out any](router *route.Router, name string, read func(*store.Shard, In) (Out, error)) operation[In, Out] {
-	return callOf[In, Out](route.OnReplica(router, methodPrefix+name, handlerOf(func(_ context.Context, local *route.Local, in In) (Out, error) {
+func onReplica[In, Out any](s *Server, name string, read func(*store.Shard, In) (Out, error)) operation[In, Out] {
+	return callOf[In, Out](s, route.OnReplica(s.router, methodPrefix+name, handlerOf(s, func(_ context.Context, local *route.Local, in In) (Out, error) {
 		return read(local.Shard, in)
 	})))
 }
 
-func onceOnLeader[In, Out any](router *route.Router, name string, run route.Handler[In, Out]) operation[In, Out] {
-	op := route.OnLeader(router, methodPrefix+name, handlerOf(run))
+func onLeader[In, Out any](s *Server, name string, run route.Handler[In, Out]) operation[In, Out] {
+	return callOf[In, Out](s, route.OnLeader(s.router, methodPrefix+name, handlerOf(s, run)))
+}
+
+func onceOnLeader[In, Out any](s *Server, name string, run route.Handler[In, Out]) operation[In, Out] {
+	op := route.OnLeader(s.router, methodPrefix+name, handlerOf(s, run))
 	op.Repeatable = func([]byte) bool { return false }
-	return callOf[In, Out](op)
+	return callOf[In, Out](s, op)
 }
 
 // epoch names the history that the office reads. A fork sets it back as a restore does, so each begins a new one.

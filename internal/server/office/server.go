@@ -5,7 +5,6 @@
 package office
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	_ "embed"
@@ -59,6 +58,7 @@ type Server struct {
 	budgets *admission.Control // shared with the tablets
 	// These are charged only between a body's arrival and the sending of the reply, so a slow client holds none of them.
 	busy, decoding budget
+	copying        turns
 	sizing         sync.Mutex // see sizeOrRead
 	resolving      sync.Map   // see takeTurn
 }
@@ -188,7 +188,7 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	body, err := Marshal(reply)
+	body, err := s.copying.marshal(Marshal, reply)
 	if err != nil {
 		return err
 	}
@@ -225,9 +225,9 @@ func (r *request) checkExpiry() error {
 
 // Marshal returns v as one line of JSON, in which records' values keep their text.
 func Marshal(v any) ([]byte, error) {
-	var line bytes.Buffer // which the encoder writes straight into, so that a large reply is not copied again
-	err := jsonv2.MarshalWrite(&line, v, asStored, jsonv1.FormatDurationAsNano(true))
-	return append(line.Bytes(), '\n'), err
+	// Through a bytes.Buffer, a large value would allocate four times its size, and keep twice what its reply is charged.
+	line, err := jsonv2.Marshal(v, asStored, jsonv1.FormatDurationAsNano(true))
+	return append(line, '\n'), err
 }
 
 var errBodySize = wire.Refuse(wire.CodeTooLarge, "a request's body may be at most %d bytes", maxBodyBytes)
