@@ -51,7 +51,7 @@ A model compared the manuals of 0.4.0 and 0.5.0, and listed the narrowed promise
 | 2.11, 3.17 | The wrong author | Fixed: `TestEditsWithoutAnAuthorAreNotTheOnlyUsers` |
 | 2.12 | Doubles | Fixed by [ids for life](call-ids-for-life.md). A parked edit's first retry is the user's decision, and 0.1.0's half move ends as a problem |
 | 2.14 | `--at` brings a tablet's mistake back | Fixed: `TestATabletsMistakeStaysUndoneIfItIsNamedForReview` |
-| 2.15 | A consumer's wider scopes | [Fixed here](bugs/widened-consumer-skips-changes.md), by a refusal. [A reader's own cursor](bugs/own-cursor-skips-newly-readable.md) is open |
+| 2.15 | A consumer's wider scopes | [Fixed here](bugs/widened-consumer-skips-changes.md), by a refusal. [A reader's own cursor](bugs/own-cursor-skips-newly-readable.md) too |
 | 2.15 | Paged lists | Stays. The server keeps nothing between pages, and refusing after each change of place would never let a busy table be listed. `office list` and `export` are exact |
 | 2.16 | Imports | Deletes under 0.2.0 are open. `11.0` is how real files spell `11`: a second such row that differs is rejected, and `--verbatim` keeps them apart |
 | 2.16 | No search under `--region` | Stays, **though a refusal exists.** It would reject the new rows of every district whose file numbers from 1. `--ids unique` searches |

@@ -17,13 +17,16 @@ func (o *officeTool) feedCommand() *cobra.Command {
 	var (
 		filter           office.Filter
 		cursor, consumer string
-		follow           bool
+		follow, force    bool
 	)
 	cmd := o.command("feed", "Show changes, with their writers and times", cobra.NoArgs, func([]string) error {
 		query := filter.Query()
 		query["cursor"], query["consumer"] = cursor, consumer
 		if follow {
 			query["wait"] = "5"
+		}
+		if force {
+			query["force"] = "1"
 		}
 		for {
 			var page office.Feed
@@ -44,6 +47,7 @@ func (o *officeTool) feedCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cursor, "cursor", "", "start after this `cursor`, or at now or oldest (default: the consumer's, or the cluster's first write)")
 	cmd.Flags().StringVar(&consumer, "consumer", "", "read as the consumer with this `name`, and commit each page once it is printed")
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "keep waiting for changes")
+	cmd.Flags().BoolVar(&force, "force", false, "read on from the cursor although the token has gained tables, whose changes it may have passed")
 	return cmd
 }
 

@@ -12,6 +12,6 @@
 
 **Cost.** Such a consumer stops until someone sets it, even if the table had no change meanwhile. Its hold keeps the log. A change of scopes costs one list of tables. A node of 0.5.0 still takes the new scopes unchecked.
 
-**Left.** [`own-cursor-skips-newly-readable`](own-cursor-skips-newly-readable.md).
+**The same** for a reader's own cursor [was fixed later](own-cursor-skips-newly-readable.md).
 
 **Test.** `TestReview/widened_consumers`.

@@ -88,8 +88,8 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 	return group.Wait()
 }
 
-// lostCursor is the refusals of a cursor that leads nowhere. Another cluster's is malformed.
-var lostCursor = []string{wire.CodeCursorExpired, wire.CodeEpochChanged, wire.CodeCursorAhead, wire.CodeMalformed}
+// lostCursor is the refusals of a cursor that leads nowhere. Another cluster's is malformed, and that of a narrower token impossible.
+var lostCursor = []string{wire.CodeCursorExpired, wire.CodeEpochChanged, wire.CodeCursorAhead, wire.CodeMalformed, wire.CodeImpossible}
 
 // readRequests visits the requests after a cursor. With follow it never runs out, and visits a page about each second at least.
 func (s *session) readRequests(ctx context.Context, cursor string, follow bool, visit func(page) error) (err error) {

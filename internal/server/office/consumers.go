@@ -12,7 +12,6 @@ import (
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/record"
-	"github.com/grouplog/grouplog/internal/format/scopes"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/route"
@@ -102,18 +101,12 @@ func (s *Server) checkNothingSkipped(ctx context.Context, r *request, c Consumer
 	if c.Reads == nil {
 		return nil
 	}
-	tables, err := onEach(ctx, s.shardsOf(c.Filter), s.tables, tableScope{Filter: c.Filter, Token: r.token})
-	before, scopesErr := scopes.Parse(c.Reads)
-	if err := cmp.Or(err, scopesErr); err != nil {
+	t, err := s.gainedTable(ctx, r, c.Filter, c.Reads)
+	if t == nil {
 		return err
 	}
-	for _, t := range slices.Concat(tables...) {
-		if !before.Covers(t.Region, t.Type) {
-			return wire.Refuse(wire.CodeImpossible, "consumer %q may have skipped changes that its last token could not read, such as those of %q in %q: "+
-				"give it an earlier cursor, or export those tables and set its device again", c.Name, t.Type, t.Region)
-		}
-	}
-	return nil
+	return wire.Refuse(wire.CodeImpossible, "consumer %q may have skipped changes that its last token could not read, such as those of %q in %q: "+
+		"give it an earlier cursor, or export those tables and set its device again", c.Name, t.Type, t.Region)
 }
 
 // noteReader keeps a token's scopes if it is the consumer's own device's, and reports whether they are new.
@@ -218,7 +211,7 @@ func (s *Server) putConsumer(ctx context.Context, r *request) (any, error) {
 			return nil
 		}
 		at, err := s.startAt(ctx, from, c.Filter)
-		c.Cursor, c.Committed = s.encodeCursor(at, c.Filter), s.cluster.Now().UTC()
+		s.place(c, at)
 		return err
 	})
 }
@@ -255,9 +248,14 @@ func (s *Server) commitConsumer(ctx context.Context, r *request) (any, error) {
 				}
 			}
 		}
-		c.Cursor, c.Committed = s.encodeCursor(at, c.Filter), s.cluster.Now().UTC()
+		s.place(c, at)
 		return nil
 	})
+}
+
+func (s *Server) place(c *Consumer, at cursor) {
+	at.reads = nil // it keeps its own
+	c.Cursor, c.Committed = s.encodeCursor(at, c.Filter), s.cluster.Now().UTC()
 }
 
 func (s *Server) updateConsumer(ctx context.Context, name string, edit func(*Consumer) error) (updated Consumer, err error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/grouplog/grouplog/internal/replication/replica"
 )
 
-// A cursor of format 1 has no fingerprints.
+// A cursor of format 1 has no fingerprints and no scopes.
 const cursorFormat = 2
 
 // cursor is a place in the feed: a position for each shard that the filter covers. It names no group and no node,
@@ -24,6 +24,7 @@ type cursor struct {
 	positions []record.Position // by index in Server.shardsOf
 	// fingerprints tell the history that the reader has seen from another that has reached the same positions, after a fork.
 	fingerprints map[replica.ShardID]store.Fingerprint
+	reads        []string // see scopesForCursor
 }
 
 func (c *cursor) note(shard replica.ShardID, seen store.Fingerprint) {
@@ -50,6 +51,11 @@ func (s *Server) encodeCursor(c cursor, f Filter) string {
 		if format > 1 && position > 0 {
 			seen := c.fingerprints[shards[i]]
 			encoded = append(encoded, seen[:]...)
+		}
+	}
+	if format > 1 {
+		for _, scope := range c.reads {
+			encoded = record.AppendBytes(encoded, scope)
 		}
 	}
 	return base64.RawURLEncoding.EncodeToString(s.seal(encoded, f))
@@ -79,6 +85,9 @@ func (s *Server) decodeCursor(text string, f Filter) (c cursor, err error) {
 			copy(seen[:], fields.Take(uint64(len(seen))))
 			c.note(shard, seen)
 		}
+	}
+	for format > 1 && fields.Err() == nil && fields.More() {
+		c.reads = append(c.reads, string(fields.Bytes()))
 	}
 	if fields.Err() == nil && c.epoch != 0 && c.epoch < s.epoch() {
 		return c, s.epochChanged()

@@ -64,7 +64,8 @@ func (s *Server) readFeed(ctx context.Context, r *request) (any, error) {
 	filter, filterErr := r.filter()
 	limit, limitErr := r.limit()
 	wait, waitErr := r.number("wait", 0, 0, maxWaitSeconds)
-	if err := cmp.Or(filterErr, limitErr, waitErr); err != nil {
+	force, forceErr := r.number("force", 0, 0, 1)
+	if err := cmp.Or(filterErr, limitErr, waitErr, forceErr); err != nil {
 		return nil, err
 	}
 	from := r.query.Get("cursor")
@@ -80,6 +81,9 @@ func (s *Server) readFeed(ctx context.Context, r *request) (any, error) {
 	}
 	at, err := s.startAt(ctx, from, filter)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.handOver(ctx, r, &at, filter, force == 1 || r.query.Has("consumer")); err != nil { // a consumer has had its own check
 		return nil, err
 	}
 	shards, v := s.shardsOf(filter), tableScope{Filter: filter, Token: r.token}

@@ -197,6 +197,7 @@ paths:
         - $ref: "#/components/parameters/limit"
         - {name: Prefer, in: header, description: 'With `moves`, a page may leave out all but the deletes that end moves, and waits for the moves that have begun. A second header, `skip=N`, gives the last page''s `shards_read`.', schema: {type: string}}
         - {name: wait, in: query, description: Seconds to wait for a change., schema: {type: integer, minimum: 0, maximum: 60}}
+        - {name: force, in: query, description: Give 1 to read on with a token that has gained a table since the cursor was made. It is otherwise impossible., schema: {type: integer, enum: [0, 1]}}
       responses:
         "200":
           description: One page.

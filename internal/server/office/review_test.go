@@ -28,6 +28,7 @@ func TestReview(t *testing.T) {
 		{"seen", seenIsOnlyForPatches}, {"bearer", lowerCaseBearer}, {"revoked writers", revokedWriters},
 		{"refused moves", refusedMoves}, {"failed reviews", failedReviewLeavesNoConflict}, {"stalled clients", stalledClientsShutNobodyOut},
 		{"moved records", conflictOfAMovedRecord}, {"appends", appendsSayWhere}, {"widened consumers", widenedConsumerSkipsNothing},
+		{"widened cursors", widenedCursorSkipsNothing},
 		{"writers", moversAreNotWriters}, {"holds", holdDespiteUnreadableChanges}, // these two trim
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(b.user(t, "desk", everything, everything)) })

@@ -84,7 +84,7 @@ func (s *Server) endpoints() []endpoint {
 		{"PATCH " + table + "/records/{id}", s.editRecord, stagedParameter, requestBytes},
 		{"DELETE " + table + "/records/{id}", s.editRecord, "", requestBytes},
 		{"POST " + table + "/records/{id}/move", s.moveRecord, stagedParameter, requestBytes},
-		{"GET /v1/feed", s.readFeed, "cursor consumer region type limit wait", readBytes},
+		{"GET /v1/feed", s.readFeed, "cursor consumer region type limit wait force", readBytes},
 		{"GET /v1/consumers", s.listConsumers, "", requestBytes},
 		{"PUT /v1/consumers/{name}", s.putConsumer, "", requestBytes},
 		{"DELETE /v1/consumers/{name}", s.deleteConsumer, "", requestBytes},

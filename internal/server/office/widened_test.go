@@ -1,0 +1,45 @@
+package office
+
+import (
+	"fmt"
+	"strings"
+
+	requests "github.com/grouplog/grouplog/internal/format/request"
+)
+
+func widenedCursorSkipsNothing(u user) {
+	reader := func(scopes ...string) user { return u.bed.user(u.T, "mirror", scopes, nil) }
+	const read = "GET /v1/feed?region=yard&cursor="
+	u.fill("yard", "refund", 1, `{"sum":7}`)
+	u.fill("yard", "order", 1, "{}")
+	narrow, wide := reader("yard/order"), reader("yard/*")
+	for _, start := range []string{"", FromOldest, FromNow} {
+		_, cursor := narrow.drain("&region=yard", start)
+		for _, gains := range []user{wide, u} {
+			if reply := gains.refused("409 impossible", read+cursor, ""); !strings.Contains(reply, "refund") {
+				u.Error(reply)
+			}
+		}
+		reader("yard/order", "yard/unused", "shed/*").ok(read+cursor, "") // it has passed nothing of these
+		forced := get[Feed](wide, read+cursor+"&force=1", "").Cursor
+		wide.ok(read+forced, "")
+		wide.refused("409 impossible", read+get[Feed](narrow, read+forced, "").Cursor, "") // a role is taken away for a while
+	}
+
+	var many []string
+	for n := range 500 {
+		many = append(many, fmt.Sprint("yard/unused-", n))
+	}
+	cursor := get[Feed](reader(many...), read+FromNow, "").Cursor
+	if len(cursor) > 200 {
+		u.Errorf("a cursor has %d bytes", len(cursor))
+	}
+	reader(append(many[1:], many[0])...).ok(read+cursor, "")
+	reader(append(many, "yard/refund")...).refused("409 impossible", read+cursor, "")
+
+	u.fill("yard", requests.VerdictType, 1, "{}")
+	sender := func(scopes ...string) user { return u.bed.user(u.T, "mirror", scopes, []string{"yard/*"}) }
+	cursor = get[Feed](sender("yard/order", "yard/refund"), read+FromNow, "").Cursor
+	sender("yard/order").ok(read+cursor, "") // it could read the verdicts before, too
+	sender("yard/order").refused("409 impossible", read+get[Feed](narrow, read+FromNow, "").Cursor, "")
+}
