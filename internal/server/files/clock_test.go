@@ -2,23 +2,25 @@ package files_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/server/files"
+	"github.com/grouplog/grouplog/internal/server/retention"
 )
 
 // Each node's clock is wrong in one run, since any may lead the catalog.
 func TestOneWrongClockCollectsNoFileInItsGrace(t *testing.T) {
 	t.Parallel()
-	const grace = time.Minute // a quarter of it lies between collections
+	const grace = time.Hour // longer than any run
 	for wrong := range 3 {
 		t.Run(fmt.Sprint(wrong), func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, localcluster.Options{Nodes: 3, Binary: localcluster.Binary(t, "testhooks")})
-			ana, began := s.user("ana", "north/*"), time.Now()
+			ana := s.user("ana", "north/*")
 			var photos []photo
 			for i := range 8 {
 				photos = append(photos, newPhoto(10+i))
@@ -26,11 +28,9 @@ func TestOneWrongClockCollectsNoFileInItsGrace(t *testing.T) {
 			}
 			must(t, hooks.Conditions{Skew: 10 * grace}.Impose(s.DataDir(wrong)))
 			s.set(files.Settings{Grace: grace})
-			time.Sleep(grace / 3)
-			s.set(files.Settings{Grace: files.DefaultGrace})
-			if time.Since(began) > grace {
-				t.Skip("the machine is so slow that the grace has really passed")
-			}
+			// With so short a log, files are collected every three seconds.
+			must(t, s.Admin().Call(s.Ctx, http.MethodPut, retention.PolicyPath, retention.Policy{MaxAge: 12 * time.Second, ShardBytes: 1 << 30, EraseWithin: time.Hour}, nil))
+			time.Sleep(20 * time.Second)
 			for i, p := range photos {
 				ana.name("north", fmt.Sprint(i), p)
 				ana.wants("", "north", fmt.Sprint(i), p)
