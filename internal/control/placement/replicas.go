@@ -243,10 +243,23 @@ func (p *planner) repaired(shard int) []peer.NodeID {
 		leaving = p.worstHolder(crowded)
 	}
 	rest = without(holders, leaving)
-	if id, ok := p.bestAddition(shard, rest); ok && id != leaving {
+	if id, ok := p.bestAddition(shard, rest); ok && id != leaving && !p.waitsForSite(holders, leaving, id) {
 		return append(rest, id)
 	}
 	return nil
+}
+
+// waitsForSite reports whether a replica stays on a working node for now, since the nodes that are down would leave its shard
+// with a majority in a site that may be lost. A shard that has lost a copy cannot wait.
+func (p *planner) waitsForSite(holders []peer.NodeID, from, to peer.NodeID) bool {
+	majority := Majority(len(holders))
+	lost := func(id peer.NodeID) bool { return p.dead(id) || !p.up(id) && !p.nodes[id].TakesReplicas() }
+	inMajority := func(id peer.NodeID) bool { return p.crowding(holders, id).inSite+1 >= majority }
+	if p.crowding(without(holders, from), to).inSite+1 < majority || slices.ContainsFunc(holders, lost) || slices.ContainsFunc(holders, inMajority) {
+		return false
+	}
+	mayLose, _ := p.view.Sites()
+	return slices.Contains(mayLose, p.nodes[to].Site())
 }
 
 // crowded reports whether a holder's replica would be safer in another zone.
@@ -318,7 +331,7 @@ func CheckDrain(v *View, id peer.NodeID, up func(peer.NodeID) bool) error {
 			trial.Placement[shard] = Replicas{Holders: holders}
 			holders = planner.repaired(shard)
 			if holders == nil {
-				return fmt.Errorf("too few other nodes are up to take over shard %d and keep its quorum: bring back or remove those that are down, or add one", shard)
+				return fmt.Errorf("too few other nodes are up to take over shard %d and keep its quorum, also if a site is lost: bring back or remove those that are down, or add one", shard)
 			}
 		}
 	}

@@ -178,3 +178,39 @@ func TestSuccessorsOutliveTheirLeadersSiteAndNeedNoBalancing(t *testing.T) {
 		setSite(w, site, false)
 	}
 }
+
+func TestADrainWaitsForANodeThatIsDownRatherThanDependOnASite(t *testing.T) {
+	const b1, b2, b3 = 4, 5, 7
+	start := func() *placementtest.World {
+		w := worldIn(12, "a/1", "a/2", "a/3", "b/1", "b/2", "c/1")
+		w.Add("b/1")
+		w.View.Nodes[b1-1].State, w.Down[b3] = placement.Draining, true
+		return w
+	}
+	for _, dead := range []bool{false, true} {
+		w := start()
+		w.Dead[b3] = dead
+		if err := placement.CheckDrain(w.View, b1, w.Up); err == nil {
+			t.Error("the drain was accepted")
+		}
+		w.Settle(t)
+		for shard, p := range w.View.Placement {
+			if placement.Count(p.Holders, func(id peer.NodeID) bool { return id < b1 }) > 2 {
+				t.Fatalf("shard %d is on %v, and needs site a", shard, p.Holders)
+			}
+		}
+	}
+	for name, change := range map[string]func(*placementtest.World){
+		"the new node is back":   func(w *placementtest.World) { w.Down[b3] = false },
+		"it is given up":         func(w *placementtest.World) { w.View.Nodes[b3-1].State = placement.Draining },
+		"the old one is down":    func(w *placementtest.World) { w.Down[b1] = true },
+		"another holder is dead": func(w *placementtest.World) { w.Down[b2], w.Dead[b2] = true, true },
+	} {
+		w := start()
+		change(w)
+		w.Settle(t)
+		if held := w.Replicas()[b1]; held > 0 {
+			t.Errorf("%s, and the draining node keeps %d replicas", name, held)
+		}
+	}
+}
