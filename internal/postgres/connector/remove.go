@@ -34,6 +34,9 @@ func (c *Connector) Remove(ctx context.Context, operator *admin.Client) error {
 	if err := s.loadState(ctx); err != nil {
 		return err
 	}
+	if err := s.checkRehearsal(ctx); err != nil {
+		return err
+	}
 	closed.Publish, s.bindings = s.state.Mapping.Publish, s.state.Bindings // an old file must not publish a withdrawn column
 	own, err := s.ownTypes(ctx, operator)
 	if err != nil {

@@ -48,6 +48,9 @@ func (c *Connector) setUp(ctx context.Context, operator *admin.Client, resync bo
 		return Copied{}, err
 	}
 	defer s.close()
+	if err := s.checkRehearsal(ctx); err != nil {
+		return Copied{}, err
+	}
 	if err := s.takeCharge(ctx, operator); err != nil {
 		return Copied{}, err
 	}

@@ -27,6 +27,7 @@ type Health struct {
 	Shards      int               `json:"shards"` // that regions hash to
 	Unavailable []replica.ShardID `json:"unavailable"`
 	Testimony   cluster.Testimony `json:"testimony,omitzero"`
+	Rehearsal   bool              `json:"rehearsal,omitzero"`
 	Authorities [][]byte          `json:"authorities,omitzero"` // as a tablet is told them
 	Rules       map[string]string `json:"rules,omitzero"`       // by type, the message of a connector's rule, which says whose that is
 }
@@ -54,7 +55,7 @@ func (s *Server) takeHeartbeat(ctx context.Context, r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	health, shards := Health{Epoch: s.epoch(), Shards: s.cluster.Charter().Shards, Testimony: testimony}, s.router.Shards()
+	health, shards := Health{Epoch: s.epoch(), Shards: s.cluster.Charter().Shards, Testimony: testimony, Rehearsal: s.cluster.IsRehearsal()}, s.router.Shards()
 	health.Authorities, health.Rules = s.cluster.Identity().Authorities, rulebook.ConnectorMessages(s.cluster)
 	_, failures := s.heads(ctx, shards)
 	for i, failure := range failures {
