@@ -213,18 +213,61 @@ func TestOldNodesThatAreOutOfReachNeedTheOperatorsWord(t *testing.T) {
 	})
 }
 
+// restoreAndRecover restores onto three nodes, runs a command, and goes on with one of them.
+func (o *outage) restoreAndRecover(arguments, between string) {
+	o.Run("$ grouplog restore " + arguments + " " + newNode(o.t) + " " + newNode(o.t) + " " + newNode(o.t) + " --dir restored --keys-only\n...Restoring backup ...\n")
+	serveIn(o.t, o.Shell, "restored/nodes/n1.json", "new1")
+	second, third := serveIn(o.t, o.Shell, "restored/nodes/n2.json", "new2"), serveIn(o.t, o.Shell, "restored/nodes/n3.json", "new3")
+	o.Run("$ grouplog restore " + arguments + " --dir restored > /dev/null && export GROUPLOG_PROFILE=restored/operator.json && " + between + " && grouplog status --wait > /dev/null\n")
+	o.must(second.Process.Kill(), third.Process.Kill())
+	o.Run(`$ for try in $(seq 300); do grouplog recover n1 --old-dir restored --accept-outdated-access &> said && break; sleep 0.2; done; grep Formed said || cat said
+Formed cluster ...
+`)
+}
+
+func TestAnOldNodeStopsThoughItsRestoreHasBeenRecoveredSince(t *testing.T) {
+	for _, between := range []string{"grouplog tablets release", "true"} {
+		t.Run(between, func(t *testing.T) {
+			o := backedUpByHand(t, 1)
+			o.must(o.Kill(0))
+			o.restoreAndRecover("monday", between)
+			o.Run("$ grouplog tablets release --profile recovered/operator.json\n")
+			o.expectEndByTablet(0) // the survivor is the first of the restored profile's addresses
+		})
+	}
+}
+
+func TestAReleaseLooksAgainForWithdrawals(t *testing.T) {
+	for evidence, arguments := range map[string]string{"place": "backups", "folder": "monday", "node": "monday --audit grouplog-cluster/n1/data"} {
+		t.Run(evidence, func(t *testing.T) {
+			b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+			b.Run("$ grouplog device revoke early found && grouplog device reinstate found && grouplog backup monday > /dev/null\n" + awaitPoint)
+			b.must(b.Kill(0))
+			restoreOnto(t, b.Shell, arguments, "...status 0")
+			b.must(b.Start(0), b.WaitReady(b.site.Ctx))
+			if evidence == "folder" {
+				b.Run("$ grouplog device revoke stolen\n")
+			} else {
+				b.must(b.Admin().Revoke(b.site.Ctx, "stolen"))
+			}
+			b.Run("$ until grep -q revoked/stolen grouplog-cluster/n1/data/access.json; do sleep 0.1; done\n")
+			b.must(b.Kill(0))
+			b.Run(`$ cd restored; export GROUPLOG_PROFILE=operator.json; grouplog tablets release --replace 2> said; grep -c 'early\|found' said; cat said
+0
+grouplog: the old cluster has withdrawn access since ...stolen...
+$ grouplog status | grep -c HELD && grouplog tablets release --accept-outdated-access
+1
+`)
+		})
+	}
+}
+
 func TestARehearsalStaysOneThroughRecoverAndItsOwnBackup(t *testing.T) {
 	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
 	b.Run(awaitPoint)
 	b.must(b.Kill(0))
-	b.Run("$ grouplog restore backups " + newNode(t) + " " + newNode(t) + " " + newNode(t) + " --rehearsal --dir restored --keys-only\n...Restoring backup ...\n")
-	serveIn(t, b.Shell, "restored/nodes/n1.json", "new1")
-	second, third := serveIn(t, b.Shell, "restored/nodes/n2.json", "new2"), serveIn(t, b.Shell, "restored/nodes/n3.json", "new3")
-	b.Run("$ grouplog restore backups --dir restored > /dev/null && grouplog status --wait --profile restored/operator.json > /dev/null\n")
-	b.must(second.Process.Kill(), third.Process.Kill())
-	b.Run(`$ for try in $(seq 300); do grouplog recover n1 --old-dir restored --accept-outdated-access &> said && break; sleep 0.2; done; grep Formed said || cat said
-Formed cluster ...
-$ export GROUPLOG_PROFILE=recovered/operator.json; grouplog backup start
+	b.restoreAndRecover("backups --rehearsal", "true")
+	b.Run(`$ export GROUPLOG_PROFILE=recovered/operator.json; grouplog backup start
 grouplog: this is a rehearsal, and ... holds another epoch's backup: ...
 $ grouplog tablets release --replace
 grouplog: a rehearsal lacks ...

@@ -3,11 +3,13 @@ package main
 import (
 	"errors"
 	"net/http"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/cluster"
+	"github.com/grouplog/grouplog/internal/server/backup/restore"
 	"github.com/grouplog/grouplog/internal/server/origins"
 )
 
@@ -39,7 +41,7 @@ func tabletsCommand() *cobra.Command {
 }
 
 func releaseTabletsCommand(conn *connection) *cobra.Command {
-	var rehearsal, replace bool
+	var rehearsal, replace, acceptDoubt bool
 	cmd := &cobra.Command{
 		Use:   "release",
 		Short: "End the hold of a restore, once the office has sent its writes again and the old nodes are stopped",
@@ -51,11 +53,17 @@ func releaseTabletsCommand(conn *connection) *cobra.Command {
 			} else if replace {
 				intent = cluster.Replace
 			}
-			return cluster.ReleaseTablets(cmd.Context(), client, intent)
+			return cluster.ReleaseTablets(cmd.Context(), client, intent, func(epoch uint64) error {
+				if acceptDoubt {
+					return nil
+				}
+				return restore.CheckNoLaterWithdrawal(cmd.Context(), console{cmd}, filepath.Dir(conn.profilePath()), epoch)
+			})
 		}),
 	}
 	cmd.Flags().BoolVar(&rehearsal, "rehearsal", false, "the restore is a rehearsal, and must never stop the real cluster")
 	cmd.Flags().BoolVar(&replace, "replace", false, "the restore is real, though old nodes are out of reach or ran on after it; they stop when they hear of it, so first repeat any revocation that they took")
+	cmd.Flags().BoolVar(&acceptDoubt, "accept-outdated-access", false, "go on although the old cluster has withdrawn access since the restore; first repeat that here")
 	cmd.MarkFlagsMutuallyExclusive("rehearsal", "replace")
 	return cmd
 }

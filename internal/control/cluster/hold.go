@@ -69,7 +69,8 @@ type release struct {
 }
 
 // ReleaseTablets ends the hold, unless the old cluster still runs or may. An intent replaces that of the restore.
-func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent) error {
+// Once that cluster is taken for stopped, lastCheck is called with the restored one's epoch, and may forbid it too.
+func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent, lastCheck func(epoch uint64) error) error {
 	status, err := ReadStatus(ctx, client)
 	if err != nil {
 		return err
@@ -84,6 +85,11 @@ func ReleaseTablets(ctx context.Context, client *admin.Client, intent Intent) er
 	if r.Outlived && r.Intent == "" {
 		return errors.New("the old cluster ran on after this restore, or was out of reach, so its later writes and revocations may be missing: restore again, repeat those here and pass --replace, or pass --rehearsal")
 	}
+	if status.TabletsHeld && r.Intent != Rehearse {
+		if err := lastCheck(status.Cluster.Epoch); err != nil {
+			return err
+		}
+	}
 	return client.Call(ctx, http.MethodPost, releasePath, release{Intent: intent}, nil)
 }
 
@@ -94,7 +100,7 @@ func (c *Cluster) releaseTablets(ctx context.Context, r release) error {
 			return nil
 		})
 	}
-	replaces := c.Identity().Succession.First != 0 && !c.IsRehearsal() // as survivors do from the start
+	replaces := c.Identity().Succession.First != 0 && c.takeoverSetting() == nil // survivors do from the start, and no restore came before them
 	if r.Intent != "" && (r.Intent != Replace || !replaces) {
 		if err := c.setIntent(ctx, r.Intent); err != nil {
 			return err

@@ -77,14 +77,23 @@ func decodeTakeover(value []byte) (setting *takeoverSetting) {
 }
 
 // IsRehearsal reports whether the operator has said so.
-func (c *Cluster) IsRehearsal() bool { return c.takeoverSetting().rehearses() }
-
-// IsRehearsalIn is IsRehearsal for all of a cluster's settings.
-func IsRehearsalIn(settings map[string][]byte) bool {
-	return decodeTakeover(settings[takeoverKey]).rehearses()
+func (c *Cluster) IsRehearsal() bool {
+	setting := c.takeoverSetting()
+	return setting != nil && setting.Intent == Rehearse
 }
 
-func (s *takeoverSetting) rehearses() bool { return s != nil && s.Intent == Rehearse }
+// InheritedRestoration returns what a cluster with these settings passes on to its survivors, or nil if it was not restored.
+func InheritedRestoration(settings map[string][]byte) *Restoration {
+	switch setting := decodeTakeover(settings[takeoverKey]); {
+	case setting == nil:
+		return nil
+	case setting.Intent == Replace || setting.Intent == "" && !setting.Outlived && settings[holdKey] == nil: // a release has settled that
+		return &Restoration{Intent: Replace}
+	default:
+		setting.Undated = true
+		return &setting.Restoration
+	}
+}
 
 func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
 	return UpdateJSON(ctx, c, takeoverKey, func(setting *takeoverSetting) error {
@@ -95,7 +104,7 @@ func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
 			return wire.Refuse(wire.CodeImpossible, "only a cluster that this release has restored can be a rehearsal or a replacement")
 		case intent == Replace && setting.Intent == Rehearse:
 			return wire.Refuse(wire.CodeImpossible, "a rehearsal lacks the real cluster's later writes and revocations, and cannot replace it: restore again")
-		case intent == Rehearse && setting.Intent != Rehearse && c.Proof() != 0:
+		case intent == Rehearse && c.restoreProof() != 0:
 			return wire.Refuse(wire.CodeImpossible, "this cluster has already taken over: stop it, and start the real nodes with --ignore-epoch %d", c.Charter().Epoch)
 		}
 		setting.Intent = intent
@@ -105,13 +114,19 @@ func (c *Cluster) setIntent(ctx context.Context, intent Intent) error {
 
 // Proof returns what shows earlier epochs that this one has taken their place, or 0 if it has not.
 func (c *Cluster) Proof() uint64 {
-	if succession := c.Identity().Succession; succession.First != 0 {
-		return succession.Proof
-	}
 	return (*c.takeover.proof.Load())()
 }
 
-func (c *Cluster) forgetProof() { c.takeover.proof.Store(new(sync.OnceValue(c.restoreProof))) }
+func (c *Cluster) forgetProof() { c.takeover.proof.Store(new(sync.OnceValue(c.currentProof))) }
+
+func (c *Cluster) currentProof() uint64 {
+	proof, succession := c.restoreProof(), c.Identity().Succession
+	// Tablets carry one proof. That of Replace stops the survivors' lost nodes too, and those from before their restore.
+	if succession.First != 0 && (proof == 0 || proof != c.takeoverSetting().Replaced) {
+		return succession.Proof
+	}
+	return proof
+}
 
 func (c *Cluster) restoreProof() uint64 {
 	setting := c.takeoverSetting()

@@ -125,13 +125,10 @@ func (b *Backup) AdminAddresses() (addresses []string, _ error) {
 	return addresses, err
 }
 
-// IsOfRehearsal reports whether the backup's cluster was one.
-func (b *Backup) IsOfRehearsal() (bool, error) {
+// Restoration is cluster.InheritedRestoration for the backup's cluster.
+func (b *Backup) Restoration() (*cluster.Restoration, error) {
 	saved, err := b.settings()
-	if err != nil {
-		return false, err
-	}
-	return cluster.IsRehearsalIn(saved.Values), nil
+	return cluster.InheritedRestoration(saved.Values), err
 }
 
 // Load sends each node the shards that it is to hold and lacks, after which cluster.Found can form the cluster.

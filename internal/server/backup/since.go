@@ -52,9 +52,7 @@ func (b *Backup) CarryAccess(genesis *cluster.Genesis, authority *pki.Authority,
 	backedUp := &cluster.AccessState{Cluster: b.Cluster, Index: saved.Index, Time: b.Time, Settings: saved.Values}
 	latest := backedUp
 	if b.Origin != nil {
-		for _, state := range b.Origin.states {
-			remains.nodes = append(remains.nodes, &witness{state: state, backedUp: true})
-		}
+		remains.addStates(b.Origin)
 	}
 	for _, w := range remains.nodes {
 		switch state := w.state; {

@@ -39,6 +39,9 @@ func (j *Job) applyAccess(genesis *cluster.Genesis) (carried backup.Carried, err
 		}
 	}
 	carried, err = j.backup.CarryAccess(genesis, j.authority, &remains)
+	if err == nil {
+		err = j.noteEvidence(&remains)
+	}
 	if err != nil {
 		return carried, err
 	}

@@ -51,6 +51,8 @@ type Options struct {
 	RecordsOnly bool `json:"records_only,omitempty"`
 	// RevokedSum is the namesSum of the list as it was applied.
 	RevokedSum string `json:"revoked_sum,omitempty"`
+	// Evidence is for CheckNoLaterWithdrawal.
+	Evidence Evidence `json:"evidence,omitzero"`
 	// Undated is for cluster.Restoration.
 	Undated bool `json:"undated,omitempty"`
 	// Finished is set once a second run has nothing left to do.

@@ -13,14 +13,20 @@ import (
 
 // takeOver tells the new cluster of the one whose place it takes. Without a hold there will be no release to look for that one.
 func (j *Job) takeOver(ctx context.Context, genesis *cluster.Genesis) error {
-	if err := j.inheritRehearsal(); err != nil {
+	inherited, err := j.backup.Restoration()
+	ofRehearsal := inherited != nil && inherited.Intent == cluster.Rehearse
+	switch {
+	case err != nil || j.survivors != nil && inherited == nil:
 		return err
-	}
-	if j.Rehearsal {
-		genesis.TakeOver(j.authority, cluster.Restoration{Intent: cluster.Rehearse})
-	}
-	if j.Rehearsal || j.survivors != nil { // those have a proof of their own
+	case j.survivors != nil:
+		j.Rehearsal = ofRehearsal
+		genesis.TakeOver(j.authority, *inherited)
 		return nil
+	case j.Rehearsal:
+		genesis.TakeOver(j.authority, cluster.Restoration{Intent: cluster.Rehearse})
+		return nil
+	case ofRehearsal && !j.AcceptDoubt:
+		return errors.New("this is a rehearsal's backup, which lacks the real cluster's later writes and revocations: pass --rehearsal, or --accept-outdated-access if it is to replace that cluster")
 	}
 	addresses, err := j.backup.AdminAddresses()
 	if err != nil {
@@ -43,19 +49,5 @@ func (j *Job) takeOver(ctx context.Context, genesis *cluster.Genesis) error {
 		return running
 	}
 	j.Undated = true // for a later run, should they be stopped by then
-	return nil
-}
-
-// inheritRehearsal keeps a rehearsal from becoming real by way of its survivors or its backup.
-func (j *Job) inheritRehearsal() error {
-	was, err := j.backup.IsOfRehearsal()
-	switch {
-	case err != nil || !was:
-		return err
-	case j.survivors != nil:
-		j.Rehearsal = true
-	case !j.Rehearsal && !j.AcceptDoubt:
-		return errors.New("this is a rehearsal's backup, which lacks the real cluster's later writes and revocations: pass --rehearsal, or --accept-outdated-access if it is to replace that cluster")
-	}
 	return nil
 }

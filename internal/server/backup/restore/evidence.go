@@ -1,0 +1,111 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/server/backup"
+	"github.com/grouplog/grouplog/internal/server/backup/chain"
+)
+
+const evidencePatience = 30 * time.Second
+
+// Evidence is where a restore has read the old cluster's withdrawals of access, by full paths, and which it has found.
+type Evidence struct {
+	Audits  []string     `json:"audits,omitempty"`
+	Folders []string     `json:"folders,omitempty"`
+	Place   chain.Target `json:"place,omitzero"`
+	// From is the backup's epoch, Followed is for chain.Repository.Follow, and Epoch is the new cluster's.
+	From     uint64 `json:"from"`
+	Followed uint64 `json:"followed,omitempty"`
+	Epoch    uint64 `json:"epoch"`
+	// Sums are those of backup.Remains.Withdrawals.
+	Sums []string `json:"sums"`
+}
+
+func (j *Job) noteEvidence(remains *backup.Remains) error {
+	found, err := remains.Withdrawals(j.authority.Cluster.Epoch)
+	full := func(path string) string {
+		path, unknown := filepath.Abs(path)
+		err = cmp.Or(err, unknown)
+		return path
+	}
+	e := Evidence{From: j.backup.Cluster.Epoch, Followed: j.FromEpoch, Epoch: j.authority.Cluster.Epoch, Sums: slices.Sorted(maps.Keys(found))}
+	for _, path := range j.Audits {
+		e.Audits = append(e.Audits, full(path))
+	}
+	for _, path := range j.oldFolders {
+		if full(path) != full(j.Dir) { // as it is in a second run into the usual folder
+			e.Folders = append(e.Folders, full(path))
+		}
+	}
+	if j.backup.Origin != nil {
+		e.Place = j.From
+		if j.survivors != nil {
+			e.Place, e.Followed = j.Attachments, e.From
+		}
+		if e.Place.Bucket == nil {
+			e.Place.Path = full(e.Place.Path)
+		}
+	}
+	j.Evidence = e
+	return err
+}
+
+// CheckNoLaterWithdrawal fails if the evidence of the restore into a folder, under an epoch, has gained one since.
+func CheckNoLaterWithdrawal(ctx context.Context, to Console, dir string, epoch uint64) error {
+	options, err := readOptions(dir)
+	e := options.Evidence
+	if err != nil || e.Epoch != epoch {
+		return err
+	}
+	var remains backup.Remains
+	unread := []error{e.readPlace(ctx, &remains, dir)}
+	for _, path := range e.Audits {
+		unread = append(unread, remains.Read(path))
+	}
+	for _, folder := range e.Folders {
+		unread = append(unread, remains.ReadFolder(folder))
+	}
+	for _, err := range unread { // a copy may well have been put away, and the restore has judged what it had
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			to.Warn("Cannot look again for withdrawals of access by the old cluster: %v", err)
+		}
+	}
+	found, err := remains.Withdrawals(epoch)
+	for _, sum := range e.Sums {
+		delete(found, sum)
+	}
+	if err != nil || len(found) == 0 {
+		return cmp.Or(err, ctx.Err())
+	}
+	return fmt.Errorf("the old cluster has withdrawn access since this restore read it (%d changes):%s\nRestore again, or repeat those here and pass --accept-outdated-access",
+		len(found), backup.Indented(slices.Sorted(maps.Values(found))))
+}
+
+func (e Evidence) readPlace(ctx context.Context, into *backup.Remains, dir string) error {
+	if e.Place == (chain.Target{}) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, evidencePatience)
+	defer cancel()
+	_, place, err := backup.OpenAny(ctx, e.Place)
+	if err != nil || place == nil {
+		return err
+	}
+	err = place.FindKeys(nil, append([]string{dir}, e.Folders...)...)
+	if err == nil && e.Followed != 0 {
+		err = place.Follow(ctx, e.Followed)
+	}
+	if err != nil {
+		return err
+	}
+	return into.ReadPlace(ctx, place, e.From)
+}
