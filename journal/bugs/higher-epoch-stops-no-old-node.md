@@ -12,4 +12,4 @@
 
 **Cost.** It caused [a bug of rehearsals](rehearsal-ahead-of-clock-stops-running-cluster.md).
 
-**Test.** `TestAnOldNodeStopsForAnEpochThatIsNotTheTime`.
+**Test.** `TestAnOldNodeStopsForAnEpochThatIsNotTheTime`. It fails if both halves of the fix are taken out, but either is enough for it. So `TestAnOldNodeThatWasStoppedBetweenTwoRunsOfItsRestoreStaysStopped` was added, which fails without that proof.

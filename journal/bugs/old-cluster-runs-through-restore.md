@@ -10,4 +10,4 @@
 
 **Cost.** A release waits up to 5 s for machines that do not answer. A rehearsal beside the real cluster needs `--rehearsal`.
 
-**Tests.** `TestNoTabletIsLetInWhileTheOldClusterRuns`, `TestAnOldClusterThatRanOutOfReachStopsOnTheOperatorsWord`.
+**Tests.** `TestNoTabletIsLetInWhileTheOldClusterRuns`, `TestAnOldClusterThatRanOutOfReachStopsOnTheOperatorsWord`. The first fails if the old nodes are not asked, and the second without the proof of `--replace`.

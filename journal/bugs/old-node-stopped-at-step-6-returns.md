@@ -10,4 +10,4 @@
 
 **Failed try.** It first gave that proof although the second run had seen the nodes too, which `TestARehearsalOfTheWholeRunbookStopsNoClusterThatWasRunning` caught.
 
-**Test.** `TestARestoreThatTheOldClusterHasOutlivedNeedsTheOperatorsWord`.
+**Test.** `TestARestoreThatTheOldClusterHasOutlivedNeedsTheOperatorsWord`. It fails without the release's refusal. `TestAnOldNodeThatWasStoppedBetweenTwoRunsOfItsRestoreStaysStopped` fails without the proof for two runs.

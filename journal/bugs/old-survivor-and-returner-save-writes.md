@@ -12,4 +12,4 @@
 
 **Cost.** The file is written anew after each gap, and holds 1,000 periods.
 
-**Tests.** `TestAnOldNodeThatWasLeftRunningStopsWithOneThatReturns`, `TestANodeIsOutOfServiceWhileItIsPausedOrCutOffFromItsBackups`.
+**Tests.** `TestAnOldNodeThatWasLeftRunningStopsWithOneThatReturns`, `TestANodeIsOutOfServiceWhileItIsPausedOrCutOffFromItsBackups`. The first fails if a node counts as in service without a quorum, and the second if pauses or late backups are ignored. Neither needed the rule of the meta shard's nodes, so `TestTwoOldNodesOfFourStopIfTheyCanServe` was added, which fails without it.

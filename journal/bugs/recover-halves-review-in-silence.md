@@ -10,4 +10,4 @@
 
 **Rejected.** Applying the lost half while mending. Its records may have lost earlier edits, which tablets have yet to offer again.
 
-**Test.** `TestAReviewInTwoRegionsEndsWholeOrIsNamed`, over all 32 ways to cut the three logs.
+**Test.** `TestAReviewInTwoRegionsEndsWholeOrIsNamed`, over all 32 ways to cut the three logs. It fails without either the naming or the locks' claims.

@@ -10,4 +10,4 @@
 
 **Cost.** While a replica is behind, a record whose move has been trimmed takes room in each region that it has left, until the first sweep after the repair.
 
-**Test.** `TestATrimKeepsAnyAmountOfMovedRecordsThatAReplicaLacks`.
+**Test.** `TestATrimKeepsAnyAmountOfMovedRecordsThatAReplicaLacks`. It fails with the bound of 8 MiB put back.

@@ -12,4 +12,4 @@
 
 **Cost.** A row of about 100 bytes for each such review, until the first sweep after the repair.
 
-**Test.** `TestRecoverNamesTheRecordOfAReviewThatWasTrimmedWhileAReplicaLackedIt`.
+**Test.** `TestRecoverNamesTheRecordOfAReviewThatWasTrimmedWhileAReplicaLackedIt`. It fails if a trim keeps no trace.

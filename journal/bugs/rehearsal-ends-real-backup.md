@@ -8,4 +8,4 @@
 
 **Fix.** A rehearsal does neither, which is safe now that it can never become real.
 
-**Test.** `TestARehearsalStopsNoClusterThatWasDown`.
+**Test.** `TestARehearsalStopsNoClusterThatWasDown`. It fails if either the mark or the note in the log comes back.

@@ -10,4 +10,4 @@
 
 **Cost.** `restore` too waits up to 5 s for old machines that do not answer.
 
-**Tests.** `TestARestoreThatTheOldClusterHasOutlivedNeedsTheOperatorsWord`, `TestARehearsalStopsNoClusterThatWasDown`.
+**Tests.** `TestARestoreThatTheOldClusterHasOutlivedNeedsTheOperatorsWord`, `TestARehearsalStopsNoClusterThatWasDown`. The first fails without the release's refusal, and the second if a rehearsal may become real.

@@ -14,4 +14,4 @@
 
 **Limits.** These fall under [the README's](../../README.md#limits), that a restore knows only what the folders that it is given have logged. A backup in 0.5.0's format is judged as before. Another user's folder has its mark in that user's memory, and [a machine that is restored with its memory](../../docs/replication.md#empty-and-old-disks) takes the mark back too.
 
-**Test.** `TestARestoreDoesNotTakeASnapshotOfAFolderForTheLatest`.
+**Test.** `TestARestoreDoesNotTakeASnapshotOfAFolderForTheLatest`. It fails without either refusal.

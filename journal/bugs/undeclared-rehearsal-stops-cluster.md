@@ -8,6 +8,6 @@
 
 **Fix.** `restore --rehearsal`, or `tablets release --rehearsal`. Such a cluster gives no proof, says what it is in `status`, and refuses to back up into a place that holds another epoch. [It cannot become real](replace-undoes-later-revocation.md).
 
-**Test.** `TestARehearsalStopsNoClusterThatWasDown`.
+**Test.** `TestARehearsalStopsNoClusterThatWasDown`. It fails if a rehearsal gives a proof, or may back up into the real place.
 
 **Open** without that flag, if the real nodes' addresses refuse connections or answer without a quorum. Those commands, on those files, are exactly a real restore's, after which the old nodes must stop. The only refusal is to demand a flag of every restore: see [the options](../takeover.md).
