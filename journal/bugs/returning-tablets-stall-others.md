@@ -34,4 +34,16 @@ By the same method, one run each but for the last row. Other work shared the mac
 | 5 s | 8 to 9 | 13.5, 18.2 | 21.8, 24.4 |
 
 So nobody is stalled while the servers have the CPU for all. **Beyond that the others still wait,** for over half as long as those who return, and the last row is no better than before the fix. The floor was not played beside these, so it is not known how much of that is the machine's.
-It is back among the known issues, without a script: the preparation alone takes six minutes. Left to try: bulk transfers give way only once ordinary tablets are being shed, and could do so before.
+It is back among the known issues.
+
+## A short case, and two more attempts
+
+Here 30 ordinary tablets and 150 that return meet one server on one core, within two seconds. The script of this name has 400 return, since a core that is not shared can serve 150. Alone, the ordinary ones wait 0.03 s. Two runs of each, on a machine at a load near 160:
+
+| p99 wait on the server, in seconds | Ordinary | Returning |
+|---|--:|--:|
+| As it is | 1.4, 1.5 | 5.2, 3.4 |
+| Bulk transfers give way once the CPU is busy, before anyone is shed | 2.1, 1.5 | 14.6, 9.2 |
+| That, and one large commit for each core in place of eight | 1.8, 0.6 | 14.5, 9.7 |
+
+Neither reliably helped the ordinary tablets, and both made the others wait nearly three times as long, so both were dropped. Probably those that are let in before the node knows that it is busy are enough to fill the core. Ending that would take priorities among requests that are already running, which Go's scheduler does not have.
