@@ -18,7 +18,7 @@
 
 **A wrong guess.** We and a second model took this for a limit. To the library, the history is the same as that of an only user who works offline while the callback cannot renew her token. But it can park both.
 
-**Fix.** If the app has closed since such an edit, the edits without an author become `author_unknown`. One `ResolveAll` sends them all. Those that 0.5.0 or earlier queued still go to the only user, as they were promised.
+**Fix.** If the app has closed since such an edit, the edits without an author become `author_unknown`. `ResolveAll` sends them. Those that 0.5.0 or earlier queued still go to the only user, as they were promised.
 
 **Cost.** It is a real one. An app with one user that names nobody, and has no token while offline, finds that work as problems if it restarts before it gets one. In a binding, that is an app with only `refreshToken`. The guides now pass `user` too.
 

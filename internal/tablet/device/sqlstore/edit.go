@@ -67,12 +67,12 @@ func (s *Store) ApplyWith(ticket Ticket, user string, edits []Edit, dismiss ...i
 		t.keepTicket(ticket)
 		edits := t.asRepeats(edits, dismiss)
 		retriable, failedPuts := t.retriable(dismiss, edits), t.failedPuts(dismiss)
-		failedRequests := t.failedRequests(dismiss)
+		failedRequests, unjudged := t.failedRequests(dismiss), t.unjudgedAmong(dismiss)
 		for _, number := range dismiss {
 			t.dismiss(number)
 		}
 		w := t.newWriter(user)
-		w.forApp, w.retriedPuts = true, failedPuts
+		w.forApp, w.retriedPuts, w.unjudged = true, failedPuts, unjudged
 		var retries []retry
 		linkRetry := func(call []Edit, requested bool) {
 			if retried := takeRetried(call, &retriable); retried.calls != nil {
@@ -132,6 +132,7 @@ type writer struct {
 	forApp     bool // its edits claim to have seen their records, so it knows only those that the app can read
 
 	retriedPuts []failedPut
+	unjudged    unjudgedEdits
 }
 
 // written is a record that a writer edits.
@@ -212,10 +213,21 @@ func (w *writer) apply(e *editRow) error {
 	if !r.exists() && e.Op != pb.Edit_PUT && e.Op != pb.Edit_DELETE {
 		return ErrNotFound
 	}
+	first, err := w.unjudged.take(e.Edit, r.exists())
+	if err != nil {
+		return err
+	}
 	e.Edit = w.rebased(e.Edit, &r.editing)
+	outdated := first.outdated(e.Edit, &r.editing) // then no base is what its author saw, so it is frozen
 	if !r.based {
 		seen, awaited := w.seen(e.name())
-		r.base, r.based, e.goesTo = w.saveBase(seen), true, awaited
+		if !outdated {
+			r.base = w.saveBase(seen)
+		}
+		r.based, e.goesTo = true, awaited
+	}
+	if outdated {
+		r.base = 0
 	}
 	e.base, e.decides = r.base, e.overwrites() && !r.exists() && !w.hasEdits(e.name())
 	w.overtakeLate(e.Edit, &r.editing)
@@ -234,7 +246,13 @@ func (w *writer) apply(e *editRow) error {
 	if e.Op == pb.Edit_MOVE {
 		return w.move(e, r)
 	}
-	return wire.ErrorOf(w.queue(e))
+	rejection := w.queue(e)
+	if outdated { // it shows as any other until the server has judged it
+		first.lend(e.Edit.Edit)
+		e.outline = nil
+		w.rewrite(e)
+	}
+	return wire.ErrorOf(rejection)
 }
 
 // seen returns the base of an edit that is made now, and the region that its record is on its way to, if any.

@@ -117,6 +117,10 @@ func (w *writer) requestEdit(r *request.Request, content *requestContent, made E
 	if hidden {
 		seen = record.Record{}
 	}
+	first, err := w.unjudged.take(made, seen.Exists())
+	if err != nil {
+		return err
+	}
 	e, view := &editRow{Edit: made}, editing{whole: seen}
 	e.Edit = w.rebased(made, &view)
 	e.draft(&view)
@@ -126,8 +130,11 @@ func (w *writer) requestEdit(r *request.Request, content *requestContent, made E
 			return wire.ErrorOf(rejection)
 		}
 	}
-	content.fallbacks = append(content.fallbacks, w.fallbacks(len(content.edits), e, seen, view.record())...)
+	if first == nil || e.asked != nil { // they claim to have seen today's copy, but a put needs their values
+		content.fallbacks = append(content.fallbacks, w.fallbacks(len(content.edits), e, seen, view.record())...)
+	}
 	described := request.Describe(e.Region, e.Edit.Edit, seen)
+	first.lendTo(&described)
 	if len(described.Require) > 0 && content.creates(name) { // it has just held, on the request's own values, and PostgreSQL has no row to show them
 		described.Require = nil
 	}
