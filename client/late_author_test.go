@@ -93,3 +93,31 @@ func TestAnEditBetweenTwoLateAnswersGetsItsAuthor(t *testing.T) {
 	reopen(t, a.path, config).sync().wantProblems()
 	wantHours(t, site, "13")
 }
+
+func TestSyncDoesNotFailForAnEditThatIsNewerThanIt(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	config := configFor(site, "ana")
+	var ana *app
+	var slow, ending atomic.Bool
+	token, answer := config.Token, make(chan struct{})
+	defer close(answer)
+	config.Token = func(ctx context.Context, expired bool) (string, error) {
+		if slow.Swap(false) {
+			<-answer
+		}
+		return token(ctx, expired)
+	}
+	config.Progress = func(p client.Progress) {
+		if p.Activity == client.Idle && p.Requests > 0 && ending.Swap(false) {
+			slow.Store(true)
+			ana.apply(addHours(5))
+		}
+	}
+	ana = newApp(t, config, north).sync()
+	ending.Store(true)
+	must(t, ana.Sync(t.Context()))
+	if unsaved := ana.status().Unsaved; unsaved != 1 {
+		t.Errorf("%d edits wait for their author", unsaved)
+	}
+}

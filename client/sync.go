@@ -125,17 +125,18 @@ func (c *Client) sync(ctx context.Context, options device.SyncOptions, withFiles
 
 func (c *Client) syncRecords(ctx context.Context, o *opening, options device.SyncOptions) error {
 	defer o.files.Yield()()
+	answers, due := c.users.answers.Load(), c.users.overdue.Load() > 0
 	for again := false; ; again = true {
-		answers := c.users.answers.Load()
 		if _, err := o.device.SyncWith(ctx, options); err != nil {
 			return err
 		}
 		// An author may have been named too late for the run to send their edits. Any that is named after that is of newer ones.
-		late, err := c.checkUserSince(ctx, o, answers)
+		late, err := c.checkUserSince(ctx, o, answers, due)
 		awaits, awaitsErr := o.store.AwaitsRecords()
-		if !late && !awaits || again {
+		if !late && (!awaits || again) {
 			return cmp.Or(err, awaitsErr, o.followOffice())
 		}
+		due = due && !late
 	}
 }
 

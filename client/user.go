@@ -153,29 +153,30 @@ func (c *Client) keepAsking() {
 }
 
 // checkUserSince is checkUser, unless a late answer has been stored since there were that many.
-// It waits briefly for one that is due, and for as long as one takes to be stored: on a busy device even a prompt callback is late.
-func (c *Client) checkUserSince(ctx context.Context, o *opening, answers int64) (late bool, err error) {
-	for began := time.Now(); c.users.overdue.Load() > 0 && c.users.answers.Load() == answers; {
+// It waits briefly for one that was due as the sync began, and for as long as that takes to be stored: on a busy device even a prompt callback is late.
+func (c *Client) checkUserSince(ctx context.Context, o *opening, answers int64, due bool) (late bool, err error) {
+	for began := time.Now(); due && c.users.answers.Load() == answers; {
 		if time.Since(began) > partingTimeout && c.users.calling.Load() > 0 || !loops.Sleep(ctx, 10*time.Millisecond) {
 			break
 		}
 	}
 	c.users.saving.RLock()
 	defer c.users.saving.RUnlock()
-	if c.users.answers.Load() != answers {
+	if due && c.users.answers.Load() != answers {
 		return true, nil
 	}
-	return false, c.checkUser(o)
+	return false, c.checkUser(o, due)
 }
 
 // checkUser fails a sync whose token was not that of the user whom the app has named, if that has kept edits back.
-func (c *Client) checkUser(o *opening) error {
+// An answer that was not due as it began is about newer edits.
+func (c *Client) checkUser(o *opening, due bool) error {
 	named := *c.users.named.Load()
-	if named == "" && c.users.overdue.Load() == 0 {
+	if named == "" && !due {
 		return nil
 	}
 	summary, err := o.store.Summary()
-	if err == nil && summary.Unsaved[sqlstore.Undecided] > 0 {
+	if err == nil && summary.Unsaved[sqlstore.Undecided] > 0 && (due || c.users.overdue.Load() == 0) {
 		return fmt.Errorf("%w: Config.Token has yet to say who made them", ErrEditsWait)
 	}
 	if err == nil && named != "" && summary.Unsaved[named] > 0 && !o.device.User().Is(named) {

@@ -10,7 +10,7 @@
 
 **Fix.** The end of a sync waits two seconds for such an answer, and then for as long as it takes to store one that has come.
 
-**The same mistake elsewhere.** With two late answers due at once, an edit between them was awaited by neither, and became `author_unknown`. Each such edit now sees to that itself.
+**The same mistake elsewhere.** With two late answers due at once, an edit between them was awaited by neither, and became `author_unknown`. Each such edit now sees to that itself. An independent tester (a model) found that too, as `overlapping-edits-park-the-next`.
 
 **Cost.** A sync that ends with `ErrEditsWait` for this reason takes two seconds longer.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model). No release had it.
 
-**How it showed.** An app had only `refreshToken`. Once a second tab was open offline, the first tab's edits were parked. After [another fix](unasked-tab-edits-as-anothers-user.md) they failed with `in_use`, and online too until something had asked the new tab.
+**How it showed.** An app had only `refreshToken`. Once a second tab was open offline, the first tab's edits were parked. After [another fix](unasked-tab-edits-as-anothers-user.md) they failed with `in_use`, and online too until something had asked the new tab (`idle-second-tab-blocks-first-tabs-edits`).
 
 **Cause.** A tab that has yet to say whose it is hid the sign-in from all tabs, and only its token or its end gave that back.
 
