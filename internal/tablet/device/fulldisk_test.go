@@ -119,3 +119,17 @@ func TestASyncSaysThatAForbiddenTableCouldNotBePurged(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAUserSignsInOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	site, disk := devicetest.NewSite(t, 1), smallDisk{vfs.Find(""), t.TempDir(), 16 << 20}
+	tab := disk.open(t, site.Config("ana"))
+	for _, user := range []string{"ana", "ben"} {
+		must(t, tab.store.Apply(user, []sqlstore.Edit{{Region: orders.Region, Edit: edit(pb.Edit_PUT, orders.Type, user, "")}}))
+	}
+	disk.fill(t, 0)
+	tab.sync(site.Ctx)
+	if summary, err := tab.store.Summary(); err != nil || summary.Unsaved["ana"] > 0 {
+		t.Errorf("%v are unsaved: %v", summary.Unsaved, err)
+	}
+}

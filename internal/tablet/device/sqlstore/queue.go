@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
@@ -179,11 +180,15 @@ func (s *Store) SignIn(user device.User) (adopted bool, err error) {
 	if user.ID == "" {
 		return false, nil
 	}
-	err = s.write(lazy, func(t *tx) {
+	signIn := func(t *tx) {
 		t.noteToken(user)
 		t.signIn(user.ID)
-		adopted, s.adopted = s.adopted, false
-	})
+		adopted, s.adopted = adopted || s.adopted, false
+	}
+	err = s.write(lazy, signIn)
+	if errors.Is(err, device.ErrDiskFull) { // that has given up the spare file
+		err = s.write(lazy, signIn)
+	}
 	return adopted, err
 }
 
