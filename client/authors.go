@@ -24,7 +24,7 @@ func (s signingIn) SignIn(user device.User) (bool, error) {
 	if err == nil {
 		_ = s.o.attributeFiles(user.ID) // records do not wait for files, and the next sync tries again
 		s.o.files.Wake()
-		_, _, _ = s.c.followUser(s.o, true) // or else the next read does
+		_, _ = s.c.followUser(s.o, true) // or else the next read does
 	}
 	return adopted, err
 }
@@ -32,7 +32,7 @@ func (s signingIn) SignIn(user device.User) (bool, error) {
 // SaveCluster may change what a provider's token covers.
 func (s signingIn) SaveCluster(cluster device.Cluster) error {
 	err := s.Store.SaveCluster(cluster)
-	_, _, _ = s.c.followUser(s.o, true) // likewise
+	_, _ = s.c.followUser(s.o, true) // likewise
 	return err
 }
 

@@ -125,7 +125,7 @@ func (c *Client) use(work func(*opening) error) error {
 		if err != nil {
 			return err
 		}
-		_, _, err = c.followUser(o, false)
+		_, err = c.followUser(o, false)
 		if err == nil {
 			err = work(o)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -207,5 +208,62 @@ func TestNoQueryPassesByTheUsersSight(t *testing.T) {
 		if n := a.count(query); n != 1 {
 			t.Errorf("%s gives %d", query, n)
 		}
+	}
+}
+
+func TestASignInAfterASignOutWakesWatches(t *testing.T) {
+	t.Parallel()
+	a := payrollApp(t, configFor(siteWithPayroll(t), "ana")).as(client.Config{}).wantPayroll(true)
+	changes := a.Watch(t.Context())
+	a.SetUser("ana")
+	if len(changes) > 0 {
+		t.Errorf("her own sign-in names %v", <-changes)
+	}
+	a.SetUser("")
+	a.wantPayroll(true)
+	<-changes
+	a.SetUser("ben")
+	if len(changes) == 0 {
+		t.Error("his sign-in wakes no watch")
+	}
+}
+
+func TestASlowFailureOfTheCallbackDoesNotKeepTheLastUsersSight(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	a, ben := payrollApp(t, configFor(site, "ana")), site.Token("ben", "north/order")
+	must(t, a.Close())
+	bubble.Test(t, func(t *testing.T) {
+		var signedIn atomic.Bool
+		a := reopen(t, a.path, client.Config{Token: func(context.Context, bool) (string, error) {
+			if signedIn.Load() {
+				return ben, nil
+			}
+			time.Sleep(1500 * time.Millisecond)
+			return "", errors.New("offline")
+		}})
+		a.Ready(payroll)
+		began := time.Now()
+		for range 100 {
+			a.Ready(payroll)
+		}
+		if took := time.Since(began); took > 100*time.Millisecond {
+			t.Errorf("the reads took %v", took)
+		}
+		time.Sleep(2 * time.Second)
+		signedIn.Store(true)
+		a.wantPayroll(false)
+	})
+}
+
+func TestAnEditThatNamesNobodyIsThatOfWhoeverUsedTheStoreLast(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	ana, ben := offline(configFor(site, "ana")), offline(configFor(site, "ben", "north/order"))
+	a := payrollApp(t, configFor(site, "ana")).as(ben).wantPayroll(false).as(client.Config{}).apply(addHours(1))
+	a = a.as(ana).apply(addHours(2)).as(client.Config{}).apply(addHours(3)).wantPayroll(true)
+	calls, err := a.Unsaved()
+	if err != nil || len(calls) != 3 || calls[0].Author != "ben" || calls[2].Author != "ana" {
+		t.Errorf("the calls are %s (%v)", jsonOf(t, calls), err)
 	}
 }

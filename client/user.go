@@ -33,6 +33,7 @@ type users struct {
 	saving  sync.RWMutex           // read-locked by each edit, so that a late answer comes after those that have gone without it
 
 	token       atomic.Pointer[string] // the last that Config.Token gave
+	reader      atomic.Pointer[string] // whom the last read was for
 	questioning sync.Mutex
 	question    question
 }
@@ -43,7 +44,8 @@ func UserOf(token string) string { return device.UserOf(token).ID }
 // SetUser says who has signed in, as UserOf gives it for their token. Later edits are theirs. See Config.User.
 func (c *Client) SetUser(user string) {
 	o := c.current.Load()
-	if before := *c.users.named.Swap(&user); before != user && before != "" {
+	before, reader := *c.users.named.Swap(&user), c.users.reader.Load()
+	if before != user && (before != "" || reader != nil && *reader != "" && *reader != user) {
 		for _, n := range o.device.Needs() { // they may read other tables
 			c.watchers.changed(n.Table)
 		}
@@ -54,7 +56,10 @@ func (c *Client) SetUser(user string) {
 // asAuthor calls save with the signed-in user: "" for whoever was known last, or sqlstore.Undecided if the app is slow or unable to say.
 func (c *Client) asAuthor(save func(author string) error) error {
 	if named := *c.users.named.Load(); named != "" || c.config.Token == nil {
-		c.askWhoReads() // an edit has seen only what reads show
+		// An edit has seen only what reads show.
+		if reading := c.askWhoReads(); named == "" && reading.Shared {
+			named = reading.User
+		}
 		return save(named)
 	}
 	c.users.saving.RLock()

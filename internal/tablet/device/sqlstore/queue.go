@@ -227,6 +227,7 @@ func (t *tx) signIn(user string) {
 	}
 	t.user = user
 	t.saveSetting("user", user)
+	t.saveSetting(readerSetting, user)
 }
 
 // Expire implements device.Store. It ends every sync, so it also makes the sync's commits durable, and gives back free space.

@@ -47,17 +47,28 @@ type grant struct {
 	Reads []string
 }
 
+// Reading is who reads a store.
+type Reading struct {
+	User   string
+	Shared bool // the copy may have others' records
+	Known  bool // the store can tell which of them the user may read
+}
+
+// readerSetting has whoever read or signed in last.
+const readerSetting = "reader"
+
 // ReadAs says who reads from now on, and which token the app gave last. Without either it is whoever read last.
-// It reports whether the copy may have others' records, and if so whether the store can tell which of them the user may read.
-func (s *Store) ReadAs(user, token string) (shared, known bool, err error) {
+func (s *Store) ReadAs(user, token string) (_ Reading, err error) {
+	var reader string
+	var shared, known bool
 	news := map[string]any{}
 	err = s.read(func(t *tx) {
 		var last string
-		t.setting("reader", &last)
+		t.setting(readerSetting, &last)
 		holder := device.UserOf(token)
-		reader := cmp.Or(user, holder.ID, last, t.user)
+		reader = cmp.Or(user, holder.ID, last, t.user)
 		if reader != last {
-			news["reader"] = reader
+			news[readerSetting] = reader
 		}
 		granted := t.grantOf(reader)
 		var cluster device.Cluster
@@ -91,7 +102,7 @@ func (s *Store) ReadAs(user, token string) (shared, known bool, err error) {
 			}
 		})
 	}
-	return shared, known, err
+	return Reading{reader, shared, known}, err
 }
 
 const grantSetting = "grant of "
