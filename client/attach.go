@@ -21,13 +21,16 @@ func (c *Client) Attach(ref Ref, field, name string, content io.Reader) (File, e
 func (c *Client) attach(ticket sqlstore.Ticket, ref Ref, field, name string, content io.Reader) (File, error) {
 	var patch sqlstore.Late
 	var author string
-	var requested bool
+	var request *requestedFile
 	target := device.RecordName{Table: record.Table{Region: ref.Region, Type: ref.Type}, ID: ref.ID}
 	err := c.asAuthor(func(user string) error {
-		return c.use(func(o *opening) (err error) {
-			requested, err = o.store.Requested(ref.Type)
+		return c.use(func(o *opening) error {
+			requested, err := o.store.Requested(ref.Type)
+			if requested && err == nil {
+				request = &requestedFile{store: o.store, author: user, answer: c.dueAnswer(user)}
+				request.patch, err = o.store.BeginLateRequest(target, field)
+			}
 			if requested || err != nil {
-				author = user
 				return err
 			}
 			patch, err = o.store.BeginLate(user, target, field)
@@ -40,8 +43,8 @@ func (c *Client) attach(ticket sqlstore.Ticket, ref Ref, field, name string, con
 	if err != nil {
 		return File{}, fmt.Errorf("%s: %w", ref, err)
 	}
-	if requested {
-		return c.attachByRequest(ticket, author, ref, field, name, content)
+	if request != nil {
+		return c.attachByRequest(ticket, *request, ref, field, name, content)
 	}
 	file, err := c.copyFile(name, content, author)
 	if err == nil {

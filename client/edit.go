@@ -147,10 +147,14 @@ func decodeEdit(e sqlstore.Edit) Edit {
 func (c *Client) Apply(edits ...Edit) error { return c.apply(sqlstore.Ticket{}, edits) }
 
 func (c *Client) apply(ticket sqlstore.Ticket, edits []Edit, dismiss ...int64) error {
-	return c.asAuthor(func(author string) error { return c.applyAs(ticket, author, edits, dismiss) })
+	return c.asAuthor(func(author string) error {
+		return c.applyAs(author, edits, len(dismiss) > 0, func(o *opening, encoded []sqlstore.Edit) error {
+			return o.store.ApplyWith(ticket, author, encoded, dismiss...)
+		})
+	})
 }
 
-func (c *Client) applyAs(ticket sqlstore.Ticket, author string, edits []Edit, dismiss []int64) error {
+func (c *Client) applyAs(author string, edits []Edit, retried bool, queue func(*opening, []sqlstore.Edit) error) error {
 	try := func(o *opening) error {
 		encoded := make([]sqlstore.Edit, len(edits))
 		for i, e := range edits {
@@ -160,10 +164,10 @@ func (c *Client) applyAs(ticket sqlstore.Ticket, author string, edits []Edit, di
 				return fmt.Errorf("%s: %w", e.Ref, err)
 			}
 		}
-		if err := c.oweFiles(o, author, encoded, len(dismiss) > 0); err != nil {
+		if err := c.oweFiles(o, author, encoded, retried); err != nil {
 			return err
 		}
-		return o.store.ApplyWith(ticket, author, encoded, dismiss...)
+		return queue(o, encoded)
 	}
 	return c.use(func(o *opening) error {
 		err := try(o)

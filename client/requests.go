@@ -21,15 +21,27 @@ func (s signingIn) Commit(c *device.Commit) error {
 	return nil
 }
 
-// attachByRequest counts as of the end of the copy, since a tablet's requests apply in the order in which they are queued.
-func (c *Client) attachByRequest(ticket sqlstore.Ticket, author string, ref Ref, field, name string, content io.Reader) (File, error) {
-	owner := author
-	if author == sqlstore.Undecided {
+// requestedFile is an Attach to such a record, during its copy.
+type requestedFile struct {
+	store  *sqlstore.Store
+	patch  *sqlstore.LateRequest
+	author string
+	answer *lateAnswer // that will say who the author is, if one is due
+}
+
+func (c *Client) attachByRequest(ticket sqlstore.Ticket, r requestedFile, ref Ref, field, name string, content io.Reader) (File, error) {
+	defer r.store.EndLateRequest(r.patch)
+	owner := r.author
+	if owner == sqlstore.Undecided {
 		owner = ""
 	}
 	file, err := c.copyFile(name, content, owner)
 	if err != nil {
 		return file, err
 	}
-	return file, c.applyAs(resultingIn(ticket, file), author, []Edit{Patch(ref, Fields{field: file})}, nil)
+	return file, c.asAnswered(r.author, r.answer, func(author string) error {
+		return c.applyAs(author, []Edit{Patch(ref, Fields{field: file})}, false, func(o *opening, patch []sqlstore.Edit) error {
+			return o.store.CompleteRequest(resultingIn(ticket, file), author, r.patch, patch[0])
+		})
+	})
 }

@@ -24,13 +24,14 @@ const (
 
 // users knows who is signed in.
 type users struct {
-	named   atomic.Pointer[string] // by the app
-	overdue atomic.Int32           // calls of Config.Token that an edit has stopped waiting for, and that have yet to return
-	calling atomic.Int32           // calls of Config.Token for a user's name that are running
-	answers atomic.Int64           // how many of those have returned, and have been stored
-	joined  atomic.Bool            // a later edit has gone without an author too
-	asking  atomic.Bool            // keepAsking is at work
-	saving  sync.RWMutex           // read-locked by each edit, so that a late answer comes after those that have gone without it
+	named   atomic.Pointer[string]     // by the app
+	overdue atomic.Int32               // calls of Config.Token that an edit has stopped waiting for, and that have yet to return
+	calling atomic.Int32               // calls of Config.Token for a user's name that are running
+	answers atomic.Int64               // how many of those have returned, and have been stored
+	next    atomic.Pointer[lateAnswer] // to be stored, if an edit has asked to hear of it
+	joined  atomic.Bool                // a later edit has gone without an author too
+	asking  atomic.Bool                // keepAsking is at work
+	saving  sync.RWMutex               // read-locked by each edit, so that a late answer comes after those that have gone without it
 
 	token       atomic.Pointer[string] // the last that Config.Token gave
 	reader      atomic.Pointer[string] // whom the last read was for
@@ -89,6 +90,34 @@ func (c *Client) saveAwaited(save func(author string) error) error {
 	return save(sqlstore.Undecided)
 }
 
+// lateAnswer is what attribute has stored. users.saving guards it.
+type lateAnswer struct {
+	stored bool
+	user   string // "" if the app could not say
+}
+
+// dueAnswer is for asAuthor's save, if that queues its edit only later. It returns nil unless the author is still to be named.
+func (c *Client) dueAnswer(author string) *lateAnswer {
+	if author != sqlstore.Undecided || c.users.overdue.Load() == 0 {
+		return nil
+	}
+	c.users.next.CompareAndSwap(nil, new(lateAnswer))
+	return c.users.next.Load()
+}
+
+// asAnswered is asAuthor for that edit.
+func (c *Client) asAnswered(author string, answer *lateAnswer, save func(author string) error) error {
+	if answer == nil {
+		return save(author)
+	}
+	c.users.saving.RLock()
+	defer c.users.saving.RUnlock()
+	if !answer.stored {
+		return c.saveAwaited(save)
+	}
+	return save(cmp.Or(answer.user, author))
+}
+
 // askForUser returns "" if the app cannot say.
 func (c *Client) askForUser(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, lateAuthorTimeout)
@@ -119,6 +148,9 @@ func (c *Client) attribute(user string) {
 	defer c.users.saving.Unlock()
 	defer c.users.answers.Add(1)
 	defer c.users.overdue.Add(-1)
+	if answer := c.users.next.Swap(nil); answer != nil {
+		*answer = lateAnswer{true, user}
+	}
 	_ = c.use(func(o *opening) error { // after a failure, their author is unknown
 		defer o.device.Edited()
 		if err := o.store.Decide(user); err != nil || user == "" {

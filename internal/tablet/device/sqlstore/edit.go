@@ -63,42 +63,44 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 
 // ApplyWith is Apply with a ticket.
 func (s *Store) ApplyWith(ticket Ticket, user string, edits []Edit, dismiss ...int64) error {
-	return s.write(durable|grows, func(t *tx) {
-		t.keepTicket(ticket)
-		edits := t.asRepeats(edits, dismiss)
-		retriable, failedPuts := t.retriable(dismiss, edits), t.failedPuts(dismiss)
-		failedRequests, unjudged := t.failedRequests(dismiss), t.unjudgedAmong(dismiss)
-		for _, number := range dismiss {
-			t.dismiss(number)
+	return s.write(durable|grows, func(t *tx) { t.applyWith(ticket, user, edits, dismiss) })
+}
+
+func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, dismiss []int64) {
+	t.keepTicket(ticket)
+	edits = t.asRepeats(edits, dismiss)
+	retriable, failedPuts := t.retriable(dismiss, edits), t.failedPuts(dismiss)
+	failedRequests, unjudged := t.failedRequests(dismiss), t.unjudgedAmong(dismiss)
+	for _, number := range dismiss {
+		t.dismiss(number)
+	}
+	w := t.newWriter(user)
+	w.forApp, w.retriedPuts, w.unjudged = true, failedPuts, unjudged
+	var retries []retry
+	linkRetry := func(call []Edit, requested bool) {
+		if retried := takeRetried(call, &retriable); retried.calls != nil {
+			retried.mixed = retried.mixed || requested // a request that was skipped would get no verdict
+			retried.edits = w.noteRetry(retried)
+			retries = append(retries, retried)
 		}
-		w := t.newWriter(user)
-		w.forApp, w.retriedPuts, w.unjudged = true, failedPuts, unjudged
-		var retries []retry
-		linkRetry := func(call []Edit, requested bool) {
-			if retried := takeRetried(call, &retriable); retried.calls != nil {
-				retried.mixed = retried.mixed || requested // a request that was skipped would get no verdict
-				retried.edits = w.noteRetry(retried)
-				retries = append(retries, retried)
-			}
+	}
+	others := w.request(edits, failedRequests)
+	if len(others) < len(edits) && len(retriable) > 0 {
+		linkRetry(slices.DeleteFunc(slices.Clone(edits), func(e Edit) bool { return slices.Contains(others, e) }), true)
+	}
+	edits = byRegion(others)
+	for len(edits) > 0 && t.err == nil {
+		end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
+		if end < 0 {
+			end = len(edits)
 		}
-		others := w.request(edits, failedRequests)
-		if len(others) < len(edits) && len(retriable) > 0 {
-			linkRetry(slices.DeleteFunc(slices.Clone(edits), func(e Edit) bool { return slices.Contains(others, e) }), true)
-		}
-		edits = byRegion(others)
-		for len(edits) > 0 && t.err == nil {
-			end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
-			if end < 0 {
-				end = len(edits)
-			}
-			w.applyCall(edits[:end])
-			linkRetry(edits[:end], false)
-			edits = edits[end:]
-		}
-		w.flush()
-		t.settleRetries(retries)
-		t.skipCounted(others)
-	})
+		w.applyCall(edits[:end])
+		linkRetry(edits[:end], false)
+		edits = edits[end:]
+	}
+	w.flush()
+	t.settleRetries(retries)
+	t.skipCounted(others)
 }
 
 // byRegion sorts edits into calls. One with a delete comes before one that uses the id again, unless that could upset a move.

@@ -94,11 +94,12 @@ type Store struct {
 	fileChanges fileChanges
 	indexing    indexing
 	// openBases has the base that a record's next edit shares with its last, while its overlay has not been worked out again.
-	openBases map[device.RecordName]int64
-	undrawn   map[device.RecordName]bool // see sparing.go
-	committed func()                     // brings the fields below up to date, if the open transaction commits
-	needs     device.Coverage
-	groups    map[record.Table]device.Groups
+	openBases    map[device.RecordName]int64
+	undrawn      map[device.RecordName]bool // see sparing.go
+	lateRequests []*LateRequest             // oldest first
+	committed    func()                     // brings the fields below up to date, if the open transaction commits
+	needs        device.Coverage
+	groups       map[record.Table]device.Groups
 }
 
 // Open opens the store in this file, or creates it.

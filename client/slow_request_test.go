@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/grouplog/grouplog/client"
+)
+
+// attachSlowly begins an Attach to the order, and returns the function that lets its copy end.
+func (a *app) attachSlowly(name string) (finish func()) {
+	source, pipe := io.Pipe()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := a.Attach(seventeen, "photo", name, source)
+		ended <- err
+	}()
+	_, err := io.WriteString(pipe, name)
+	must(a.t, err)
+	return func() {
+		must(a.t, pipe.Close())
+		must(a.t, <-ended)
+	}
+}
+
+func TestASlowPhotoReplacesNoLaterValueOfARow(t *testing.T) {
+	_, a := newJudge(t)
+	want := func(name string, problems int) {
+		t.Helper()
+		if got := a.sees(seventeen); !strings.Contains(got, name) || len(a.problems()) != problems {
+			t.Errorf("the order is %s, with the problems %s", got, jsonOf(t, a.problems()))
+		}
+	}
+	first, second := a.attachSlowly("first"), a.attachSlowly("second")
+	a.apply(client.Patch(seventeen, client.Fields{"hours": 5}))
+	first()
+	second()
+	want("second", 0)
+	third, fourth := a.attachSlowly("third"), a.attachSlowly("fourth")
+	fourth()
+	third()
+	want("fourth", 1)
+	p := a.problems()[0]
+	if p.Code != "kept_server" || !strings.Contains(jsonOf(t, p.Lost), "third") {
+		t.Errorf("the problem is %s", jsonOf(t, p))
+	}
+	must(t, a.Resolve(p.ID, client.Patch(seventeen, p.Lost)))
+	want("third", 0)
+}
+
+func TestAPhotoForARowGetsTheAuthorWhoIsNamedDuringItsCopy(t *testing.T) {
+	j, a := newJudge(t)
+	config := j.user("ana")
+	var slow atomic.Bool
+	token, answer := config.Token, make(chan struct{})
+	config.Token = func(ctx context.Context, expired bool) (string, error) {
+		if slow.Swap(false) {
+			<-answer
+		}
+		return token(ctx, expired)
+	}
+	a = a.as(config)
+	slow.Store(true)
+	finish := a.attachSlowly("first")
+	close(answer)
+	a.sync()
+	finish()
+	if a.sync().wantProblems(); len(j.requests()) != 1 || a.status().UnsentFiles != 0 {
+		t.Errorf("%d requests have come, and %d files have not", len(j.requests()), a.status().UnsentFiles)
+	}
+}

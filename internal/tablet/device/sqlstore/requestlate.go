@@ -1,0 +1,56 @@
+package sqlstore
+
+import (
+	"slices"
+
+	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/tablet/device"
+	"github.com/grouplog/grouplog/proto/pb"
+)
+
+// A tablet's requests apply in the order in which they are queued, so one whose value comes late cannot stand ahead of later ones.
+// It is made only if its field is still as it was at its call. Otherwise a conflict keeps its value.
+
+// LateRequest is a patch of one field of a record that PostgreSQL owns, whose value is still to come.
+type LateRequest struct {
+	name  device.RecordName
+	field string
+	seen  uint64 // the field's fingerprint at its call, or as an earlier one has set it
+}
+
+// BeginLateRequest notes what the app sees. EndLateRequest must follow.
+func (s *Store) BeginLateRequest(name device.RecordName, field string) (*LateRequest, error) {
+	l := &LateRequest{name: name, field: field}
+	return l, s.read(func(t *tx) {
+		l.seen = t.shown(name).Body.Get(field).Fingerprint()
+		s.lateRequests = append(s.lateRequests, l)
+	})
+}
+
+// EndLateRequest forgets one.
+func (s *Store) EndLateRequest(l *LateRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lateRequests = slices.DeleteFunc(s.lateRequests, func(other *LateRequest) bool { return other == l })
+}
+
+// CompleteRequest is ApplyWith for its patch.
+func (s *Store) CompleteRequest(ticket Ticket, user string, l *LateRequest, patch Edit) error {
+	return s.write(durable|grows, func(t *tx) {
+		now := t.shown(l.name)
+		if held := now.Body.Get(l.field).Fingerprint(); now.Exists() && held != l.seen && held != fingerprintOf(patch.Fields[0]) {
+			t.keepTicket(ticket)
+			w, kept := t.newWriter(user), &pb.Conflict{Code: record.ConflictKeptServer, Lost: patch.Fields}
+			t.newVerdicts().addProblem(&editRow{Edit: patch, call: w.next, author: w.author}, &pb.Outcome{Conflict: kept}, false)
+			return
+		}
+		t.applyWith(ticket, user, []Edit{patch}, nil)
+		t.committed = func() {
+			for _, later := range s.lateRequests[slices.Index(s.lateRequests, l)+1:] {
+				if later.name == l.name && later.field == l.field && later.seen == l.seen {
+					later.seen = fingerprintOf(patch.Fields[0])
+				}
+			}
+		}
+	})
+}
