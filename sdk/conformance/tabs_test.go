@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -134,6 +135,6 @@ func TestNoTabEditsAsAnothersUser(t *testing.T) {
 				t.Fatalf("seed %d: the edit of %s was saved as %s", *tabsSeed, latest, feed)
 			}
 		}
-		do("query", object{"sql": "SELECT id FROM records WHERE state = 'pending'", "want": []any{}}, false)
+		do("status", object{"want": object{"unsaved": json.Number("0"), "problems": json.Number("0")}}, false)
 	}
 }
