@@ -6,7 +6,7 @@
 
 **Cause.** A tab that has yet to say whose it is hid the sign-in from all tabs, and only its token or its end gave that back.
 
-**Fix.** An older tab's edit has the new tab asked, and waits. A token signs its user in. Without one the edit is the signed-in user's, and the new tab is doubted again at its next call.
+**Fix.** An older tab's edit or sync has the new tab asked, and waits. A token signs its user in. Without one the edit is the signed-in user's, and the new tab is doubted again at its next call.
 
 **Rejected.** Taking the edit without asking, since the next user may have signed in and turned to the old tab. Ending the doubt for good, since the new tab could then not edit offline, even as the last one left.
 

@@ -18,7 +18,7 @@ import { Kind, type Raw } from "../platform.js";
 import type { Disk } from "./disk.js";
 import type { Library } from "./library.js";
 import { Member } from "./member.js";
-import { Newcomer, newcomerTimeout, silentTimeout } from "./newcomer.js";
+import { downloads, Newcomer, newcomerTimeout, silentTimeout } from "./newcomer.js";
 import { isRefresh, Refresher } from "./refresher.js";
 import { SharedTablet } from "./shared.js";
 
@@ -149,8 +149,8 @@ export class Host {
   #question(guest: string, member: Member): void {
     if (!this.#open || member.newcomer?.known === false) return;
     const { tablet, refresher } = this.#open;
-    const newcomer = new Newcomer(tablet, async () => {
-      const theirs = await refresher.tokenOf(member, newcomerTimeout);
+    const newcomer = new Newcomer(tablet, member.signedInAt, async (timeoutMs) => {
+      const theirs = await refresher.tokenOf(member, timeoutMs);
       this.#inTurn(async () => {
         const held = newcomer.answered(theirs);
         member.refreshedAs = userOf(theirs) || member.refreshedAs;
@@ -161,13 +161,13 @@ export class Host {
     member.newcomer = newcomer;
   }
 
-  /** Keeps back an edit while a newer guest may sign its user out, and the messages behind it. If that one gives no token, it does not. */
+  /** Keeps back an edit or a sync while a newer guest may sign its user out, and the messages behind it. If that one gives no token, it does not. */
   #awaitsNewcomers(guest: string, member: Member, message: ToHost): boolean {
     if (!this.#open || ("call" in message && isRefresh(message.call))) return false;
     if (member.waiting) return member.waiting.push(message) > 0;
     const { tablet, refresher } = this.#open;
-    const edits = "call" in message && authored.test(message.call.method);
-    if (!edits || tablet.author || tablet.doubts(guest) || !signedIn(tablet.session.signIn)) return false;
+    const needsUser = "call" in message && (authored.test(message.call.method) || downloads.test(message.call.method));
+    if (!needsUser || tablet.author || tablet.doubts(guest) || !signedIn(tablet.session.signIn)) return false;
     member.waiting = [message];
     const asked = [...this.#members].filter(([other]) => tablet.doubts(other)).sort(([, a], [, b]) => b.signedInAt - a.signedInAt);
     void Promise.all(asked.map(([, other]) => refresher.tokenOf(other, other.silent ? silentTimeout : newcomerTimeout))).then((tokens) =>

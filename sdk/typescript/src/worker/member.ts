@@ -21,9 +21,9 @@ export class Member {
   /** As in `Join`. */
   refreshedAs: string;
   newcomer: Newcomer | undefined;
-  /** Its edit that waits for other guests to say whose they are, and the messages behind that. */
+  /** Its call that waits for other guests to say whose they are, and the messages behind that. */
   waiting: ToHost[] | undefined;
-  /** It has been asked for a token while another guest's edit waited, and has given none. */
+  /** It has been asked for a token while another guest's call waited, and has given none. */
   silent = false;
   /** It has edited while nobody was known to be signed in. */
   owesAuthor = false;

@@ -6,10 +6,12 @@ import type { SharedTablet } from "./shared.js";
 
 /** How long a newcomer's calls wait for its `refreshToken`, in milliseconds. */
 export const newcomerTimeout = 5000;
-/** How long another guest's edits wait for it once it has failed. It is as long as the library waits for an author. */
+/** How long its reads, and another guest's calls, wait for it once it has failed. It is as long as the library waits for an author. */
 export const silentTimeout = 250;
 
-const downloads = /^(sync|live$|fetch$)/;
+export const downloads = /^(sync|live$|fetch$)/;
+/** The methods that show the signed-in user's records and work, or take that back. */
+const shows = /^(get|select|query|search|watch[A-Z].*|unsaved|problems|openFile|unsentFiles|withdraw|removeFile)$/;
 const unknownUser = failure("no_token", "the store is open in another tab, and this one has not said who its user is");
 
 /**
@@ -18,13 +20,16 @@ const unknownUser = failure("no_token", "the store is open in another tab, and t
  */
 export class Newcomer {
   readonly #tablet: SharedTablet;
-  readonly #ask: () => void;
+  readonly #ask: (timeoutMs: number) => void;
+  readonly #signedInAt: number;
+  #silent = false;
   #held: ToHost[] = [];
   known = false;
 
   /** `ask` must lead to `answered`. */
-  constructor(tablet: SharedTablet, ask: () => void) {
+  constructor(tablet: SharedTablet, signedInAt: number, ask: (timeoutMs: number) => void) {
     this.#tablet = tablet;
+    this.#signedInAt = signedInAt;
     this.#ask = ask;
   }
 
@@ -34,11 +39,17 @@ export class Newcomer {
     if (this.#held.length === 0) {
       const method = methodOf(message);
       this.known = signsIn.test(method);
-      if (!authored.test(method) && !downloads.test(method)) return false;
-      this.#ask();
+      const reads = this.#mayPry(method);
+      if (!authored.test(method) && !downloads.test(method) && !reads) return false;
+      this.#ask(reads && this.#silent ? silentTimeout : newcomerTimeout);
     }
     this.#held.push(message);
     return true;
+  }
+
+  /** A tab that is older than the sign-in shows what the new user may read. A newer one has its own user in front of it. */
+  #mayPry(method: string): boolean {
+    return shows.test(method) && !this.#tablet.hasChangedSince(this.#signedInAt);
   }
 
   /** Returns the messages that have waited, each with its refusal if it has one. */
@@ -46,11 +57,13 @@ export class Newcomer {
     const user = userOf(token);
     const refusal = this.#tablet.refusalOf(user, this.#tablet.registered);
     this.known = user !== "" && !refusal;
+    this.#silent = user === "";
     return this.#held.splice(0).map((message) => {
       const method = methodOf(message);
       this.known ||= signsIn.test(method);
       if (this.known) return [message, undefined];
-      return [message, authored.test(method) ? (refusal ?? unknownUser) : downloads.test(method) ? refusal : undefined];
+      if (authored.test(method)) return [message, refusal ?? unknownUser];
+      return [message, downloads.test(method) || this.#mayPry(method) ? refusal : undefined];
     });
   }
 }

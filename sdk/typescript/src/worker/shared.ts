@@ -37,7 +37,7 @@ export class SharedTablet {
   #entry: Entry;
   /** The guests that may be a new user's, and have not been asked. While there are any, the library is kept from the sign-in. */
   readonly #unasked = new Set<string>();
-  /** Those have given no token when another guest edited. The library has the sign-in again, until one of them makes a call. */
+  /** Those have given no token when another guest had to work. The library has the sign-in again, until one of them makes a call. */
   #doubtSetAside = false;
 
   private constructor(library: Library, handle: number, session: Session, register: Register, entry: Entry) {
