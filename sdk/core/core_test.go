@@ -155,3 +155,23 @@ func TestSyncsShareOneRefreshAndALateAnswerIsIgnored(t *testing.T) {
 		}
 	})
 }
+
+func TestCloseTakesTheTokenThatAnEditWaitsFor(t *testing.T) {
+	open := fmt.Sprintf(`{"path": %q, "refreshes": true}`, filepath.Join(t.TempDir(), "store.db"))
+	bubble.Test(t, func(t *testing.T) {
+		handle := succeed(t, Library, "open", open).Handle
+		requests := succeed(t, handle, "tokenRequests", "").Handle
+		succeed(t, handle, "apply", put)
+		request, closed := succeed(t, requests, "next", "").Data, make(chan Reply)
+		go func() { closed <- Call(handle, "close", nil, 0) }()
+		synctest.Wait()
+		wantCode(t, Call(handle, "needs", nil, 0), "closed")
+		succeed(t, handle, "answerToken", fmt.Sprintf(`{"request": %s, "token": %q}`, request, anasToken))
+		<-closed
+		handle = succeed(t, Library, "open", open).Handle
+		defer succeed(t, handle, "close", "")
+		if status := succeed(t, handle, "status", "").Data; !strings.Contains(string(status), `"user":"ana"`) {
+			t.Errorf("the status is %s", status)
+		}
+	})
+}

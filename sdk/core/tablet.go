@@ -24,6 +24,7 @@ type tablet struct {
 	writes   turns
 	builds   turns
 	closings atomic.Int64                  // odd while the store is being suspended, and from when it is being closed
+	closing  atomic.Bool                   // it takes no call but the answer that Close may be waiting for
 	resumed  atomic.Pointer[chan struct{}] // closed and replaced by each resume
 }
 
@@ -142,6 +143,9 @@ func open(ctx context.Context, r openRequest) Reply {
 
 // bind makes each call wait for the writes that were started before it. So an app need not await one edit to keep the next in order.
 func (t *tablet) bind(name string, request []byte) action {
+	if t.closing.Load() && name != "answerToken" {
+		return refuse(client.ErrClosed)
+	}
 	if name == "addFile" {
 		return t.bindAddFile(request)
 	}
@@ -180,7 +184,8 @@ func (t *tablet) bind(name string, request []byte) action {
 func (t *tablet) release() { go run(context.Background(), t.bind("close", nil)) }
 
 func (t *tablet) close() error {
-	objects.Delete(t.handle)
+	t.closing.Store(true)
+	defer objects.Delete(t.handle)
 	t.closings.Or(1)
 	defer t.end() // last, so that a running sync ends as closed and not as cancelled
 	return t.Close()

@@ -83,7 +83,10 @@ export class Host {
   async #start(guest: string, member: Member, call: Call): Promise<void> {
     if (call.method === "close") {
       // The writes before it may need further messages, so it waits for them out of turn.
-      void member.close().then(() => this.#inTurn(async () => this.#send(guest, { id: call.id, reply: await this.#leave(guest) })));
+      void member
+        .close()
+        .then(() => this.#open?.refresher.awaitAuthor(member))
+        .then(() => this.#inTurn(async () => this.#send(guest, { id: call.id, reply: await this.#leave(guest) })));
       return;
     }
     if (isRefresh(call)) return this.#refresh(member, call);

@@ -13,6 +13,9 @@ const thawPoll = 1000;
 /** How long a guest has to answer before the next is asked too, in milliseconds. The browser may have stopped it. */
 const headStart = 5000;
 
+/** How long a guest that closes has to say whose its edits are, in milliseconds. The library waits as long. */
+const parting = 2000;
+
 /** One of the library's requests. */
 interface Pending {
   request: number;
@@ -135,6 +138,13 @@ export class Refresher {
       }, thawPoll);
     }
     return pending.thaw === "awaited";
+  }
+
+  /** Waits for the answer that will give a guest's edits their author, since it can give none once it has left. */
+  async awaitAuthor(member: Member): Promise<void> {
+    const isDue = () => member.owesAuthor && !this.#tablet.author && this.#pending?.asked.some((question) => question.member === member);
+    for (const end = performance.now() + parting; isDue() && performance.now() < end; )
+      await new Promise((resolve) => setTimeout(resolve, 10));
   }
 
   /** Asks a guest for its token, and does not use it. Returns "" if it gives none in time. */
