@@ -10,6 +10,6 @@
 
 **Cost.** A repeated upload reads the stored file, and `files restore` reads every file that the cluster has. It waits longer for that, by each file's size.
 
-**Not a bug.** Nothing reads a bucket through unasked, so damage there shows when the file is downloaded or first backed up. Wrong bytes never pass for the file, and a bucket has the only copy, so an earlier look could repair nothing: `files restore` does that from a backup.
+**Since fixed.** At first [nothing read a bucket through unasked](bucket-damage-goes-unnoticed.md).
 
 **Tests.** `TestDamagedObjectIsReplaced`, and the end of `TestDamagedBytesAreNeverServed` for disks.
