@@ -7,6 +7,7 @@ needs C
 sync
 clone
 office delete x
+office move C/x B
 needs A B C
 sync
 user ana
