@@ -16,6 +16,7 @@ type Stray struct {
 	RecordName
 	At   string // the region in which it was last known to be
 	Held bool   // the copy has it there
+	Left bool   // that row is only kept in view, since its table has lost it
 	Rows uint64 // a hash of the copy's rows with its type and id
 }
 
@@ -67,6 +68,9 @@ func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 			name := s.RecordName
 			name.Region = answer.MovedTo[i]
 			r.places[name] = place
+			if s.Left && name.Region == s.At { // it has come back since
+				r.fetchAgain(s.Type)
+			}
 		}
 		r.located[sighting{s.RecordName, s.At}], r.progressed = s.Rows, true
 	}

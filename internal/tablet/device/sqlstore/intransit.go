@@ -79,7 +79,8 @@ func (h *history) endTransits() {
 			}
 			looked[[2]string{region, target}] = true
 			left, arrived := in(h.name, region), h.copies(in(h.name, target))
-			if len(arrived) > 0 && !arrived[0].departed && h.inTransit(left.Table, h.copies(left)) {
+			// A row from an earlier stay there is no arrival.
+			if rows := h.copies(left); len(arrived) > 0 && !arrived[0].departed && h.inTransit(left.Table, rows) && !rows[0].group.Holds(arrived[0].group.Epoch, arrived[0].group.Position) {
 				h.forgetDeparted(left)
 			}
 		}

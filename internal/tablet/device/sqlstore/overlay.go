@@ -102,7 +102,7 @@ func (t *tx) recompute(name device.RecordName) {
 		older := slices.ContainsFunc(o.views[e.Region].copies, func(c copied) bool { return !e.heldBy(c.group) })
 		behindLost := h.lost != 0 && e.number > h.lost && e.heldIn != 0
 		switch {
-		case older:
+		case older || slices.ContainsFunc(o.kindred, func(k kin) bool { return k.needs(e, o.views) }):
 		case !awaited && !behindLost && !drafts.needed[e.number]:
 			t.settle(e)
 		case e.heldIn < e.epoch: // reads are done with it all the same
@@ -133,6 +133,7 @@ type view struct {
 	here     bool         // the record has not left the region, as far as the store knows
 	endedBy  int64        // the call whose delete is laid on it, which will end the trails that lead here
 	awaited  string       // the region that its record has gone to, while the copy lacks it there; see intransit.go
+	last     bool         // no other row can show the edits of its record; see reunite.go
 }
 
 // restart has the view show another record, or none.
@@ -184,6 +185,8 @@ type overlay struct {
 
 	cameFrom map[string][]*view // by the region that others have taken a record to, where else it has been edited
 	laidOn   map[string]*view   // by a region that a record has been in, the view that its last edit lies on
+	liesOn   map[int64]*view    // by number
+	kindred  []kin
 }
 
 // placement is where the overlay has put an edit.
@@ -195,16 +198,24 @@ type placement struct {
 
 // overlay changes nothing. seen has what redraft has found for the arrivals, if it has run.
 func (h *history) overlay(seen map[int64]record.Record) overlay {
-	o := h.layEdits(seen, nil)
-	if joined := h.joinLater(o); len(joined) > 0 {
-		return h.layEdits(seen, joined)
+	o := h.layEdits(seen, nil, nil)
+	joined := h.joinLater(o)
+	if len(joined) > 0 {
+		o = h.layEdits(seen, joined, nil)
 	}
-	return o
+	o.kindred = h.kindred(o)
+	reunited := o.reunite()
+	if len(reunited) == 0 {
+		return o
+	}
+	again := h.layEdits(seen, joined, reunited)
+	again.kindred = o.kindred
+	return again
 }
 
-// layEdits lays each edit in the region that joined has for it, or else in the one that it chooses.
-func (h *history) layEdits(seen map[int64]record.Record, joined map[int64]string) overlay {
-	o := overlay{views: map[string]*view{}, moved: map[*editRow]record.Record{}, laidOn: map[string]*view{}}
+// layEdits lays each edit in the region that reunited or joined has for it, or else in the one that it chooses.
+func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[int64]string) overlay {
+	o := overlay{views: map[string]*view{}, moved: map[*editRow]record.Record{}, laidOn: map[string]*view{}, liesOn: map[int64]*view{}}
 	for _, region := range h.regions {
 		v := &view{region: region, editing: editing{copies: h.copies(in(h.name, region))}}
 		if len(v.copies) > 0 {
@@ -217,17 +228,23 @@ func (h *history) layEdits(seen map[int64]record.Record, joined map[int64]string
 		o.views[region] = v
 	}
 	h.noteAwaited(o.views)
+	for _, region := range reunited {
+		o.views[region].last = true
+	}
 	o.cameFrom = h.cameFrom(o.views)
 	leaving, staying, begun := map[int64]view{}, map[int64]bool{}, map[*view]bool{}
 	together := companions{history: h}
 	for _, e := range h.rows {
-		v := together.place(e, cmp.Or(o.views[joined[e.number]], o.viewOf(e)))
+		v := together.place(e, cmp.Or(o.views[reunited[e.number]], o.views[joined[e.number]], o.viewOf(e)))
 		o.noteLaid(e, v)
 		// Without a row in the copy, all edits that follow a shown one are shown too, wherever they left the record.
 		// So is the record of a move that a restore has undone, once its source has it again.
 		source := leaving[e.number]
 		begun[v] = begun[v] || !e.saved && source.exists()
 		held := v.holds(e) || len(v.copies) == 0 && (!begun[v] || e.saved && !v.exists()) && h.heldWithoutRow(e)
+		if v.last {
+			held = v.hasReached(e)
+		}
 		if held && e.saved {
 			o.held = append(o.held, e)
 			continue
@@ -245,7 +262,7 @@ func (h *history) layEdits(seen map[int64]record.Record, joined map[int64]string
 		}
 		switch {
 		case held || e.number <= v.through && e.Op != opArrival && e.Op != opDeparture:
-		case e.Op == opDeparture && v.awaited != "":
+		case e.Op == opDeparture && (v.awaited != "" || v.last):
 		case e.Op == opDeparture:
 			v.restart(record.Record{}, 0)
 			v.left = device.Group{Epoch: e.epoch, Position: max(e.position, v.left.Position)}

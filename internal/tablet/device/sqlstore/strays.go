@@ -27,6 +27,8 @@ func (s *Store) Strays(ahead bool) (strays []device.Stray, err error) {
 			for row := range t.rows(rows, stray.Type, stray.ID) {
 				if row.ColumnBool(2) { // it may be in transit
 					stray.Rows, listed = stray.Rows+1, true
+					there := in(stray.RecordName, stray.At)
+					stray.Left = stray.Left || row.ColumnText(0) == stray.At && t.inTransit(there.Table, t.copies(there))
 				}
 				stray.Rows += record.Hash(row.ColumnRawText(0), row.ColumnRawBlob(1))
 				stray.Held, listed = stray.Held || row.ColumnText(0) == stray.At, listed || row.ColumnText(0) != stray.Region

@@ -170,6 +170,7 @@ func (v *view) noteEnd(e *editRow) {
 }
 
 func (o overlay) noteLaid(e *editRow, v *view) {
+	o.liesOn[e.number] = v
 	for _, region := range []string{e.Region, e.goesTo, e.origin} {
 		if region != "" && e.Op != pb.Edit_MOVE && (e.SeenPlace != nil || o.views[region] == v) {
 			o.laidOn[region] = v
