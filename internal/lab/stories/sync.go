@@ -153,6 +153,9 @@ func (p *player) check(complete *syncing) error {
 			return err
 		}
 	}
+	if err := p.judgeAppends(); err != nil {
+		return err
+	}
 	return m.keep(func(w *world) *Failure { return m.judgeView(w, &t.view) })
 }
 
