@@ -3,6 +3,7 @@ package device
 import (
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -68,7 +69,8 @@ func (x *reading) whereabouts(answer *pb.Whereabouts) error {
 			name := s.RecordName
 			name.Region = answer.MovedTo[i]
 			r.places[name] = place
-			if s.Left && name.Region == s.At { // it has come back since
+			wants := func(n Need) bool { return n.Table == name.Table && n.Contains(record.MakeKey(place, name.ID)) }
+			if s.Left && name.Region == s.At && !r.live && slices.ContainsFunc(r.wanted, wants) { // it has come back since
 				r.fetchAgain(s.Type)
 			}
 		}
