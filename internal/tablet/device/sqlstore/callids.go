@@ -58,6 +58,10 @@ func (t *tx) asRepeats(edits []Edit, resolved []int64) []Edit {
 		id := [2]string{e.Type, e.Id}
 		problems := byRecord[id]
 		at := slices.IndexFunc(problems, func(p Problem) bool { return p.Edit.sameEffect(e) })
+		if at < 0 && e.Op == pb.Edit_PUT { // it may differ in no more than its place
+			e.Edit = proto.CloneOf(e.Edit)
+			e.Carries = e.carriedFrom(problems)
+		}
 		if at < 0 {
 			named = append(named, e.dividedAmong(problems)...)
 			continue

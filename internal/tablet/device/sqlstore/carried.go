@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -71,6 +72,44 @@ func (s failedSums) carriedBy(f follower) (carried []*pb.Carried) {
 		for _, sum := range s[field] {
 			if !named[sum.mark] && f.saw(sum.removal) {
 				carried, named[sum.mark] = append(carried, &pb.Carried{Field: field, Mark: sum.mark}), true
+			}
+		}
+	}
+	return carried
+}
+
+// noteSums is for an edit that is about to be removed. A put then names the adds that have failed with it, and whose sums it has.
+// It has never been drafted without them, but its retry may set all of its fields.
+func (v *verdicts) noteSums(r removal) {
+	id := [2]string{r.Type, r.Id}
+	sums := v.sums[id]
+	if len(sums) > 0 {
+		f := follower{heir{editRow: r.editRow}, r.Edit.Edit, v.effectOf(r.editRow)}
+		sums.pass(f.effect)
+		if made := r.made(); made.Op == pb.Edit_PUT {
+			f.seen = v.loadBase(r.base)
+			made.Carries = slices.Concat(r.Carries, sums.carriedBy(f))
+		}
+	} else if r.asked != nil {
+		r.asked.Carries = r.Carries
+	}
+	if r.accumulates() && !r.parked {
+		if sums == nil {
+			sums = failedSums{}
+			v.sums[id] = sums
+		}
+		sums.add(r)
+	}
+}
+
+// carriedFrom returns the failed adds whose sums a put has taken over from the failed puts among these problems.
+func (e Edit) carriedFrom(problems []Problem) (carried []*pb.Carried) {
+	for _, p := range problems {
+		for _, sum := range p.Edit.Carries {
+			own, failed := fieldOf(e.Edit, sum.Field), fieldOf(p.Edit.Edit, sum.Field)
+			named := slices.ContainsFunc(carried, func(c *pb.Carried) bool { return c.Mark == sum.Mark })
+			if own != nil && failed != nil && !named && record.SameValue(record.Field{Kind: own.Kind, Value: own.Value}, record.Field{Kind: failed.Kind, Value: failed.Value}) {
+				carried = append(carried, sum)
 			}
 		}
 	}

@@ -23,6 +23,7 @@ type verdicts struct {
 	reviewed map[[2]string]bool         // by type and id: the office has such a call, and so is to have those that depend on it
 	removed  map[device.RecordName][]removal
 	wished   map[device.RecordName]wishes
+	sums     map[[2]string]failedSums         // by type and id
 	unmoved  map[device.RecordName]failedMove // by the name in the target
 	callIDs  map[int64]uint64                 // see unnamed.go
 	standIns []*device.Upload                 // not stored yet
@@ -30,7 +31,7 @@ type verdicts struct {
 
 func (t *tx) newVerdicts() *verdicts {
 	return &verdicts{
-		tx: t, answered: new(device.Answer), callIDs: map[int64]uint64{},
+		tx: t, answered: new(device.Answer), callIDs: map[int64]uint64{}, sums: map[[2]string]failedSums{},
 		dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}, reviewed: map[[2]string]bool{},
 		removed: map[device.RecordName][]removal{}, wished: map[device.RecordName]wishes{}, unmoved: map[device.RecordName]failedMove{},
 	}
@@ -243,6 +244,7 @@ func (v *verdicts) reject(rows []*editRow, outcome func(*editRow) *pb.Outcome) {
 
 func (v *verdicts) remove(e *editRow, parked bool) {
 	v.nameEdit(e)
+	v.noteSums(removal{editRow: e, parked: parked})
 	v.doomLate(e, parked)
 	v.unshelveOvertaken(e)
 	v.deleteEdit(e)
