@@ -48,6 +48,7 @@ func (t *tx) checkInvariant() {
 		}
 	}
 	const pending = `SELECT region, type, id FROM stored INDEXED BY stored_tangled WHERE tangled AND layer = ?
+		AND NOT EXISTS (SELECT 1 FROM ` + shownRequests + ` AND NOT saved AND (requested.type, requested.id) = (stored.type, stored.id))
 		EXCEPT SELECT region, type, id FROM requested`
 	for _, name := range t.names(pending, layerPending) {
 		if !explained[name] {
