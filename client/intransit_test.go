@@ -162,3 +162,46 @@ func TestAWaitingEditFollowsItsRecordToATableThatIsNotNeededUnderLive(t *testing
 	}
 	_ = stop()
 }
+
+func TestAWaitingEditStaysInViewBehindASavedMoveOrCreateOutsideTheNeeds(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]client.Edit{"move": client.Move(seventeen, "south"), "create": client.Put(inTheSouth, client.Fields{"hours": 10}).At("p")} {
+		t.Run(name, func(t *testing.T) {
+			site := siteWithHours(t)
+			tablet := newApp(t, configFor(site, "ana"), north).sync().apply(first).as(configFor(site, "ben"))
+			tablet = tablet.apply(client.Add(inTheSouth, client.Fields{"hours": 5})).as(configFor(site, "ana"))
+			must(t, tablet.Sync(t.Context()))
+			tablet.want(inTheSouth, `pending p {"hours":15}`)
+			site.Write("south", devicetest.Edit(pb.Edit_PATCH, "order", "17", "p", "hours", "20"))
+			must(t, tablet.Sync(t.Context()))
+			tablet.want(inTheSouth, `pending p {"hours":25}`)
+			tablet.as(configFor(site, "ben")).sync().want(inTheSouth, "none")
+		})
+	}
+}
+
+func TestAWaitingEditFollowsItsRecordBackToATableThatIsNoLongerNeeded(t *testing.T) {
+	t.Parallel()
+	site := siteWithHours(t)
+	tablet := newApp(t, configFor(site, "ana"), north).sync().apply(addHours(5)).as(configFor(site, "ben"))
+	officeMoves(site, "north", "south")
+	must(t, tablet.Sync(t.Context()))
+	officeMoves(site, "south", "north")
+	must(t, tablet.SetNeeds(client.Need{Region: "east", Type: "order"}))
+	must(t, tablet.Sync(t.Context()))
+	tablet.want(seventeen, `pending p {"hours":15}`)
+	tablet.want(inTheSouth, "none")
+}
+
+func TestAWaitingRequestKeepsItsReassignedRowOutsideTheNeeds(t *testing.T) {
+	j, a := newJudge(t)
+	a = a.as(j.user("ben")).apply(addHours(2)).as(j.user("ana"))
+	j.publish(inTheSouth, "1")
+	j.remove(seventeen)
+	for _, need := range []client.Need{south, north} {
+		must(t, a.SetNeeds(need))
+		must(t, a.Sync(t.Context()))
+		a.want(inTheSouth, `pending p {"hours":3}`)
+	}
+	a.want(seventeen, "none")
+}

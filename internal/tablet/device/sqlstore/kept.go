@@ -11,12 +11,12 @@ import (
 // A record with an unsaved edit is shown even outside the needs. So when its group is dropped, it stays as a departed row.
 // That goes when a group has its key again, when no edit waits for it here, or when the table is forbidden.
 
-// waitedFor is true of a row of "stored" whose record has such an edit, and is not known to have moved.
+// waitedFor is true of a row of "stored" whose record has such an edit, and is not known to have moved. A request follows its row to any region.
 const waitedFor = `(EXISTS (SELECT 1 FROM edits e INDEXED BY edits_by_id WHERE (e.region, e.type, e.id) = (stored.region, stored.type, stored.id)
 		AND ` + isUnanswered + ` AND goes_to IS NULL)
 	OR EXISTS (SELECT 1 FROM edits e INDEXED BY edits_going WHERE (goes_to, e.type, e.id) = (stored.region, stored.type, stored.id) AND goes_to IS NOT NULL AND ` + isUnanswered + `)
 	OR EXISTS (SELECT 1 FROM requested e INDEXED BY requested_shown JOIN requests r ON r.number = request
-		WHERE e.shown AND (e.region, e.type, e.id) = (stored.region, stored.type, stored.id) AND NOT saved))`
+		WHERE e.shown AND (e.type, e.id) = (stored.type, stored.id) AND NOT saved))`
 
 // toKeep returns the records that are to outlast the ranges which a commit drops.
 func (t *tx) toKeep(c *device.Commit) ids {
@@ -37,6 +37,16 @@ func (t *tx) inGroup(table record.Table, key record.Key) bool {
 // isKept is for a record whose latest row is departed.
 func (t *tx) isKept(name device.RecordName, key record.Key) bool {
 	return !t.inGroup(name.Table, key) && t.number("SELECT 1 FROM stored INDEXED BY stored_by_id WHERE "+ofRecord+" AND layer < 0 AND "+waitedFor, name) == 1
+}
+
+// standsInForRow reports whether a saved edit has brought or made a record outside the needs, of which a later one that waits has no other row.
+func (h *history) standsInForRow(e *editRow) bool {
+	if !e.saved || e.heldIn != 0 || e.Op != opArrival && e.Op != pb.Edit_PUT || h.inGroup(e.table(), e.key) {
+		return false
+	}
+	return slices.ContainsFunc(h.rows, func(later *editRow) bool {
+		return later.number > e.number && !later.saved && later.Region == e.Region && later.boundFor() == e.Region
+	})
 }
 
 // isFollowed reports whether a sync brings the changes of a record outside the needs, and so may see it leave its group.
@@ -66,8 +76,9 @@ func (t *tx) othersWait() bool {
 func (s *Store) Kept(found map[device.RecordName]string) (map[record.Table][]string, error) {
 	const shown = `SELECT DISTINCT s.region, s.type, s.key FROM edits e INDEXED BY edits_unanswered CROSS JOIN stored s INDEXED BY stored_by_id
 		ON (s.region, s.type, s.id) = (iif(op = ?, e.region, coalesce(goes_to, e.region)), e.type, e.id) WHERE layer <= 0 AND ` + isUnanswered
-	const awaited = `SELECT 1 FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND id = ?3 AND coalesce(origin, region) != ?1 AND ` + isUnanswered + `
-		AND NOT EXISTS (SELECT 1 FROM stored WHERE region = ?1 AND type = ?2 AND id = ?3)`
+	const awaited = `SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM stored WHERE region = ?1 AND type = ?2 AND id = ?3 AND layer <= 0) AND (
+		EXISTS (SELECT 1 FROM edits INDEXED BY edits_going WHERE goes_to = ?1 AND type = ?2 AND id = ?3 AND coalesce(origin, region) != ?1 AND ` + isUnanswered + `)
+		OR EXISTS (SELECT 1 FROM edits INDEXED BY edits_by_id WHERE region = ?1 AND type = ?2 AND id = ?3 AND op IN (?4, ?5, ?6) AND ` + isUnanswered + "))"
 	places := map[record.Table][]string{}
 	err := s.read(func(t *tx) {
 		if !t.othersWait() {
@@ -83,7 +94,7 @@ func (s *Store) Kept(found map[device.RecordName]string) (map[record.Table][]str
 		}
 		for name, place := range found {
 			add(name.Table, record.MakeKey(place, name.ID))
-			if s.needs[name.Table] == nil && t.number(awaited, name) == 1 { // it comes once, and is then kept
+			if s.needs[name.Table] == nil && t.number(awaited, name, int(pb.Edit_PATCH), int(pb.Edit_ADD), int(pb.Edit_APPEND)) == 1 { // it comes once, and is then kept
 				places[name.Table] = append(places[name.Table], place)
 			}
 		}
