@@ -12,7 +12,7 @@
 - A body was read with `io.ReadAll`, which allocates it twice, and joined before its request had room to decode it. Only one of those copies was charged.
 - Huge pages added about 10 MiB.
 
-**Fix.** The limit leaves the text and a burst, and rises only on two high figures in a row. JSON is encoded by one request at a time for each 256 MiB, and without that buffer. A body's pieces are allocated once and charged twice, and near the limit a large one waits for a collection. Nodes under 512 MiB ask for no huge pages.
+**Fix.** The limit leaves the text and a burst, and rises only on two high figures in a row. JSON is encoded by one request at a time for each 256 MiB, and without that buffer. A body's pieces are allocated once, its copy is charged as soon as all have arrived, and near the limit a large one waits for a collection. Nodes under 512 MiB ask for no huge pages.
 
 **Measured** with `GOMAXPROCS=32`, on 32 cores at a load of 100 to 180. Peaks in MiB:
 
@@ -26,6 +26,6 @@
 | The gateway's crowds, the largest | 512 | 421 | 375 |
 | Slow and muted nodes | 512 | 411 to 426 | 380 to 394 |
 
-**Cost.** The heap's limit is at most 106 MiB in place of 128 on a node of 256, 314 in place of 352 on one of 512, and falls by 26 at 1 GiB. Such nodes collect more often and shrink their caches sooner. Budgets from 1,280 MiB keep theirs. Half as many large JSON bodies wait at once. The limit is still a soft one, as [the manual](../../docs/overload.md#memory) says.
+**Cost.** The heap's limit is at most 106 MiB in place of 128 on a node of 256, 314 in place of 352 on one of 512, and falls by 26 at 1 GiB. Such nodes collect more often and shrink their caches sooner. Budgets from 1,280 MiB keep theirs. Fewer large JSON bodies wait at once. The limit is still a soft one, as [the manual](../../docs/overload.md#memory) says.
 
 **Tests.** Those two, unchanged, and `TestASmallNodeLeavesAQuarterForBursts` and `TestAReplyKeepsNoMoreThanItIsChargedFor`, which fail every time without the fix.

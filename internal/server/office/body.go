@@ -42,10 +42,13 @@ func (r *request) receive() (size int64, err error) {
 		if size > maxBodyBytes {
 			return 0, errBodySize
 		}
-		err = cmp.Or(err, r.ticket.Add(2*len(piece))) // the pieces, and their copy once they are joined
+		err = cmp.Or(err, r.ticket.Add(len(piece)))
 		if int64(len(piece)) < wanted {
 			break
 		}
+	}
+	if err == nil {
+		_ = r.ticket.Add(int(size)) // for the copy that joins the pieces; it holds back the next bodies, since this one has arrived
 	}
 	return size, err
 }
