@@ -18,19 +18,20 @@ type call struct {
 	edits  []*pb.Edit
 
 	reviewBefore uint64
+	madeSince    map[uint32]uint64
 }
 
 func (w *world) newCall(region string, edits ...*pb.Edit) *call {
 	for _, e := range edits {
 		e.Type = "order"
 	}
-	return &call{&pb.Call{Edits: uint32(len(edits)), Id: w.Uint64(), TimeMs: time.Now().Add(-time.Hour).UnixMilli()}, w.Uint64() | 1<<63, region, edits, 0}
+	return &call{&pb.Call{Edits: uint32(len(edits)), Id: w.Uint64(), TimeMs: time.Now().Add(-time.Hour).UnixMilli()}, w.Uint64() | 1<<63, region, edits, 0, nil}
 }
 
 func (w *world) send(c *call) (receipt *pb.Receipt) {
 	upload, _, err := wire.SealUpload(c.region, 0, c.edits, c.Call)
 	w.must(err)
-	upload.Writer, upload.Sequence, upload.OriginalSum = c.writer, 1, 1
+	upload.Writer, upload.Sequence, upload.OriginalSum, upload.MadeSince = c.writer, 1, 1, c.madeSince
 	all := []string{"*/*"}
 	u := decide.Decode(&pb.Submission{Device: "tablet", Upload: upload, WriteScopes: all, ReadScopes: all, ReviewBefore: c.reviewBefore})
 	w.do(c.region, func(b *decide.Batch) (err error) {
@@ -141,7 +142,9 @@ func TestACallThatAMendedRecordMayHoldGoesToTheOffice(t *testing.T) {
 	unnamed.Id, unnamed.edits[0].Sent = 0, nil // as from release 0.5.0
 	left.wantOutcome(unanswered, record.CodeOutcomeUnknown)
 	left.wantOutcome(unnamed, record.CodeOutcomeUnknown)
-	left.wantOutcome(left.newCall("a", addOne("1")), record.ConflictMoved)
+	fresh := left.newCall("a", addOne("1"))
+	fresh.madeSince = map[uint32]uint64{0: 2}
+	left.wantOutcome(fresh, record.ConflictMoved)
 }
 
 func TestAnEditThatAMendedRecordHoldsIsNotListedForReview(t *testing.T) {
