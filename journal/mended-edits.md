@@ -17,7 +17,8 @@ When an epoch ends, a tablet notes for each edit that it has sent the region, an
 | The edit | It |
 |---|---|
 | Was saved at or before that position, or is one of the mended moves | Succeeds and changes nothing. The call's other edits apply |
-| Was not sent there in that epoch, or was saved later and finds its record there | Applies as any other |
+| Was not sent there in that epoch, or was saved later and finds its record there | Applies as any other, but for the next row |
+| Is an add or an append from before its store knew of the recovery, and was not sent there | Is `outcome_unknown`, since [a copy of the store may have sent it](bugs/copied-store-doubles-mended-edit.md) |
 | Was sent and never answered | Is `outcome_unknown`: parked on the tablet, and listed for the office |
 | Was saved later, and meets a redirect, unless mending has brought the record back | The same. An upload that took several entries has one position for all its calls |
 | Comes from 0.5.0, and meets a redirect or was made before the recovery | The same |
@@ -33,8 +34,7 @@ The notes on totals, which guarded only adds and appends, are no longer made by 
 
 - [Most unanswered edits are parked needlessly](bugs/recover-parks-unanswered-edit.md).
 - A tablet of 0.5.0 gets `outcome_unknown` also for edits that it had never sent, and may show an absent user's add twice.
-- If the record has come back to the edit's region, an absent user's add [shows twice](bugs/mended-edit-shows-twice-mid-sync.md) between the request that brings the table and the next one of that sync.
-- A copy of a store that was made before the edit was sent knows of no receipt, and [sends the edit as new](bugs/copied-store-doubles-mended-edit.md).
+- If the record has come back to the edit's region, an absent user's add [can show twice](bugs/mended-edit-shows-twice-mid-sync.md) between the request that brings the table and the next one of that sync.
 - The office's own writes have no positions. `may-be-missing.txt` names the records that have changed.
 
 **Cost.** 9 bytes in each hop of a tablet's move. After a restore, a row on the tablet for each retained edit, about 15 bytes for each that is offered before compression, and a lookup for each on the leader. Calls of 0.5.0's tablets take that lookup in any restored cluster. Nothing was timed.

@@ -27,7 +27,7 @@ func (r *run) findKept() (doubtful bool, _ error) {
 	id := r.u.callID(r.call)
 	for i := r.call.first; i < r.call.end && id != 0; i++ {
 		e := r.u.edits[i]
-		if r.u.rejections[i] != nil && r.u.rejections[i] != errUndone || e.Sent == nil && r.call.Id != 0 {
+		if r.u.rejections[i] != nil && r.u.rejections[i] != errUndone || e.Sent == nil && r.call.Id != 0 && !r.copyMayHaveSent(i, r.leader.Epoch()-1) {
 			continue
 		}
 		mendings, err := r.Shard.Mendings(record.Table{Region: r.u.Upload.Region, Type: e.Type}, e.Id)
@@ -39,7 +39,7 @@ func (r *run) findKept() (doubtful bool, _ error) {
 			continue
 		}
 		for _, m := range mendings {
-			may, err := r.mayBeKept(m, e)
+			may, err := r.mayBeKept(m, i)
 			if err != nil {
 				return false, err
 			}
@@ -49,10 +49,11 @@ func (r *run) findKept() (doubtful bool, _ error) {
 	return doubtful, nil
 }
 
-func (r *run) mayBeKept(m *pb.Mending, e *pb.Edit) (bool, error) {
+func (r *run) mayBeKept(m *pb.Mending, i int) (bool, error) {
 	if !m.Edited {
 		return false, nil
 	}
+	e := r.u.edits[i]
 	movedTo, err := r.movedTo(e)
 	if at := slices.IndexFunc(e.Sent, func(s *pb.Sending) bool { return s.Epoch == m.Epoch }); at >= 0 {
 		// The receipt of a move, or of an upload that took several entries, can lie beyond the departure.
@@ -60,8 +61,17 @@ func (r *run) mayBeKept(m *pb.Mending, e *pb.Edit) (bool, error) {
 		returned := slices.ContainsFunc(hops, func(h *pb.Hop) bool { return h.Target == r.u.Upload.Region && h.Arrival == m.Position })
 		return e.Sent[at].Position == 0 || movedTo != "" && !returned, cmp.Or(err, hopsErr)
 	}
-	// Release 0.5.0 names neither a call nor its receipts.
-	return r.call.Id == 0 && (movedTo != "" || r.call.madeMS < m.TimeMs), err
+	older := r.call.madeMS < m.TimeMs
+	if r.call.Id == 0 { // release 0.5.0 names neither a call nor its receipts
+		return movedTo != "" || older, err
+	}
+	return r.copyMayHaveSent(i, m.Epoch) && (older || e.SeenIn != 0), err
+}
+
+// copyMayHaveSent reports whether an edit is an add or an append from before its writer knew that an epoch had ended.
+// Another copy of its store may have sent it then, and only the lost upload would tell.
+func (r *run) copyMayHaveSent(i int, epoch uint64) bool {
+	return record.Accumulates(r.u.edits[i]) && !r.u.madeSince(i, epoch+1)
 }
 
 // tryOffered is tryCall for a call that its records may hold.

@@ -156,3 +156,21 @@ func TestAnEditThatAMendedRecordHoldsIsNotListedForReview(t *testing.T) {
 	add.reviewBefore = uint64(time.Now().UnixMilli())
 	left.wantOutcome(add, "")
 }
+
+func TestAnAddThatACopyOfItsStoreMayHaveSavedInAMendedRecordGoesToTheOffice(t *testing.T) {
+	var add *call
+	left := lagging(t, func(w *world) {
+		add = w.save("a", addOne("1"))
+		w.save("a", moveTo("1", "b"))
+		w.save("b", moveTo("1", "a"))
+	})
+	add.edits[0].Sent = nil // the copy has never sent it
+	left.wantOutcome(add, record.CodeOutcomeUnknown)
+	fastClock := left.newCall("a", addOne("1"))
+	fastClock.TimeMs, fastClock.edits[0].SeenIn = time.Now().Add(time.Hour).UnixMilli(), 1
+	left.wantOutcome(fastClock, record.CodeOutcomeUnknown)
+	left.wantVersion("1", "101")
+
+	left.wantOutcome(left.newCall("a", addOne("2")), "")
+	left.wantOutcome(left.newCall("a", &pb.Edit{Op: pb.Edit_PATCH, Id: "1", Place: new("p")}), "")
+}
