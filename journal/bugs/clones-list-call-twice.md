@@ -10,4 +10,5 @@
 
 **Test.** The seed passes now. It is not among those that CI plays.
 
-**Left.** Calls that 0.5.0 had queued still go by their uploads.
+**Calls that 0.5.0 had queued** still go by their uploads, or a converted copy would not get its twin's receipts. So a shard also notes the marks of their adds and appends, and a second item with the same is `may_have_applied`: its review needs `--force`.
+Leaving it out was rejected, since two equal calls in one millisecond have the same marks. That costs a row for each such listed call, and a lookup for each listed add. `TestAnAddThatTwoCopiesOfAnOldStoreListIsInDoubtTheSecondTime` shows it.

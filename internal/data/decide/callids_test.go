@@ -6,6 +6,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/decide/decidetest"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -48,5 +49,32 @@ func TestAListedUploadWithoutAPredecessorDoesNotApplyUnderAWiderToken(t *testing
 	upload.Unwritable = nil
 	if again := s.Submit(upload)[0]; again.Error == nil {
 		t.Errorf("the office has %q, and it has applied too", listed(s))
+	}
+}
+
+func TestAnAddThatTwoCopiesOfAnOldStoreListIsInDoubtTheSecondTime(t *testing.T) {
+	s := decidetest.New(t, 1, 32<<20)
+	add := func(id string) *pb.Edit { return edit(pb.Edit_ADD, id, "1") }
+	send := func(sequence uint64, calls []*pb.Call, edits ...*pb.Edit) {
+		upload, _, err := wire.SealUpload(table.Region, 0, edits, calls...)
+		s.Check(err)
+		upload.Writer, upload.Sequence = 1<<63, sequence
+		s.Submit(&pb.Submission{Device: "tablet", Upload: upload, Unwritable: []string{table.Type}})
+	}
+	first, atOnce := &pb.Call{Edits: 1, TimeMs: firstCallMS}, &pb.Call{Edits: 1}
+	handIn := func(id uint64) []*pb.Call { return []*pb.Call{{Edits: 1, TimeMs: firstCallMS, Id: id, HandedIn: true}} }
+	send(1, []*pb.Call{first, atOnce}, add("a"), add("a"))
+	send(2, []*pb.Call{first, atOnce, atOnce, {Edits: 1, TimeMs: 1}}, add("a"), add("a"), add("b"), add("a"))
+	send(3, handIn(10), add("b"))
+	send(4, handIn(20), add("c"))
+	send(5, handIn(30), add("c"))
+	send(6, []*pb.Call{first}, add("c"))
+	var got string
+	s.Check(s.Replicas[0].Refused(0, func(_ uint64, r *pb.Refused) error {
+		got += r.Edits[0].Id + map[bool]string{true: "?"}[r.MayHaveApplied] + " "
+		return nil
+	}))
+	if want := "a a a? a? b a b? c c c? "; got != want {
+		t.Errorf("the office has %q, want %q", got, want)
 	}
 }

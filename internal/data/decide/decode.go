@@ -65,6 +65,8 @@ type Upload struct {
 	trails map[recordName][]string // see NoteTrail
 	unmet  map[int]bool            // see findUnmet
 
+	listedMarks map[uint64]bool // see listedByCopy
+
 	failedPatches map[recordName]*record.FailedPatches // while its calls are being decided; see corrections.go
 }
 

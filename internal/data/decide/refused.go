@@ -197,6 +197,11 @@ func (b *Batch) keepRefused(u *Upload, call refusedCall) (number uint64, _ error
 		}
 	}
 	b.numberItem()
+	if twin, err := b.listedByCopy(u, call, item); err != nil {
+		return 0, err
+	} else if twin {
+		item.MayHaveApplied = true
+	}
 	b.Entry.SetRefused(b.refused.totals.Last, item)
 	b.noteCallID(id, b.refused.totals.Last)
 	if call.identity != 0 {

@@ -81,7 +81,9 @@ func (b *Batch) Upload(u *Upload) (*pb.Receipt, error) {
 }
 
 // forgetBatch clears what an earlier batch has noted in the upload. That batch may never have committed.
-func (u *Upload) forgetBatch() { u.Awaits, u.Locked, u.ownsMove, u.reached = nil, false, false, nil }
+func (u *Upload) forgetBatch() {
+	u.Awaits, u.Locked, u.ownsMove, u.reached, u.listedMarks = nil, false, false, nil, nil
+}
 
 func refused(err error) *pb.Receipt { return &pb.Receipt{Error: wire.RefusalFor(err).Proto()} }
 
