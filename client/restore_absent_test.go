@@ -1,11 +1,18 @@
 package client_test
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
+	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 func TestAnAbsentUsersLostCallCanBeWithdrawnAndMadeAgain(t *testing.T) {
@@ -82,5 +89,31 @@ func TestASavedEditIsNotOfferedAgainByTheHeirOfItsAuthorsLogin(t *testing.T) {
 			a.sync().wantProblems()
 			wantHours(t, site, "1111")
 		}
+	}
+}
+
+// A recovery may have kept such an edit in its record, and only the answer keeps it from showing twice.
+func TestTheRecordOfAnAbsentUsersLostEditIsAskedAfterAheadOfItsTable(t *testing.T) {
+	t.Parallel()
+	site, tablet, _ := pair(t, north)
+	restore := site.BackUp()
+	tablet.apply(addHours(5)).sync()
+	site = restore()
+	var asked atomic.Bool
+	proxy := site.NewProxy()
+	proxy.Rewrite = func(body []byte) []byte {
+		var request pb.SyncRequest
+		_, payload, err := wire.ReadFrame(bufio.NewReader(bytes.NewReader(body)))
+		if err != nil || proto.Unmarshal(payload, &request) != nil || request.Epoch == 1 {
+			return body
+		}
+		if asked.Store(asked.Load() || len(request.Locate) > 0); len(request.Tables) > 0 && !asked.Load() {
+			t.Error("the table is asked for first")
+		}
+		return body
+	}
+	must(t, tablet.through(proxy, only(site, "ben"), func(int32) {}).Sync(t.Context()))
+	if !asked.Load() {
+		t.Error("the record is never asked after")
 	}
 }

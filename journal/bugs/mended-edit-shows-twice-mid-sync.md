@@ -6,4 +6,10 @@
 
 **Cause.** Reads lay the edit on the record until `Whereabouts` has said that it is there.
 
-**Open.** Two tries failed. Each asked for the whereabouts again after the change of epoch: until the next `Hello`, and in the first request for tables. The add still showed twice, and why was not found.
+**Failed tries.** Two asked for the whereabouts again after the change of epoch: until the next `Hello`, and in the first request for tables. An absent user's edit is no stray until a probe has found its upload lost, and a reply has the whereabouts before its receipts. So both may have asked too early.
+
+**Fix in part.** The request after such a probe asks, and its answer comes ahead of its tables. That costs a query of the store, and only after a restore.
+
+**Test.** `TestTheRecordOfAnAbsentUsersLostEditIsAskedAfterAheadOfItsTable`, and the first script passed.
+
+**Left.** A request asks after 64 records: with 320 edited, 16 still showed twice. An edit that the old copy lacked, since its sync was cut, is not marked while that copy shows. A tablet of 0.5.0 never asks, which the script now shows.

@@ -84,6 +84,8 @@ func (x *reading) answer(u *Upload, receipt *pb.Receipt) error {
 	case lost:
 		q.renumber(u.ChainID, at, func(u *Upload) { u.Lost, u.Unoffered = true, true })
 		q.change.Lost = append(q.change.Lost, u)
+		x.run.lostSince = true
+		clear(x.run.located)
 	case refusal == nil || u.heldDespite(receipt.Error):
 		answer.Refusal, answer.Retain = nil, x.run.device.config.Retain > 0
 		if x.run.surrender {

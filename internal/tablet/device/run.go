@@ -60,6 +60,8 @@ type run struct {
 	strays  []Stray             // that the next request asks about; see strays.go
 	located map[sighting]uint64 // their Rows when they were last asked about
 	moved   map[Stray]string    // the answers that the store is yet to be told
+	// lostSince says that a probe has found an upload lost. A recovery may have kept its edits, which has to be known ahead of their tables.
+	lostSince bool
 
 	places map[RecordName]string     // of the strays that have been found
 	kept   map[record.Table][]string // see kept.go

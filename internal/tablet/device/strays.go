@@ -39,8 +39,9 @@ func (r *run) findStrays(ahead bool) (bool, error) {
 }
 
 func (r *run) askAfterStrays(p *plan) (err error) {
-	if r.heardAt.IsZero() {
+	if r.heardAt.IsZero() || r.lostSince {
 		_, err = r.findStrays(true)
+		r.lostSince = r.lostSince && len(r.strays) > 0
 	}
 	for _, s := range r.strays {
 		p.message.Locate = append(p.message.Locate, &pb.RecordRef{Region: s.Region, Type: s.Type, Id: s.ID})
