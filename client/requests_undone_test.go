@@ -26,3 +26,21 @@ func TestAnAppliedRequestThatARestoredClusterRefusesIsAProblem(t *testing.T) {
 	config.Dial = j.Dial
 	a.as(config).sync().sync().want(seventeen, `problem p {"hours":1}`)
 }
+
+func TestAnOverdueRequestDoesNotPassTheReviewOfItsTablet(t *testing.T) {
+	t.Parallel()
+	for _, benComesFirst := range []bool{false, true} {
+		j, a := startJudge(t)
+		restore := j.BackUp("ana")
+		a.apply(addHours(80)).sync()
+		j.Site = restore()
+		if benComesFirst { // so the store knows of the restore when it asks again
+			a = a.as(j.user("ben"))
+			must(t, a.Sync(t.Context()))
+		}
+		a.afterAMonth(j.user("ana")).sync().sync().want(seventeen, `problem p {"hours":1}`)
+		if sent := j.requests(); len(sent) > 0 {
+			t.Errorf("PostgreSQL is given %v", sent)
+		}
+	}
+}

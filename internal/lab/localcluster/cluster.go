@@ -40,7 +40,9 @@ type Options struct {
 	Backup *backup.Backup
 	// Rehearsal keeps that cluster out of the real one's backup.
 	Rehearsal bool
-	Memory    string // each node's --memory, such as "512MiB"
+	// HoldTablets has a restored cluster hold tablets off, as `restore` does.
+	HoldTablets bool
+	Memory      string // each node's --memory, such as "512MiB"
 	// BasePort, if set, gives node i the ports BasePort+2i and BasePort+2i+1. Default: free ports.
 	BasePort int
 	// Ports, if set, hold the cluster's ports, also after Close, so that nobody takes one before it is started again.

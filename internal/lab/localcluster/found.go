@@ -62,6 +62,9 @@ func (c *Cluster) genesis() (*cluster.Genesis, error) {
 		if err == nil && c.options.Rehearsal {
 			genesis.TakeOver(c.authority, cluster.Restoration{Intent: cluster.Rehearse})
 		}
+		if err == nil && c.options.HoldTablets {
+			genesis.HoldTablets()
+		}
 		return genesis, err
 	}
 	return cluster.NewGenesis(c.authority)

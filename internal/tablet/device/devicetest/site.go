@@ -147,7 +147,8 @@ func (s *Site) Eventually(what string, done func() bool) {
 }
 
 // BackUp takes a backup, and returns the function that starts a one-node cluster from it.
-func (s *Site) BackUp() (restore func() *Site) {
+// Tablets that are named have their earlier edits sent for review there.
+func (s *Site) BackUp(reviewed ...string) (restore func() *Site) {
 	s.t.Helper()
 	authority, err := pki.LoadAuthority(filepath.Dir(s.CAPath()))
 	Must(s.t, err)
@@ -155,7 +156,12 @@ func (s *Site) BackUp() (restore func() *Site) {
 	Must(s.t, err)
 	return func() *Site {
 		s.t.Helper()
-		return SiteOf(s.t, localcluster.ForTest(s.t, localcluster.Options{Nodes: 1, Backup: saved}))
+		next := SiteOf(s.t, localcluster.ForTest(s.t, localcluster.Options{Nodes: 1, Backup: saved, HoldTablets: reviewed != nil}))
+		if reviewed != nil {
+			Must(s.t, next.Admin().Call(s.Ctx, http.MethodPost, "/admin/v1/tablets/review", reviewed, nil))
+			Must(s.t, next.Admin().Call(s.Ctx, http.MethodPost, "/admin/v1/tablets/release", struct{}{}, nil))
+		}
+		return next
 	}
 }
 

@@ -68,12 +68,15 @@ func (t *tx) noteStale(condition string, args ...any) {
 }
 
 // askAgain queues the requests whose verdicts may have expired unread. PostgreSQL gives each its first verdict.
+// None may pass for new work, which `tablets review` would let in: each keeps its time, and one that a restored cluster is being offered waits for that.
 func (t *tx) askAgain(now time.Time) {
-	const overdue = " WHERE verdict IS NULL AND NOT failed AND " + olderThan
+	const overdue = " WHERE verdict IS NULL AND NOT failed AND " + olderThan +
+		" AND id NOT IN (SELECT id FROM edits WHERE number IN (SELECT number FROM sendings) AND " + isUndecided + ")"
 	w := t.newWriter("")
 	for r := range t.rows("SELECT author, sender, put, tail FROM requests"+overdue+" ORDER BY +number", now.UnixMilli(), request.Patience.Milliseconds()) {
-		w.author = r.ColumnText(0)
-		w.queuePut(r.ColumnText(1), r.put(2))
+		put := r.put(2)
+		w.author, w.now = r.ColumnText(0), request.Of(put).Made
+		w.queuePut(r.ColumnText(1), put)
 	}
 	t.exec("UPDATE requests SET since_ms = NULL"+overdue, now.UnixMilli(), request.Patience.Milliseconds())
 }
