@@ -6,4 +6,10 @@
 
 **Cause.** His request names a file that he can no longer read, and the nodes cannot tell that the field has no [hidden source](field-of-same-name-opens-hidden-file.md).
 
-**Open.** Going by the field's name alone was tried, and leaked. The connector could name each field's source column, which would leave only real expressions.
+**Tried.** Going by the field's name alone leaked.
+
+**Fix in part.** An expression over one column, which all audiences with that field share, counts as a column: it shows them all the same. The connector works that out in `init`, at no other cost.
+
+**Test.** `TestAFileFollowsItsRowThroughAnExpressionOnlyIfThatHidesItFromNobody`.
+
+**Left.** An expression over several columns, one that differs between audiences, and a file in two fields. There the same request could open a hidden file, so this is the safe refusal.

@@ -35,7 +35,7 @@ type Rule struct {
 	Message string `json:"message"` // what the writer of a refused edit is told
 	// Requested is set on the connector's rule of requests: the types whose edits tablets are to send as such.
 	Requested []string `json:"requested,omitempty"`
-	// Computed is set on a connector's rule: the type's fields that come from an expression, for some audience.
+	// Computed is set on a connector's rule: the type's fields whose expressions may hide something from some audience.
 	Computed []string `json:"computed,omitempty"`
 	// ShutOut is set on a connector's rule: the numbers of the writers that have had the type before, whose edits it refuses.
 	ShutOut []uint64 `json:"shut_out,omitempty"`

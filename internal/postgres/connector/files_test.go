@@ -128,7 +128,27 @@ func TestARequestOpensNoFileThatAnExpressionHidesFromItsAuthor(t *testing.T) {
 }
 
 func TestAFileFollowsItsRowToOneWhoHasNamedItWithoutARight(t *testing.T) {
-	s := newSite(t, filesSchema, `publish = [{ table = "t", type = "t", region = "CASE WHEN open THEN 'north' ELSE 'east' END", columns = ["photo"] }]`)
+	s, ben, hers := namedWithoutARight(t, `columns = ["photo"]`)
+	s.awaitFile(ben, client.Ref{Region: "east", Type: "t", ID: "1"}, hers)
+}
+
+func TestAFileFollowsItsRowThroughAnExpressionOnlyIfThatHidesItFromNobody(t *testing.T) {
+	east := client.Ref{Region: "east", Type: "t", ID: "1"}
+	t.Run("one column", func(t *testing.T) {
+		s, ben, hers := namedWithoutARight(t, `fields = { photo = "jsonb_strip_nulls(photo)" }`)
+		s.awaitFile(ben, east, hers)
+	})
+	t.Run("two", func(t *testing.T) {
+		_, ben, hers := namedWithoutARight(t, `fields = { photo = "CASE WHEN open THEN photo ELSE photo - 'hidden' END" }`)
+		if _, err := ben.Fetch(t.Context(), east, hers); client.Code(err) != "not_uploaded" {
+			t.Error("the fetch ends with ", err)
+		}
+	})
+}
+
+// namedWithoutARight has Ben name Ana's photo before its row comes to his region.
+func namedWithoutARight(t *testing.T, published string) (*site, *client.Client, client.File) {
+	s := newSite(t, filesSchema, `publish = [{ table = "t", type = "t", region = "CASE WHEN open THEN 'north' ELSE 'east' END", `+published+` }]`)
 	s.withRequests().init().run()
 	north, east := client.Ref{Region: "north", Type: "t", ID: "1"}, client.Ref{Region: "east", Type: "t", ID: "1"}
 	ana := s.tablet("ana", []string{"north/*"}, mayAsk, client.Need{Region: "north", Type: "t"})
@@ -143,7 +163,54 @@ func TestAFileFollowsItsRowToOneWhoHasNamedItWithoutARight(t *testing.T) {
 	s.problemsOf(ben)
 	s.sql("UPDATE t SET open = false")
 	s.caughtUp()
-	s.awaitFile(ben, east, hers)
+	return s, ben, hers
+}
+
+func TestARequestsCopyFromALostTableOpensOnlyToThoseWhoReadThat(t *testing.T) {
+	s := newSite(t, `CREATE TABLE t (id int PRIMARY KEY, district text, photo jsonb); INSERT INTO t VALUES (1, 'north'), (2, 'east');
+CREATE FUNCTION apply(text, text, timestamptz, text, edits jsonb) RETURNS void LANGUAGE sql AS
+$$ UPDATE t SET photo = edits->0->'fields'->'photo' WHERE id = (edits->0->>'id')::int $$`,
+		`publish = [{ table = "t", type = "t", region = "district", columns = ["photo"] }]`)
+	s.withRequests().init().run()
+	original, copied := client.Ref{Region: "north", Type: "t", ID: "1"}, client.Ref{Region: "east", Type: "t", ID: "2"}
+	ana := s.tablet("ana", []string{"north/*"}, mayAsk, client.Need{Region: "north", Type: "t"})
+	s.held(ana)
+	file, err := ana.Attach(original, "photo", "pole.jpg", strings.NewReader("the pole"))
+	must(t, err)
+	must(t, ana.Sync(t.Context()))
+	s.problemsOf(ana)
+	s.held(s.tablet("ben", []string{"north/*"}, mayAsk, client.Need{Region: "north", Type: "t"}))
+	ben := s.tablet("ben", []string{"east/*"}, mayAsk, client.Need{Region: "east", Type: "t"})
+	s.held(ben)
+	must(t, ben.Apply(client.Patch(copied, client.Fields{"photo": file})))
+	s.problemsOf(ben)
+	s.awaitFile(s.tablet("cy", []string{"north/*", "east/*"}, nil), copied, file)
+	if _, err := ben.Fetch(t.Context(), copied, file); client.Code(err) != "not_uploaded" {
+		t.Error("its writer's fetch ends with ", err)
+	}
+}
+
+func TestARequestOpensNoFileThatHasBeenRemovedFromItsRow(t *testing.T) {
+	s := newSite(t, filesSchema, `publish = [{ table = "t", type = "t", region = "CASE WHEN open THEN 'north' ELSE 'east' END", columns = ["photo"] }]`)
+	s.withRequests().init().run()
+	north, east := client.Ref{Region: "north", Type: "t", ID: "1"}, client.Ref{Region: "east", Type: "t", ID: "1"}
+	ana := s.tablet("ana", []string{"north/*"}, mayAsk, client.Need{Region: "north", Type: "t"})
+	s.held(ana)
+	hers, err := ana.Attach(north, "photo", "passport.jpg", strings.NewReader("by mistake"))
+	must(t, err)
+	must(t, ana.Sync(t.Context()))
+	s.problemsOf(ana)
+	s.sql("UPDATE t SET photo = NULL, open = false")
+	s.caughtUp()
+	ben := s.tablet("ben", []string{"east/*"}, mayAsk, client.Need{Region: "east", Type: "t"})
+	s.held(ben)
+	for _, named := range []any{hers, []client.File{hers}} { // the second time, the row has it
+		must(t, ben.Apply(client.Patch(east, client.Fields{"photo": named})))
+		s.problemsOf(ben)
+		if _, err := ben.Fetch(t.Context(), east, hers); client.Code(err) != "not_uploaded" {
+			t.Fatal("the fetch ends with ", err)
+		}
+	}
 }
 
 func TestSomeRecordNamesAFileForAsLongAsARowDoes(t *testing.T) {

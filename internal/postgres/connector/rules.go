@@ -54,7 +54,7 @@ func (s *session) addRules(ctx context.Context, operator *admin.Client, ruled co
 	var all []rules.Rule
 	for _, typ := range append(s.plan.TypeNames(), witnessType) {
 		all = append(all, rules.Rule{
-			Type: typ, Name: ruleName, Check: isConnector, Message: s.signed("These records come from PostgreSQL, and can be changed only there"), Computed: m.Computed(typ),
+			Type: typ, Name: ruleName, Check: isConnector, Message: s.signed("These records come from PostgreSQL, and can be changed only there"), Computed: s.plan.Computed(typ),
 		})
 	}
 	if m.Requests != nil {

@@ -151,17 +151,6 @@ func (m *Mapping) Published() (types []string) {
 	return types
 }
 
-// Computed returns the fields of a type that some audience gets by an expression.
-func (m *Mapping) Computed(typ string) (fields []string) {
-	for rows := range m.All() {
-		if rows.Type == typ {
-			fields = slices.AppendSeq(fields, maps.Keys(rows.Fields))
-		}
-	}
-	slices.Sort(fields)
-	return slices.Compact(fields)
-}
-
 func (m *Mapping) check() error {
 	if len(m.Publish) == 0 {
 		return errors.New("there is no [[publish]] section")

@@ -127,11 +127,14 @@ func (c *accessCheck) readBy(table string, ms int64) bool {
 // decide writes the references' rows, unless it leaves questions open.
 func (c *accessCheck) decide(b *decide.Batch, uses []*pb.FileUse) error {
 	c.begin()
-	byFile, rows := map[string]entitlement{}, make([]*pb.FileTime, len(uses))
+	byFile, rows, revived := map[string]entitlement{}, make([]*pb.FileTime, len(uses)), make([]bool, len(uses))
 	for i, use := range uses {
 		earned, err := c.entitlementFor(b.Shard, use, byFile)
 		if err == nil {
 			rows[i], err = c.rowFor(b, use, earned)
+		}
+		if err == nil {
+			revived[i], err = c.revives(b.Shard, use, earned)
 		}
 		if err != nil {
 			return err
@@ -145,7 +148,7 @@ func (c *accessCheck) decide(b *decide.Batch, uses []*pb.FileUse) error {
 			return err
 		}
 		c.noteUnproven(b, use, byFile[use.Hash])
-		noteColumn(b, use)
+		noteColumn(b, use, revived[i])
 	}
 	if slices.ContainsFunc(rows, func(row *pb.FileTime) bool { return slices.Contains(row.Claims, c.claim) }) {
 		b.Entry.SetRow(claimRows+c.claim, &pb.FileClaim{Writer: c.Writer, Reads: c.Reads, TimeMs: b.Now.UnixMilli()})

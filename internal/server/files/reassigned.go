@@ -23,7 +23,16 @@ func formerCheck(q *inquiry, writer string, only func(record.Table) bool) *acces
 }
 
 // countsForAsker reports whether one of a reference's writers has copied it from a table that the downloader may read.
-func (t *settlement) countsForAsker(hash string, claims []string) (bool, error) {
+// The connector has only passed on what a request has named.
+func (t *settlement) countsForAsker(hash string, reference *pb.FileTime) (bool, error) {
+	claims := reference.GetClaims()
+	if slices.Index(reference.GetSponsors(), connectorKey) == 0 {
+		authors, err := t.rightless(hash)
+		if err != nil {
+			return false, err
+		}
+		claims = slices.Concat(claims, authors)
+	}
 	asker := newAccessCheck(t.inquiry, t.asker)
 	for _, key := range claims {
 		claim := new(pb.FileClaim)
@@ -32,11 +41,36 @@ func (t *settlement) countsForAsker(hash string, claims []string) (bool, error) 
 		}
 		writer := newAccessCheck(t.inquiry, claim)
 		lost := func(table record.Table) bool { return asker.reads(table) && !writer.reads(table) }
-		if earned, err := formerCheck(t.inquiry, claim.Writer, lost).earned(t.rows, hash); earned.counts || err != nil {
+		former := formerCheck(t.inquiry, claim.Writer, lost)
+		earned, err := former.earned(t.rows, hash)
+		if err == nil && !earned.counts && slices.Contains(earned.sponsors, connectorKey) {
+			earned.counts, err = t.opensFromRow(former, hash)
+		}
+		if earned.counts || err != nil {
 			return earned.counts, err
 		}
 	}
 	return false, nil
+}
+
+// opensFromRow reports whether a download from one of a check's tables would succeed. The connector's references count only once one is tried.
+func (t *settlement) opensFromRow(c *accessCheck, hash string) (bool, error) {
+	tables, err := c.readableTables(t.rows, hash)
+	for _, table := range tables {
+		ids, err := rowsUnder(t.rows, referenceRows+hash+table.key, "", maxClaims)
+		for i := 0; i < len(ids) && err == nil; i++ {
+			if past, _ := t.historyOf(hash + table.key + ids[i]); !past.named {
+				continue
+			}
+			if counts, _, err := t.counts(parseReference(hash + table.key + ids[i])); counts || err != nil {
+				return counts, err
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return false, err
 }
 
 // copiedWithinLostRegion reports whether a reference's writer had lost its own table too, and has copied it within that region.

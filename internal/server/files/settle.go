@@ -32,7 +32,7 @@ func (s *Service) settle(ctx context.Context, local *route.Local, uses *pb.FileU
 			reply.Flags[i], judged[i], err = t.counts(uses.Uses[i])
 			if err == nil && !reply.Flags[i] {
 				if uses.Writer != "" {
-					reply.Flags[i], err = t.countsForAsker(uses.Uses[i].Hash, judged[i].GetClaims())
+					reply.Flags[i], err = t.countsForAsker(uses.Uses[i].Hash, judged[i])
 				}
 				judged[i] = nil // there is nothing to record
 			}
