@@ -18,3 +18,5 @@ None of these was built:
 | Give a session marks of that kind once the connector sees it fork | A request from before the copy is still in doubt |
 | Take such a number to include the request | It hides a request that has not applied, as `TestTheMarkOfACopyOfTheStoreHidesNoRequest` forbids |
 | Take it to include a request that is saved, unless the store has met a fork | Wrong for the copy that has not met it, if the other's request came first |
+
+No refusal is open either: the request is sound and applies once, and only a read is wrong, which has to show it or not.

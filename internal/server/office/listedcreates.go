@@ -2,9 +2,11 @@ package office
 
 import (
 	"io"
+	"math"
 	"slices"
 
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/proto/pb"
 )
@@ -77,4 +79,20 @@ func checkOvertaken(shard *store.Shard, item *pb.Refused, force bool) error {
 
 func errOnTopOf(number uint64) error {
 	return wire.Refuse(wire.CodeImpossible, "the call was made on top of call %d: apply or dismiss that one first", number)
+}
+
+// checkBesideConflict refuses to apply the rest of a call to a record while the call's edit of it that failed is an open conflict.
+// The two share the call's position.
+func checkBesideConflict(shard *store.Shard, name reviewedCall, item *pb.Refused) error {
+	if item.Reason.GetCode() != record.CodeAborted || item.Position == 0 || name.Force {
+		return nil
+	}
+	before := store.ConflictID{Position: record.Position(item.Position - 1), Number: math.MaxUint32}
+	return shard.Conflicts(item.Region, before, true, func(_ string, c *pb.Conflict) error {
+		id, _ := store.ParseConflictID(c.Id)
+		if uint64(id.Position) != item.Position || !slices.ContainsFunc(item.Edits, func(e *pb.Edit) bool { return e.Type == c.Type && e.Id == c.Record }) {
+			return io.EOF
+		}
+		return wire.Refuse(wire.CodeImpossible, "the call goes with its edit of record %q in conflict %s: resolve that first", c.Record, c.Id)
+	})
 }

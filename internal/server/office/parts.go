@@ -125,7 +125,7 @@ func departuresOn(shard *store.Shard, name reviewedCall) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkOvertaken(shard, item, name.Force), checkEarlier(shard, name, item)); err != nil {
+	if err := cmp.Or(checkOvertaken(shard, item, name.Force), checkEarlier(shard, name, item), checkBesideConflict(shard, name, item)); err != nil {
 		return nil, err
 	}
 	departures := make([]string, len(item.Edits))

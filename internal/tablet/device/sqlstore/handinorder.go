@@ -2,6 +2,7 @@ package sqlstore
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -57,7 +58,7 @@ func (t *tx) awaitsReceipt(h device.HandIn) bool {
 }
 
 func (t *tx) dueHandIns(erasing bool, wanted func(device.HandIn) bool) (due []device.HandIn) {
-	slow, tried := slowHandIns{}, map[roomTrial]bool{}
+	slow, tried, offered := slowHandIns{}, map[roomTrial]bool{}, sync.OnceValue(t.offeredEdits)
 	for r := range t.rows("SELECT call, author, region, edits, device_ms FROM hand_ins WHERE retained = 0 AND server_ms IS NULL ORDER BY call") {
 		h := device.HandIn{ChainID: device.ChainID{Author: r.ColumnText(1), Region: r.ColumnText(2)}, Call: r.ColumnInt64(0), List: new(pb.EditList), LeftOut: !r.null(4)}
 		goes := wanted(h)
@@ -70,7 +71,10 @@ func (t *tx) dueHandIns(erasing bool, wanted func(device.HandIn) bool) (due []de
 			goes = t.triesForRoom(h, time.UnixMilli(r.ColumnInt64(4)), tried) && goes
 		}
 		if goes {
-			h.After = slow.before(h)
+			overtaken, waits := t.escrowBefore(h, offered(), wanted)
+			h.After, goes = slow.before(h, overtaken), !waits
+		}
+		if goes {
 			due = append(due, h)
 		}
 		if !goes || h.HasEscrow() || proto.Size(h.List) > device.LargeCall {
@@ -78,6 +82,40 @@ func (t *tx) dueHandIns(erasing bool, wanted func(device.HandIn) bool) (due []de
 		}
 	}
 	return due
+}
+
+// offeredEdits returns, by type and id, the numbers of the edits that an earlier epoch has saved and this one has yet to answer.
+func (t *tx) offeredEdits() map[[2]string][]int64 {
+	offered := map[[2]string][]int64{}
+	for r := range t.rows("SELECT type, id, number FROM edits WHERE " + amongUndecided + " AND " + hasOldReceipt) {
+		id := [2]string{r.ColumnText(0), r.ColumnText(1)}
+		offered[id] = append(offered[id], r.ColumnInt64(2))
+	}
+	return offered
+}
+
+// escrowBefore finds a hand-in's earlier calls in escrow, which become hand-ins only once they are answered. It waits for those that the run
+// can settle, since one that the backup holds is never listed. It overtakes those of absent users that are known to be lost.
+func (t *tx) escrowBefore(h device.HandIn, offered map[[2]string][]int64, wanted func(device.HandIn) bool) (overtaken []uint64, waits bool) {
+	var numbers []int64
+	for _, e := range h.List.Edits {
+		numbers = append(numbers, offered[[2]string{e.Type, e.Id}]...)
+	}
+	if len(numbers) == 0 {
+		return nil, false
+	}
+	for _, e := range t.edits("number IN (SELECT value FROM json_each(?)) AND call < ?", asJSON{numbers}, h.Call) {
+		if len(e.Escrow) == 0 {
+			continue
+		}
+		if e.saved || wanted(device.HandIn{ChainID: device.ChainID{Author: e.author, Region: e.Region}, Call: e.call}) {
+			return nil, true
+		}
+		if e.Region == h.Region { // another shard knows none of its ids
+			overtaken = withID(overtaken, e.nonce-uint64(e.number-e.call))
+		}
+	}
+	return overtaken, false
 }
 
 // roomTrial names the left-out calls for which the first one finds out whether there is room now.
@@ -106,7 +144,7 @@ func (s slowHandIns) note(h device.HandIn) {
 	}
 }
 
-func (s slowHandIns) before(h device.HandIn) (ids []uint64) {
+func (s slowHandIns) before(h device.HandIn, ids []uint64) []uint64 {
 	for _, e := range h.List.Edits {
 		for _, id := range s[Edit{h.Region, e}.name()] {
 			ids = withID(ids, id)

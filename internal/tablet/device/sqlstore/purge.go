@@ -90,7 +90,8 @@ func escrow(e *editRow, key []byte) []byte {
 	return sealed
 }
 
-// handInEscrowed is for edits that have just become problems. The calls that depend on them follow them to the office.
+// handInEscrowed is for edits that have just become problems. The later calls to their records follow them to the office:
+// if those applied first, the review would undo them.
 func (v *verdicts) handInEscrowed(rows []*editRow) {
 	var last int64
 	handed := map[int64]bool{}
@@ -106,8 +107,12 @@ func (v *verdicts) handInEscrowed(rows []*editRow) {
 		}
 	}
 	for _, e := range rows {
-		if e.decides && handed[e.call] {
-			v.reviewed[[2]string{e.Type, e.Id}] = true
+		if !handed[e.call] {
+			continue
+		}
+		v.reviewed[[2]string{e.Type, e.Id}] = true
+		if !e.decides && e.Op != opArrival { // remove has seen to the others
+			v.block(e, false)
 		}
 	}
 }
