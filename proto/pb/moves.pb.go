@@ -468,8 +468,9 @@ func (x *Mendings) GetMendings() []*Mending {
 type Arrived struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Hops          []*Hop                 `protobuf:"bytes,2,rep,name=hops,proto3" json:"hops,omitempty"`   // the id's last known move out of each region, oldest first. Releases before 0.5.0 noted none
-	Mover         string                 `protobuf:"bytes,3,opt,name=mover,proto3" json:"mover,omitempty"` // the device that asked for the last move. Releases before 0.6.0 noted none
+	Hops          []*Hop                 `protobuf:"bytes,2,rep,name=hops,proto3" json:"hops,omitempty"`                    // the id's last known move out of each region, oldest first. Releases before 0.5.0 noted none
+	Mover         string                 `protobuf:"bytes,3,opt,name=mover,proto3" json:"mover,omitempty"`                  // the device that asked for the last move. Releases before 0.6.0 noted none
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // of that move. Likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *Arrived) GetMover() string {
 		return x.Mover
 	}
 	return ""
+}
+
+func (x *Arrived) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // Verdict is a target's answer, which it keeps. Exactly one of position and rejection is set.
@@ -1582,11 +1590,12 @@ const file_moves_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\"<\n" +
 	"\bMendings\x120\n" +
-	"\bmendings\x18\x01 \x03(\v2\x14.grouplog.v1.MendingR\bmendings\"a\n" +
+	"\bmendings\x18\x01 \x03(\v2\x14.grouplog.v1.MendingR\bmendings\"z\n" +
 	"\aArrived\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x04hops\x18\x02 \x03(\v2\x10.grouplog.v1.HopR\x04hops\x12\x14\n" +
-	"\x05mover\x18\x03 \x01(\tR\x05mover\"\x93\x01\n" +
+	"\x05mover\x18\x03 \x01(\tR\x05mover\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x93\x01\n" +
 	"\aVerdict\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
