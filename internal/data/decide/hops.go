@@ -33,7 +33,7 @@ func (b *Batch) noteArrival(mover string, table record.Table, id string, hops ..
 			known = append(slices.Delete(known, at, at+1), hop)
 		}
 	}
-	b.Entry.SetArrivalBy(mover, table, id, known[max(len(known)-maxHops, 0):])
+	b.Entry.SetArrivalBy(mover, b.Now.UnixMilli(), table, id, known[max(len(known)-maxHops, 0):])
 	return err
 }
 

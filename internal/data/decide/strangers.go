@@ -51,7 +51,7 @@ func (r *run) metStranger(t *tableDraft, i int) (bool, error) {
 }
 
 // mayPrecedeEnd is for a tablet's call that names neither itself nor a position. It may have been made on a copy from before the id's end.
-// That is taken to be so if the next holder has moved, unless that is here and is all that the edit says it saw. So a tablet that has synced
+// That is taken to be so if the next holder has moved, unless that came before the call and is all that the edit says it saw. So a tablet that has synced
 // can always edit it. A slow clock can only make a needless conflict.
 func (r *run) mayPrecedeEnd(t *tableDraft, i int) (bool, error) {
 	e := r.u.edits[i]
@@ -63,7 +63,8 @@ func (r *run) mayPrecedeEnd(t *tableDraft, i int) (bool, error) {
 		return false, err
 	}
 	arrival, err := r.Shard.LastArrival(t.Name, e.Id)
-	older, movedIn := r.call.madeMS < end.TimeMs, arrival.Position > end.Position && arrival.Mover != r.u.machine()
+	movedIn := arrival.Position > end.Position && arrival.Mover != r.u.machine()
+	older := r.call.madeMS < end.TimeMs || movedIn && r.call.madeMS < arrival.TimeMs
 	if err != nil || !older && !movedIn || r.changing(t.records[e.Id]) { // then an earlier edit of the call has passed
 		return false, err
 	}

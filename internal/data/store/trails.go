@@ -58,12 +58,12 @@ func (s *Shard) LastDelete() (uint64, error) {
 
 // SetArrival records that a move has brought a record with the id as of the entry's position.
 func (e *Entry) SetArrival(t record.Table, id string, hops ...*pb.Hop) {
-	e.SetArrivalBy("", t, id, hops)
+	e.SetArrivalBy("", 0, t, id, hops)
 }
 
-// SetArrivalBy also names the device that has asked for the move.
-func (e *Entry) SetArrivalBy(mover string, t record.Table, id string, hops []*pb.Hop) {
-	e.setMessage(e.shard.trailKey(arrivalRows, t, id), &pb.Arrived{Position: uint64(e.Position), Hops: hops, Mover: mover})
+// SetArrivalBy also names the device that has asked for the move, and its time.
+func (e *Entry) SetArrivalBy(mover string, timeMS int64, t record.Table, id string, hops []*pb.Hop) {
+	e.setMessage(e.shard.trailKey(arrivalRows, t, id), &pb.Arrived{Position: uint64(e.Position), Hops: hops, Mover: mover, TimeMs: timeMS})
 }
 
 // LastArrival returns what SetArrival has last recorded, or zeros.

@@ -212,7 +212,11 @@ func TestACallWithoutAPositionThatIsOlderThanADeleteReachesNoOtherRecord(t *test
 		s.set("north", "1")
 		s.set("south", "2")
 		s.remove("north")
+		time.Sleep(2 * time.Millisecond) // calls are dated in those
+		between := time.Now()
+		time.Sleep(2 * time.Millisecond)
 		s.travel("south", "north")
+		s.gets("deleted", patchAt(between))
 		s.gets("deleted", patchAt(time.Now().Add(-time.Hour)))
 		s.gets("", patchAt(time.Now().Add(time.Minute)))
 	})
