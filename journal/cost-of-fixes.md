@@ -81,3 +81,15 @@ The same comparison:
 | p99 wait on the servers, s | 0.08 | 0.08 |
 
 The median is 5% higher, which is within the spread of either. No fix was timed by itself.
+
+## Single fixes on the reconnect's path
+
+Each commit ran against its parent, three times each way in turn, with that comparison at `--scale 0.01`. The figures are CPU-ms a reconnect.
+
+| Fix | Its parent | With it | Median |
+|---|---|---|--:|
+| 25a6a6ec, [a lookup for successors of reused ids](bugs/restore-brings-back-stranger.md) | 5.46, 5.95, 6.37 | 6.29, 6.62, 6.14 | +6% |
+| 048a601f, [counting the store's reads and writes](bugs/hung-reads-keep-their-leader.md) | 6.73, 6.21, 5.58 | 6.26, 5.48, 5.77 | -7% |
+| 279df1b2, joint consensus | 5.75, 11.59, 6.00 | 6.43, 6.37, 5.99 | +6% |
+
+Every median lies within its parent's range, so these runs show only that none of the fixes costs much more than a tenth. The wait on the servers was 0.07 s in all but the one slow run. The other fixes were not timed by themselves.
