@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/lab/bubble"
 )
 
 // attachSlowly begins an Attach to the order, and returns the function that lets its copy end.
@@ -71,4 +74,29 @@ func TestAPhotoForARowGetsTheAuthorWhoIsNamedDuringItsCopy(t *testing.T) {
 	if a.sync().wantProblems(); len(j.requests()) != 1 || a.status().UnsentFiles != 0 {
 		t.Errorf("%d requests have come, and %d files have not", len(j.requests()), a.status().UnsentFiles)
 	}
+}
+
+func TestAPhotoForARowDoesNotTakeTheAuthorOfALaterEdit(t *testing.T) {
+	j, a := newJudge(t)
+	must(t, a.Close())
+	ben := j.user("ben").Token
+	bubble.Test(t, func(t *testing.T) {
+		var signedIn atomic.Bool
+		slow := reopen(t, a.path, client.Config{Token: func(ctx context.Context, expired bool) (string, error) {
+			if !signedIn.Load() {
+				return "", errors.New("offline")
+			}
+			time.Sleep(500 * time.Millisecond)
+			return ben(ctx, expired)
+		}})
+		finish := slow.attachSlowly("first")
+		signedIn.Store(true)
+		slow.apply(addHours(1))
+		finish()
+		time.Sleep(10 * time.Second)
+		calls, err := slow.Unsaved()
+		if problems := slow.problems(); err != nil || len(calls) != 1 || len(problems) != 1 || problems[0].Edit.Op != "patch" {
+			t.Errorf("the calls are %s, and the problems %s (%v)", jsonOf(t, calls), jsonOf(t, problems), err)
+		}
+	})
 }

@@ -72,3 +72,21 @@ func TestAResentRequestWithoutAnAuthorSaysWhatItFirstSaw(t *testing.T) {
 		t.Errorf("the requests are %s", jsonOf(t, all))
 	}
 }
+
+func TestAResentPutBehindAnotherClaimsNoValueThatHasComeSince(t *testing.T) {
+	j, a := newJudge(t)
+	config, failing := withFailingToken(j.user("ana"))
+	a = a.as(config)
+	failing.Store(true)
+	a.apply(client.Put(seventeen, client.Fields{"hours": 5})).apply(client.Put(seventeen, client.Fields{"hours": 5, "done": true}))
+	j.publish(seventeen, "2")
+	failing.Store(false)
+	if failures := a.sync().resend(); failures != nil {
+		t.Fatal(failures)
+	}
+	a.sync()
+	all := j.requests()
+	if fallbacks := string(all[1].Fields.Fallbacks); !strings.Contains(fallbacks, `"seen":{"hours":5}`) || strings.Contains(fallbacks, `"seen":{"hours":2}`) {
+		t.Errorf("if the first is refused, the second goes by %s", fallbacks)
+	}
+}

@@ -107,15 +107,24 @@ func (c *Client) dueAnswer(author string) *lateAnswer {
 
 // asAnswered is asAuthor for that edit.
 func (c *Client) asAnswered(author string, answer *lateAnswer, save func(author string) error) error {
-	if answer == nil {
+	if author != sqlstore.Undecided {
 		return save(author)
 	}
 	c.users.saving.RLock()
 	defer c.users.saving.RUnlock()
-	if !answer.stored {
+	switch {
+	case answer != nil && !answer.stored:
 		return c.saveAwaited(save)
+	case answer != nil && answer.user != "":
+		return save(answer.user)
 	}
-	return save(cmp.Or(answer.user, author))
+	for open := true; open && c.users.overdue.Load() > 0; { // that answer is about later edits, and must not find this one
+		c.users.saving.RUnlock()
+		open = loops.Sleep(c.open, 10*time.Millisecond)
+		c.users.saving.RLock()
+	}
+	defer c.keepAsking()
+	return save(author)
 }
 
 // askForUser returns "" if the app cannot say.

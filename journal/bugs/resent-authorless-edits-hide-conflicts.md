@@ -10,6 +10,6 @@
 
 **Rejected.** A conflict of the tablet's own. It would let the rest of the call apply, ignore the operator's policy, and tell the office nothing.
 
-**Cost.** An app that has shown its user the new value before resolving gets a needless conflict.
+**Cost.** An app that has shown its user the new value before resolving gets a needless conflict. A resent request behind one that is refused can be refused needlessly too.
 
-**Test.** `TestAResentEditWithoutAnAuthorMeetsOthersChanges` and `TestAResentRequestWithoutAnAuthorSaysWhatItFirstSaw`.
+**Test.** `TestAResentEditWithoutAnAuthorMeetsOthersChanges`, `TestAResentRequestWithoutAnAuthorSaysWhatItFirstSaw` and `TestAResentPutBehindAnotherClaimsNoValueThatHasComeSince`.

@@ -6,8 +6,8 @@
 
 **Cause.** Such an `Attach` queues nothing until its copy ends. The answer came meanwhile, and found no edit to give its author.
 
-**Fix.** The call holds on to the answer that is due.
+**Fix.** The call holds on to the answer that is due. If that names nobody, it waits for any answer about later edits, whose author it would otherwise have got.
 
-**Cost.** None.
+**Cost.** That wait.
 
-**Test.** `TestAPhotoForARowGetsTheAuthorWhoIsNamedDuringItsCopy`.
+**Test.** `TestAPhotoForARowGetsTheAuthorWhoIsNamedDuringItsCopy` and `TestAPhotoForARowDoesNotTakeTheAuthorOfALaterEdit`.

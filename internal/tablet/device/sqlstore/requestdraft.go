@@ -55,7 +55,8 @@ func (t *tx) changesBeneath(e *editRow) map[string][]fieldChange {
 }
 
 // fallbacks returns those of a request's edit with this index, which has made one record of another.
-func (t *tx) fallbacks(index int, e *editRow, seen, made record.Record) (all []request.Fallback) {
+// Unless it is fresh, what lies beneath the earlier requests may have come since it was first made, and it claims none of that.
+func (t *tx) fallbacks(index int, e *editRow, seen, made record.Record, fresh bool) (all []request.Fallback) {
 	if e.accumulates() || !seen.Exists() {
 		return nil
 	}
@@ -74,6 +75,9 @@ func (t *tx) fallbacks(index int, e *editRow, seen, made record.Record) (all []r
 		var since []string // what the field held is known only if all of these have failed
 		for n := 0; n < len(list) && (leftOut || n < mostFallbacks); n++ {
 			change := list[len(list)-1-n]
+			if !fresh {
+				change.before = seen.Body.Get(field)
+			}
 			if leftOut && n > 0 { // the adds after it may have applied, to another value
 				add(change.requests, seen.Body.Get(field))
 			}

@@ -130,9 +130,7 @@ func (w *writer) requestEdit(r *request.Request, content *requestContent, made E
 			return wire.ErrorOf(rejection)
 		}
 	}
-	if first == nil || e.asked != nil { // they claim to have seen today's copy, but a put needs their values
-		content.fallbacks = append(content.fallbacks, w.fallbacks(len(content.edits), e, seen, view.record())...)
-	}
+	content.fallbacks = append(content.fallbacks, w.fallbacks(len(content.edits), e, seen, view.record(), first == nil)...)
 	described := request.Describe(e.Region, e.Edit.Edit, seen)
 	first.lendTo(&described)
 	if len(described.Require) > 0 && content.creates(name) { // it has just held, on the request's own values, and PostgreSQL has no row to show them
