@@ -42,6 +42,7 @@ type operations struct {
 	verdict      operation[string, *pb.Receipt]
 	redirect     operation[recordQuery, string]
 	strangers    operation[sighting, bool]
+	listedMoves  operation[awaitedMoves, bool]
 	departures   operation[reviewedCall, []string]
 	lockPart     operation[boundPart, *pb.Receipt]
 	commitBound  operation[*pb.Claim, bool]
@@ -76,6 +77,7 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		verdict:         onReplica(s, "verdict", decide.Answer),
 		redirect:        onReplica(s, "redirect", redirectOn),
 		strangers:       onReplica(s, "strangers", strangerOn),
+		listedMoves:     onReplica(s, "listed-moves", listedMovesOn),
 		departures:      onReplica(s, "departures", departuresOn),
 		lockPart:        onLeader(s, "lock-part", s.decideLock),
 		commitBound:     onLeader(s, "commit-bound", s.decideBound),

@@ -33,6 +33,11 @@ func (s *Server) partsOf(ctx context.Context, r *request, name reviewedCall, ite
 	if err != nil {
 		return nil, err
 	}
+	if !name.Force {
+		if err := s.checkListedMoves(ctx, item); err != nil {
+			return nil, err
+		}
+	}
 	holders, anew := map[[2]string]*pb.LocateCall{}, map[[2]string]bool{}
 	for _, i := range editsLeft(item) {
 		e, region := item.Edits[i], name.Region
@@ -43,6 +48,13 @@ func (s *Server) partsOf(ctx context.Context, r *request, name reviewedCall, ite
 				return nil, err
 			}
 			anew[id] = anew[id] || e != item.Edits[i]
+		}
+		if creates(e) && departures[i] != "" && !anew[id] { // the id is free again here if its record has been deleted where it went
+			holder, err := s.router.Holder(ctx, record.Table{Region: region, Type: e.Type}, e.Id, departures[i])
+			if err != nil {
+				return nil, err
+			}
+			anew[id] = holder == nil
 		}
 		if anew[id] {
 			e.Followed = nil
@@ -116,7 +128,8 @@ func (s *Server) holderForReview(ctx context.Context, r *request, left record.Ta
 }
 
 func errDeletedSince(id string) error {
-	return wire.Refuse(wire.CodeImpossible, "the call's record %q has been deleted since, or a restore has taken it away", id)
+	return wire.Refuse(wire.CodeImpossible, "the call's record %q has been deleted since, a restore has taken it away, or its id has passed to one that has moved: "+
+		"make any edit that is still wanted, and dismiss the call", id)
 }
 
 // departuresOn returns, for each edit of a refused call, the region that its record has left for, if any.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/grouplog/grouplog/internal/format/record"
+	"github.com/grouplog/grouplog/internal/format/request"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
@@ -38,6 +39,9 @@ func (p Problem) sentTo() string {
 
 // handInsOf returns a failed call as one hand-in. Only the whole puts of an earlier format can need more.
 func (t *tx) handInsOf(problems []Problem) (handIns []device.HandIn) {
+	if h, found := t.requestHandIn(problems); found {
+		return []device.HandIn{h}
+	}
 	var size callSize
 	for i, p := range problems {
 		edit, call := t.failedDraft(p)
@@ -58,6 +62,27 @@ func (t *tx) handInsOf(problems []Problem) (handIns []device.HandIn) {
 		handIns[i].Region = regionFor(h.List.Edits, h.Region)
 	}
 	return handIns
+}
+
+// requestHandIn returns the put of a failed request, whose problems show its edits. Only PostgreSQL can apply those.
+func (t *tx) requestHandIn(problems []Problem) (h device.HandIn, found bool) {
+	if len(problems) == 0 {
+		return h, false
+	}
+	first := problems[0]
+	for r := range t.rows("SELECT sender, put, tail FROM requests WHERE call = ?", first.Call) {
+		h.ChainID, h.Call = device.ChainID{Author: first.Author, Region: request.Region(r.ColumnText(0))}, first.Call
+		h.List = &pb.EditList{Edits: []*pb.Edit{r.put(1)}}
+	}
+	if h.List == nil {
+		return h, false
+	}
+	_, call := t.failedDraft(first)
+	for _, p := range problems {
+		h.Problems, call.Reason = append(h.Problems, p.Number), cmp.Or(call.Reason, reasonOf(p.Outcome))
+	}
+	call.Edits, h.List.Calls = 1, []*pb.Call{call}
+	return h, true
 }
 
 // failedDraft returns a problem's edit as it was to be sent, and its call.

@@ -64,6 +64,11 @@ func (s *Store) Edits(u *device.Upload) (queued []device.Queued, err error) {
 		} else {
 			rows = t.sealedEdits(u)
 		}
+		for _, e := range rows {
+			if e.Op == opLost { // also in a new upload, or the server would list it in place of what is in escrow
+				e.Edit.Edit = device.Void()
+			}
+		}
 		unnamed, sights := t.lastUnnamed(), t.sightsIn(t.epoch())
 		t.tellSendings(rows)
 		for _, e := range rows {

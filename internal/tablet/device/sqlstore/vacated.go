@@ -129,11 +129,6 @@ func (t *tx) sealedEdits(u *device.Upload) (rows []*editRow) {
 		}
 		rows = append(rows, &editRow{number: r.ColumnInt64(0), call: r.ColumnInt64(1), Edit: Edit{Edit: void}})
 	}
-	for _, e := range rows {
-		if e.Op == opLost {
-			e.Edit.Edit = device.Void()
-		}
-	}
 	slices.SortFunc(rows, func(a, b *editRow) int { return cmp.Compare(a.number, b.number) })
 	return rows
 }
