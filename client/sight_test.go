@@ -17,6 +17,7 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/bubble"
 	"github.com/grouplog/grouplog/internal/lab/localprovider"
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/internal/tablet/device/sqlstore"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -148,12 +149,24 @@ func TestReadsGoOnIfTheTokenCallbackHangsOrReads(t *testing.T) {
 	}
 }
 
-func TestAUserWithoutATokenReadsOnlyWhatEveryKnownUserMay(t *testing.T) {
+func TestAUserWhoHasNeverHadATokenReadsOnlyHisOwnWork(t *testing.T) {
 	t.Parallel()
 	site := siteWithPayroll(t)
-	ben := configFor(site, "ben", "north/order")
-	ben.User = "ben"
-	payrollApp(t, configFor(site, "ana")).as(ben).wantPayroll(false).as(client.Config{User: "cy"}).wantPayroll(false)
+	failing := func(context.Context, bool) (string, error) { return "", errors.New("offline") }
+	a := payrollApp(t, configFor(site, "ana")).as(client.Config{User: "ana", Token: failing}).wantPayroll(true)
+	anasToken, his := configFor(site, "ana"), order("north", "his")
+	anasToken.User = "ben"
+	a = a.as(anasToken).apply(client.Put(his, client.Fields{"n": 1}))
+	if err := a.Sync(t.Context()); !errors.Is(err, client.ErrEditsWait) {
+		t.Fatal(err)
+	}
+	for _, config := range []client.Config{anasToken, {User: "ben"}, {User: "ben", Token: failing}, {}} {
+		a = a.as(config)
+		a.want(wage, "none")
+		a.want(seventeen, "none")
+		a.want(his, `pending  {"n":1}`)
+	}
+	a.as(client.Config{User: "ana", Token: failing}).want(wage, `synced  {"text":"private"}`)
 }
 
 func TestAReadWaitsForTheSlowTokenOfAnAppThatNamesNobody(t *testing.T) {
@@ -183,8 +196,14 @@ func TestATokenThatLeavesItsGroupsOutKeepsItsUsersLastScopes(t *testing.T) {
 	a := payrollApp(t, configFor(site, "ben")).as(with(jwt.MapClaims{"sub": "ana", "groups": "clerks"})).sync()
 	a = a.as(with(jwt.MapClaims{"sub": "ana", "hasgroups": true})).wantPayroll(true).as(client.Config{User: "ana"}).wantPayroll(true)
 	a = a.as(with(jwt.MapClaims{"sub": "cy", "hasgroups": true}))
-	a.want(wage, "none")                               // he has had no scopes
-	a.as(client.Config{User: "dan"}).wantPayroll(true) // and is not one of those whose scopes are known
+	a.want(wage, "none") // he has had no scopes
+	must(t, a.Close())
+	store, err := sqlstore.Open(a.path)
+	must(t, err)
+	reading, err := store.ReadAs("cy", "")
+	if must(t, errors.Join(err, store.Close())); reading.Known {
+		t.Error("he is one of those whose scopes are known")
+	}
 }
 
 func TestNoQueryPassesByTheUsersSight(t *testing.T) {
