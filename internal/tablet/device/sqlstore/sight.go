@@ -91,7 +91,7 @@ func (s *Store) ReadAs(user, token string) (_ Reading, err error) {
 		if shared && known {
 			sight = &Sight{granted.User, []scopes.Set{granted.scopes()}}
 		} else if shared {
-			sight = t.commonSight(reader)
+			sight = t.commonSight(reader, holder.Is(reader))
 		}
 		t.setSight(sight)
 	})
@@ -112,13 +112,18 @@ func (g *grant) scopes() scopes.Set {
 	return reads
 }
 
-// commonSight is for a user whose scopes are unknown. It has what every known user may read, so that a shift can start offline.
-func (t *tx) commonSight(user string) *Sight {
+// commonSight is for a user whose scopes are unknown. One who has a token, or has sent edits under an earlier release,
+// reads what every known user may, so that an upgrade stops no shift. Anyone else reads only their own work.
+func (t *tx) commonSight(user string, hasToken bool) *Sight {
 	sight := &Sight{user: device.User{ID: user, Subject: user}}
 	for r := range t.rows("SELECT value FROM settings WHERE name GLOB ?", grantSetting+"*") {
 		var known grant
 		r.json(0, &known)
 		sight.reads = append(sight.reads, known.scopes())
+	}
+	// Until it knows anyone's scopes, the store may have its only user under another name.
+	if len(sight.reads) > 0 && !hasToken && t.number("SELECT 1 FROM chains WHERE author = ?", user) == 0 {
+		sight.reads = make([]scopes.Set, 1)
 	}
 	return sight
 }
