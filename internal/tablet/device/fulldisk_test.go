@@ -11,6 +11,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3/vfs"
 
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
@@ -131,5 +132,53 @@ func TestAUserSignsInOnAFullDisk(t *testing.T) {
 	tab.sync(site.Ctx)
 	if summary, err := tab.store.Summary(); err != nil || summary.Unsaved["ana"] > 0 {
 		t.Errorf("%v are unsaved: %v", summary.Unsaved, err)
+	}
+}
+
+func TestLargeCallsAreRefusedOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	token, err := site.IssueToken(auth.Claims{Device: "ana", Read: []string{auth.Everything}, Write: []string{"*/note"}})
+	must(t, err)
+	config := site.Config("ana")
+	config.Token = exchange.FixedToken(token)
+	for _, c := range []struct {
+		calls, size int
+		reopened    bool
+	}{{1, 1 << 20, false}, {1, 600 << 10, true}, {16, 300 << 10, true}} {
+		disk := smallDisk{vfs.Find(""), t.TempDir(), 1 << 30}
+		tab := disk.open(t, config)
+		for i := range c.calls {
+			_, err := tab.store.Enqueue(orders.Region, devicetest.Noise(orders.Type, fmt.Sprint(i), "", c.size))
+			must(t, err)
+		}
+		if c.reopened {
+			must(t, tab.store.Close())
+			tab = disk.open(t, config)
+			must(t, tab.store.Close())
+		}
+		disk.fill(t, 0)
+		if c.reopened {
+			tab = disk.open(t, config)
+		}
+		_, err := tab.Sync(site.Ctx)
+		if summary, _ := tab.store.Summary(); err != nil || summary.Problems != c.calls {
+			t.Errorf("%+v leaves %d problems and %v unsaved: %v", c, summary.Problems, summary.Unsaved, err)
+		}
+	}
+}
+
+func TestTheRoomForRefusalsIsGivenBackAfterTheSync(t *testing.T) {
+	t.Parallel()
+	site := devicetest.NewSite(t, 1)
+	tab := smallDisk{vfs.Find(""), t.TempDir(), 1 << 30}.open(t, site.Config("ana"))
+	_, err := tab.store.Enqueue(orders.Region, devicetest.Noise(orders.Type, "a", "", 1<<20))
+	must(t, err)
+	before, err := os.Stat(tab.store.Path() + "-spare")
+	must(t, err)
+	tab.sync(site.Ctx)
+	after, err := os.Stat(tab.store.Path() + "-spare")
+	if must(t, err); after.Size() > before.Size()/2 {
+		t.Errorf("the spare file had %d bytes, and has %d", before.Size(), after.Size())
 	}
 }

@@ -247,6 +247,7 @@ func (s *Store) Expire(retain time.Duration, deviceTime, serverTime time.Time) e
 		t.dropSendings()
 		t.clearShelf()
 		t.dropCounted()
+		t.countQueued()
 		if serverTime.IsZero() {
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/internal/tablet/device/dbfile"
 )
@@ -25,6 +26,11 @@ const (
 	spareSuffix = "-spare"
 	// spareMargin keeps the spare file from being made and given up by turns.
 	spareMargin = 3 << 20
+	spareStep   = 256 << 10
+
+	// A refusal overwrites an edit's values, and copies them into its problem, outcome and draft: first in the log, and then in the file.
+	refusalFactor  = 6
+	refusalReserve = refusalFactor * wire.MaxUploadSize
 )
 
 // DownloadReserve returns what a download leaves free on a disk of this size.
@@ -45,8 +51,8 @@ func fileSize(path string) int64 {
 // ExtraReserve returns the room that the store at this path needs for receipts and purges, beyond what the smallest store does.
 // A transaction rewrites at most the whole file. The limit allows for the largest record, twice, with its entries in indexes.
 func ExtraReserve(path string, total int64) int64 {
-	const most, step = 12 << 20, 256 << 10
-	return max(min(fileSize(path), total/32, most)-dbfile.SpareSize, 0) / step * step
+	const most = 12 << 20
+	return max(min(fileSize(path), total/32, most)-dbfile.SpareSize, 0) / spareStep * spareStep
 }
 
 // keepSpare holds some disk space in a file of its own while there is plenty, and gives it up when there is less than that.
@@ -57,14 +63,24 @@ func (s *Store) keepSpare() {
 		return
 	}
 	path, extra := s.file.Path+spareSuffix, ExtraReserve(s.file.Path, total)
-	switch missing := dbfile.SpareSize + extra - fileSize(path); {
+	size, wanted := fileSize(path), dbfile.SpareSize+extra
+	// The part for refusals is given up first, as soon as the disk has no other room for them.
+	more := (min(refusalFactor*s.queued.Load(), refusalReserve, total/32) - wanted) / spareStep * spareStep
+	if more > 0 && free+size-wanted-more > spareMargin+extra+more {
+		wanted += more
+	}
+	switch missing := wanted - size; {
 	case free < editReserve+extra:
 		_ = os.Remove(path) // it may be gone already
 	case missing > 0 && free-missing > spareMargin+extra:
 		_ = appendZeros(path, missing) // the next edit or sync tries again
 	case missing < 0:
-		_ = os.Truncate(path, dbfile.SpareSize+extra) // likewise
+		_ = os.Truncate(path, wanted) // likewise
 	}
+}
+
+func (t *tx) countQueued() {
+	t.queued.Store(t.number("SELECT sum(size) FROM edits INDEXED BY edits_unanswered WHERE " + isUnanswered))
 }
 
 func appendZeros(path string, n int64) error {

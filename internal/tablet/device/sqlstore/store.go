@@ -76,6 +76,7 @@ type Store struct {
 	readers *sql.DB
 	queries queries
 	sight   atomic.Pointer[Sight]
+	queued  atomic.Int64 // the bytes of the edits without a receipt, and of those that have got one since a sync last ended
 
 	staging sync.Mutex // taken before mu
 	buffer  *buffer

@@ -60,7 +60,7 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 	}
 	t := &tx{Store: s, overlayState: overlayState{s.needs, func(table record.Table) device.Groups { return s.groups[table] }}}
 	t.outlived = map[record.Sequence]bool{}
-	user := s.user
+	user, queued := s.user, s.queued.Load()
 	if mode != readOnly {
 		defer s.restamp()() // a commit may end with a checkpoint
 	}
@@ -75,9 +75,14 @@ func (s *Store) write(mode mode, work func(*tx)) error {
 		err = errors.Join(err, s.connectWriter())
 	}
 	err = s.explain(err)
+	if err != nil {
+		s.queued.Store(queued)
+	}
 	if short || errors.Is(err, device.ErrDiskFull) {
 		s.keepSpare()
 		s.emptyLog()
+	} else if refusalFactor*(s.queued.Load()-queued) > spareStep { // smaller edits are left to the next one
+		s.keepSpare()
 	}
 	if err != nil {
 		s.user, s.filling = user, nil
