@@ -145,7 +145,7 @@ func TestLargeCallsAreRefusedOnAFullDisk(t *testing.T) {
 	for _, c := range []struct {
 		calls, size int
 		reopened    bool
-	}{{1, 1 << 20, false}, {1, 600 << 10, true}, {16, 300 << 10, true}} {
+	}{{1, 1 << 20, false}, {1, 600 << 10, true}, {20, 300 << 10, true}} {
 		disk := smallDisk{vfs.Find(""), t.TempDir(), 1 << 30}
 		tab := disk.open(t, config)
 		for i := range c.calls {
