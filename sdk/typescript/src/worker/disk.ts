@@ -6,6 +6,9 @@ const firstSlots = 24;
 /** For the small files that come and go beside a database. */
 const margin = 4 * MiB;
 
+/** Each write to a database goes to its log first. So an empty log keeps its room, and a store opens and sends with no quota free. */
+const logSuffix = "-wal";
+
 export class DamagedName extends Error {}
 
 /**
@@ -20,6 +23,8 @@ export class Disk {
   readonly #slots: Slot[];
   readonly #cleared: () => void;
   readonly #free: Slot[] = [];
+  /** The logs that have been removed, by name. They keep their slots for as long as their databases do. */
+  readonly #resting = new Map<string, Slot>();
   #count: number;
   #generation = 0;
   #measured = { at: Number.NEGATIVE_INFINITY, free: 0, reserved: 0 };
@@ -45,10 +50,13 @@ export class Disk {
       if (name && !disk.files.has(name)) disk.files.set(name, slot);
       else await disk.recycle(slot);
     }
+    for (const [name, slot] of disk.files) if (name.endsWith(logSuffix) && slot.resumeHollow()) await disk.remove(slot, name);
     return disk;
   }
 
   async create(name: string): Promise<Slot> {
+    const resting = this.#resting.get(name);
+    if (resting && this.#resting.delete(name)) this.files.set(name, resting);
     while (this.#free.length === 0) {
       const slot = await Slot.open(this.#folder, this.#count++);
       this.#slots.push(slot);
@@ -81,15 +89,32 @@ export class Disk {
   async rename(slot: Slot, from: string, to: string): Promise<void> {
     const replaced = this.files.get(to);
     if (replaced === slot) return;
+    await this.#dropResting(to);
     this.#label(slot, to);
     this.files.delete(from);
     slot.flush();
     if (replaced) await this.#discard(replaced);
   }
 
-  remove(slot: Slot, name: string): Promise<void> {
+  truncate(slot: Slot, size: number): void {
+    if (size === 0 && [...this.files].some(([name, named]) => named === slot && name.endsWith(logSuffix))) slot.hollowOut();
+    else slot.truncate(size);
+  }
+
+  async remove(slot: Slot, name: string): Promise<void> {
     this.files.delete(name);
-    return this.#discard(slot);
+    if (name.endsWith(logSuffix) && slot.users === 0 && this.files.has(name.slice(0, -logSuffix.length))) {
+      slot.hollowOut();
+      this.#resting.set(name, slot);
+    } else {
+      await this.#discard(slot);
+      await this.#dropResting(name + logSuffix);
+    }
+  }
+
+  async #dropResting(name: string): Promise<void> {
+    const slot = this.#resting.get(name);
+    if (slot && this.#resting.delete(name)) await this.#discard(slot);
   }
 
   async #discard(slot: Slot): Promise<void> {

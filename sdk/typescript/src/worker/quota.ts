@@ -53,7 +53,8 @@ function empty(probe: Access): void {
   probe.close();
 }
 
-function fits(probe: Access, size: number): boolean {
+/** Gives a file this length, if the quota has room for it. */
+export function fits(probe: Access, size: number): boolean {
   try {
     probe.truncate(size);
     return true;

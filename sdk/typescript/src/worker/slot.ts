@@ -1,6 +1,6 @@
 import { access } from "./access.js";
 import { Gathering } from "./gather.js";
-import { reservationFor } from "./quota.js";
+import { fits, MiB, reservationFor } from "./quota.js";
 
 /** What a slot holds. Of two slots with one name, the later generation counts. */
 export interface Label {
@@ -11,6 +11,8 @@ export interface Label {
 
 const labelSize = 512; // one sector, which a disk writes whole
 const contentAt = 4096; // which keeps SQLite's pages aligned
+/** What an empty file keeps of its share of the quota. */
+const mostHeld = 4 * MiB;
 
 /** One of the browser's files: a label as JSON, padded with zeros, and then the content of one of the library's. A free slot has no label. */
 export class Slot {
@@ -20,6 +22,8 @@ export class Slot {
   reserved: number;
   readonly #reopen: () => Promise<Gathering>;
   #file: Gathering;
+  /** It is empty, and its length only holds room. */
+  #hollow = false;
 
   private constructor(file: Gathering, reopen: () => Promise<Gathering>) {
     this.#file = file;
@@ -45,21 +49,22 @@ export class Slot {
   }
 
   get size(): number {
-    return Math.max(this.#file.getSize() - contentAt, 0);
+    return this.#hollow ? 0 : Math.max(this.#file.getSize() - contentAt, 0);
   }
 
   /** How far it can grow if it may take so much more of the quota. */
   room(quota: number): number {
     let reach = this.reserved;
     while (reservationFor(reach + 1) <= this.reserved + quota) reach = reservationFor(reach + 1);
-    return reach - this.#file.getSize();
+    return reach - Math.min(this.#file.getSize(), contentAt + this.size);
   }
 
   read(into: Uint8Array, offset: number): number {
-    return this.#file.read(into, { at: contentAt + offset });
+    return this.#hollow ? 0 : this.#file.read(into, { at: contentAt + offset });
   }
 
   write(bytes: Uint8Array, offset: number): number {
+    if (this.#hollow) this.truncate(0);
     const at = contentAt + offset;
     // One that needs more of the quota must fail at once.
     if (at + bytes.length > this.reserved) this.#file.write(bytes, { at });
@@ -70,7 +75,28 @@ export class Slot {
 
   truncate(size: number): void {
     this.#file.truncate(contentAt + size);
+    this.#hollow = false;
     this.#grown(contentAt + size);
+  }
+
+  /** Empties it, but keeps its share of the quota. That outlasts the worker only as a length, so the file is left full of zeros. */
+  hollowOut(): void {
+    if (this.#hollow) return;
+    if (this.size > 0) this.truncate(0);
+    this.#file.flush(); // or else a power cut could bring back parts of the content
+    this.#hollow = true;
+    for (const length of [Math.min(this.reserved, mostHeld), MiB]) {
+      if (length > this.#file.getSize() && fits(this.#file, length)) this.#grown(length);
+    }
+  }
+
+  /** Reports whether an earlier worker has left it so, and then takes it for empty. */
+  resumeHollow(): boolean {
+    if (this.#file.getSize() > mostHeld) return false;
+    const content = new Uint8Array(this.size);
+    this.read(content, 0);
+    this.#hollow = content.every((byte) => byte === 0);
+    return this.#hollow;
   }
 
   #grown(size: number): void {
@@ -87,6 +113,7 @@ export class Slot {
     this.#file.flush();
     this.#file.close();
     this.reserved = 0;
+    this.#hollow = false;
     this.#file = await this.#reopen();
   }
 }

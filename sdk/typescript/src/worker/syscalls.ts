@@ -86,7 +86,7 @@ function operations(disk: Disk) {
       const { file } = opened(fd);
       return file instanceof Slot ? disk.sync(file) : undefined;
     },
-    ftruncate: (fd: number, size: number) => slotOf(opened(fd).file).truncate(size),
+    ftruncate: (fd: number, size: number) => disk.truncate(slotOf(opened(fd).file), size),
     fstat: (fd: number) => describe(opened(fd).file),
     stat,
     lstat: stat,
