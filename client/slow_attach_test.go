@@ -212,6 +212,10 @@ func TestASlowAttachKeepsTheUserWhomTheTokenNamed(t *testing.T) {
 			}
 			return token, nil
 		}
+		for _, user := range []string{"ben", "ana"} { // he sees her call only if the store has known a token of his
+			ana = ana.as(configFor(site, user))
+			ana.Ready(north)
+		}
 		ana = ana.as(config)
 		finish := ana.beginAttach("pole")
 		close(answer)
