@@ -32,3 +32,15 @@ The checker is older than mending, and these are its own faults, as far as they 
 | u | An add does not show | The commit, with its conflict, was in the lost cluster's last second |
 
 [Reviews in several regions](bugs/recover-loses-trimmed-review.md) had runs of their own.
+
+## Again, with the later fixes
+
+On a crowded machine, **2 of 11 recoveries held, and 1 of 3 runs with two restores.**
+
+| Plan | Runs |
+|---|---|
+| `recover` | P, P, H, held, PHw, held, H, Pw |
+| `recover`, with trims | R, PH, PH |
+| Two restores | n, held, Hu |
+
+R was the right refusal for a trimmed review. That run also called two records doubled in the lost cluster's last seconds, presumably since its feed was not read to the end. In the n, the need had been dropped. Of the first w, one call was traced: its other part was in a moved record that its author had then deleted. The other w, the u and the H were not traced.
