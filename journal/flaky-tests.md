@@ -64,3 +64,7 @@ Both sides now read whole lines. `TestALineOfAnyLengthReleasesItsWriter` deadloc
 ## 32 stores in a 32-bit process
 
 The store's tests for `GOARCH=386` failed with "cannot allocate memory" on a machine with 32 cores. Each open store reserves address space, and that many tests ran at once. CI now runs two at a time there. No test changed.
+
+## A slow call's notice in a transcript
+
+`TestATrimKeepsAnyAmountOfMovedRecordsThatAReplicaLacks` failed once at a load of 190 on 32 cores. `trim` had taken over five seconds, and said on standard error what it was waiting for. Any transcript with an operator's command could fail so. Transcripts now pass over that notice, as they do an import's progress.

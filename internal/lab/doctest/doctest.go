@@ -57,8 +57,8 @@ func (s *Shell) Page(path string) {
 
 var command = regexp.MustCompile(`(?m)^\$ (.*<<'EOF'\n(?s:.*?)\nEOF|.*)\n`)
 
-// An import reports its progress only if it takes over a second, which is the machine's doing.
-var progress = regexp.MustCompile(`(?m)^\d+ rows read( \(\d+%\))?(, \d+ saved, \d+ a second)?\n`)
+// An import reports its progress only if it takes over a second, and an operator's call over five, which is the machine's doing.
+var progress = regexp.MustCompile(`(?m)^(\d+ rows read( \(\d+%\))?(, \d+ saved, \d+ a second)?|Waiting for \S+, for \S+ so far: .*)\n`)
 
 // Run runs commands and their expected output, with the variable URL set to the first node's.
 func (s *Shell) Run(transcript string) {
