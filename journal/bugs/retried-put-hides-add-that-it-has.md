@@ -8,10 +8,10 @@ So it did after a retried create, or an overwriting put.
 **Cause.** A put names the failed adds whose sums it sets. A retry that sets all of its fields kept those names only if it equalled the failed put, which one with a place to add does not.
 And a put that failed together with the add had never been drafted without it, so it named none.
 
-**Fix.** A failed put's problem names the adds that have failed before it or with it. Its retry keeps those of the fields in which it has the same value.
+**Fix.** A failed put's problem names the adds beneath it that have failed, or may yet. Its retry keeps those of the fields that it sets to the same value.
 
-**Not covered.** A put that is aborted while the add before it is still on its way. It has no base by the time that the add fails.
+**Tried.** Naming only the adds that had failed missed a put that is aborted first. 3,200 stories of failures and retries in any order then found one more way, through a field that a put inherits once it has failed.
 
-**Cost.** About 15 bytes in a problem for each such add.
+**Cost.** About 15 bytes in a problem for each such add, and one query for each edit that fails.
 
-**Tests.** The stories `retried-put-makes-record-again-with-its-sum`, `retried-add-behind-saved-put-that-made-record-again`, `retried-put-creates-with-sum-that-was-aborted-too`, `retried-put-of-deleted-record-has-aborted-sum` and `retried-overwrite-has-aborted-sum`.
+**Tests.** The stories `retried-put-makes-record-again-with-its-sum`, `retried-add-behind-saved-put-that-made-record-again`, `retried-put-creates-with-sum-that-was-aborted-too`, `retried-put-of-deleted-record-has-aborted-sum`, `retried-put-has-sum-that-failed-after-it`, `retried-put-inherits-sum-from-later-failure` and `retried-overwrite-has-aborted-sum`.

@@ -70,7 +70,7 @@ func (s failedSums) carriedBy(f follower) (carried []*pb.Carried) {
 			continue
 		}
 		for _, sum := range s[field] {
-			if !named[sum.mark] && f.saw(sum.removal) {
+			if !named[sum.mark] && sum.number < f.number && f.saw(sum.removal) {
 				carried, named[sum.mark] = append(carried, &pb.Carried{Field: field, Mark: sum.mark}), true
 			}
 		}
@@ -78,28 +78,43 @@ func (s failedSums) carriedBy(f follower) (carried []*pb.Carried) {
 	return carried
 }
 
-// noteSums is for an edit that is about to be removed. A put then names the adds that have failed with it, and whose sums it has.
-// It has never been drafted without them, but its retry may set all of its fields.
+// sumsSoFar is a record's sums after its edits up to a number. Those that are still queued may yet fail.
+type sumsSoFar struct {
+	failedSums
+	through int64
+}
+
+// noteSums is for an edit that is about to be removed. A put then names the adds whose sums it has, also those that it has never been
+// drafted without. Its retry may set all of its fields.
 func (v *verdicts) noteSums(r removal) {
 	id := [2]string{r.Type, r.Id}
-	sums := v.sums[id]
-	if len(sums) > 0 {
-		f := follower{heir{editRow: r.editRow}, r.Edit.Edit, v.effectOf(r.editRow)}
-		sums.pass(f.effect)
-		if made := r.made(); made.Op == pb.Edit_PUT {
-			f.seen = v.loadBase(r.base)
-			made.Carries = slices.Concat(r.Carries, sums.carriedBy(f))
-		}
-	} else if r.asked != nil {
-		r.asked.Carries = r.Carries
+	if v.sums[id] == nil {
+		v.sums[id] = &sumsSoFar{failedSums: failedSums{}}
 	}
-	if r.accumulates() && !r.parked {
-		if sums == nil {
-			sums = failedSums{}
-			v.sums[id] = sums
+	sums, made := v.sums[id], r.made()
+	take := func(r removal) {
+		if len(sums.failedSums) > 0 {
+			sums.pass(v.effectOf(r.editRow))
 		}
-		sums.add(r)
+		if r.accumulates() && !r.parked {
+			sums.add(r)
+		}
 	}
+	if r.number > sums.through {
+		for _, e := range v.edits(ofRecord+" AND "+isShown+" AND number > ? AND number < ? AND "+isUnanswered, r.name(), sums.through, r.number) {
+			take(removal{editRow: e})
+		}
+		take(r)
+		sums.through = r.number
+	}
+	if made.Op != pb.Edit_PUT {
+		return
+	}
+	var carried []*pb.Carried
+	if len(sums.failedSums) > 0 {
+		carried = sums.carriedBy(follower{heir{editRow: r.editRow, seen: v.loadBase(r.base)}, r.Edit.Edit, v.effectOf(r.editRow)})
+	}
+	made.Carries = slices.Concat(r.Carries, carried)
 }
 
 // carriedFrom returns the failed adds whose sums a put has taken over from the failed puts among these problems.
@@ -107,13 +122,22 @@ func (e Edit) carriedFrom(problems []Problem) (carried []*pb.Carried) {
 	for _, p := range problems {
 		for _, sum := range p.Edit.Carries {
 			own, failed := fieldOf(e.Edit, sum.Field), fieldOf(p.Edit.Edit, sum.Field)
-			named := slices.ContainsFunc(carried, func(c *pb.Carried) bool { return c.Mark == sum.Mark })
-			if own != nil && failed != nil && !named && record.SameValue(record.Field{Kind: own.Kind, Value: own.Value}, record.Field{Kind: failed.Kind, Value: failed.Value}) {
+			if own != nil && failed != nil && record.SameValue(record.Field{Kind: own.Kind, Value: own.Value}, record.Field{Kind: failed.Kind, Value: failed.Value}) {
 				carried = append(carried, sum)
 			}
 		}
 	}
-	return carried
+	return joinCarried(carried)
+}
+
+// joinCarried joins lists of sums, with each mark once.
+func joinCarried(lists ...[]*pb.Carried) []*pb.Carried {
+	named := map[uint64]bool{}
+	return slices.DeleteFunc(slices.Concat(lists...), func(sum *pb.Carried) bool {
+		again := named[sum.Mark]
+		named[sum.Mark] = true
+		return again
+	})
 }
 
 // giveBackSums is for an add that is parked after a later one has failed. The puts that have taken over that one's sum leave it alone again.

@@ -59,7 +59,7 @@ func (w *writer) rebased(e Edit, now *editing) Edit {
 	unapplied := &pb.Conflict{Code: record.ConflictKeptServer, Lost: body.Changes(asked)}
 	put := proto.CloneOf(e.Edit)
 	put.Fields = record.Body(nil).Changes(body)
-	put.Carries = slices.DeleteFunc(slices.Clone(failed.draft.Carries), func(sum *pb.Carried) bool {
+	put.Carries = slices.DeleteFunc(joinCarried(failed.draft.Carries, failed.made.Carries), func(sum *pb.Carried) bool {
 		sets := func(f *pb.Field) bool { return f.Name == sum.Field }
 		return !slices.ContainsFunc(changed, sets) || slices.ContainsFunc(revised, sets)
 	})

@@ -23,7 +23,7 @@ type verdicts struct {
 	reviewed map[[2]string]bool         // by type and id: the office has such a call, and so is to have those that depend on it
 	removed  map[device.RecordName][]removal
 	wished   map[device.RecordName]wishes
-	sums     map[[2]string]failedSums         // by type and id
+	sums     map[[2]string]*sumsSoFar         // by type and id
 	unmoved  map[device.RecordName]failedMove // by the name in the target
 	callIDs  map[int64]uint64                 // see unnamed.go
 	standIns []*device.Upload                 // not stored yet
@@ -31,7 +31,7 @@ type verdicts struct {
 
 func (t *tx) newVerdicts() *verdicts {
 	return &verdicts{
-		tx: t, answered: new(device.Answer), callIDs: map[int64]uint64{}, sums: map[[2]string]failedSums{},
+		tx: t, answered: new(device.Answer), callIDs: map[int64]uint64{}, sums: map[[2]string]*sumsSoFar{},
 		dirty: map[device.RecordName]bool{}, failed: map[device.RecordName]bool{}, reviewed: map[[2]string]bool{},
 		removed: map[device.RecordName][]removal{}, wished: map[device.RecordName]wishes{}, unmoved: map[device.RecordName]failedMove{},
 	}
