@@ -27,6 +27,8 @@ So did 21 of 400 stories that have only appends, moves and held syncs.
 **Tried.** A rule for each of the first cases passed 800 stories, and still failed most live runs. Taking all edits to the latest row took them off the row that they were made on, which the model rejects.
 Fetching again under `Live` too kept a record outside the needs from being followed, in `TestAWaitingEditFollowsItsRecordFromPlaceToPlaceUnderLive`. Why was not traced: its table comes there anyway.
 
+The fix at first showed a retry twice if that had counted already. Its receipt can come from a region that the record has left, so its position tells nothing (`counted-retry-is-saved-where-record-has-left`).
+
 **Left.** Edits are not brought together behind the tablet's own create, delete or move, nor if they are older than a restore. See [`waiting-moves-misshown`](waiting-moves-misshown.md).
 
 **Cost.** A record with edits in several regions reads one setting, and may be worked out once more. A sync makes one more round if an edited record has left and come back meanwhile.

@@ -32,7 +32,8 @@ func (h *history) kindred(o overlay) (all []kin) {
 		}
 	}
 	for _, e := range h.rows {
-		if e.Op == opDeparture {
+		// A retry that has counted already is saved even where its record has left, so its position tells nothing.
+		if e.Op == opDeparture || e.saved && e.Repeats != 0 && e.accumulates() {
 			continue
 		}
 		if e.number <= ended || !e.keepsItsRecord() {
