@@ -29,6 +29,13 @@ func (t *tx) endEpoch() {
 	t.noteHeld(t.epoch(), held)
 }
 
+// mayHaveMovedWith reports whether a view has a row from before a restore, to which others may have moved an edit with its record.
+// If it then lay on an older row, or had no receipt yet, it has not been marked as held.
+func (t *tx) mayHaveMovedWith(e *editRow, v *view) bool {
+	return v.region != e.home() && e.heldIn == 0 && v.group.Epoch != 0 && v.group.Epoch < t.epoch() &&
+		t.number("SELECT 1 FROM sendings WHERE number = ? AND region != ?", e.number, v.region) == 1
+}
+
 // lostWith returns the saved edits that a cluster lacks if it lacks an upload: its own, and those that had applied in it and are in no other.
 func (t *tx) lostWith(upload record.Sequence) []*editRow {
 	const edits = `number IN (SELECT number FROM edits WHERE upload = ?1

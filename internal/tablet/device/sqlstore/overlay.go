@@ -158,9 +158,9 @@ func (v *view) standsInFor(e *editRow) bool { return v.awaited == e.Region && e.
 
 // lacking returns as much of an edit as the view lacks. An add that has applied without a receipt may be in the copy, and is then laid
 // only on the fields to which earlier edits give another value. One that only may have is laid on the value that its author saw, or a list without its item.
-func (v *view) lacking(e *editRow) *editRow {
-	held := e.appliedIn(v.group)
-	if e.saved || !v.exists() || !held && (!e.contested || !e.accumulates()) {
+func (v *view) lacking(e *editRow, doubted bool) *editRow {
+	held := !e.saved && e.appliedIn(v.group)
+	if !v.exists() || !held && !doubted {
 		return e
 	}
 	rest := *e
@@ -273,7 +273,7 @@ func (h *history) layEdits(seen map[int64]record.Record, joined, reunited map[in
 				o.moved[e] = moved
 			}
 		default:
-			e = v.uncounted(v.lacking(e))
+			e = v.uncounted(v.lacking(e, e.accumulates() && (e.contested && !e.saved || h.mayHaveMovedWith(e, v))))
 			v.lay(e.Edit.Edit)
 			v.laid = append(v.laid, e)
 			v.noteEnd(e)
