@@ -139,14 +139,15 @@ func (v *verdicts) noteDeparture(name device.RecordName) {
 	}
 }
 
-// keepOldRow is for an edit that is withdrawn on its way. If the row that it has left is still in view, it stays until its table comes.
-func (t *tx) keepOldRow(e *editRow) {
-	const others = "SELECT 1 FROM edits INDEXED BY edits_travelling WHERE " + isTravelling + " AND type = ? AND id = ? AND call != ? AND " + isShown
-	if home := in(e.name(), e.origin); e.origin != "" && t.shown(home).Exists() && t.number(others, e.Type, e.Id, e.call) == 0 {
-		for _, departure := range t.edits(ofRecord+" AND number < 0", home) {
-			t.deleteEdit(departure)
-		}
+// keepOldRow is for a row that was in view with an edit that has been withdrawn on its way. It stays until its table comes.
+func (t *tx) keepOldRow(home device.RecordName) {
+	if t.number("SELECT 1 FROM edits INDEXED BY edits_travelling WHERE "+isTravelling+" AND type = ? AND id = ? AND "+isShown, home.Type, home.ID) == 1 {
+		return
 	}
+	for _, departure := range t.edits(ofRecord+" AND number < 0", home) {
+		t.deleteEdit(departure)
+	}
+	t.recompute(home)
 }
 
 // groundCreates keeps a create from following a redirect if an earlier delete of its type and id has been removed.

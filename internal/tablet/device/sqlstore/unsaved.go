@@ -8,6 +8,7 @@ import (
 
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/request"
+	"github.com/grouplog/grouplog/internal/tablet/device"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -78,12 +79,18 @@ func (s *Store) WithdrawWith(ticket Ticket, call int64) error {
 func (t *tx) withdraw(rows []*editRow) {
 	v := t.newVerdicts()
 	v.shelveWithdrawn(rows)
+	var left []device.RecordName
 	for _, e := range rows {
-		v.keepOldRow(e)
+		if home := in(e.name(), e.origin); e.origin != "" && t.shown(home).Exists() {
+			left = append(left, home)
+		}
 		v.remove(e, false)
 		v.withdrawRequest(e)
 	}
-	v.finish()
+	v.finish() // the calls that depend on it go too
+	for _, home := range left {
+		t.keepOldRow(home)
+	}
 }
 
 // awaitsAuthor reports whether a restored cluster is known to lack an edit that only an absent user can offer it.

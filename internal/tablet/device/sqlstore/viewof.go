@@ -22,7 +22,7 @@ func (o overlay) viewOf(e *editRow) *view {
 		if !undone && o.views[e.Region].succeeds(first) {
 			first = o.views[e.Region]
 		}
-	} else if first.unneeded && len(second.copies) > 0 && !e.saved { // no download will take the old row away
+	} else if first.unneeded && len(second.copies) > 0 && !e.saved && !first.hasBeenMoved() { // no download will take the old row away
 		first, second = second, first
 	}
 	if e.saved { // only a copy from before the move or a restore can have its record elsewhere
@@ -57,6 +57,11 @@ func (o overlay) viewOf(e *editRow) *view {
 		}
 	}
 	return cmp.Or(old, first)
+}
+
+// hasBeenMoved reports whether the store's own moves have brought a view its record.
+func (v *view) hasBeenMoved() bool {
+	return slices.ContainsFunc(v.laid, func(e *editRow) bool { return e.Op == pb.Edit_MOVE })
 }
 
 // sendsOn reports whether the store's own move has taken an edit's record out of a view. A record that has been made there since
