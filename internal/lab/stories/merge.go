@@ -356,7 +356,7 @@ func obstacle(e *edit, record content, x expectation, ch *choices) string {
 		for s, value := range record {
 			same = same && x.mayHave(slot(s), value)
 		}
-		same = same && (x.thinned || slices.Contains(x.records, record))
+		same = same && slices.Contains(x.records, record)
 		changed := x.some(func(c content) bool { return c != record }) || !e.seen.exists()
 		if ch.allowed(changed, same || record == e.seen || !e.meets(record)) {
 			return "changed"
