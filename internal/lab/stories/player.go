@@ -26,6 +26,7 @@ type player struct {
 	tablets   []*tablet
 	syncing   *syncing
 	copied    bool // there has been more than one copy of the store
+	strict    bool // the model makes no allowance for the listed calls that a clone loses
 	unchecked bool // the server has changed since it was read
 	notes     []string
 }
@@ -165,6 +166,8 @@ func (p *player) do(s step) error {
 			return p.sync("", 0)
 		}
 		return p.sync(event(s.words[1]), s.number())
+	case "strict":
+		p.strict = true
 	case "drop":
 		p.link.drop()
 	case "needs":

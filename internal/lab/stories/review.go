@@ -103,7 +103,8 @@ func (p *player) judgeFailedCalls(w *world, conflicts []officeConflict, refused 
 		if listings > 1 || listings == 1 && w.outcomes[c.number].applied() {
 			return failf("office-twice", "%v is among the refused calls %d times, and %s", c, listings, w.outcomes[c.number].describe())
 		}
-		if listings == 1 || p.model.restored.has(c.number) && (w.outcomes[c.number].applied() || p.copied) {
+		unlisted := p.copied && !p.strict // the open bug clone-loses-listed-call-in-restore
+		if listings == 1 || p.model.restored.has(c.number) && (w.outcomes[c.number].applied() || unlisted) {
 			continue
 		}
 		for _, t := range p.tablets {
