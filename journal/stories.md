@@ -149,19 +149,22 @@ Most of its blow-ups ended when conflicts were judged as each call is decided, a
 
 ## What the model allows beyond the manual's words
 
-Nothing counts these, so the share of stories that fail is a lower bound. No bug was planted to show that one passes.
+Nothing counts these, so the share of stories that fail is a lower bound. No bug was planted to show that one passes. Each follows from [the manual](../docs/client.md), or belongs to an open bug.
 
-| It accepts | Where |
-|---|---|
-| A conflict with the tablet's own parked edit, which the other copy may or may not have saved. A put may repeat that edit's fields | `replay`, `merge` |
-| A clone that parks the retry of an inherited add | `judgeParked` |
-| Any code for a call that may be aborted | `judgeEndings` |
-| With a clone, a failed call from before a restore that the office lacks | `judgeFailedCalls` |
-| A waiting edit of a moved record that does not show, until a whole sync has run undisturbed. Also one that saw no record, or that waits behind a move | `show` |
-| A delete of a mix of the records that its author may have expected, if those are over 32 | `thin` |
-| Either of two records that come to one name | `fits` |
-| A pending move of a record that has gone, shown as any version since its author's, with or without edits that have failed | `lastKnown` |
-| A parked call that was made after the cloning and before a reopening, since a store cannot tell when it was copied | `open` |
+| It accepts | Where | Because |
+|---|---|---|
+| A put that repeats a parked edit's fields | `replay`, `merge` | "A put gives the record its fields even if an earlier edit fails", and only "a parked add or append" is excepted |
+| A conflict with the tablet's own parked edit, which the other copy has not saved | `replay` | [`needless-problems`](bugs/needless-problems.md) |
+| A clone that parks the retry of an inherited add | `judgeParked` | It "may park a call that retries an older add" |
+| A parked call that was made after the cloning and before a reopening | `open` | It "carries on with the edits made since it was opened" |
+| Any code for a call that may be aborted | `judgeEndings` | Such calls "become problems too", with no code named |
+| With a clone, a failed call from before a restore that the office lacks | `judgeFailedCalls` | [`clone-loses-listed-call-in-restore`](bugs/clone-loses-listed-call-in-restore.md), whose story ends this with the step `strict` |
+| A waiting edit of a moved record that does not show, until a whole sync has run undisturbed | `show` | A tablet "can show the record in both or in neither meanwhile" ([promises](../docs/promises.md)). In stories of only appends and others' moves, `judgeAppends` demands it at each step |
+| The same of an edit that saw no record, or that waits behind a move | `show` | [`waiting-moves-misshown`](bugs/waiting-moves-misshown.md) |
+| Either of two records that come to one name | `fits` | The same |
+| A pending move of a record that has gone, shown as any version since its author's, with or without edits that have failed | `lastKnown` | The same |
+
+One more had neither, and is gone: a delete of a mix of the records that its author may have expected, if those were over 32.
 
 The stories skip an `Apply` whose outcome the manual leaves open, and never review a refused call or look at the region that lists it.
 

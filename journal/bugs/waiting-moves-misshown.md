@@ -17,7 +17,14 @@
 | One call on two rows (8037264) | A call's edits of an id lie together |
 | An old row without its edit, once it was needed again (8043137) | A change of needs draws moved records again |
 
-**Open.** 1207819 and 1300455. Each move of a chain that cannot apply has stored the record as its own author saw it, and a later put is shown on that. No fix was tried.
+Two more were found later. An edit between the tablet's own moves went to a row that the next move replaced (9006267, `edit-between-own-moves-stays-with-them`). And a record vanished when a call was withdrawn on its way together with a dependent one (9000568, `withdrawn-premise-leaves-old-row`).
+
+**Open.** Each ends with the next outcomes, and the server is right. They were traced, and no fix was tried.
+
+| Seed | Cause |
+|---|---|
+| 1207819, 1300455 | A put behind a move that cannot apply is frozen, or shown on the record as the move's author saw it. An earlier edit that fails is passed on only along the first of two moves |
+| 9107421, 9017605 | Edits that have chosen different rows are [brought together](append-shows-twice-on-returned-record.md) only if none is a create, a delete or a move |
 
 **Cost.** A record with an edit that finds no row is worked out twice. A change of needs reads the moved records that have unsaved edits.
 

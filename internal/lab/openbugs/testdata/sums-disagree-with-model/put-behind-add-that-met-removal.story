@@ -3,7 +3,7 @@ clone
 patch x n=200; delete y
 swap
 put y a=v4
-create x
+create x # trigger
 sync
 swap
 add x n=1400

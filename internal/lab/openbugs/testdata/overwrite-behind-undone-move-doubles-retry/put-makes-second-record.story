@@ -1,0 +1,8 @@
+append x log=v2; create z
+backup 1
+office move x B
+put x
+sync
+put x overwriting
+restore 1 # trigger
+retry 1

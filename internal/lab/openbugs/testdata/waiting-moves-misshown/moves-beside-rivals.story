@@ -1,0 +1,13 @@
+user ben
+move x C
+sync until receipt 1
+append x log=v8; patch y -a
+office move y B
+office move x B
+sync
+move x C
+office move x C
+move x B
+user ana
+sync until table 1 # trigger
+sync until reply 1 # trigger
