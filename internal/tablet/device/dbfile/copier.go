@@ -73,11 +73,20 @@ func (c *copier) countsAgree(from *sqlite3.Conn, s schema, table object) bool {
 // copyByRowid copies rows in order. After a page that cannot be read it looks for the next row that can, in growing steps,
 // and then goes back for those that the last step has passed over.
 func (c *copier) copyByRowid(from *sqlite3.Conn, table, rows string) (whole bool, err error) {
+	// A table whose root is damaged takes thousands of steps, so they share their statements.
+	onward, err := c.prepareCopy(from, table, rows+" AND rowid > ?")
+	if err != nil {
+		return false, err
+	}
+	defer onward.close()
 	_, whole, err = c.copyRows(from, table, rows+" AND rowid <= 0")
 	for after, step := int64(0), int64(0); err == nil && after+step < math.MaxInt64>>16; step += 1 + step/256 {
 		var last int64
 		var ended bool
-		last, ended, err = c.copyRows(from, table, fmt.Sprintf("%s AND rowid > %d", rows, after+step))
+		err = onward.read.BindInt64(1, after+step)
+		if err == nil {
+			last, ended, err = onward.run()
+		}
 		if (last > 0 || ended) && step > 1 && err == nil {
 			_, _, err = c.copyRows(from, table, fmt.Sprintf("%s AND rowid > %d AND rowid <= %d ORDER BY rowid DESC", rows, after, after+step))
 		}
@@ -92,18 +101,39 @@ func (c *copier) copyByRowid(from *sqlite3.Conn, table, rows string) (whole bool
 	return whole, err
 }
 
-// copyRows returns the last rowid that it has copied, and whether it has reached the query's end.
+// copyRows runs a rowCopy once.
 func (c *copier) copyRows(from *sqlite3.Conn, table, query string) (last int64, ended bool, err error) {
-	read, _, err := from.Prepare(query)
+	rows, err := c.prepareCopy(from, table, query)
 	if err != nil {
 		return 0, false, err
 	}
-	defer read.Close()
-	write, _, err := c.to.Prepare("INSERT OR IGNORE INTO " + table + " VALUES (?" + strings.Repeat(", ?", read.ColumnCount()-2) + ")")
+	defer rows.close()
+	return rows.run()
+}
+
+// A rowCopy inserts the rows of a query, whose first column is the rowid.
+type rowCopy struct{ read, write *sqlite3.Stmt }
+
+func (c *copier) prepareCopy(from *sqlite3.Conn, table, query string) (r rowCopy, err error) {
+	r.read, _, err = from.Prepare(query)
 	if err != nil {
-		return 0, false, err
+		return r, err
 	}
-	defer write.Close()
+	r.write, _, err = c.to.Prepare("INSERT OR IGNORE INTO " + table + " VALUES (?" + strings.Repeat(", ?", r.read.ColumnCount()-2) + ")")
+	if err != nil {
+		r.close()
+	}
+	return r, err
+}
+
+func (r rowCopy) close() {
+	_, _ = r.read.Close(), r.write.Close() // they would only repeat their last failures
+}
+
+// run returns the last rowid that it has copied, and whether it has reached the query's end.
+func (r rowCopy) run() (last int64, ended bool, err error) {
+	read, write := r.read, r.write
+	defer func() { _ = read.Reset() }() // it would only repeat the failure
 	for err == nil && read.Step() {
 		for i := 1; i < read.ColumnCount() && err == nil; i++ {
 			err = copyValue(write, read, i)
