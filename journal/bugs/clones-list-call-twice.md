@@ -12,3 +12,5 @@
 
 **Calls that 0.5.0 had queued** still go by their uploads, or a converted copy would not get its twin's receipts. So a shard also notes the marks of their adds and appends, and a second item with the same is `may_have_applied`: its review needs `--force`.
 Leaving it out was rejected, since two equal calls in one millisecond have the same marks. That costs a row for each such listed call, and a lookup for each listed add. `TestAnAddThatTwoCopiesOfAnOldStoreListIsInDoubtTheSecondTime` shows it.
+
+**Left.** Such a call is still listed twice, against the manual, so its script stays among the open bugs. It no longer counts twice unless forced.

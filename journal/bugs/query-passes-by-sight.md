@@ -10,4 +10,6 @@
 
 **Cost.** None. A count of the store's other tables, which tells what `Status` does, is still allowed: the authorizer cannot tell it from a count of a WITH clause's table.
 
+**Left.** [A join with `USING`](join-counts-hidden-records.md).
+
 **Test.** `TestNoQueryPassesByTheUsersSight`.

@@ -12,4 +12,6 @@
 
 **Cost.** That much quota for each of a store's two databases while it is closed, and one more flush when a log is emptied. No format changes.
 
+**Left.** [The same outside a browser](disk-filled-twice-locks-edits-in.md).
+
 **Test.** The conformance case `browser/taken-quota`.
