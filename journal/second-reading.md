@@ -199,3 +199,42 @@ The same reader went on to 28798721. By then 7b82fd86, a5cc0ab7 and the two stor
 | 7b876989 | A test's set-up | As strict |
 | db03d5cc | A process that edits without a token names its user | No longer covers an edit with neither a token nor a user |
 | 772b9591 | A story loses a step that the player skips | **Looser** |
+
+## 6. Changes after 68186d76
+
+A fourth model that wrote none of them read the changes up to **af740fa5**. Verdicts are by reading, unless a run is named. The runs were on ad964c25. No checker or model changed in one commit with the code that it judges.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| e639bb8f | The script of `clones-list-call-twice` is deleted | **Looser.** It still fails: the call is listed twice, though in a run it counted once. It is back unchanged, with a row of rank 3 |
+| 0a55e469 | Two stories move a namesake | **Restores 772b9591.** Both fail in a run from before their fix, where the shortened story passes |
+| 02437428 | An edit with neither a token nor a user must be parked | **Restores db03d5cc,** for the changed promise. The browser skips this case, and has its own |
+| df0a8217, 6f5779f6, 1b013f64 | The stories' model demands appends in view, and loses allowances | Stricter |
+| 7fa09384, 68ab022b, c15dbdd0 | A skip goes; all users' edits and problems are counted; more calls | Stricter |
+| bfe6abbf, 2fcfe4f9, 8bf46ea9 | A user who has had no token sees less, and so does the next user | As strict, of changed promises |
+| 43e2d570 | A test's add is marked as made after the recovery | As strict. The unmarked add is now parked, which 83e57f0c demands and the README lists |
+| ace2cb76 | Transcripts pass over a slow call's notice | As strict. No transcript expects the notice, and none promised an answer in five seconds. All other output is still compared |
+| 25fa1a8a, 7ba77ffa, 300cb3ef, b0518aa7, 3cc1bcb1 | Four scripts show what is left of their bugs | As strict. In runs the old forms pass, the new ones fail, and their controls pass |
+| 58aa9f83, 40c1b81b, b9007e4c, 015fdc75, 1a59556e, 504f1735, ad964c25 | Arguments, helpers, comments, one more step, and marks for controls | As strict |
+
+### Rows that left the README
+
+The old scripts of `copied-store-doubles-mended-edit`, `own-cursor-skips-newly-readable` and `quota-filled-twice-locks-edits-in` pass. That of `rehearsal-ahead-of-clock-stops-running-cluster` stops at the new refusal, which is its fix.
+Two rows had no script. A tester's for `append-shows-twice-on-returned-record` passes, and the test that found `starved-node-exceeds-memory` peaked at 170 of 256 MiB in one run.
+
+Of the testers' 30 scripts from this range, 27 pass and two have rows. That of `resolveall-refuses-authorless-move` fails, since it follows advice that the changelog no longer gives. No release gave it, and the refusal is the manual's.
+
+### Remainders that had no row
+
+| Remainder | Verdict |
+|---|---|
+| A release with a copy of the profile does not look again for withdrawals | **Open bug.** In three runs of three, a revoked tablet read new records. The README's limit is about evidence that a restore was not given |
+| A query counts the store's other tables | No bug, but **a join counts hidden records:** `join-counts-hidden-records` |
+| A native disk that is filled twice | **Open bug:** `disk-filled-twice-locks-edits-in` |
+| Calls that 0.3.0 left no trace of, and older feed cursors | **Open,** with no fix in sight: `old-state-tells-too-little` |
+| Violations in recorded recoveries that nobody traced | **Open** until they are: `untraced-recoveries` |
+| `verify` compares no receipts, and replays one chain | No bug. The manual claims no more |
+| A revocation in a folder that a restore is not given | A stated limit |
+| A pruner that dies before it has put a file back | Within the promise, which sets no time for an attachment. `verify` names it |
+| A new tab that edits without a token signs the others out; a frozen tab's edit is parked | Stated in the manual. Nothing is lost |
+| An absent user's lost edits wait, and hold up later ones | Stated in the manual, and `Withdraw` ends it |
