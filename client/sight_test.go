@@ -222,6 +222,7 @@ func TestNoQueryPassesByTheUsersSight(t *testing.T) {
 	}
 	for _, query := range []string{
 		"WITH problems AS (SELECT DISTINCT type FROM records) SELECT count(*) FROM problems", "SELECT count(*) FROM records, json_each('[1]')",
+		"WITH stored AS (SELECT DISTINCT type FROM records) SELECT count(*) FROM stored", `WITH "Stored"(n) AS MATERIALIZED (SELECT 1) SELECT count(*) FROM stored`,
 		"WITH records AS (SELECT * FROM temp.records) SELECT count(*) FROM records", "SELECT 1 + count(*) FROM records WHERE state = 'pending'",
 	} {
 		if n := a.count(query); n != 1 {
@@ -284,5 +285,15 @@ func TestAnEditThatNamesNobodyIsThatOfWhoeverUsedTheStoreLast(t *testing.T) {
 	calls, err := a.Unsaved()
 	if err != nil || len(calls) != 3 || calls[0].Author != "ben" || calls[2].Author != "ana" {
 		t.Errorf("the calls are %s (%v)", jsonOf(t, calls), err)
+	}
+}
+
+func TestAQueryMayNameTheViewInCapitals(t *testing.T) {
+	t.Parallel()
+	site := siteWithPayroll(t)
+	const query = "SELECT count(*) FROM RECORDS WHERE type = 'order'"
+	a := payrollApp(t, configFor(site, "ana"))
+	if alone, shared := a.count(query), a.as(configFor(site, "ben", "north/order")).count(query); alone != 1 || shared != 1 {
+		t.Errorf("it counts %d, and on a shared store %d", alone, shared)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -34,15 +35,18 @@ func (r *reader) restrict() error {
 	})
 }
 
+// withStored matches a query that has a table of its own by that name, which the authorizer cannot tell from the store's.
+var withStored = regexp.MustCompile(`(?i)\bstored\W?\s*(\([^()]*\))?\s*AS\s*(NOT\s+)?(MATERIALIZED\s*)?\(`)
+
 // mayRead reports whether a query may read a column, from within a view if that is not "".
 func (r *reader) mayRead(table, column, schema, view string) bool {
 	switch {
 	case table == "json_each" || table == "json_tree" || r.hinted && (table == "unsynced" || view == "unsynced"):
 		return true
 	case r.sight == nil: // a query that reads no column, such as a count, is reported against the table beneath the view
-		return table == "records" || view == "records" || column == ""
+		return table == "records" || strings.EqualFold(view, "records") || column == ""
 	case column == "": // that may also be a table of a WITH clause
-		return !strings.EqualFold(table, "stored")
+		return !strings.EqualFold(table, "stored") || r.ownStored && schema == ""
 	}
 	return view == sightView || schema == "temp" && (table == "records" || table == sightView)
 }

@@ -123,6 +123,7 @@ type reader struct {
 	unrestricted bool                     // it runs the store's own statements
 	statements   map[string]*sqlite3.Stmt // those that it has run
 	hinted       bool                     // its query may read the view "unsynced"
+	ownStored    bool                     // its query matches withStored
 	sight        *Sight                   // of its query
 
 	mu   sync.Mutex
@@ -243,6 +244,7 @@ func (r *reader) forStore(work func(*tx)) error {
 
 // prepare takes the app's SQL, which ends with some parameters of the store's own. The caller closes the statement, also after an error.
 func (r *reader) prepare(query string, args []driver.NamedValue, own int) (*sqlite3.Stmt, error) {
+	r.ownStored = r.sight != nil && withStored.MatchString(query)
 	stmt, rest, err := r.conn.Prepare(query)
 	if err != nil {
 		return nil, err
