@@ -470,7 +470,7 @@ type Arrived struct {
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Hops          []*Hop                 `protobuf:"bytes,2,rep,name=hops,proto3" json:"hops,omitempty"`                    // the id's last known move out of each region, oldest first. Releases before 0.5.0 noted none
 	Mover         string                 `protobuf:"bytes,3,opt,name=mover,proto3" json:"mover,omitempty"`                  // the device that asked for the last move. Releases before 0.6.0 noted none
-	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // of that move. Likewise
+	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"` // of the record's first move here, if it was not created here. Likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -24,6 +24,10 @@ func hopOf(m *pb.Move, arrival uint64) *pb.Hop {
 
 // noteArrival records that a move has brought a record, and adds to the hops that are known of its id.
 func (b *Batch) noteArrival(mover string, table record.Table, id string, hops ...*pb.Hop) error {
+	since, err := b.holderSince(table, id, hops)
+	if err != nil {
+		return err
+	}
 	known, err := b.Shard.Hops(table, id)
 	for _, hop := range hops {
 		at := slices.IndexFunc(known, func(other *pb.Hop) bool { return other.Source == hop.Source })
@@ -33,8 +37,25 @@ func (b *Batch) noteArrival(mover string, table record.Table, id string, hops ..
 			known = append(slices.Delete(known, at, at+1), hop)
 		}
 	}
-	b.Entry.SetArrivalBy(mover, b.Now.UnixMilli(), table, id, known[max(len(known)-maxHops, 0):])
+	b.Entry.SetArrivalBy(mover, since, table, id, known[max(len(known)-maxHops, 0):])
 	return err
+}
+
+// holderSince returns when a record that has come by these hops first moved into the table, or 0 if it was created there.
+func (b *Batch) holderSince(table record.Table, id string, hops []*pb.Hop) (int64, error) {
+	left := slices.IndexFunc(hops, func(hop *pb.Hop) bool { return hop.Source == table.Region })
+	if left < 0 {
+		return b.Now.UnixMilli(), nil
+	}
+	end, err := b.Shard.LastEnd(table, id)
+	if err != nil || hops[left].Departure <= end.Position {
+		return b.Now.UnixMilli(), err
+	}
+	earlier, err := b.Shard.LastArrival(table, id)
+	if earlier.Position <= end.Position {
+		return 0, err
+	}
+	return earlier.TimeMs, err
 }
 
 // departureOf returns the history's copy of a record that its target has taken.

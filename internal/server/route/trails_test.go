@@ -219,6 +219,15 @@ func TestACallWithoutAPositionThatIsOlderThanADeleteReachesNoOtherRecord(t *test
 		s.gets("deleted", patchAt(between))
 		s.gets("deleted", patchAt(time.Now().Add(-time.Hour)))
 		s.gets("", patchAt(time.Now().Add(time.Minute)))
+
+		time.Sleep(2 * time.Millisecond)
+		beforeTrips := time.Now()
+		for range 2 { // a return is no new holder
+			s.travel("north", "west")
+			s.travel("west", "north")
+			s.gets("deleted", patchAt(between))
+			s.gets("", patchAt(beforeTrips))
+		}
 	})
 }
 
