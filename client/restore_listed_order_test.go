@@ -110,3 +110,19 @@ func TestAnEraseHandsInAParkedRequestAsARequest(t *testing.T) {
 		t.Errorf("the office has %+v", items)
 	}
 }
+
+func TestAListedCallWaitsForAnotherDevicesListedMoveIntoItsRegion(t *testing.T) {
+	t.Parallel()
+	site, ana, ben := pair(t, north, south)
+	restore := site.BackUp()
+	ben.apply(client.Move(seventeen, "south")).sync()
+	ana.sync().apply(client.Delete(inTheSouth)).sync()
+	ana, ben = ana.withoutTheNorth(site, "ana"), ben.withoutTheNorth(site, "ben")
+	site = restore()
+	ana.withoutTheNorth(site, "ana")
+	ben.withoutTheNorth(site, "ben")
+	reviewByRegion(t, site, "south", "north")
+	if n := newApp(t, configFor(site, "cy"), north, south).sync().count("SELECT count(*) FROM records"); n != 0 {
+		t.Error("the deleted order is back")
+	}
+}

@@ -42,7 +42,7 @@ func (s *Server) checkListedMoves(ctx context.Context, item *pb.Refused) error {
 			return err
 		}
 		if awaits { // the token may not read that region
-			return wire.Refuse(wire.CodeImpossible, "the call was made on top of a move or a delete that another region lists: apply or dismiss that one first")
+			return wire.Refuse(wire.CodeImpossible, "the call may count on a move or a delete that another region lists: apply or dismiss that one first")
 		}
 	}
 	return nil
@@ -54,12 +54,17 @@ func listedMovesOn(shard *store.Shard, q awaitedMoves) (awaits bool, _ error) {
 	err := shard.Refused(0, func(_ uint64, other *pb.Refused) error {
 		// Of two in one millisecond, at most one may wait.
 		earlier := other.MadeMs < q.MadeMS || other.MadeMs == q.MadeMS && !q.Moves
-		if other.Device != q.Device || other.Region == q.Region || other.MadeMs == 0 || !earlier {
+		if other.Region == q.Region || other.MadeMs == 0 || !earlier {
 			return nil
 		}
+		// A shared tablet's users may have tokens of their own, and a restore also loses the moves that a tablet has only seen.
+		// But if another's move has met the id in this region, then that is a different record.
+		own := other.Device == q.Device
+		brings := own || other.Reason.GetCode() != record.CodeIDTaken
 		awaits = slices.ContainsFunc(other.Edits, func(e *pb.Edit) bool {
 			id := [2]string{e.Type, e.Id}
-			return e.Op == pb.Edit_MOVE && e.MovedTo == q.Region && slices.Contains(q.Edited, id) || e.Op == pb.Edit_DELETE && slices.Contains(q.Created, id)
+			return brings && e.Op == pb.Edit_MOVE && e.MovedTo == q.Region && slices.Contains(q.Edited, id) ||
+				own && e.Op == pb.Edit_DELETE && slices.Contains(q.Created, id)
 		})
 		if awaits {
 			return io.EOF
