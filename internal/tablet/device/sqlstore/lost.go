@@ -32,8 +32,11 @@ func (t *tx) endEpoch() {
 // mayHaveMovedWith reports whether a view has a row from before a restore, to which others may have moved an edit with its record.
 // If it then lay on an older row, or had no receipt yet, it has not been marked as held.
 func (t *tx) mayHaveMovedWith(e *editRow, v *view) bool {
-	return v.region != e.home() && e.heldIn == 0 && v.group.Epoch != 0 && v.group.Epoch < t.epoch() &&
-		t.number("SELECT 1 FROM sendings WHERE number = ? AND region != ?", e.number, v.region) == 1
+	if v.region == e.home() || e.heldIn != 0 || v.group.Epoch == 0 || v.group.Epoch == t.epoch() || e.saved && e.epoch <= v.group.Epoch {
+		return false
+	}
+	// One that has never had a receipt stays in view. It may have been sent only to the restored cluster.
+	return t.number("SELECT 1 FROM sendings WHERE number = ? AND region != ? AND (position OR ?)", e.number, v.region, e.saved) == 1
 }
 
 // lostWith returns the saved edits that a cluster lacks if it lacks an upload: its own, and those that had applied in it and are in no other.
