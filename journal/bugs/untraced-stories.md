@@ -19,7 +19,7 @@ The library's faults have their own entries: [carried adds](second-put-doubles-c
 strangers behind [a parked move](edit-behind-parked-move-reaches-stranger.md) and [a followed create](followed-create-leads-edit-to-stranger.md), [premises](sealed-call-outlives-failed-premise.md) and [reads](waiting-moves-misshown.md).
 About ten seeds still failed after their shrunk story passed.
 
-**Open.** About one fresh seed in 1,000 still fails, so 50,000 do not pass. The verdicts come from reading the shrunk stories.
+**Open.** About one fresh seed in 700 still fails, so 50,000 do not pass. The verdicts come from reading the shrunk stories.
 
 | At fault | Seeds |
 |---|---|
@@ -30,3 +30,16 @@ About ten seeds still failed after their shrunk story passed.
 | The office lacks a clone's aborted call | 8013005 |
 | The model seems too narrow | 1211001 7000548 8049749 8060945 8062182 8065804 8104580 8105613 8113149 |
 | Not traced | 8018978 8030000 8030087 8033347 8115562 |
+
+**The last hunt.** Before its fixes, 10 of 19,400 fresh seeds failed without restores and clones, and 21 of 18,000 with them. After most of them, 14 of 7,300 did, of which 12 also fail before. Two batches of 100 took the model over eight minutes, and are not counted.
+It found [a doubled add](retried-put-hides-add-that-it-has.md) and [two wrong reads](waiting-moves-misshown.md), which are fixed. Of the seeds that were not traced, 8030087 is [a double too](overwrite-behind-undone-move-doubles-retry.md).
+
+| What happens | Seeds |
+|---|---|
+| After a restore, an edit reaches a record that has taken its id in its own region. The model allows that only without a restore | 9100169 9100189 9102272 9107365 9107913 9108888 |
+| A needless conflict or failure, mostly behind a failed create or a retry that has counted | 9008797 9009548 9013289 9101001 9102566 9103287 9107992 9112711 9114243 |
+| An append behind failed edits applies to a field that others have removed, with no conflict | 9016622 9105952 |
+| A call applies behind a create that has failed after a restore, or been parked | 9104668 9112235 |
+| The model seems wrong: it counts a namesake's sum, or lays a call on another record | 9009079 9012265 |
+| A sync ends with an old row that shows an edit as `saved`, since its record has left for a table that is not needed. Before, the row lacked the edit | 9206893 |
+| Not traced | 9017086 9101917 9201812 9201855 9201921 9202923 9203912 9204111 9204677 9205294 9206395 9206605 9206916 9206985 |
