@@ -10,8 +10,10 @@ And a put that failed together with the add had never been drafted without it, s
 
 **Fix.** A failed put's problem names the adds beneath it that have failed, or may yet. Its retry keeps those of the fields that it sets to the same value.
 
+One `ResolveAll` with the put and then the add is refused as `impossible`, since the leader looks only for the marks of earlier calls.
+
 **Tried.** Naming only the adds that had failed missed a put that is aborted first. 3,200 stories of failures and retries in any order then found one more way, through a field that a put inherits once it has failed.
 
 **Cost.** About 15 bytes in a problem for each such add, and one query for each edit that fails.
 
-**Tests.** The stories `retried-put-makes-record-again-with-its-sum`, `retried-add-behind-saved-put-that-made-record-again`, `retried-put-creates-with-sum-that-was-aborted-too`, `retried-put-of-deleted-record-has-aborted-sum`, `retried-put-has-sum-that-failed-after-it`, `retried-put-inherits-sum-from-later-failure` and `retried-overwrite-has-aborted-sum`.
+**Tests.** `TestOneResolveCannotRetryAnAddBehindAPutThatHasIt`, and the stories `retried-put-makes-record-again-with-its-sum`, `retried-add-behind-saved-put-that-made-record-again`, `retried-put-creates-with-sum-that-was-aborted-too`, `retried-put-of-deleted-record-has-aborted-sum`, `retried-put-has-sum-that-failed-after-it`, `retried-put-inherits-sum-from-later-failure` and `retried-overwrite-has-aborted-sum`.

@@ -23,7 +23,7 @@ About ten seeds still failed after their shrunk story passed.
 
 | At fault | Seeds |
 |---|---|
-| Reads show a moved record's old row without an edit, or with a doomed one | 8032010 8064554 8065412 8069996 8107141 8111679 8136559 8144207 |
+| Reads show a moved record's old row without an edit, or with a doomed one | 8032010 8064554 8065412 8069996 8107141 8111679 8136559 |
 | A frozen put does not set the sum of a failed add, which stays in its problem | 8130398 8135071 8138243 |
 | A needless conflict, failure or wait | 713968 1302655 8102909 8107703 8109332 8130733 8136444 8141958 8144024 8144637 8146311 8146886 |
 | A call applies behind a failed overwriting create | 8143613 |
@@ -42,4 +42,4 @@ It found [a doubled add](retried-put-hides-add-that-it-has.md) and [two wrong re
 | A call applies behind a create that has failed after a restore, or been parked | 9104668 9112235 |
 | The model seems wrong: it counts a namesake's sum, or lays a call on another record | 9009079 9012265 |
 | A sync ends with an old row that shows an edit as `saved`, since its record has left for a table that is not needed. Before, the row lacked the edit | 9206893 |
-| Not traced | 9017086 9101917 9201812 9201855 9201921 9202923 9203912 9204111 9204677 9205294 9206395 9206605 9206916 9206985 |
+| Not traced | 9101917 9201812 9201855 9201921 9202923 9203912 9204111 9204677 9205294 9206395 9206605 9206916 9206985 |

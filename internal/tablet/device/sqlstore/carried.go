@@ -117,6 +117,20 @@ func (v *verdicts) noteSums(r removal) {
 	made.Carries = slices.Concat(r.Carries, carried)
 }
 
+// carriedInCall has the marks of the sums that a new call's puts set. The leader looks only for those of earlier calls.
+type carriedInCall map[uint64]bool
+
+// take refuses the retry of an add that would count on top of its own sum.
+func (c carriedInCall) take(e *editRow) error {
+	for _, sum := range e.Carries {
+		c[sum.Mark] = c[sum.Mark] || fieldOf(e.Edit.Edit, sum.Field) != nil
+	}
+	if e.Repeats != 0 && e.accumulates() && slices.ContainsFunc(e.Fields, func(f *pb.Field) bool { return c[wire.FieldMark(f, e.Repeats)] }) {
+		return wire.Refuse(wire.CodeImpossible, "the call repeats an add or an append that its put has already: leave that out")
+	}
+	return nil
+}
+
 // carriedFrom returns the failed adds whose sums a put has taken over from the failed puts among these problems.
 func (e Edit) carriedFrom(problems []Problem) (carried []*pb.Carried) {
 	for _, p := range problems {

@@ -189,10 +189,11 @@ func (s *callSize) add(e Edit) error {
 
 func (w *writer) applyCall(edits []Edit) {
 	var size callSize
+	carried := carriedInCall{}
 	w.beginCall()
 	for _, e := range edits {
 		row := &editRow{Edit: e}
-		if err := w.apply(row); err != nil {
+		if err := cmp.Or(w.apply(row), carried.take(row)); err != nil {
 			w.fail(fmt.Errorf("%s/%.80s: %w", e.table(), e.Id, err))
 		}
 		w.fail(size.add(row.Edit))
