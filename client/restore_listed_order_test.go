@@ -126,3 +126,14 @@ func TestAListedCallWaitsForAnotherDevicesListedMoveIntoItsRegion(t *testing.T) 
 		t.Error("the deleted order is back")
 	}
 }
+
+func TestAListedDeleteWaitsForTheMoveOfTheSameApply(t *testing.T) {
+	t.Parallel()
+	site, ana, _ := pair(t, north, south)
+	must(t, ana.Apply(client.Move(seventeen, "south"), client.Delete(inTheSouth)))
+	ana.erased(t, site)
+	reviewByRegion(t, site, "south", "north")
+	if n := newApp(t, configFor(site, "cy"), north, south).sync().count("SELECT count(*) FROM records"); n != 0 {
+		t.Error("the deleted order is still there")
+	}
+}

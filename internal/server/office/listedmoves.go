@@ -20,7 +20,7 @@ type awaitedMoves struct {
 	MadeMS         int64
 	Edited         [][2]string // by type and id
 	Created        [][2]string
-	Moves          bool
+	Moves          bool // it takes away a record that is there, so it need not wait for one to come
 }
 
 // checkListedMoves refuses to apply a call ahead of such a one.
@@ -31,7 +31,14 @@ func (s *Server) checkListedMoves(ctx context.Context, item *pb.Refused) error {
 	}
 	q := awaitedMoves{Device: item.Device, Region: item.Region, MadeMS: item.MadeMs}
 	for _, e := range item.Edits {
-		q.Edited, q.Moves = append(q.Edited, [2]string{e.Type, e.Id}), q.Moves || takesAway(e)
+		q.Edited = append(q.Edited, [2]string{e.Type, e.Id})
+		if takesAway(e) && !q.Moves {
+			var err error
+			q.Moves, err = s.holds(ctx, s.router.ShardOf(item.Region), recordQuery{Table: record.Table{Region: item.Region, Type: e.Type}, ID: e.Id})
+			if err != nil {
+				return err
+			}
+		}
 		if creates(e) {
 			q.Created = append(q.Created, [2]string{e.Type, e.Id})
 		}
@@ -50,9 +57,14 @@ func (s *Server) checkListedMoves(ctx context.Context, item *pb.Refused) error {
 
 func takesAway(e *pb.Edit) bool { return e.Op == pb.Edit_MOVE || e.Op == pb.Edit_DELETE }
 
+func holdsOn(shard *store.Shard, q recordQuery) (bool, error) {
+	where, err := shard.Locate(q.Table, q.ID)
+	return where.Exists, err
+}
+
 func listedMovesOn(shard *store.Shard, q awaitedMoves) (awaits bool, _ error) {
 	err := shard.Refused(0, func(_ uint64, other *pb.Refused) error {
-		// Of two in one millisecond, at most one may wait.
+		// The calls of one Apply have one time. Then the one that finds its record goes first.
 		earlier := other.MadeMs < q.MadeMS || other.MadeMs == q.MadeMS && !q.Moves
 		if other.Region == q.Region || other.MadeMs == 0 || !earlier {
 			return nil

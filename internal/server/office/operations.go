@@ -42,6 +42,7 @@ type operations struct {
 	verdict      operation[string, *pb.Receipt]
 	redirect     operation[recordQuery, string]
 	strangers    operation[sighting, bool]
+	holds        operation[recordQuery, bool]
 	listedMoves  operation[awaitedMoves, bool]
 	departures   operation[reviewedCall, []string]
 	lockPart     operation[boundPart, *pb.Receipt]
@@ -77,6 +78,7 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		verdict:         onReplica(s, "verdict", decide.Answer),
 		redirect:        onReplica(s, "redirect", redirectOn),
 		strangers:       onReplica(s, "strangers", strangerOn),
+		holds:           onReplica(s, "holds", holdsOn),
 		listedMoves:     onReplica(s, "listed-moves", listedMovesOn),
 		departures:      onReplica(s, "departures", departuresOn),
 		lockPart:        onLeader(s, "lock-part", s.decideLock),
