@@ -11,6 +11,8 @@ import (
 
 	"github.com/grouplog/grouplog/client"
 	"github.com/grouplog/grouplog/internal/lab/bubble"
+	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
+	"github.com/grouplog/grouplog/proto/pb"
 )
 
 // attachSlowly begins an Attach to the order, and returns the function that lets its copy end.
@@ -99,4 +101,25 @@ func TestAPhotoForARowDoesNotTakeTheAuthorOfALaterEdit(t *testing.T) {
 			t.Errorf("the calls are %s, and the problems %s (%v)", jsonOf(t, calls), jsonOf(t, problems), err)
 		}
 	})
+}
+
+func TestASlowPhotoMeetsNoConflictWithWhatWasThereBeforeIt(t *testing.T) {
+	j, a := newJudge(t)
+	want := func(name string) {
+		t.Helper()
+		if got := a.sees(seventeen); !strings.Contains(got, name) || len(a.problems()) > 0 {
+			t.Errorf("the order is %s, with the problems %s", got, jsonOf(t, a.problems()))
+		}
+	}
+	finish := a.attachSlowly("first")
+	j.Write("north", devicetest.Edit(pb.Edit_PATCH, "order", "17", "", "photo", "null"))
+	a.sync()
+	finish()
+	want("first")
+
+	finish = a.apply(client.Patch(seventeen, client.Fields{"photo": "none"})).attachSlowly("second")
+	calls, err := a.Unsaved()
+	must(t, errors.Join(err, a.Withdraw(calls[len(calls)-1].ID)))
+	finish()
+	want("second")
 }

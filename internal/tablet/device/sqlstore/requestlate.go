@@ -9,20 +9,32 @@ import (
 )
 
 // A tablet's requests apply in the order in which they are queued, so one whose value comes late cannot stand ahead of later ones.
-// It is made only if its field is still as it was at its call. Otherwise a conflict keeps its value.
+// It is made only if its field has no value that is newer than its call. Otherwise a conflict keeps its value.
 
 // LateRequest is a patch of one field of a record that PostgreSQL owns, whose value is still to come.
 type LateRequest struct {
 	name  device.RecordName
 	field string
-	seen  uint64 // the field's fingerprint at its call, or as an earlier one has set it
+	older []uint64 // the values that it may replace: the field's at its call, those beneath that, and those of earlier late requests
+}
+
+// valueMark is a fingerprint by which null is no value, since PostgreSQL gives every column of a new row.
+func valueMark(f record.Field) uint64 {
+	if record.SameValue(f, record.Field{Value: []byte("null")}) {
+		return 0
+	}
+	return f.Fingerprint()
 }
 
 // BeginLateRequest notes what the app sees. EndLateRequest must follow.
 func (s *Store) BeginLateRequest(name device.RecordName, field string) (*LateRequest, error) {
 	l := &LateRequest{name: name, field: field}
 	return l, s.read(func(t *tx) {
-		l.seen = t.shown(name).Body.Get(field).Fingerprint()
+		l.older = []uint64{valueMark(t.shown(name).Body.Get(field)), valueMark(t.inCopy(name).record().Body.Get(field))}
+		patch := &pb.Edit{Op: pb.Edit_PATCH, Type: name.Type, Id: name.ID, Fields: []*pb.Field{{Name: field}}}
+		for _, change := range t.changesBeneath(&editRow{Edit: Edit{name.Region, patch}})[field] { // their requests may yet fail
+			l.older = append(l.older, valueMark(change.before))
+		}
 		s.lateRequests = append(s.lateRequests, l)
 	})
 }
@@ -38,7 +50,7 @@ func (s *Store) EndLateRequest(l *LateRequest) {
 func (s *Store) CompleteRequest(ticket Ticket, user string, l *LateRequest, patch Edit) error {
 	return s.write(durable|grows, func(t *tx) {
 		now := t.shown(l.name)
-		if held := now.Body.Get(l.field).Fingerprint(); now.Exists() && held != l.seen && held != fingerprintOf(patch.Fields[0]) {
+		if held := valueMark(now.Body.Get(l.field)); now.Exists() && !slices.Contains(l.older, held) && held != fingerprintOf(patch.Fields[0]) {
 			t.keepTicket(ticket)
 			w, kept := t.newWriter(user), &pb.Conflict{Code: record.ConflictKeptServer, Lost: patch.Fields}
 			t.newVerdicts().addProblem(&editRow{Edit: patch, call: w.next, author: w.author}, &pb.Outcome{Conflict: kept}, false)
@@ -47,8 +59,8 @@ func (s *Store) CompleteRequest(ticket Ticket, user string, l *LateRequest, patc
 		t.applyWith(ticket, user, []Edit{patch}, nil)
 		t.committed = func() {
 			for _, later := range s.lateRequests[slices.Index(s.lateRequests, l)+1:] {
-				if later.name == l.name && later.field == l.field && later.seen == l.seen {
-					later.seen = fingerprintOf(patch.Fields[0])
+				if later.name == l.name && later.field == l.field {
+					later.older = append(later.older, fingerprintOf(patch.Fields[0]))
 				}
 			}
 		}
