@@ -36,6 +36,9 @@ func (s *Server) gainedTable(ctx context.Context, r *request, f Filter, before [
 // maxCursorScopes keeps a cursor short enough for a URL.
 const maxCursorScopes = 1 << 10
 
+// hashedScopes begins the scope that stands for a longer list.
+const hashedScopes = "%00/"
+
 // scopesForCursor returns what a token may read, for a cursor to carry. It is nil if the token hides nothing within the filter.
 // A long list is replaced by a scope that stands for its hash and covers no table, so any change of it counts as a gain.
 func scopesForCursor(grant *auth.Grant, f Filter) []string {
@@ -51,7 +54,7 @@ func scopesForCursor(grant *auth.Grant, f Filter) []string {
 	slices.Sort(reads)
 	reads = slices.Compact(reads)
 	if all := strings.Join(reads, "/"); len(all) > maxCursorScopes {
-		reads = []string{fmt.Sprintf("%%00/%x", xxhash.Sum64String(all))}
+		reads = []string{fmt.Sprintf("%s%x", hashedScopes, xxhash.Sum64String(all))}
 	}
 	return append(reads, auth.RegionScope(record.FleetRegion))
 }
@@ -66,6 +69,10 @@ func (s *Server) handOver(ctx context.Context, r *request, c *cursor, f Filter, 
 	t, err := s.gainedTable(ctx, r, f, before)
 	if t == nil {
 		return err
+	}
+	if slices.ContainsFunc(before, func(scope string) bool { return strings.HasPrefix(scope, hashedScopes) }) {
+		return wire.Refuse(wire.CodeImpossible, "the token's scopes have changed, and were too long for the cursor to tell whether it has gained a table: "+
+			"export any that are new, and read on by force")
 	}
 	return wire.Refuse(wire.CodeImpossible, "the cursor may have skipped changes that its last token could not read, such as those of %q in %q: "+
 		"start afresh, or export the tables that are new and read on by force", t.Type, t.Region)

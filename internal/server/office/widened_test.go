@@ -35,7 +35,9 @@ func widenedCursorSkipsNothing(u user) {
 		u.Errorf("a cursor has %d bytes", len(cursor))
 	}
 	reader(append(many[1:], many[0])...).ok(read+cursor, "")
-	reader(append(many, "yard/refund")...).refused("409 impossible", read+cursor, "")
+	if reply := reader(append(many, "yard/refund")...).refused("409 impossible", read+cursor, ""); !strings.Contains(reply, "too long") {
+		u.Error(reply) // it cannot know which table is new
+	}
 
 	u.fill("yard", requests.VerdictType, 1, "{}")
 	sender := func(scopes ...string) user { return u.bed.user(u.T, "mirror", scopes, []string{"yard/*"}) }
