@@ -262,6 +262,47 @@ $ grouplog status | grep -c HELD && grouplog tablets release --accept-outdated-a
 	}
 }
 
+func TestAReleaseThatCannotLookForWithdrawalsSaysSo(t *testing.T) {
+	o := backedUpByHand(t, 1)
+	o.must(o.Kill(0))
+	o.Run("$ cp -r grouplog-cluster/n1/data aside\n")
+	restoreOnto(t, o.Shell, "monday --audit aside", "...status 0")
+	o.Run(`$ mkdir laptop && cp restored/operator.json laptop && export GROUPLOG_PROFILE=laptop/operator.json; grouplog tablets release --replace
+grouplog: cannot look for later withdrawals ...
+$ rm -r aside; grouplog status | grep -c HELD && grouplog tablets release --profile restored/operator.json
+1
+...Cannot look again ...aside...
+`)
+}
+
+func TestAReleaseExcusesAnUnconfirmedWithdrawalThatWasRepeated(t *testing.T) {
+	for name, profile := range map[string]string{"old folder": "grouplog-cluster/operator.json --server $new", "new folder": "restored/operator.json"} {
+		t.Run(name, func(t *testing.T) {
+			b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+			b.must(b.Kill(0))
+			restoreOnto(t, b.Shell, "backups", "...status 0")
+			keys, err := pki.LoadAuthority(b.path("restored"))
+			b.must(err)
+			b.Run("$ new=" + keys.Profile().Addresses[0] + `; grouplog device revoke stolen --server $new &> /dev/null || echo unconfirmed
+unconfirmed
+$ export GROUPLOG_PROFILE=restored/operator.json; grouplog backup start > /dev/null && grouplog device revoke other && grouplog tablets release
+grouplog: the old cluster has withdrawn access since ...stolen...
+$ grouplog device revoke stolen --profile ` + profile + ` && grouplog tablets release
+`)
+		})
+	}
+}
+
+func TestAnUnrelatedClusterCanBeARehearsalOrHoldTablets(t *testing.T) {
+	for flag, status := range map[string]string{"--rehearsal": "THIS IS A REHEARSAL", "--hold-tablets": "TABLETS ARE HELD"} {
+		t.Run(flag, func(t *testing.T) {
+			o := backedUpByHand(t, 1)
+			restoreOnto(t, o.Shell, "monday --as-new-cluster "+flag, "...status 0")
+			o.Run("$ export GROUPLOG_PROFILE=restored/operator.json; grouplog status | grep -c '" + status + "' && grouplog tablets release\n1\n")
+		})
+	}
+}
+
 func TestARehearsalStaysOneThroughRecoverAndItsOwnBackup(t *testing.T) {
 	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
 	b.Run(awaitPoint)

@@ -63,7 +63,7 @@ func releaseTabletsCommand(conn *connection) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&rehearsal, "rehearsal", false, "the restore is a rehearsal, and must never stop the real cluster")
 	cmd.Flags().BoolVar(&replace, "replace", false, "the restore is real, though old nodes are out of reach or ran on after it; they stop when they hear of it, so first repeat any revocation that they took")
-	cmd.Flags().BoolVar(&acceptDoubt, "accept-outdated-access", false, "go on although the old cluster has withdrawn access since the restore; first repeat that here")
+	cmd.Flags().BoolVar(&acceptDoubt, "accept-outdated-access", false, "go on although the old cluster has, or may have, withdrawn access since the restore; first repeat that here")
 	cmd.MarkFlagsMutuallyExclusive("rehearsal", "replace")
 	return cmd
 }

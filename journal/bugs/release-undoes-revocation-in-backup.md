@@ -12,6 +12,6 @@
 
 **Cost.** The release reads the backup's latest access. `restore.json` has a new member, with the place's keys as after `recover`.
 
-The release needs the restored folder's profile for this, and skips evidence that is gone, or with a warning what it cannot read. That is [the README's limit](../../README.md#limits): a restore knows only what it is given.
+The release [refuses without the restored folder's profile](release-from-other-folder-undoes-revocation.md), and warns of evidence that is gone or that it cannot read. That is [the README's limit](../../README.md#limits): a restore knows only what it is given.
 
 **Test.** `TestAReleaseLooksAgainForWithdrawals`, for each kind of evidence. It fails without the fix.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +16,8 @@ import (
 // The old cluster can come back and withdraw access after a restore has read its remains. So those are read again before tablets are let in.
 
 // Withdrawals describes what the remains tell of epochs before one, by a sum that stays the same when they are read again.
-func (r *Remains) Withdrawals(before uint64) (map[string]string, error) {
+// That epoch's own folder is dir.
+func (r *Remains) Withdrawals(before uint64, dir string) (map[string]string, error) {
 	found := map[string]string{}
 	add := func(text string, identity ...any) {
 		found[fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendln([]byte(text), identity...)))] = text
@@ -36,8 +38,13 @@ func (r *Remains) Withdrawals(before uint64) (map[string]string, error) {
 		add("the identity provider or its cutoff was changed", summary.Provider)
 		add("the CA or the operator credential was rotated", w.state.Generation)
 	}
+	repeated := r.confirmedIn(before, dir)
 	for _, w := range r.folders {
 		for _, e := range w.log {
+			// Without a position, a call may have reached either cluster. Once the new one has confirmed the same, it does not matter which.
+			if !e.Position.Known() && repeated[[2]string{e.Action, e.Request}].After(e.Time) {
+				continue
+			}
 			a := action{AuditEntry: e, route: strings.TrimPrefix(e.Action, routePrefix)}
 			if a.wanted() && e.Position.Epoch < before && (a.withdrawsDevices() || slices.Contains([]string{"keys/retire", "provider", keysRotated}, a.route)) {
 				add(fmt.Sprintf("%s %s %.200q", e.Time.Format(time.RFC3339), a.route, e.Request), a.sum())
@@ -45,6 +52,21 @@ func (r *Remains) Withdrawals(before uint64) (map[string]string, error) {
 		}
 	}
 	return found, nil
+}
+
+// confirmedIn returns when an epoch last confirmed each action and request, by the logs of the folders and of its own.
+func (r *Remains) confirmedIn(epoch uint64, dir string) map[[2]string]time.Time {
+	entries, _ := AccessLogIn(dir).entries() // one that cannot be read only confirms less
+	for _, w := range r.folders {
+		entries = append(entries, w.log...)
+	}
+	last := map[[2]string]time.Time{}
+	for _, e := range entries {
+		if call := [2]string{e.Action, e.Request}; e.Status == http.StatusOK && e.Position.Epoch == epoch && e.Time.After(last[call]) {
+			last[call] = e.Time
+		}
+	}
+	return last
 }
 
 // ReadPlace adds the latest access of an epoch and of later ones, as CarryAccess does for a point of it.

@@ -25,6 +25,7 @@ func WarnUnlogged(to Console, err error) {
 func (j *Job) applyAccess(genesis *cluster.Genesis) (carried backup.Carried, err error) {
 	if j.unrelated() {
 		genesis.ForgetAccess()
+		j.Evidence = Evidence{Epoch: j.authority.Cluster.Epoch} // so its release has nothing to read
 		return carried, nil
 	}
 	remains := backup.Remains{KeysChosen: j.KeysFrom != "" || j.laterEpoch() != 0, CopiesCurrent: j.AcceptCopies}

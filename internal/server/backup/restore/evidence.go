@@ -3,9 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -31,7 +29,7 @@ type Evidence struct {
 }
 
 func (j *Job) noteEvidence(remains *backup.Remains) error {
-	found, err := remains.Withdrawals(j.authority.Cluster.Epoch)
+	found, err := remains.Withdrawals(j.authority.Cluster.Epoch, j.Dir)
 	full := func(path string) string {
 		path, unknown := filepath.Abs(path)
 		err = cmp.Or(err, unknown)
@@ -59,12 +57,16 @@ func (j *Job) noteEvidence(remains *backup.Remains) error {
 	return err
 }
 
-// CheckNoLaterWithdrawal fails if the evidence of the restore into a folder, under an epoch, has gained one since.
+// CheckNoLaterWithdrawal fails if the evidence of the restore into a folder, under an epoch, has gained one since, or if the folder is another.
 func CheckNoLaterWithdrawal(ctx context.Context, to Console, dir string, epoch uint64) error {
 	options, err := readOptions(dir)
 	e := options.Evidence
-	if err != nil || e.Epoch != epoch {
+	if err != nil {
 		return err
+	}
+	if e.Epoch != epoch {
+		return fmt.Errorf("cannot look for later withdrawals of access by the old cluster, since %s does not tell where this restore read them: "+
+			"give the --profile in the restore's own folder, or repeat any here and pass --accept-outdated-access", filepath.Join(dir, optionsFile))
 	}
 	var remains backup.Remains
 	unread := []error{e.readPlace(ctx, &remains, dir)}
@@ -75,11 +77,11 @@ func CheckNoLaterWithdrawal(ctx context.Context, to Console, dir string, epoch u
 		unread = append(unread, remains.ReadFolder(folder))
 	}
 	for _, err := range unread { // a copy may well have been put away, and the restore has judged what it had
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil {
 			to.Warn("Cannot look again for withdrawals of access by the old cluster: %v", err)
 		}
 	}
-	found, err := remains.Withdrawals(epoch)
+	found, err := remains.Withdrawals(epoch, dir)
 	for _, sum := range e.Sums {
 		delete(found, sum)
 	}

@@ -127,7 +127,7 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	if j.HoldTablets {
 		genesis.HoldTablets(j.Office)
 	}
-	if !j.unrelated() {
+	if !j.unrelated() || j.Rehearsal {
 		if err := j.takeOver(ctx, genesis); err != nil {
 			return err
 		}
