@@ -262,6 +262,44 @@ $ grouplog status | grep -c HELD && grouplog tablets release --accept-outdated-a
 	}
 }
 
+func TestARestoreOfAnOutlivedRestoreNeedsItsEpochNamed(t *testing.T) {
+	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+	b.Run(awaitPoint)
+	restoreOnto(t, b.Shell, "backups", "...status 0")
+	b.must(b.Kill(0))
+	b.Run(backUpRestored + `$ again() { grouplog restore backups a.example --old-dir restored --dir again --keys-only "$@"; }; again
+...grouplog: epoch ... was never released, ... --from-epoch:
+  epoch 1, from ...
+$ again --from-epoch 1
+...Restoring backup ... epoch 1, ...
+`)
+}
+
+// backUpRestored waits until the restored cluster has a point.
+const backUpRestored = `$ export GROUPLOG_PROFILE=restored/operator.json; for try in $(seq 600); do grouplog backup start &> /dev/null && break; sleep 0.2; done
+$ for try in $(seq 600); do grouplog backup verify backups 2>&1 | grep -q 'epoch [0-9][0-9]' && break; sleep 0.2; done
+`
+
+func TestARestoreOfAHeldClusterInheritsItsLookForWithdrawals(t *testing.T) {
+	for name, c := range map[string][2]string{
+		"with its folder": {"--old-dir first", "the old cluster has withdrawn access since ...stolen...--from-epoch 1, ..."},
+		"without":         {"", "cannot look for withdrawals ... never released: ..."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+			b.Run(awaitPoint)
+			b.must(b.Kill(0))
+			first := restoreOnto(t, b.Shell, "backups", "...status 0")
+			b.must(b.Start(0), b.WaitReady(b.site.Ctx), b.Admin().Revoke(b.site.Ctx, "stolen"), b.Kill(0))
+			b.Run(backUpRestored)
+			b.must(first.Process.Kill())
+			b.Run("$ mv restored first && mv new first-data\n")
+			restoreOnto(t, b.Shell, "backups "+c[0], "...status 0")
+			b.Run("$ grouplog tablets release --profile restored/operator.json\ngrouplog: " + c[1] + "\n$ grouplog tablets release --profile restored/operator.json --accept-outdated-access\n")
+		})
+	}
+}
+
 func TestAReleaseThatCannotLookForWithdrawalsSaysSo(t *testing.T) {
 	o := backedUpByHand(t, 1)
 	o.must(o.Kill(0))

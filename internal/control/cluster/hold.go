@@ -35,6 +35,9 @@ func (c *Cluster) TabletsHeld() bool {
 	return held
 }
 
+// TabletsHeldIn is TabletsHeld for a cluster with these settings.
+func TabletsHeldIn(settings map[string][]byte) bool { return settings[holdKey] != nil }
+
 // CheckHold returns a retryable refusal if a sync with this grant has to wait for the office.
 func (c *Cluster) CheckHold(grant *auth.Grant) error {
 	value, held := c.Get(holdKey)

@@ -52,6 +52,9 @@ type Origin struct {
 	complete bool
 }
 
+// ListEpochs is that of the point's repository.
+func (o *Origin) ListEpochs(ctx context.Context) (string, error) { return o.repository.ListEpochs(ctx) }
+
 // OpenAny returns what a place holds: a backup that was taken by hand, or else continuous ones.
 func OpenAny(ctx context.Context, place chain.Target) (*Backup, *Continuous, error) {
 	repository, err := chain.Open(place)

@@ -131,6 +131,12 @@ func (b *Backup) Restoration() (*cluster.Restoration, error) {
 	return cluster.InheritedRestoration(saved.Values), err
 }
 
+// TabletsHeld reports whether the backup's cluster was itself restored, and not yet released.
+func (b *Backup) TabletsHeld() (bool, error) {
+	saved, err := b.settings()
+	return cluster.TabletsHeldIn(saved.Values), err
+}
+
 // Load sends each node the shards that it is to hold and lacks, after which cluster.Found can form the cluster.
 // It waits for the nodes as that does, and sets the genesis's floor from their answers.
 func (b *Backup) Load(ctx context.Context, authority *pki.Authority, genesis *cluster.Genesis, waiting func(pki.Member, error) error) error {

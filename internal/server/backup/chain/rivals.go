@@ -92,16 +92,26 @@ func (r *Repository) Follow(ctx context.Context, epoch uint64) error {
 	return err
 }
 
+func listSpans(all []span) (list []byte) {
+	for _, s := range all {
+		list = fmt.Appendf(list, "\n  epoch %d, from %s to %s", s.Epoch, s.First.Format(time.RFC3339), s.Last.Format(time.RFC3339))
+	}
+	return list
+}
+
+// ListEpochs returns what ChooseEpoch can be given, each on a new line.
+func (r *Repository) ListEpochs(ctx context.Context) (string, error) {
+	all, err := r.spans(ctx)
+	return string(listSpans(all)), err
+}
+
 // ChooseEpoch follows an epoch, unless that is 0. It fails if the point for a moment then depends on which of two clusters was the real one.
 func (r *Repository) ChooseEpoch(ctx context.Context, epoch uint64, at time.Time) error {
 	all, err := r.spans(ctx)
 	if err != nil {
 		return err
 	}
-	var list []byte
-	for _, s := range all {
-		list = fmt.Appendf(list, "\n  epoch %d, from %s to %s", s.Epoch, s.First.Format(time.RFC3339), s.Last.Format(time.RFC3339))
-	}
+	list := listSpans(all)
 	if epoch != 0 {
 		if !slices.ContainsFunc(all, func(s span) bool { return s.Epoch == epoch }) {
 			return fmt.Errorf("%s has no point of epoch %d. It has:%s", r.Target, epoch, list)

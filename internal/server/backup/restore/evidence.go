@@ -26,6 +26,9 @@ type Evidence struct {
 	Epoch    uint64 `json:"epoch"`
 	// Sums are those of backup.Remains.Withdrawals.
 	Sums []string `json:"sums"`
+	// Held is set if the backup's cluster was never released, so that its own check is still due. Earlier is for that, if it was found.
+	Held    bool      `json:"held,omitempty"`
+	Earlier *Evidence `json:"earlier,omitempty"`
 }
 
 func (j *Job) noteEvidence(remains *backup.Remains) error {
@@ -53,8 +56,16 @@ func (j *Job) noteEvidence(remains *backup.Remains) error {
 			e.Place.Path = full(e.Place.Path)
 		}
 	}
+	held, unread := j.backup.TabletsHeld()
+	e.Held = held
+	for _, folder := range j.oldFolders {
+		// The release refuses if none can be read.
+		if options, _ := readOptions(folder); held && options.Evidence.Epoch == e.From {
+			e.Earlier = &options.Evidence
+		}
+	}
 	j.Evidence = e
-	return err
+	return cmp.Or(err, unread)
 }
 
 // CheckNoLaterWithdrawal fails if the evidence of the restore into a folder, under an epoch, has gained one since, or if the folder is another.
@@ -68,6 +79,10 @@ func CheckNoLaterWithdrawal(ctx context.Context, to Console, dir string, epoch u
 		return fmt.Errorf("cannot look for later withdrawals of access by the old cluster, since %s does not tell where this restore read them: "+
 			"give the --profile in the restore's own folder, or repeat any here and pass --accept-outdated-access", filepath.Join(dir, optionsFile))
 	}
+	return e.check(ctx, to, dir)
+}
+
+func (e Evidence) check(ctx context.Context, to Console, dir string) error {
 	var remains backup.Remains
 	unread := []error{e.readPlace(ctx, &remains, dir)}
 	for _, path := range e.Audits {
@@ -81,15 +96,30 @@ func CheckNoLaterWithdrawal(ctx context.Context, to Console, dir string, epoch u
 			to.Warn("Cannot look again for withdrawals of access by the old cluster: %v", err)
 		}
 	}
-	found, err := remains.Withdrawals(epoch, dir)
+	found, err := remains.Withdrawals(e.Epoch, dir)
 	for _, sum := range e.Sums {
 		delete(found, sum)
 	}
 	if err != nil || len(found) == 0 {
-		return cmp.Or(err, ctx.Err())
+		return cmp.Or(err, ctx.Err(), e.checkEarlier(ctx, to, dir))
 	}
-	return fmt.Errorf("the old cluster has withdrawn access since this restore read it (%d changes):%s\nRestore again, or repeat those here and pass --accept-outdated-access",
-		len(found), backup.Indented(slices.Sorted(maps.Values(found))))
+	again := "Restore again"
+	if e.Place != (chain.Target{}) { // whose newest point may by now be the held cluster's
+		again += fmt.Sprint(" with --from-epoch ", e.From)
+	}
+	return fmt.Errorf("the old cluster has withdrawn access since this restore read it (%d changes):%s\n%s, or repeat those here and pass --accept-outdated-access",
+		len(found), backup.Indented(slices.Sorted(maps.Values(found))), again)
+}
+
+func (e Evidence) checkEarlier(ctx context.Context, to Console, dir string) error {
+	switch {
+	case !e.Held:
+		return nil
+	case e.Earlier == nil:
+		return fmt.Errorf("cannot look for withdrawals of access by the cluster before epoch %d, which was restored but never released: "+
+			"restore again with that restore's folder as --old-dir, or repeat any here and pass --accept-outdated-access", e.From)
+	}
+	return e.Earlier.check(ctx, to, dir)
 }
 
 func (e Evidence) readPlace(ctx context.Context, into *backup.Remains, dir string) error {

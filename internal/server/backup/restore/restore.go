@@ -126,6 +126,10 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	j.HoldTablets = !j.AdmitTablets && (j.HoldTablets || j.earlier.HoldTablets || !j.unrelated())
 	if j.HoldTablets {
 		genesis.HoldTablets(j.Office)
+	} else if !j.AcceptDoubt && !j.Rehearsal { // no release will follow
+		if err := j.Evidence.checkEarlier(ctx, j, j.Dir); err != nil {
+			return fmt.Errorf("leave out --hold-tablets=false, since %w", err)
+		}
 	}
 	if !j.unrelated() || j.Rehearsal {
 		if err := j.takeOver(ctx, genesis); err != nil {

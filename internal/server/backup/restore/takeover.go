@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ func (j *Job) takeOver(ctx context.Context, genesis *cluster.Genesis) error {
 		return nil
 	case ofRehearsal && !j.AcceptDoubt:
 		return errors.New("this is a rehearsal's backup, which lacks the real cluster's later writes and revocations: pass --rehearsal, or --accept-outdated-access if it is to replace that cluster")
+	case inherited != nil && inherited.Intent == "" && inherited.Outlived && j.backup.Origin != nil && j.FromEpoch == 0:
+		list, err := j.backup.Origin.ListEpochs(ctx)
+		return cmp.Or(err, fmt.Errorf("epoch %d is a restore that was never released, and lacks what the cluster before it went on to save. Name the one to restore with --from-epoch:%s", j.backup.Cluster.Epoch, list))
 	}
 	addresses, err := j.backup.AdminAddresses()
 	if err != nil {
