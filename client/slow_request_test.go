@@ -123,3 +123,15 @@ func TestASlowPhotoMeetsNoConflictWithWhatWasThereBeforeIt(t *testing.T) {
 	finish()
 	want("second")
 }
+
+func TestASlowPhotoDoesNotUndoItsRemovalFromARow(t *testing.T) {
+	_, a := newJudge(t)
+	for i, removal := range []client.Edit{client.Patch(seventeen, client.Fields{"photo": nil}), client.Delete(seventeen)} {
+		finish := a.attachSlowly("wrong")
+		a.apply(removal)
+		finish()
+		if got := a.sees(seventeen); strings.Contains(got, "wrong") || len(a.problems()) != i+1 {
+			t.Errorf("after a %s the order is %s, with the problems %s", removal.Op, got, jsonOf(t, a.problems()))
+		}
+	}
+}

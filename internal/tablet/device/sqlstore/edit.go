@@ -63,7 +63,10 @@ func (s *Store) Apply(user string, edits []Edit, dismiss ...int64) error {
 
 // ApplyWith is Apply with a ticket.
 func (s *Store) ApplyWith(ticket Ticket, user string, edits []Edit, dismiss ...int64) error {
-	return s.write(durable|grows, func(t *tx) { t.applyWith(ticket, user, edits, dismiss) })
+	return s.write(durable|grows, func(t *tx) {
+		t.applyWith(ticket, user, edits, dismiss)
+		t.overtakeLateRequests(edits)
+	})
 }
 
 func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, dismiss []int64) {

@@ -13,9 +13,10 @@ import (
 
 // LateRequest is a patch of one field of a record that PostgreSQL owns, whose value is still to come.
 type LateRequest struct {
-	name  device.RecordName
-	field string
-	older []uint64 // the values that it may replace: the field's at its call, those beneath that, and those of earlier late requests
+	name      device.RecordName
+	field     string
+	overtaken bool     // the app has since set the field, or deleted the record
+	older     []uint64 // the values that it may replace: the field's at its call, those beneath that, and those of earlier late requests
 }
 
 // valueMark is a fingerprint by which null is no value, since PostgreSQL gives every column of a new row.
@@ -46,11 +47,20 @@ func (s *Store) EndLateRequest(l *LateRequest) {
 	s.lateRequests = slices.DeleteFunc(s.lateRequests, func(other *LateRequest) bool { return other == l })
 }
 
+// overtakeLateRequests is for the edits that values cannot tell, such as one that clears a field which was empty.
+func (t *tx) overtakeLateRequests(edits []Edit) {
+	for _, l := range t.lateRequests {
+		l.overtaken = l.overtaken || t.err == nil && slices.ContainsFunc(edits, func(e Edit) bool {
+			return e.name() == l.name && (e.Op == pb.Edit_DELETE || e.Op == pb.Edit_PATCH && fieldOf(e.Edit, l.field) != nil)
+		})
+	}
+}
+
 // CompleteRequest is ApplyWith for its patch.
 func (s *Store) CompleteRequest(ticket Ticket, user string, l *LateRequest, patch Edit) error {
 	return s.write(durable|grows, func(t *tx) {
 		now := t.shown(l.name)
-		if held := valueMark(now.Body.Get(l.field)); now.Exists() && !slices.Contains(l.older, held) && held != fingerprintOf(patch.Fields[0]) {
+		if held := valueMark(now.Body.Get(l.field)); l.overtaken || now.Exists() && !slices.Contains(l.older, held) && held != fingerprintOf(patch.Fields[0]) {
 			t.keepTicket(ticket)
 			w, kept := t.newWriter(user), &pb.Conflict{Code: record.ConflictKeptServer, Lost: patch.Fields}
 			t.newVerdicts().addProblem(&editRow{Edit: patch, call: w.next, author: w.author}, &pb.Outcome{Conflict: kept}, false)
