@@ -156,6 +156,9 @@ func (c *Client) Fetch(ctx context.Context, ref Ref, file File) (content FileRea
 	}
 	c.askWhoReads()
 	err = c.run(ctx, func(ctx context.Context, o *opening) error {
+		if _, err := c.followUser(o, false); err != nil {
+			return err
+		}
 		if hidden, err := o.hiddenFiles(ctx, file.Hash); err != nil || hidden[file.Hash] {
 			return cmp.Or[error](err, wire.Refuse(wire.CodeForbidden, "no record that this user may read names the file"))
 		}

@@ -38,6 +38,9 @@ func TestAUserOpensOnlyTheFilesOfWhatHeIsShown(t *testing.T) {
 	add(a, "draft")
 	add(a, "form", wage)
 	a = a.as(ben)
+	if _, err := a.Fetch(t.Context(), wage, files["slip"]); client.Code(err) != "forbidden" {
+		t.Errorf("as his first call, a fetch gives %v", err)
+	}
 	add(a, "form")
 	add(a, "his draft")
 	want := func(unsent int, hidden ...string) {

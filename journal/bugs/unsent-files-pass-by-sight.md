@@ -8,6 +8,8 @@
 
 **Fix.** On a shared store those three pass over a file that a hidden record or edit names, or that another user has yet to send. It stays open to a user who has added it too, or is shown something that names it. `Status` still counts every unsent file, as it does every edit, so that nobody wipes the tablet too soon.
 
+**A gap of the first try.** A `Fetch` that was a new user's first call still went by the last one's sight.
+
 **Cost.** On a shared store, each of those calls reads the queue's edits that name files. For a file that a hidden record names, it also goes through the records that have any.
 
 **Test.** `TestAUserOpensOnlyTheFilesOfWhatHeIsShown`.
