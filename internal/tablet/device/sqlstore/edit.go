@@ -106,19 +106,23 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, dismiss []int64
 	t.skipCounted(others)
 }
 
-// byRegion sorts edits into calls. One with a delete comes before one that uses the id again, unless that could upset a move.
+// byRegion sorts edits into calls. The edits of a moved id keep their order.
+// One with a delete comes before one that uses the id again, unless that could upset a move.
 func byRegion(edits []Edit) []Edit {
-	rank, deletedIn := map[string]int{}, map[[2]string]string{}
+	rank, follows, moved := map[string]int{}, map[[2]string]string{}, map[[2]string]bool{}
+	for _, e := range edits {
+		if e.Op == pb.Edit_MOVE {
+			moved[[2]string{e.Type, e.Id}] = true
+		}
+	}
 	for _, e := range edits {
 		id := [2]string{e.Type, e.Id}
-		if e.Op == pb.Edit_MOVE {
-			clear(rank)
-			break
-		}
-		if e.Op == pb.Edit_DELETE {
-			deletedIn[id] = e.Region
-		} else if region, deleted := deletedIn[id]; deleted && region != e.Region {
+		deletes := e.Op == pb.Edit_DELETE && len(moved) == 0
+		if region, found := follows[id]; found && region != e.Region && !deletes {
 			rank[e.Region] = max(rank[e.Region], rank[region]+1)
+		}
+		if deletes || moved[id] {
+			follows[id] = e.Region
 		}
 	}
 	return slices.SortedStableFunc(slices.Values(edits), func(a, b Edit) int {
