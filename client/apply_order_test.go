@@ -18,3 +18,22 @@ func TestADeleteThatMakesRoomComesBeforeTheMoveOfItsApply(t *testing.T) {
 		ben.sync().want(inTheSouth, `synced p {"status":"open"}`)
 	}
 }
+
+func TestAnApplyKeepsTheOrderOfAMoveAndTheEditsInItsTarget(t *testing.T) {
+	for _, target := range []string{"east", "south"} { // one sorts before the source, and one after
+		t.Run(target, func(t *testing.T) {
+			t.Parallel()
+			there := client.Ref{Region: target, Type: seventeen.Type, ID: seventeen.ID}
+			need := north
+			need.Region = target
+			a := newApp(t, configFor(siteWithHours(t), "ana"), north, need).sync()
+			a.apply(client.Put(there, client.Fields{"hours": 1}).At("p")).sync()
+			move, put := client.Move(seventeen, target), client.Put(there, client.Fields{"hours": 2}).At("p")
+			if err := a.Apply(client.Delete(there), move, put); client.Code(err) != "invalid_edit" {
+				t.Fatalf("edits on both sides of the move give %v", err)
+			}
+			a.apply(client.Delete(there), move).sync().want(there, `synced p {"hours":10}`)
+			a.apply(client.Move(there, "north"), client.Patch(seventeen, client.Fields{"hours": 3})).sync().want(seventeen, `synced p {"hours":3}`)
+		})
+	}
+}

@@ -6,6 +6,6 @@
 
 **Cause.** `byRegion` in `sqlstore/edit.go` dropped its ranks if there was a move, and sorted by name. Release 0.5.0 has the same code.
 
-**Fix.** The edits of a moved id rank their regions. That costs nothing. An `Apply` that edits the id in one region both before and after the move still has one call there, behind the move.
+**Fix.** The edits of a moved id rank their regions. That costs nothing. An `Apply` that edits the id in one region both before and after the move is refused, since a region has one call.
 
-**Test.** `TestADeleteThatMakesRoomComesBeforeTheMoveOfItsApply`.
+**Test.** `TestADeleteThatMakesRoomComesBeforeTheMoveOfItsApply`, `TestAnApplyKeepsTheOrderOfAMoveAndTheEditsInItsTarget`. Each failed without its part.

@@ -92,6 +92,7 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, dismiss []int64
 		linkRetry(slices.DeleteFunc(slices.Clone(edits), func(e Edit) bool { return slices.Contains(others, e) }), true)
 	}
 	edits = byRegion(others)
+	t.fail(checkMovesKeepOrder(others, edits))
 	for len(edits) > 0 && t.err == nil {
 		end := slices.IndexFunc(edits, func(e Edit) bool { return e.Region != edits[0].Region })
 		if end < 0 {
@@ -104,30 +105,6 @@ func (t *tx) applyWith(ticket Ticket, user string, edits []Edit, dismiss []int64
 	w.flush()
 	t.settleRetries(retries)
 	t.skipCounted(others)
-}
-
-// byRegion sorts edits into calls. The edits of a moved id keep their order.
-// One with a delete comes before one that uses the id again, unless that could upset a move.
-func byRegion(edits []Edit) []Edit {
-	rank, follows, moved := map[string]int{}, map[[2]string]string{}, map[[2]string]bool{}
-	for _, e := range edits {
-		if e.Op == pb.Edit_MOVE {
-			moved[[2]string{e.Type, e.Id}] = true
-		}
-	}
-	for _, e := range edits {
-		id := [2]string{e.Type, e.Id}
-		deletes := e.Op == pb.Edit_DELETE && len(moved) == 0
-		if region, found := follows[id]; found && region != e.Region && !deletes {
-			rank[e.Region] = max(rank[e.Region], rank[region]+1)
-		}
-		if deletes || moved[id] {
-			follows[id] = e.Region
-		}
-	}
-	return slices.SortedStableFunc(slices.Values(edits), func(a, b Edit) int {
-		return cmp.Or(cmp.Compare(rank[a.Region], rank[b.Region]), cmp.Compare(a.Region, b.Region))
-	})
 }
 
 // writer queues edits within one transaction. It writes each record's overlay once, however many edits it gets.
