@@ -87,6 +87,7 @@ function operations(disk: Disk) {
       return file instanceof Slot ? disk.sync(file) : undefined;
     },
     ftruncate: (fd: number, size: number) => disk.truncate(slotOf(opened(fd).file), size),
+    truncate: (path: string, size: number) => disk.truncate(slotOf(lookUp(path)), size),
     fstat: (fd: number) => describe(opened(fd).file),
     stat,
     lstat: stat,
