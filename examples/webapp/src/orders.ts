@@ -11,10 +11,10 @@ export function titleOf({ id, fields }: LocalRecord): string {
 }
 
 export async function showOrders(tablet: Tablet, user: string): Promise<void> {
+  const report = (summary: string) => tablet.apply(put({ ...orders, id: crypto.randomUUID() }, { summary, status: "open" }));
+  onEntry(find("#report"), user, { id: "", title: "" }, report); // before any wait, since the form is on the screen already
   await tablet.index("assignee");
   await tablet.index("status");
-  const report = (summary: string) => tablet.apply(put({ ...orders, id: crypto.randomUUID() }, { summary, status: "open" }));
-  onEntry(find("#report"), user, { id: "", title: "" }, report);
 
   const follow = async (condition: string, value: string, show: (found: LocalRecord[]) => void) => {
     const where = `region = ? AND type = ? AND ${condition} ORDER BY field(fields, 'summary'), id`;
