@@ -202,7 +202,7 @@ The same reader went on to 28798721. By then 7b82fd86, a5cc0ab7 and the two stor
 
 ## 6. Changes after 68186d76
 
-A fourth model that wrote none of them read the changes up to **af740fa5**. Verdicts are by reading, unless a run is named. The runs were on ad964c25. No checker or model changed in one commit with the code that it judges.
+A fourth model that wrote none of them read the changes up to **b1ffbe3a**. Verdicts are by reading, unless a run is named. The runs were on ad964c25 or later. No checker or model changed in one commit with the code that it judges.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -210,7 +210,8 @@ A fourth model that wrote none of them read the changes up to **af740fa5**. Verd
 | 0a55e469 | Two stories move a namesake | **Restores 772b9591.** Both fail in a run from before their fix, where the shortened story passes |
 | 02437428 | An edit with neither a token nor a user must be parked | **Restores db03d5cc,** for the changed promise. The browser skips this case, and has its own |
 | df0a8217, 6f5779f6, 1b013f64 | The stories' model demands appends in view, and loses allowances | Stricter |
-| 7fa09384, 68ab022b, c15dbdd0 | A skip goes; all users' edits and problems are counted; more calls | Stricter |
+| 7fa09384, 68ab022b, c15dbdd0, 18ec1218, a9981fb4 | A skip goes; all users' edits and problems are counted; more calls and assertions | Stricter |
+| 1a249ae0 | The store's invariant lets a waiting request explain a pending row in any region | It accepts more, and rightly: the older `TestARequestIsShownOnItsRowInEveryRegion` demands that state |
 | bfe6abbf, 2fcfe4f9, 8bf46ea9 | A user who has had no token sees less, and so does the next user | As strict, of changed promises |
 | 43e2d570 | A test's add is marked as made after the recovery | As strict. The unmarked add is now parked, which 83e57f0c demands and the README lists |
 | ace2cb76 | Transcripts pass over a slow call's notice | As strict. No transcript expects the notice, and none promised an answer in five seconds. All other output is still compared |
@@ -219,16 +220,17 @@ A fourth model that wrote none of them read the changes up to **af740fa5**. Verd
 
 ### Rows that left the README
 
-The old scripts of `copied-store-doubles-mended-edit`, `own-cursor-skips-newly-readable` and `quota-filled-twice-locks-edits-in` pass. That of `rehearsal-ahead-of-clock-stops-running-cluster` stops at the new refusal, which is its fix.
+The old scripts of `copied-store-doubles-mended-edit`, `own-cursor-skips-newly-readable`, `quota-filled-twice-locks-edits-in` and `apply-reorders-move-and-delete` pass. That of `rehearsal-ahead-of-clock-stops-running-cluster` stops at the new refusal, which is its fix.
 Two rows had no script. A tester's for `append-shows-twice-on-returned-record` passes, and the test that found `starved-node-exceeds-memory` peaked at 170 of 256 MiB in one run.
 
-Of the testers' 30 scripts from this range, 27 pass and two have rows. That of `resolveall-refuses-authorless-move` fails, since it follows advice that the changelog no longer gives. No release gave it, and the refusal is the manual's.
+Of the testers' first 30 scripts, 27 pass and two have rows. That of `resolveall-refuses-authorless-move` fails, since it follows advice that the changelog no longer gives. No release gave it, and the refusal is the manual's.
+Of their 18 later ones, 11 pass and six have rows, of which two share one. That of `browser-panics-as-spare-shrinks`, which has a fix, was not played.
 
 ### Remainders that had no row
 
 | Remainder | Verdict |
 |---|---|
-| A release with a copy of the profile does not look again for withdrawals | **Open bug.** In three runs of three, a revoked tablet read new records. The README's limit is about evidence that a restore was not given |
+| A release with a copy of the profile does not look again for withdrawals | **A bug,** and not the README's limit: in three runs of three, a revoked tablet read new records. 6c5ee361 has fixed it. Evidence that has gone still gets only a warning |
 | A query counts the store's other tables | No bug, but **a join counts hidden records:** `join-counts-hidden-records` |
 | A native disk that is filled twice | **Open bug:** `disk-filled-twice-locks-edits-in` |
 | Calls that 0.3.0 left no trace of, and older feed cursors | **Open,** with no fix in sight: `old-state-tells-too-little` |
