@@ -224,7 +224,7 @@ The old scripts of `copied-store-doubles-mended-edit`, `own-cursor-skips-newly-r
 Two rows had no script. A tester's for `append-shows-twice-on-returned-record` passes, and the test that found `starved-node-exceeds-memory` peaked at 170 of 256 MiB in one run.
 
 Of the testers' first 30 scripts, 27 pass and two have rows. That of `resolveall-refuses-authorless-move` fails, since it follows advice that the changelog no longer gives. No release gave it, and the refusal is the manual's.
-Of their 18 later ones, 11 pass and six have rows, of which two share one. That of `browser-panics-as-spare-shrinks`, which has a fix, was not played.
+Of their 18 later ones, 12 pass and six have rows, of which two share one.
 
 ### Remainders that had no row
 
