@@ -93,3 +93,25 @@ Each commit ran against its parent, three times each way in turn, with that comp
 | 279df1b2, joint consensus | 5.75, 11.59, 6.00 | 6.43, 6.37, 5.99 | +6% |
 
 Every median lies within its parent's range, so these runs show only that none of the fixes costs much more than a tenth. The wait on the servers was 0.07 s in all but the one slow run. The other fixes were not timed by themselves.
+
+## Near the release of 0.6.0
+
+`bench/compare --scale 0.03 --systems grouplog,postgres --values records`, on a 32-core machine that ran nothing else, three times each way in turn:
+
+| | 0.5.0 (a39c1db1) | 6c265cff |
+|---|---|---|
+| CPU-ms a reconnect | 4.94, 5.35, 4.92 | 4.99, 4.72, 4.69 |
+| CPU-ms for one of the day's writes | 3.64, 3.61, 3.33 | 3.77, 3.63, 3.75 |
+| CPU-ms over the day | 224, 223, 206 | 232, 223, 231 |
+| The slowest cohort's p99, s | 8.77, 8.74, 8.74 | 8.74, 8.73, 8.72 |
+| p99 wait on the servers, s | 0.08, 0.28, 0.08 | 0.08, 0.09, 0.08 |
+| kB downloaded | 41 | 41 |
+| PostgreSQL's CPU-ms a reconnect, in the same runs | 15.21, 10.13, 10.77 | 10.73, 10.51, 9.88 |
+| Its CPU-ms for one of the day's writes | 3.12, 2.77, 2.81 | 2.74, 2.82, 2.81 |
+| Its CPU-ms over the day | 203, 177, 180 | 176, 181, 180 |
+| Its slowest cohort's p99, s | 9.79, 9.19, 9.20 | 9.19, 9.19, 9.29 |
+| Its p99 wait on the servers, s | 1.01, 0.07, 0.07 | 0.08, 0.07, 0.07 |
+| Its kB downloaded | 60 | 60 |
+
+At the median a reconnect costs 4% less and a day's write 4% more, and the ranges overlap in both. PostgreSQL takes over twice the CPU for a reconnect, but 22% less over the day.
+In the first run of 0.5.0 the machine waited 49 s for its host's cores, against 2 to 20 s in the others. The fixes that came after 6c265cff are not in this comparison.
