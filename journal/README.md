@@ -135,6 +135,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 |---|---|
 | [The checker](checker.md) | How are the promises checked, and what has that found? |
 | [An independent check of 0.5.0](independent-check.md) | Do the promises hold for a checker that was not written beside the code? |
+| [The last runs of 0.6.0](last-runs-0.6.0.md) | What was played after the last fixes, and what did it find? |
 | [Planted bugs](planted-bugs.md) | Which of the checker's own tests passed by luck, and which of its rules were too wide? |
 | [Stories](stories.md) | How is the tablet library checked against its manual, and what has that found? |
 | [Changed tests](changed-tests.md) | Is each test that a fix changed as strict as it was? |
