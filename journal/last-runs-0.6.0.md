@@ -27,6 +27,17 @@ But for the first below, each violation is a tablet's read. The checker found no
 3. A store retried a refused request, was put back to its backup, and retried it again. The row showed both, until the app withdrew the second half a second later. It was not scripted.
 4. Some fit `restore-hides-waiting-edit-of-moved-record`, and one `waiting-moves-misshown`. Two records lacked their edits for a moment while the office moved them twice. The rest were not traced, and so come under *untraced-recoveries*.
 
+## The cases of 0.5.0's bugs
+
+All 443 were played on b1ffbe3a, with `--hold-tablets=false` added to `restore` and `recover`, since they were written before tablets were held. 436 passed.
+
+| Cases | Result |
+|---|---|
+| `old-rivals-hide-latest-backup`, `rehearsal-keeps-recover-from-backup`, `unheld-restore-loses-tablets-edit` | Refused or wrong with that flag, and pass without it |
+| `cut-sync-hides-edits-of-twice-moved-record` | Ran out of its two minutes on the loaded machine, with no violation. It passed when the machine was quieter |
+| `cutoff-in-upgrade-ends-no-token` | Cannot be set up, since nodes of 0.4.0 may no longer run beside these |
+| `erased-data-lingers`, `new-reader-sees-removed-fields` | Fail for want of a command that erases one record, which would be a feature |
+
 ## Earlier, on 6c265cff
 
 These passed: `grouplog demo`, the README's other commands above, [the two tablets](../docs/device.md), chaos seeds 940101 (`--upgrade-from`) and 940102 (`--race`), `slivers-and-regions` and `wide-patrols` at 0.01, and `photos` at 0.002.
@@ -34,4 +45,4 @@ The example app dropped a report that was added as soon as its form showed, five
 
 ## Not played
 
-Larger scales, separate machines and `sim age`. The record has no power cuts, buckets, schema changes, upgrades or libraries but Go's. At these scales the scenarios check promises, and not waits. The shared cases, the stories and `go test` were not among these runs.
+Larger scales, separate machines and `sim age`. The record has no power cuts, buckets, schema changes, upgrades or libraries but Go's. At these scales the scenarios check promises, and not waits. Of the stories only CI's 2,000 seeds were played on the last code.
