@@ -7,7 +7,7 @@ import (
 )
 
 // releases is the commit of each release that an upgrade may start from.
-var releases = map[string]string{"0.1.0": "79e28d2", "0.2.0": "06019de", "0.3.0": "1c0e844", "0.4.0": "53ae457", "0.5.0": "a39c1db1"}
+var releases = map[string]string{"0.1.0": "79e28d2", "0.2.0": "06019de", "0.3.0": "1c0e844", "0.4.0": "53ae457", "0.5.0": "a39c1db1", "0.6.0": "cc19e32f"}
 
 // ReleasedSource returns a folder with a release's source, from the repository's history.
 func ReleasedSource(t testing.TB, version string) string {

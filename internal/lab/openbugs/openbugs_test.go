@@ -69,7 +69,7 @@ func TestOpenBugsFailAsExpected(t *testing.T) {
 	must(t, err)
 	binary := localcluster.Binary(t)
 	env := append(os.Environ(), "GROUPLOG_SOURCE="+source, "PYTHONDONTWRITEBYTECODE=1")
-	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"} {
 		env = append(env, "GROUPLOG_"+strings.ReplaceAll(release, ".", "")+"="+localcluster.ReleasedBinary(t, release))
 	}
 	// A script's own ports, below those of other tests and of outgoing connections, stay free while one of its nodes is down.
