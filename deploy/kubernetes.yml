@@ -56,7 +56,7 @@ spec:
             matchLabels: {app: grouplog}
       containers:
         - name: grouplog
-          image: grouplog:0.6.0 # build it from the Dockerfile, and name your registry here
+          image: grouplog:0.7.0 # build it from the Dockerfile, and name your registry here
           args: [serve, --identity, /etc/grouplog/$(POD).json, --data, /data, --memory, 12GiB, --log-format, json]
           env:
             - name: POD

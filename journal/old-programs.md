@@ -59,3 +59,13 @@ Releases 0.2.0 to 0.4.0 send the same requests, so a server cannot refuse one of
 - A cluster that comes from 0.4.0 or earlier with all nodes stopped reserves revisions from its first write, before its format is raised. A new leader still raises the floor past its shard's last old delete, since that is stored data.
 - `TestCallsKeepTheirOrderIfTheRecordMovesWithinAShortReply` lost its half with such a cluster, and `TestServersBeforeTheLastReleaseAreRefused` takes its place.
 - `device revoke --before` still refuses a cluster of 0.4.0, which a new command can reach: it would report a cutoff that is not in force.
+
+## Nodes of 0.5.0
+
+0.7.0 refuses them at the handshake, and the 22 gates on format 6 are gone, with the two forms in which a replica could write its log.
+
+- **A hole that each earlier removal had too.** A node of the last release talks to both its neighbours. In a cluster that had never finished its previous upgrade, it could pass the new release's entries on to a node that misreads them. So a new node refuses the last release too, until it knows that the cluster has reached that release's format. One that was stopped just before it heard of that waits until a second node is upgraded.
+- **A wrong guess:** that a new node could instead raise such a cluster's format, so that the nodes in between refuse the oldest. In the test nothing was raised for two minutes, presumably because the oldest node led the meta shard, and the new one does not talk to it.
+- While an upgrade from 0.5.0 with all nodes stopped waits for a node, a backup still states the old format, though it may hold rows of format 6. Only 0.5.0's own `restore` would misread that.
+- A new command can still reach old nodes. `status --wait` explains what it finds, and `recover` now refuses survivors of 0.5.0 before it isolates them, whether or not it has moves to mend.
+- `upgrade-refuses-waiting-condition` looked like a gate, and is not. It is about a request that 0.5.0 has stored without its author's scopes, so it shows with all nodes stopped too.

@@ -344,13 +344,16 @@ $ grouplog restore monday 127.0.0.1 --dir restored --keys-only
 }
 
 // newLopsidedOutage has two sites of two nodes. names sets $current to a region that n3 has, and $behind to one that n4 has in its place.
-func newLopsidedOutage(t *testing.T) (_ *outage, names string) { return lopsidedOutageOf(t, "") }
+func newLopsidedOutage(t *testing.T) (_ *outage, names string) {
+	return lopsidedOutageOf(t, new(string))
+}
 
-func lopsidedOutageOf(t *testing.T, binary string) (_ *outage, names string) {
+// lopsidedOutageOf reads the binary at each start of a node.
+func lopsidedOutageOf(t *testing.T, binary *string) (_ *outage, names string) {
 	t.Parallel()
 	const shards = 8
 	shell := doctest.New(t, localcluster.Options{Nodes: 4, Shards: shards, Node: func(i int) localcluster.NodeOptions {
-		return localcluster.NodeOptions{Binary: binary, Zone: fmt.Sprint([]string{"lost/", "left/"}[i/2], i)}
+		return localcluster.NodeOptions{Binary: *binary, Zone: fmt.Sprint([]string{"lost/", "left/"}[i/2], i)}
 	}})
 	o := &outage{shell, t, devicetest.SiteOf(t, shell.Cluster)}
 	o.must(o.WaitSettled(o.site.Ctx))

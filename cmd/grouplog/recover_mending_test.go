@@ -132,8 +132,22 @@ $ office move $behind orders 1 $current && office list $current orders --server 
 	o.Run(names + "$ ana sync --server " + o.Addrs()[2] + " && grouplog office conflicts --json --profile recovered/operator.json | grep -c unsafe\n1\n")
 }
 
-func TestRecoverMendsNoMoveForSurvivorsOfTheLastRelease(t *testing.T) {
-	o, names := lopsidedOutageOf(t, localcluster.ReleasedBinary(t, "0.5.0"))
+func TestATrimKeepsAMovedRecordWhileAnUpgradeFrom050WaitsForANode(t *testing.T) {
+	binary := localcluster.ReleasedBinary(t, "0.5.0")
+	o, names := lopsidedOutageOf(t, &binary)
+	o.Run(names + `$ office put $current orders 1 '{"hours":1}'` + "\n")
+	o.must(o.Stop(3), o.Stop(2), o.Stop(1), o.Stop(0))
+	binary = ""
+	o.start(0, 1, 2)
+	o.Run(names + "$ office move $current orders 1 $behind && grouplog trim 0s > /dev/null && office list $current orders --server " + o.Addrs()[2] + "\n")
+	o.loseFirstSite()
+	o.Run(names + `$ grouplog office get $behind orders 1 --profile recovered/operator.json
+1    {"hours":1}
+`)
+}
+
+func TestRecoverMendsNoMoveForSurvivorsOf050(t *testing.T) {
+	o, names := lopsidedOutageOf(t, new(localcluster.ReleasedBinary(t, "0.5.0")))
 	o.must(o.Stop(3))
 	o.Run(names + "$ office put $behind orders 1 '{}' && office move $behind orders 1 $current && office list $current orders --server " + o.Addrs()[2] + "\n")
 	o.must(o.Kill(0), o.Kill(1))

@@ -81,10 +81,10 @@ func unsettled(status *cluster.Status) string {
 func tooOld(status *cluster.Status) string {
 	from, _ := status.Node(status.SeenFrom)
 	down := slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return !n.Up })
-	if !down || slices.Compare(releaseNumber(from.Version), []int{0, 5, 0}) >= 0 {
+	if !down || slices.Compare(releaseNumber(from.Version), []int{0, 6, 0}) >= 0 {
 		return ""
 	}
-	return fmt.Sprintf("\n%s runs a release before 0.5.0, which cannot work beside this one. If you have upgraded a node, stop the others and start them on this release too.", from.Name)
+	return fmt.Sprintf("\n%s runs a release before 0.6.0, which cannot work beside this one. If you have upgraded a node, stop the others and start them on this release too.", from.Name)
 }
 
 func releaseNumber(version string) []int {

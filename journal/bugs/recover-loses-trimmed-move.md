@@ -14,4 +14,4 @@
 
 **Rejected.** Holding the trim back, which would keep removed values for as long as a node is down.
 
-**Limits.** [That of 8 MiB is gone](recover-loses-large-trimmed-moves.md). [Trims during an upgrade](upgrade-trim-leaves-recover-no-copy.md) keep no copy. `recover` also names a record that was deleted after its move, and refuses: a trim must not keep that id, and nothing is lost by going on.
+**Limits.** [That of 8 MiB is gone](recover-loses-large-trimmed-moves.md). Until 0.7.0, [trims during an upgrade](upgrade-trim-leaves-recover-no-copy.md) kept no copy. `recover` also names a record that was deleted after its move, and refuses: a trim must not keep that id, and nothing is lost by going on.

@@ -10,4 +10,4 @@
 
 **Cost.** One restart and a second run, in a disaster during an upgrade.
 
-**Tests.** `TestRecoverMendsNoMoveForSurvivorsOfTheLastRelease`.
+**Tests.** `TestRecoverMendsNoMoveForSurvivorsOf050`.

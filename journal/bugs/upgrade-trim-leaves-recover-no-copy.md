@@ -6,4 +6,4 @@
 
 **Cause.** Until every node is upgraded a trim keeps no copies, since a leader of 0.5.0 would never erase them.
 
-**Open,** with a safe refusal. Nothing was built: holding the trim back would keep removed values, and fill the disks, for as long as that node is down, and a leader of 0.5.0 would trim all the same.
+**Fixed in 0.7.0,** beside which no node of 0.5.0 runs, so a trim always keeps the copies (`TestATrimKeepsAMovedRecordWhileAnUpgradeFrom050WaitsForANode`). For 0.6.0 nothing was built: holding the trim back would keep removed values, and fill the disks, for as long as that node is down, and a leader of 0.5.0 would trim all the same.

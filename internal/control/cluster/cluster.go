@@ -257,16 +257,19 @@ func (c *Cluster) VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) err
 	}
 	format := pki.PeerFormat(state)
 	if format < OldestFormat {
-		return fmt.Errorf("node %d runs a release before 0.5.0, which cannot work beside this one: stop it, and start it with %s", claimed, c.config.Version)
+		return fmt.Errorf("node %d runs a release before 0.6.0, which cannot work beside this one: stop it, and start it with %s", claimed, c.config.Version)
 	}
 	// A refused one is not noted, since it may be a clone, and the node itself would then be dropped.
-	if format >= min(c.View().Format, Format) {
+	if format >= peerFormat(c.View()) {
 		c.formats.Store(claimed, format)
 	}
-	if format < min(c.View().Format, Format) { // read again, as adoptView may have missed the note
-		return fmt.Errorf("node %d runs an earlier release of grouplog, and the cluster has been upgraded: start it with %s", claimed, c.config.Version)
+	switch view := c.View(); { // read again, as adoptView may have missed the note
+	case format >= peerFormat(view):
+		return nil
+	case view.Format < OldestFormat:
+		return fmt.Errorf("node %d runs release 0.6.0, but the upgrade to that was never completed: stop every earlier node, and start it with %s", claimed, c.config.Version)
 	}
-	return nil
+	return fmt.Errorf("node %d runs an earlier release of grouplog, and the cluster has been upgraded: start it with %s", claimed, c.config.Version)
 }
 
 // checkOwnRole fails if the view says that this process should not be running.

@@ -9,7 +9,7 @@ import (
 
 const escrowKey = OwnPrefix + "escrow"
 
-// EscrowSecret returns the secret of wire.RedeemUpload, which every restore inherits. It is nil until an upgrade from 0.5.0 has ended.
+// EscrowSecret returns the secret of wire.RedeemUpload, which every restore inherits. It is nil until a cluster of 0.5.0 or earlier has made one.
 func (c *Cluster) EscrowSecret() []byte {
 	secret, _ := c.Get(escrowKey)
 	return secret

@@ -237,7 +237,7 @@ func (c *Cluster) adoptView(old *placement.View) {
 		}
 	}
 	for _, n := range view.Nodes {
-		if c.lacksFormat(n.ID, view.Format) {
+		if c.lacksFormat(n.ID, peerFormat(view)) {
 			c.transport.Forget(n.ID) // it connected just before the upgrade, and is refused when it dials again
 		}
 		if n.ID != c.self {

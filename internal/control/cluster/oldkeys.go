@@ -29,7 +29,7 @@ func (c *Cluster) CompareKeys(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	answers, _ := rpc.Broadcast(ctx, c.linked(met), stub[struct{}, pki.Trust](c, methodTrust, checksummed), struct{}{}) // a node of 0.5.0 cannot say
+	answers, _ := rpc.Broadcast(ctx, c.linked(met), stub[struct{}, pki.Trust](c, methodTrust, checksummed), struct{}{}) // one that does not answer teaches nothing
 	for _, trust := range answers {
 		if trust.Generation > c.LatestTrust().Generation {
 			c.config.Keyring.Learn(trust)

@@ -86,7 +86,7 @@ func surplus(wanted []peer.NodeID, members []replica.Member) []peer.NodeID {
 // Replaced is replica.Config.Replaced. The planner moves one replica of a shard at a time.
 func (c *Cluster) Replaced(shard replica.ShardID, by peer.NodeID) peer.NodeID {
 	view := c.View()
-	if !c.AtLeast(6) || int(shard) >= len(view.Placement) {
+	if int(shard) >= len(view.Placement) {
 		return 0
 	}
 	p := view.Placement[shard]

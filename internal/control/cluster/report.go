@@ -36,7 +36,7 @@ type report struct {
 	Unchecked   bool // its stored data may have damage that it has yet to find
 	Generation  int
 	CertExpires time.Time
-	CertValid   bool // by the cluster's time; 0.5.0 does not say
+	CertValid   bool // by the cluster's time
 	Disk        Disk
 	RoundTrips  map[peer.NodeID]time.Duration `json:",omitempty"` // to the nodes of other sites
 }

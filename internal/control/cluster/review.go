@@ -43,6 +43,6 @@ func (c *Cluster) review(ctx context.Context, names []string) error {
 		for _, name := range names {
 			writes[reviewPrefix+auth.Fold(name)] = strconv.AppendUint(nil, c.Charter().Epoch, 10)
 		}
-		return writes, c.Require(6)
+		return writes, nil
 	})
 }

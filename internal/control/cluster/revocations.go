@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/auth"
@@ -100,7 +99,7 @@ func (c *Cluster) orderErase(ctx context.Context, devices []string) error {
 
 // endErase completes an order. That covers a user only in tokens which name no device, so it tells of the user's others.
 func (c *Cluster) endErase(ctx context.Context, names []string) (AccessChange, error) {
-	done, err := c.endBar(ctx, names)
+	done, err := c.barHolders(ctx, names)
 	settings, _ := c.readAccess() // adoptAccess reports an error
 	ordered := c.bars(erasePrefix)
 	sightings := c.sightings(ctx, slices.Concat(append(slices.Collect(maps.Values(done.Holders)), names)...), map[string]error{})
@@ -128,19 +127,6 @@ func (c *Cluster) endErase(ctx context.Context, names []string) (AccessChange, e
 
 // ConsoleDevice is the device in the tokens with which the console acts for an admin.
 const ConsoleDevice = "operator-console"
-
-// endBar completes a revocation or an order. Nodes of 0.5.0 compare names only by their small letters.
-func (c *Cluster) endBar(ctx context.Context, names []string) (AccessChange, error) {
-	done, err := c.barHolders(ctx, names)
-	for _, name := range names {
-		name = UserIn(name)
-		inCapitals := name == strings.ToUpper(name) && name != strings.ToLower(name) && utf8.RuneCountInString(name) != len(name)
-		if inCapitals && !c.AtLeast(6) {
-			done.Unmet = append(done.Unmet, name+" may be missed in capitals until every node is upgraded: name it as its tokens spell it.")
-		}
-	}
-	return done, err
-}
 
 func (c *Cluster) bar(ctx context.Context, prefix string, names []string) error {
 	if err := checkNames(names); err != nil {

@@ -58,7 +58,7 @@ func (c *Cluster) Mount(operator *http.ServeMux) {
 	operator.Handle("POST /admin/v1/keys/rotate", c.notingFolder(admin.JSON(c.rotateKey)))
 	operator.Handle("POST /admin/v1/keys/retire", withdrawal(c, c.retireKey, nil))
 	operator.Handle("POST /admin/v1/provider", withdrawal(c, c.setProvider, nil))
-	operator.Handle("POST /admin/v1/devices/revoke", withdrawal(c, c.revoke, c.endBar))
+	operator.Handle("POST /admin/v1/devices/revoke", withdrawal(c, c.revoke, c.barHolders))
 	operator.Handle("POST /admin/v1/devices/reinstate", c.notingFolder(admin.Ordered(c.reinstate)))
 	operator.Handle("GET /admin/v1/devices/revoked", admin.JSON(c.listRevocations(revokedPrefix)))
 	operator.Handle("POST /admin/v1/devices/erase", withdrawal(c, c.orderErase, c.endErase))

@@ -31,8 +31,7 @@ func (c *Cluster) mountScrubs(operator *http.ServeMux) {
 		view, pending := c.View(), []string{}
 		for _, n := range view.Nodes {
 			holds := slices.ContainsFunc(view.Placement, func(p placement.Replicas) bool { return p.Includes(n.ID) })
-			format, met := c.formats.Load(n.ID)
-			if earlier := met && format.(int) < 6; holds && !earlier && !scrubbed[n.Name] { // 0.5.0 cannot be asked
+			if holds && !scrubbed[n.Name] {
 				pending = append(pending, n.Name)
 			}
 		}
@@ -48,7 +47,7 @@ func AfterScrub(ctx context.Context, client *admin.Client, pending func(*Status)
 		var names []string
 		err := client.Call(ctx, http.MethodGet, fmt.Sprintf("%s?within=%dms", scrubsPath, clock.Since(began).Milliseconds()), nil, &names)
 		switch reason := pending(status); {
-		case reason != "" || status.Time.IsZero(): // 0.5.0 gives no time, and has no such route
+		case reason != "" || status.Time.IsZero(): // a new command may reach a node of 0.5.0, which gives no time and has no such route
 			return reason
 		case err != nil:
 			return err.Error()

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/base/clock"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -218,7 +217,7 @@ func summarizeShard(view *placement.View, id replica.ShardID, led replica.ShardS
 	// A leader may not have noticed a failure yet, so each replica must also speak for itself. One whose certificate
 	// has expired works only until it has to connect again, and one that is unchecked until it finds its damage.
 	shard.SpareFailures = spareFailures(members, func(m replica.Member) bool {
-		return holds(m) && !seen[m.Node].Unchecked && (seen[m.Node].CertValid || clock.Now().Before(seen[m.Node].CertExpires))
+		return holds(m) && !seen[m.Node].Unchecked && seen[m.Node].CertValid
 	})
 	shard.SpareFailures = max(shard.SpareFailures, min(spareFailures(members, holds), 0)) // till then there is a quorum
 	if shard.SpareFailures >= 0 {

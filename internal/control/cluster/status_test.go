@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"testing"
-	"time"
 
 	"github.com/grouplog/grouplog/internal/control/placement/placementtest"
 	"github.com/grouplog/grouplog/internal/replication/replica"
@@ -23,7 +22,7 @@ func TestACopyCountsOnlyOnceItsDataIsChecked(t *testing.T) {
 				if n.ID == 1 {
 					shard.State, shard.Members = "leader", members
 				}
-				seen[n.ID] = report{Replicas: replica.Status{Shards: []replica.ShardStatus{shard}}, CertExpires: time.Now().Add(time.Hour), Unchecked: unchecked && n.ID == 1}
+				seen[n.ID] = report{Replicas: replica.Status{Shards: []replica.ShardStatus{shard}}, CertValid: true, Unchecked: unchecked && n.ID == 1}
 			}
 			spare := copies / 2
 			if unchecked {

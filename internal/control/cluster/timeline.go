@@ -227,7 +227,7 @@ func (c *Cluster) followClocks(ctx context.Context, read []peer.NodeID) {
 		loops.Signal(p.changed)
 	}
 	for _, id := range read {
-		if followed(id) || slices.Contains(heard, id) || !c.AtLeast(6) { // release 0.5.0 keeps no past
+		if followed(id) || slices.Contains(heard, id) {
 			p.followed[id] = now
 		}
 	}

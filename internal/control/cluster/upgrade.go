@@ -13,9 +13,9 @@ import (
 
 const (
 	// Format numbers what this release's nodes send each other and write to Raft logs.
-	Format = 6
-	// OldestFormat is that of release 0.5.0, the oldest whose nodes may run beside this one's. Stored data may be older.
-	OldestFormat = 5
+	Format = 7
+	// OldestFormat is that of release 0.6.0, the oldest whose nodes may run beside this one's. Stored data may be older.
+	OldestFormat = 6
 	// FormatOf040 is the first whose deletes end their trails, and whose backups part no record from its files. Older data has to be mended.
 	FormatOf040 = 4
 )
@@ -63,10 +63,19 @@ func (c *Cluster) completeUpgrade(ctx context.Context) {
 	}
 }
 
+// peerFormat is the least that a peer must have. In a cluster that has not reached OldestFormat, a node of the last release
+// would pass this one's entries on to older nodes, which misread them.
+func peerFormat(v *placement.View) int {
+	if len(v.Nodes) > 0 && v.Format < OldestFormat {
+		return Format
+	}
+	return min(v.Format, Format)
+}
+
 // lacksFormat goes by the node's last handshake.
 func (c *Cluster) lacksFormat(id peer.NodeID, format int) bool {
 	has, known := c.formats.Load(id)
-	return known && has.(int) < min(format, Format)
+	return known && has.(int) < format
 }
 
 // HasOldDeletes reports whether the logs may hold deletes from before release 0.4.0. It is true from the start of an upgrade from one.

@@ -15,7 +15,7 @@ func TestARefusedCloneDoesNotCountAgainstItsOriginal(t *testing.T) {
 	handshake := func(protocol string) error {
 		return c.VerifyPeer(3, tls.ConnectionState{NegotiatedProtocol: protocol, PeerCertificates: []*x509.Certificate{{Subject: pkix.Name{CommonName: "node 3"}}}})
 	}
-	if original, clone := handshake("grouplog-peer-6/"), handshake("grouplog-peer-5/"); original != nil || clone == nil {
+	if original, clone := handshake("grouplog-peer-7/"), handshake("grouplog-peer-6/"); original != nil || clone == nil {
 		t.Fatalf("the original got %v, and the clone %v", original, clone)
 	}
 	if c.lacksFormat(3, Format) {

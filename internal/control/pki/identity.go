@@ -205,7 +205,7 @@ func VerifyPeer(claimed peer.NodeID, state tls.ConnectionState) error {
 
 // peerProtocols names the protocol between nodes in each of the cluster's formats, from 1. A node offers all, and prefers the newest.
 // So a peer that is too old gets far enough to be named in the log.
-var peerProtocols = []string{"grouplog-peer/", "grouplog-peer-2/", "grouplog-peer-3/", "grouplog-peer-4/", "grouplog-peer-5/", "grouplog-peer-6/"}
+var peerProtocols = []string{"grouplog-peer/", "grouplog-peer-2/", "grouplog-peer-3/", "grouplog-peer-4/", "grouplog-peer-5/", "grouplog-peer-6/", "grouplog-peer-7/"}
 
 // PeerFormat returns the newest format that both ends of a connection accepted by PeerTLS have.
 func PeerFormat(state tls.ConnectionState) int {

@@ -237,7 +237,6 @@ func (d *Decider) begin(known revisions, ahead revisionRange, jobs []*job) (*Bat
 	}
 	now := d.leader.Now()
 	b := newBatch(d.leader, d.shard, now)
-	b.Entry.MayCutHistory = d.leader.AtLeast(6)
 	if err := b.beginRevisions(known); err != nil {
 		return nil, err
 	}

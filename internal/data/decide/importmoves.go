@@ -85,7 +85,7 @@ func (b *Batch) tryRow(a *pb.Arrival, last *merge.Imprint) (together bool, _ *pb
 		return false, result.Rejection, nil
 	}
 	// Without its writer's scopes, which 0.5.0 did not keep in a move, the row's references would give no right to their files.
-	together = m.Asked.AppliesRow && b.leader.AtLeast(6) && len(m.Submission.ReadScopes) > 0
+	together = m.Asked.AppliesRow && len(m.Submission.ReadScopes) > 0
 	if together {
 		r.u = putOf(a)
 	} else if result.Record.Hash() == arrived.Hash() {

@@ -14,7 +14,7 @@ const (
 
 func (b *Batch) conflictID(edit int, c *pb.Conflict) store.ConflictID {
 	id := store.ConflictID{Position: b.Entry.Position, Number: conflictNumber(edit, c)}
-	if b.leader.restored() && b.leader.AtLeast(6) {
+	if b.leader.restored() {
 		id.Epoch = b.leader.Epoch()
 	}
 	return id

@@ -15,8 +15,6 @@ import (
 // Encoded, it is the format, that position, the counters afterwards, and the writes.
 type Entry struct {
 	Counters // as they will be afterwards
-	// MayCutHistory says that every replica can read history that is cut into parts.
-	MayCutHistory bool
 	writes
 	shard *Shard
 	base  record.Position

@@ -25,7 +25,7 @@ func (s *Shard) historyParts(position record.Position) key {
 
 func (e *Entry) setHistory(header, changes []byte) {
 	row := e.shard.key(kindHistory).number(uint64(e.Position))
-	if !e.MayCutHistory || len(changes) <= 8*historyPartBytes {
+	if len(changes) <= 8*historyPartBytes {
 		e.set(row, header, changes)
 		return
 	}

@@ -31,7 +31,7 @@ func TestLargeHistoryIsStoredInSmallRowsThatATrimDeletes(t *testing.T) {
 	var c Changes
 	e, moved := shard.NewEntry(), bytes.Repeat([]byte("record "), 500_000)
 	c.encoded = appendField(c.encoded, historyChanges, appendField(nil, changeDevice, moved))
-	e.MayCutHistory, e.Position = true, 1
+	e.Position = 1
 	e.SetChanges(c, time.UnixMilli(7))
 	apply(1, e)
 	whole := false

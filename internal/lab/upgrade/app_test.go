@@ -214,8 +214,11 @@ func (a *app) upgrade(query string) *app {
 }
 
 // byRelease picks a query for upgrade, where the releases store a state in different ways.
-func (a *app) byRelease(of040, of050 string) string {
-	return map[string]string{"0.4.0": of040, "0.5.0": of050}[a.release]
+func (a *app) byRelease(of040, later string) string {
+	if a.release == "0.4.0" {
+		return of040
+	}
+	return later
 }
 
 // willSee is for an upgrade that does change the records shown.

@@ -13,9 +13,21 @@ import (
 	"github.com/grouplog/grouplog/internal/tablet/device/devicetest"
 )
 
-// shellOf050 returns a shell whose node runs 0.5.0 until it is upgraded. $OLD is that release's program.
-func shellOf050(t *testing.T) (_ *doctest.Shell, upgrade func()) {
-	released := localcluster.ReleasedBinary(t, "0.5.0")
+// fromEachRelease runs a long test for each release that has continuous backups and a connector.
+func fromEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	longtest.Only(t)
+	t.Parallel()
+	for _, release := range []string{"0.5.0", "0.6.0"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
+// shellOfRelease returns a shell whose node runs a release until it is upgraded. $OLD is that release's program.
+func shellOfRelease(t *testing.T, release string) (_ *doctest.Shell, upgrade func()) {
+	released := localcluster.ReleasedBinary(t, release)
 	var node atomic.Pointer[string]
 	node.Store(&released)
 	sh := doctest.New(t, localcluster.Options{Nodes: 1, Node: func(int) localcluster.NodeOptions { return localcluster.NodeOptions{Binary: *node.Load()} }})
@@ -37,10 +49,12 @@ func shellOf050(t *testing.T) (_ *doctest.Shell, upgrade func()) {
 const soon = `$ soon() { end=$((SECONDS + 120)); until eval "$*" > /dev/null 2>&1; do ((SECONDS < end)) || { echo "never: $*"; return 1; }; sleep 0.1; done; }
 `
 
-func TestChainOf050GoesOnAndRestoresOnEitherSideOfTheUpgrade(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	sh, upgrade := shellOf050(t)
+func TestChainGoesOnAndRestoresOnEitherSideOfTheUpgrade(t *testing.T) {
+	fromEachRelease(t, chainGoesOn)
+}
+
+func chainGoesOn(t *testing.T, release string) {
+	sh, upgrade := shellOfRelease(t, release)
 	sh.Run(soon + `$ $OLD office put north order based '{"status":"open"}' > /dev/null && $OLD backup start "$PWD/chain" --every 1s > /dev/null
 $ $OLD token issue ana --read '*/*' --write '*/*' --out ana.json && $OLD device revoke stolen && echo pole > photo
 $ ana() { $OLD device --profile ana.json --store ana.db "$@" > /dev/null; }
@@ -73,12 +87,12 @@ pole
 	}
 }
 
+func TestConnectorGoesOnWithRequestsInEveryState(t *testing.T) { fromEachRelease(t, connectorGoesOn) }
+
 // Each request adds its own power of ten, so the sum tells how often each has applied.
-func TestConnectorOf050GoesOnWithRequestsInEveryState(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
+func connectorGoesOn(t *testing.T, release string) {
 	database := localpostgres.New(t)
-	sh, upgrade := shellOf050(t)
+	sh, upgrade := shellOfRelease(t, release)
 	sh.Env = append(sh.Env, database.Env()...)
 	sh.Run(soon + `$ psql -q <<'EOF'
 CREATE TABLE work_order (id int PRIMARY KEY, district text, hours numeric);

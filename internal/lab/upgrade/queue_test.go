@@ -87,7 +87,12 @@ const (
 var queueStories = map[string]func(a *app){
 	"awaiting its author": func(a *app) {
 		a.as("").apply(addHours(1)).upgrade("edits WHERE author != 'ana'")
-		a.as("ana").ends("north/pump synced hours=11 power=off; " + openValve)
+		a.as("ana")
+		if a.release == "0.6.0" { // since then an edit that nobody has signed goes to no user unasked
+			a.sync().want("north/pump problem hours=10 power=off; " + openValve + "; add pump is author_unknown")
+			a.do(order{Do: "resolve", Edits: []client.Edit{addHours(1)}})
+		}
+		a.ends("north/pump synced hours=11 power=off; " + openValve)
 	},
 	"awaiting its value": func(a *app) {
 		a.attach("begin", "first").apply(addHours(1)).kill()
@@ -245,6 +250,8 @@ var queueStories = map[string]func(a *app){
 func TestQueueOf040GoesOnFromEveryState(t *testing.T) { goesOnFromEveryState(t, "0.4.0") }
 
 func TestQueueOf050GoesOnFromEveryState(t *testing.T) { goesOnFromEveryState(t, "0.5.0") }
+
+func TestQueueOf060GoesOnFromEveryState(t *testing.T) { goesOnFromEveryState(t, "0.6.0") }
 
 func goesOnFromEveryState(t *testing.T, release string) {
 	t.Parallel()

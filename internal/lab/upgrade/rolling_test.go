@@ -19,7 +19,7 @@ func TestTabletsOfBothReleasesThroughARollingUpgrade(t *testing.T) {
 	t.Parallel()
 	const nodes = 3
 	var upgraded atomic.Int32
-	released, built := localcluster.ReleasedBinary(t, "0.5.0"), buildApps(t, "0.5.0")
+	released, built := localcluster.ReleasedBinary(t, "0.6.0"), buildApps(t, "0.6.0")
 	site := devicetest.SiteOf(t, localcluster.ForTest(t, localcluster.Options{Nodes: nodes, Shards: 4, Node: func(i int) localcluster.NodeOptions {
 		if i < int(upgraded.Load()) {
 			return localcluster.NodeOptions{}

@@ -126,8 +126,6 @@ type Config struct {
 	StoreOverdue func() time.Duration
 	// LowOnRoom, if set, says that snapshots must be downloaded one at a time.
 	LowOnRoom func() bool
-	// Downgradable, if set, reports whether release 0.5.0 may yet have to read the log.
-	Downgradable func() bool
 	// Copied says that Dir is known to have been put back from a copy. Two such disks cannot witness for each other, whoever is declared absent.
 	Copied bool
 	// JustFounded says that the caller has followed the cluster's founding from before any node could start, and has now run Bootstrap.
@@ -153,7 +151,7 @@ type Config struct {
 	// PreferredLeaders, if set, names the nodes that stand first and second in a shard's elections. It must not block.
 	PreferredLeaders func(ShardID) (first, second NodeID)
 	// Replaced, if set, names the node whose replica of a shard is to go once this node's votes, or zero. The two then share one
-	// vote, until RemoveReplica is called for either or another change is due. Release 0.5.0 cannot read that. It must not block.
+	// vote, until RemoveReplica is called for either or another change is due. It must not block.
 	Replaced func(shard ShardID, by NodeID) NodeID
 	// Nodes, if set, lists the nodes that may hold replicas, or return with one that has been replaced. It must not block.
 	Nodes  func() []NodeID

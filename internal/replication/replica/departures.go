@@ -19,8 +19,6 @@ func (h *Host) away(node NodeID) bool {
 
 func (h *Host) nodeAway() bool { return slices.ContainsFunc(h.cfg.Nodes(), h.away) }
 
-func (h *Host) downgradable() bool { return h.cfg.Downgradable != nil && h.cfg.Downgradable() }
-
 // noteDeparture is called while the node still counts as in reach.
 func (g *raftGroup) noteDeparture(node NodeID) {
 	if !g.h.away(node) {

@@ -80,7 +80,7 @@ func (h *Host) rejoin(witness NodeID, seen logPosition) {
 		h.logger.Warn("this disk is older than a peer remembers; every replica rejoins as a learner", "peer", witness)
 	}
 	for _, g := range h.ordered {
-		g.oldDisk, g.storesOldDisk = true, !h.downgradable()
+		g.oldDisk = true
 		g.rejoin()
 	}
 	h.identity.forgiven = max(h.identity.forgiven, seen.boot.count, h.identity.boot.count)

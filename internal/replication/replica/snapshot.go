@@ -157,14 +157,7 @@ func (g *raftGroup) restore(ctx context.Context, from *download) (entryID, error
 	}
 	d := openPayload(r.rest)
 	last, current := d.entryID(), d.members()
-	var past lineage
-	if d.More() { // the last release sends none
-		past = d.lineage()
-	}
-	var left departures
-	if d.More() { // 0.5.0 sends none, and ignores them
-		left = d.departures()
-	}
+	past, left := d.lineage(), d.departures()
 	r.rest = nil
 	if d.Err() != nil {
 		return last, d.Err()

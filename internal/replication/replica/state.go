@@ -155,13 +155,12 @@ type state struct {
 	// unverified is set from a start that could not prove its disk current until the log is known to be whole.
 	unverified bool
 	// oldDisk is set from when a peer remembers a later state of this node, which it has compared, until the replica has caught up.
-	// It is stored only with storesOldDisk, since releases up to 0.5.0 could not read that.
-	oldDisk, storesOldDisk bool
+	oldDisk bool
 }
 
 func (s *state) append(b []byte) []byte {
 	b = appendUints(b, uint64(s.id), uint64(s.formerID), s.term, s.vote, s.commit, s.scanned,
-		s.base.term, s.base.index, s.restoring.term, s.restoring.index, bit(s.unverified)|bit(s.oldDisk && s.storesOldDisk)<<1)
+		s.base.term, s.base.index, s.restoring.term, s.restoring.index, bit(s.unverified)|bit(s.oldDisk)<<1)
 	return s.members.append(b)
 }
 
@@ -171,6 +170,6 @@ func (d *decoder) state() state {
 		base: d.entryID(), restoring: d.entryID(),
 	}
 	flags := d.atMost(3)
-	s.unverified, s.oldDisk, s.storesOldDisk, s.members = flags&1 != 0, flags&2 != 0, flags&2 != 0, d.members()
+	s.unverified, s.oldDisk, s.members = flags&1 != 0, flags&2 != 0, d.members()
 	return s
 }

@@ -194,7 +194,7 @@ func (h *Host) stateRecords(all bool) []byte {
 			b = g.restoringLineage.append(g.log.past.append(appendUints(b, recordLineage, uint64(g.shard))))
 		}
 		g.lineageUnsaved = false
-		if (all || g.departuresUnsaved) && !h.downgradable() {
+		if all || g.departuresUnsaved {
 			b, g.departuresUnsaved = g.awaited().append(appendUints(b, recordDepartures, uint64(g.shard))), false
 		}
 	}

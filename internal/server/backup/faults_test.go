@@ -269,7 +269,7 @@ func TestDamageIsRefused(t *testing.T) {
 		{"authority.json", flip, "authority.json: it is damaged"},
 		{"manifest.json", nil, "never finished"},
 		{"manifest.json", replace(`"epoch": 1`, `"epoch": 2`), "fails its checksum"},
-		{"manifest.json", replace(`"format": 4`, `"format": 5`), "has format 5, and this release reads format 4"},
+		{"manifest.json", replace(`"format": 5`, `"format": 6`), "has format 6, and this release reads format 5"},
 	} {
 		damaged := t.TempDir()
 		must(t, os.CopyFS(damaged, os.DirFS(dir)))

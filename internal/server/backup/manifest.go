@@ -29,7 +29,7 @@ import (
 const (
 	// format covers the folder's layout, the manifest and what the shards' rows mean. It follows the cluster's format, so that a release
 	// refuses rows that it would misread. The shards' files and the authority state their own.
-	format         = 4
+	format         = 5
 	settingsFormat = 1
 )
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
@@ -66,10 +65,6 @@ func (s *Survivors) Salvage(ctx context.Context, dir string, open func(settings 
 	losses, err := run.copyShards(ctx, work, view.Format)
 	if err := errors.Join(err, os.RemoveAll(work)); err != nil {
 		return nil, nil, err
-	}
-	if losses.Redone > 0 && s.outdated != nil {
-		return nil, nil, fmt.Errorf("moves have to be mended, and release 0.5.0 would then apply those records' edits twice: upgrade %s by restarting each with this program",
-			strings.Join(s.outdated, " and "))
 	}
 	losses.Unread = unread
 	return b, losses, b.finish(saved, s.Former, view.Format)

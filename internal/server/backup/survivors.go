@@ -24,11 +24,10 @@ const statusPatience = 10 * time.Second
 
 // Survivors is the command's way to the running nodes that are left of a cluster without a quorum.
 type Survivors struct {
-	Former   *pki.Authority
-	Members  []pki.Member
-	client   *admin.Client
-	outdated []string               // those that run release 0.5.0
-	ends     map[pki.Member]logEnds // set by Isolate
+	Former  *pki.Authority
+	Members []pki.Member
+	client  *admin.Client
+	ends    map[pki.Member]logEnds // set by Isolate
 }
 
 // NewSurvivors finds the nodes with these names in a cluster's folder.
@@ -100,10 +99,11 @@ func (s *Survivors) check(ctx context.Context) error {
 	for m := range answering {
 		return stillUp(m.Name)
 	}
+	var outdated []string
 	for i, m := range s.Members {
 		for _, n := range seen[m].Nodes {
-			if n.ID == m.ID && strings.HasPrefix(n.Version, "0.5.") {
-				s.outdated = append(s.outdated, n.Name)
+			if n.ID == m.ID && strings.HasPrefix(n.Version, "0.5.") { // it would apply mended records' edits twice
+				outdated = append(outdated, n.Name)
 			}
 			if n.Up && !s.Has(n.Member) {
 				return stillUp(n.Name)
@@ -118,6 +118,9 @@ func (s *Survivors) check(ctx context.Context) error {
 		if !slices.ContainsFunc(seen[m].Shards, func(shard cluster.ShardStatus) bool { return shard.SpareFailures < 0 }) {
 			return errors.New("every shard has a quorum, so nothing need be lost: take the other nodes out with `grouplog node remove`")
 		}
+	}
+	if outdated != nil {
+		return fmt.Errorf("release 0.5.0 would misread what this one recovers: upgrade %s by restarting each with this program", strings.Join(outdated, " and "))
 	}
 	if !slices.ContainsFunc(s.Members, func(m pki.Member) bool { return !m.Relay && !m.TieBreaker }) {
 		return errors.New("a cluster needs a storage node, and only tie-breakers or relays are left: restore a backup instead")

@@ -25,9 +25,6 @@ func (s *Service) Refer(ctx context.Context, uses *pb.FileUses) error {
 // ReferAgain is Refer for only those references that the catalog has, so it adds no row. One that has been removed
 // must not count again just because a listed call names it.
 func (s *Service) ReferAgain(ctx context.Context, uses *pb.FileUses) error {
-	if !s.cluster.AtLeast(6) {
-		return s.Refer(ctx, uses)
-	}
 	return s.refer(ctx, s.catalog.renew, uses)
 }
 
@@ -69,7 +66,7 @@ func (s *Service) listedLoop(ctx context.Context) {
 		for _, id := range s.router.Shards() {
 			if !s.host.Leading(id) {
 				delete(noted, id)
-			} else if !noted[id] && s.current() && s.cluster.AtLeast(6) {
+			} else if !noted[id] && s.current() {
 				local, err := s.router.Local(id)
 				noted[id] = err == nil && s.router.ReferForListed(ctx, local, s.referMissing) == nil
 			}

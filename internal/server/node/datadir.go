@@ -18,7 +18,7 @@ import (
 
 // dataFormat is the version of the data folder's layout. The files inside have their own. The label is written
 // before any of them is converted, so that an earlier release refuses the folder.
-const dataFormat = 6
+const dataFormat = 7
 
 const (
 	labelFile = "grouplog.json"

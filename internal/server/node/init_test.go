@@ -85,8 +85,8 @@ func TestInitServeAndReplaceByHand(t *testing.T) {
 	m.refuses("belongs to node n1", m.serveArgs("n2", "n1")...)
 	m.refuses("without --relay", append(m.serveArgs("n1", "n1"), "--relay")...)
 	m.refuses("not a grouplog data folder", m.serveArgs("n1", ".")...)
-	must(t, os.WriteFile(filepath.Join(m.data, "n1", "grouplog.json"), []byte(`{"format": 7}`), 0o600))
-	m.refuses("has format 7, and this release reads format 6", m.serveArgs("n1", "n1")...)
+	must(t, os.WriteFile(filepath.Join(m.data, "n1", "grouplog.json"), []byte(`{"format": 8}`), 0o600))
+	m.refuses("has format 8, and this release reads format 7", m.serveArgs("n1", "n1")...)
 
 	replace := m.command("node", "replace", "n1", node())
 	must(t, replace.Start())

@@ -300,7 +300,6 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		Generation:   n.generation,
 		Replaced:     n.Cluster.Replaced,
 		StoreOverdue: services.store.DiskOverdue,
-		Downgradable: func() bool { return !n.Cluster.AtLeast(6) },
 		JustFounded:  n.prepared.Swap(0) == n.Cluster.Charter().Epoch,
 	})
 	if err != nil {

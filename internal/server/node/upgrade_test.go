@@ -102,7 +102,7 @@ func (m *mixed) hasUpgradedWith(names ...string) {
 
 func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testing.T) {
 	t.Parallel()
-	released := localcluster.ReleasedBinary(t, "0.5.0")
+	released := localcluster.ReleasedBinary(t, "0.6.0")
 	m := startOn(t, released, 3)
 	for i := range 3 {
 		if s := status(t, m.Cluster); i > 0 && s.Upgraded && s.SeenFrom == "n1" {
@@ -122,7 +122,7 @@ func TestUpgradeCompletesWithTheLastNodeAndThenRefusesTheReleasedBinary(t *testi
 	m.reuse()
 
 	m.restart(released, 2)
-	awaitLog(t, m.Cluster, 2, "has format 6, and this release reads format 5")
+	awaitLog(t, m.Cluster, 2, "has format 7, and this release reads format 6")
 	must(t, m.Wipe(2))
 	must(t, os.RemoveAll(m.MarkDir(2)))
 	must(t, m.Start(2))
@@ -143,13 +143,16 @@ func TestAnOlderClusterUpgradesThroughTheLastRelease(t *testing.T) {
 	m.roll(localcluster.ReleasedBinary(t, "0.5.0"), 0, 1, 2)
 	m.hasUpgradedWith()
 	m.work("third")
+	m.roll(localcluster.ReleasedBinary(t, "0.6.0"), 0, 1, 2)
+	m.hasUpgradedWith()
+	m.work("fourth")
 	m.roll(thisRelease, 0, 1, 2)
-	m.hasUpgradedWith("first", "second", "third")
+	m.hasUpgradedWith("first", "second", "third", "fourth")
 }
 
 func TestAnOlderClusterUpgradesWithAllNodesStopped(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0"} { // the test of the first release's tablet has that release
+	for _, release := range []string{"0.2.0", "0.3.0", "0.4.0", "0.5.0"} { // the test of the first release's tablet has that release
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			m := startOn(t, localcluster.ReleasedBinary(t, release), 3)
@@ -163,23 +166,36 @@ func TestAnOlderClusterUpgradesWithAllNodesStopped(t *testing.T) {
 
 func TestNodesBeforeTheLastReleaseAreRefusedFromTheStart(t *testing.T) {
 	t.Parallel()
-	m := startOn(t, localcluster.ReleasedBinary(t, "0.4.0"), 3)
+	m := startOn(t, localcluster.ReleasedBinary(t, "0.5.0"), 3)
 	m.work("first")
 	m.restart(thisRelease, 0)
 	eventually(t, func() string {
-		if text := m.ok("status", "--server", m.Addrs()[2]); !strings.Contains(text, "n3 runs a release before 0.5.0") {
+		if text := m.ok("status", "--server", m.Addrs()[2]); !strings.Contains(text, "n3 runs a release before 0.6.0") {
 			return text
 		}
 		return ""
 	})
 	m.restart(thisRelease, 1)
-	awaitLog(t, m.Cluster, 0, "node 3 runs a release before 0.5.0")
+	awaitLog(t, m.Cluster, 0, "node 3 runs a release before 0.6.0")
 	must(t, m.Stop(2)) // so that no command waits at it
 	m.work("second")
 	m.binaries[2].Store(new(thisRelease))
 	must(t, m.Start(2))
 	must(t, m.WaitSettled(within(t)))
 	m.hasUpgradedWith("first", "second")
+}
+
+// Otherwise a leader of the last release would pass this release's entries on to a node that misreads them.
+func TestTheLastReleaseIsRefusedInAClusterThatNeverReachedIt(t *testing.T) {
+	t.Parallel()
+	m := startOn(t, localcluster.ReleasedBinary(t, "0.5.0"), 3)
+	m.work("first")
+	m.roll(localcluster.ReleasedBinary(t, "0.6.0"), 0, 1)
+	m.restart(thisRelease, 0)
+	awaitLog(t, m.Cluster, 0, "node 2 runs release 0.6.0, but the upgrade to that was never completed")
+	m.restart(thisRelease, 1, 2)
+	must(t, m.WaitSettled(within(t)))
+	m.hasUpgradedWith("first")
 }
 
 // The tablet's move is refused, since the target has another record with the id. Its delete must not reach that one.
@@ -236,14 +252,14 @@ func TestATabletOfTheFirstReleaseKeepsItsQueueUntilItsAppIsUpgraded(t *testing.T
 
 func TestABackupIsNotRestoredOntoAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	released := localcluster.ReleasedBinary(t, "0.5.0")
+	released := localcluster.ReleasedBinary(t, "0.6.0")
 	c := localcluster.ForTest(t, localcluster.Options{Nodes: 1})
 	authority, err := pki.LoadAuthority(c.Dir())
 	must(t, err)
 	dir := filepath.Join(t.TempDir(), "backup")
 	b, err := backup.Take(within(t), c.Admin(), dir, backup.Options{Authority: authority})
 	must(t, err)
-	if output, err := exec.CommandContext(within(t), released, "backup", "verify", dir).CombinedOutput(); err == nil || !strings.Contains(string(output), "has format 4") {
+	if output, err := exec.CommandContext(within(t), released, "backup", "verify", dir).CombinedOutput(); err == nil || !strings.Contains(string(output), "has format 5") {
 		t.Errorf("the earlier command gives %v: %s", err, output)
 	}
 	restored, err := localcluster.Start(within(t), localcluster.Options{Nodes: 1, Backup: b, Binary: released, Dir: t.TempDir(), Memory: "256MiB"})

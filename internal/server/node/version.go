@@ -3,7 +3,7 @@ package node
 import "runtime/debug"
 
 // release is this release's number, as in CHANGELOG.md.
-const release = "0.6.0"
+const release = "0.7.0"
 
 // Version is the release's number, and the commit if the Go toolchain stamped one.
 func Version() string {

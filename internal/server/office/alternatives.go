@@ -53,7 +53,7 @@ func fieldsByName(fields []*pb.Field) map[string]*pb.Field {
 // formToApply returns a listed edit as it is to apply to its record in a region.
 func (s *Server) formToApply(ctx context.Context, region string, e *pb.Edit) (*pb.Edit, error) {
 	other, after := alternativeOf(e), e.Alternative.GetAfter()
-	if other == nil || !s.cluster.AtLeast(6) {
+	if other == nil {
 		return e, nil
 	}
 	made, err := s.repeated(ctx, s.router.ShardOf(region), repeatQuery{record.Table{Region: region, Type: e.Type}, e.Id, after})

@@ -41,22 +41,17 @@ func (s *Server) seal(encoded []byte, f Filter) []byte {
 }
 
 func (s *Server) encodeCursor(c cursor, f Filter) string {
-	format, shards := byte(1), s.shardsOf(f)
-	if s.cluster.AtLeast(6) {
-		format = cursorFormat
-	}
-	encoded := binary.AppendUvarint(binary.AppendUvarint([]byte{format}, c.epoch), uint64(c.first))
+	shards := s.shardsOf(f)
+	encoded := binary.AppendUvarint(binary.AppendUvarint([]byte{cursorFormat}, c.epoch), uint64(c.first))
 	for i, position := range c.positions {
 		encoded = binary.AppendUvarint(encoded, uint64(position))
-		if format > 1 && position > 0 {
+		if position > 0 {
 			seen := c.fingerprints[shards[i]]
 			encoded = append(encoded, seen[:]...)
 		}
 	}
-	if format > 1 {
-		for _, scope := range c.reads {
-			encoded = record.AppendBytes(encoded, scope)
-		}
+	for _, scope := range c.reads {
+		encoded = record.AppendBytes(encoded, scope)
 	}
 	return base64.RawURLEncoding.EncodeToString(s.seal(encoded, f))
 }

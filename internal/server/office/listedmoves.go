@@ -26,7 +26,7 @@ type awaitedMoves struct {
 // checkListedMoves refuses to apply a call ahead of such a one.
 func (s *Server) checkListedMoves(ctx context.Context, item *pb.Refused) error {
 	spread := item.Reason.GetCode() == record.CodeErased || s.cluster.Charter().Epoch > 1
-	if !spread || item.MadeMs == 0 || !s.cluster.AtLeast(6) {
+	if !spread || item.MadeMs == 0 {
 		return nil
 	}
 	q := awaitedMoves{Device: item.Device, Region: item.Region, MadeMS: item.MadeMs}

@@ -108,9 +108,6 @@ func (s *Server) applyRefused(ctx context.Context, r *request) (any, error) {
 
 // applyParts commits a call whose records are in several regions. See locks.go.
 func (s *Server) applyParts(ctx context.Context, r *request, name refusedName, item *pb.Refused, parts []part) (*Receipt, error) {
-	if err := s.cluster.Require(6); err != nil { // an earlier leader would not heed a lock
-		return nil, err
-	}
 	if slices.ContainsFunc(item.Edits, func(e *pb.Edit) bool { return e.Op == pb.Edit_MOVE }) { // its target could still refuse it
 		return nil, wire.Refuse(wire.CodeImpossible, "a move must be its call's only edit: make any edit that is still wanted, and dismiss the call")
 	}

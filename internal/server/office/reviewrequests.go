@@ -26,9 +26,6 @@ func isRequest(item *pb.Refused) bool {
 }
 
 func (s *Server) applyRequest(ctx context.Context, r *request, name refusedName, item *pb.Refused) (any, error) {
-	if err := s.cluster.Require(6); err != nil { // an earlier leader would take it off the list
-		return nil, err
-	}
 	put, made := item.Edits[0], asked.Of(item.Edits[0])
 	author := cmp.Or(item.User, item.Device)
 	if item.ClaimedAuthor != nil { // the reviewer has seen that, and takes on a request whose author nobody knows

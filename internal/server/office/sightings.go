@@ -34,7 +34,7 @@ func strangerOn(shard *store.Shard, s sighting) (bool, error) {
 // checkOrigin is for an edit that is listed in another region than it saw its record in. A stranger may have taken the same trail.
 func (s *Server) checkOrigin(ctx context.Context, e *pb.Edit) error {
 	origin := e.Followed.GetOrigin()
-	if origin == "" || e.SeenAt == 0 || !s.cluster.AtLeast(6) {
+	if origin == "" || e.SeenAt == 0 {
 		return nil
 	}
 	stranger, err := s.strangers(ctx, s.router.ShardOf(origin), sightingOf(origin, e))

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
-	"github.com/grouplog/grouplog/internal/format/wire"
 )
 
 const routes = "/admin/v1/groups"
@@ -58,10 +57,8 @@ func (c Client) Unpin(ctx context.Context, t Target) (GroupInfo, error) {
 
 // SetPolicy changes the loop's settings, and returns all of them.
 func (c Client) SetPolicy(ctx context.Context, change PolicyChange) (Policy, error) {
-	if change == (PolicyChange{}) { // which a viewer may ask. A node of 0.5.0 does not allow the method
-		if policy, err := call[Policy](ctx, c, http.MethodGet, "/policy", nil); admin.Code(err) != wire.CodeMalformed {
-			return policy, err
-		}
+	if change == (PolicyChange{}) { // which a viewer may ask
+		return call[Policy](ctx, c, http.MethodGet, "/policy", nil)
 	}
 	return call[Policy](ctx, c, http.MethodPost, "/policy", change)
 }

@@ -18,12 +18,8 @@ import (
 // the record, so from format 6 on the row is named by a hash.
 const plainOrderRows, hashedOrderRows = "groups/orders/", "groups/ordered/"
 
-func orderRow(name record.Table, order string, hashed bool) string {
-	text := fmt.Sprintf("%q %q %s", name.Region, name.Type, order)
-	if hashed {
-		return hashedOrderRow(text)
-	}
-	return plainOrderRows + text
+func orderText(name record.Table, order string) string {
+	return fmt.Sprintf("%q %q %s", name.Region, name.Type, order)
 }
 
 func hashedOrderRow(text string) string {
@@ -32,9 +28,10 @@ func hashedOrderRow(text string) string {
 
 func findOrder(rows *store.Shard, name record.Table, order string) (boundary record.Key, done bool, err error) {
 	var row wrapperspb.BytesValue
-	done, err = rows.Row(orderRow(name, order, false), &row)
+	text := orderText(name, order)
+	done, err = rows.Row(plainOrderRows+text, &row)
 	if !done && err == nil {
-		done, err = rows.Row(orderRow(name, order, true), &row)
+		done, err = rows.Row(hashedOrderRow(text), &row)
 	}
 	return record.Key(row.Value), done, err
 }

@@ -217,7 +217,7 @@ func (r routed) Regroup(ctx context.Context, id replica.ShardID, changes ...Chan
 	}
 	var made Totals
 	err = local.Do(ctx, decide.Job{Region: changes[0].Table.Region, Alone: true, Decide: func(b *decide.Batch) (err error) {
-		made, err = evaluate(b, changes, ahead, r.cluster.AtLeast(6))
+		made, err = evaluate(b, changes, ahead)
 		return err
 	}})
 	if err == nil {
@@ -228,7 +228,7 @@ func (r routed) Regroup(ctx context.Context, id replica.ShardID, changes ...Chan
 }
 
 // evaluate writes changes, the names of orders and the totals into one entry.
-func evaluate(b *decide.Batch, changes []Change, ahead decide.Divisions, hashed bool) (made Totals, err error) {
+func evaluate(b *decide.Batch, changes []Change, ahead decide.Divisions) (made Totals, err error) {
 	for _, c := range changes {
 		if c.Order != "" {
 			if _, done, err := findOrder(b.Shard, c.Table, c.Order); done || err != nil {
@@ -240,7 +240,7 @@ func evaluate(b *decide.Batch, changes []Change, ahead decide.Divisions, hashed 
 			return made, err
 		}
 		if c.Order != "" && splits+merges > 0 {
-			b.Entry.SetRow(orderRow(c.Table, c.Order, hashed), wrapperspb.Bytes([]byte(slices.Concat(c.Cuts, c.Joins)[0])))
+			b.Entry.SetRow(hashedOrderRow(orderText(c.Table, c.Order)), wrapperspb.Bytes([]byte(slices.Concat(c.Cuts, c.Joins)[0])))
 		}
 		made = Totals{made.Splits + uint64(splits), made.Merges + uint64(merges)}
 	}

@@ -31,8 +31,8 @@ func (s *Service) departuresOf(local *route.Local) *departures {
 
 // add takes in an entry that is about to be trimmed. Call flush after the last.
 func (d *departures) add(ctx context.Context, h *pb.History) error {
-	for i := 0; i < len(h.Changes) && d.cluster.AtLeast(6); i++ {
-		copies, err := store.Departures(h.Changes[i])
+	for _, change := range h.Changes {
+		copies, err := store.Departures(change)
 		if err != nil {
 			return err
 		}

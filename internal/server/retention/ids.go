@@ -26,10 +26,8 @@ func (s *Service) sweepIDs(ctx context.Context) {
 		}
 		looked = clock.Now()
 		return s.eachLed(func(_ replica.ShardID, local *route.Local) error {
-			if s.cluster.AtLeast(6) {
-				if err := errors.Join(s.departuresOf(local).renew(ctx), s.reviewsOf(local).renew(ctx), regroup.HashOrders(ctx, local)); err != nil {
-					return err
-				}
+			if err := errors.Join(s.departuresOf(local).renew(ctx), s.reviewsOf(local).renew(ctx), regroup.HashOrders(ctx, local)); err != nil {
+				return err
 			}
 			var swept timestamppb.Timestamp
 			if _, err := local.Row(sweptRow, &swept); err != nil || clock.Since(swept.AsTime()).Abs() < policy.MaxAge/2 {

@@ -31,7 +31,7 @@ func (s *Service) reviewsOf(local *route.Local) *reviews {
 
 // add takes in an entry that is about to be trimmed. Call flush after the last.
 func (r *reviews) add(ctx context.Context, h *pb.History) error {
-	if len(h.Reviewed) == 0 || !r.cluster.AtLeast(6) {
+	if len(h.Reviewed) == 0 {
 		return nil
 	}
 	item := new(pb.Reviewed)

@@ -70,14 +70,13 @@ func (d *duty) checkAccess(ctx context.Context, index uint64, then replica.Finge
 
 // settingsFingerprint returns that of the meta shard's history up to an index, or 0.
 func (s *Service) settingsFingerprint(ctx context.Context, index uint64) (replica.Fingerprint, error) {
-	for s.cluster.AtLeast(6) {
+	for {
 		leader, _ := s.host.Leader(placement.MetaShard)
 		found, _ := s.askHistory(ctx, map[peer.NodeID][]span{leader: {{Shard: placement.MetaShard, Through: index}}}) // an election fails it
 		if now, answered := found[placement.MetaShard]; answered || !loops.Sleep(ctx, firstPause) {
 			return now.Through, ctx.Err()
 		}
 	}
-	return 0, nil
 }
 
 // startAfresh always fails, since the duty ends with its chain.
@@ -134,9 +133,6 @@ func (n *increment) checkShards(ctx context.Context, indexes cut) (map[replica.S
 		byLeader[n.leaders[id]] = append(byLeader[n.leaders[id]], span{Shard: id, After: last, Through: index})
 	}
 	fingerprints := map[replica.ShardID]replica.Fingerprint{}
-	if !n.cluster.AtLeast(6) {
-		return fingerprints, nil
-	}
 	found, err := n.askHistory(ctx, byLeader)
 	if err != nil {
 		return nil, err
