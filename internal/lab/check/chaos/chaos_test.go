@@ -136,7 +136,7 @@ func TestNodesThatAreShortOfEverythingKeepEveryPromise(t *testing.T) {
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	old, err := Build{Tree: localcluster.ReleasedSource(t, "0.5.0"), Dir: t.TempDir()}.Run(t.Context())
+	old, err := Build{Tree: localcluster.ReleasedSource(t, "0.6.0"), Dir: t.TempDir()}.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
