@@ -62,6 +62,7 @@ type Refusal struct {
 	Message      string `json:"message"`
 	RetryAfterMS uint32 `json:"retry_after_ms,omitempty"`
 	Epoch        uint64 `json:"epoch,omitempty"`
+	Foreign      bool   `json:"-"` // see ForeignRefusal
 }
 
 // ErrNotOrdered refuses what a device hands in without an order to erase, as after its reinstatement.
@@ -114,14 +115,40 @@ func (r *Refusal) Write(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(r) // the client has gone, and will retry
 }
 
-// ReadRefusal decodes a failed response. One that is not ours, such as a proxy's, counts as a transient fault, unless it is about size.
+// ReadRefusal decodes a failed response. A gateway's JSON may have a code too, but hardly one with the status that a node would give it.
 func ReadRefusal(response *http.Response) *Refusal {
 	var r Refusal
-	if err := json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&r); err != nil || r.Code == "" {
-		if response.StatusCode == http.StatusRequestEntityTooLarge {
-			return Refuse(CodeTooLarge, "a proxy in front of the cluster answered %s: raise its limit on the size of a request", response.Status)
-		}
-		return Refuse(CodeUnavailable, "the server answered %s", response.Status)
+	if err := json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&r); err != nil || r.Code == "" || r.Status() != response.StatusCode {
+		return ForeignRefusal(response)
 	}
 	return &r
+}
+
+// ForeignRefusal stands for a response that is not a node's, such as a gateway's. It is a transient fault, unless it is about size.
+func ForeignRefusal(response *http.Response) *Refusal {
+	r := Refuse(CodeUnavailable, "something in front of the cluster answered %s", response.Status)
+	switch response.StatusCode {
+	case http.StatusOK:
+		r.Message = "something in front of the cluster answered with a page of its own"
+	case http.StatusRequestEntityTooLarge:
+		r = Refuse(CodeTooLarge, "a proxy in front of the cluster answered %s: raise its limit on the size of a request", response.Status)
+	}
+	r.Foreign, r.RetryAfterMS = true, uint32(min(max(askedWait(response.Header), 0), longestForeignWait).Milliseconds())
+	return r
+}
+
+// longestForeignWait keeps a gateway's guess at the end of its maintenance, or its mistake, from holding edits up for hours.
+const longestForeignWait = 5 * time.Minute
+
+// askedWait reads Retry-After. A date counts from the response's own, since a tablet's clock may be wrong.
+func askedWait(header http.Header) time.Duration {
+	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	until, untilErr := http.ParseTime(header.Get("Retry-After"))
+	now, nowErr := http.ParseTime(header.Get("Date"))
+	if untilErr != nil || nowErr != nil {
+		return 0
+	}
+	return until.Sub(now)
 }

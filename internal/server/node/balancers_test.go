@@ -51,6 +51,7 @@ func TestPromisesHoldBehindLoadBalancers(t *testing.T) {
 			t.Parallel()
 			b.start(t)
 			b.checkLive()
+			b.checkClosedReplies()
 			b.checkLargeUpload()
 			b.checkStorm()
 			for _, path := range []string{"/admin/v1/status", "/console/..%2F"} {
@@ -153,9 +154,11 @@ func (b *balancer) start(t *testing.T) {
 }
 
 // tablet fails the test if it dials anything but the balancer.
-func (b *balancer) tablet(name, region string) *client.Client {
+func (b *balancer) tablet(name, region string) *client.Client { return b.quietTablet(name, region, 0) }
+
+func (b *balancer) quietTablet(name, region string, silence time.Duration) *client.Client {
 	c, err := client.Open(filepath.Join(b.t.TempDir(), "tablet.db"), client.Config{
-		Servers: b.profile.Addresses, TLS: b.profile.TLS(), Token: client.FixedToken(fullAccess(b.t, b.cluster, name).Token),
+		Servers: b.profile.Addresses, TLS: b.profile.TLS(), Token: client.FixedToken(fullAccess(b.t, b.cluster, name).Token), LiveSilence: silence,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			if address != b.profile.Addresses[0] {
 				b.t.Errorf("%s dialed %s", name, address)
@@ -188,6 +191,31 @@ func (b *balancer) checkLive() {
 	}
 	stop()
 	_ = live.Wait() // it reports the cancellation
+}
+
+// checkClosedReplies has a tablet close a live reply long before its next heartbeat. Its node must hear of that, or such replies
+// would use up the device's share.
+func (b *balancer) checkClosedReplies() {
+	tablet := b.quietTablet("sleeper", "live", 30*time.Minute)
+	ctx, stop := context.WithCancel(within(b.t))
+	var live errgroup.Group
+	live.Go(func() error { return tablet.Live(ctx) })
+	eventually(b.t, func() string {
+		if status, err := tablet.Status(); err != nil || status.Activity != client.UpToDate {
+			return fmt.Sprint("the tablet is not live: ", status, err)
+		}
+		return ""
+	})
+	stop()
+	_ = live.Wait() // it reports the cancellation
+	eventually(b.t, func() string {
+		history, err := synclog.Read(within(b.t), b.cluster.Admin(), "sleeper")
+		must(b.t, err)
+		if len(history.Attempts) == 0 || slices.ContainsFunc(history.Attempts, func(a synclog.Attempt) bool { return a.Result == synclog.Live }) {
+			return fmt.Sprintf("a node keeps a live reply that its tablet has closed: %+v", history.Attempts)
+		}
+		return ""
+	})
 }
 
 // checkLargeUpload sends more than the sockets' buffers hold, so that the reply could begin before the request has ended.

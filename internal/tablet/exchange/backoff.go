@@ -59,8 +59,12 @@ func (b *Backoff) Next(err error) (time.Duration, error) {
 	if b.Patience > 0 && outage >= b.Patience {
 		return 0, fmt.Errorf("%w after %v without progress: %w", ErrGaveUp, b.Patience, err)
 	}
+	var asked time.Duration
 	if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.RetryAfter() > 0 {
-		return refusal.RetryAfter() + rand.N(refusal.RetryAfter()/4+1), nil
+		asked = refusal.RetryAfter() + rand.N(refusal.RetryAfter()/4+1)
+		if !refusal.Foreign { // a gateway may ask for a second all through an outage, or for longer than any caller's patience
+			return asked, nil
+		}
 	}
 	due := outage / 4
 	if broke && link.Offline {
@@ -70,7 +74,7 @@ func (b *Backoff) Next(err error) (time.Duration, error) {
 		due -= link.Waited
 	}
 	pause := min(max(cmp.Or(b.First, 20*time.Millisecond), due), cmp.Or(b.Longest, 2*time.Second))
-	pause = pause/2 + rand.N(pause/2+1)
+	pause = max(pause/2+rand.N(pause/2+1), asked)
 	if b.Patience > 0 {
 		pause = min(pause, b.Patience-outage)
 	}

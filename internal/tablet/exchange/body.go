@@ -142,6 +142,9 @@ func (b *Body) Refused(refusal *wire.Refusal) error {
 	return refusal
 }
 
+// foreign is Refused for a response that has turned out not to be a node's.
+func (b *Body) foreign() error { return b.Refused(wire.ForeignRefusal(b.response)) }
+
 // Broke turns a failure of the link into a LinkError, unless the caller gave up.
 func (b *Body) Broke(err error) error {
 	if _, already := errors.AsType[*LinkError](err); already {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -34,22 +33,25 @@ func (c *Client) Sync(ctx context.Context, frames []byte) (*Reply, error) {
 
 var syncHeader = http.Header{"Content-Type": {wire.ContentType}}
 
+// syncCodes are those with which a node refuses a whole sync. Gateways use others, such as not_found, with the same status as a node.
+var syncCodes = []string{
+	wire.CodeOverloaded, wire.CodeUnavailable, wire.CodeTokenExpired, wire.CodeUnauthorized, wire.CodeRevoked, wire.CodeEraseOrdered,
+	wire.CodeNotOrdered, wire.CodeMalformed, wire.CodeTooLarge, wire.CodeEpochChanged, wire.CodeOtherCluster, wire.CodeUpgradeRequired,
+}
+
 // Stream is Sync for a request with more than a Body.
 func (c *Client) Stream(ctx context.Context, request Request) (*Reply, error) {
 	header := syncHeader.Clone()
 	maps.Copy(header, request.Header)
-	request.Method, request.Path, request.Header = http.MethodPost, wire.SyncPath, header
+	request.Method, request.Path, request.Header, request.codes = http.MethodPost, wire.SyncPath, header, syncCodes
 	body, err := c.Do(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	r := &Reply{Reader: bufio.NewReaderSize(body, 16<<10), Hello: new(pb.Hello), Body: body}
 	kind, payload, err := r.Next()
-	if err == nil && kind != wire.Hello {
-		err = fmt.Errorf("the reply starts with a frame of kind %d", kind)
-	}
-	if err == nil {
-		err = proto.Unmarshal(payload, r.Hello)
+	if err == nil && (kind != wire.Hello || proto.Unmarshal(payload, r.Hello) != nil) {
+		err = body.foreign()
 	}
 	if err != nil {
 		body.Close()
@@ -73,12 +75,14 @@ func (r *Reply) Next() (wire.Kind, []byte, error) {
 	for {
 		kind, payload, err := wire.ReadFrame(r.Reader)
 		switch {
+		case kind >= ' ': // text, such as a gateway's page in place of the reply or of its rest
+			return 0, nil, r.Body.foreign()
 		case err != nil:
 			return kind, nil, r.cutShort(err)
 		case kind == wire.Error:
 			var e pb.Error
-			if err := proto.Unmarshal(payload, &e); err != nil {
-				return 0, nil, err
+			if err := proto.Unmarshal(payload, &e); err != nil || e.Code == "" { // the kind is also a tab
+				return 0, nil, r.Body.foreign()
 			}
 			return 0, nil, r.Body.Refused(wire.RefusalFor(wire.ErrorOf(&e)))
 		case kind != wire.Heartbeat:
