@@ -51,8 +51,7 @@ func (r *run) metStranger(t *tableDraft, i int) (bool, error) {
 }
 
 // mayPrecedeEnd is for a tablet's call that names neither itself nor a position. It may have been made on a copy from before the id's end.
-// That is taken to be so if the next holder has moved, unless that came before the call and is all that the edit says it saw. So a tablet that has synced
-// can always edit it. A slow clock can only make a needless conflict.
+// That is taken to be so if the next holder has moved in or on, since an edit that is meant for that one can have the same bytes.
 func (r *run) mayPrecedeEnd(t *tableDraft, i int) (bool, error) {
 	e := r.u.edits[i]
 	if r.call.GetId() != 0 || r.call.madeMS <= 0 || e.SeenPlace == nil || !r.keepsWork(r.u) || !r.u.fromTablet() {
@@ -64,8 +63,7 @@ func (r *run) mayPrecedeEnd(t *tableDraft, i int) (bool, error) {
 	}
 	arrival, err := r.Shard.LastArrival(t.Name, e.Id)
 	movedIn := arrival.Position > end.Position && arrival.Mover != r.u.machine()
-	older := r.call.madeMS < end.TimeMs || movedIn && r.call.madeMS < arrival.TimeMs
-	if err != nil || !older && !movedIn || r.changing(t.records[e.Id]) { // then an earlier edit of the call has passed
+	if err != nil || r.call.madeMS >= end.TimeMs && !movedIn || r.changing(t.records[e.Id]) { // then an earlier edit of the call has passed
 		return false, err
 	}
 	if to, err := r.movedTo(e); to != "" || !movedIn || err != nil {
@@ -73,22 +71,7 @@ func (r *run) mayPrecedeEnd(t *tableDraft, i int) (bool, error) {
 	}
 	r.endSeries(t.records[e.Id])
 	holder, err := r.readByID(t, e.Id)
-	return holder.Exists() && (older || !r.u.blind(e.Type) && !r.looksAsSeen(holder.Record, r.u.whole(i))), err
-}
-
-func (r *run) looksAsSeen(holder record.Record, e *pb.Edit) bool {
-	if same := *e.SeenPlace == holder.Key.Place(); !same || e.Op != pb.Edit_PATCH {
-		return same
-	}
-	r.work += openingCost * int64(len(holder.Body))
-	fields := map[string]record.Field{}
-	for f := range holder.Body.Fields() {
-		fields[string(f.Name)] = f
-	}
-	return !slices.ContainsFunc(e.Fields, func(f *pb.Field) bool {
-		held, has := fields[f.Name]
-		return f.Seen != nil && (has && *f.Seen != held.Fingerprint() || !has && *f.Seen != 0)
-	})
+	return holder.Exists(), err
 }
 
 // findStranger returns the first of some edits that would meet one, or -1. Their call must not follow its other records.
@@ -111,7 +94,7 @@ func (r *run) findStranger(first, end int) (int, error) {
 // withoutRecord is the result of an edit that has met a stranger.
 func (r *run) withoutRecord(i int) record.Result {
 	e := r.u.whole(i)
-	if e.Op == pb.Edit_DELETE && !r.inCompany {
+	if e.Op == pb.Edit_DELETE && !r.inCompany && e.SeenAt != 0 { // one without a position may be meant for the stranger
 		return record.Result{}
 	}
 	return record.Result{Conflicts: []*pb.Conflict{{Code: record.ConflictDeleted, Lost: fieldsOf(e, r.u.prepared[i].body), LostPlace: e.Place}}}

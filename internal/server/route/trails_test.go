@@ -218,36 +218,45 @@ func TestACallWithoutAPositionThatIsOlderThanADeleteReachesNoOtherRecord(t *test
 		s.travel("south", "north")
 		s.gets("deleted", patchAt(between))
 		s.gets("deleted", patchAt(time.Now().Add(-time.Hour)))
-		s.gets("", patchAt(time.Now().Add(time.Minute)))
+		s.gets("deleted", patchAt(time.Now().Add(time.Minute)))
 
 		time.Sleep(2 * time.Millisecond)
 		beforeTrips := time.Now()
-		for range 2 { // a return is no new holder
+		for range 2 { // a return does not hide the arrival
 			s.travel("north", "west")
 			s.travel("west", "north")
 			s.gets("deleted", patchAt(between))
-			s.gets("", patchAt(beforeTrips))
+			s.gets("deleted", patchAt(beforeTrips))
 		}
 	})
 }
 
-func TestACallWithoutAPositionFromAnOldCopyReachesNoRecordThatDiffersOrHasLeft(t *testing.T) {
+func TestACallWithoutAPositionFromAnOldCopyReachesNoRecordThatHasMovedIn(t *testing.T) {
 	tell(t, newSite(t, localcluster.Options{Nodes: 1, Shards: 2}), "old copy", func(s story) {
-		patch := func(place, seen string) *pb.Receipt {
-			e := order(pb.Edit_PATCH, s.id, "n", "3")
-			e.SeenPlace, e.Fields[0].Seen = &place, new(record.Field{Value: []byte(seen)}.Fingerprint())
+		send := func(e *pb.Edit) *pb.Receipt {
 			upload, _, err := wire.SealUpload("north", 1, []*pb.Edit{e}, &pb.Call{Edits: 1, TimeMs: time.Now().Add(time.Minute).UnixMilli()})
 			devicetest.Must(t, err)
 			upload.Writer, upload.Sequence, upload.After = device.NewWriter(), 1, new(pb.Upload_Predecessor)
 			return s.Upload(s.Token("ana"), upload)
 		}
+		patch := func(place, seen string) *pb.Receipt {
+			e := order(pb.Edit_PATCH, s.id, "n", "3")
+			e.SeenPlace, e.Fields[0].Seen = &place, new(record.Field{Value: []byte(seen)}.Fingerprint())
+			return send(e)
+		}
 		s.set("north", "1")
 		s.set("south", "2")
+		s.travel("north", "west")
+		s.travel("west", "north") // a return is no new holder
+		s.gets("", patch("", "1"))
 		s.remove("north")
 		s.travel("south", "north")
+		remove := order(pb.Edit_DELETE, s.id)
+		remove.SeenPlace, remove.SeenHash = new(""), new(uint64(1))
+		s.gets("deleted", send(remove)) // it may be meant for the new holder, and must not pass for saved
 		s.gets("deleted", patch("", "1"))
 		s.gets("deleted", patch("elsewhere", "2"))
-		s.gets("", patch("", "2"))
+		s.gets("deleted", patch("", "2"))
 		s.travel("north", "west")
 		s.gets("deleted", patch("", "3"))
 	})
