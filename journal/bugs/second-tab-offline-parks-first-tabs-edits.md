@@ -12,6 +12,6 @@
 
 **Cost.** Beside a tab whose `refreshToken` hangs, the first edit waits five seconds, and later ones up to 250 ms. A new tab that itself edits without a token still signs the last user out, so the others' edits are refused until it gives one or closes.
 
-**Left.** [`live-tabs-photo-waits-beside-reading-tab`](live-tabs-photo-waits-beside-reading-tab.md).
+**Left,** and fixed since: [`live-tabs-photo-waits-beside-reading-tab`](live-tabs-photo-waits-beside-reading-tab.md).
 
 **Test.** `sdk/conformance/cases/browser/second-tab.jsonl`.

@@ -16,7 +16,8 @@ export const platform: Platform = {
     else setInterval(addon.protect, 50).unref();
     return addon;
   },
-  persistent: async () => true,
+  persist: async () => true,
+  persisted: async () => true,
   fromText: (text) => Buffer.from(text),
   fromBase64: (text) => Buffer.from(text, "base64"),
   toBase64: (bytes) => Buffer.from(bytes.buffer, bytes.byteOffset, bytes.byteLength).toString("base64"),

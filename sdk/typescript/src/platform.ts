@@ -23,7 +23,9 @@ export type Listener = (id: number, ...reply: Raw) => void;
 
 export interface Platform {
   connect(listener: Listener): Core;
-  persistent(): Promise<boolean>;
+  /** Asks that stores be kept, which may prompt the user. */
+  persist(): Promise<boolean>;
+  persisted(): Promise<boolean>;
   fromText(text: string): Uint8Array;
   fromBase64(text: string): Bytes;
   toBase64(bytes: Uint8Array): string;

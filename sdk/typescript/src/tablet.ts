@@ -83,9 +83,9 @@ export class Tablet implements AsyncDisposable {
     return this.#call("resume");
   }
 
-  /** False if a browser may delete the store, with its unsent edits, when the device runs short of space. */
+  /** Asks a browser again to keep the store, as `open` has, and gives its answer. See `Status.persistent`. */
   persistent(): Promise<boolean> {
-    return platform.persistent();
+    return platform.persist();
   }
 
   /** Replaces the token. Later edits belong to its user. */
@@ -280,7 +280,7 @@ export class Tablet implements AsyncDisposable {
   }
 
   async status(): Promise<Status> {
-    return decodeStatus(await this.#call("status"));
+    return { ...decodeStatus(await this.#call("status")), persistent: await platform.persisted() };
   }
 
   /** Yields what syncing is doing, at once and then at each step. A slow reader gets the latest. */

@@ -155,6 +155,8 @@ export interface Status {
   readonly unsentFiles: number;
   readonly problems: number;
   readonly lastSync?: Date;
+  /** False while a browser may delete the store, with its unsent edits, when the device runs short of space. */
+  readonly persistent: boolean;
   readonly needs: readonly {
     readonly need: Need;
     readonly ready: boolean;

@@ -84,6 +84,8 @@ async function run(c: Data, around: Surroundings, signal: AbortSignal, seen: unk
       if (refresh !== undefined) {
         config.refreshToken = async () => {
           refreshes++;
+          const replaced = Reflect.get(globalThis, "refreshWith"); // by a case's script
+          if (replaced) return replaced();
           if (!refresh) throw new Error("the identity provider is down");
           return refresh;
         };

@@ -25,7 +25,7 @@ function connect(listener: Listener): Core {
   const open = (id: number, settings: Settings) => {
     const refusal = refusalOf(settings);
     if (refusal) return answer(id, ...refusal);
-    void platform.persistent();
+    void platform.persist();
     guests.set(id, new Guest(id, settings, answer, () => guests.delete(id)));
   };
   const start: Core["start"] = (handle, method, request, id, canceller) => {
@@ -59,7 +59,8 @@ function connect(listener: Listener): Core {
 export const platform: Platform = {
   connect,
   // Only a page may ask, and not its workers.
-  persistent: () => (navigator.storage.persist?.() ?? navigator.storage.persisted()).catch(() => false),
+  persist: () => navigator.storage.persist?.().catch(() => false) ?? platform.persisted(),
+  persisted: () => navigator.storage.persisted().catch(() => false),
   fromText: (text) => new TextEncoder().encode(text),
   fromBase64: (text) => Uint8Array.from(atob(text), (letter) => letter.charCodeAt(0)) as Bytes,
   toBase64: (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join("")),

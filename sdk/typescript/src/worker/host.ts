@@ -11,6 +11,7 @@ import {
   type Join,
   protocol,
   signedIn,
+  signsIn,
   type ToGuest,
   type ToHost,
 } from "../browser/messages.js";
@@ -18,7 +19,7 @@ import { Kind, type Raw } from "../platform.js";
 import type { Disk } from "./disk.js";
 import type { Library } from "./library.js";
 import { Member } from "./member.js";
-import { downloads, Newcomer, newcomerTimeout, silentTimeout } from "./newcomer.js";
+import { downloads, Newcomer, newcomerTimeout, shows, silentTimeout } from "./newcomer.js";
 import { isRefresh, Refresher } from "./refresher.js";
 import { SharedTablet } from "./shared.js";
 
@@ -91,7 +92,8 @@ export class Host {
     }
     if (isRefresh(call)) return this.#refresh(member, call);
     const tablet = this.#open?.tablet;
-    if (call.object === undefined) tablet?.renewDoubt(guest);
+    const asAuthor = authored.test(call.method) || signsIn.test(call.method);
+    if (call.object === undefined && (asAuthor || !this.#hasUsersGuest())) tablet?.renewDoubt(guest);
     const author = tablet?.author;
     if (authored.test(call.method) && member.worksFor && (!author || tablet.refusalOf(member.worksFor)))
       return member.refuse(call, signedOut);
@@ -130,7 +132,7 @@ export class Host {
     } else {
       const tablet = await SharedTablet.open(this.#library, this.#disk, guest, join);
       if (Array.isArray(tablet)) return tablet;
-      this.#open = { tablet, refresher: new Refresher(this.#library, tablet, this.#members) };
+      this.#open = { tablet, refresher: new Refresher(this.#library, tablet, this.#members, () => this.#settlesDoubt()) };
       const { suspendedBy } = tablet; // which may end before it has joined this host
       if (suspendedBy) void gone(suspendedBy).then(() => this.#inTurn(async () => this.#open?.tablet.left(suspendedBy)));
     }
@@ -164,31 +166,65 @@ export class Host {
     member.newcomer = newcomer;
   }
 
-  /** Keeps back an edit or a sync while a newer guest may sign its user out, and the messages behind it. If that one gives no token, it does not. */
+  /** Whether a guest is known to be for the user who is signed in. Its work must not stop for one that gives no token. */
+  #hasUsersGuest(): boolean {
+    const tablet = this.#open?.tablet;
+    if (!tablet || !signedIn(tablet.session.signIn)) return false;
+    return [...this.#members.values()].some(({ user }) => user && !tablet.refusalOf(user));
+  }
+
+  /** Keeps a call back, and the messages behind it, while a guest is asked whether it signs the user out. If that gives no token, it does not. */
   #awaitsNewcomers(guest: string, member: Member, message: ToHost): boolean {
-    if (!this.#open || ("call" in message && isRefresh(message.call))) return false;
+    if (!this.#open || member.released || ("call" in message && isRefresh(message.call))) return false;
     if (member.waiting) return member.waiting.push(message) > 0;
-    const { tablet, refresher } = this.#open;
-    const needsUser = "call" in message && (authored.test(message.call.method) || downloads.test(message.call.method));
-    if (!needsUser || tablet.author || tablet.doubts(guest) || !signedIn(tablet.session.signIn)) return false;
+    const { tablet } = this.#open;
+    const method = "call" in message ? message.call.method : "";
+    // Asking through the library would take the token from it, and so from the user's transfers.
+    const waits = tablet.doubts(guest)
+      ? !tablet.inDoubt && (shows.test(method) || downloads.test(method)) && this.#hasUsersGuest()
+      : tablet.inDoubt && (authored.test(method) || downloads.test(method)) && signedIn(tablet.session.signIn);
+    if (!waits) return false;
     member.waiting = [message];
+    this.#askDoubted(async () => {
+      const held = member.waiting ?? [];
+      member.waiting = undefined;
+      member.released = true;
+      for (const each of held) await this.#receive(guest, each);
+      member.released = false;
+    });
+    return true;
+  }
+
+  /** Does the same for the library's own work, such as an upload under `live`. */
+  #settlesDoubt(): boolean {
+    if (!this.#open?.tablet.inDoubt || !this.#hasUsersGuest()) return false;
+    this.#askDoubted(async () => {});
+    return true;
+  }
+
+  /** Asks the guests that may be a new user's. The latest that gives a token signs in, and without one the user works on. */
+  #askDoubted(then: () => Promise<void>): void {
+    if (!this.#open) return;
+    const { tablet, refresher } = this.#open;
     const asked = [...this.#members].filter(([other]) => tablet.doubts(other)).sort(([, a], [, b]) => b.signedInAt - a.signedInAt);
-    void Promise.all(asked.map(([, other]) => refresher.tokenOf(other, other.silent ? silentTimeout : newcomerTimeout))).then((tokens) =>
+    const take = async (name: string, other: Member, token: string) => {
+      other.silent = !token;
+      if (token && tablet.doubts(name)) await tablet.signInDoubted(token, other);
+      if (token) other.refreshedAs = userOf(token);
+    };
+    const answers = asked.map(([name, other]) =>
+      refresher.tokenOf(other, other.silent ? silentTimeout : newcomerTimeout, (token) =>
+        this.#inTurn(() => take(name, other, token).then(() => this.#shareSession())),
+      ),
+    );
+    void Promise.all(answers).then((tokens) =>
       this.#inTurn(async () => {
-        for (const [i, [name, other]] of asked.entries()) {
-          const token = tokens[i];
-          other.silent = !token;
-          if (token && tablet.doubts(name)) await tablet.refreshed(token, other);
-          if (token) other.refreshedAs = userOf(token);
-        }
+        for (const [i, [name, other]] of asked.entries()) await take(name, other, tokens[i] ?? "");
         tablet.setDoubtAside();
         this.#shareSession();
-        const held = member.waiting ?? [];
-        member.waiting = undefined;
-        for (const each of held) await this.#receive(guest, each);
+        await then();
       }),
     );
-    return true;
   }
 
   /** Brings each guest's standing up to date, and tells it. */

@@ -21,9 +21,11 @@ export class Member {
   /** As in `Join`. */
   refreshedAs: string;
   newcomer: Newcomer | undefined;
-  /** Its call that waits for other guests to say whose they are, and the messages behind that. */
+  /** Its call that waits for guests to say whose they are, and the messages behind that. */
   waiting: ToHost[] | undefined;
-  /** It has been asked for a token while another guest's call waited, and has given none. */
+  /** Those messages are going ahead, and must not wait again. */
+  released = false;
+  /** It has been asked for a token while a call waited, and has given none. */
   silent = false;
   /** It has edited while nobody was known to be signed in. */
   owesAuthor = false;

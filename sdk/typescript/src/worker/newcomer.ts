@@ -11,7 +11,7 @@ export const silentTimeout = 250;
 
 export const downloads = /^(sync|live$|fetch$)/;
 /** The methods that show the signed-in user's records and work, or take that back. */
-const shows = /^(get|select|query|search|watch[A-Z].*|unsaved|problems|openFile|unsentFiles|withdraw|removeFile)$/;
+export const shows = /^(get|select|query|search|watch[A-Z].*|unsaved|problems|openFile|unsentFiles|withdraw|removeFile)$/;
 const unknownUser = failure("no_token", "the store is open in another tab, and this one has not said who its user is");
 
 /**

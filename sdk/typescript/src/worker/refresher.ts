@@ -16,6 +16,9 @@ const headStart = 5000;
 /** How long a guest that closes has to say whose its edits are, in milliseconds. The library waits as long. */
 const parting = 2000;
 
+/** How long an answer that nothing waits for any more still counts, in milliseconds. The library allows an author as long. */
+const latest = 120_000;
+
 /** One of the library's requests. */
 interface Pending {
   request: number;
@@ -47,18 +50,20 @@ export class Refresher {
   readonly #questions = new Set<Question>();
   #pending: Pending | undefined;
 
-  constructor(library: Library, tablet: SharedTablet, members: ReadonlyMap<string, Member>) {
+  /** `takesOver` is offered each request first. It returns true if it will give the library a sign-in, which ends that request. */
+  constructor(library: Library, tablet: SharedTablet, members: ReadonlyMap<string, Member>, takesOver: () => boolean) {
     this.#tablet = tablet;
     this.#members = members;
-    void this.#follow(library);
+    void this.#follow(library, takesOver);
   }
 
-  async #follow(library: Library): Promise<void> {
+  async #follow(library: Library, takesOver: () => boolean): Promise<void> {
     const [, stream] = await this.#tablet.call("tokenRequests");
     for (;;) {
       const [kind, , request] = await library.call(stream, "next");
       if (kind !== Kind.json) break;
       this.#endPending();
+      if (takesOver()) continue;
       this.#pending = { request: Number(request), asked: [] };
       this.dispatch();
     }
@@ -147,14 +152,16 @@ export class Refresher {
       await new Promise((resolve) => setTimeout(resolve, 10));
   }
 
-  /** Asks a guest for its token, and does not use it. Returns "" if it gives none in time. */
-  tokenOf(member: Member, timeoutMs: number): Promise<string> {
+  /** Asks a guest for its token, and does not use it. Returns "" if it gives none in time, and `late` then gets one that it gives later. */
+  tokenOf(member: Member, timeoutMs: number, late?: (token: string) => void): Promise<string> {
     return new Promise((resolve) => {
-      const question = this.#ask(member, ({ token }) => resolve(typeof token === "string" ? token : ""));
+      let take: ((token: string) => void) | undefined = resolve;
+      const question = this.#ask(member, ({ token }) => take?.(typeof token === "string" ? token : ""));
       setTimeout(() => {
-        this.#questions.delete(question);
+        take = late;
         resolve("");
       }, timeoutMs);
+      setTimeout(() => this.#questions.delete(question), late ? latest : timeoutMs);
       this.dispatch();
     });
   }

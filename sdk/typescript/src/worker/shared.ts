@@ -37,7 +37,7 @@ export class SharedTablet {
   #entry: Entry;
   /** The guests that may be a new user's, and have not been asked. While there are any, the library is kept from the sign-in. */
   readonly #unasked = new Set<string>();
-  /** Those have given no token when another guest had to work. The library has the sign-in again, until one of them makes a call. */
+  /** Those have given no token when another guest had to work. The library has the sign-in again, until one of them edits or is left alone. */
   #doubtSetAside = false;
 
   private constructor(library: Library, handle: number, session: Session, register: Register, entry: Entry) {
@@ -79,10 +79,10 @@ export class SharedTablet {
 
   /** Whose an edit would be, or "" if a refresh has yet to say. */
   get author(): string {
-    return this.#inDoubt ? "" : signedIn(this.session.signIn);
+    return this.inDoubt ? "" : signedIn(this.session.signIn);
   }
 
-  get #inDoubt(): boolean {
+  get inDoubt(): boolean {
     return this.#unasked.size > 0 && !this.#doubtSetAside;
   }
 
@@ -129,6 +129,7 @@ export class SharedTablet {
 
   /** Lets the user who is signed in work on. */
   setDoubtAside(): void {
+    if (!this.inDoubt) return;
     this.#doubtSetAside = true;
     this.#tellLibrary();
   }
@@ -188,6 +189,11 @@ export class SharedTablet {
     return true;
   }
 
+  /** `refreshed`, for a token that the library has not asked for. */
+  async signInDoubted(token: string, from: { user: string; signedInAt: number }): Promise<void> {
+    if (await this.refreshed(token, from)) this.#tellLibrary();
+  }
+
   /** Ends the doubt and the suspension that a guest has left behind. */
   async left(guest: string): Promise<void> {
     this.endDoubt(guest);
@@ -204,7 +210,7 @@ export class SharedTablet {
 
   #tellLibrary(): void {
     this.session.signIn = { ...this.session.signIn }; // by which the refresher knows that an answer that is due no longer counts
-    void this.call("replaceSignIn", this.#inDoubt ? nobody : this.session.signIn); // the library keeps calls in order
+    void this.call("replaceSignIn", this.inDoubt ? nobody : this.session.signIn); // the library keeps calls in order
   }
 
   async #signIn(signIn: SignIn, signedInAt = Date.now()): Promise<void> {
