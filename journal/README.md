@@ -75,6 +75,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Operators' own names](operators-sign-in.md) | What proves who an operator is, and what may a viewer do? |
 | [An idle node](idle.md) | Why does doing nothing cost CPU? |
 | [Operating](operator.md) | How are upgrades, full disks, cloned nodes and load balancers handled? |
+| [One list of warnings](one-list-of-warnings.md) | Why did the console keep showing green while syncs failed? |
 | [The console](console.md) | How can it tell of one device, or of 300,000 groups, without slowing syncs? |
 
 ## Serving a storm

@@ -69,7 +69,7 @@ func announceRotation(ctx context.Context, client *admin.Client, log backup.Acce
 func closeGaps(ctx context.Context, client *admin.Client, gaps []cluster.FolderGap) (left []string) {
 	for _, gap := range gaps {
 		if log, found := backup.LogOfBackups(gap.Folder); !found || log.ListOthers(ctx, client) != nil {
-			left = append(left, describeGap(gap))
+			left = append(left, gap.String())
 		}
 	}
 	return left
@@ -92,11 +92,6 @@ func sayOfNames(cmd *cobra.Command, done cluster.AccessChange) {
 	for _, name := range slices.Sorted(maps.Keys(done.StillBarred)) {
 		cmd.PrintErrf("%s is still refused, as %s: reinstate that too.\n", name, strings.Join(done.StillBarred[name], " and as "))
 	}
-}
-
-func describeGap(gap cluster.FolderGap) string {
-	return fmt.Sprintf("the backups taken from %s do not know that access was withdrawn from %s. Run `grouplog backup folders --update` there, "+
-		"or `grouplog backup folders --forget '%[1]s'` if that folder is gone.", gap.Folder, strings.Join(gap.Lacks, " and from "))
 }
 
 func backupFoldersCommand(conn *connection) *cobra.Command {

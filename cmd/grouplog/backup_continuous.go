@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -131,14 +132,14 @@ func awaitFirstPoint(cmd *cobra.Command, client *admin.Client) error {
 	err := awaitWithProgress(cmd, client, func(status *cluster.Status) string {
 		backups = status.Backups
 		if backups != nil && backups.Newest.IsZero() {
-			return describeBackups(backups)
+			return strings.ReplaceAll(describe(backups.Findings()), "\n", " ")
 		}
 		return ""
 	})
 	if err != nil || backups == nil {
 		return cmp.Or(err, errors.New("another command has stopped the backups"))
 	}
-	say(cmd, "%s", describeBackups(backups))
+	say(cmd, "%s", describe(backups.Findings()))
 	return nil
 }
 
@@ -169,30 +170,4 @@ func warnUnmarked(cmd *cobra.Command, done shipper.Outcome) {
 	if done.Unmarked != "" {
 		cmd.PrintErrf("The backup in %s could not be marked as ended. A restore from it would not know that it lacks this cluster's later revocations.\n", done.Unmarked)
 	}
-}
-
-func describeBackups(b *cluster.BackupStatus) string {
-	age := b.Age.Round(time.Second)
-	text := fmt.Sprintf("The newest backup is %v old. One goes to %s every %v, and is kept for %v.", age, b.Target, b.Every, b.Keep)
-	switch {
-	case b.Paused:
-		return fmt.Sprintf("BACKUPS ARE PAUSED since the restore: `grouplog backup start` goes on in %s.", b.Target)
-	case b.Newest.IsZero():
-		text = fmt.Sprintf("NO BACKUP YET in %s, after %v.", b.Target, age)
-	case b.Late:
-		text = fmt.Sprintf("BACKUPS ARE LATE: the newest in %s is %v old.", b.Target, age)
-	}
-	if b.ShardsToCopy > 0 {
-		text += fmt.Sprintf(" Shards to copy whole: %d.", b.ShardsToCopy)
-	}
-	if b.FilesToCopy > 0 {
-		text += fmt.Sprintf(" Attachments that it lacks so far: %d.", b.FilesToCopy)
-	}
-	if b.Failure != "" {
-		text += " " + oneLine(b.Failure)
-	}
-	if b.OldKeys {
-		text += "\nTHE BACKUP LACKS THE LATEST KEYS: run `grouplog certs wait`."
-	}
-	return text
 }

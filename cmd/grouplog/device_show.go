@@ -39,6 +39,9 @@ func sayHistory(cmd *cobra.Command, h synclog.History) {
 	if h.Revoked {
 		say(cmd, "%q is revoked. `grouplog device reinstate` undoes that.", h.Device)
 	}
+	if !h.Revoked && len(h.Attempts) > 0 && h.Attempts[0].UserRevoked {
+		say(cmd, "The user of its last attempt is revoked.")
+	}
 	if h.EraseOrdered {
 		say(cmd, "%q is ordered to erase its copy. `grouplog device reinstate` undoes that.", h.Device)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/grouplog/grouplog/internal/control/admin"
-	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/postgres/connector"
 	"github.com/grouplog/grouplog/internal/postgres/mapping"
 )
@@ -157,17 +156,6 @@ func (p *postgresTool) checkCommand() *cobra.Command {
 	}
 	cmd.Flags().DurationVar(&wait, "wait", 30*time.Second, "how long to wait for the connector to catch up")
 	return cmd
-}
-
-func describeConnector(c cluster.ConnectorStatus) string {
-	switch database := oneLine(c.Database); {
-	case c.Silent:
-		return fmt.Sprintf("NO CONNECTOR has published the database %s since %s.", database, c.Heard.Format(time.RFC3339))
-	case c.Late:
-		return fmt.Sprintf("THE CONNECTOR IS LATE: tablets are %.0f s behind the database %s.", c.LagSeconds, database)
-	default:
-		return fmt.Sprintf("The connector is %.0f s behind the database %s.", c.LagSeconds, database)
-	}
 }
 
 func showReport(cmd *cobra.Command, r *connector.Report) error {

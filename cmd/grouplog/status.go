@@ -44,7 +44,7 @@ func statusCommand() *cobra.Command {
 				return []any{s.Shard, cmp.Or(s.Leader, "-"), s.Term, s.Commit, s.Lag, s.SpareFailures, strings.Join(s.Holders, " "), strings.Join(s.MovingTo, " ")}
 			})
 		}
-		say(cmd, "\n%s", verdict(status)+tooOld(status))
+		say(cmd, "\n%s", describe(status.Findings)+tooOld(status))
 		return nil
 	})
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
@@ -59,7 +59,11 @@ func noteEarlierReleases(status *cluster.Status, own string) {
 		return slices.Compare(releaseNumber(n.Version), releaseNumber(own)) < 0
 	}
 	from, _ := status.Node(status.SeenFrom)
-	if !earlier(from) || !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return !earlier(n) }) {
+	if !earlier(from) {
+		return
+	}
+	defer status.Assess()
+	if !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return !earlier(n) }) {
 		return
 	}
 	status.Upgraded, status.NotUpgraded = false, nil
@@ -125,60 +129,11 @@ func nodeRow(n cluster.NodeStatus) []any {
 	return []any{n.Name, n.Address, cmp.Or(n.Zone, "-"), role, state, n.Replicas, n.Leaders, n.Lag, cmp.Or(n.Version, "-"), strings.Join(notes, "; ")}
 }
 
-func verdict(status *cluster.Status) string {
-	var lost, leaderless, moving int
-	for _, shard := range status.Shards {
-		switch {
-		case shard.SpareFailures < 0:
-			lost++
-		case shard.Leader == "":
-			leaderless++
-		case shard.MovingTo != nil:
-			moving++
-		}
+// describe gives each finding a line.
+func describe(findings []cluster.Finding) string {
+	var lines []string
+	for _, f := range findings {
+		lines = append(lines, oneLine(f.Text))
 	}
-	but := ""
-	if len(status.CannotLose) > 0 {
-		but = ", but NOT THE LOSS of " + strings.Join(status.CannotLose, " or ")
-	}
-	text := fmt.Sprintf("The cluster can take %d more failures%s.", status.SpareFailures, but)
-	switch {
-	case lost > 0:
-		text = fmt.Sprintf("NO QUORUM on %d shards: they refuse reads and writes until more of their nodes return, or what the notes say is mended.", lost)
-	case status.SpareFailures == 0:
-		text = "The cluster can take no more failures."
-	case status.SpareFailures == 1:
-		text = "The cluster can take 1 more failure" + but + "."
-	}
-	if len(status.MayLose) > 0 && status.SpareFailures > 0 {
-		text += " It survives the loss of " + strings.Join(status.MayLose, " or ") + "."
-	}
-	if leaderless > 0 {
-		text += fmt.Sprintf(" %d shards are electing a leader.", leaderless)
-	}
-	if moving > 0 {
-		text += fmt.Sprintf(" %d replicas are moving.", moving)
-	}
-	if status.Restoration.Intent == cluster.Rehearse {
-		text += "\nTHIS IS A REHEARSAL. Keep real tablets away."
-	}
-	if status.TabletsHeld {
-		text += "\nTABLETS ARE HELD OFF until `grouplog tablets release`."
-	}
-	if status.Backups != nil {
-		text += "\n" + describeBackups(status.Backups)
-	}
-	for _, c := range status.Connectors {
-		text += "\n" + describeConnector(c)
-	}
-	for _, gap := range status.FolderGaps {
-		text += "\nA RESTORE COULD BRING BACK WITHDRAWN ACCESS: " + describeGap(gap)
-	}
-	if len(status.Published) > 0 {
-		text += "\nTablets are told to use " + strings.Join(status.Published, ", ") + "."
-	}
-	if len(status.NotUpgraded) > 0 {
-		text += fmt.Sprintf("\nUPGRADE NOT COMPLETE: waiting for %s to run this release. Until then, only the earlier release's features and tablets work.", strings.Join(status.NotUpgraded, ", "))
-	}
-	return text
+	return strings.Join(lines, "\n")
 }

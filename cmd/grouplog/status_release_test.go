@@ -14,7 +14,7 @@ func TestStatusFromAnEarlierReleaseNamesTheNodesThatAreLeft(t *testing.T) {
 			status.Nodes[i].Name, status.Nodes[i].Version = "abc"[i:i+1], version
 		}
 		noteEarlierReleases(status, "0.10.0")
-		if text := verdict(status); !strings.Contains(text, want) || status.Upgraded != (want == "") {
+		if text := describe(status.Findings); !strings.Contains(text, want) || status.Upgraded != (want == "") {
 			t.Errorf("with %s: %s", versions, text)
 		}
 	}

@@ -24,8 +24,10 @@ import (
 type Guard struct {
 	// Settings is called only once tokens has returned a verifier.
 	Settings func() Settings
+	// AskForRenewal, likewise, calls GiveUpRenewal on every node.
+	AskForRenewal func(context.Context, digest) (answers map[string]*Renewal, silent []string)
 
-	renewals cache.Cache[digest, renewal] // by access token
+	renewals cache.Cache[digest, Renewal] // by access token
 
 	audit  *Audit
 	tokens func() *auth.Verifier

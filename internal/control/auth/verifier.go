@@ -159,6 +159,9 @@ func (v *Verifier) Current() bool {
 // Revokes reports whether a device or user is revoked, as far as this node has heard.
 func (v *Verifier) Revokes(name string) bool { return v.policy.Load().Revoked.Has(name) }
 
+// Revoked returns all that Revokes reports. It must not be changed.
+func (v *Verifier) Revoked() Bars { return v.policy.Load().Revoked }
+
 // Cutoffs returns those that this node has heard of.
 func (v *Verifier) Cutoffs() Cutoffs { return v.policy.Load().Cutoffs }
 

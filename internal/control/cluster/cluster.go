@@ -57,8 +57,8 @@ type Cluster struct {
 	Scrubbed func() bool
 	// ScrubSince, likewise, says whether that has been done after a moment, and sees to it if not.
 	ScrubSince func(time.Time) bool
-	// Refusing, likewise, gives a warning if the node refuses many syncs.
-	Refusing func() string
+	// Syncs, likewise, says how the node has answered tablets lately.
+	Syncs func() RecentSyncs
 	// Trial, likewise, says how long a trial write to the disk has been waiting. With start, it begins one if none is under way.
 	Trial func(start bool) time.Duration
 	// Backups, likewise, are asked for their status, and must have a withdrawal of access before it is reported done.

@@ -28,6 +28,7 @@ type report struct {
 	Busy        float64 // see Cluster.Busy
 	Health      Health
 	Files       FileHealth
+	Syncs       RecentSyncs
 	Started     time.Time
 	Version     string
 	Format      int
@@ -162,10 +163,8 @@ func (c *Cluster) report() report {
 	if r.Unchecked {
 		r.Health.Warnings = append(r.Health.Warnings, "checking its stored data for damage")
 	}
-	if c.Refusing != nil {
-		if warning := c.Refusing(); warning != "" {
-			r.Health.Warnings = append(r.Health.Warnings, warning)
-		}
+	if c.Syncs != nil {
+		r.Syncs = c.Syncs()
 	}
 	for i := range c.applied {
 		r.Work = append(r.Work, work{c.applied[i].Load(), c.served[i].Load()})

@@ -50,6 +50,8 @@ type Status struct {
 	Backups *BackupStatus `json:"backups,omitempty"`
 	// Connectors has one entry for each PostgreSQL database that is published.
 	Connectors []ConnectorStatus `json:"connectors,omitempty"`
+	// Findings say all this in words. See Assess.
+	Findings []Finding `json:"findings"`
 	// LeadersAway counts the shards that are led by another node than usual, which tablets reach through one more hop.
 	LeadersAway int           `json:"leaders_away"`
 	Nodes       []NodeStatus  `json:"nodes"`
@@ -123,7 +125,9 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 	if len(view.Nodes) == 0 {
 		return nil, errors.New("this node has not heard from the cluster yet")
 	}
-	status := summarize(view, c.gather(ctx, view))
+	seen := c.gather(ctx, view)
+	seen.warnOfRefusals()
+	status := summarize(view, seen)
 	status.Cluster, status.SeenFrom = c.Charter(), c.Self().Name
 	earliest, latest := c.knownTime()
 	status.ClocksDiffer = !earliest.IsZero() && latest.Sub(earliest) > ClockTolerance
@@ -141,6 +145,7 @@ func (c *Cluster) statusAsSeen(ctx context.Context) (*Status, error) {
 	if setting := c.takeoverSetting(); setting != nil {
 		status.Restoration = setting.Restoration
 	}
+	status.Assess()
 	return status, nil
 }
 

@@ -349,3 +349,20 @@ func carryAccess(t *testing.T, point *backup.Backup, node pki.Member) (barred, d
 	must(t, err)
 	return cluster.Barred(genesis.Settings), carried.Doubts
 }
+
+func TestTheStatusTellsOfABackupWhoseBasesAreDeleted(t *testing.T) {
+	t.Parallel()
+	b := startBackups(t, smallSite(t), shipper.Options{})
+	b.await()
+	if failure := b.status().Failure; failure != "" {
+		t.Fatal(failure)
+	}
+	for name := range b.objects() {
+		if strings.Contains(name, "."+chain.KindBase+".") {
+			must(t, os.Remove(filepath.Join(b.Target.Path, name)))
+		}
+	}
+	b.Eventually("the status names one", func() bool { return strings.Contains(b.status().Failure, "."+chain.KindBase+".") })
+	startBackups(t, b.Site, shipper.Options{Afresh: true})
+	b.Eventually("the status says no more", func() bool { return b.status().Failure == "" })
+}

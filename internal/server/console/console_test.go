@@ -95,7 +95,8 @@ func TestAnOperatorUsesThePage(t *testing.T) {
 	s.edit(http.MethodPut, markup, `{"place":"`+markup+`","fields":{"n":12345678901234567890}}`)
 	s.edit(http.MethodPatch, markup, `{"fields":{"n":2},"seen":{"fields":{"n":0}}}`)
 	b := openBrowser(t, s.Addrs()[0], s.Profile().Operator)
-	b.await("#verdict", "All nodes up. Can take 1 more failure.")
+	b.await("#verdict", "The cluster can take 1 more failure.")
+	b.holds(`!document.querySelector("#verdict").textContent.includes("down")`)
 
 	// The syncs go to another node than the page does.
 	stop := s.keepSyncing(1)
@@ -138,7 +139,7 @@ func TestAnOperatorUsesThePage(t *testing.T) {
 	}
 
 	must(0, s.Kill(1))
-	b.await("#verdict", "1 node down.", "No spare failure.")
+	b.await("#verdict", "1 node down.", "The cluster can take no more failures.")
 	must(0, s.Kill(0))
 	b.await("#verdict", "unknown")
 	b.await("#nodes", "does not answer", s.Addrs()[2])

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/lab/check/hooks"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
@@ -29,6 +30,15 @@ func browse(t *testing.T, nodes int) (*site, *browser) {
 	return s, openBrowser(t, s.Addrs()[0], s.Profile().Operator)
 }
 
+// ignoreFillingDisk hides the finding about the nodes' notes while they tell only of the machine's own disk.
+func (b *browser) ignoreFillingDisk() {
+	b.inPage("body", `const parse = JSON.parse; JSON.parse = (...args) => {
+		const answer = parse(...args), notes = (answer.nodes ?? []).flatMap((n) => [n.faults, n.warnings, n.notices].flat()).filter(Boolean);
+		if (answer.findings && answer.settled && notes.every((note) => /^(disk is filling|DISK NEARLY FULL)/.test(note))) answer.findings = answer.findings.filter((f) => f.kind !== "node_notes");
+		return answer;
+	}`)
+}
+
 func (s *site) sync(token, region string) {
 	request := must(wire.AppendFrame(nil, wire.SyncRequest, &pb.SyncRequest{Tables: []*pb.TableRequest{{Region: region, Type: "order"}}}))
 	s.call(0, http.MethodPost, wire.SyncPath, string(request), http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {wire.ContentType}})
@@ -36,8 +46,7 @@ func (s *site) sync(token, region string) {
 
 func TestTheTopLineTellsOfRefusalsAndRestarts(t *testing.T) {
 	s, b := browse(t, 3)
-	// The machine's own disk may be filling.
-	b.inPage("body", `const parse = JSON.parse; JSON.parse = (text, revive) => parse(text, revive ?? ((key, value) => key === "notices" ? value.filter((notice) => !/^(disk is filling|DISK NEARLY FULL)/.test(notice)) : value))`)
+	b.ignoreFillingDisk()
 	b.holds(`document.querySelector("#verdict.good")`)
 	b.inPage("#verdict", `window.said = []; const calm = it.textContent;
 		new MutationObserver(() => it.className !== "good" && said.push(it.textContent === calm)).observe(it, {childList: true})`)
@@ -52,7 +61,7 @@ func TestTheTopLineTellsOfRefusalsAndRestarts(t *testing.T) {
 	}
 	b.await("#verdict.warn", "100% of its syncs", "unauthorized")
 
-	b.alterStatus(`Object.assign(status, {settled: false, unsettled: "2 shards lack a copy"})`)
+	b.alterStatus(s, func(s *cluster.Status, _ *cluster.NodeStatus) { s.Settled, s.Unsettled = false, "2 shards lack a copy" })
 	b.await("#verdict.warn", "2 shards lack a copy")
 }
 

@@ -1,25 +1,28 @@
 package console_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/lab/longtest"
 )
 
-// alterStatus has the page see a healthy cluster's status, after a script has changed it.
-func (b *browser) alterStatus(script string) {
+// alterStatus has the page see a healthy cluster's status, after a function has changed it.
+func (b *browser) alterStatus(s *site, alter func(*cluster.Status, *cluster.NodeStatus)) {
+	status := must(s.Status(s.Context()))
+	status.Settled, status.SpareFailures = true, 1
+	for i := range status.Nodes {
+		status.Nodes[i].Health = cluster.Health{}
+	}
+	alter(status, &status.Nodes[0])
+	status.Assess()
 	b.inPage("body", fmt.Sprintf(`window.plainFetch ??= window.fetch;
-		window.fetch = async (url, options) => {
-			const response = await plainFetch(url, options);
-			if (!url.includes("/status")) return response;
-			const status = Object.assign(await response.json(), {settled: true, spare_failures: 1}), [node] = status.nodes;
-			for (const kind of ["faults", "warnings", "notices"]) delete node[kind];
-			%s;
-			return Response.json(status);
-		}`, script))
+		window.fetch = (url, options) => url.includes("/status") ? Response.json(%s) : plainFetch(url, options)`, must(json.Marshal(status))))
 }
 
 func TestTheConsoleTellsTheTruth(t *testing.T) {
@@ -43,26 +46,35 @@ func TestTheConsoleTellsTheTruth(t *testing.T) {
 	}
 
 	run("EveryWarningOfStatusShowsAndIsNotGreen", func() {
-		for script, text := range map[string]string{
-			`node.notices = ["DISK NEARLY FULL"]`:                                      "DISK NEARLY FULL",
-			`node.warnings = ["catching up"]`:                                          "catching up",
-			`node.faults = ["it has expired"]`:                                         "it has expired",
-			`status.cannot_lose = ["site a"]`:                                          "not the loss of site a",
-			`status.tablets_held = true`:                                               "Tablets are held off",
-			`status.connectors = [{database: "works", silent: true}]`:                  "No connector is publishing the database works",
-			`status.connectors = [{database: "works", late: true, lag_seconds: 61.2}]`: "61 s behind the database works",
-			`status.backups = {paused: true}`:                                          "Backups need attention",
-			`status.not_upgraded = ["n3"]`:                                             "waits for n3",
+		type status = cluster.Status
+		type node = cluster.NodeStatus
+		for text, alter := range map[string]func(*status, *node){
+			"DISK NEARLY FULL":       func(_ *status, n *node) { n.Notices = []string{"DISK NEARLY FULL"} },
+			"catching up":            func(_ *status, n *node) { n.Warnings = []string{"catching up"} },
+			"it has expired":         func(_ *status, n *node) { n.Faults = []string{"it has expired"} },
+			"NOT THE LOSS of site a": func(s *status, _ *node) { s.CannotLose = []string{"site a"} },
+			"TABLETS ARE HELD OFF":   func(s *status, _ *node) { s.TabletsHeld = true },
+			"BACKUPS ARE PAUSED":     func(s *status, _ *node) { s.Backups = &cluster.BackupStatus{Paused: true} },
+			"lacks so far: 3":        func(s *status, _ *node) { s.Backups = &cluster.BackupStatus{Newest: time.Now(), FilesToCopy: 3} },
+			"waiting for n3":         func(s *status, _ *node) { s.NotUpgraded = []string{"n3"} },
+			"THIS IS A REHEARSAL":    func(s *status, _ *node) { s.Restoration.Intent = cluster.Rehearse },
+			"WITHDRAWN ACCESS":       func(s *status, _ *node) { s.FolderGaps = []cluster.FolderGap{{Folder: "a"}} },
+			"NO CONNECTOR has published the database works": func(s *status, _ *node) {
+				s.Connectors = []cluster.ConnectorStatus{{ConnectorReport: cluster.ConnectorReport{Database: "works"}, Silent: true}}
+			},
+			"61 s behind the database works": func(s *status, _ *node) {
+				s.Connectors = []cluster.ConnectorStatus{{ConnectorReport: cluster.ConnectorReport{Database: "works", LagSeconds: 61.2}, Late: true}}
+			},
 		} {
-			b.alterStatus("")
+			b.alterStatus(s, func(*status, *node) {})
 			b.holds(`document.querySelector("#verdict.good")`)
-			b.alterStatus(script)
+			b.alterStatus(s, alter)
 			b.await("body", text)
 			b.holds(`document.querySelector("#verdict:is(.warn, .bad)")`)
 		}
 	})
 	run("ANodesLinkGoesToItsPortForOperators", func() {
-		b.alterStatus(`node.operator_address = "127.0.0.1:9"`)
+		b.alterStatus(s, func(_ *cluster.Status, n *cluster.NodeStatus) { n.OperatorAddress = "127.0.0.1:9" })
 		b.holds(`document.querySelector("#nodes a").host === "127.0.0.1:9"`)
 	})
 	run("AFullLastPagePromisesNoMore", func() {

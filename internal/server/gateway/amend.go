@@ -146,6 +146,7 @@ func (l *liveReply) changeTables() (numbers []int, _ error) {
 			tables, l.subscriptions = append(tables, nil), append(l.subscriptions, nil)
 		}
 		before := l.withdraw(n)
+		delete(l.unserved, n)
 		named[n], t.Number, t.Change = true, 0, 0 // or they would set its standpoint apart
 		if change == pb.TableRequest_CONTINUE {
 			t.Cursors, t.Needs = before.Cursors, wire.ToggleRanges(before.Needs, t.Needs)

@@ -34,6 +34,8 @@ type liveReply struct {
 	heartbeat     *time.Timer
 	heartbeatAt   time.Time   // when that is due; writing guards it
 	retrying      *time.Timer // for the refused tables; likewise
+	unserved      tableSet    // the tables that were refused when last asked for; likewise
+	counted       outcome     // among the recent results; likewise
 	renewing      atomic.Bool // it is about to end, for a new roster
 	woken         bool        // it is in the senders' queue, whose mutex guards this
 
@@ -56,9 +58,6 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 		return err
 	}
 	s.note(synclog.Live)
-	if code := s.refusedAs(); code != "" { // it may not end for hours
-		s.metrics.recent.add(code)
-	}
 	s.reply.close()
 	if err := ctx.Err(); err != nil { // the reply may have set deadlines
 		return err
@@ -68,6 +67,7 @@ func (s *session) goLive(ctx context.Context, wanted []int) error {
 		return err
 	}
 	l.out = out
+	s.metrics.syncs.WithLabelValues(s.answeredAs()).Inc() // it may not end for hours
 	l.writing.Lock()
 	_, l.period = heartbeats(s.http)
 	l.ctx, l.end = context.WithCancelCause(s.crowd.life)
@@ -140,7 +140,8 @@ func (l *liveReply) close() {
 	if l.reply == nil {
 		l.openReply(l.period)
 	}
-	l.conclude(l.ctx, l.ctx.Err())
+	l.note(l.conclude(l.ctx, l.ctx.Err()))
+	l.countAs(outcome{})
 	l.reply.close()
 	_ = l.out.conn.Close() // the device has been told why, if it could be
 	l.ticket.Close()

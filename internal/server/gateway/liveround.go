@@ -131,6 +131,7 @@ func (l *liveReply) endRound(numbers []int) {
 			s.feed.subscribe(s, record.Table{Region: request.Region, Type: request.Type}, at)
 		}
 	}
+	l.recount(numbers)
 	l.reply, l.lanes, l.tablesRefused, l.tablesShort = nil, nil, nil, nil
 	l.http, l.body, l.request = nil, nil, &pb.SyncRequest{Live: true, HeadsOnly: l.dialect.headsOnly}
 	l.ticket.Unwatch()

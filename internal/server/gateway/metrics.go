@@ -17,8 +17,9 @@ type Metrics struct {
 func NewMetrics(registry prometheus.Registerer) *Metrics {
 	with := promauto.With(registry)
 	return &Metrics{
+		recent: recentResults{live: map[outcome]int{}},
 		syncs: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "grouplog_syncs_total", Help: "Sync requests by how they ended: done, cut, shed or turned_away before the handshake, or the code of the refusal.",
+			Name: "grouplog_syncs_total", Help: "Sync requests by how they ended, or went live: done, cut, shed or turned_away before the handshake, or the code of the refusal.",
 		}, []string{"result"}),
 		refusals: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "grouplog_sync_refusals_total", Help: "Refusals of whole syncs, and of the uploads, edits and tables in them.",

@@ -235,7 +235,7 @@ func (s *session) noteRefusal(end *pb.TableEnd) {
 	table := s.request.Tables[end.Table]
 	s.tablesRefused.add(int(end.Table))
 	s.refusals.Add("table "+table.Region+"/"+table.Type, wire.ErrorOf(end.Error))
-	s.refusedTables.Add(1)
+	s.tableRefusal.Store(new(end.Error.GetCode()))
 	if end.Error.GetCode() != wire.CodeOverloaded {
 		return
 	}

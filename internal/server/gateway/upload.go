@@ -146,7 +146,7 @@ func (l *lane) upload(ctx context.Context, submissions []*pb.Submission, queue [
 	for i, receipt := range reply.Receipts {
 		receipt.Upload = queue[i].number
 		freed += queue[i].size
-		l.noteReceipt(submissions[i].Upload.Region, receipt)
+		l.noteReceipt(submissions[i].Upload, receipt)
 	}
 	// Once the request is in, tables follow within moments, and the receipts go with them.
 	err := l.reply.send(!l.received.Load(), func(w *bufio.Writer) (err error) {

@@ -31,6 +31,7 @@ import (
 // waiting or replaying its log can say so.
 type front struct {
 	server      *http.Server
+	guard       *admin.Guard
 	routes      atomic.Pointer[routes]
 	connections sync.WaitGroup
 	open        prometheus.Gauge
@@ -169,6 +170,7 @@ func (f *front) handler(n *Node, audit *admin.Audit) http.Handler {
 		}
 		return n.Cluster.Verifier()
 	}, n.Metrics)
+	f.guard = guard
 	guard.Settings = func() admin.Settings { return n.Cluster }
 	protect := func(accepts func(credential string) bool, routes http.Handler) http.Handler {
 		return onOperatorsPort(guard.Protect(accepts, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

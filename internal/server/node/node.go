@@ -208,6 +208,7 @@ func run(ctx context.Context, config Config, prepared *atomic.Uint64) (err error
 	if err := n.assemble(peers); err != nil {
 		return err
 	}
+	front.guard.AskForRenewal = cluster.QuickBroadcast(n.Cluster, "console.renewal.v1", front.guard.GiveUpRenewal)
 	n.prepareToSurvive(front)
 	n.Transport.Start()
 	for _, loop := range n.loops {
@@ -267,7 +268,7 @@ func (n *Node) assemble(peers net.Listener) (err error) {
 		return err
 	}
 	n.Cluster.Scrubbed, n.Cluster.ScrubSince = services.store.Scrubbed, services.store.ScrubSince
-	n.Cluster.Refusing = func() string { return n.syncMetrics.Refusing(len(n.Cluster.View().Nodes)) }
+	n.Cluster.Syncs = n.syncMetrics.RecentSyncs
 	buffers := min(n.Memory/32, 64<<20) // for each of the peers' backlogs and the Raft log's entries
 	transport := peer.Config{
 		Self: n.Cluster.Self().ID, TLS: n.keyring.MemberTLS(n.Cluster.End), Listener: peers, Verify: n.Cluster.VerifyPeer, Overloaded: n.Cluster.Swamped,

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/store"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -67,26 +68,30 @@ const writerSearchTime = 5 * time.Second
 
 var errWideSearch = wire.Refuse(wire.CodeTooLarge, "there are too many conflicts to find whose values they replaced: also name a region or a record")
 
-// matches takes a writer on either side of a conflict.
-func (q conflictQuery) matches(shard *store.Shard, region string, c *pb.Conflict, began time.Time) (bool, error) {
+// matches takes a writer on either side of a conflict. If the history no longer tells whose values lost, it takes that conflict too, as unsure.
+func (q conflictQuery) matches(shard *store.Shard, region string, c *pb.Conflict, began time.Time) (matches, unsure bool, _ error) {
+	wanted := func(names ...string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return auth.Fold(name) == auth.Fold(q.Writer) })
+	}
 	switch {
 	case q.Record != "" && q.Record != c.Record:
-		return false, nil
-	case q.Writer == "" || q.Writer == c.Device || q.Writer == c.User:
-		return true, nil
+		return false, false, nil
+	case q.Writer == "" || wanted(c.Device, c.User):
+		return true, false, nil
 	case c.Code != record.ConflictOverwrote:
-		return false, nil
+		return false, false, nil
 	case clock.Since(began) > writerSearchTime:
-		return false, errWideSearch
+		return false, false, errWideSearch
 	}
 	id, _ := store.ParseConflictID(c.Id) // the store has made it
 	writers, err := overwritten(shard, conflictName{region, id}, c, nil)
 	for _, w := range writers {
-		if q.Writer == w.Device || q.Writer == w.Author {
-			return true, err
+		if wanted(w.Device, w.Author) {
+			return true, false, err
 		}
 	}
-	return false, err
+	unsure = len(writers) < max(len(lostNames(c)), 1)
+	return unsure, unsure, err
 }
 
 func (s *Server) countConflicts(ctx context.Context, r *request) (any, error) {
@@ -155,7 +160,7 @@ func (s *Server) nameAllDropped(ctx context.Context, r *request, found shardConf
 			}
 			sides, err := s.wholeSides(ctx, r, name, c)
 			if err == nil {
-				found.Conflicts[i] = sides.Conflict
+				found.Conflicts[i].Lost = sides.Lost
 			} else if wire.RefusalFor(err).Code != wire.CodeNotFound {
 				return err
 			}
@@ -175,7 +180,8 @@ func (s *Server) conflictsOn(shard *store.Shard, q conflictQuery) (found shardCo
 		if !shows(region, c.Type) {
 			return nil
 		}
-		if matches, err := q.matches(shard, region, c, began); !matches || err != nil {
+		matches, unsure, err := q.matches(shard, region, c, began)
+		if !matches || err != nil {
 			return err
 		}
 		if q.Count {
@@ -185,7 +191,9 @@ func (s *Server) conflictsOn(shard *store.Shard, q conflictQuery) (found shardCo
 		if len(c.Dropped) > 0 {
 			found.Dropping = append(found.Dropping, len(found.Conflicts))
 		}
-		found.Conflicts, found.Size = append(found.Conflicts, conflictOf(region, c)), found.Size+proto.Size(c)
+		conflict := conflictOf(region, c)
+		conflict.LoserUnknown = unsure
+		found.Conflicts, found.Size = append(found.Conflicts, conflict), found.Size+proto.Size(c)
 		if len(found.Conflicts) == q.Limit || found.Size >= pageBytes {
 			return io.EOF
 		}

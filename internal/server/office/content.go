@@ -207,6 +207,8 @@ type Conflict struct {
 	Lost      Content   `json:"lost"`
 	LostPlace *string   `json:"lost_place,omitzero"`
 	MovedTo   string    `json:"moved_to,omitzero"`
+	// LoserUnknown marks one that a search by writer includes because the history no longer tells whose values lost.
+	LoserUnknown bool `json:"loser_unknown,omitzero"`
 }
 
 func conflictOf(region string, c *pb.Conflict) Conflict {

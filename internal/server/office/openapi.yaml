@@ -266,7 +266,7 @@ paths:
         - $ref: "#/components/parameters/regionFilter"
         - $ref: "#/components/parameters/typeFilter"
         - &conflictRecord {name: record, in: query, description: Only those of records with this id., schema: {type: string}}
-        - &conflictWriter {name: writer, in: query, description: Only those that an edit by this device or user met or that replaced a value of theirs., schema: {type: string}}
+        - &conflictWriter {name: writer, in: query, description: Only those that an edit by this device or user met or that may have replaced a value of theirs. Letter case is ignored., schema: {type: string}}
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -643,6 +643,7 @@ components:
         code: {type: string, enum: [overwrote, kept_server, removed, deleted, moved, changed]}
         op: *op
         writer: {type: string, description: The device whose edit met the conflict. After overwrote that edit won.}
+        loser_unknown: {type: boolean, description: A search by writer includes this conflict because the log no longer tells whose values lost.}
         author: *author
         time: *time
         lost: {$ref: "#/components/schemas/Content"}

@@ -60,6 +60,28 @@ type Attempt struct {
 	// Refusals are the first of each code, and Refused counts all.
 	Refusals []Refusal `json:"refusals,omitempty"`
 	Refused  int       `json:"refused"`
+	// UserRevoked means that its token's user is revoked by now. Only a look-up sets it.
+	UserRevoked bool `json:"user_revoked,omitempty"`
+
+	user user
+}
+
+// user stands for a token's user, by the keys of their lasting id and of their name.
+type user [2]uint64
+
+// SetUser notes whose token an attempt had.
+func (r *Record) SetUser(a *Attempt, grant *auth.Grant) {
+	a.user = user{r.key(grant.UserID), r.key(grant.User)}
+}
+
+// markRevoked sets UserRevoked. The node that has refused the user since may have forgotten that.
+func (r *Record) markRevoked(attempts []Attempt, revoked auth.Bars) []Attempt {
+	for name := range revoked {
+		for i, key := 0, r.key(name); i < len(attempts); i++ {
+			attempts[i].UserRevoked = attempts[i].UserRevoked || slices.Contains(attempts[i].user[:], key)
+		}
+	}
+	return attempts
 }
 
 // Refusals collects those of a sync under way. Several goroutines may add to it.
@@ -105,6 +127,7 @@ type plain struct {
 	Figures
 	unixNano int64
 	from     [16]byte
+	user     user
 	result   uint8 // in plainResults
 }
 
@@ -136,7 +159,7 @@ func (r *Record) Add(device string, a Attempt) {
 	case a.Refused > 0 || result < 0:
 		r.refused.add(key, new(a))
 	default:
-		r.plain.add(key, plain{a.Figures, a.Time.UnixNano(), a.From.As16(), uint8(result)})
+		r.plain.add(key, plain{a.Figures, a.Time.UnixNano(), a.From.As16(), a.user, uint8(result)})
 	}
 }
 
@@ -148,7 +171,7 @@ func (r *Record) Of(device string) []Attempt {
 	key := r.key(device)
 	var found []Attempt
 	for _, p := range r.plain.find(key) {
-		found = append(found, Attempt{Time: time.Unix(0, p.unixNano), From: netip.AddrFrom16(p.from).Unmap(), Result: plainResults[p.result], Figures: p.Figures})
+		found = append(found, Attempt{Time: time.Unix(0, p.unixNano), From: netip.AddrFrom16(p.from).Unmap(), Result: plainResults[p.result], Figures: p.Figures, user: p.user})
 	}
 	for _, a := range append(r.refused.find(key), r.unverified.find(key)...) {
 		found = append(found, *a)

@@ -36,7 +36,7 @@ type nodeHistory struct {
 // Mount adds the operator's route, which needs no quorum. Call it before the transport starts.
 func (r *Record) Mount(operator *http.ServeMux, c *cluster.Cluster) {
 	ask := cluster.QuickBroadcast(c, "attempts.of.v1", func(_ context.Context, device string) (nodeHistory, error) {
-		return nodeHistory{r.since, r.Of(device)}, nil
+		return nodeHistory{r.since, r.markRevoked(r.Of(device), c.Verifier().Revoked())}, nil
 	})
 	operator.HandleFunc("GET "+historyPath, func(w http.ResponseWriter, request *http.Request) {
 		device := request.FormValue("device")

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -32,6 +34,7 @@ type duty struct {
 	lifetime    context.Context // the service's, which outlasts the turn
 	// pointAdded wakes the copying of bases, and basesDone asks for a point before its time.
 	pointAdded, basesDone chan struct{}
+	inventory             chain.Inventory // only takeInventory uses it
 
 	mu       sync.Mutex // guards the fields below
 	ready    map[replica.ShardID]chain.Base
@@ -60,9 +63,9 @@ func (s *Service) startDuty(lifetime context.Context, running *sync.WaitGroup, v
 	running.Go(func() { d.followAccess(ctx) })
 	running.Go(func() { d.exchangeProofs(ctx) })
 	running.Go(func() { d.passOnIfUnable(ctx) })
-	running.Go(func() {
-		d.repeat(ctx, "make sure that it writes alone", func(ctx context.Context) { loops.Sleep(ctx, d.Every) }, d.checkAlone)
-	})
+	eachPeriod := func(ctx context.Context) { loops.Sleep(ctx, d.Every) }
+	running.Go(func() { d.repeat(ctx, "make sure that it writes alone", eachPeriod, d.checkAlone) })
+	running.Go(func() { d.repeat(ctx, "find all that a restore needs", eachPeriod, d.takeInventory) })
 	loops.Signal(d.pointAdded) // the last node on duty may have left some
 	return stop
 }
@@ -119,6 +122,18 @@ func (d *duty) refresh(ctx context.Context) (config, error) {
 func (d *duty) checkAlone(ctx context.Context) error {
 	since := max(d.Started.UnixMilli(), d.cluster.Now().Add(-lateAfter*longestEvery).UnixMilli())
 	return cmp.Or(d.chain.CheckNoneLater(ctx, d.cluster.Now().Add(-d.Keep)), d.chain.CheckAlone(ctx, time.UnixMilli(since), d.latestPlausible()))
+}
+
+func (d *duty) takeInventory(ctx context.Context) error {
+	h := d.head(d.config)
+	if h.Whole.IsZero() {
+		return nil
+	}
+	err := d.inventory.Take(ctx, d.chain, h.Oldest, h.Point)
+	if _, lost := errors.AsType[*chain.Fault](err); lost {
+		return fmt.Errorf("%w; run `grouplog backup start --afresh`", err)
+	}
+	return err
 }
 
 // exchangeProofs lets an old cluster that returns find out that it has been replaced. The other tasks report a place that fails.

@@ -62,7 +62,7 @@ function comparison(sides) {
     side("Current", now.get(name), current ? "No such field." : gone, current ? currentBy[name] : currentBy[""] ?? null)));
 }
 
-// conflictCard calls resolved when one of its buttons has ended the conflict.
+// conflictCard calls resolved when the conflict has ended, by one of its buttons or elsewhere.
 export function conflictCard(conflict, resolved) {
   const path = `conflicts/region=${encodeURIComponent(conflict.region)}/${conflict.id}`;
   const name = `${conflict.region}/${conflict.type}/${conflict.record}`;
@@ -73,6 +73,7 @@ export function conflictCard(conflict, resolved) {
 
   function fail(error) {
     if (error.code === "not_found") actions.replaceChildren();
+    if (error.code === "not_found" && outcome.isConnected) resolved();
     outcome.replaceChildren(span("bad", error.code === "not_found" ? "This conflict has been resolved already." : error.message));
   }
 
@@ -113,5 +114,6 @@ export function conflictCard(conflict, resolved) {
   }
 
   const story = `At ${time(conflict.time)}, an edit by ${who(conflict)} ${stories[conflict.code] ?? conflict.code}.`;
-  return { load, element: element("article", {}, element("h3", {}, name), element("p", { className: "note" }, story), body, actions, outcome) };
+  const doubt = conflict.loser_unknown ? element("p", { className: "warn" }, "The log no longer tells whose values these were, so they may be somebody else's.") : "";
+  return { load, element: element("article", {}, element("h3", {}, name), element("p", { className: "note" }, story), doubt, body, actions, outcome) };
 }

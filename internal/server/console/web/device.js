@@ -27,6 +27,7 @@ function show(history) {
   section.querySelector(".summary").replaceChildren(
     element("strong", {}, `${device}: `),
     history.revoked ? span("bad", "This device is revoked. ") : "",
+    !history.revoked && history.attempts[0]?.user_revoked ? span("bad", "The user of its last attempt is revoked. ") : "",
     history.erase_ordered ? span("bad", "This device is ordered to erase its copy. ") : "",
     history.attempts.length === 0 ? "No node remembers an attempt: it may be offline, have wrong addresses or an old ca.pem, send no token, or have a revoked user. " : "",
     `Nodes forget when they restart; the last started at ${time(history.since)}. `,

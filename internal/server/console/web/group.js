@@ -99,5 +99,8 @@ for (const button of buttons) {
     catchFocus(panel.querySelector("[name=close]"));
   };
 }
-panel.querySelector("[name=close]").onclick = () => goToGroup(undefined);
+panel.querySelector("[name=close]").onclick = () => {
+  document.querySelector("#groups [name=all]").focus({ preventScroll: true });
+  goToGroup(undefined);
+};
 repeat(async () => !open || refresh(), () => 5000);

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { element, span, table } from "./dom.js";
-import { count, plural, sentence, time } from "./format.js";
+import { count, plural, time } from "./format.js";
 import { loader, repeat } from "./section.js";
 
 const section = document.querySelector("#nodes");
@@ -13,44 +13,10 @@ function sayVerdict(className, textContent) {
 
 const troubles = (node) => [...(node.faults ?? []), ...(node.warnings ?? []), ...(node.notices ?? [])];
 
-const backupsAmiss = (b) => b && (b.paused || b.late || b.old_keys || b.failure || !b.newest);
-
-function backups(b) {
-  if (!b) return "";
-  const age = b.newest ? `The newest backup is ${Math.round(b.age / 1e9)} s old.` : "";
-  return backupsAmiss(b) ? `${age} Backups need attention: see \`grouplog status\`.`.trim() : age;
-}
-
-function connector(c) {
-  return c.silent ? `No connector is publishing the database ${c.database}.` : `The connector is ${Math.round(c.lag_seconds)} s behind the database ${c.database}.`;
-}
-
-function verdict(status) {
-  const down = status.nodes.filter((node) => !node.up).length;
-  const leaderless = status.shards.filter((shard) => !shard.leader).length;
-  const moving = status.shards.filter((shard) => shard.moving_to).length;
-  const noted = status.nodes.filter((node) => troubles(node).length > 0);
-  const spare = status.spare_failures;
-  const but = status.cannot_lose ? `, but not the loss of ${status.cannot_lose.join(" or ")}` : "";
-  const words = [
-    down > 0 ? `${plural(down, "node")} down.` : "All nodes up.",
-    leaderless > 0 ? `${plural(leaderless, "shard")} without a leader.` : "",
-    spare < 0 ? "Some shards have no quorum." : spare === 0 ? "No spare failure." : `Can take ${plural(spare, "more failure")}${but}.`,
-    spare > 0 && status.may_lose ? `Survives the loss of ${status.may_lose.join(" or ")}.` : "",
-    moving > 0 ? `${plural(moving, "replica")} moving.` : "",
-    noted.length > 0 ? `See the health of ${noted.map((node) => node.name).join(", ")}: ${troubles(noted[0])[0]}.` : "",
-    status.unsettled && down + leaderless + moving + noted.length === 0 ? sentence(status.unsettled) : "",
-    status.tablets_held ? "Tablets are held off until `grouplog tablets release`." : "",
-    backups(status.backups),
-    ...(status.connectors ?? []).map(connector),
-    status.not_upgraded ? `The upgrade is not complete: it waits for ${status.not_upgraded.join(", ")}.` : "",
-    status.published ? `Tablets are told to use ${status.published.join(", ")}.` : "",
-  ];
-  const bad = spare < 0 || leaderless > 0 || status.tablets_held || status.nodes.some((node) => node.faults);
-  const needsSite = status.cannot_lose?.some((domain) => domain.startsWith("site "));
-  const connectorAmiss = status.connectors?.some((c) => c.late || c.silent);
-  const warn = spare === 0 || needsSite || down > 0 || !status.settled || noted.length > 0 || status.not_upgraded || backupsAmiss(status.backups) || connectorAmiss;
-  return [bad ? "bad" : warn ? "warn" : "good", words.filter(Boolean).join(" ")];
+// The node has decided what is amiss, for `grouplog status` too. The line takes the colour of the worst.
+function verdict({ findings }) {
+  const level = ["bad", "warn"].find((level) => findings.some((finding) => finding.level === level));
+  return [level ?? "good", findings.map(({ text }) => text).join(" ")];
 }
 
 function health(node) {
@@ -65,7 +31,7 @@ function show(status) {
     `cluster ${status.cluster.id}, ${plural(status.shards.length, "shard")}, copies: ${status.copies}, seen from ${status.seen_from}`;
   section.querySelector(".rows").replaceChildren(table(status.nodes, {
     Node: (node) => span("name", node.name),
-    Health: health,
+    Notes: health,
     Address: (node) => element("a", { href: `https://${node.operator_address ?? node.address}/console/${location.hash}` }, node.address),
     "Site and zone": (node) => node.zone ?? "",
     Role: (node) => [node.relay ? "relay" : node.tie_breaker ? "tie-breaker" : "storage", node.state].filter((word) => word && word !== "active").join(", "),
