@@ -77,6 +77,9 @@ func TestAWorkbooksCellIsItsStoredValueOrRejectsItsRow(t *testing.T) {
 		"no text":     {cell: ` t="str"><f>A1</f>`, cause: "formula"},
 		"error":       {cell: ` t="e"><f>1/0</f><v>#DIV/0!</v>`, cause: "#DIV/0!"},
 		"garbled":     {cell: ` t="inlineStr"><is><t>tile_x0012_y7</t></is>`, cause: "control character"},
+		"emoji":       {cell: ` t="inlineStr"><is><t>a_x000D__xD83D__xdea7__xFFFD_</t></is>`, value: `a\r` + "\U0001F6A7\uFFFD"},
+		"first half":  {cell: ` t="inlineStr"><is><t>_xD83D_ _xDEA7_</t></is>`, cause: "half of a character"},
+		"swapped":     {cell: ` t="str"><f>A1</f><v>_xDEA7__xD83D_</v>`, cause: "half of a character"},
 	} {
 		var style int
 		file := editBook(t, exportOf(t, exporter.XLSX, "old"), func(book *excelize.File, _ string) (err error) {

@@ -3,8 +3,10 @@ package workbook
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf16"
 )
 
 // richText is a cell's text, whole or in runs that differ in font.
@@ -13,13 +15,26 @@ type richText struct {
 	Runs []string `xml:"r>t"`
 }
 
-var escapedCharacter = regexp.MustCompile(`_x[[:xdigit:]]{4}_`)
+// Each escape is a unit of UTF-16, so a character beyond U+FFFF takes two.
+var escapes = regexp.MustCompile(`(_x[[:xdigit:]]{4}_)+`)
 
+// String decodes the escapes. If one is half a character, the result is Unread.
 func (t richText) String() string {
-	return escapedCharacter.ReplaceAllStringFunc(t.Text+strings.Join(t.Runs, ""), func(escaped string) string {
-		code, _ := strconv.ParseUint(escaped[2:6], 16, 16) // it has matched
-		return string(rune(code))
+	spelled, whole := t.Text+strings.Join(t.Runs, ""), true
+	text := escapes.ReplaceAllStringFunc(spelled, func(run string) string {
+		var units []uint16
+		for escape := range slices.Chunk([]byte(run), len("_x0000_")) {
+			unit, _ := strconv.ParseUint(string(escape[2:6]), 16, 16) // it has matched
+			units = append(units, uint16(unit))
+		}
+		runes := utf16.Decode(units)
+		whole = whole && slices.Equal(utf16.Encode(runes), units)
+		return string(runes)
 	})
+	if !whole {
+		return fmt.Sprintf("%shalf of a character, as an escape: %q", unreadPrefix, spelled)
+	}
+	return text
 }
 
 type cell struct {
