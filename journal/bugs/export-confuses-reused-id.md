@@ -12,4 +12,4 @@
 
 **Tests.** `TestRecordsWhoseTrailsADeletedOneJoinsAreBothExported`.
 
-**Left.** The delete and both arrivals could also all fall within the second look.
+**Left.** The delete and both arrivals could also all fall within the second look. [A later fix](export-holds-record-twice.md) ends that.

@@ -31,8 +31,8 @@ type Cluster interface {
 	// Departures visits each move that had not ended at the cursor and has begun before the call, and returns the next cursor.
 	// An empty cursor means now.
 	Departures(ctx context.Context, cursor string, visit func(from record.Table, id, to string)) (string, error)
-	// Follow reads a record in its table, or wherever it has moved from there.
-	Follow(ctx context.Context, t record.Table, id string) (record.Table, record.Record, error)
+	// Follow reads a record in its table, or wherever it has moved from there. The regions are those on its way, from first to last.
+	Follow(ctx context.Context, t record.Table, id string) (regions []string, _ record.Record, _ error)
 }
 
 var errNoTables = errors.New("no table that the token may read matches; `grouplog office tables` lists them")
@@ -102,6 +102,28 @@ func (c *Copy) update(ctx context.Context, options exchange.Options, cluster Clu
 		return err
 	}
 	return c.settleMoves(ctx, cluster, began)
+}
+
+// settleMoves sets c.outdated and c.moved.
+func (c *Copy) settleMoves(ctx context.Context, cluster Cluster, began start) error {
+	stores := c.storesByTable()
+	s := newSettlement(cluster, began, func(n name) (stored bool, err error) {
+		if store := stores[n.Table]; store != nil {
+			err = store.RecordsNamed([]device.RecordName{{Table: n.Table, ID: n.id}}, func(record.Table, record.Record) { stored = true })
+		}
+		return stored, err
+	})
+	if err := s.run(ctx); err != nil {
+		return fmt.Errorf("look for records that have moved during the export: %w", err)
+	}
+	c.outdated, c.moved = s.outdated, map[record.Table][]record.Record{}
+	for n, finds := range s.found {
+		c.moved[n.Table] = append(c.moved[n.Table], finds[0].Record)
+	}
+	for _, records := range c.moved {
+		slices.SortFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Key, b.Key) })
+	}
+	return nil
 }
 
 func (c *Copy) storesByTable() map[record.Table]*sqlstore.Store {

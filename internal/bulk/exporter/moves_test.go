@@ -52,9 +52,8 @@ func (reusedID) Departures(_ context.Context, cursor string, visit func(record.T
 	return "now", nil
 }
 
-func (reusedID) Follow(_ context.Context, t record.Table, id string) (record.Table, record.Record, error) {
-	t.Region = map[string]string{"a": "a", "b": "b", "c": "a", "d": "b"}[t.Region]
-	return t, record.Record{Key: record.MakeKey("", id)}, nil
+func (reusedID) Follow(_ context.Context, t record.Table, id string) ([]string, record.Record, error) {
+	return map[string][]string{"a": {"a"}, "b": {"b"}, "c": {"c", "a"}, "d": {"d", "b"}}[t.Region], record.Record{Key: record.MakeKey("", id)}, nil
 }
 
 func TestRecordsWhoseTrailsADeletedOneJoinsAreBothExported(t *testing.T) {

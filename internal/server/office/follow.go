@@ -66,28 +66,29 @@ func (c *Client) Departures(ctx context.Context, f Filter, cursor string, visit 
 }
 
 // Follow reads a record as it is stored, in its table or wherever it has moved from there. There is none if it has been deleted,
-// or has passed through a region that the token may not read.
-func (c *Client) Follow(ctx context.Context, t record.Table, id string) (record.Table, record.Record, error) {
+// or has passed through a region that the token may not read. The regions are those that it has looked in, and the last has the record.
+func (c *Client) Follow(ctx context.Context, t record.Table, id string) (regions []string, _ record.Record, _ error) {
+	regions = []string{t.Region}
 	for range maxTrail {
 		found, err := c.Find(ctx, t.Type, map[string][]string{t.Region: {id}})
 		if err != nil || len(found) == 0 || found[0].State == "deleted" {
-			return t, record.Record{}, err
+			return regions, record.Record{}, err
 		}
 		if found[0].State == "moved" {
-			t.Region = found[0].MovedTo
+			t.Region, regions = found[0].MovedTo, append(regions, found[0].MovedTo)
 			continue
 		}
 		var reply Record
 		err = c.Do(ctx, Call{Path: []string{"tables", t.Region, t.Type, "records", id}, prefer: []string{preferSpelling}}, &reply)
 		if err == nil {
 			r, err := reply.stored()
-			return t, r, err
+			return regions, r, err
 		}
 		if wire.RefusalFor(err).Code != wire.CodeNotFound {
-			return t, record.Record{}, err
+			return regions, record.Record{}, err
 		}
 	}
-	return t, record.Record{}, errStillMoving
+	return regions, record.Record{}, errStillMoving
 }
 
 func (r Record) stored() (record.Record, error) {
