@@ -158,6 +158,7 @@ func (r *run) rollback(to savepoint) {
 	}
 	clear(r.editors)
 	r.repeating = nil
+	clear(r.receipt.Outcomes[to.outcomes:]) // an upload that waits for memory keeps the receipt, and must not keep these conflicts' values
 	r.touched, r.receipt.Outcomes = r.touched[:0], r.receipt.Outcomes[:to.outcomes]
 	r.outcomeBytes, r.held = to.outcomeBytes, to.held
 }

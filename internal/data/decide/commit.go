@@ -95,9 +95,15 @@ func (d *Decider) CommitAfter(ctx context.Context, uploads []*Upload, decide Dec
 	}
 }
 
+// Adds is Job.Adds for uploads that commit together. A verdict without edits only drops a conflict or a refused call, and frees space.
+func Adds(uploads []*Upload) bool {
+	u := uploads[0]
+	return !u.Alone || len(u.edits) > 0 && !u.Promised
+}
+
 // commitEntry returns the receipts that one entry gives, and the upload after them if that needs another entry.
 func (d *Decider) commitEntry(ctx context.Context, uploads []*Upload, decide Decide) (receipts []*pb.Receipt, unfinished *Upload, _ error) {
-	err := d.Do(ctx, Job{Region: uploads[0].Upload.Region, Alone: uploads[0].Alone, Decide: func(b *Batch) error {
+	err := d.Do(ctx, Job{Region: uploads[0].Upload.Region, Alone: uploads[0].Alone, Adds: Adds(uploads), Decide: func(b *Batch) error {
 		receipts, unfinished = receipts[:0], nil
 		for _, u := range uploads { // this batch may end before it comes to them
 			u.forgetBatch()

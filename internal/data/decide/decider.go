@@ -84,6 +84,8 @@ type Propose func(entry []byte) (accepted bool, err error)
 type Decider struct {
 	// Pace, if set before the first job, returns how long a batch should wait whose oldest job came at a given time.
 	Pace func(since time.Time) time.Duration
+	// CheckSpace, likewise, refuses the jobs that add data. It is asked as each is decided, since a crowd can fill a disk while it queues.
+	CheckSpace func() error
 
 	leader  *Leader
 	shard   *store.Shard
@@ -104,6 +106,8 @@ type Job struct {
 	// Alone keeps other jobs out of the batch. A job needs it unless all it does is Batch.Upload, which sees the batch's earlier changes,
 	// or write rows that no other job in the batch reads.
 	Alone bool
+	// Adds says that the job takes on new data, which a disk at its reserve refuses. Other jobs tidy up, or end what has been promised.
+	Adds bool
 	// After is a position that the job's own must be above, while revisions are positions.
 	After record.Position
 	// Decide writes its outcome to the batch. It may be called again with a new batch, and then starts afresh.
@@ -273,6 +277,9 @@ func (d *Decider) decide(b *Batch, jobs []*job) (taken, left, lacking []*job, er
 		}
 		taken = append(taken, j)
 		j.refusal = j.ctx.Err()
+		if j.refusal == nil && j.Adds && d.CheckSpace != nil {
+			j.refusal = d.CheckSpace()
+		}
 		if j.refusal == nil {
 			before, began := b.size(), clock.Now()
 			b.revisions.fresh, b.revisions.lacking = j.reserved.last != 0, false

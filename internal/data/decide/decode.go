@@ -36,8 +36,9 @@ type Upload struct {
 	Awaits *pb.Move
 	// Locked is set likewise if it has none until a review's lock ends.
 	Locked bool
-	// PassedRules says that the edits have passed a trial under such a lock, and must apply though the rules may have changed since.
-	PassedRules bool
+	// Promised says that the edits have passed a trial, as under such a lock. They must apply though the rules have changed since,
+	// or the disk has reached its reserve.
+	Promised bool
 
 	decoded    *wire.DecodedUpload
 	edits      []*pb.Edit // perhaps only outlines; see whole

@@ -97,7 +97,7 @@ func (b *Batch) tryRow(a *pb.Arrival, last *merge.Imprint) (together bool, _ *pb
 // applyRow follows the arrival, and returns the row's receipt for the verdict. That is nil if the row has to wait after all.
 func (b *Batch) applyRow(m *pb.Move) (*pb.Receipt, error) {
 	u := rowOf(m)
-	u.edits[0].Id, u.edits[0].Import.ComposedId, u.PassedRules = m.Id, "", true
+	u.edits[0].Id, u.edits[0].Import.ComposedId, u.Promised = m.Id, "", true
 	receipt, err := b.Upload(u)
 	if err != nil || receipt.Error != nil {
 		return nil, err

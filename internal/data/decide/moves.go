@@ -73,6 +73,11 @@ func (u *Upload) IsMove() bool {
 // MoveTarget returns the region that an upload which IsMove names.
 func (u *Upload) MoveTarget() string { return u.edits[0].MovedTo }
 
+// MovedRecord returns the record that an upload which IsMove names.
+func (u *Upload) MovedRecord() (_ record.Table, id string) {
+	return record.Table{Region: u.Upload.Region, Type: u.edits[0].Type}, u.edits[0].Id
+}
+
 // OwnsMove reports whether the move that the upload awaits is its own, so that its end gives the upload's receipt.
 func (u *Upload) OwnsMove() bool { return u.ownsMove }
 
@@ -282,7 +287,7 @@ func (b *Batch) takeIn(a *pb.Arrival) (*pb.Verdict, error) {
 		return &pb.Verdict{Move: m.Position, Rejection: rejection}, err
 	}
 	arrival := putOf(a)
-	arrival.PassedRules = withRow
+	arrival.Promised = withRow
 	receipt, err := b.applyEdits(arrival, nil)
 	switch {
 	case err != nil:

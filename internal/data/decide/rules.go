@@ -13,7 +13,7 @@ import (
 // A move is checked once, by its target, with the record as it was in the source.
 func (r *run) checkRules(t *tableDraft, before, after record.Record) *pb.Error {
 	step := r.u.step
-	if t.rules == nil || r.u.PassedRules || step != nil && !after.Exists() {
+	if t.rules == nil || r.u.Promised || step != nil && !after.Exists() {
 		return nil
 	}
 	change := rules.Change{Old: before, New: after, Region: t.Name.Region, OldRegion: t.Name.Region}

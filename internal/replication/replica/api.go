@@ -41,6 +41,8 @@ var (
 	ErrQuorum = errors.New("the shard would lose its quorum")
 	// ErrEntrySize refuses a proposal that is empty or above MaxEntry.
 	ErrEntrySize = errors.New("a proposal must hold between 1 byte and 64 MiB")
+	// ErrNoRoom refuses a proposal that this node's disk could not store.
+	ErrNoRoom = errors.New("the disk of the shard's leader has no room for the write")
 	// ErrStopped means that the host was closed or has failed.
 	ErrStopped = errors.New("replication has stopped")
 	// ErrBootstrapped refuses to found a cluster in a directory that has been used.

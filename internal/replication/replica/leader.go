@@ -85,6 +85,9 @@ func (h *Host) Propose(ctx context.Context, shard ShardID, data []byte) (accepte
 		if !g.mayChange() {
 			return false, nil // so that whoever stores an entry also knows the members that commit it
 		}
+		if !h.hasRoom(int64(len(data)), false) {
+			return false, ErrNoRoom
+		}
 		proposed = g.propose(data) == nil
 		if !proposed {
 			return false, ErrNotLeader

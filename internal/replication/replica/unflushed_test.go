@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,5 +53,26 @@ func TestFullDisksStillElectALeader(t *testing.T) {
 		c.kill(leader)
 		c.expect(0, c.others(leader)...)
 		c.leader(0)
+	})
+}
+
+func TestALeaderProposesOnlyAsMuchAsItsDiskCanStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := new(smallDisk)
+		disk.size.Store(6 << 20)
+		c := newCluster(t, 1, 1, 1, func(cfg *Config) { cfg.Disk = disk })
+		leader := c.leader(0)
+		disk.host.Store(leader.Host)
+		var err error
+		for range 100 {
+			_, err = leader.Propose(c.ctx, 0, bytes.Repeat([]byte("x"), 200<<10))
+			time.Sleep(time.Second)
+		}
+		if used, size := leader.Status().LogBytes, disk.size.Load(); !errors.Is(err, ErrNoRoom) || used > size || used < size/2 {
+			t.Fatalf("%v: the log takes %d bytes of a disk of %d", err, used, size)
+		}
+		if _, err := leader.Propose(c.ctx, 0, []byte("a trim")); err != nil {
+			t.Error(err)
+		}
 	})
 }

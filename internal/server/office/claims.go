@@ -78,7 +78,7 @@ func (s *Server) decideVerdict(ctx context.Context, local *route.Local, w write)
 		return nil, err
 	}
 	if w.Distant == nil {
-		return s.commitHere(ctx, local, w.Submission, true, w.decide)
+		return s.commitHere(ctx, local, w.Submission, alone, w.decide)
 	}
 
 	claim := &pb.Claim{Region: w.Distant.Submission.Upload.Region, Attempt: decide.NewAttempt(), Edits: w.Distant.Edits}
@@ -174,7 +174,7 @@ func (s *Server) decideDistantEdit(ctx context.Context, local *route.Local, e di
 	if err := s.router.AwaitCut(ctx); err != nil {
 		return nil, err
 	}
-	return s.commitHere(ctx, local, e.Submission, true, e.decide)
+	return s.commitHere(ctx, local, e.Submission, alone, e.decide)
 }
 
 func (e distantEdit) decide(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {

@@ -154,7 +154,7 @@ func (s *Server) nameAllDropped(ctx context.Context, r *request, found shardConf
 		naming.Go(func() error {
 			id, _ := store.ParseConflictID(found.Conflicts[i].ID) // the store has made it
 			name := conflictName{found.Conflicts[i].Region, id}
-			c, err := s.conflict(ctx, s.router.ShardOf(name.Region), name)
+			c, err := s.conflict(ctx, r, s.router.ShardOf(name.Region), name)
 			if c == nil || err != nil {
 				return err
 			}

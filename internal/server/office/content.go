@@ -25,6 +25,15 @@ type Content struct {
 	Absent []string          `json:"absent,omitzero"`
 }
 
+// size is about that of the values.
+func (c Content) size() int {
+	size := len(c.Fields)
+	for name, value := range c.Bytes {
+		size += len(name) + len(value)
+	}
+	return size
+}
+
 func contentOf(body record.Body) Content {
 	size := 2
 	for f := range body.Fields() {

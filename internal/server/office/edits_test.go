@@ -201,6 +201,6 @@ func TestABodyIsDecodedInMemoryThatFollowsItsSize(t *testing.T) {
 		}
 		runtime.KeepAlive(u)
 		runtime.KeepAlive(arrived)
-		runtime.KeepAlive(r)
+		runtime.KeepAlive(&r)
 	}
 }

@@ -66,12 +66,12 @@ func (s *Server) decideLock(ctx context.Context, local *route.Local, p boundPart
 	if err := s.router.AwaitCut(ctx); err != nil {
 		return nil, err
 	}
-	err := local.Do(ctx, decide.Job{Region: p.Lock.Claim.Region, Alone: true, Decide: func(b *decide.Batch) error { return b.Lock(p.Lock, p.Edits) }})
+	err := local.Do(ctx, decide.Job{Region: p.Lock.Claim.Region, Alone: true, Adds: true, Decide: func(b *decide.Batch) error { return b.Lock(p.Lock, p.Edits) }})
 	if err != nil {
 		return nil, err
 	}
 	var tried *pb.Receipt
-	refusal, err := s.commitHere(ctx, local, p.Edits.Submission, true, func(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
+	refusal, err := s.commitHere(ctx, local, p.Edits.Submission, alone, func(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
 		receipt, err := boundEdit(p.Lock.Claim, p.Edits).decide(b, u)
 		if err != nil || receipt.Error != nil {
 			return receipt, err
@@ -110,10 +110,7 @@ func (s *Server) decideBound(ctx context.Context, local *route.Local, claim *pb.
 		return false, err
 	}
 	if edits != nil {
-		receipt, err := s.commitHere(ctx, local, edits.Submission, true, func(b *decide.Batch, u *decide.Upload) (*pb.Receipt, error) {
-			u.PassedRules = true
-			return boundEdit(claim, edits).decide(b, u)
-		})
+		receipt, err := s.commitHere(ctx, local, edits.Submission, promised, boundEdit(claim, edits).decide)
 		if err := cmp.Or(err, wire.ErrorOf(receipt.GetError())); err != nil && !errors.Is(err, errClaimed) { // which says that it has committed
 			return false, err
 		}

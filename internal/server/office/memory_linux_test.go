@@ -3,6 +3,7 @@
 package office
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"os"
@@ -59,16 +60,45 @@ func TestBodiesOfMillionsOfFieldsStayWithinMemory(t *testing.T) {
 				})
 			}
 			clients.Wait()
-			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", u.bed.PID(0)))
-			u.check(err)
-			_, line, _ := strings.Cut(string(status), "VmHWM:")
-			var peak int
-			_, err = fmt.Sscan(line, &peak)
-			u.check(err)
-			t.Logf("the peak was %d MiB", peak>>10)
-			if peak>>10 > 256 {
-				t.Fail()
-			}
+			u.peakedWithin(256)
 		})
+	}
+}
+
+func (u user) peakedWithin(mebibytes int) {
+	u.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", u.bed.PID(0)))
+	u.check(err)
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	var peak int
+	_, err = fmt.Sscan(line, &peak)
+	u.check(err)
+	u.Logf("the peak was %d MiB", peak>>10)
+	if peak>>10 > mebibytes {
+		u.Fail()
+	}
+}
+
+// The node's own caches of such records take it to its budget, so this allows for half as much again.
+func TestSmallRequestsAboutLargeConflictsStayWithinMemory(t *testing.T) {
+	u := newBed(t, localcluster.Options{Nodes: 1, Shards: 1, Memory: "256MiB"}).user(t, "office", everything, everything)
+	conflicts := make([]string, 60)
+	record := func(i int) string { return fmt.Sprint("/v1/tables/north/plan/records/", i) }
+	for i := range conflicts {
+		u.ok("PUT "+record(i), fmt.Sprintf(`{"fields":{"text":%q}}`, strings.Repeat(rand.Text(), 140_000)))
+	}
+	for _, request := range []func(i int){
+		func(i int) {
+			const overwrite = `{"fields":{"text":"none"},"seen":{"fields":{"text":"draft"}}}`
+			conflicts[i] = get[Receipt](u, "PATCH "+record(i), overwrite, "Idempotency-Key", fmt.Sprint(i)).Outcomes[0].Conflict.ID
+		},
+		func(i int) { u.ok("POST /v1/conflicts/north/"+conflicts[i]+"/resolve", `{"keep":"lost"}`) },
+	} {
+		var clerks sync.WaitGroup
+		for i := range conflicts {
+			clerks.Go(func() { request(i) })
+		}
+		clerks.Wait()
+		u.peakedWithin(384)
 	}
 }

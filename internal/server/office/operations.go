@@ -23,41 +23,42 @@ import (
 type operation[In, Out any] func(context.Context, replica.ShardID, In) (Out, error)
 
 type operations struct {
-	counters     operation[struct{}, shardHead]
-	tables       operation[tableScope, []Table]
-	search       operation[searchQuery, []shardFind]
-	record       operation[recordQuery, Record]
-	records      operation[pageQuery, Records]
-	groups       operation[record.Table, Groups]
-	group        operation[groupQuery, Catchup]
-	feed         operation[feedQuery, shardFeed]
-	settleNew    operation[record.Position, struct{}]
-	conflict     operation[conflictName, *pb.Conflict]
-	sides        operation[conflictName, Sides]
-	currentSide  operation[sideQuery, Sides]
-	conflicts    operation[conflictQuery, shardConflicts]
-	refused      operation[refusedQuery, shardRefused]
-	repeated     operation[repeatQuery, bool]
-	refusedItem  operation[refusedName, *pb.Refused]
-	verdict      operation[string, *pb.Receipt]
-	redirect     operation[recordQuery, string]
-	strangers    operation[sighting, bool]
-	holds        operation[recordQuery, bool]
-	listedMoves  operation[awaitedMoves, bool]
-	departures   operation[reviewedCall, []string]
-	lockPart     operation[boundPart, *pb.Receipt]
-	commitBound  operation[*pb.Claim, bool]
-	editDistant  operation[distantEdit, *pb.Receipt]
-	closeAttempt operation[*pb.Claim, bool]
-	settleClaim  operation[claimable, struct{}]
-	dropClaim    operation[endedClaim, struct{}]
+	counters       operation[struct{}, shardHead]
+	tables         operation[tableScope, []Table]
+	search         operation[searchQuery, []shardFind]
+	record         operation[recordQuery, Record]
+	records        operation[pageQuery, Records]
+	groups         operation[record.Table, Groups]
+	group          operation[groupQuery, Catchup]
+	feed           operation[feedQuery, shardFeed]
+	settleNew      operation[record.Position, struct{}]
+	conflict       sizedRead[conflictName, *pb.Conflict]
+	sides          sizedRead[conflictName, Sides]
+	currentSide    sizedRead[sideQuery, Sides]
+	conflicts      operation[conflictQuery, shardConflicts]
+	namedConflicts operation[[]conflictName, []*pb.Conflict]
+	refused        operation[refusedQuery, shardRefused]
+	repeated       operation[repeatQuery, bool]
+	refusedItem    sizedRead[refusedName, *pb.Refused]
+	verdict        operation[string, *pb.Receipt]
+	redirect       operation[recordQuery, string]
+	strangers      operation[sighting, bool]
+	holds          operation[recordQuery, bool]
+	listedMoves    operation[awaitedMoves, bool]
+	departures     operation[reviewedCall, []string]
+	lockPart       operation[boundPart, *pb.Receipt]
+	commitBound    operation[*pb.Claim, bool]
+	editDistant    operation[distantEdit, *pb.Receipt]
+	closeAttempt   operation[*pb.Claim, bool]
+	settleClaim    operation[claimable, struct{}]
+	dropClaim      operation[endedClaim, struct{}]
 	// A write without a sequence number must not be sent again when its outcome is unknown.
-	writeOnce, writeRepeatably operation[write, *pb.Receipt]
+	writeOnce, writeRepeatably operation[write, written]
 }
 
 // New returns a node's server. Call it before the transport starts.
 func New(router *route.Router, host *replica.Host, leader *decide.Leader, budgets *admission.Control, settings *Settings, memory int64) *Server {
-	s := &Server{Settings: settings, router: router, host: host, leader: leader, budgets: budgets, busy: newBudget(memory), decoding: newBudget(memory), copying: newTurns(memory)}
+	s := &Server{Settings: settings, router: router, host: host, leader: leader, budgets: budgets, busy: newBudget(memory), decoding: newBudget(memory), copying: newTurns(memory), probing: newTurns(memory)}
 	s.operations = operations{
 		counters:        onReplica(s, "counters", headOn),
 		tables:          onReplica(s, "tables", s.tablesOn),
@@ -68,13 +69,14 @@ func New(router *route.Router, host *replica.Host, leader *decide.Leader, budget
 		group:           onReplica(s, "group", s.groupOn),
 		feed:            callOf[feedQuery, shardFeed](s, route.OnHolder(router, methodPrefix+"feed", handlerOf(s, s.feedOn))),
 		settleNew:       onLeader(s, "settle-new", decideSettlement),
-		conflict:        onReplica(s, "conflict", conflictOn),
-		sides:           onReplica(s, "sides", sidesOn),
-		currentSide:     onReplica(s, "current-side", currentSideOn),
+		conflict:        sizedOnReplica(s, "conflict", conflictOn, sizeOf, record.MaxSize),
+		sides:           sizedOnReplica(s, "sides", sidesOn, Sides.size, record.MaxSize),
+		currentSide:     sizedOnReplica(s, "current-side", currentSideOn, Sides.size, record.MaxSize),
 		conflicts:       onReplica(s, "conflicts", s.conflictsOn),
+		namedConflicts:  onReplica(s, "named-conflicts", namedConflictsOn),
 		refused:         onReplica(s, "refused", s.refusedOn),
 		repeated:        onReplica(s, "repeated", repeatedOn),
-		refusedItem:     onReplica(s, "refused-item", itemToReviewOn),
+		refusedItem:     sizedOnReplica(s, "refused-item", itemToReviewOn, sizeOf, wire.MaxUploadSize),
 		verdict:         onReplica(s, "verdict", decide.Answer),
 		redirect:        onReplica(s, "redirect", redirectOn),
 		strangers:       onReplica(s, "strangers", strangerOn),
@@ -150,20 +152,28 @@ func (s *Server) shardsOf(f Filter) []replica.ShardID {
 // One key in sweepEvery, picked by its hash, clears up after the old ones.
 const sweepEvery = 32
 
-func (s *Server) decideWrite(ctx context.Context, local *route.Local, w write) (*pb.Receipt, error) {
+func (s *Server) decideWrite(ctx context.Context, local *route.Local, w write) (_ written, err error) {
+	var receipt *pb.Receipt
 	if w.Resolves != nil || w.Reviews != 0 {
-		return s.decideVerdict(ctx, local, w)
+		receipt, err = s.decideVerdict(ctx, local, w)
+	} else {
+		receipt, err = s.commitHere(ctx, local, w.Submission, func(u *decide.Upload) { u.Alone = w.Alone }, w.decide)
 	}
-	return s.commitHere(ctx, local, w.Submission, w.Alone, w.decide)
+	return withholdOver(w.Most, receipt), err
 }
 
-func (s *Server) commitHere(ctx context.Context, local *route.Local, submission *pb.Submission, alone bool, decide decide.Decide) (*pb.Receipt, error) {
+// These mark an upload for commitHere.
+func alone(u *decide.Upload)    { u.Alone = true }
+func promised(u *decide.Upload) { u.Alone, u.Promised = true, true }
+
+func (s *Server) commitHere(ctx context.Context, local *route.Local, submission *pb.Submission, mark func(*decide.Upload), decide decide.Decide) (*pb.Receipt, error) {
 	uploads, release, err := s.leader.Decode(ctx, []*pb.Submission{submission})
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	uploads[0].Office, uploads[0].Alone = true, alone
+	uploads[0].Office = true
+	mark(uploads[0])
 	receipts, err := s.router.Commit(ctx, local, uploads, decide)
 	if err != nil {
 		return nil, err

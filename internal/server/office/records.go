@@ -66,9 +66,6 @@ type recordQuery struct {
 	Spell bool `json:",omitzero"` // give Record.Spelled
 }
 
-// errLargeRecord never reaches a client. Most records are small, so a request reserves memory for a large one only after this error.
-var errLargeRecord = wire.Refuse(wire.CodeTooLarge, "the record is larger than its request was charged for")
-
 func (s *Server) getRecord(ctx context.Context, r *request) (any, error) {
 	t, err := r.readableTable()
 	err = cmp.Or(err, checkName("id", r.pathName("id")))
@@ -85,12 +82,10 @@ func (s *Server) getRecord(ctx context.Context, r *request) (any, error) {
 // readRecord reads a record that turns out large again, once the request has been charged for it and its reply.
 func (s *Server) readRecord(ctx context.Context, r *request, shard replica.ShardID, q recordQuery) (Record, error) {
 	found, err := s.record(ctx, shard, q)
-	if err == nil || wire.RefusalFor(err).Code != errLargeRecord.Code {
+	if err == nil || wire.RefusalFor(err).Code != errUncharged.Code {
 		return found, err
 	}
-	r.release()
-	r.release, err = s.busy.take(ctx, 2*record.MaxSize)
-	if err != nil {
+	if err := s.raiseWeight(ctx, r, 2*record.MaxSize); err != nil {
 		return Record{}, err
 	}
 	q.Small = false
@@ -130,7 +125,7 @@ func recordOn(shard *store.Shard, q recordQuery) (Record, error) {
 		err = wire.Refuse(wire.CodeNotFound, "%s", missing(q.ID, movedTo))
 	}
 	if found.Size() > requestBytes && q.Small {
-		return Record{}, errLargeRecord
+		return Record{}, errUncharged
 	}
 	reply := recordOf(found)
 	if q.Spell {

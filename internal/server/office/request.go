@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
@@ -28,6 +29,9 @@ type request struct {
 	decoding budget
 	release  func() // gives back its share of Server.busy, which may be done early
 	decoded  func() // likewise, of decoding
+
+	weighing sync.Mutex // guards weight, and release while a request reads from several goroutines
+	weight   int64      // what it has been charged for the values that it reads
 }
 
 func (r *request) pathName(wildcard string) string { return wire.PathName(r.Request, wildcard) }

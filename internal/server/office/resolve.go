@@ -26,6 +26,8 @@ type Sides struct {
 	CurrentWriters map[string]Writer `json:"current_writers"`
 }
 
+func (s Sides) size() int { return s.Lost.size() + cmp.Or(s.Current, &Record{}).size() }
+
 // openConflict returns the conflict in the path, if the token may read it.
 func (s *Server) openConflict(ctx context.Context, r *request) (conflictName, *pb.Conflict, error) {
 	id, ok := store.ParseConflictID(r.PathValue("id"))
@@ -36,7 +38,7 @@ func (s *Server) openConflict(ctx context.Context, r *request) (conflictName, *p
 	if !ok {
 		return name, nil, errNoConflict
 	}
-	c, err := s.conflict(ctx, s.router.ShardOf(name.Region), name)
+	c, err := s.conflict(ctx, r, s.router.ShardOf(name.Region), name)
 	if err == nil && (c == nil || !r.grant.CanRead(name.Region, c.Type)) {
 		err = errNoConflict
 	}
@@ -77,7 +79,7 @@ func nameDropped(c *pb.Conflict, current *Record) (*pb.Conflict, error) {
 
 // sidesOf follows the conflict's record if that has moved.
 func (s *Server) sidesOf(ctx context.Context, r *request, name conflictName, c *pb.Conflict) (Sides, error) {
-	sides, err := s.sides(ctx, s.router.ShardOf(name.Region), name)
+	sides, err := s.sides(ctx, r, s.router.ShardOf(name.Region), name)
 	if err != nil || sides.CurrentRegion == "" {
 		return sides, err
 	}
@@ -88,7 +90,7 @@ func (s *Server) sidesOf(ctx context.Context, r *request, name conflictName, c *
 	case holder == "":
 		sides.CurrentRegion = ""
 	case r.grant.CanRead(holder, c.Type):
-		there, err := s.currentSide(ctx, s.router.ShardOf(holder), sideQuery{record.Table{Region: holder, Type: c.Type}, c.Record, lostNames(c)})
+		there, err := s.currentSide(ctx, r, s.router.ShardOf(holder), sideQuery{record.Table{Region: holder, Type: c.Type}, c.Record, lostNames(c)})
 		sides.Current, sides.CurrentRegion, sides.CurrentWriters = there.Current, cmp.Or(there.CurrentRegion, holder), there.CurrentWriters
 		return sides, err
 	}

@@ -27,7 +27,7 @@ func (s *Server) openRefused(ctx context.Context, r *request) (refusedName, *pb.
 	if err != nil {
 		return name, nil, errNoRefused
 	}
-	item, err := s.refusedItem(ctx, s.router.ShardOf(name.Region), name)
+	item, err := s.refusedItem(ctx, r, s.router.ShardOf(name.Region), name)
 	switch {
 	case err != nil:
 		return name, nil, err

@@ -59,6 +59,7 @@ type Server struct {
 	// These are charged only between a body's arrival and the sending of the reply, so a slow client holds none of them.
 	busy, decoding budget
 	copying        turns
+	probing        turns      // see sizedOnReplica
 	sizing         sync.Mutex // see sizeOrRead
 	resolving      sync.Map   // see takeTurn
 }
@@ -159,6 +160,7 @@ func (s *Server) serve(e endpoint, r *request) (err error) {
 	if staged.Size > maxBodyBytes {
 		return errBodySize
 	}
+	r.weight = e.weight
 	r.release, err = s.busy.take(r.Context(), e.weight+size+2*staged.Size)
 	if err != nil {
 		return err

@@ -128,7 +128,7 @@ type write struct {
 	Reviews     uint64            `json:",omitzero"` // the number of a refused call to drop in the same commit
 	Left        int               `json:",omitzero"` // how many of its edits must still be listed, if it is applied
 	Edits       []uint32          `json:",omitzero"` // and which of them these are
-	Alone       bool              `json:",omitzero"` // it belongs to a verdict, which may free space and so needs none
+	Alone       bool              `json:",omitzero"` // it only uses up a verdict's key, which a disk at its reserve allows
 	Resolves    *store.ConflictID // a conflict to drop in the same commit
 	Shown       *Hash             // the hash that its record must have
 	NeedsRecord bool              // and whether that must exist
@@ -137,6 +137,7 @@ type write struct {
 	Verdict     string            `json:",omitzero"` // the hash under which a resolution or review is noted
 	Answer      *pb.Receipt       `json:",omitzero"` // what to note there, if not this write's own receipt
 	Requester   string            `json:",omitzero"` // the author, if the refused call is a request to PostgreSQL. It then stays listed
+	Most        int64             `json:",omitzero"` // the largest receipt that the request has been charged for; see withheld.go
 
 	receipt *admission.Reservation // on the node that took the request; nil for a review or a resolution
 }
@@ -199,10 +200,18 @@ func (s *Server) commit(ctx context.Context, r *request, w write) (*Receipt, err
 	if w.Submission.Upload.Sequence != 0 {
 		run = s.writeRepeatably
 	}
-	stored, err := run(ctx, s.router.ShardOf(region), w)
+	if s.cluster.AtLeast(7) { // an earlier replica could not give the values back
+		w.Most = r.weight / valueCopies
+	}
+	answer, err := run(ctx, s.router.ShardOf(region), w)
 	if err != nil {
 		return nil, err
 	}
+	// A write without a number must not be sent again, so it is answered without the values.
+	if err := s.fillWithheld(ctx, r, region, answer); err != nil && w.Submission.Upload.Sequence != 0 {
+		return nil, err
+	}
+	stored := cmp.Or(answer.Receipt, new(pb.Receipt)) // an empty one has no members to decode
 	if w.Keyed && stored.Error.GetCode() == wire.CodeSequenceReused {
 		return nil, errKeyReused
 	}

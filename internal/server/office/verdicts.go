@@ -105,7 +105,7 @@ func (s *Server) repeatedReceipt(ctx context.Context, r *request, noted *pb.Rece
 	region := cmp.Or(noted.Region, r.pathName("region"))
 	for _, o := range noted.Outcomes {
 		id, _ := store.ParseConflictID(o.Conflict.GetId()) // any other id is not found
-		whole, err := s.conflict(ctx, s.router.ShardOf(region), conflictName{region, id})
+		whole, err := s.conflict(ctx, r, s.router.ShardOf(region), conflictName{region, id})
 		if err != nil {
 			return nil, err
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/grouplog/grouplog/internal/data/decide"
-	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -12,7 +11,12 @@ import (
 // A decider sees only its own shard, so the steps around it do what involves others.
 func (r *Router) Commit(ctx context.Context, local *Local, uploads []*decide.Upload, decide decide.Decide) ([]*pb.Receipt, error) {
 	// These may wait for long, so they come before the records are read ahead and hold memory.
-	err := runSteps(ctx, local, uploads, r.checkSpace, r.holdForOldDeletes, r.markFamiliar, r.referFor, r.referBeforeListing, r.awaitBackup)
+	ended, err := r.carried.admit(ctx, local, uploads[0])
+	if err != nil {
+		return nil, err
+	}
+	defer ended()
+	err = runSteps(ctx, local, uploads, r.checkSpace, r.holdForOldDeletes, r.markFamiliar, r.referFor, r.referBeforeListing, r.awaitBackup)
 	if err != nil {
 		return nil, err
 	}
@@ -40,6 +44,7 @@ func runSteps(ctx context.Context, local *Local, uploads []*decide.Upload, steps
 	return nil
 }
 
+// checkSpace refuses early what the decider would, so that the other steps write nothing for it. It alone looks at a move's target.
 func (r *Router) checkSpace(_ context.Context, local *Local, uploads []*decide.Upload) error {
 	for _, u := range uploads {
 		if !u.IsMove() {
@@ -50,8 +55,8 @@ func (r *Router) checkSpace(_ context.Context, local *Local, uploads []*decide.U
 			return err
 		}
 	}
-	if uploads[0].Alone { // such as resolving a conflict, which is one of the ways in which space comes back
+	if !decide.Adds(uploads) {
 		return nil
 	}
-	return r.cluster.CheckSpace(replica.ShardID(local.ID()))
+	return local.CheckSpace()
 }

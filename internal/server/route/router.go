@@ -4,6 +4,7 @@ package route
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/grouplog/grouplog/internal/control/placement"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/data/store"
+	"github.com/grouplog/grouplog/internal/format/wire"
 	"github.com/grouplog/grouplog/internal/replication/peer"
 	"github.com/grouplog/grouplog/internal/replication/replica"
 	"github.com/grouplog/grouplog/internal/server/admission"
@@ -133,8 +135,13 @@ func (r *Router) Local(id replica.ShardID) (*Local, error) {
 		// The entry is a whole batch's, so no one caller's context may end it.
 		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 		defer cancel()
-		return r.host.Propose(ctx, id, entry)
+		accepted, err := r.host.Propose(ctx, id, entry)
+		if errors.Is(err, replica.ErrNoRoom) {
+			err = &wire.Refusal{Code: wire.CodeOverloaded, Message: err.Error(), RetryAfterMS: 1000}
+		}
+		return accepted, err
 	})}
 	r.locals[id].Pace = func(since time.Time) time.Duration { return r.host.UntilBeat(id, since) }
+	r.locals[id].CheckSpace = func() error { return r.cluster.CheckSpace(id) }
 	return r.locals[id], nil
 }
