@@ -307,9 +307,25 @@ func TestAReleaseThatCannotLookForWithdrawalsSaysSo(t *testing.T) {
 	restoreOnto(t, o.Shell, "monday --audit aside", "...status 0")
 	o.Run(`$ mkdir laptop && cp restored/operator.json laptop && export GROUPLOG_PROFILE=laptop/operator.json; grouplog tablets release --replace
 grouplog: cannot look for later withdrawals ...
-$ rm -r aside; grouplog status | grep -c HELD && grouplog tablets release --profile restored/operator.json
+$ export GROUPLOG_PROFILE=restored/operator.json; mv aside away; grouplog tablets release
+grouplog: cannot look again ...aside...--accept-outdated-access
+$ mv away aside; mv grouplog-cluster away; grouplog tablets release
+grouplog: cannot look again ...grouplog-cluster...--accept-outdated-access
+$ grouplog status | grep -c HELD && grouplog tablets release --accept-outdated-access
 1
-...Cannot look again ...aside...
+`)
+}
+
+func TestAReleaseRefusesWhileTheBackupIsAway(t *testing.T) {
+	b := newBranching(t, localcluster.Options{Nodes: 1, Shards: 2})
+	b.Run(awaitPoint)
+	b.must(b.Kill(0))
+	restoreOnto(t, b.Shell, "backups", "...status 0")
+	b.Run(`$ export GROUPLOG_PROFILE=restored/operator.json; mv backups away; grouplog tablets release
+grouplog: cannot look again ...backups...--accept-outdated-access
+$ mkdir backups; grouplog tablets release
+grouplog: cannot look again ...backups...--accept-outdated-access
+$ rmdir backups; mv away backups; grouplog tablets release
 `)
 }
 

@@ -57,7 +57,7 @@ func releaseTabletsCommand(conn *connection) *cobra.Command {
 				if acceptDoubt {
 					return nil
 				}
-				return restore.CheckNoLaterWithdrawal(cmd.Context(), console{cmd}, filepath.Dir(conn.profilePath()), epoch)
+				return restore.CheckNoLaterWithdrawal(cmd.Context(), filepath.Dir(conn.profilePath()), epoch)
 			})
 		}),
 	}

@@ -1,11 +1,13 @@
-# A release only warns if the restore's evidence is gone
+# A release only warned if the restore's evidence was gone
 
-**Found by** a model that read [another fix](release-from-other-folder-undoes-revocation.md), of which this is the rest. It is open.
+**Found by** a model that read [another fix](release-from-other-folder-undoes-revocation.md), of which this is the rest. It was `release-passes-missing-evidence`.
 
-**How it shows.** The old cluster revokes a device after the restore. Its backup and its operator's folder are put away. `tablets release` warns that it cannot look again, and the device then reads new records.
+**How it showed.** The old cluster revoked a device after the restore. Its backup and its operator's folder were put away. `tablets release` warned that it could not look again, and the device then read new records.
 
-**Cause.** `Evidence.check` takes a source that it cannot read for one that has nothing new, since copies of logs are often put away after a restore.
+**Cause.** `Evidence.check` took a source that it could not read for one with nothing new. An operator's folder that was gone did not even give the warning, since it read as a folder without a log.
 
-**No fix was tried.** Left to try: demand `--accept-outdated-access` if the backup's place cannot be read.
+**Fix.** The release refuses unless it can read every source that the restore has read, or is given `--accept-outdated-access`.
 
-**Test.** The open bug's script, which fails as expected.
+**Cost.** An operator who puts a copy of a log away before the release must bring it back, or pass the flag.
+
+**Tests.** `TestAReleaseThatCannotLookForWithdrawalsSaysSo` and `TestAReleaseRefusesWhileTheBackupIsAway`.

@@ -3,10 +3,13 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/server/backup"
@@ -68,8 +71,9 @@ func (j *Job) noteEvidence(remains *backup.Remains) error {
 	return cmp.Or(err, unread)
 }
 
-// CheckNoLaterWithdrawal fails if the evidence of the restore into a folder, under an epoch, has gained one since, or if the folder is another.
-func CheckNoLaterWithdrawal(ctx context.Context, to Console, dir string, epoch uint64) error {
+// CheckNoLaterWithdrawal fails if the evidence of the restore into a folder, under an epoch, has gained one since or cannot be read,
+// or if the folder is another.
+func CheckNoLaterWithdrawal(ctx context.Context, dir string, epoch uint64) error {
 	options, err := readOptions(dir)
 	e := options.Evidence
 	if err != nil {
@@ -79,29 +83,25 @@ func CheckNoLaterWithdrawal(ctx context.Context, to Console, dir string, epoch u
 		return fmt.Errorf("cannot look for later withdrawals of access by the old cluster, since %s does not tell where this restore read them: "+
 			"give the --profile in the restore's own folder, or repeat any here and pass --accept-outdated-access", filepath.Join(dir, optionsFile))
 	}
-	return e.check(ctx, to, dir)
+	return e.check(ctx, dir)
 }
 
-func (e Evidence) check(ctx context.Context, to Console, dir string) error {
+func (e Evidence) check(ctx context.Context, dir string) error {
 	var remains backup.Remains
 	unread := []error{e.readPlace(ctx, &remains, dir)}
 	for _, path := range e.Audits {
 		unread = append(unread, remains.Read(path))
 	}
 	for _, folder := range e.Folders {
-		unread = append(unread, remains.ReadFolder(folder))
-	}
-	for _, err := range unread { // a copy may well have been put away, and the restore has judged what it had
-		if err != nil {
-			to.Warn("Cannot look again for withdrawals of access by the old cluster: %v", err)
-		}
+		_, gone := os.Stat(folder) // ReadFolder takes that for a folder without a log
+		unread = append(unread, gone, remains.ReadFolder(folder))
 	}
 	found, err := remains.Withdrawals(e.Epoch, dir)
 	for _, sum := range e.Sums {
 		delete(found, sum)
 	}
 	if err != nil || len(found) == 0 {
-		return cmp.Or(err, ctx.Err(), e.checkEarlier(ctx, to, dir))
+		return cmp.Or(err, ctx.Err(), refuseUnread(unread), e.checkEarlier(ctx, dir))
 	}
 	again := "Restore again"
 	if e.Place != (chain.Target{}) { // whose newest point may by now be the held cluster's
@@ -111,7 +111,16 @@ func (e Evidence) check(ctx context.Context, to Console, dir string) error {
 		len(found), backup.Indented(slices.Sorted(maps.Values(found))), again)
 }
 
-func (e Evidence) checkEarlier(ctx context.Context, to Console, dir string) error {
+// refuseUnread does not take a source that cannot be read for one with nothing new.
+func refuseUnread(failures []error) error {
+	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("cannot look again for withdrawals of access by the old cluster:%s\nPut that back, or repeat any withdrawals here and pass --accept-outdated-access",
+			backup.Indented(strings.Split(err.Error(), "\n")))
+	}
+	return nil
+}
+
+func (e Evidence) checkEarlier(ctx context.Context, dir string) error {
 	switch {
 	case !e.Held:
 		return nil
@@ -119,7 +128,7 @@ func (e Evidence) checkEarlier(ctx context.Context, to Console, dir string) erro
 		return fmt.Errorf("cannot look for withdrawals of access by the cluster before epoch %d, which was restored but never released: "+
 			"restore again with that restore's folder as --old-dir, or repeat any here and pass --accept-outdated-access", e.From)
 	}
-	return e.Earlier.check(ctx, to, dir)
+	return e.Earlier.check(ctx, dir)
 }
 
 func (e Evidence) readPlace(ctx context.Context, into *backup.Remains, dir string) error {

@@ -127,7 +127,7 @@ func (j *Job) form(ctx context.Context, fresh bool) error {
 	if j.HoldTablets {
 		genesis.HoldTablets(j.Office)
 	} else if !j.AcceptDoubt && !j.Rehearsal { // no release will follow
-		if err := j.Evidence.checkEarlier(ctx, j, j.Dir); err != nil {
+		if err := j.Evidence.checkEarlier(ctx, j.Dir); err != nil {
 			return fmt.Errorf("leave out --hold-tablets=false, since %w", err)
 		}
 	}
