@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/spf13/cobra"
 	"golang.org/x/oauth2"
 
@@ -33,6 +34,17 @@ type personalProfile struct {
 func (p *personalProfile) save(path string, session *oauth2.Token) error {
 	p.Operator, p.Session = session.AccessToken, session
 	return jsonfile.Write(path, profile.Format, p)
+}
+
+// expired reports whether the token is due for renewal. A provider need not say in its answer how long a token lasts, so the session
+// takes its end from the token itself if that is sooner.
+func (p *personalProfile) expired() bool {
+	var claims jwt.RegisteredClaims
+	_, _, _ = jwt.NewParser().ParseUnverified(p.Operator, &claims) // a node refuses what does not parse
+	if s, end := p.Session, claims.ExpiresAt; s != nil && end != nil && (s.Expiry.IsZero() || end.Before(s.Expiry)) {
+		s.Expiry = end.Time
+	}
+	return !p.Session.Valid()
 }
 
 func loginCommand() *cobra.Command {
@@ -129,7 +141,7 @@ func keepSignedIn(path string, loaded *profile.Profile) error {
 	loaded.Renew = func(ctx context.Context) (_ string, err error) {
 		mu.Lock()
 		defer mu.Unlock()
-		if !p.Session.Valid() {
+		if p.expired() {
 			err = p.renew(ctx, path)
 		}
 		return p.Operator, err
@@ -145,7 +157,7 @@ func (p *personalProfile) renew(ctx context.Context, path string) error {
 		return err
 	}
 	defer func() { _ = turn.Unlock() }()
-	if err := jsonfile.Read(path, profile.Format, p); err != nil || p.Session.Valid() {
+	if err := jsonfile.Read(path, profile.Format, p); err != nil || !p.expired() {
 		return err
 	}
 	config, ctx, err := p.SignIn.OAuth(ctx)

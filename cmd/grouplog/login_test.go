@@ -1,14 +1,17 @@
 package main
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/grouplog/grouplog/internal/base/jsonfile"
 	"github.com/grouplog/grouplog/internal/lab/doctest"
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 	"github.com/grouplog/grouplog/internal/lab/localprovider"
+	"github.com/grouplog/grouplog/internal/tablet/profile"
 )
 
 func TestOperatorsSignInAsThemselves(t *testing.T) {
@@ -119,4 +122,21 @@ func TestAViewerSeesEverySetting(t *testing.T) {
 $ grouplog groups freeze --profile ana.json
 grouplog: ana is a viewer, and this takes an admin
 `)
+}
+
+func TestASignInIsRenewedThoughTheProviderGivesNoLifetime(t *testing.T) {
+	t.Parallel()
+	ana := jwt.MapClaims{"sub": "1", "name": "ana", "roles": "ops"}
+	provider, shell := signedIn(t, ana, 0)
+	path := filepath.Join(filepath.Dir(shell.Dir()), "ana.json")
+	var p personalProfile
+	err := jsonfile.Read(path, profile.Format, &p)
+	if err != nil || !p.Session.Expiry.IsZero() {
+		t.Fatalf("%v: %+v", err, p.Session)
+	}
+	p.Session.AccessToken = provider.Token(jwt.MapClaims{"sub": "1", "name": "ana", "roles": "ops", "exp": time.Now().Add(-time.Hour).Unix()})
+	if err := p.save(path, p.Session); err != nil {
+		t.Fatal(err)
+	}
+	shell.Run("$ grouplog status --profile ana.json\n...n1...\n")
 }
