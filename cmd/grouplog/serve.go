@@ -43,6 +43,7 @@ It never forms a cluster. SIGTERM makes it hand over leadership and stop.`,
 			if err != nil {
 				return err
 			}
+			config.VMClockRequired = cmd.Flags().Changed("vmclock")
 			config.Via, err = parseVia(via)
 			if err != nil {
 				return err
@@ -77,7 +78,7 @@ It never forms a cluster. SIGTERM makes it hand over leadership and stop.`,
 	flags.StringVar(&config.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	flags.StringVar(&config.MarkDir, "mark-dir", os.Getenv("GROUPLOG_MARK_DIR"), "`folder` that outlives the process, and is never restored with the data (default: $GROUPLOG_MARK_DIR, or under /dev/shm)")
-	flags.StringVar(&config.VMClock, "vmclock", "", "VMClock `device`, such as /dev/vmclock0, by which the node notices that its machine was restored with its memory")
+	flags.StringVar(&config.VMClock, "vmclock", node.DefaultVMClock, "VMClock `device` by which the node notices that its machine was restored with its memory; the default is used if it counts restores")
 	flags.DurationVar(&config.RaftEntryLifetime, "raft-entry-lifetime", replica.DefaultEntryLifetime, "how long an applied write may stay in the Raft log's files")
 	flags.Uint64Var(&config.IgnoredEpoch, "ignore-epoch", 0, "go on although a restore with this `epoch` or an earlier one seems to have taken over, since it was a rehearsal")
 	flags.StringToStringVar(&via, "via", nil, "dial these peers elsewhere, as `id=host:port`")

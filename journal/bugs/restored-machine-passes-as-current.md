@@ -41,9 +41,11 @@
 
 **The layout is Linux's,** with the flag in bit 8 and the counter at byte 104. Version 1.0 of the specification, UAPI.13, says bit 7 and byte 100, which overlaps the field before it.
 
-**Tried only on a file in the device's place,** and on no hypervisor. That is why the flag has no default. A device that is named and counts no restores is refused at the start.
+**Tried only on a file in the device's place,** and on no hypervisor. A device that is named and counts no restores is refused at the start.
 
-**Left.** A machine without such a device, or a node that is not given it. The older VMGenID device is no help: Linux hands its value to nothing but the kernel's random numbers.
+**From 0.7.0 it is on wherever `/dev/vmclock0` counts restores.** A default that failed would keep nodes from starting where the device only tells the time, or only root may read it. Those log a warning, and the shipped unit makes the device readable.
+
+**Left.** A machine without such a device, or a node that cannot read it, as in a container. The older VMGenID device is no help: Linux hands its value to nothing but the kernel's random numbers.
 
 **Cost.** With the flag, one load from memory in each step. A snapshot that is resumed with nothing lost also counts as a reboot, and so does the first start with or without the flag.
 

@@ -54,6 +54,8 @@ type Config struct {
 	MarkDir string
 	// VMClock, if set, is the device in which the hypervisor counts this machine's restores.
 	VMClock string
+	// VMClockRequired keeps the node from starting if that device is missing or counts none.
+	VMClockRequired bool
 	// RaftEntryLifetime is replica.Config.EntryLifetime.
 	RaftEntryLifetime time.Duration
 	// These have no flags. Tests set small values, and zero means the default.

@@ -2,8 +2,10 @@ package node
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -20,12 +22,27 @@ const (
 	vmClockHasGeneration = 1 << 8
 )
 
+// DefaultVMClock is where Linux shows the device.
+const DefaultVMClock = "/dev/vmclock0"
+
 // openGeneration returns replica.Config.Generation. The hypervisor changes that counter before a restored machine runs again.
-// It is mapped, since replication reads it too often for a system call.
 func (n *Node) openGeneration() (func() uint64, error) {
 	if n.VMClock == "" {
 		return nil, nil
 	}
+	generation, err := n.mapGeneration()
+	if err == nil || n.VMClockRequired {
+		return generation, err
+	}
+	// Many machines have a device that only tells the time, and it must not keep a node from starting.
+	if !errors.Is(err, fs.ErrNotExist) {
+		n.Logger.Warn("this node will not notice if its machine is restored with its memory", "cause", err)
+	}
+	return nil, nil
+}
+
+// mapGeneration maps the counter, since replication reads it too often for a system call.
+func (n *Node) mapGeneration() (func() uint64, error) {
 	device, err := os.Open(n.VMClock)
 	if err != nil {
 		return nil, fmt.Errorf("--vmclock: %w", err)

@@ -44,6 +44,7 @@ func TestARunningNodeTakesItsMachinesRestoreForAReboot(t *testing.T) {
 func TestAVMClockThatCountsNoRestoresIsRefused(t *testing.T) {
 	t.Parallel()
 	config := prepareShared(t, 1, nil).configs[0]
+	config.VMClockRequired = true
 	empty := filepath.Join(t.TempDir(), "empty")
 	must(t, os.WriteFile(empty, nil, 0o600))
 	for _, config.VMClock = range []string{vmClockFile(t, false), empty, empty + ".missing", config.Identity} {
@@ -51,4 +52,10 @@ func TestAVMClockThatCountsNoRestoresIsRefused(t *testing.T) {
 			t.Errorf("with %s, the node ends with %v", config.VMClock, err)
 		}
 	}
+}
+
+func TestANodeStartsWithoutAVMClockThatWasNotAskedFor(t *testing.T) {
+	t.Parallel()
+	devices := []string{vmClockFile(t, false), filepath.Join(t.TempDir(), "missing"), t.TempDir()}
+	startShared(t, len(devices), func(_ *pki.Member, config *node.Config) { config.VMClock, devices = devices[0], devices[1:] })
 }
