@@ -11,36 +11,112 @@ import (
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
+// listedCall is what the order of reviews needs to know of a refused call.
+type listedCall struct {
+	number           uint64
+	device           string
+	touched, created map[[2]string]bool // by type and id
+	edited           map[[2]string]bool // otherwise than by a create, which may be the retry of an earlier one
+	overtakenBy      []uint64
+}
+
+func listedCallOf(shard *store.Shard, number uint64, item *pb.Refused) (c listedCall, err error) {
+	c = listedCall{number: number, device: item.Device, touched: map[[2]string]bool{}, created: map[[2]string]bool{}, edited: map[[2]string]bool{}}
+	for _, e := range item.Edits {
+		id := [2]string{e.Type, e.Id}
+		c.touched[id], c.created[id], c.edited[id] = true, c.created[id] || creates(e), c.edited[id] || !creates(e)
+	}
+	c.overtakenBy, err = overtakenBy(shard, item)
+	return c, err
+}
+
 // checkEarlier refuses to apply a call while its device's create of one of its records is still listed. Another record may have the id.
 // Nor may it pass a call to one of them that has been put off by checkOvertaken, except by force.
 func checkEarlier(shard *store.Shard, name reviewedCall, item *pb.Refused) error {
-	edited, touched := map[[2]string]bool{}, map[[2]string]bool{}
-	for _, e := range item.Edits {
-		touched[[2]string{e.Type, e.Id}] = true
-		if !creates(e) { // otherwise it may be the retry of the earlier one
-			edited[[2]string{e.Type, e.Id}] = true
-		}
+	call, err := listedCallOf(shard, name.Number, item)
+	if err != nil {
+		return err
 	}
-	return shard.Refused(0, func(number uint64, earlier *pb.Refused) error {
-		if number >= name.Number {
-			return io.EOF
+	return eachListed(shard, item.Region, name.Number, func(earlier listedCall) error {
+		if id, counts := call.countsOn(earlier); counts {
+			return wire.Refuse(wire.CodeImpossible, "the call counts on call %d, which creates record %q: apply or dismiss that one first", earlier.number, id)
 		}
-		if earlier.Region != item.Region {
+		if name.Force || !call.comesAfter(earlier) {
 			return nil
 		}
-		if overtaken, err := overtakenBy(shard, earlier); err != nil || slices.Contains(overtaken, name.Number) {
+		// The calls of two tablets can come to wait for each other. Neither tablet has seen the other's, so either may go first.
+		if earlier.device != call.device {
+			if circle, err := waitsFor(shard, item.Region, earlier, call.number); circle || err != nil {
+				return err
+			}
+		}
+		return errOnTopOf(earlier.number)
+	})
+}
+
+// eachListed visits a region's listed calls below a number.
+func eachListed(shard *store.Shard, region string, below uint64, visit func(listedCall) error) error {
+	return shard.Refused(0, func(number uint64, item *pb.Refused) error {
+		if number >= below {
+			return io.EOF
+		}
+		if item.Region != region {
+			return nil
+		}
+		c, err := listedCallOf(shard, number, item)
+		if err != nil {
 			return err
 		}
-		for _, e := range earlier.Edits {
-			if edited[[2]string{e.Type, e.Id}] && creates(e) && earlier.Device == item.Device {
-				return wire.Refuse(wire.CodeImpossible, "the call counts on call %d, which creates record %q: apply or dismiss that one first", number, e.Id)
-			}
-			if touched[[2]string{e.Type, e.Id}] && len(earlier.ReviewAfter) > 0 && !name.Force {
-				return errOnTopOf(number)
+		return visit(c)
+	})
+}
+
+// countsOn returns a record that c edits, and that an earlier call of its device creates.
+func (c listedCall) countsOn(earlier listedCall) (id string, counts bool) {
+	if earlier.device == c.device && !slices.Contains(earlier.overtakenBy, c.number) {
+		for name, created := range earlier.created {
+			if created && c.edited[name] {
+				return name[1], true
 			}
 		}
+	}
+	return "", false
+}
+
+// comesAfter reports whether an earlier call to one of c's records has been put off, for others than c.
+func (c listedCall) comesAfter(earlier listedCall) bool {
+	if len(earlier.overtakenBy) > 0 && !slices.Contains(earlier.overtakenBy, c.number) {
+		for name := range earlier.touched {
+			if c.touched[name] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// waitsFor reports whether a call waits for the one with a number, through any others.
+func waitsFor(shard *store.Shard, region string, first listedCall, number uint64) (bool, error) {
+	var others []listedCall
+	err := eachListed(shard, region, math.MaxUint64, func(c listedCall) error {
+		others = append(others, c)
 		return nil
 	})
+	for reached := []listedCall{first}; len(reached) > 0 && err == nil; reached = reached[1:] {
+		c := reached[0]
+		if c.number == number {
+			return true, nil
+		}
+		others = slices.DeleteFunc(others, func(other listedCall) bool {
+			_, counts := c.countsOn(other)
+			waits := slices.Contains(c.overtakenBy, other.number) || other.number < c.number && (counts || c.comesAfter(other))
+			if waits {
+				reached = append(reached, other)
+			}
+			return waits
+		})
+	}
+	return false, err
 }
 
 func creates(e *pb.Edit) bool {

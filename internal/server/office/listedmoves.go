@@ -43,6 +43,10 @@ func (s *Server) checkListedMoves(ctx context.Context, item *pb.Refused) error {
 			q.Created = append(q.Created, [2]string{e.Type, e.Id})
 		}
 	}
+	return s.checkAwaited(ctx, q)
+}
+
+func (s *Server) checkAwaited(ctx context.Context, q awaitedMoves) error {
 	for _, id := range s.router.Shards() {
 		awaits, err := s.listedMoves(ctx, id, q)
 		if err != nil {

@@ -60,6 +60,10 @@ func (s *Server) partsOf(ctx context.Context, r *request, name reviewedCall, ite
 			e.Followed = nil
 		} else if err := s.checkOrigin(ctx, e); err != nil {
 			return nil, err
+		} else if elsewhere, err := s.holderByOrigin(ctx, r, name, item, e, departures[i]); err != nil {
+			return nil, err
+		} else if elsewhere != nil {
+			region, e.Followed = elsewhere.Region, followedTo(elsewhere, e.Followed.Origin)
 		} else if departures[i] != "" {
 			if holders[id] == nil {
 				holders[id], err = s.holderForReview(ctx, r, record.Table{Region: name.Region, Type: e.Type}, e.Id, departures[i])
@@ -121,10 +125,45 @@ func (s *Server) holderForReview(ctx context.Context, r *request, left record.Ta
 		return nil, err
 	case holder == nil:
 		return nil, errDeletedSince(id)
-	case !r.grant.CanRead(holder.Region, left.Type) || !r.grant.CanWrite(holder.Region, left.Type):
-		return nil, wire.Refuse(wire.CodeForbidden, "record %q has moved to a region that the token may not both read and write", id)
 	}
-	return holder, nil
+	return holder, r.checkHolder(holder)
+}
+
+func (r *request) checkHolder(holder *pb.LocateCall) error {
+	if !r.grant.CanRead(holder.Region, holder.Type) || !r.grant.CanWrite(holder.Region, holder.Type) {
+		return wire.Refuse(wire.CodeForbidden, "record %q has moved to a region that the token may not both read and write", holder.Id)
+	}
+	return nil
+}
+
+// holderByOrigin finds the record of an edit that was made behind a move to the call's region, if it has never come there.
+// It returns nil for any other. movedTo is that region's redirect for the id.
+func (s *Server) holderByOrigin(ctx context.Context, r *request, name reviewedCall, item *pb.Refused, e *pb.Edit, movedTo string) (*pb.LocateCall, error) {
+	if e.Followed == nil || e.SeenAt == 0 || !s.cluster.AtLeast(7) { // without these, its record cannot be told from a later one
+		return nil, nil
+	}
+	origin := record.Table{Region: e.Followed.Origin, Type: e.Type}
+	holder, err := s.router.Find(ctx, origin, e.Id)
+	if err != nil || holder == nil || holder.Region == name.Region {
+		return nil, err
+	}
+	if movedTo != "" {
+		onward, err := s.router.Holder(ctx, record.Table{Region: name.Region, Type: e.Type}, e.Id, movedTo)
+		if err != nil || onward.GetRegion() == holder.Region {
+			return nil, err
+		}
+	}
+	seen := sightingOf(origin.Region, e)
+	seen.Unended = true
+	if stranger, err := s.strangers(ctx, s.router.ShardOf(origin.Region), seen); stranger || err != nil {
+		return nil, cmp.Or(err, errDeletedSince(e.Id))
+	}
+	if !name.Force {
+		if err := s.checkAwaited(ctx, awaitedMoves{Device: item.Device, Region: item.Region, MadeMS: item.MadeMs, Edited: [][2]string{{e.Type, e.Id}}}); err != nil {
+			return nil, err
+		}
+	}
+	return holder, r.checkHolder(holder)
 }
 
 func errDeletedSince(id string) error {

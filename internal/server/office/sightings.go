@@ -14,10 +14,12 @@ type sighting struct {
 	record.Table
 	ID                      string
 	SeenIn, SeenAt, FreedAt uint64
+	// Unended takes any later record with the id for a stranger, even one that has been created in the same region.
+	Unended bool `json:",omitzero"`
 }
 
 func sightingOf(region string, e *pb.Edit) sighting {
-	return sighting{record.Table{Region: region, Type: e.Type}, e.Id, e.SeenIn, e.SeenAt, e.FreedAt}
+	return sighting{Table: record.Table{Region: region, Type: e.Type}, ID: e.Id, SeenIn: e.SeenIn, SeenAt: e.SeenAt, FreedAt: e.FreedAt}
 }
 
 // strangerOn reports whether the id has since passed to a record that must not get the edit.
@@ -27,6 +29,9 @@ func strangerOn(shard *store.Shard, s sighting) (bool, error) {
 	stranger, err := shard.StrangerByRestore(s.Table, e)
 	if err := cmp.Or(endErr, err); err != nil || stranger || !store.EndedSince(end, e) {
 		return stranger, err
+	}
+	if s.Unended {
+		return true, nil
 	}
 	return shard.HasTravelled(s.Table, s.ID)
 }

@@ -20,3 +20,9 @@ func (r *Router) Holder(ctx context.Context, left record.Table, id, movedTo stri
 	holder, _, err := r.follow(ctx, first, "")
 	return holder, err
 }
+
+// Find is Holder for a record that may still be in the table.
+func (r *Router) Find(ctx context.Context, table record.Table, id string) (*pb.LocateCall, error) {
+	holder, _, err := r.follow(ctx, &pb.LocateCall{Region: table.Region, Type: table.Type, Id: id}, "")
+	return holder, err
+}
