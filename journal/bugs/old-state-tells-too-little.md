@@ -8,6 +8,6 @@
 | Failed calls that 0.3.0 queued again for an erase | They are sent if the order is withdrawn | [reinstate-applies-failed-edits](reinstate-applies-failed-edits.md) |
 | A saved call of which 0.3.0 purged a part | A restore applies the rest | [restore-applies-half-a-call](restore-applies-half-a-call.md) |
 | A restored copy that 0.3.0 took | Another user's lost add is listed, but not shown in its record | [shared-tablet-hides-lost-edits-after-restore](shared-tablet-hides-lost-edits-after-restore.md) |
-| A feed cursor from before 0.6.0 | Its first read does not notice wider scopes | [own-cursor-skips-newly-readable](own-cursor-skips-newly-readable.md) |
+| A feed cursor from before 0.6.0 | Its first read did not notice wider scopes. Now it is refused until given `force=1`, unless it is of one table | [own-cursor-skips-newly-readable](own-cursor-skips-newly-readable.md) |
 
 **Cause.** The stored state is the same as that of sound work. No fix was tried.

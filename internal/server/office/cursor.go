@@ -81,6 +81,9 @@ func (s *Server) decodeCursor(text string, f Filter) (c cursor, err error) {
 			c.note(shard, seen)
 		}
 	}
+	if format == 1 && !f.isOneTable() {
+		c.reads = []string{unknownScopes}
+	}
 	for format > 1 && fields.Err() == nil && fields.More() {
 		c.reads = append(c.reads, string(fields.Bytes()))
 	}

@@ -39,10 +39,15 @@ const maxCursorScopes = 1 << 10
 // hashedScopes begins the scope that stands for a longer list.
 const hashedScopes = "%00/"
 
+// unknownScopes stands for those of a cursor of format 1. It covers no table.
+const unknownScopes = hashedScopes + "unknown"
+
+func (f Filter) isOneTable() bool { return f.Region != "" && f.Type != "" }
+
 // scopesForCursor returns what a token may read, for a cursor to carry. It is nil if the token hides nothing within the filter.
 // A long list is replaced by a scope that stands for its hash and covers no table, so any change of it counts as a gain.
 func scopesForCursor(grant *auth.Grant, f Filter) []string {
-	if readsAll(grant) || f.Region != "" && f.Type != "" {
+	if readsAll(grant) || f.isOneTable() {
 		return nil
 	}
 	reads := slices.Clone(grant.ReadScopes)
@@ -69,6 +74,10 @@ func (s *Server) handOver(ctx context.Context, r *request, c *cursor, f Filter, 
 	t, err := s.gainedTable(ctx, r, f, before)
 	if t == nil {
 		return err
+	}
+	if slices.Contains(before, unknownScopes) {
+		return wire.Refuse(wire.CodeImpossible, "the cursor is from before 0.6.0, and does not say what its token could read: "+
+			"export any table that the token has gained since, and read on by force")
 	}
 	if slices.ContainsFunc(before, func(scope string) bool { return strings.HasPrefix(scope, hashedScopes) }) {
 		return wire.Refuse(wire.CodeImpossible, "the token's scopes have changed, and were too long for the cursor to tell whether it has gained a table: "+

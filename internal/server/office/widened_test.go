@@ -1,11 +1,27 @@
 package office
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/grouplog/grouplog/internal/format/record"
 	requests "github.com/grouplog/grouplog/internal/format/request"
 )
+
+// asOfFormat1 rewrites a cursor of one shard as 0.5.0 gave it: its epoch, first shard and position.
+func asOfFormat1(cursor string, f Filter, cluster string) string {
+	sealed, _ := base64.RawURLEncoding.DecodeString(cursor)
+	old, fields := []byte{1}, record.NewScanner(sealed[1:])
+	for range 3 {
+		old = binary.AppendUvarint(old, fields.Uvarint())
+	}
+	subject := record.AppendBytes(record.AppendBytes(record.AppendBytes(nil, old), f.Region), f.Type)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(old, uint32(xxhash.Sum64(append(subject, cluster...)))))
+}
 
 func widenedCursorSkipsNothing(u user) {
 	reader := func(scopes ...string) user { return u.bed.user(u.T, "mirror", scopes, nil) }
@@ -24,6 +40,19 @@ func widenedCursorSkipsNothing(u user) {
 		forced := get[Feed](wide, read+cursor+"&force=1", "").Cursor
 		wide.ok(read+forced, "")
 		wide.refused("409 impossible", read+get[Feed](narrow, read+forced, "").Cursor, "") // a role is taken away for a while
+	}
+
+	status, err := u.bed.Status(u.Context())
+	u.check(err)
+	// A cursor of 0.5.0 does not say what its token read.
+	for query, refused := range map[Filter]bool{{Region: "yard"}: true, {Region: "yard", Type: "order"}: false} {
+		read := "GET /v1/feed?region=yard&type=" + query.Type + "&cursor="
+		old := asOfFormat1(get[Feed](narrow, read+FromNow, "").Cursor, query, status.Cluster.ID)
+		if refused {
+			wide.refused("409 impossible", read+old, "")
+			old += "&force=1"
+		}
+		wide.ok(read+get[Feed](wide, read+old, "").Cursor, "")
 	}
 
 	var many []string
