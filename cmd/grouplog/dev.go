@@ -118,8 +118,8 @@ func sayWhatNext(cmd *cobra.Command, c *localcluster.Cluster, forBrowsers string
 	}
 	say(cmd, "  grouplog status")
 	say(cmd, "  grouplog token issue tablet-1 --read '*/*' --write '*/*' --out tablet-1.json")
-	say(cmd, "  grouplog device --profile tablet-1.json put north orders 17 status=open")
-	say(cmd, "  grouplog device --profile tablet-1.json sync north/orders")
+	say(cmd, "  grouplog device --profile tablet-1.json put north order 17 status=open")
+	say(cmd, "  grouplog device --profile tablet-1.json sync north/order")
 	say(cmd, "  curl --cacert %s https://%s/readyz", c.CAPath(), c.Addrs()[0])
 	say(cmd, "\nThe console is at https://%s/console/. For its password, run: jq -r .operator %s", c.Addrs()[0], c.ProfilePath())
 	say(cmd, "For the example web app, run examples/webapp/run in the clone, and open:\n\n  %s/#servers=%s&token=%s\n", builtApp, forBrowsers, token)

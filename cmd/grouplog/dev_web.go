@@ -37,9 +37,14 @@ func serveBrowsers(ctx context.Context, c *localcluster.Cluster, listener net.Li
 			return conn, err
 		}},
 	}
+	// A node sends heartbeats while an upload is still arriving, and net/http would drop the rest of that at the first one.
+	duplex := func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).EnableFullDuplex() // this server's writers all can
+		proxy.ServeHTTP(w, r)
+	}
 	routes := http.NewServeMux()
-	routes.Handle("/v1/", proxy)
-	routes.Handle("/v2/", proxy)
+	routes.HandleFunc("/v1/", duplex)
+	routes.HandleFunc("/v2/", duplex)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
 	go func() { _ = server.Serve(listener) }() // until the caller closes the listener
 	return fmt.Sprintf("http://localhost:%d", listener.Addr().(*net.TCPAddr).Port)

@@ -12,6 +12,6 @@ async function dropOldVersions() {
 
 // Requests to the cluster must pass by.
 addEventListener("fetch", (event) => {
-  const [url] = event.request.url.split(/[?#]/);
+  const url = event.request.url.replace(/[?#].*/, "").replace(/index\.html$/, "");
   if (kept.has(url)) event.respondWith(caches.match(url, { cacheName: prefix + version }).then((found) => found ?? fetch(event.request)));
 });

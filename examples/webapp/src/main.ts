@@ -4,10 +4,12 @@ import { orders, showOrders } from "./orders";
 import { find, showError } from "./page";
 import { showProblems } from "./problems";
 import { showProgress } from "./progress";
-import { askToSignIn, followOtherTabs, lastSignIn, type SignIn } from "./signin";
+import { askToSignIn, followOtherTabs, lastSignIn, offerSignOut, type SignIn } from "./signin";
 
-async function run({ servers, token }: SignIn): Promise<void> {
+async function run({ servers, token, time = 0 }: SignIn): Promise<void> {
   const tablet = await Tablet.open("orders", { servers: servers.trim().split(/[\s,]+/), token });
+  const user = userOf(token);
+  offerSignOut(user, servers);
   await tablet.setNeeds([orders]);
   await tablet.setPrefetch([{ need: orders }]);
   find("main").hidden = false;
@@ -16,13 +18,15 @@ async function run({ servers, token }: SignIn): Promise<void> {
   });
   // When the cluster refuses the token, work goes on offline.
   tablet.live().catch(askToSignIn);
-  await Promise.all([showOrders(tablet, userOf(token)), showProblems(tablet), showProgress(tablet)]);
+  await Promise.all([showOrders(tablet, user), showProblems(tablet, user), showProgress(tablet, time)]);
 }
 
 lastSignIn()
   .then((signIn) => {
     followOtherTabs(signIn);
-    return signIn && !location.hash ? run(signIn).catch(askToSignIn) : askToSignIn();
+    if (signIn?.token && !location.hash) return run(signIn).catch(askToSignIn);
+    find("#activity").textContent = "";
+    return askToSignIn();
   })
   .catch(showError);
 addEventListener("hashchange", () => askToSignIn());

@@ -1,7 +1,7 @@
 import { absent, append, filesIn, type LocalRecord, patch, put, type Tablet } from "@grouplog/client";
 import { draftsOf, onEntry } from "./drafts";
 import { action, find, removal, showList } from "./page";
-import { showPhoto } from "./photo";
+import { showPhotos } from "./photo";
 import { showStatus } from "./progress";
 
 export const orders = { region: "north", type: "order" };
@@ -38,11 +38,13 @@ export async function showOrders(tablet: Tablet, user: string): Promise<void> {
   ]);
 }
 
+const takenAway = "no longer yours";
+
 /** Stand-ins for the orders that were taken from the user while a note was being typed. */
 function leftWithDrafts(user: string, mine: LocalRecord[]): LocalRecord[] {
   return draftsOf(user)
     .filter(({ id }) => id && !mine.some((order) => order.id === id))
-    .map(({ id, title }) => ({ ...orders, id, place: "", state: "synced", fields: { summary: title, status: "no longer yours" } }));
+    .map(({ id, title }) => ({ ...orders, id, place: "", state: "synced", fields: { summary: title, status: takenAway } }));
 }
 
 let lastNote: Promise<unknown> = Promise.resolve();
@@ -59,7 +61,7 @@ function addToText(tablet: Tablet, order: LocalRecord, note: string): Promise<vo
 
 function fillMine(tablet: Tablet, user: string, item: HTMLElement, order: LocalRecord): void {
   const { status, notes } = order.fields;
-  const active = ["open", "claimed", "done"].includes(String(status ?? "open"));
+  const active = !["cancelled", "closed", takenAway].includes(String(status));
   find("h3", item).textContent = titleOf(order);
   find(".state", item).textContent = !active ? String(status) : order.state === "pending" ? "not sent yet" : "";
   find(".notes", item).textContent = [notes].flat().join("\n");
@@ -69,13 +71,19 @@ function fillMine(tablet: Tablet, user: string, item: HTMLElement, order: LocalR
   const done = find<HTMLInputElement>(".done", item);
   done.checked = status === "done";
   done.disabled = !active;
-  const require = { status: status === undefined ? absent : status } as const; // or it would replace a cancellation that is on its way
-  done.onchange = action(() => tablet.apply(patch(order, { status: done.checked ? "done" : "claimed" }, { require })));
+  // A cancellation or a reassignment may be on its way.
+  const require = { status: status === undefined ? absent : status, assignee: user } as const;
+  const errors = find(".error", item);
+  done.onchange = action(() => tablet.apply(patch(order, { status: done.checked ? "done" : "claimed" }, { require })), errors);
 
   const camera = find<HTMLInputElement>(".photo", item);
   camera.onchange = action(async () => {
-    for (const photo of camera.files ?? []) await tablet.attach(order, "photo", photo.name, photo);
+    const [photo] = camera.files ?? [];
     camera.value = "";
-  });
-  showPhoto(find("img", item), filesIn({ photo: order.fields.photo ?? null })[0], (photo) => tablet.fetch(order, photo));
+    if (!photo) return;
+    if (!photo.type.startsWith("image/")) throw new Error(`${photo.name} is not a photo.`);
+    // An append replaces nobody else's photo, however late it arrives.
+    await tablet.apply(append(order, { photos: await tablet.addFile(photo.name, photo) }));
+  }, errors);
+  showPhotos(find(".photos", item), filesIn(order.fields), (photo) => tablet.fetch(order, photo));
 }

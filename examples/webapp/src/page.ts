@@ -8,6 +8,10 @@ export function showError(error: unknown, place = find("#error")): void {
   place.textContent = error instanceof Error ? error.message : String(error);
 }
 
+export function count(number: number, noun: string): string {
+  return number === 0 ? "" : `${number} ${noun}${number === 1 ? "" : "s"}`;
+}
+
 /** Makes an event's handler, which shows its failure. */
 export function action(work: () => Promise<unknown>, errorPlace?: HTMLElement): (event: Event) => void {
   return (event) => {
@@ -28,8 +32,9 @@ export function removal(work: () => Promise<unknown>): (event: Event) => void {
   };
 }
 
-function dropSecondTap(event: Event): void {
-  if (event.timeStamp >= deafUntil) return;
+function dropSecondTap(event: MouseEvent): void {
+  const undoesTick = event.detail > 1 && (event.target as Element).closest("label:has([type=checkbox])");
+  if (event.timeStamp >= deafUntil && !undoesTick) return;
   event.preventDefault();
   event.stopPropagation();
 }
@@ -49,5 +54,13 @@ export function showList<T extends { id: string | number }>(name: string, items:
     if (element.contains(document.activeElement)) while (list.children[at] !== element) list.append(list.children[at] as Element);
     if (list.children[at] !== element) list.insertBefore(element, list.children[at] ?? null);
     fill(element, item);
+    hideUnlessSought(element);
   }
+}
+
+const search = find<HTMLInputElement>("[name=search]");
+search.oninput = () => document.querySelectorAll<HTMLElement>("main li").forEach(hideUnlessSought);
+
+function hideUnlessSought(card: HTMLElement): void {
+  card.hidden = !find("h3", card).textContent.toLowerCase().includes(search.value.trim().toLowerCase());
 }

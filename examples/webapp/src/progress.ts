@@ -1,14 +1,21 @@
 import type { Status, Tablet } from "@grouplog/client";
-import { find } from "./page";
-import { askToSignIn } from "./signin";
+import { count, find } from "./page";
+import { askToSignIn, stopAsking } from "./signin";
 
 /** Keeps showing what the sync is doing, and how much work the cluster does not have yet. */
-export async function showProgress(tablet: Tablet): Promise<void> {
+export async function showProgress(tablet: Tablet, signedInAt: number): Promise<void> {
+  let [answered, asking] = [false, false];
   const follow = async (events: AsyncIterable<unknown>) => {
     for await (const _ of events) {
       const { progress, lastSync } = await showStatus(tablet);
-      // A server that has never answered may be mistyped.
-      if (progress.error && !lastSync && find("#sign-in").hidden) await askToSignIn(progress.error);
+      // A server that has not answered since the sign-in may be mistyped.
+      answered ||= Number(lastSync) > signedInAt || progress.downloaded > 0;
+      if (answered && asking) stopAsking();
+      if (answered) asking = false;
+      if (!answered && !asking && progress.error) {
+        asking = true;
+        await askToSignIn(progress.error);
+      }
     }
   };
   await Promise.all([tablet.progress(), tablet.changes(), tablet.fileProgress()].map(follow));
@@ -42,8 +49,4 @@ function describe({ progress: { activity, error }, needs }: Status): string {
   if (activity === "up_to_date") return "Up to date";
   if (activity === "uploading" || activity === "downloading") return "Syncing";
   return error ? "Offline" : "Connecting";
-}
-
-function count(number: number, noun: string): string {
-  return number === 0 ? "" : `${number} ${noun}${number === 1 ? "" : "s"}`;
 }

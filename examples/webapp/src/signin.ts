@@ -1,7 +1,7 @@
 // A real app has its servers built in, and gets tokens from its identity provider with `refreshToken`.
 import { action, find, showError } from "./page";
 
-export type SignIn = { servers: string; token: string };
+export type SignIn = { servers: string; token: string; time?: number };
 
 // localStorage would forget its last seconds if the browser were killed.
 const file = async () => (await navigator.storage.getDirectory()).getFileHandle("sign-in.json", { create: true });
@@ -26,13 +26,26 @@ export async function askToSignIn(reason: unknown = ""): Promise<void> {
   const offered = { ...(await lastSignIn()), ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) };
   history.replaceState(null, "", location.pathname);
   showError(reason);
-  for (const input of form.querySelectorAll("input")) input.value = offered[input.name as keyof SignIn] ?? "";
+  for (const input of form.querySelectorAll("input")) input.value = offered[input.name as "servers" | "token"] ?? "";
   form.hidden = false;
-  form.onsubmit = action(async () => {
-    const writer = await (await file()).createWritable();
-    await writer.write(JSON.stringify(Object.fromEntries(new FormData(form))));
-    await writer.close();
-    otherTabs.postMessage(null);
-    location.reload();
-  });
+  const typed = (name: string) => find<HTMLInputElement>(`[name=${name}]`, form).value;
+  form.onsubmit = action(() => save({ servers: typed("servers"), token: typed("token"), time: Date.now() }));
+}
+
+export function stopAsking(): void {
+  find("#sign-in").hidden = true;
+  showError("");
+}
+
+/** Says who is signed in. Work that has not been sent stays in the store, and waits for its author. */
+export function offerSignOut(user: string, servers: string): void {
+  Object.assign(find("#sign-out"), { hidden: false, textContent: `Sign out ${user}`, onclick: action(() => save({ servers, token: "" })) });
+}
+
+async function save(signIn: SignIn): Promise<void> {
+  const writer = await (await file()).createWritable();
+  await writer.write(JSON.stringify(signIn));
+  await writer.close();
+  otherTabs.postMessage(null);
+  location.reload();
 }
