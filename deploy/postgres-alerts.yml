@@ -22,9 +22,21 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} rows cannot be published. The table grouplog.bad_row lists them"}
       - alert: GrouplogPostgresRequestWaits
-        expr: grouplog_postgres_request_wait_seconds > 300 and grouplog_postgres_active == 1
+        expr: grouplog_postgres_request_wait_seconds > 60 and grouplog_postgres_active == 1
+        for: 2m
         labels: {severity: warning}
-        annotations: {summary: "A tablet's request has waited for {{ $value | humanizeDuration }}. The table grouplog.waiting says why"}
+        annotations: {summary: "A tablet's request has had no answer for {{ $value | humanizeDuration }}. If grouplog status gives no cause, requests come faster than the function applies them"}
+      - alert: GrouplogPostgresBlocked
+        expr: grouplog_postgres_blocked > 0 and grouplog_postgres_active == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Requests or a type cannot go on, as after a migration. grouplog status says why"}
+      - alert: GrouplogPostgresRefusesMostRequests
+        expr: |
+          sum(increase(grouplog_postgres_requests_total{verdict="refused"}[10m])) > 20
+          > sum(increase(grouplog_postgres_requests_total{verdict="applied"}[10m]))
+        labels: {severity: warning}
+        annotations: {summary: "PostgreSQL has refused most of the last ten minutes' requests. The table grouplog.request says why"}
       - alert: GrouplogPostgresSlotHoldsWAL
         expr: grouplog_postgres_slot_bytes > 10 * 2^30 and grouplog_postgres_active == 1
         for: 15m

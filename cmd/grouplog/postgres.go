@@ -181,7 +181,7 @@ func showReport(cmd *cobra.Command, r *connector.Report) error {
 	case r.Behind:
 		return fmt.Errorf("no connector is streaming, and %s of WAL wait for one: start `grouplog postgres run`, or see its log", pending)
 	case r.Undecided > 0:
-		return fmt.Errorf("%d requests have no verdict yet: the table grouplog.waiting or the connector's log says why", r.Undecided)
+		return fmt.Errorf("%d requests have no verdict yet: `grouplog status` and the table grouplog.waiting say why", r.Undecided)
 	case r.BadRows > 0:
 		return errors.New("some rows cannot be published: the table grouplog.bad_row lists them")
 	}

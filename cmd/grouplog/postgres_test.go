@@ -113,6 +113,30 @@ $ grouplog postgres resync utility.toml --old-requests keep; psql -Atc "SELECT s
 `)
 }
 
+func TestTheGuidesFunctionComparesValuesAndTakesAFormerCrewsHours(t *testing.T) {
+	t.Parallel()
+	shell := postgresShell(t)
+	shell.Page("../../docs/postgres.md")
+	shell.Run(`$ psql -q <<'EOF'
+ALTER DATABASE postgres SET TimeZone = 'America/Chicago';
+ALTER TABLE work_order ADD due timestamptz DEFAULT '2027-03-01 15:00+00', ADD lasts interval DEFAULT '90 min', ADD fee money DEFAULT 1200.5, ADD notes json;
+UPDATE work_order SET status = 'open';
+EOF
+$ sed -i 's/"hours"\]/"hours", "due", "lasts", "fee"]/' utility.toml; grouplog postgres init utility.toml > /dev/null 2>&1
+$ grouplog postgres run utility.toml > connector.log 2>&1 &
+$ ben() { grouplog device --profile ben.json --store ben.db "$@"; }
+$ settle() { (ben sync; grouplog postgres check utility.toml; ben sync) > /dev/null; psql -Atc "SELECT status, hours, (SELECT count(code) FROM grouplog.request) FROM work_order"; }
+$ settle
+open|2|1
+$ ben patch crew-acme order 17 status=onsite --if due=2027-03-01T15:00:00+00:00 --if lasts=PT1H30M --if fee=1200.50; settle
+onsite|2|1
+$ ben patch crew-acme order 17 status=done --if due=2027-03-01T15:00:00+00:00; psql -qc "UPDATE work_order SET due = '2027-03-01 15:00-06'"; settle
+onsite|2|2
+$ ben add crew-acme order 17 hours=3; ben patch crew-acme order 17 status=done; psql -qc "UPDATE work_order SET crew = 'blue', contractor = false"; settle; kill $!
+onsite|5|3
+`)
+}
+
 func TestTheConnectorOutlastsRotations(t *testing.T) {
 	t.Parallel()
 	const steps = "for step in 1 2 3; do grouplog certs %s && grouplog certs wait; %s; done"

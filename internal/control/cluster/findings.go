@@ -126,13 +126,20 @@ func (b *BackupStatus) Findings() []Finding {
 }
 
 func (c ConnectorStatus) findings() (f findings) {
+	ages := ""
+	if max(c.RowLagSeconds, c.RequestLagSeconds) >= 1 {
+		ages = fmt.Sprintf(" The oldest unpublished change is %.0f s old, and the oldest unanswered request %.0f s.", c.RowLagSeconds, c.RequestLagSeconds)
+	}
 	switch {
 	case c.Silent:
 		f.add(true, "connector_silent", Warn, "NO CONNECTOR has published the database %s since %s.", c.Database, c.Heard.Format(time.RFC3339))
 	case c.Late:
-		f.add(true, "connector_late", Warn, "THE CONNECTOR IS LATE: tablets are %.0f s behind the database %s.", c.LagSeconds, c.Database)
+		f.add(true, "connector_late", Warn, "THE CONNECTOR IS LATE: it is %.0f s behind the database %s.%s", c.LagSeconds, c.Database, ages)
 	default:
-		f.add(true, "connector", Good, "The connector is %.0f s behind the database %s.", c.LagSeconds, c.Database)
+		f.add(true, "connector", Good, "The connector is %.0f s behind the database %s.%s", c.LagSeconds, c.Database, ages)
+	}
+	for _, wait := range c.Waits {
+		f.add(!c.Silent, "connector_waits", Warn, "WAITING in the database %s: %s", c.Database, wait)
 	}
 	return f
 }

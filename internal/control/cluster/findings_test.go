@@ -48,6 +48,8 @@ func TestEveryKindOfTroubleIsFound(t *testing.T) {
 		{"backup_lacks_keys", Warn, "KEYS", func(s *Status) { s.Backups.OldKeys = true }},
 		{"connector_silent", Warn, "NO CONNECTOR", func(s *Status) { s.Connectors[0].Silent = true }},
 		{"connector_late", Warn, "61 s behind", func(s *Status) { s.Connectors[0].Late, s.Connectors[0].LagSeconds = true, 61.2 }},
+		{"connector_late", Warn, "unanswered request 61 s", func(s *Status) { s.Connectors[0].Late, s.Connectors[0].RequestLagSeconds = true, 61.2 }},
+		{"connector_waits", Warn, "requests: no such column", func(s *Status) { s.Connectors[0].Waits = []string{"requests: no such column"} }},
 	}
 	amiss := func(s *Status) []Finding {
 		s.Assess()

@@ -46,6 +46,7 @@ func (s *session) workOff(ctx context.Context, p page, next <-chan page) (cursor
 	defer own.close()
 	_, err = own.conn.Exec(ctx, createBacklog)
 	for err == nil {
+		s.noteQueued(p.submissions)
 		cursor, err = cmp.Or(p.cursor, cursor), addToBacklog(ctx, own.conn, p.submissions)
 		if err == nil && !p.more {
 			return cursor, s.decideBacklog(ctx, own.conn)
@@ -112,6 +113,7 @@ func (s *session) decideBacklog(ctx context.Context, conn *pgx.Conn) error {
 func (d *decider) decideInTurn(ctx context.Context, left []submission) error {
 	reported := false
 	for began := time.Now(); len(left) > 0; {
+		d.metrics.oldestQueued.set(left[0].Came)
 		decided, err := d.callAlone(ctx, left[0], len(left) == 1)
 		if err != nil && codeOf(err) != queryCanceled && !contended(codeOf(err)) {
 			return err
@@ -120,11 +122,18 @@ func (d *decider) decideInTurn(ctx context.Context, left []submission) error {
 			left = left[1:]
 			continue
 		}
-		if !reported && time.Since(began) > 5*time.Second {
+		if !reported && time.Since(began) > longWait {
 			reported = true
 			d.log.Warn("a request waits, and so do all later ones: grouplog.waiting says why", "request", left[0].ID, "author", left[0].Author)
 		}
-		loops.Sleep(ctx, retryPeriod)
+		pause := retryPeriod
+		if d.fault != "" {
+			pause = faultPause
+		}
+		loops.Sleep(ctx, pause)
+		if err := d.renewIfOutdated(ctx); err != nil {
+			return err
+		}
 		left, err = undecided(ctx, d.conn, left)
 		if err != nil {
 			return err

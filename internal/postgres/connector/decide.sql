@@ -1,7 +1,8 @@
 -- decide applies or refuses a request, and returns its verdict if that is new. A request that has one keeps it.
 -- One that is slow, or fails in a way that may pass, goes to grouplog.waiting, and its sender's later ones follow it there.
 -- Without flush, the commit does not wait for the disk. Nothing is published before a later one has.
-CREATE FUNCTION pg_temp.decide(submission json, types text[], keep interval, retrying boolean, flush boolean)
+-- The last three parameters are explained at the type attempt.
+CREATE FUNCTION pg_temp.decide(submission json, types text[], keep interval, retrying boolean, flush boolean, fault text, renewed boolean)
 RETURNS TABLE (code text, message text) LANGUAGE plpgsql AS $$
 DECLARE
   r record;
@@ -22,8 +23,8 @@ BEGIN
   END IF;
   SELECT * INTO r FROM json_to_record(submission) AS given(verdict_id text, id text, region text, author text, sender text, marker text,
     number bigint, made text, app_version text, after text[], edits text, fallbacks text, origins jsonb, key text, code text, message text,
-    slow boolean, turn bigint, included boolean, must_apply boolean);
-  cause := CASE WHEN retrying THEN NULL WHEN r.slow THEN 'it is slow'
+    slow boolean, turn bigint, included boolean, must_apply boolean, came timestamptz);
+  cause := CASE WHEN fault <> '' THEN left(fault, 1000) WHEN retrying THEN NULL WHEN r.slow THEN 'it is slow'
     WHEN EXISTS (SELECT FROM grouplog.waiting w WHERE w.sender = r.sender) THEN 'an earlier request of its tablet waits' END;
   SELECT q.code, q.edits, q.kept_until INTO code, edits, kept_until FROM grouplog.request q WHERE q.verdict_id = r.verdict_id;
   IF FOUND THEN
@@ -31,7 +32,7 @@ BEGIN
     UPDATE grouplog.request q SET kept_until = now() + keep WHERE q.verdict_id = r.verdict_id AND q.kept_until IS NULL RETURNING q.number INTO r.number;
   ELSIF cause IS NULL THEN
     code := r.code;
-    message := r.message;
+    message := left(r.message, 1000);
     IF code IS NULL AND r.turn IS NULL AND r.made::timestamptz < (SELECT known_from FROM grouplog.feed) THEN
       code := 'outcome_unknown';
       message := 'It is older than the database''s record of requests, and may have applied already.';
@@ -50,7 +51,7 @@ BEGIN
       END IF;
     END IF;
     IF code IS NULL AND r.included IS NULL THEN
-      PERFORM :signature::regprocedure; -- below, a missing function would refuse every request
+      PERFORM :signature::regprocedure; -- the call below might settle for another of that name
     END IF;
     IF code IS NULL AND r.included IS NULL AND r.after IS NOT NULL THEN
       SELECT 'aborted', 'it depends on an earlier edit that did not apply' INTO code, message FROM unnest(r.after) earlier
@@ -92,12 +93,16 @@ BEGIN
     WHEN OTHERS OR assert_failure THEN
       IF left(SQLSTATE, 2) IN ('08', '40', '53', '57', '58') OR SQLSTATE IN ('25006', '55006', '55P03', 'XX001', 'XX002') THEN
         cause := left(SQLERRM, 1000);
+      ELSIF r.code IS NULL AND (left(SQLSTATE, 2) IN ('0A', '3F', '42') OR SQLSTATE = '55000') THEN
+        RAISE; -- see broken.go
       END IF;
       -- The error's detail is left out: it can show a whole row, with columns that the author may not read.
       code := SQLSTATE;
       message := left(SQLERRM, 1000);
     END;
-    IF cause IS NULL AND code IS NOT NULL AND r.must_apply THEN
+    IF cause IS NULL AND NOT renewed AND pg_temp.is_outdated(false) THEN
+      RAISE 'the schema has changed' USING ERRCODE = :outdated;
+    ELSIF cause IS NULL AND code IS NOT NULL AND r.must_apply THEN
       RAISE '% (%)', message, code USING ERRCODE = :overturned;
     ELSIF cause IS NULL THEN
       INSERT INTO grouplog.request VALUES (r.verdict_id, r.id, r.region, r.author, r.sender, r.marker, r.number, r.made::timestamptz, r.app_version,
@@ -112,7 +117,8 @@ BEGIN
     SET LOCAL synchronous_commit = off;
   END IF;
   IF cause IS NOT NULL THEN
-    INSERT INTO grouplog.waiting AS w (verdict_id, id, author, sender, cause, request) VALUES (r.verdict_id, r.id, r.author, r.sender, cause, submission)
+    INSERT INTO grouplog.waiting AS w (verdict_id, id, author, sender, since, cause, request)
+    VALUES (r.verdict_id, r.id, r.author, r.sender, least(r.came, now()), cause, submission)
     ON CONFLICT ON CONSTRAINT waiting_pkey DO UPDATE SET cause = excluded.cause WHERE retrying AND w.cause <> excluded.cause;
     RETURN;
   END IF;

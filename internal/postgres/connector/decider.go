@@ -42,14 +42,18 @@ const longestRequest = 30 * time.Second
 type decider struct {
 	*Connector
 	plan              *source.Plan
+	settings          *pgx.ConnConfig
+	function          string
+	started           time.Time // when the server that the session has verified did
 	conn              *pgx.Conn
 	lookout           *pgx.Conn
 	lockWait, timeout time.Duration
 	types             []string
 	keep              time.Duration
 	term              int64
-	closed            bool // it refuses every new request
-	retrying          bool // it decides the requests that wait
+	closed            bool   // it refuses every new request
+	retrying          bool   // it decides the requests that wait
+	fault             string // why the last request waits, if that is the schema's fault; see broken.go
 }
 
 // submission is a request as decide.sql takes it. One with a code is refused without being tried.
@@ -72,6 +76,8 @@ type submission struct {
 	Code       string   `json:"code,omitempty"`
 	Message    string   `json:"message,omitempty"`
 	Slow       bool     `json:"slow,omitempty"`
+	// Came is when the cluster took it. If only its record tells, it is when the connector read that.
+	Came time.Time `json:"came,omitzero"`
 	// These are for a request that the database has forgotten.
 	Turn      int64 `json:"turn,omitempty"`       // that it had
 	Applied   bool  `json:"applied,omitempty"`    // by its verdict. One without any can have a turn too
@@ -100,7 +106,7 @@ func verdictIDs(submissions []submission) (ids []string) {
 func readSubmission(region, id, author string, fields []byte) submission {
 	r, err := request.Parse(fields)
 	author = cmp.Or(author, r.Author)
-	s := submission{ID: id, Region: region, Author: asText(author), Sender: request.Sender(r.Stream), Marker: r.Marker(), Edits: string(r.Edits)}
+	s := submission{ID: id, Region: region, Author: asText(author), Sender: request.Sender(r.Stream), Marker: r.Marker(), Edits: string(r.Edits), Came: time.Now()}
 	s.VerdictID = request.VerdictID(s.Sender, id)
 	if len(r.Key) == request.KeySize {
 		s.Key = r.Key
@@ -154,57 +160,79 @@ func (s *session) openDecider(ctx context.Context, retrying bool) (*decider, err
 		timeout = s.longestRequest
 	}
 	config.RuntimeParams["statement_timeout"] = fmt.Sprint(timeout.Milliseconds())
-	conn, err := pgx.ConnectConfig(ctx, config)
+	m := &s.state.Mapping
+	d := &decider{Connector: s.Connector, plan: s.plan, types: m.Published(), keep: m.Answered().Keep(), closed: m.Requests == nil, retrying: retrying}
+	d.settings, d.function, d.started, d.lockWait, d.timeout = config, m.Answered().Function, s.started, briefLockWait, timeout
+	d.lookout, err = pgx.ConnectConfig(ctx, s.conn.Config())
 	if err != nil {
 		return nil, err
 	}
-	m := &s.state.Mapping
-	d := &decider{Connector: s.Connector, plan: s.plan, conn: conn, types: m.Published(), keep: m.Answered().Keep(), closed: m.Requests == nil, retrying: retrying}
-	d.lockWait, d.timeout = briefLockWait, timeout
-	err = d.define(ctx, m.Answered().Function, s.started)
-	if err == nil {
-		d.lookout, err = pgx.ConnectConfig(ctx, s.conn.Config())
-	}
-	if err != nil {
-		disconnect(conn)
+	if err := d.renew(ctx); err != nil {
+		d.close()
 		return nil, err
 	}
 	return d, nil
 }
 
 func (d *decider) close() {
-	disconnect(d.conn)
+	if d.conn != nil {
+		disconnect(d.conn)
+	}
 	disconnect(d.lookout)
 }
 
-// define makes pg_temp.decide, for this term and on the server that the session has verified. Another may have lost verdicts.
-func (d *decider) define(ctx context.Context, name string, started time.Time) error {
+// renew gives the decider a new session of PostgreSQL's.
+func (d *decider) renew(ctx context.Context) error {
+	if d.conn != nil {
+		disconnect(d.conn)
+	}
+	conn, err := pgx.ConnectConfig(ctx, d.settings)
+	if err != nil {
+		return err
+	}
+	d.conn, d.fault = conn, ""
+	if err := noteSchema(ctx, conn); err != nil {
+		return err
+	}
+	return d.define(ctx)
+}
+
+// define makes pg_temp.decide, for the decider's first term and on the server that the session has verified. Another may have lost verdicts.
+func (d *decider) define(ctx context.Context) error {
+	var term int64
 	var same bool
-	if err := d.conn.QueryRow(ctx, "SELECT term, pg_postmaster_start_time() = $1 FROM grouplog.progress", started).Scan(&d.term, &same); err != nil {
+	if err := d.conn.QueryRow(ctx, "SELECT term, pg_postmaster_start_time() = $1 FROM grouplog.progress", d.started).Scan(&term, &same); err != nil {
 		return err
 	}
 	if !same {
 		return errors.New("PostgreSQL has been restarted or replaced")
 	}
-	function, err := findFunction(ctx, d.conn, name)
-	if errors.Is(err, errNoFunction) && d.closed { // only a replay would call it
-		function, err = name, nil
+	d.term = cmp.Or(d.term, term)
+	function, err := findFunction(ctx, d.conn, d.function)
+	if errors.Is(err, errNoFunction) { // each request that needs it waits, and says why
+		function, err = d.function, nil
 	}
 	if err != nil {
 		return err
 	}
 	signature := "'" + strings.ReplaceAll(function+parameters, "'", "''") + "'::text"
 	names := strings.NewReplacer(":lock", fmt.Sprint(int64(decidingLock)), ":term", fmt.Sprint(d.term), ":signature", signature, ":function", function,
-		":overturned", "'"+overturned+"'")
+		":overturned", "'"+overturned+"'", ":outdated", "'"+sessionOutdated+"'")
 	_, err = d.conn.Exec(ctx, names.Replace(decideSQL))
 	return err
 }
 
 // decide gives requests their verdicts, in order, each in a transaction of its own. It then stores a cursor that is not empty.
 func (d *decider) decide(ctx context.Context, submissions []submission, cursor string) error {
+	if len(submissions) > 0 {
+		if err := d.renewIfOutdated(ctx); err != nil {
+			return err
+		}
+	}
 	for i, s := range submissions {
+		d.metrics.oldestQueued.set(s.Came)
 		allowed, err := d.mayRequire(ctx, s)
-		if err != nil && !contended(codeOf(err)) {
+		if err != nil && d.lookout.IsClosed() {
 			return err
 		}
 		s.Slow = !allowed // an earlier request that waits may create its row, so retry judges it in its turn
@@ -250,10 +278,38 @@ func (d *decider) call(ctx context.Context, s submission, flush bool) (bool, err
 	if d.closed && s.Code == "" && s.Turn == 0 {
 		s.Code, s.Message = request.CodeClosed, closedMessage+"."
 	}
+	for a := (attempt{flush: flush}); ; a.renewed = true {
+		decided, err := d.callOnce(ctx, s, a)
+		if failure := unclearError(err); failure != nil && refuses(failure) {
+			refused := s
+			refused.Code, refused.Message = failure.Code, failure.Message
+			decided, err = d.callOnce(ctx, refused, a)
+		} else if failure != nil {
+			decided, err = d.callOnce(ctx, s, attempt{flush: flush, fault: failure.Message})
+		}
+		if codeOf(err) != sessionOutdated {
+			return decided, err
+		}
+		if err := d.renew(ctx); err != nil {
+			return false, err
+		}
+	}
+}
+
+// attempt is how decide.sql is to take a request.
+type attempt struct {
+	flush   bool
+	fault   string // it only waits, for this cause
+	renewed bool   // it has just got a new session, and must not lose that to a function which changes the schema itself
+}
+
+func (d *decider) callOnce(ctx context.Context, s submission, a attempt) (bool, error) {
+	const query = "SELECT coalesce(code, ''), coalesce(message, '') FROM pg_temp.decide($1, $2, $3, $4, $5, $6, $7)"
 	var verdicts []request.Verdict
 	began := time.Now()
+	d.fault = a.fault
 	err := d.watchingLocks(ctx, func(ctx context.Context) (err error) {
-		rows, _ := d.conn.Query(ctx, "SELECT coalesce(code, ''), coalesce(message, '') FROM pg_temp.decide($1, $2, $3, $4, $5)", s, d.types, d.keep, d.retrying, flush)
+		rows, _ := d.conn.Query(ctx, query, s, d.types, d.keep, d.retrying, a.flush, a.fault, a.renewed)
 		verdicts, err = pgx.CollectRows(rows, pgx.RowToStructByPos[request.Verdict])
 		return err
 	})

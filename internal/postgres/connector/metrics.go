@@ -1,7 +1,10 @@
 package connector
 
 import (
+	"maps"
 	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,22 +12,48 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/grouplog/grouplog/internal/control/cluster"
 )
 
 type metrics struct {
 	registry                 *prometheus.Registry
 	active, badRows, heldWAL prometheus.Gauge
-	requestWait              prometheus.Gauge
 	failures                 prometheus.Counter
 	records, requests        *prometheus.CounterVec
 	// oldest is the time of the oldest commit that is known to be unpublished, in Unix microseconds, or 0.
 	oldest atomic.Int64
 	// oldestDeferred is likewise when a row was first held back for a shard.
 	oldestDeferred atomic.Int64
+	// These are when the oldest requests without a verdict came: of those that have yet to be tried, and of those in grouplog.waiting.
+	oldestQueued, oldestWaiting moment
+
+	mu    sync.Mutex
+	waits map[string]string // by what waits, why
+}
+
+// moment is a time that goroutines share, or none. It ages by itself, also while the goroutine that has set it is stuck.
+type moment struct{ at atomic.Pointer[time.Time] }
+
+// set takes the zero time for none.
+func (m *moment) set(at time.Time) { m.at.Store(&at) }
+
+// lower sets it unless it is earlier already. Only one goroutine may be setting it.
+func (m *moment) lower(at time.Time) {
+	if old := m.at.Load(); old == nil || old.IsZero() || at.Before(*old) {
+		m.set(at)
+	}
+}
+
+func (m *moment) age() (seconds float64) {
+	if at := m.at.Load(); at != nil && !at.IsZero() {
+		return max(time.Since(*at).Seconds(), 0)
+	}
+	return 0
 }
 
 func newMetrics() *metrics {
-	m := &metrics{registry: prometheus.NewRegistry()}
+	m := &metrics{registry: prometheus.NewRegistry(), waits: map[string]string{}}
 	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	const prefix = "grouplog_postgres_"
 	factory := promauto.With(m.registry)
@@ -34,12 +63,60 @@ func newMetrics() *metrics {
 	m.active = gauge("active", "1 while this connector publishes; 0 while it stands by or cannot work.")
 	m.badRows = gauge("bad_rows", "Rows that cannot be published.")
 	m.heldWAL = gauge("slot_bytes", "WAL that PostgreSQL keeps for the replication slot.")
-	m.requestWait = gauge("request_wait_seconds", "Age of the oldest request that waits, as for a lock.")
 	m.failures = factory.NewCounter(prometheus.CounterOpts{Name: prefix + "failures_total", Help: "Times that the connector has had to start again."})
 	m.records = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "records_total", Help: "Edits that the cluster has acknowledged."}, []string{"op"})
 	m.requests = factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "requests_total", Help: "Requests that have been decided."}, []string{"verdict"})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Age of the oldest commit that has been read and not yet published."}, m.lag)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "request_wait_seconds", Help: "Age of the oldest request that has no verdict."}, m.requestLag)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "blocked", Help: "Things that wait for a cause which the status gives, such as a type or the requests."},
+		func() float64 { return float64(len(m.listWaits())) })
+	m.requests.WithLabelValues("applied") // so that a rate counts the first ones
+	m.requests.WithLabelValues("refused")
 	return m
+}
+
+func (m *metrics) requestLag() (seconds float64) {
+	return max(m.oldestQueued.age(), m.oldestWaiting.age())
+}
+
+// These two are for noteWait.
+const someRequests, allRequests = "requests", "all requests"
+
+// noteWait has the status say that something waits, until it is called without a cause.
+func (m *metrics) noteWait(what, cause string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if cause == "" {
+		delete(m.waits, what)
+	} else {
+		m.waits[what] = cause
+	}
+}
+
+func (m *metrics) listWaits() (waits []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, what := range slices.Sorted(maps.Keys(m.waits)) {
+		waits = append(waits, what+": "+m.waits[what])
+	}
+	return waits
+}
+
+// forgetRequests is for the end of a term. The next may take none.
+func (m *metrics) forgetRequests() {
+	m.oldestQueued.set(time.Time{})
+	m.oldestWaiting.set(time.Time{})
+	m.noteWait(someRequests, "")
+	m.noteWait(allRequests, "")
+}
+
+// fillIn brings a report up to date. Nodes of 0.6.0 refuse one with details.
+func (m *metrics) fillIn(report *cluster.ConnectorReport, detailed bool) {
+	rows, requests := m.lag(), m.requestLag()
+	report.LagSeconds = max(rows, requests)
+	if detailed {
+		report.RowLagSeconds, report.RequestLagSeconds, report.Waits = rows, requests, m.listWaits()
+	}
 }
 
 func (m *metrics) lag() (seconds float64) {

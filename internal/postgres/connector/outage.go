@@ -72,7 +72,7 @@ func (s *session) takeHealth(ctx context.Context) (err error) {
 func (s *session) watchCluster(ctx context.Context, database string) error {
 	report := cluster.ConnectorReport{ID: fmt.Sprint(s.state.Writer), Database: database, Type: s.state.Mapping.Published()[0]}
 	for last := s.health; ; {
-		report.LagSeconds = s.metrics.lag()
+		s.metrics.fillIn(&report, last.TakesDetails)
 		now, err := s.beat(ctx, &report)
 		if err == nil {
 			err = s.checkOwnership(now.Rules)

@@ -24,11 +24,14 @@ type page struct {
 
 // applyRequests decides requests as they come, until ctx ends. Its failures do not hold up the rows.
 func (s *session) applyRequests(ctx context.Context) {
+	defer s.metrics.forgetRequests()
 	for reported := ""; ; {
 		err := s.decideRequests(ctx, true)
+		s.metrics.oldestQueued.lower(time.Now()) // nobody reads the feed, so one may come at any moment
 		if !loops.Sleep(ctx, time.Second) {
 			return
 		}
+		s.metrics.noteWait(allRequests, err.Error())
 		s.metrics.failures.Inc()
 		if err.Error() != reported {
 			reported = err.Error()
@@ -67,17 +70,23 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 	}
 	group.Go(func() error {
 		for p := range pages {
+			s.noteQueued(p.submissions)
+			last := !p.more
 			if p.more && len(p.submissions) > 0 && len(s.health.Unavailable) == 0 {
 				cursor, err := s.workOff(ctx, p, pages)
 				if err != nil {
 					return err
 				}
-				p = page{cursor: cursor}
+				p, last = page{cursor: cursor}, true
 			}
 			sortByArrival(p.submissions)
 			if err := d.decide(ctx, p.submissions, p.cursor); err != nil {
 				return err
 			}
+			if last {
+				s.metrics.oldestQueued.set(time.Time{})
+			}
+			s.metrics.noteWait(allRequests, "")
 		}
 		if follow {
 			return nil
@@ -86,6 +95,12 @@ func (s *session) decideRequests(ctx context.Context, follow bool) error {
 		return s.retryWaiting(ctx, func(idle bool) bool { return idle || time.Now().After(deadline) })
 	})
 	return group.Wait()
+}
+
+func (c *Connector) noteQueued(submissions []submission) {
+	for _, s := range submissions {
+		c.metrics.oldestQueued.lower(s.Came)
+	}
 }
 
 // lostCursor is the refusals of a cursor that leads nowhere. Another cluster's is malformed, and that of a narrower token impossible.
@@ -109,7 +124,7 @@ func (s *session) readRequests(ctx context.Context, cursor string, follow bool, 
 		for _, c := range feed.Changes {
 			if c.Op == "put" && request.InRegion(c.Region) {
 				next := readSubmission(c.Region, c.ID, c.Author, c.Fields)
-				next.arrived = c.Time
+				next.arrived, next.Came = c.Time, c.Time
 				p.submissions = append(p.submissions, next)
 			}
 		}

@@ -258,7 +258,7 @@ func TestARequestWaitsForALockAndForAMissingFunction(t *testing.T) {
 	s.sql("ALTER FUNCTION apply RENAME TO away")
 	ana.ask(1, `{"hours":1}`)
 	must(t, ana.SyncRecords(t.Context()))
-	s.awaitLog("requests are not being applied")
+	s.awaitSQL("SELECT cause LIKE 'function%does not exist' FROM grouplog.waiting")
 	s.sql("ALTER FUNCTION away RENAME TO apply")
 	ana.wantCodes(",,")
 	s.wantTexts("SELECT sum(hours) FROM work_order", "3")

@@ -10,7 +10,7 @@ import (
 	"github.com/grouplog/grouplog/internal/format/request"
 )
 
-// A request that meets a lock, or is slow, must hold up only its own tablet's. So it is set aside in grouplog.waiting,
+// A request that meets a lock or a broken function, or is slow, must hold up only its own tablet's. So it is set aside in grouplog.waiting,
 // and tried again on a connection that has more patience.
 
 const (
@@ -21,6 +21,8 @@ const (
 	roundOfLockWaits = time.Second
 	// longestTurn is when a sender's further requests give way to the other senders'.
 	longestTurn = time.Second
+	// longWait is when the log and the status tell of a request.
+	longWait = 5 * time.Second
 )
 
 // retryWaiting tries the waiting requests until ctx ends, or until done says so after a round. That is told whether any was waiting.
@@ -30,38 +32,79 @@ func (s *session) retryWaiting(ctx context.Context, done func(idle bool) bool) e
 		return err
 	}
 	defer d.close()
+	recurred := faults{}
 	for reported := ""; ; {
-		type first struct {
-			Sender, ID, Author, Cause string
-			Age                       time.Duration
-		}
-		const firsts = `SELECT * FROM (SELECT DISTINCT ON (sender) sender, id, author, cause, clock_timestamp() - since AS age
-FROM grouplog.waiting ORDER BY sender, turn) firsts ORDER BY age DESC`
+		began := time.Now()
+		const firsts = `SELECT * FROM (SELECT DISTINCT ON (sender) sender, id, author, cause, turn, since
+FROM grouplog.waiting ORDER BY sender, turn) firsts ORDER BY turn`
 		rows, _ := d.conn.Query(ctx, firsts)
-		waiting, err := pgx.CollectRows(rows, pgx.RowToStructByPos[first])
+		waiting, err := pgx.CollectRows(rows, pgx.RowToStructByPos[waiter])
 		if err != nil {
 			return err
 		}
-		var oldest first
-		if len(waiting) > 0 {
-			oldest = waiting[0]
-			d.lockWait = min(max(roundOfLockWaits/time.Duration(len(waiting)), time.Millisecond), longestLockWait)
-		}
-		s.metrics.requestWait.Set(oldest.Age.Seconds())
-		if oldest.Age > 5*time.Second && oldest.ID != reported {
+		if oldest := s.noteWaiting(waiting); oldest.isLong() && oldest.ID != reported {
 			reported = oldest.ID
 			s.log.Warn("a request waits, and so do its tablet's later ones", "request", oldest.ID, "author", oldest.Author, "cause", oldest.Cause)
 		}
-		for i := 0; i < len(waiting) && err == nil; i++ {
-			err = d.retry(ctx, waiting[i].Sender)
-		}
-		if err != nil || done(len(waiting) == 0) {
+		if err := d.retryRound(ctx, waiting, recurred); err != nil || done(len(waiting) == 0) {
 			return err
 		}
+		recurred.endRound(began)
 		if !loops.Sleep(ctx, retryPeriod) {
 			return ctx.Err()
 		}
 	}
+}
+
+// waiter is a sender's first waiting request.
+type waiter struct {
+	Sender, ID, Author, Cause string
+	Turn                      int64
+	Since                     time.Time
+}
+
+func (w waiter) isLong() bool { return w.ID != "" && time.Since(w.Since) > longWait }
+
+// noteWaiting tells the metrics of the oldest, which it returns, and of the cause that holds up most tablets.
+func (c *Connector) noteWaiting(waiting []waiter) (oldest waiter) {
+	tablets, commonest := map[string]int{}, ""
+	for _, w := range waiting {
+		if oldest.ID == "" || w.Since.Before(oldest.Since) {
+			oldest = w
+		}
+		if w.isLong() {
+			tablets[w.Cause]++
+		}
+		if tablets[w.Cause] > tablets[commonest] {
+			commonest = w.Cause
+		}
+	}
+	c.metrics.oldestWaiting.set(oldest.Since)
+	c.metrics.noteWait(someRequests, commonest)
+	return oldest
+}
+
+func (d *decider) retryRound(ctx context.Context, waiting []waiter, recurred faults) error {
+	d.lockWait = min(max(roundOfLockWaits/time.Duration(max(len(waiting), 1)), time.Millisecond), longestLockWait)
+	compared := false
+	for _, w := range waiting {
+		if !recurred.allow(w.Cause, w.Turn) {
+			continue
+		}
+		if !compared || d.fault != "" {
+			compared = true
+			if err := d.renewIfOutdated(ctx); err != nil {
+				return err
+			}
+		}
+		if err := d.retry(ctx, w.Sender); err != nil {
+			return err
+		}
+		if d.fault != "" {
+			recurred[w.Cause] = recurrence{time.Now(), w.Turn}
+		}
+	}
+	return nil
 }
 
 // retry decides a sender's waiting requests, up to the first that has to go on waiting.
@@ -86,8 +129,10 @@ func (d *decider) retry(ctx context.Context, sender string) error {
 
 // callAlone refuses a request that takes too long, or has a condition on what is hidden.
 func (d *decider) callAlone(ctx context.Context, s submission, flush bool) (decided bool, err error) {
-	if allowed, err := d.mayRequire(ctx, s); err != nil {
+	if allowed, err := d.mayRequire(ctx, s); contended(codeOf(err)) || d.lookout.IsClosed() && err != nil {
 		return false, err
+	} else if err != nil { // its row cannot be read as published
+		return d.callOnce(ctx, s, attempt{flush: flush, fault: err.Error()})
 	} else if !allowed {
 		s.Code, s.Message = request.CodeForbidden, "A condition may name only the fields that its record has in that region now."
 	}

@@ -30,6 +30,8 @@ type Health struct {
 	Rehearsal   bool              `json:"rehearsal,omitzero"`
 	Authorities [][]byte          `json:"authorities,omitzero"` // as a tablet is told them
 	Rules       map[string]string `json:"rules,omitzero"`       // by type, the message of a connector's rule, which says whose that is
+	// TakesDetails says that every node reads all of a report's members.
+	TakesDetails bool `json:"takes_details,omitzero"`
 }
 
 func (s *Server) takeHeartbeat(ctx context.Context, r *request) (any, error) {
@@ -57,6 +59,7 @@ func (s *Server) takeHeartbeat(ctx context.Context, r *request) (any, error) {
 	}
 	health, shards := Health{Epoch: s.epoch(), Shards: s.cluster.Charter().Shards, Testimony: testimony, Rehearsal: s.cluster.IsRehearsal()}, s.router.Shards()
 	health.Authorities, health.Rules = s.cluster.Identity().Authorities, rulebook.ConnectorMessages(s.cluster)
+	health.TakesDetails = s.cluster.AtLeast(7)
 	_, failures := s.heads(ctx, shards)
 	for i, failure := range failures {
 		if failure != nil {

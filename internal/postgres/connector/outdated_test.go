@@ -1,0 +1,182 @@
+package connector
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/grouplog/grouplog/internal/control/cluster"
+)
+
+// booking is a function that books an edit's hours in a table which is not published, by way of a variable with this declaration.
+func booking(variable, statements string) string {
+	return utilitySchema + someOrders + `CREATE DOMAIN amount AS int; CREATE TABLE booked (n serial, hours int); CREATE TABLE rate (factor int); INSERT INTO rate VALUES (1);
+CREATE FUNCTION rounded(numeric) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN round($1); END';
+CREATE FUNCTION apply(id text, author text, made timestamptz, app_version text, edits jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE given numeric := edits->0->'fields'->>'hours'; ` + variable + `; BEGIN ` + statements + ` END $$;`
+}
+
+const bookVariable = "v := given; INSERT INTO booked (hours) VALUES (v);"
+
+func TestAfterAMigrationARequestDoesWhatItWouldInANewSession(t *testing.T) {
+	const widen = "ALTER TABLE booked ALTER hours TYPE numeric;"
+	for name, c := range map[string]struct{ variable, statements, before, migration string }{
+		"a column's type":   {"v booked.hours%TYPE", bookVariable, "", widen},
+		"an unread column":  {"v rate.factor%TYPE", bookVariable, widen, "ALTER TABLE rate ALTER factor TYPE numeric"},
+		"a record's field":  {"v record", "SELECT * INTO v FROM rate; INSERT INTO booked (hours) VALUES (given * v.factor);", widen, "ALTER TABLE rate ALTER factor TYPE numeric"},
+		"a replaced domain": {"v amount", bookVariable, widen, "ALTER DOMAIN amount RENAME TO whole; CREATE DOMAIN amount AS numeric"},
+		"a closer function": {"v int := 1", "v := rounded(v); INSERT INTO booked (hours) VALUES (given + v);", widen, "CREATE FUNCTION rounded(int) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN 0; END'"},
+		"a setting":         {"v numeric", "INSERT INTO booked (hours) VALUES (round(given, current_setting('app.digits')::int));", widen + "ALTER DATABASE postgres SET app.digits = 0", "ALTER DATABASE postgres SET app.digits = 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, booking(c.variable, c.statements)+c.before, utilityMapping)
+			s.withRequests().init().run()
+			ana := s.technician("ana", nil)
+			for _, codes := range []string{"", ","} { // the first may be taken for a backlog, which has sessions of its own
+				ana.ask(1, `{"hours":2}`)
+				ana.wantCodes(codes)
+			}
+			s.sql(c.migration)
+			ana.ask(1, `{"hours":0.25}`)
+			ana.wantCodes(",,")
+			s.wantTexts("SELECT hours FROM booked ORDER BY n DESC LIMIT 1", "0.25")
+		})
+	}
+}
+
+func TestAMigrationThatCommitsWhileARequestRunsIsHeeded(t *testing.T) {
+	const pause = "WHILE given < 1 AND NOT EXISTS (SELECT FROM rate WHERE factor = 2) LOOP PERFORM nextval('running'); END LOOP;"
+	s := newSite(t, booking("v booked.hours%TYPE", pause+bookVariable)+"CREATE SEQUENCE running", utilityMapping)
+	s.withRequests().init().run()
+	ana := s.technician("ana", nil)
+	ana.ask(1, `{"hours":2}`)
+	ana.ask(1, `{"hours":0.25}`)
+	must(t, ana.SyncRecords(t.Context()))
+	s.awaitSQL("SELECT is_called FROM running")
+	s.sql("ALTER TABLE booked ALTER hours TYPE numeric; UPDATE rate SET factor = 2")
+	ana.wantCodes(",")
+	s.wantTexts("SELECT hours FROM booked ORDER BY n", "2", "0.25")
+}
+
+func TestAFunctionMayChangeTheSchemaItself(t *testing.T) {
+	s := newSite(t, booking("v int", "EXECUTE format('ALTER TABLE booked ADD %I int', id);"+bookVariable), utilityMapping)
+	s.withRequests().init().run()
+	ana := s.technician("ana", nil)
+	ana.ask(1, `{"hours":1}`)
+	ana.ask(1, `{"hours":2}`)
+	ana.wantCodes(",")
+	s.wantTexts("SELECT hours FROM booked ORDER BY n", "1", "2")
+}
+
+func TestRequestsKeepTheirSessionWhileTheSchemaStaysTheSame(t *testing.T) {
+	s := newSite(t, booking("v int", "CREATE TEMP TABLE scratch (n int); TRUNCATE rate; INSERT INTO booked (hours) VALUES (pg_backend_pid());"), utilityMapping)
+	s.withRequests().init().run()
+	ana := s.technician("ana", nil)
+	for _, want := range []string{"", ",", ",,"} {
+		ana.ask(1, `{"hours":1}`)
+		ana.wantCodes(want)
+		s.sql("ANALYZE; CREATE TEMP TABLE report (n int)")
+	}
+	s.wantTexts("SELECT count(DISTINCT hours) <= 2 FROM booked", "true") // a slow machine may have set one aside
+}
+
+func (s *site) connectorStatus() cluster.ConnectorStatus {
+	s.t.Helper()
+	var status cluster.Status
+	must(s.t, s.cluster.Admin().Call(s.t.Context(), http.MethodGet, "/admin/v1/status", nil, &status))
+	return append(status.Connectors, cluster.ConnectorStatus{})[0]
+}
+
+func TestAMissingObjectOrGrantMakesRequestsWait(t *testing.T) {
+	const asCrew = "CREATE ROLE crew; GRANT ALL ON booked, booked_n_seq TO crew;"
+	s := newSite(t, booking("v int", "PERFORM rounded(1); SET LOCAL ROLE crew;"+bookVariable)+asCrew, utilityMapping)
+	s.withRequests().init().run()
+	ana, ben := s.technician("ana", nil), s.technician("ben", nil)
+	for i, c := range []struct{ damage, cause, repair string }{
+		{"ALTER TABLE booked RENAME hours TO labour", `column "hours"`, "ALTER TABLE booked RENAME labour TO hours"},
+		{"ALTER TABLE booked RENAME TO old", `relation "booked"`, "ALTER TABLE old RENAME TO booked"},
+		{"ALTER FUNCTION rounded RENAME TO old", "function rounded", "ALTER FUNCTION old RENAME TO rounded"},
+		{"REVOKE INSERT ON booked FROM crew", "permission denied", "GRANT INSERT ON booked TO crew"},
+	} {
+		s.sql(c.damage)
+		for _, a := range []*technician{ana, ana, ben} {
+			a.ask(1, `{"hours":1}`)
+			must(t, a.SyncRecords(t.Context()))
+		}
+		s.awaitSQL(fmt.Sprintf("SELECT count(*) = 3 AND count(*) FILTER (WHERE cause LIKE '%s%%') = 2 OR (SELECT bool_or(code IS NOT NULL) FROM grouplog.request) FROM grouplog.waiting", c.cause))
+		s.wantTexts("SELECT code FROM grouplog.request WHERE code IS NOT NULL")
+		if i == 0 {
+			s.eventually("the status to say why", func() bool {
+				status := s.connectorStatus()
+				return status.LagSeconds > 0 && status.RequestLagSeconds > 0 && len(status.Waits) == 1 && strings.HasPrefix(status.Waits[0], "requests: "+c.cause)
+			})
+		}
+		s.sql(c.repair)
+		s.awaitSQL(fmt.Sprint("SELECT sum(hours) = ", 3*(i+1), " FROM booked"))
+	}
+	ben.wantCodes(",,,")
+	s.eventually("the status to be clear", func() bool { return s.connectorStatus().Waits == nil })
+}
+
+func TestRaisingRowSecurityAndBadValuesRefuseWhateverTheirCodes(t *testing.T) {
+	const secure = `CREATE ROLE crew; GRANT ALL ON booked, booked_n_seq TO crew; ALTER TABLE booked ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON booked USING (hours < 9);`
+	const statements = `SET LOCAL ROLE crew; CASE given WHEN 2 THEN RAISE insufficient_privilege; WHEN 3 THEN RAISE 'No such part.' USING ERRCODE = 'undefined_object';
+WHEN 4 THEN PERFORM (edits->0->'fields'->>'words')::tsquery; ELSE NULL; END CASE;`
+	s := newSite(t, booking("v int", statements+bookVariable)+secure, utilityMapping)
+	s.withRequests().init().run()
+	ana := s.technician("ana", nil)
+	for _, hours := range []string{"2", "3", `4,"words":"a b"`, "9", `"many"`, "1"} {
+		ana.ask(1, `{"hours":`+hours+`}`)
+	}
+	ana.wantCodes("42501,42704,42601,42501,22P02,")
+	s.wantTexts("SELECT message FROM grouplog.request WHERE code = '42704'", "No such part.")
+}
+
+func TestATabletThatWaitsForGoodHoldsUpNoOtherWithTheSameCause(t *testing.T) {
+	const roles = "CREATE ROLE ana; CREATE ROLE ben; GRANT ALL ON booked_n_seq TO ana, ben;"
+	s := newSite(t, booking("v int", "EXECUTE format('SET LOCAL ROLE %I', author);"+bookVariable)+roles, utilityMapping)
+	s.withRequests().init().run()
+	for i, user := range []string{"ana", "ben"} {
+		a := s.technician(user, nil)
+		a.ask(1, fmt.Sprintf(`{"hours":%d}`, i+1))
+		must(t, a.SyncRecords(t.Context()))
+		s.awaitSQL(fmt.Sprint("SELECT (SELECT count(*) FROM grouplog.request) + count(*) > ", i, " FROM grouplog.waiting"))
+	}
+	s.wantTexts("SELECT code FROM grouplog.request")
+	s.sql("GRANT ALL ON booked TO ben")
+	s.awaitSQL("SELECT sum(hours) = 2 FROM booked")
+	s.wantTexts("SELECT author FROM grouplog.waiting", "ana")
+}
+
+func TestTheLagCountsRequestsThatHaveYetToBeTried(t *testing.T) {
+	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping)
+	ana := s.withRequests().init().technician("ana", nil)
+	holder := s.connect()
+	defer disconnect(holder)
+	_, err := holder.Exec(t.Context(), "SELECT pg_advisory_lock($1)", int64(decidingLock)) // as a slow function would
+	must(t, err)
+	ana.ask(1, `{"hours":1}`)
+	must(t, ana.SyncRecords(t.Context()))
+	saved := time.Now()
+	r := s.run()
+	gauge := func() float64 {
+		families, err := r.metrics.registry.Gather()
+		must(t, err)
+		for _, f := range families {
+			if f.GetName() == "grouplog_postgres_request_wait_seconds" {
+				return f.Metric[0].Gauge.GetValue()
+			}
+		}
+		return -1
+	}
+	s.eventually("the status to show the request", func() bool { return s.connectorStatus().LagSeconds > 2 })
+	if age := time.Since(saved).Seconds(); gauge() < age {
+		t.Errorf("the gauge is %v for a request of %v s", gauge(), age)
+	}
+	s.wantTexts("SELECT id FROM grouplog.waiting")
+	disconnect(holder)
+	ana.wantCodes("")
+	s.eventually("the lag to end", func() bool { return gauge() == 0 && s.connectorStatus().LagSeconds < 1 })
+}
