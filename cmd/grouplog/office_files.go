@@ -44,7 +44,16 @@ func (o *officeTool) attachCommand() *cobra.Command {
 
 func (o *officeTool) fetchCommand() *cobra.Command {
 	var choice *fileChoice
-	cmd := o.command("fetch REGION TYPE ID FIELD", "Save the file that a record's field names", cobra.ExactArgs(4), func(args []string) error {
+	oneOrFour := func(cmd *cobra.Command, args []string) error {
+		if len(args) == 1 && record.IsFileHash(args[0]) {
+			return nil
+		}
+		return cobra.ExactArgs(4)(cmd, args)
+	}
+	cmd := o.command("fetch {REGION TYPE ID FIELD | HASH}", "Save the file that a record's field names, or one that any record names", oneOrFour, func(args []string) error {
+		if len(args) == 1 {
+			return o.download(choice, transfer.Source{Hash: args[0]}, 0)
+		}
 		var r struct {
 			Fields map[string]jsontext.Value `json:"fields"`
 		}
@@ -55,17 +64,22 @@ func (o *officeTool) fetchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return choice.save(o.cmd, func(w io.Writer) error {
-			sum, source := sha256.New(), transfer.Source{Table: record.Table{Region: args[0], Type: args[1]}, ID: args[2], Hash: file.Hash}
-			err := o.client.Files().Download(o.cmd.Context(), source, 0, io.MultiWriter(w, sum), nil)
-			if err != nil || hex.EncodeToString(sum.Sum(nil)) == file.Hash {
-				return err
-			}
-			source.Recheck = true
-			return errors.Join(errors.New("the node's copy was damaged, and the cluster has been told to replace it: run the command again"),
-				o.client.Files().Download(o.cmd.Context(), source, max(file.Size-1, 0), io.Discard, nil))
-		})
+		return o.download(choice, transfer.Source{Table: record.Table{Region: args[0], Type: args[1]}, ID: args[2], Hash: file.Hash}, file.Size)
 	})
 	choice = fileChoiceFlags(cmd)
 	return cmd
+}
+
+// download takes a size of 0 for one that is not known.
+func (o *officeTool) download(choice *fileChoice, source transfer.Source, size int64) error {
+	return choice.save(o.cmd, func(w io.Writer) error {
+		sum := sha256.New()
+		err := o.client.Files().Download(o.cmd.Context(), source, 0, io.MultiWriter(w, sum), nil)
+		if err != nil || hex.EncodeToString(sum.Sum(nil)) == source.Hash {
+			return err
+		}
+		source.Recheck = true
+		return errors.Join(errors.New("the node's copy was damaged, and the cluster has been told to replace it: run the command again"),
+			o.client.Files().Download(o.cmd.Context(), source, max(size-1, 0), io.Discard, nil))
+	})
 }

@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/grouplog/grouplog/client"
+	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/format/record"
 	"github.com/grouplog/grouplog/internal/server/office"
+	"github.com/grouplog/grouplog/internal/tablet/transfer"
 	"github.com/grouplog/grouplog/proto/pb"
 )
 
@@ -241,6 +243,35 @@ func TestSomeRecordNamesAFileForAsLongAsARowDoes(t *testing.T) {
 	if n := naming(); n != 0 {
 		t.Error(n, " records name a file that no row does")
 	}
+}
+
+func TestTheOfficeFetchesTheFileOfARowThatIsNoLongerPublished(t *testing.T) {
+	s, r, file := withContract(t)
+	fetch := func(scope string) (string, error) {
+		c := office.NewClient(s.accessWith(auth.Claims{Device: "clerk", Read: []string{scope}}))
+		defer c.Close()
+		var content strings.Builder
+		err := c.Files().Download(t.Context(), transfer.Source{Hash: file.Hash}, 0, &content, nil)
+		return content.String(), err
+	}
+	wantUnnamed := func(scope string) {
+		t.Helper()
+		_, err := fetch(scope)
+		wantError(t, err, "no record that the token may read")
+	}
+	wantUnnamed("crew/*")
+	r.stop()
+	s.sql("UPDATE t SET open = false; UPDATE grouplog.request SET kept_until = now()")
+	s.run()
+	s.awaitSQL("SELECT kept_until IS NULL FROM grouplog.request")
+	s.caughtUp()
+	if content, err := fetch("*/*"); content != "the rates" {
+		t.Errorf("the office gets %q and %v", content, err)
+	}
+	wantUnnamed("staff/*")
+	s.sql("UPDATE t SET contract = NULL")
+	s.caughtUp()
+	wantUnnamed("*/*")
 }
 
 func TestNoExpressionRunsOnAnUnpublishedRowForItsFiles(t *testing.T) {

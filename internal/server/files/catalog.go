@@ -65,6 +65,8 @@ type catalog struct {
 	supply *route.Op[*pb.FileUses, *emptypb.Empty]
 	settle *route.Op[*pb.FileUses, *pb.FileFlags]
 	named  *route.Op[*pb.FileUses, *pb.FileFlags] // on the records' shard
+
+	readable *route.Op[*pb.FileUses, *pb.FileUses]
 }
 
 func (s *Service) registerCatalog() {
@@ -76,6 +78,8 @@ func (s *Service) registerCatalog() {
 		supply: route.OnLeader(s.router, "files.refer.missing", s.noteSome(func(_ entitlement, row *pb.FileTime) bool { return row == nil })),
 		settle: route.OnLeader(s.router, "files.settle", s.settle),
 		named:  route.OnReplica(s.router, "files.named", answerNamed),
+
+		readable: route.OnReplica(s.router, "files.readable", answerReadable),
 	}
 }
 

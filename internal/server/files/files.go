@@ -96,6 +96,7 @@ func New(router *route.Router, c *cluster.Cluster, host *replica.Host, transport
 // Mount adds the routes of tablets and the office.
 func (s *Service) Mount(public *http.ServeMux) {
 	public.Handle("PUT "+wire.FilesPath+"{hash}", s.authenticated(s.serveUpload))
+	public.Handle("GET "+wire.FilesPath+"{hash}", s.authenticated(s.serveByHash))
 	public.Handle("GET /v1/tables/{region}/{type}/records/{id}/files/{hash}", s.authenticated(s.serveDownload))
 }
 

@@ -18,7 +18,7 @@ func TestEveryRouteRefusesAnExpiredOrRevokedToken(t *testing.T) {
 	if err := c.Admin().Revoke(t.Context(), "stolen"); err != nil {
 		t.Fatal(err)
 	}
-	routes := []string{"POST " + wire.SyncPath, "PUT " + wire.FilesPath + "x", "GET /v1/tables/x/x/records/x/files/x"}
+	routes := []string{"POST " + wire.SyncPath, "PUT " + wire.FilesPath + "x", "GET " + wire.FilesPath + "x", "GET /v1/tables/x/x/records/x/files/x"}
 	for _, e := range new(Server).endpoints() {
 		routes = append(routes, regexp.MustCompile(`{\w+}`).ReplaceAllString(e.pattern, "x"))
 	}

@@ -36,7 +36,7 @@ func TestOpenAPIListsExactlyTheEndpoints(t *testing.T) {
 		served = append(served, e.pattern+"?"+e.query)
 	}
 	// internal/server/files serves these.
-	served = append(served, "PUT /v1/files/{hash}?size offset staged", "GET /v1/tables/{region}/{type}/records/{id}/files/{hash}?recheck")
+	served = append(served, "PUT /v1/files/{hash}?size offset staged", "GET /v1/files/{hash}?", "GET /v1/tables/{region}/{type}/records/{id}/files/{hash}?recheck")
 	slices.Sort(described)
 	slices.Sort(served)
 	if !slices.Equal(described, served) {

@@ -161,6 +161,17 @@ paths:
         "206": {description: The range., content: *bytes}
         default: *refusal
   /v1/files/{hash}:
+    get:
+      operationId: getFileByHash
+      summary: Download a file through any record that names it and that the token may read
+      description: A token that reads */* so gets the file of a row that PostgreSQL no longer publishes.
+      parameters:
+        - *hash
+        - {name: Range, in: header, schema: {type: string}}
+      responses:
+        "200": {description: The file., content: *bytes}
+        "206": {description: The range., content: *bytes}
+        default: *refusal
     put:
       operationId: putFile
       summary: Upload a file of up to 1 GiB, or a part of it

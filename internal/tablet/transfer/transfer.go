@@ -243,7 +243,7 @@ func (u *upload) put(ctx context.Context, length int64, patience time.Duration) 
 	}
 }
 
-// Source is a file as a record names it.
+// Source is a file as a record names it. Without a table, the cluster looks for a record that the token may read.
 type Source struct {
 	Table record.Table
 	ID    string
@@ -255,6 +255,9 @@ type Source struct {
 }
 
 func (s Source) path() string {
+	if s.Table == (record.Table{}) {
+		return wire.FilesPath + url.PathEscape(s.Hash)
+	}
 	// A segment of dots would be taken for a step in the path.
 	escape := func(segment string) string { return strings.ReplaceAll(url.PathEscape(segment), ".", "%2E") }
 	return fmt.Sprintf("/v1/tables/%s/%s/records/%s/files/%s", escape(s.Table.Region), escape(s.Table.Type), escape(s.ID), escape(s.Hash))
