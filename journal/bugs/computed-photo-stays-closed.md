@@ -13,3 +13,5 @@
 **Test.** `TestAFileFollowsItsRowThroughAnExpressionOnlyIfThatHidesItFromNobody`.
 
 **Left.** An expression over several columns, one that differs between audiences, and a file in two fields. There the same request could open a hidden file, so this is the safe refusal.
+
+**Rank 3.** The download is refused, nothing is lost or leaked, and attaching the file again opens it. A fix must know which column each part of an expression's value comes from, which is not small.

@@ -15,6 +15,6 @@
 
 **Cost.** Such a request asks the shards of the row's records, if others have named its file. If it comes while the row is unpublished, the file stays closed where its author reads until he uploads it.
 
-**Left.** [A file that no record has had](refused-request-vouches-for-file.md).
+**Left** for a later release: [a file that no record has had](refused-request-vouches-for-file.md).
 
 **Test.** `TestARequestOpensNoFileThatHasBeenRemovedFromItsRow`.

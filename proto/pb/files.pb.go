@@ -126,6 +126,7 @@ type FileUse struct {
 	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"` // the region that the record is arriving from
 	Sender        string                 `protobuf:"bytes,6,opt,name=sender,proto3" json:"sender,omitempty"`                        // the tablet's, if it is in a request to PostgreSQL
 	Column        string                 `protobuf:"bytes,7,opt,name=column,proto3" json:"column,omitempty"`                        // the field of a published row, or of a request's edit
+	Verdict       string                 `protobuf:"bytes,8,opt,name=verdict,proto3" json:"verdict,omitempty"`                      // for a request's edit, the id of that request's verdict
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +206,13 @@ func (x *FileUse) GetSender() string {
 func (x *FileUse) GetColumn() string {
 	if x != nil {
 		return x.Column
+	}
+	return ""
+}
+
+func (x *FileUse) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
 	}
 	return ""
 }
@@ -1017,6 +1025,7 @@ type FileFlags struct {
 	DroppedMs     []int64                `protobuf:"varint,2,rep,packed,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"` // for uses: when a record that does not name its file last did, or 0
 	Unreadable    []bool                 `protobuf:"varint,3,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`                // for a FileCheck: the node has a copy that failed its last reading
 	Absent        []bool                 `protobuf:"varint,4,rep,packed,name=absent,proto3" json:"absent,omitempty"`                        // for uses: there is no such record
+	Applied       []bool                 `protobuf:"varint,5,rep,packed,name=applied,proto3" json:"applied,omitempty"`                      // the record is the verdict on a request that has applied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1088,13 @@ func (x *FileFlags) GetAbsent() []bool {
 	return nil
 }
 
+func (x *FileFlags) GetApplied() []bool {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
 var File_files_proto protoreflect.FileDescriptor
 
 const file_files_proto_rawDesc = "" +
@@ -1093,7 +1109,7 @@ const file_files_proto_rawDesc = "" +
 	"uploadedMs\x12\x12\n" +
 	"\x04sums\x18\x05 \x03(\aR\x04sums\x12\x16\n" +
 	"\x06bucket\x18\x06 \x01(\rR\x06bucket\x12\x12\n" +
-	"\x04lost\x18\a \x01(\bR\x04lost\"\xa8\x01\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"\xc2\x01\n" +
 	"\aFileUse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\tR\x04hash\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -1102,7 +1118,8 @@ const file_files_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\x16\n" +
 	"\x06sender\x18\x06 \x01(\tR\x06sender\x12\x16\n" +
-	"\x06column\x18\a \x01(\tR\x06column\"\x93\x01\n" +
+	"\x06column\x18\a \x01(\tR\x06column\x12\x18\n" +
+	"\averdict\x18\b \x01(\tR\averdict\"\x93\x01\n" +
 	"\bFileUses\x12(\n" +
 	"\x04uses\x18\x01 \x03(\v2\x14.grouplog.v1.FileUseR\x04uses\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x14\n" +
@@ -1168,7 +1185,7 @@ const file_files_proto_rawDesc = "" +
 	"\tFileCheck\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\tR\x06hashes\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\bR\x03pin\x12\x16\n" +
-	"\x06verify\x18\x03 \x01(\bR\x06verify\"x\n" +
+	"\x06verify\x18\x03 \x01(\bR\x06verify\"\x92\x01\n" +
 	"\tFileFlags\x12\x14\n" +
 	"\x05flags\x18\x01 \x03(\bR\x05flags\x12\x1d\n" +
 	"\n" +
@@ -1176,7 +1193,8 @@ const file_files_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x03 \x03(\bR\n" +
 	"unreadable\x12\x16\n" +
-	"\x06absent\x18\x04 \x03(\bR\x06absentB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
+	"\x06absent\x18\x04 \x03(\bR\x06absent\x12\x18\n" +
+	"\aapplied\x18\x05 \x03(\bR\aappliedB'Z%github.com/grouplog/grouplog/proto/pbb\x06proto3"
 
 var (
 	file_files_proto_rawDescOnce sync.Once

@@ -51,6 +51,9 @@ func Files(region string, put *pb.Edit) (uses []*pb.FileUse) {
 		sender := Sender(stream)
 		for _, use := range uses {
 			use.Sender = sender
+			if use.Type != put.Type {
+				use.Verdict = VerdictID(sender, put.Id)
+			}
 		}
 	}
 	return uses

@@ -215,6 +215,42 @@ func TestARequestOpensNoFileThatHasBeenRemovedFromItsRow(t *testing.T) {
 	}
 }
 
+func TestARequestVouchesForItsFileOnlyIfItHasApplied(t *testing.T) {
+	const mapping = `publish = [{ table = "t", type = "t", region = "CASE WHEN open THEN 'north' ELSE 'east' END", columns = ["photo"] }]`
+	for name, applies := range map[string]bool{"refused": false, "applied": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, filesSchema+fmt.Sprintf("; ALTER TABLE t ADD CHECK (open IS FALSE OR photo IS NULL OR %v)", applies), mapping)
+			s.withRequests().init().run()
+			north, east := client.Ref{Region: "north", Type: "t", ID: "1"}, client.Ref{Region: "east", Type: "t", ID: "1"}
+			ana := s.tablet("ana", []string{"north/*"}, mayAsk, client.Need{Region: "north", Type: "t"})
+			s.held(ana)
+			s.sql("UPDATE t SET open = " + fmt.Sprint(!applies)) // so that no record in the north ever names it
+			hers, err := ana.Attach(north, "photo", "pole.jpg", strings.NewReader("her photo"))
+			must(t, err)
+			must(t, ana.Sync(t.Context()))
+			s.problemsOf(ana)
+			s.sql("UPDATE t SET open = false")
+			s.caughtUp()
+
+			// Ben has only the hash.
+			reads := []string{"east/*"}
+			if applies { // or he would have a right to it
+				reads = nil
+			}
+			ben := s.tablet("ben", reads, mayAsk)
+			s.held(ben)
+			must(t, ben.Apply(client.Patch(east, client.Fields{"photo": hers})))
+			s.problemsOf(ben)
+			s.wantTexts("SELECT photo->>'$file' FROM t", hers.Hash)
+			if applies {
+				s.awaitFile(s.tablet("cy", []string{"east/*"}, nil), east, hers)
+			} else if _, err := ben.Fetch(t.Context(), east, hers); client.Code(err) != "not_uploaded" {
+				t.Error("the fetch ends with ", err)
+			}
+		})
+	}
+}
+
 func TestSomeRecordNamesAFileForAsLongAsARowDoes(t *testing.T) {
 	s, r, file := withContract(t)
 	naming := func() (count int) {

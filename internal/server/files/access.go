@@ -149,6 +149,7 @@ func (c *accessCheck) decide(b *decide.Batch, uses []*pb.FileUse) error {
 		}
 		c.noteUnproven(b, use, byFile[use.Hash])
 		noteColumn(b, use, revived[i])
+		noteVerdict(b, use, byFile[use.Hash])
 	}
 	if slices.ContainsFunc(rows, func(row *pb.FileTime) bool { return slices.Contains(row.Claims, c.claim) }) {
 		b.Entry.SetRow(claimRows+c.claim, &pb.FileClaim{Writer: c.Writer, Reads: c.Reads, TimeMs: b.Now.UnixMilli()})

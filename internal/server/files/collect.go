@@ -108,6 +108,7 @@ func (s *Service) collectIfDue(ctx context.Context, id replica.ShardID, settings
 		}, nil),
 		prune(ctx, local, unprovenRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
 		prune(ctx, local, senderRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
+		prune(ctx, local, verdictRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
 		prune(ctx, local, columnRows, func(name string) (bool, error) { return isForgotten(local.Shard, name[:hashSize]) }, nil),
 		prune(ctx, local, decide.DroppedRows, func(name string) (bool, error) {
 			var dropped pb.DroppedFiles

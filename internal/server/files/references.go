@@ -102,6 +102,7 @@ type history struct {
 	named     bool
 	droppedMS int64 // or else when it last was, if that is known
 	absent    bool  // there is no such record
+	applied   bool  // the record is the verdict on a request that has applied
 }
 
 // histories asks the records' shards about each use. Unless they are to search, they take a hashed id for that of no record.
@@ -126,6 +127,9 @@ func (s *Service) histories(ctx context.Context, uses []*pb.FileUse, search bool
 		for at, absent := range reply.GetAbsent() {
 			found[page[at]].absent = absent
 		}
+		for at, applied := range reply.GetApplied() {
+			found[page[at]].applied = applied
+		}
 		return err
 	})
 }
@@ -146,6 +150,7 @@ func answerNamed(ctx context.Context, local *route.Local, uses *pb.FileUses) (*p
 			return nil, err
 		}
 		reply.Flags[i], reply.Absent[i] = slices.Contains(slices.Collect(found.Body.Files()), use.Hash), !found.Exists()
+		reply.Applied = append(reply.Applied, isApplied(use, found))
 		if !reply.Flags[i] {
 			reply.DroppedMs[i], err = decide.LastDropped(local.Shard, use)
 			if err != nil {

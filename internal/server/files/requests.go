@@ -71,23 +71,27 @@ func noteUnprovenClaims(rows *store.Shard, claimed map[string]bool) error {
 func (t *settlement) rightless(hash string) (claims []string, _ error) {
 	keys, err := rowsUnder(t.rows, unprovenRows+hash, "", allRows)
 	for _, key := range keys {
-		var row pb.FileTime
-		_, err := t.rows.Row(unprovenRows+hash+key, &row)
-		s := entitlement{claims: row.Claims}
-		for i := 0; i < len(row.Sponsors) && !s.counts && err == nil; i++ {
-			s.counts, err = hasRow(t.rows, uploaderRows+hash+row.Sponsors[i])
-		}
-		if err == nil {
-			err = t.followClaims(&s, hash, false)
-		}
-		if err != nil {
+		if counts, err := t.rowCounts(hash, unprovenRows+hash+key); err != nil {
 			return nil, err
-		}
-		if !s.counts {
+		} else if !counts {
 			claims = append(claims, key)
 		}
 	}
 	return claims, err
+}
+
+// rowCounts follows the sponsors and claims in a request's row. One without any has counted from the start.
+func (t *settlement) rowCounts(hash, name string) (bool, error) {
+	var row pb.FileTime
+	_, err := t.rows.Row(name, &row)
+	s := entitlement{counts: len(row.Sponsors) == 0, claims: row.Claims}
+	for i := 0; i < len(row.Sponsors) && !s.counts && err == nil; i++ {
+		s.counts, err = hasRow(t.rows, uploaderRows+hash+row.Sponsors[i])
+	}
+	if err == nil {
+		err = t.followClaims(&s, hash, false)
+	}
+	return s.counts && err == nil, err
 }
 
 // namesakeCounts reports whether a reference to the file counts under the same type and id, in any region. That may be in a column
@@ -103,12 +107,16 @@ func (t *settlement) namesakeCounts(use *pb.FileUse, rightless []string) (bool, 
 	}
 	tables, err := newAccessCheck(t.inquiry, &pb.FileClaim{Reads: []string{"*/*"}}).readableTables(t.rows, use.Hash)
 	for _, table := range tables {
-		if name, _ := parseTableKey(table.key); name.Type != use.Type || suspect && !alike[table.key] {
+		name, _ := parseTableKey(table.key)
+		if name.Type != use.Type || suspect && !alike[table.key] {
 			continue
 		}
 		s, _, err := entitlementOf(t.rows, use.Hash, table.key, use.Id)
 		if err == nil {
 			err = t.followClaims(&s, use.Hash, false)
+		}
+		if err == nil && s.counts && request.InRegion(name.Region) {
+			s.counts, err = t.hasApplied(use.Hash, name, use.Id)
 		}
 		if err != nil || s.counts {
 			return s.counts, err
