@@ -132,8 +132,16 @@ $ ben patch crew-acme order 17 status=onsite --if due=2027-03-01T15:00:00+00:00 
 onsite|2|1
 $ ben patch crew-acme order 17 status=done --if due=2027-03-01T15:00:00+00:00; psql -qc "UPDATE work_order SET due = '2027-03-01 15:00-06'"; settle
 onsite|2|2
-$ ben add crew-acme order 17 hours=3; ben patch crew-acme order 17 status=done; psql -qc "UPDATE work_order SET crew = 'blue', contractor = false"; settle; kill $!
+$ ben add crew-acme order 17 hours=3; ben patch crew-acme order 17 status=done; psql -qc "UPDATE work_order SET crew = 'blue', contractor = false"; settle
 onsite|5|3
+$ retry() { psql -AtF ' ' -c "SELECT region, id FROM grouplog.request WHERE code IS NOT NULL ORDER BY decided DESC LIMIT 1" | xargs grouplog office retry-request; }
+$ retry > /dev/null 2>&1; settle
+onsite|5|4
+$ psql -qc "UPDATE work_order SET crew = 'acme'"; until retry 2> /dev/null | grep applied; do :; done; settle; kill $!
+applied  ...-3
+done|5|4
+$ grouplog audit | grep -c /retry
+2
 `)
 }
 

@@ -901,6 +901,7 @@ type Submission struct {
 	Capability    uint32                 `protobuf:"varint,11,opt,name=capability,proto3" json:"capability,omitempty"`                         // of its request
 	ReviewBefore  uint64                 `protobuf:"varint,40,opt,name=review_before,json=reviewBefore,proto3" json:"review_before,omitempty"` // an epoch: the calls from before it go to the office's list, and do not apply
 	ReadScopes    []string               `protobuf:"bytes,15,rep,name=read_scopes,json=readScopes,proto3" json:"read_scopes,omitempty"`        // for references to attachments
+	RetryFor      string                 `protobuf:"bytes,41,opt,name=retry_for,json=retryFor,proto3" json:"retry_for,omitempty"`              // the author of the request to PostgreSQL that the office is running again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1011,13 @@ func (x *Submission) GetReadScopes() []string {
 		return x.ReadScopes
 	}
 	return nil
+}
+
+func (x *Submission) GetRetryFor() string {
+	if x != nil {
+		return x.RetryFor
+	}
+	return ""
 }
 
 type UploadCall struct {
@@ -2251,7 +2259,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12.\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.grouplog.v1.ReceiptR\areceipt\x122\n" +
 	"\x06others\x18\x03 \x03(\v2\x1a.grouplog.v1.StoredReceiptR\x06others\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xec\x02\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x89\x03\n" +
 	"\n" +
 	"Submission\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12+\n" +
@@ -2271,7 +2279,8 @@ const file_store_proto_rawDesc = "" +
 	"capability\x12#\n" +
 	"\rreview_before\x18( \x01(\x04R\freviewBefore\x12\x1f\n" +
 	"\vread_scopes\x18\x0f \x03(\tR\n" +
-	"readScopesJ\x04\b\t\x10\n" +
+	"readScopes\x12\x1b\n" +
+	"\tretry_for\x18) \x01(\tR\bretryForJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"G\n" +
 	"\n" +

@@ -91,7 +91,8 @@ func (a *Audit) DateBy(now func() time.Time) { a.now.Store(&now) }
 // ShareWith has share pass each action served here to other nodes' Append, so that it outlives this disk.
 func (a *Audit) ShareWith(share func(AuditEntry)) { a.share.Store(&share) }
 
-func (a *Audit) record(entry AuditEntry) {
+// Record dates an action that this node has served, and keeps it here and on other nodes.
+func (a *Audit) Record(entry AuditEntry) {
 	now := clock.Now
 	if agreed := a.now.Load(); agreed != nil {
 		now = *agreed

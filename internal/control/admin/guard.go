@@ -84,7 +84,7 @@ func (g *Guard) Protect(accepts func(credential string) bool, routes http.Handle
 		recorder := &recorder{ResponseWriter: w, body: r.Body, status: http.StatusOK}
 		r.Body = recorder
 		routes.ServeHTTP(recorder, r)
-		g.audit.record(AuditEntry{
+		g.audit.Record(AuditEntry{
 			Who: person.Name, From: r.RemoteAddr, Action: r.Method + " " + r.URL.RequestURI(),
 			Request: recorder.request.String(), Status: recorder.status, Position: recorder.position,
 		}.redacted())

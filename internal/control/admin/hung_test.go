@@ -14,7 +14,7 @@ func TestAnActionIsAnsweredAndSharedWhileTheAuditFileHangs(t *testing.T) {
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		audit.record(AuditEntry{Action: "POST /revoke"})
+		audit.Record(AuditEntry{Action: "POST /revoke"})
 	}()
 	select {
 	case <-answered:

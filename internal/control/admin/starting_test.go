@@ -11,12 +11,12 @@ import (
 func TestTheAuditTakesTheClustersClockWhileItRecords(t *testing.T) {
 	audit, agreed := &Audit{Path: filepath.Join(t.TempDir(), AuditFile)}, time.Unix(1e9, 0)
 	var early sync.WaitGroup
-	early.Go(func() { audit.record(AuditEntry{Action: "early"}) })
+	early.Go(func() { audit.Record(AuditEntry{Action: "early"}) })
 	audit.DateBy(func() time.Time { return agreed })
 	early.Wait()
 	var shared AuditEntry
 	audit.ShareWith(func(e AuditEntry) { shared = e })
-	audit.record(AuditEntry{Action: "later"})
+	audit.Record(AuditEntry{Action: "later"})
 	if !shared.Time.Equal(agreed) {
 		t.Errorf("the entry is dated %v", shared.Time)
 	}

@@ -109,6 +109,9 @@ func decode(s *pb.Submission, fits func(bytes int) bool) *Upload {
 	}
 	u := newUpload(s, list.Edits, list.Calls)
 	u.decoded, u.sum, u.contentSum = list, cmp.Or(s.Upload.OriginalSum, list.Sum), list.Sum
+	if s.RetryFor != "" {
+		u.Credit = &Credit{User: s.RetryFor}
+	}
 	if len(s.Unreadable) > 0 {
 		u.margin = blindMargin()
 	}
@@ -174,8 +177,8 @@ func (u *Upload) check(e *pb.Edit) *pb.Error {
 	switch {
 	case !slices.Contains(u.Upload.Types, e.Type) || slices.Contains(u.Unwritable, e.Type):
 		return errUnwritable
-	case e.Type == request.Type && claimsScopes(e):
-		return &pb.Error{Code: record.CodeRule, Message: "a request may not name its own scopes"}
+	case e.Type == request.Type && u.forges(e):
+		return &pb.Error{Code: record.CodeRule, Message: "a request may not name its own scopes, or who has retried it"}
 	case e.Import != nil:
 		return u.checkImport(e)
 	case e.Op == pb.Edit_MOVE:

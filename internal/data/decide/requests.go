@@ -26,9 +26,11 @@ func (u *Upload) signed(put *pb.Edit, body record.Body) record.Body {
 	return body.Patched(record.MakeBody(fields))
 }
 
-// claimsScopes reports whether a request has the field that is the leader's to fill in.
-func claimsScopes(put *pb.Edit) bool {
-	return slices.ContainsFunc(put.Fields, func(f *pb.Field) bool { return strings.EqualFold(f.Name, request.ReadsField) })
+// forges reports whether a request has a field that is the nodes' to fill in. A retry has its original's scopes.
+func (u *Upload) forges(put *pb.Edit) bool {
+	return u.RetryFor == "" && slices.ContainsFunc(put.Fields, func(f *pb.Field) bool {
+		return strings.EqualFold(f.Name, request.ReadsField) || strings.EqualFold(f.Name, request.RetriedByField)
+	})
 }
 
 // readsConditions reports whether a request's author may read each table that it has conditions on. The verdict would tell their values.

@@ -32,7 +32,7 @@ const (
 	Earlier = "<"
 	// AuthorField and the others are the names of those members of a Request.
 	AuthorField, AfterField, EditsField, FallbacksField = "author", "after", "edits", "fallbacks"
-	RepeatsField, ReadsField                            = "repeats", "reads"
+	RepeatsField, ReadsField, RetriedByField            = "repeats", "reads", "retried_by"
 	// RuleName is that of the connector's rules.
 	RuleName = "postgres"
 	// RegionPrefix starts the name of each region that has requests and verdicts.
@@ -54,15 +54,16 @@ type Request struct {
 	// Stream is a tablet's secret name for a run of its requests, in which Number rises.
 	Stream     string          `json:"stream"`
 	Number     int64           `json:"number"`
-	Session    uint32          `json:"session,omitempty"`   // random for each opening of the store
-	Made       time.Time       `json:"made"`                // by the tablet's clock
-	AppVersion string          `json:"app_version"`         // when it was queued
-	After      []string        `json:"after,omitempty"`     // the ids of the stream's earlier requests, without which this one is refused
-	Edits      json.RawMessage `json:"edits"`               // a list of objects, each with at least the type and the id of a record
-	Fallbacks  json.RawMessage `json:"fallbacks,omitempty"` // a list of Fallback, which apply in order
-	Repeats    []Origin        `json:"repeats,omitempty"`   // of the parts that it makes again
-	Reads      []string        `json:"reads,omitempty"`     // the author's scopes, if it has conditions. Only the leader may fill them in
-	Key        []byte          `json:"key"`                 // random; it seals the verdict
+	Session    uint32          `json:"session,omitempty"`    // random for each opening of the store
+	Made       time.Time       `json:"made"`                 // by the tablet's clock
+	AppVersion string          `json:"app_version"`          // when it was queued
+	After      []string        `json:"after,omitempty"`      // the ids of the stream's earlier requests, without which this one is refused
+	Edits      json.RawMessage `json:"edits"`                // a list of objects, each with at least the type and the id of a record
+	Fallbacks  json.RawMessage `json:"fallbacks,omitempty"`  // a list of Fallback, which apply in order
+	Repeats    []Origin        `json:"repeats,omitempty"`    // of the parts that it makes again
+	Reads      []string        `json:"reads,omitempty"`      // the author's scopes, if it has conditions. Only the leader may fill them in
+	RetriedBy  string          `json:"retried_by,omitempty"` // who in the office has run it again. Only a node may fill that in
+	Key        []byte          `json:"key"`                  // random; it seals the verdict
 }
 
 // Place is the place of the request's record. A table so lists each stream's requests in order.

@@ -23,7 +23,7 @@ BEGIN
   END IF;
   SELECT * INTO r FROM json_to_record(submission) AS given(verdict_id text, id text, region text, author text, sender text, marker text,
     number bigint, made text, app_version text, after text[], edits text, fallbacks text, origins jsonb, key text, code text, message text,
-    slow boolean, turn bigint, included boolean, must_apply boolean, came timestamptz);
+    slow boolean, turn bigint, included boolean, must_apply boolean, came timestamptz, retried_by text);
   cause := CASE WHEN fault <> '' THEN left(fault, 1000) WHEN retrying THEN NULL WHEN r.slow THEN 'it is slow'
     WHEN EXISTS (SELECT FROM grouplog.waiting w WHERE w.sender = r.sender) THEN 'an earlier request of its tablet waits' END;
   SELECT q.code, q.edits, q.kept_until INTO code, edits, kept_until FROM grouplog.request q WHERE q.verdict_id = r.verdict_id;
@@ -107,7 +107,7 @@ BEGIN
     ELSIF cause IS NULL THEN
       INSERT INTO grouplog.request VALUES (r.verdict_id, r.id, r.region, r.author, r.sender, r.marker, r.number, r.made::timestamptz, r.app_version,
         edits, clock_timestamp(), code, message, decode(r.key, 'base64'), now() + keep,
-        coalesce(r.turn, setval('grouplog.turn', greatest(nextval('grouplog.turn'), (1000000 * extract(epoch FROM clock_timestamp()))::bigint))));
+        coalesce(r.turn, setval('grouplog.turn', greatest(nextval('grouplog.turn'), (1000000 * extract(epoch FROM clock_timestamp()))::bigint))), r.retried_by);
       INSERT INTO grouplog.repeated SELECT * FROM jsonb_to_recordset(r.origins) AS o(verdict_id text, part bigint)
       WHERE code IS NULL AND o.verdict_id <> r.verdict_id ON CONFLICT DO NOTHING;
       RETURN NEXT;

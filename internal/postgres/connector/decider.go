@@ -72,6 +72,7 @@ type submission struct {
 	Fallbacks  string   `json:"fallbacks,omitempty"`
 	Origins    []origin `json:"origins,omitempty"`
 	Reads      []string `json:"reads,omitempty"`
+	RetriedBy  string   `json:"retried_by,omitempty"`
 	Key        []byte   `json:"key,omitempty"`
 	Code       string   `json:"code,omitempty"`
 	Message    string   `json:"message,omitempty"`
@@ -116,6 +117,7 @@ func readSubmission(region, id, author string, fields []byte) submission {
 		return s
 	}
 	s.Number, s.AppVersion, s.Fallbacks, s.Reads = r.Number, r.AppVersion, string(r.Fallbacks), r.Reads
+	s.RetriedBy = asText(r.RetriedBy)
 	for _, o := range r.Origins(id) {
 		part := xxhash.Sum64String(fmt.Sprint(o.FirstEdit, "/", o.Field))
 		s.Origins = append(s.Origins, origin{request.VerdictID(s.Sender, o.Request), o.Edit, int64(part), o.Again})

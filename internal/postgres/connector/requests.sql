@@ -15,7 +15,8 @@ CREATE TABLE grouplog.request (
   message     text,
   key         bytea,
   kept_until  timestamptz,  -- NULL once it and its verdict have left the cluster
-  turn        bigint        -- when it was first decided, in microseconds that never go back
+  turn        bigint,       -- when it was first decided, in microseconds that never go back
+  retried_by  text          -- who in the office has run a refused request again as this one
 );
 CREATE INDEX ON grouplog.request (kept_until) WHERE kept_until IS NOT NULL;
 

@@ -23,6 +23,8 @@ var (
 	requestsSQL string
 	//go:embed format1.sql
 	format1SQL string
+	//go:embed format2.sql
+	format2SQL string
 )
 
 // Copied says what Init or Resync has done.

@@ -13,7 +13,7 @@ import (
 )
 
 // format is the version of the schema grouplog.
-const format = 2
+const format = 3
 
 // slotName is SQL for the slot's name. Slots belong to the whole server, and each database may have a connector.
 const slotName = "(SELECT 'grouplog_' || oid FROM pg_database WHERE datname = current_database())"
@@ -62,9 +62,13 @@ func (s *session) loadState(ctx context.Context) error {
 	return json.Unmarshal(row, s.state)
 }
 
-// upgradeSchema converts one of format 1. The number follows in begin, once the earlier release's connector has lost its lock.
+// upgradeSchema converts one of an earlier format. The number follows in begin, once the earlier release's connector has lost its lock.
 func (s *session) upgradeSchema(ctx context.Context) error {
-	return s.createOnce(ctx, "grouplog.turn", format1SQL)
+	err := s.createOnce(ctx, "grouplog.turn", format1SQL)
+	if err == nil {
+		_, err = s.conn.Exec(ctx, format2SQL)
+	}
+	return err
 }
 
 func (s *session) saveState(ctx context.Context) error {

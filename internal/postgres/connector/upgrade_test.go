@@ -10,9 +10,15 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/localcluster"
 )
 
-func TestTakingOverFromTheConnectorOf050(t *testing.T) {
+func TestTakingOverFromAnEarlierConnector(t *testing.T) {
+	for _, release := range []string{"0.5.0", "0.6.0"} {
+		t.Run(release, func(t *testing.T) { takeOverFrom(t, release) })
+	}
+}
+
+func takeOverFrom(t *testing.T, release string) {
 	s := newSite(t, utilitySchema+applyFunction+someOrders, utilityMapping).withRequests()
-	released, dir := localcluster.ReleasedBinary(t, "0.5.0"), t.TempDir()
+	released, dir := localcluster.ReleasedBinary(t, release), t.TempDir()
 	must(t, s.cluster.Profile().Save(filepath.Join(dir, "operator.json")))
 	must(t, os.WriteFile(filepath.Join(dir, "utility.toml"), []byte(utilityMapping+"[requests]\nfunction = 'apply'"), 0o600))
 	command := func(name string) *exec.Cmd {
@@ -42,7 +48,7 @@ func TestTakingOverFromTheConnectorOf050(t *testing.T) {
 	s.awaitLog("standing by")
 	must(t, old.Process.Kill())
 	_ = old.Wait() // it says that it was killed
-	s.awaitSQL("SELECT format = 2 FROM grouplog.connector")
+	s.awaitSQL("SELECT format = 3 FROM grouplog.connector")
 	wantError(t, command("run").Run(), "exit status")
 	free()
 	if _, codes := s.problemsOf(ana); codes != "" {

@@ -83,6 +83,7 @@ func (s *services) start(n *Node) error {
 	settings := office.NewSettings(n.Cluster)
 	settings.MountOperator(n.Operator)
 	back := office.New(router, n.Host, leader, n.Budgets, settings, n.Memory)
+	back.Audit = n.audit
 	back.Mount(n.Public)
 	n.Go(untilStopped(back.Run))
 	leader.KeepServer, leader.KeepPrevious, trimmer.Holds = settings.KeepServer, settings.KeepPrevious, back.Holds

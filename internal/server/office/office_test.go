@@ -55,6 +55,7 @@ func TestInterface(t *testing.T) {
 		{"records", records}, {"names", oddNames}, {"pages", pages}, {"uploads", uploads}, {"keys", idempotencyKeys}, {"limits", limits},
 		{"empty guards", emptyGuards}, {"atomic uploads", atomicUploads}, {"moves and revisions", moves}, {"calls in the feed", callsInTheFeed},
 		{"previous and appended values", previousAndAppendedValues}, {"both sides of a conflict", bothSidesOfAConflict}, {"heartbeat", heartbeat},
+		{"retried requests", retriedRequests},
 		{"find", findsIDs}, {"refused edits", refusedEdits}, {"conflicts", conflicts}, {"feed", feed}, {"groups", groups}, {"consumers", consumers}, // the last two trim
 	}
 	ran := 0

@@ -357,6 +357,32 @@ paths:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: force, in: query, description: Give 1 to apply a call that may_have_applied. It is otherwise impossible., schema: {type: integer, enum: [0, 1]}}
       responses: *receipt
+  /v1/requests/{region}/{id}/retry:
+    post:
+      operationId: retryRequest
+      summary: Run a request again that PostgreSQL has refused, under its author's name
+      description: >-
+        The table grouplog.request has each request's region and id. The token must read and write */_request.
+        The request counts once, however often the office or its tablet makes it again. The reply waits up to 5 s for the verdict.
+      parameters:
+        - $ref: "#/components/parameters/region"
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: force, in: query, description: Give 1 to run one that was refused as outcome_unknown or forbidden., schema: {type: integer, enum: [0, 1]}}
+      responses:
+        "200":
+          description: It is saved, and this is what PostgreSQL has made of it so far.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, state]
+                properties:
+                  id: {type: string, description: Under which it has run.}
+                  state: {type: string, enum: [applied, refused, waiting]}
+                  code: {type: string, description: Of a refusal.}
+                  message: {type: string}
+        default: *refusal
 
 components:
   securitySchemes:

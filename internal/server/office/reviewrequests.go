@@ -31,43 +31,10 @@ func (s *Server) applyRequest(ctx context.Context, r *request, name refusedName,
 	if item.ClaimedAuthor != nil { // the reviewer has seen that, and takes on a request whose author nobody knows
 		author = cmp.Or(*item.ClaimedAuthor, r.grant.User, r.grant.Subject)
 	}
-	latest := func(first string) (id string, _ error) {
-		for id, n := first, 2; ; id, n = fmt.Sprint(first, "-", n), n+1 {
-			if sealed, err := s.verdictOn(ctx, r, name.Region, made, id); err != nil || !asked.Refuses(sealed) {
-				return id, err
-			}
-		}
-	}
-	id, err := latest(put.Id)
-	if id != put.Id || len(made.Repeats) > 0 {
-		origins := made.Origins(put.Id)
-		for i := range origins {
-			origins[i].Again = false // its user may have made it again since, and gone on
-		}
-		setField(put, asked.RepeatsField, origins)
-		put.Id = id
-	}
-	var fallbacks []asked.Fallback
-	_ = json.Unmarshal(made.Fallbacks, &fallbacks) // most have none
-	earlier := [][]string{made.After}
-	for _, f := range fallbacks {
-		earlier = append(earlier, f.Unless)
-	}
-	for _, ids := range earlier {
-		for i := 0; i < len(ids) && err == nil; i++ {
-			ids[i], err = latest(ids[i])
-		}
-	}
-	if err != nil {
+	if _, err := s.nextOfSeries(ctx, r, name.Region, put); err != nil {
 		return nil, err
 	}
 	setField(put, asked.AuthorField, author)
-	if len(made.After) > 0 {
-		setField(put, asked.AfterField, made.After)
-	}
-	if len(fallbacks) > 0 {
-		setField(put, asked.FallbacksField, fallbacks)
-	}
 	p := part{region: name.Region, edits: item.Edits}
 	if err := p.prepare(r); err != nil {
 		return nil, err
@@ -85,6 +52,48 @@ func (s *Server) applyRequest(ctx context.Context, r *request, name refusedName,
 	return receipt, err
 }
 
+// nextOfSeries turns a request's put into that of the first of its series which has no refusal. It returns the earlier ones' refusals.
+func (s *Server) nextOfSeries(ctx context.Context, r *request, region string, put *pb.Edit) ([]asked.Verdict, error) {
+	made := asked.Of(put)
+	latest := func(first string) (id string, refusals []asked.Verdict, _ error) {
+		for id = first; ; id = fmt.Sprint(first, "-", len(refusals)+1) {
+			sealed, err := s.verdictOn(ctx, r, region, made, id)
+			if err != nil || !asked.Refuses(sealed) {
+				return id, refusals, err
+			}
+			refusal, _ := asked.OpenVerdict(made.Key, sealed) // an earlier request's has another key
+			refusals = append(refusals, refusal)
+		}
+	}
+	id, refusals, err := latest(put.Id)
+	if id != put.Id || len(made.Repeats) > 0 {
+		origins := made.Origins(put.Id)
+		for i := range origins {
+			origins[i].Again = false // its user may have made it again since, and gone on
+		}
+		setField(put, asked.RepeatsField, origins)
+		put.Id = id
+	}
+	var fallbacks []asked.Fallback
+	_ = json.Unmarshal(made.Fallbacks, &fallbacks) // most have none
+	earlier := [][]string{made.After}
+	for _, f := range fallbacks {
+		earlier = append(earlier, f.Unless)
+	}
+	for _, ids := range earlier {
+		for i := 0; i < len(ids) && err == nil; i++ {
+			ids[i], _, err = latest(ids[i])
+		}
+	}
+	if len(made.After) > 0 {
+		setField(put, asked.AfterField, made.After)
+	}
+	if len(fallbacks) > 0 {
+		setField(put, asked.FallbacksField, fallbacks)
+	}
+	return refusals, err
+}
+
 func setField(put *pb.Edit, name string, value any) {
 	text, _ := json.Marshal(value) // it has come from JSON
 	put.Fields = append(slices.DeleteFunc(put.Fields, func(f *pb.Field) bool { return f.Name == name }), &pb.Field{Name: name, Value: text})
@@ -100,19 +109,28 @@ func (s *Server) verdictOn(ctx context.Context, r *request, region string, made 
 	return found.Bytes[asked.SealedField], nil
 }
 
-func (s *Server) awaitApplied(ctx context.Context, r *request, region string, made asked.Request, id string) error {
+// awaitVerdict returns nil if none comes in time.
+func (s *Server) awaitVerdict(ctx context.Context, r *request, region string, made asked.Request, id string) (*asked.Verdict, error) {
 	for n := 0; n < verdictPolls && loops.Sleep(ctx, verdictPeriod); n++ {
 		sealed, err := s.verdictOn(ctx, r, region, made, id)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		switch verdict, err := asked.OpenVerdict(made.Key, sealed); {
-		case err != nil: // there is none yet
-		case verdict.Code == "":
-			return nil
-		default:
-			return wire.Refuse(wire.CodeImpossible, "PostgreSQL has refused the request, which stays listed: %s (%s)", verdict.Message, verdict.Code)
+		if verdict, err := asked.OpenVerdict(made.Key, sealed); err == nil {
+			return &verdict, nil
 		}
 	}
-	return wire.Refuse(wire.CodeImpossible, "the request has been sent, and PostgreSQL has yet to answer. It stays listed: apply it again to learn the verdict")
+	return nil, nil
+}
+
+func (s *Server) awaitApplied(ctx context.Context, r *request, region string, made asked.Request, id string) error {
+	switch verdict, err := s.awaitVerdict(ctx, r, region, made, id); {
+	case err != nil:
+		return err
+	case verdict == nil:
+		return wire.Refuse(wire.CodeImpossible, "the request has been sent, and PostgreSQL has yet to answer. It stays listed: apply it again to learn the verdict")
+	case verdict.Code != "":
+		return wire.Refuse(wire.CodeImpossible, "PostgreSQL has refused the request, which stays listed: %s (%s)", verdict.Message, verdict.Code)
+	}
+	return nil
 }

@@ -19,6 +19,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/grouplog/grouplog/internal/base/clock"
+	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/control/auth"
 	"github.com/grouplog/grouplog/internal/data/decide"
 	"github.com/grouplog/grouplog/internal/format/wire"
@@ -52,6 +53,8 @@ var OpenAPI []byte
 type Server struct {
 	*Settings
 	operations
+	// Audit is told when a request to PostgreSQL is run again under its author's name.
+	Audit   *admin.Audit
 	router  *route.Router
 	host    *replica.Host
 	leader  *decide.Leader
@@ -98,6 +101,7 @@ func (s *Server) endpoints() []endpoint {
 		{"GET /v1/refused", s.listRefused, "region type after limit", readBytes},
 		{"POST /v1/refused/{region}/{id}/apply", s.repeatable(s.applyRefused), "force", 2 * readBytes},
 		{"DELETE /v1/refused/{region}/{id}", s.repeatable(s.dismissRefused), "", 2 * readBytes},
+		{"POST /v1/requests/{region}/{id}/retry", s.retryRequest, "force", 2 * readBytes},
 	}
 }
 

@@ -38,6 +38,9 @@ func (r *Router) referFor(ctx context.Context, _ *Local, uploads []*decide.Uploa
 
 // filesOf returns an upload's references, with those that PostgreSQL could make of its requests.
 func filesOf(u *decide.Upload) []*pb.FileUse {
+	if u.RetryFor != "" { // its original has noted them, under its author's rights and not the office's
+		return nil
+	}
 	uses := u.Files()
 	if !strings.HasPrefix(u.Upload.Region, request.RegionPrefix) || !slices.Contains(u.Upload.Types, request.Type) || !u.Upload.Surrender && len(u.WriteScopes) == 0 {
 		return uses
