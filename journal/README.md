@@ -126,6 +126,7 @@ Start with [models](models.md), [the store](store.md), [barriers](barrier.md) an
 | [Rows from PostgreSQL](postgres-rows.md) | What is the replication stream for, how is an old connector shut out, and how is a restore noticed? |
 | [Requests to PostgreSQL](postgres-requests.md) | How does an edit become a request, and how does a tablet know that a row includes it? |
 | [One outcome for each request](postgres-outcomes.md) | What does the connector do with requests that PostgreSQL has forgotten? |
+| [Requests through a migration](postgres-migrations.md) | When does a request need a new session, which errors wait, and how does the office run one again? |
 | [Access after a restore](access-after-a-restore.md) | How are revocations ordered without a clock? |
 | [The browser](browser.md) | What does the library need of a browser, and what made it slow there? |
 | [One store has one sign-in](one-sign-in.md) | How does a tab that thaws learn who is signed in? |
