@@ -88,9 +88,6 @@ func (all runRecords) merge(w *workload.Workload, checked workload.Part, clocks 
 	for _, violation := range found.Violations {
 		r.AddViolation(violation)
 	}
-	if r.Live != nil {
-		addLiveWaits(r, w, &evidence)
-	}
 	for _, p := range parts {
 		if p.Shards > 0 && w.Hot.Regions > 0 {
 			r.BesideHot = new(report.Summarize(besideHot(w, tablets, p.Shards)))
@@ -141,6 +138,9 @@ func (all runRecords) merge(w *workload.Workload, checked workload.Part, clocks 
 		r.Simulator.NetworkLateP99S = max(r.Simulator.NetworkLateP99S, n.LateP99.Seconds())
 	}
 	addFaults(r, w, len(servers), max(lastFinish, w.Window))
+	if r.Live != nil {
+		addLiveWaits(r, w, &evidence)
+	}
 	r.Finish()
 	return r
 }

@@ -37,7 +37,7 @@ func requireLivePassed(t *testing.T, r *report.Report, err error, faults int) {
 	if !r.Passed() || r.Reconnects != 80 || r.Live.Tablets != 120 || r.FaultsInjected != faults || r.Simulator.FullCopies < 10 {
 		t.Fatalf("want 80 reconnects and 120 live tablets through %d faults, with nothing amiss", faults)
 	}
-	if r.Live.Changes < 10_000 || r.Live.Calls < 300 || r.Live.NoticeWaitP99S <= 0 || r.Cohorts["connected"].ReceiptWaitP99S <= 0 || r.Servers.DayCPUMsPerWrite == nil {
+	if r.Live.Changes < 10_000 || r.Live.Calls < 300 || r.Live.NoticeWaitP99S <= 0 || r.Live.Dispatches < 120 || r.Live.IdleBytesPerH == 0 || r.Cohorts["connected"].ReceiptWaitP99S <= 0 || r.Servers.DayCPUMsPerWrite == nil {
 		t.Errorf("something was not measured: %+v", r.Live)
 	}
 }
@@ -64,7 +64,7 @@ func TestAPlantedDelayShowsInEveryWait(t *testing.T) {
 	// The only server is frozen from 0.4 to 4.4 s, and the notice comes at 0.8 s.
 	for name, wait := range map[string]float64{
 		"the worst minute": r.WorstMinuteWaitP99S, "reconnects": *r.Minutes[0].ReconnectWaitP99S, "changes": *r.Minutes[0].ChangeWaitP99S,
-		"calls": r.Live.CallWaitP99S, "the notice": r.Live.NoticeWaitP99S,
+		"calls": r.Live.CallWaitP99S, "the notice": r.Live.NoticeWaitP99S, "dispatches": r.Live.DispatchWaitP99S,
 	} {
 		if wait < 3 {
 			t.Errorf("%s waited only %v s", name, wait)

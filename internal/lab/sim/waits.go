@@ -21,11 +21,12 @@ type liveTimer struct {
 	w        *workload.Workload
 	evidence *audit.Evidence
 	legs     []*report.Leg // by tablet; nil for those that reconnect
+	minuteOf func(from, until time.Duration) int
 }
 
-// addLiveWaits adds the waits for calls and changes to a report. A change that a sound tablet never got is a violation too.
+// addLiveWaits adds the waits for calls and changes to a report that has its events. A change that a sound tablet never got is a violation too.
 func addLiveWaits(r *report.Report, w *workload.Workload, e *audit.Evidence) {
-	timer, readers := liveTimer{w, e, make([]*report.Leg, len(w.Tablets))}, map[int][]*workload.Tablet{}
+	timer, readers := liveTimer{w, e, make([]*report.Leg, len(w.Tablets)), r.LiveMinutes()}, map[int][]*workload.Tablet{}
 	for _, t := range w.TabletsOf(workload.Part{}) {
 		if !t.Live {
 			continue
@@ -64,7 +65,7 @@ func (l liveTimer) timeCalls(waits report.Waits, region int) {
 				acknowledged = receipts[i].At
 			}
 			wait := l.legs[t.Index].CallWait(l.w.SentBytes(edits[call.First:call.End]...), call.At, acknowledged)
-			waits.Add(t.Cohort, report.ForCall, l.w.MinuteOf(call.At), wait)
+			waits.Add(t.Cohort, report.ForCall, l.minuteOf(call.At, acknowledged), wait)
 		}
 	}
 }
@@ -84,10 +85,13 @@ func (l liveTimer) timeChanges(waits report.Waits, region int, readers []*worklo
 		if c.Writer == nil || c.Writer.Live || c.Writer != last.writer || c.Acknowledged != last.acknowledged {
 			last = l.sendingOf(c)
 		}
-		bytes, minute, notice := l.w.SentBytes(c.Write), l.w.MinuteOf(last.from), l.w.IsNotice(c.Key)
+		bytes, notice := l.w.SentBytes(c.Write), l.w.IsNotice(c.Key)
 		for _, d := range c.Deliveries {
-			wait := l.legs[d.Tablet.Index].ChangeWait(bytes, last.from, last.needed, d.At)
+			wait, minute := l.legs[d.Tablet.Index].ChangeWait(bytes, last.from, last.needed, d.At), l.minuteOf(last.from, d.At)
 			waits.Add(d.Tablet.Cohort, report.ForChange, minute, wait)
+			if c.Dispatch {
+				waits.Add(d.Tablet.Cohort, report.ForDispatch, minute, wait)
+			}
 			if notice {
 				waits.Add(d.Tablet.Cohort, report.ForNotice, minute, wait)
 			}

@@ -94,6 +94,7 @@ type Link struct {
 	busyUntil   time.Time
 	lastCarried time.Duration // how much the newest delivery to the tablet took off the idle time
 	stats       Stats
+	earlyBytes  int64 // carried before Begin
 }
 
 // New brings a link up. Its drops count from upAt, the scheduled link-up.
@@ -116,6 +117,7 @@ func Early(p Profile) *Link {
 func (l *Link) Begin(upAt time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.earlyBytes = l.stats.UpBytes + l.stats.DownBytes
 	l.zero, l.stats = upAt.Add(-l.profile.UpAt), Stats{}
 	l.running.Go(func() { l.playDrops(upAt) })
 }
@@ -166,6 +168,13 @@ func (l *Link) Stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.stats
+}
+
+// Carried returns the bytes that the link has ever delivered, both ways.
+func (l *Link) Carried() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.earlyBytes + l.stats.UpBytes + l.stats.DownBytes
 }
 
 // Turnaround is how long the server took to send the bytes just read, after the last ones before had reached it.

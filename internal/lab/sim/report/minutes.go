@@ -10,6 +10,9 @@ import (
 // fewestSamples is how many waits a cohort's minute needs to stand alone.
 const fewestSamples = 200
 
+// rounding keeps a fault that is meant for the turn of a minute out of the minute before.
+const rounding = time.Microsecond
+
 // Minute is one minute of the window, which shrinks with it.
 type Minute struct {
 	FromS     float64 `json:"from_s"`
@@ -25,28 +28,17 @@ type Minute struct {
 type MinuteFigures struct {
 	ReconnectWaitP99S *float64 `json:"reconnect_wait_p99_s,omitempty"`
 	ChangeWaitP99S    *float64 `json:"change_wait_p99_s,omitempty"`
+	DispatchWaitP99S  *float64 `json:"dispatch_wait_p99_s,omitempty"`
 	CallWaitP99S      *float64 `json:"call_wait_p99_s,omitempty"`
 	LiveReplies       int      `json:"live_replies"` // that tablets hold at the minute's end
 	NewConnections    int      `json:"new_connections"`
 }
 
 func (f *MinuteFigures) raise(kind WaitKind, wait float64) {
-	p99 := [...]**float64{ForReconnect: &f.ReconnectWaitP99S, ForChange: &f.ChangeWaitP99S, ForCall: &f.CallWaitP99S}[kind]
+	p99 := [...]**float64{ForReconnect: &f.ReconnectWaitP99S, ForChange: &f.ChangeWaitP99S, ForCall: &f.CallWaitP99S, ForDispatch: &f.DispatchWaitP99S}[kind]
 	if *p99 == nil || **p99 < wait {
 		*p99 = &wait
 	}
-}
-
-// Live sums up the tablets that stayed connected.
-type Live struct {
-	Tablets            int     `json:"tablets"`
-	Changes            int     `json:"changes"` // counted once for each tablet that needs them
-	Calls              int     `json:"calls"`
-	ChangeWaitP50S     float64 `json:"change_wait_p50_s"`
-	ChangeWaitP99S     float64 `json:"change_wait_p99_s"`
-	NoticeWaitP99S     float64 `json:"notice_wait_p99_s"`
-	CallWaitP99S       float64 `json:"call_wait_p99_s"`
-	BytesPerConnection int64   `json:"bytes_per_connection"`
 }
 
 // countMinutes starts the minutes with what the tablets' links have seen.
@@ -77,42 +69,70 @@ func (r *Report) countMinutes(tablets []Tablet) {
 	}
 }
 
+// LiveMinutes returns a function that tells which minute a live tablet's wait counts in. That is the one in which it began, unless
+// a fault began while it ran: then it is that fault's first. The report must have its Events.
+func (r *Report) LiveMinutes() func(from, until time.Duration) int {
+	var faults []time.Duration
+	for _, e := range r.Events {
+		if at := time.Duration(e.AtS * float64(time.Second)); scenario.Kind(e.Kind).IsFault() && at+rounding < r.workload.Window {
+			faults = append(faults, at)
+		}
+	}
+	slices.Sort(faults)
+	return func(from, until time.Duration) int {
+		if next, _ := slices.BinarySearch(faults, from); next < len(faults) && faults[next] < until {
+			from = faults[next] + rounding
+		}
+		return r.workload.MinuteOf(from)
+	}
+}
+
 // timeMinutes works out each minute's waits, and the worst of them.
 func (r *Report) timeMinutes() {
 	w := r.workload
-	const rounding = 1e-6
 	for i := range r.Minutes {
 		m := &r.Minutes[i]
 		m.Calm = !slices.ContainsFunc(r.Events, func(e Event) bool {
-			return scenario.Kind(e.Kind).IsFault() && e.AtS < m.UntilS-rounding && m.FromS+rounding < e.UntilS+w.Minute().Seconds()
+			return scenario.Kind(e.Kind).IsFault() && e.AtS < m.UntilS-rounding.Seconds() && m.FromS+rounding.Seconds() < e.UntilS+w.Minute().Seconds()
 		})
 	}
 	for cohort, c := range w.Cohorts {
-		for _, kind := range []WaitKind{ForReconnect, ForChange, ForCall} {
+		for _, kind := range []WaitKind{ForReconnect, ForChange, ForCall, ForDispatch} {
+			bulk := kind == ForReconnect && scenario.IsBulk(c.Name)
+			worst := &r.WorstMinuteWaitP99S
+			if bulk {
+				worst = &r.WorstBulkWaitP99S
+			}
 			r.eachRun(cohort, kind, false, func(joined []Minute, wait float64) {
 				for i := range joined {
 					joined[i].raise(kind, wait)
 					joined[i].Cohorts[c.Name].raise(kind, wait)
 				}
-				r.WorstMinuteWaitP99S = max(r.WorstMinuteWaitP99S, wait)
+				*worst = max(*worst, wait)
 			})
-			r.eachRun(cohort, kind, true, func(_ []Minute, wait float64) { r.WorstCalmMinuteWaitP99S = max(r.WorstCalmMinuteWaitP99S, wait) })
+			if !bulk {
+				r.eachRun(cohort, kind, true, func(_ []Minute, wait float64) { r.WorstCalmMinuteWaitP99S = max(r.WorstCalmMinuteWaitP99S, wait) })
+			}
 		}
 	}
 }
 
 // eachRun visits each run of joined minutes with its p99. With onlyCalm, the other minutes' waits are left out.
 func (r *Report) eachRun(cohort int, kind WaitKind, onlyCalm bool, visit func(joined []Minute, wait float64)) {
-	waits, samples := make([][]float32, len(r.Minutes)), make([]int, len(r.Minutes))
+	waits, samples := make([]histogram, len(r.Minutes)), make([]int, len(r.Minutes))
 	for minute, m := range r.Minutes {
 		if m.Calm || !onlyCalm {
 			waits[minute] = r.Waits[series{cohort, kind, minute}]
-			samples[minute] = len(waits[minute])
+			samples[minute] = waits[minute].count()
 		}
 	}
 	first := 0
 	for _, end := range joinMinutes(samples) {
-		visit(r.Minutes[first:end], p99Of(slices.Concat(waits[first:end]...)))
+		joined := histogram{}
+		for _, some := range waits[first:end] {
+			joined.join(some)
+		}
+		visit(r.Minutes[first:end], joined.quantile(0.99))
 		first = end
 	}
 }
@@ -133,15 +153,4 @@ func joinMinutes(samples []int) (ends []int) {
 		ends = append(ends[:max(len(ends)-1, 0)], last)
 	}
 	return ends
-}
-
-// timeLive works out the live tablets' waits over the whole window.
-func (r *Report) timeLive() {
-	if r.Live == nil {
-		return
-	}
-	changes, calls := r.Waits.pick(ForChange), r.Waits.pick(ForCall)
-	r.Live.Changes, r.Live.Calls = len(changes), len(calls)
-	r.Live.ChangeWaitP99S, r.Live.CallWaitP99S, r.Live.NoticeWaitP99S = p99Of(changes), p99Of(calls), p99Of(r.Waits.pick(ForNotice))
-	r.Live.ChangeWaitP50S = float64(nearestRank(changes, 0.5))
 }

@@ -30,6 +30,7 @@ type Tablet struct {
 	Late        time.Duration   // how long after its link-up the simulator started it, or saved its latest call
 	ReceiptWait time.Duration   // the longest that a server took for one of its receipts; 0 if it had none
 	LiveTurns   []time.Duration // when it came to hold a live reply, lost it, and so on in turn
+	Idle        Idle            // of a live tablet
 	Link        link.Stats
 	Floor       workload.Floor
 	Photos      TabletPhotos
@@ -71,6 +72,7 @@ type Report struct {
 
 	WorstMinuteWaitP99S     float64 `json:"worst_minute_wait_p99_s"`
 	WorstCalmMinuteWaitP99S float64 `json:"worst_calm_minute_wait_p99_s"`
+	WorstBulkWaitP99S       float64 `json:"worst_bulk_wait_p99_s"` // of the reconnects that those two leave out
 	SlowestCohortP99S       float64 `json:"slowest_cohort_p99_s"`
 	WorstOverLinkP99S       float64 `json:"worst_over_link_p99_s"` // of any cohort
 	Worst5sServerWaitP99S   float64 `json:"worst_5s_server_wait_p99_s"`
@@ -196,7 +198,7 @@ func New(w *workload.Workload, tablets []Tablet) *Report {
 	}
 	r.Reconnects = len(all)
 	if live != nil {
-		r.Live, r.LastFinishS = &Live{Tablets: len(live)}, max(r.LastFinishS, r.WindowS)
+		r.Live, r.LastFinishS = newLive(live), max(r.LastFinishS, r.WindowS)
 	}
 	r.countMinutes(tablets)
 	r.All, r.Photos = Summarize(all), summarizePhotos(all)
@@ -396,9 +398,13 @@ func unlessFailed(t *Tablet, of func(*Tablet) time.Duration) time.Duration {
 }
 
 func quantile(tablets []*Tablet, q float64, of func(*Tablet) float64) float64 {
+	if len(tablets) == 0 {
+		return 0
+	}
 	values := make([]float64, len(tablets))
 	for i, t := range tablets {
 		values[i] = of(t)
 	}
-	return nearestRank(values, q)
+	slices.Sort(values)
+	return values[nearestRank(len(values), q)-1]
 }

@@ -36,10 +36,16 @@ func (r *Report) Print(to io.Writer) error {
 	if slices.ContainsFunc(r.Minutes, func(m Minute) bool { return m.Calm }) {
 		fmt.Fprintf(&text, ", and %s in the worst calm one", secondsText(r.WorstCalmMinuteWaitP99S))
 	}
+	if r.WorstBulkWaitP99S != 0 {
+		fmt.Fprintf(&text, "; %s for bulk reconnects", secondsText(r.WorstBulkWaitP99S))
+	}
 	text.WriteByte('\n')
 	if l := r.Live; l != nil {
-		fmt.Fprintf(&text, "live       %d tablets at %d kB each; p99 wait %s for %d changes (p50 %s), %s for notices, %s for %d calls\n", l.Tablets, l.BytesPerConnection/1000,
-			secondsText(l.ChangeWaitP99S), l.Changes, secondsText(l.ChangeWaitP50S), secondsText(l.NoticeWaitP99S), secondsText(l.CallWaitP99S), l.Calls)
+		fmt.Fprintf(&text, "live       %d tablets at %d kB each; p99 wait %s for %d changes (p50 %s), %s for dispatches, %s for notices, %s for %d calls\n", l.Tablets, l.BytesPerConnection/1000,
+			secondsText(l.ChangeWaitP99S), l.Changes, secondsText(l.ChangeWaitP50S), secondsText(l.DispatchWaitP99S), secondsText(l.NoticeWaitP99S), secondsText(l.CallWaitP99S), l.Calls)
+		if l.IdleHeartbeatS > 0 {
+			fmt.Fprintf(&text, "           an idle one hears a heartbeat every %.1f s, and carries %.1f kB an hour\n", l.IdleHeartbeatS, l.IdleBytesPerH/1000)
+		}
 	}
 	s, sim := r.Servers, r.Simulator
 	fmt.Fprintf(&text, "servers    %d, %.2f CPU-ms per reconnect in all; the largest used %s of memory and %s of disk\n",
@@ -108,10 +114,16 @@ func (r *Report) printCohorts(to io.Writer) error {
 }
 
 func (r *Report) printMinutes(to io.Writer) error {
-	rows := []string{"\nminute\t\treconnect p99\tchange p99\tcall p99\tlive replies\tnew connections\telections\t"}
+	rows := []string{"\nminute\t\treconnect p99\tbulk p99\tchange p99\tdispatch p99\tcall p99\tlive replies\tnew connections\telections\t"}
 	for i, m := range r.Minutes {
 		row := fmt.Sprintf("%d\t%s\t", i+1, map[bool]string{true: "calm", false: "fault"}[m.Calm])
-		for _, wait := range []*float64{m.ReconnectWaitP99S, m.ChangeWaitP99S, m.CallWaitP99S} {
+		byBulk := map[bool]*MinuteFigures{false: {}, true: {}}
+		for name, c := range m.Cohorts {
+			if wait := c.ReconnectWaitP99S; wait != nil {
+				byBulk[scenario.IsBulk(name)].raise(ForReconnect, *wait)
+			}
+		}
+		for _, wait := range []*float64{byBulk[false].ReconnectWaitP99S, byBulk[true].ReconnectWaitP99S, m.ChangeWaitP99S, m.DispatchWaitP99S, m.CallWaitP99S} {
 			if wait != nil {
 				row += secondsText(*wait)
 			}

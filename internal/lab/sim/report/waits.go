@@ -1,15 +1,13 @@
 package report
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
-// A wait is a time less what the links alone need for it. scenarios/REPORT.md defines the three kinds.
+// A wait is a time less what the links alone need for it. scenarios/FORMAT.md defines the kinds.
 
 const (
 	// Never is the moment at which something arrives that does not.
@@ -92,11 +90,12 @@ func overFloor(t *Tablet, floor time.Duration) time.Duration {
 // WaitKind says what was waited for.
 type WaitKind int
 
-// The kinds of wait. A notice is added as a change too.
+// The kinds of wait. A notice or a dispatch is added as a change too.
 const (
 	ForReconnect WaitKind = iota
 	ForChange
 	ForCall
+	ForDispatch
 	ForNotice
 )
 
@@ -106,40 +105,37 @@ type series struct {
 	minute int
 }
 
-// Waits holds every wait of a run, in seconds. A large run has tens of millions. It is not safe for concurrent use.
-type Waits map[series][]float32
+// Waits counts every wait of a run. A large run has hundreds of millions. It is not safe for concurrent use.
+type Waits map[series]histogram
 
-// Add notes a wait of a cohort, which began in a minute.
+func (w Waits) of(s series) histogram {
+	h := w[s]
+	if h == nil {
+		h = histogram{}
+		w[s] = h
+	}
+	return h
+}
+
+// Add notes a wait of a cohort, which counts in a minute.
 func (w Waits) Add(cohort int, kind WaitKind, minute int, wait time.Duration) {
-	s := series{cohort, kind, minute}
-	w[s] = append(w[s], float32(min(wait.Seconds(), failedSeconds)))
+	w.of(series{cohort, kind, minute}).add(bin{1, float32(min(wait.Seconds(), failedSeconds))})
 }
 
 // Join adds others.
 func (w Waits) Join(others Waits) {
 	for s, waits := range others {
-		w[s] = append(w[s], waits...)
+		w.of(s).join(waits)
 	}
 }
 
 // pick returns the waits of one kind.
-func (w Waits) pick(kind WaitKind) (picked []float32) {
+func (w Waits) pick(kind WaitKind) histogram {
+	picked := histogram{}
 	for s, waits := range w {
 		if s.kind == kind {
-			picked = append(picked, waits...)
+			picked.join(waits)
 		}
 	}
 	return picked
-}
-
-// p99Of sorts the waits. It rounds to microseconds, since further digits are noise.
-func p99Of(waits []float32) float64 { return math.Round(float64(nearestRank(waits, 0.99))*1e6) / 1e6 }
-
-// nearestRank sorts the values and returns a quantile, or 0 for none.
-func nearestRank[F float32 | float64](values []F, q float64) F {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[int(math.Ceil(q*float64(len(values))-1e-9))-1]
 }

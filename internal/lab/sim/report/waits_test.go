@@ -132,3 +132,68 @@ func TestTheDayIsCostedAtItsRealRate(t *testing.T) {
 		t.Errorf("a write costs %v, want 3 + 0.1; the day %v, want 5 + 3 + 60 x 3.1", write, day)
 	}
 }
+
+func TestBulkReconnectsAndDispatchesHaveMarksOfTheirOwn(t *testing.T) {
+	s, err := scenario.Parse([]byte(`
+		type.a.share = 1
+		arrival.window_s = 60
+		cohort.bulk_new = {tablets = 1}
+		cohort.bulky = {tablets = 1}
+		cohort.live = {tablets = 2, live = true}
+		cohort.returning_weak = {tablets = 1}`), scenario.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const live = 2
+	finish := func(dispatch time.Duration) *Report {
+		r := New(workload.New(s), []Tablet{
+			{Index: 0, Time: 50 * time.Second}, {Index: 1, Time: 3 * time.Second}, {Index: 4, Time: 70 * time.Second},
+			{Index: 2, Idle: Idle{Heartbeats: 3, Time: 24 * time.Second, Bytes: 90}}, {Index: 3, Idle: Idle{Heartbeats: 1, Time: 12 * time.Second, Bytes: 10}},
+		})
+		for range 1000 {
+			r.Waits.Add(live, ForChange, 0, time.Second)
+		}
+		r.Waits.Add(live, ForChange, 0, dispatch)
+		r.Waits.Add(live, ForDispatch, 0, dispatch)
+		r.Finish()
+		return r
+	}
+	r := finish(2 * time.Second)
+	if r.WorstMinuteWaitP99S != 3 || r.WorstCalmMinuteWaitP99S != 3 || r.WorstBulkWaitP99S != 70 || *r.Minutes[0].Cohorts["bulk_new"].ReconnectWaitP99S != 50 {
+		t.Errorf("the worst minute has %v, the calm one %v, and bulk %v", r.WorstMinuteWaitP99S, r.WorstCalmMinuteWaitP99S, r.WorstBulkWaitP99S)
+	}
+	if int(r.Live.IdleBytesPerH+0.5) != 10_000 || r.Live.IdleHeartbeatS != 9 {
+		t.Errorf("100 bytes and 4 heartbeats in 36 s give %+v", r.Live)
+	}
+	r = finish(9 * time.Second)
+	if m := r.Minutes[0]; r.WorstMinuteWaitP99S != 9 || r.WorstCalmMinuteWaitP99S != 9 || *m.DispatchWaitP99S != 9 || *m.ChangeWaitP99S != 1 || r.Live.DispatchWaitP99S != 9 {
+		t.Errorf("a slow dispatch among 1,000 changes gives %v, and %+v", r.WorstMinuteWaitP99S, r.Live)
+	}
+}
+
+func TestALiveWaitThatMeetsAFaultCountsInItsFirstMinute(t *testing.T) {
+	s, err := scenario.Parse([]byte("type.a.share = 1\ncohort.live = {tablets = 1, live = true}"), scenario.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := New(workload.New(s), nil)
+	r.Events = []Event{{Kind: "split", AtS: 61}, {Kind: "outage", AtS: 425, UntilS: 430}, {Kind: "dark_site", AtS: 179.9999999, UntilS: 300}, {Kind: "kill", AtS: 601}}
+	minuteOf := r.LiveMinutes()
+	for name, c := range map[string]struct {
+		from, until time.Duration
+		want        int
+	}{
+		"a split is no fault":          {59_000 * ms, 62_000 * ms, 0},
+		"over just before the fault":   {179_000 * ms, 179_999 * ms, 2},
+		"running as it begins":         {179_000 * ms, 180_001 * ms, 3},
+		"begun during it":              {239_000 * ms, 310_000 * ms, 3},
+		"begun in its second minute":   {241_000 * ms, 310_000 * ms, 4},
+		"running as a machine is lost": {419_000 * ms, 426_000 * ms, 7},
+		"never over":                   {1000 * ms, Never, 3},
+		"a fault after the window":     {530_000 * ms, Never, 8},
+	} {
+		if got := minuteOf(c.from, c.until); got != c.want {
+			t.Errorf("%s: minute %d, want %d", name, got, c.want)
+		}
+	}
+}

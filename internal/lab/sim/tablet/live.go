@@ -41,6 +41,7 @@ type Live struct {
 	zero   time.Time
 	result report.Tablet
 	state  LiveState
+	idle   idleMeter
 }
 
 // LiveState says how far a live tablet is.
@@ -150,9 +151,10 @@ func (l *Live) config() device.Config {
 			Repeated: func(upload *device.Upload, receipt *pb.Receipt) {
 				l.note(func(time.Duration) { l.witness.Repeated(upload.Edits, receipt) })
 			},
-			Part:    func(table record.Table, part *pb.Part) { l.witness.Announced(table, part) },
-			Repair:  func(record.Table, error) { l.witness.Repairs++ },
-			Failure: func(_ string, cause error) { l.lastFailure = cause },
+			Part:      func(table record.Table, part *pb.Part) { l.witness.Announced(table, part) },
+			Repair:    func(record.Table, error) { l.witness.Repairs++ },
+			Failure:   func(_ string, cause error) { l.lastFailure = cause },
+			Heartbeat: func() { l.note(func(time.Duration) { l.idle.heard(l.link.Carried(), l.state.UpToDate) }) },
 		},
 	}
 }
@@ -172,6 +174,7 @@ func (l *Live) acknowledged(upload *device.Upload, receipt *pb.Receipt) {
 
 func (l *Live) committed(c *device.Commit) {
 	l.note(func(now time.Duration) {
+		l.idle.restart(l.link.Carried())
 		l.witness.Committed(c)
 		if len(c.Apply) > 0 {
 			l.witness.Followed(l.job.Needs, c, now)
@@ -182,6 +185,7 @@ func (l *Live) committed(c *device.Commit) {
 
 func (l *Live) statusChanged(s device.Status) {
 	l.note(func(now time.Duration) {
+		l.idle.restart(l.link.Carried())
 		l.state.UpToDate = s.Phase == device.UpToDate
 		holdsReply := len(l.result.LiveTurns)%2 == 1
 		if !holdsReply && l.state.UpToDate || holdsReply && slices.Contains([]device.Phase{device.Connecting, device.BackingOff, device.NoLink, device.Idle}, s.Phase) {
@@ -229,6 +233,6 @@ func (l *Live) Stop() Outcome {
 	if err := errors.Join(err, l.store.Close()); err != nil {
 		l.result.Failure = err.Error()
 	}
-	l.result.Link = l.link.Stats()
+	l.result.Link, l.result.Idle = l.link.Stats(), l.idle.total
 	return Outcome{l.result, l.witness.Trace}
 }

@@ -51,7 +51,7 @@ func (w *Workload) drawDispatch() map[int][]Write {
 		cell := (patch.First + random.IntN(patch.Cells)) % w.Data.Cells
 		key := w.startingKey(patch.Region, number, uint64(cell)*uint64(t.perCell)+uint64(w.drawInCell(random, t)))
 		at, seed := w.InWindow(curve.spread(times.next(random))), random.Uint64()
-		byRegion[patch.Region] = append(byRegion[patch.Region], Write{Key: key, At: at, Version: records.Version{Seed: seed, Made: at, Writer: uint32(seed)}})
+		byRegion[patch.Region] = append(byRegion[patch.Region], Write{Key: key, At: at, Dispatch: true, Version: records.Version{Seed: seed, Made: at, Writer: uint32(seed)}})
 	}
 	return byRegion
 }

@@ -37,6 +37,7 @@ type Write struct {
 	Key
 	At              time.Duration
 	Op              Op
+	Dispatch        bool            // the back office sends it to a live tablet
 	records.Version                 // fixes the value
 	Seen            records.Version // what the writer of a patch saw
 }
