@@ -26,6 +26,7 @@ func simCommand() *cobra.Command {
 	cmd.AddCommand(
 		simRunCommand(),
 		simAgeCommand(),
+		simLeadCommand(),
 		simPartCommand(),
 		simServeCommand(),
 		simNetworkCommand(),
@@ -38,6 +39,13 @@ func simCommand() *cobra.Command {
 			Use: "tablet", Short: "Play one tablet for the simulator", Hidden: true, Args: cobra.NoArgs,
 			RunE: func(cmd *cobra.Command, _ []string) error {
 				return tablet.Serve(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+			},
+		},
+		&cobra.Command{
+			Use: "tablets", Short: "Play many tablets for the simulator", Hidden: true, Args: cobra.NoArgs,
+			RunE: func(cmd *cobra.Command, _ []string) error {
+				debug.SetGCPercent(gcPercent)
+				return tablet.ServeHost(cmd.Context(), cmd.InOrStdin(), os.Stdout)
 			},
 		},
 	)
@@ -105,6 +113,7 @@ func scenarioFlags(cmd *cobra.Command, o *sim.Options) (load func(path string) e
 	var choices scenario.Options
 	flags := cmd.Flags()
 	flags.Float64Var(&choices.Scale, "scale", 1, "multiply the regions, records and tablets by this `factor`")
+	flags.Int64Var(&choices.Seed, "seed", 0, "draw with this `number` in place of the scenario's seed")
 	flags.DurationVar(&choices.Window, "window", 0, "play the window in this time, with the same arrivals and writes")
 	flags.IntVar(&choices.Readers, "readers", 1, "this many `times` the reconnects; the added tablets have no edits")
 	flags.BoolVar(&choices.NoFaults, "no-faults", false, "leave out the scenario's faults")

@@ -1,9 +1,10 @@
 package main
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"runtime/debug"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -11,108 +12,102 @@ import (
 	"github.com/grouplog/grouplog/internal/lab/sim/workload"
 )
 
-func simPartCommand() *cobra.Command {
-	var o sim.MachineOptions
+func simLeadCommand() *cobra.Command {
+	var o sim.LeadOptions
 	cmd := &cobra.Command{
-		Use:   "part SCENARIO.toml --part I/N --servers M",
-		Short: "Prepare and play one machine's part of a scenario",
-		Long: "Prepare and play part I of N of a scenario against a new cluster whose M servers each run under `grouplog sim serve`,\n" +
-			"and write this part's record for `grouplog sim merge`.",
-		Args: cobra.ExactArgs(1),
+		Use:   "lead SCENARIO.toml --keys FOLDER --listen ADDRESS --parts N",
+		Short: "Play a scenario on many machines",
+		Long: "Tell the machines that run `sim serve`, `sim network` and `sim part` what to play, form their cluster and keep them in step.\n" +
+			"Then check the promises and print a report, as `sim run` does. If any machine fails, all end with its error.\n" +
+			"The machines save their preparation, and the next run starts from it.",
+		Example: "  grouplog sim lead scenarios/storm-day.toml --keys keys --listen :9500 --parts 20 --networks w0:9000 --report out.json",
+		Args:    cobra.ExactArgs(1),
 	}
-	load := machineFlags(cmd, &o, "part", &o.Parts, "servers", &o.Servers)
+	load, output := scenarioFlags(cmd, &o.Options), reportFlags(cmd)
 	tabletFlags(cmd, &o.Options)
-	cmd.Flags().StringSliceVar(&o.Through, "through", nil, "the only `addresses` that tablets reach in the window, such as the relays'")
+	pageCacheFlag(cmd, &o.Options)
+	keysFlag(cmd, &o.Keys)
+	flags := cmd.Flags()
+	flags.StringVar(&o.Listen, "listen", "", "the `address` at which the other machines reach this one")
+	flags.IntVar(&o.Parts, "parts", 0, "how many machines run \"sim part\"")
+	flags.IntVar(&o.Loaders, "loaders", 0, "how many of the parts load the starting records; the others may start later (default: all)")
+	flags.StringSliceVar(&o.Networks, "networks", nil, "the `addresses` of the machines that run \"sim network\", as host:first-port")
+	flags.StringSliceVar(&o.Through, "through", nil, "the only `addresses` that tablets reach in the window, such as the relays'")
+	flags.BoolVar(&o.PrepareAnew, "prepare-anew", false, "discard the preparation that the machines have saved")
+	flags.StringVar(&o.Keep, "keep", "", "gather the machines' records in this new `folder`, and leave them for sim merge")
+	cmd.MarkFlagsOneRequired("listen")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := load(args[0]); err != nil {
 			return err
 		}
-		return sim.RunPart(cmd.Context(), o)
+		return output(sim.Lead(cmd.Context(), o))
 	}
 	return cmd
+}
+
+func keysFlag(cmd *cobra.Command, keys *string) {
+	cmd.Flags().StringVar(keys, "keys", "", "the `folder` that \"init --keys-only\" has made for the servers")
+	cmd.MarkFlagsOneRequired("keys")
+}
+
+func simPartCommand() *cobra.Command {
+	return machineCommand(&cobra.Command{
+		Use:   "part NUMBER --lead ADDRESS --keys FOLDER",
+		Short: "Play a share of the regions and tablets for sim lead",
+		Args:  cobra.ExactArgs(1),
+	}, sim.RunPart)
 }
 
 func simServeCommand() *cobra.Command {
 	var o sim.ServerOptions
 	cmd := &cobra.Command{
-		Use:   "serve SCENARIO.toml --node I/M --parts N --data FOLDER -- FLAGS",
-		Short: "Run one server of a scenario on many machines",
-		Long: "Run `grouplog serve --data FOLDER FLAGS` as server I of M, play its kills, wipes and pauses on schedule,\n" +
-			"and write its record for `grouplog sim merge`. Server I is the I-th address of the profile, from 0.\n" +
-			"The server then runs on until this command is interrupted.\n" +
+		Use:   "serve NUMBER --lead ADDRESS --keys FOLDER [-- FLAGS]",
+		Short: "Run one server for sim lead",
+		Long: "Run `grouplog serve FLAGS` as this node of the keys, counted from 0. Play its kills, wipes and pauses, and measure it.\n" +
 			"If the machine loses power in the window, run the same command again.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	load := machineFlags(cmd, &o.MachineOptions, "node", &o.Servers, "parts", &o.Parts)
-	pageCacheFlag(cmd, &o.Options)
-	cmd.Flags().StringVar(&o.Data, "data", "", "the server's data `folder`; a wipe event empties it, and a saved preparation replaces it")
 	cmd.Flags().StringVar(&o.Profiles, "cpu-profiles", "", "write the server's CPU profiles of the window to this `folder`")
-	cmd.Flags().StringVar(&o.Device, "network-device", "", "without --networks: play partitions, cuts and slow links with tc on this `device`, which leads to the other servers")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if o.Data == "" {
-			return errors.New("--data is required")
-		}
-		if err := load(args[0]); err != nil {
-			return err
-		}
-		o.Args = args[1:]
-		return sim.RunServer(cmd.Context(), o)
-	}
-	return cmd
+	cmd.Flags().StringVar(&o.Device, "network-device", "", "in a run without network machines: play partitions, cuts and slow links with tc on this `device`, which leads to the other servers")
+	return machineCommand(cmd, func(ctx context.Context, machine sim.MachineOptions) error {
+		o.MachineOptions, o.Args = machine, cmd.Flags().Args()[1:]
+		return sim.RunServer(ctx, o)
+	})
 }
 
 func simNetworkCommand() *cobra.Command {
-	var o sim.MachineOptions
-	cmd := &cobra.Command{
-		Use:   "network SCENARIO.toml --machine I/K --parts N --networks ADDRESSES",
-		Short: "Carry the links between the servers of a scenario on many machines",
-		Long: "Be the I-th of the K machines of --networks. From the restart before time 0, the servers' connections pass through those,\n" +
-			"which play the distances between sites and the network's faults. It writes its record for `grouplog sim merge`,\n" +
-			"and then carries on until it is interrupted.",
+	return machineCommand(&cobra.Command{
+		Use:   "network NUMBER --lead ADDRESS --keys FOLDER",
+		Short: "Carry links between the servers for sim lead",
+		Long: "Be this machine of the lead's --networks, counted from 0. From the restart before time 0, the servers' connections pass through those,\n" +
+			"which play the distances between sites and the network's faults.",
 		Args: cobra.ExactArgs(1),
-	}
-	var machines int
-	load := machineFlags(cmd, &o, "machine", &machines, "parts", &o.Parts)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := load(args[0]); err != nil {
-			return err
-		}
-		if machines != len(o.Networks) {
-			return fmt.Errorf("--networks lists %d machines, not %d", len(o.Networks), machines)
-		}
-		o.Servers = len(o.Profile.Addresses)
-		return sim.RunNetwork(cmd.Context(), o)
-	}
-	return cmd
+	}, sim.RunNetwork)
 }
 
-// machineFlags adds the flags of a machine that is one of its kind, among so many others of the other kind.
-func machineFlags(cmd *cobra.Command, o *sim.MachineOptions, kind string, ofKind *int, others string, ofOthers *int) (load func(path string) error) {
-	loadScenario, conn := scenarioFlags(cmd, &o.Options), connectionFlags(cmd)
-	place := cmd.Flags().String(kind, "", "this machine's number, from 0, and how many there are of its kind, as `I/N`")
-	cmd.Flags().IntVar(ofOthers, others, 0, "how many "+others+" the run has")
-	cmd.Flags().IntVar(&o.Loaders, "loaders", 0, "how many of the parts load the starting records; the others may start later (default: all)")
-	cmd.Flags().StringSliceVar(&o.Networks, "networks", nil, "the `addresses` of the machines that run \"sim network\", as host:first-port")
-	cmd.Flags().StringVar(&o.Prepared, "prepared", "", "start from this machine's preparation in this `folder`; if it is empty, only save one there")
-	cmd.Flags().StringVar(&o.Out, "out", ".", "write this machine's record in this `folder`")
-	return func(path string) (err error) {
-		share, err := parseShare(kind, *place)
+// machineCommand completes the command of a role whose first argument is the machine's number.
+func machineCommand(cmd *cobra.Command, run func(context.Context, sim.MachineOptions) error) *cobra.Command {
+	var o sim.MachineOptions
+	keysFlag(cmd, &o.Keys)
+	cmd.Flags().StringVar(&o.Lead, "lead", "", "the `address` of the machine that runs \"sim lead\"")
+	cmd.Flags().StringVar(&o.Dir, "dir", "grouplog-sim", "keep this machine's data and saved preparation under this `folder`")
+	cmd.MarkFlagsOneRequired("lead")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		o.Number, err = strconv.Atoi(args[0])
 		if err != nil {
-			return err
+			return fmt.Errorf("the machine's number, from 0, must come first, not %q", args[0])
 		}
-		o.Number, *ofKind = share.Index, share.Count
-		o.Profile, err = conn.load()
-		if err != nil {
-			return err
-		}
-		return loadScenario(path)
+		debug.SetGCPercent(gcPercent)
+		o.Log = cmd.ErrOrStderr()
+		return run(cmd.Context(), o)
 	}
+	return cmd
 }
 
 func simMergeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "merge FOLDER...",
-		Short: "Check and report a run on many machines, from their records",
+		Short: "Check and report a run again, from the records that --keep has left",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	output := reportFlags(cmd)

@@ -58,7 +58,8 @@ func Age(ctx context.Context, o LocalOptions, days int) (_ *report.Aging, err er
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, l.crashes(), cleanUp()) }()
+	ctx, explain := l.guard(ctx)
+	defer func() { err = errors.Join(explain(err), l.crashes(), cleanUp()) }()
 	a := &aging{local: l, feeds: map[int]*workload.Feed{}, deleted: map[int]map[workload.Key]bool{}, random: rand.New(rand.NewPCG(uint64(o.Scenario.Seed), 0))}
 	if err := a.prepare(ctx); err != nil {
 		return nil, err

@@ -1,97 +1,203 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/gob"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
-	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/sim/link"
-	"github.com/grouplog/grouplog/internal/lab/sim/report"
-	"github.com/grouplog/grouplog/internal/lab/sim/workload"
-	"github.com/grouplog/grouplog/internal/tablet/profile"
+	"github.com/grouplog/grouplog/internal/lab/sim/rendezvous"
 )
 
-// MachineOptions describe one machine's place in a run on many. All of a run's machines must agree on the scenario,
-// Parts, Servers, Loaders and Networks.
-type MachineOptions struct {
-	Options
-	Profile        *profile.Profile // the operator's
-	Number         int              // among the parts, the servers or the network machines
-	Parts, Servers int
+// The steps of a run on many machines, in order. Those that end in a number are the parts' meetings.
+const (
+	serversJoined     = "joined" // each notes which preparation it has saved, if any
+	preparationChosen = "chosen" // by the lead, which notes the one to start from, if any
+	serversStarted    = "started"
+	clusterFormed     = "formed"
+	loadersMet        = "loaded-"
+	partsMet          = "met-"
+	partsPrepared     = "prepared"
+	networksReady     = "carrying"
+	serversSettled    = "settled"
+	serversStopped    = "stopped"
+	serversRestarted  = "restarted"
+	serversQuiet      = "quiet"
+	partsReady        = "ready" // time 0 is startNotice later
+	partsPlayed       = "played"
+	faultsOver        = "kept"     // by the servers and the network machines
+	partsRecorded     = "recorded" // the ordinary day begins startNotice later
+	dayOver           = "day"      // for the parts and the servers
+)
+
+// startNotice lets every machine hear of a start well before it.
+const startNotice = 5 * time.Second
+
+// The roles in a run on many machines, beside the lead.
+const serverRole, networkRole, partRole = "server", "network", "part"
+
+// Plan is what the lead tells every machine of a run.
+type Plan struct {
+	Options     // but for Prepared, Binary and Log
+	Parts   int // the machines that play tablets
 	// Loaders is how many of the parts, from the first, load the starting records; default: all. The other parts may
 	// start as late as the end of that.
 	Loaders int
 	// Networks are the machines that carry the links between servers, as host:port. Each listens on up to Servers² ports from that one.
 	Networks []string
-	Out      string // the folder for this machine's record
-
-	saves bool // the run only saves a preparation
+	// PrepareAnew discards the preparation that the machines have saved.
+	PrepareAnew bool
+	ID          string // the lead draws it
 }
 
-const (
-	partExtension, serverExtension, networkExtension = ".simpart", ".simserver", ".simnetwork"
-	// startNotice lets every machine hear of time 0 well before it.
-	startNotice = 10 * time.Second
-)
-
-func (o *MachineOptions) check(among int) error {
-	if o.Parts < 1 || o.Servers < 1 || o.Number < 0 || o.Number >= among {
-		return fmt.Errorf("there is no number %d among %d; a run needs at least one part and one server", o.Number, among)
-	}
-	o.Loaders, o.saves = cmp.Or(o.Loaders, o.Parts), o.Prepared != "" && !o.hasPreparation()
-	if o.Loaders < 1 || o.Loaders > o.Parts {
-		return fmt.Errorf("%d of %d parts cannot be loaders", o.Loaders, o.Parts)
-	}
-	if len(o.Profile.Addresses) != o.Servers {
-		return fmt.Errorf("the profile lists %d servers, not %d", len(o.Profile.Addresses), o.Servers)
-	}
-	if o.Scenario.Sites.Zones != nil && len(o.Networks) == 0 {
-		return errors.New("a scenario with sites needs --networks: the machines that run `sim network`")
-	}
-	for _, address := range o.Networks {
-		if _, port, err := splitPort(address); err != nil || port < 1 || port+o.Servers*o.Servers > 1<<16 {
-			return fmt.Errorf("a network machine must be HOST:PORT, with room for %d ports from that one, not %q", o.Servers*o.Servers, address)
-		}
-	}
-	return os.MkdirAll(o.Out, 0o755)
+// MachineOptions describe one machine's place in a run on many.
+type MachineOptions struct {
+	Number int    // among the parts, the servers or the network machines
+	Lead   string // its address
+	Keys   string // the cluster's folder, from `init --keys-only`
+	Dir    string // keeps this machine's data, its saved preparation and its record, in a folder named after its role and number
+	Binary string
+	Log    io.Writer
 }
 
-func (o *MachineOptions) join(ctx context.Context, name string) (*operator, *rendezvous, error) {
-	operator, err := newOperator(ctx, o.Profile)
+// machine is what every role has.
+type machine struct {
+	*run
+	plan      Plan
+	name, dir string
+	number    int
+	keys      *pki.Authority
+	servers   int
+	member    *rendezvous.Member
+}
+
+// secretOf shows the lead that a machine has the cluster's keys, and gives none away.
+func secretOf(keys *pki.Authority) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte("sim "+keys.Profile().Operator)))
+}
+
+// runMachine joins the lead's run, plays a role in it, and tells the lead if that fails. ctx ends when any machine fails.
+func runMachine(ctx context.Context, o MachineOptions, role string, play func(context.Context, *machine) error) (err error) {
+	m := &machine{name: fmt.Sprint(role, o.Number), number: o.Number}
+	m.dir = filepath.Join(o.Dir, m.name)
+	m.run, err = newRun(Options{Binary: o.Binary, Log: o.Log})
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	run := crc32.ChecksumIEEE(fmt.Append(nil, fingerprint(o.Scenario), o.Parts, o.Servers, o.Loaders, o.Networks))
-	region := stepRegion
-	if o.saves {
-		region = savingRegion
+	m.keys, err = pki.LoadAuthority(o.Keys)
+	if err != nil {
+		return err
 	}
-	steps, err := join(ctx, operator, region, name, run, o.Parts+o.Servers+len(o.Networks))
-	return operator, steps, err
+	ctx, explain := m.guard(ctx)
+	m.logf("joining the run at %s as %s", o.Lead, m.name)
+	m.member, err = rendezvous.Join(ctx, rendezvous.MemberOptions{Address: o.Lead, Secret: secretOf(m.keys), Name: m.name, ClockError: clockError, Failed: m.broke})
+	if err != nil {
+		return explain(err)
+	}
+	defer func() { err = explain(err); m.member.Leave(err) }()
+	if err := cmp.Or(gob.NewDecoder(bytes.NewReader(m.member.Plan)).Decode(&m.plan), os.MkdirAll(m.dir, 0o700)); err != nil {
+		return err
+	}
+	own := m.Options
+	m.Options, m.servers = m.plan.Options, len(m.keys.Members)
+	m.Binary, m.Log, m.filesForTablets, m.Prepared = own.Binary, own.Log, own.filesForTablets, filepath.Join(m.dir, "prepared")
+	return play(ctx, m)
+}
+
+// freshFolder returns the machine's folder for this run alone.
+func (m *machine) freshFolder() (string, error) {
+	dir := m.runFolder()
+	return dir, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+}
+
+func (m *machine) runFolder() string { return filepath.Join(m.dir, "run") }
+
+// layout is what the machine's share of a preparation depends on, beside the scenario.
+func (m *machine) layout() string {
+	return fmt.Sprintf("%s of cluster %s, with %d parts and full copies %g", m.name, m.keys.Cluster.ID, m.plan.Parts, m.FullCopies)
+}
+
+// chosenPreparation returns the run that saved the preparation to start from. If there is none, it discards this machine's.
+func (m *machine) chosenPreparation(ctx context.Context) (savedBy string, err error) {
+	met, err := m.member.Await(ctx, preparationChosen, 1)
+	if err != nil {
+		return "", err
+	}
+	savedBy = met.Notes[""]
+	if savedBy == "" {
+		return "", os.RemoveAll(m.Prepared)
+	}
+	return savedBy, nil
+}
+
+func (m *machine) arrive(ctx context.Context, step string) error {
+	return m.member.Arrive(ctx, step, "")
+}
+
+func (m *machine) await(ctx context.Context, step string, count int) error {
+	_, err := m.member.Await(ctx, step, count)
+	return err
+}
+
+func (m *machine) meet(ctx context.Context, step string, count int) error {
+	if err := m.arrive(ctx, step); err != nil {
+		return err
+	}
+	return m.await(ctx, step, count)
+}
+
+// meetings returns a function that returns when each of so many machines has called its own as often.
+func (m *machine) meetings(step string, count int) func(context.Context) error {
+	held := 0
+	return func(ctx context.Context) error {
+		held++
+		return m.meet(ctx, fmt.Sprint(step, held), count)
+	}
+}
+
+// awaitStart returns the moment that comes startNotice after every part has arrived at a step.
+func (m *machine) awaitStart(ctx context.Context, step string) (time.Time, error) {
+	met, err := m.member.Await(ctx, step, m.plan.Parts)
+	if err != nil {
+		return time.Time{}, err
+	}
+	wait := time.Until(met.At.Add(startNotice))
+	if wait < 0 {
+		return time.Time{}, fmt.Errorf("the start was %v ago when this machine learned of it; check its clock and its load", -wait)
+	}
+	return time.Now().Add(wait), nil
 }
 
 // untilPlayed starts some tasks, and ends their context when every part has played the window.
-func (o *MachineOptions) untilPlayed(ctx context.Context, steps *rendezvous, start time.Time, begin func(over context.Context, group *errgroup.Group)) error {
+func (m *machine) untilPlayed(ctx context.Context, start time.Time, begin func(over context.Context, group *errgroup.Group)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	over, end := context.WithCancel(ctx)
 	begin(over, group)
 	group.Go(func() error {
 		defer end()
-		link.SleepUntil(ctx, start.Add(o.Scenario.Window+cpuInterval))
-		_, err := steps.await(ctx, partsPlayed, o.Parts)
-		return err
+		link.SleepUntil(ctx, start.Add(m.Scenario.Window+cpuInterval))
+		return m.await(ctx, partsPlayed, m.plan.Parts)
 	})
 	return group.Wait()
+}
+
+// handIn gives the lead the machine's record, and keeps a copy.
+func (m *machine) handIn(ctx context.Context, extension string, record any) error {
+	if err := m.save(m.dir, m.name+extension, record); err != nil {
+		return err
+	}
+	return m.member.HandIn(ctx, filepath.Join(m.dir, m.name+extension))
 }
 
 // inOrder runs steps until one fails.
@@ -100,199 +206,6 @@ func inOrder(steps ...func() error) error {
 		if err := step(); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// RunPart prepares and plays one part of a scenario against a new cluster, and writes its record.
-func RunPart(ctx context.Context, o MachineOptions) (err error) {
-	if err := o.check(o.Parts); err != nil {
-		return err
-	}
-	r, err := newRun(o.Options)
-	if err != nil {
-		return err
-	}
-	dir, err := workFolder("")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	operator, steps, err := o.join(ctx, fmt.Sprint("part", o.Number))
-	if err != nil {
-		return err
-	}
-	defer func() { steps.close(err) }()
-
-	p := newPart(r, workload.Part{Index: o.Number, Count: o.Parts}, operator, dir)
-	p.meet = steps.meetings(partsMet, o.Parts)
-	layout := fmt.Sprintf("part %d of %d, %d servers and full copies %g", o.Number, o.Parts, o.Servers, o.FullCopies)
-	prepare := func() error {
-		if o.hasPreparation() {
-			return p.reusePreparation(layout, dir)
-		}
-		return inOrder(func() error { return o.loadCluster(ctx, p, steps) }, func() error { return p.reachTimeZero(ctx) })
-	}
-	if o.saves {
-		return inOrder(
-			prepare,
-			func() error { return r.savePreparation(layout, dir, p.left) },
-			func() error { return steps.add(partsPrepared, 1) },
-			func() error { _, err := steps.await(ctx, serversQuiet, o.Servers); return err },
-			func() error { return p.thenAnnounce(ctx, steps, serversStop) },
-		)
-	}
-	go p.schedule() // while the servers are busy with the load; it ends by itself
-	var w *window
-	var start time.Time
-	var record *partRecord
-	defer func() {
-		if w != nil {
-			w.stopLive()
-		}
-	}()
-	return inOrder(
-		p.checkOpenFiles,
-		prepare,
-		func() (err error) { w, err = p.newWindow(ctx); return err },
-		func() error { r.logf("waiting for the servers to restart"); return steps.add(partsPrepared, 1) },
-		func() error { return w.announceStart(ctx, steps, o.Servers) },
-		func() (err error) { start, err = steps.awaitStart(ctx, timeZero); return err },
-		func() error { return w.play(ctx, start) },
-		func() error { r.logf("waiting for the other parts"); return steps.add(partsPlayed, 1) },
-		func() error { _, err := steps.await(ctx, faultsOver, o.Servers+len(o.Networks)); return err },
-		func() (err error) { record, err = w.finish(ctx); return err },
-		func() error { return r.save(o.Out, fmt.Sprint("part", o.Number, partExtension), record) },
-		func() error { return p.thenAnnounce(ctx, steps, dayStart) },
-		func() (err error) { start, err = steps.awaitStart(ctx, dayStart); return err },
-		func() error { return p.playDay(ctx, start) },
-		func() error { _, err := steps.await(ctx, dayMeasured, o.Servers); return err },
-	)
-}
-
-// loadCluster does a loader's share of the loading, and waits until that is over and every part has come.
-func (o *MachineOptions) loadCluster(ctx context.Context, p *part, steps *rendezvous) error {
-	if o.Number < o.Loaders {
-		loader := newPart(p.run, workload.Part{Index: o.Number, Count: o.Loaders}, p.operator, p.dir)
-		loader.meet = steps.meetings(loadersMet, o.Loaders)
-		if err := loader.loadCluster(ctx); err != nil {
-			return err
-		}
-	}
-	p.logf("waiting until the records are loaded and every part has started")
-	return p.meet(ctx)
-}
-
-// announceStart sets time 0, once the servers are ready for it and the live tablets have connected.
-func (w *window) announceStart(ctx context.Context, steps *rendezvous, servers int) error {
-	return inOrder(
-		func() error { _, err := steps.await(ctx, serversQuiet, servers); return err },
-		func() error {
-			if w.leads() {
-				return w.awaitCluster(ctx)
-			}
-			return nil
-		},
-		func() error { return w.meet(ctx) },
-		func() error { return w.connectLive(ctx) },
-		func() error { return w.thenAnnounce(ctx, steps, timeZero) },
-	)
-}
-
-// thenAnnounce meets the other parts, and has the leading one announce a start.
-func (p *part) thenAnnounce(ctx context.Context, steps *rendezvous, counter string) error {
-	if err := p.meet(ctx); err != nil || !p.leads() {
-		return err
-	}
-	return steps.announce(counter)
-}
-
-func (r *run) save(dir, name string, record any) error {
-	path := filepath.Join(dir, name)
-	if err := writeFile(path, record); err != nil {
-		return err
-	}
-	r.logf("wrote %s", path)
-	return nil
-}
-
-// Merge reads the records of a run on many machines from anywhere under these folders, checks the promises and makes the report.
-// The check covers a share of the regions and tablets, so that machines can divide it; the zero share is all of them.
-func Merge(checked workload.Part, dirs ...string) (*report.Report, error) {
-	parts, err := readRecords[partRecord](dirs, partExtension)
-	if err != nil {
-		return nil, err
-	}
-	servers, err := readRecords[serverRecord](dirs, serverExtension)
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(parts, func(a, b *partRecord) int { return cmp.Compare(a.Part.Index, b.Part.Index) })
-	s := parts[0].Scenario
-	if s == nil {
-		return nil, errors.New("found 0 records of part 0")
-	}
-	var networks []*networkRecord
-	if s.Sites.Zones != nil {
-		networks, err = readRecords[networkRecord](dirs, networkExtension)
-		if err == nil {
-			err = checkComplete("network machine", networks, fingerprint(s), func(n *networkRecord) (uint64, int, int) { return n.Run, n.Number, n.Machines })
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	slices.SortFunc(servers, func(a, b *serverRecord) int { return cmp.Compare(a.Number, b.Number) })
-	err = errors.Join(
-		checkComplete("part", parts, fingerprint(s), func(p *partRecord) (uint64, int, int) { return p.Run, p.Part.Index, p.Part.Count }),
-		checkComplete("server", servers, fingerprint(s), func(s *serverRecord) (uint64, int, int) { return s.Run, s.Number, s.Servers }))
-	if err != nil {
-		return nil, err
-	}
-	all := runRecords{parts, servers, networks}
-	r := all.merge(workload.New(s), checked, clockError)
-	if !slices.ContainsFunc(servers, func(s *serverRecord) bool { return !s.DayMeasured }) {
-		r.SetDay(all.dayCPU().Seconds())
-	}
-	return r, nil
-}
-
-func readRecords[R any](dirs []string, extension string) (records []*R, err error) {
-	var readers errgroup.Group
-	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, dir := range dirs {
-		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || filepath.Ext(path) != extension {
-				return err
-			}
-			record := new(R)
-			records = append(records, record)
-			readers.Go(func() error { return readFile(path, record) })
-			return nil
-		})
-		if err := errors.Join(err, readers.Wait()); err != nil {
-			return nil, err
-		}
-	}
-	if len(records) == 0 {
-		return nil, fmt.Errorf("found no file named *%s", extension)
-	}
-	return records, nil
-}
-
-// checkComplete requires exactly one record for each number, all of one run.
-func checkComplete[R any](role string, records []R, run uint64, describe func(R) (run uint64, number, of int)) error {
-	_, _, want := describe(records[0])
-	found := make([]int, want)
-	for _, record := range records {
-		itsRun, number, of := describe(record)
-		if itsRun != run || of != want || number >= want {
-			return fmt.Errorf("the record of %s %d is of another run than the rest", role, number)
-		}
-		found[number]++
-	}
-	if number := slices.IndexFunc(found, func(n int) bool { return n != 1 }); number >= 0 {
-		return fmt.Errorf("found %d records of %s %d, of %d", found[number], role, number, want)
 	}
 	return nil
 }

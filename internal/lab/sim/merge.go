@@ -32,6 +32,7 @@ type partRecord struct {
 	WrittenBytes  int64
 	Prepared, CPU time.Duration
 	PeakRSS       int64
+	Processes     int // that played many tablets
 
 	RegroupedBefore, RegroupedAfter regroup.Totals // from the leading part
 	Shards                          int            // likewise
@@ -97,6 +98,7 @@ func (all runRecords) merge(w *workload.Workload, checked workload.Part, clocks 
 		r.Merges += int(p.RegroupedAfter.Merges - p.RegroupedBefore.Merges)
 		r.Servers.WrittenBytes += p.WrittenBytes
 		r.Simulator.CPUS += p.CPU.Seconds()
+		r.Simulator.Processes += p.Processes
 		r.Simulator.PeakRSSBytes += p.PeakRSS
 		r.Simulator.PrepareS = max(r.Simulator.PrepareS, p.Prepared.Seconds())
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/grouplog/grouplog/internal/control/cluster"
 	"github.com/grouplog/grouplog/internal/control/pki"
 	"github.com/grouplog/grouplog/internal/lab/sim/link"
 	"github.com/grouplog/grouplog/internal/lab/sim/scenario"
@@ -34,32 +33,6 @@ func playedRoutes(s *scenario.Scenario, servers int) (routes []route) {
 // viaFlag has a server reach a peer at another address.
 func viaFlag(peer pki.Member, address string) string {
 	return fmt.Sprintf("--via=%d=%s", uint64(peer.ID), address)
-}
-
-// members returns the servers in the order of the profile, and requires them to be where the scenario says.
-func (o *operator) members(ctx context.Context, sites scenario.Sites) (members []pki.Member, err error) {
-	var status *cluster.Status
-	err = persist(ctx, "list the servers", func(ctx context.Context) (err error) {
-		status, err = cluster.ReadStatus(ctx, o.admin)
-		return err
-	})
-	for i := 0; i < len(o.addresses) && err == nil; i++ {
-		at := slices.IndexFunc(status.Nodes, func(n cluster.NodeStatus) bool {
-			return n.Address == o.addresses[i] || n.OperatorAddress == o.addresses[i]
-		})
-		if at < 0 {
-			return nil, fmt.Errorf("the profile lists %s, which is no node's address", o.addresses[i])
-		}
-		m := status.Nodes[at].Member
-		if sites.Zones != nil && m.Zone != sites.ZoneName(i) {
-			return nil, fmt.Errorf("the scenario puts server %d in the zone %s, but %s is in %q: make the keys with %s@%s", i, sites.ZoneName(i), m.Name, m.Zone, m.Address, sites.ZoneName(i))
-		}
-		if m.TieBreaker != sites.BreaksTies(i) {
-			return nil, fmt.Errorf("the scenario and the cluster disagree on whether server %d, %s, is a tie-breaker", i, m.Name)
-		}
-		members = append(members, m)
-	}
-	return members, err
 }
 
 // playNetworkFaults makes the changes on time, and tells impose of the faults that are in force after each.
@@ -111,7 +84,7 @@ func (r *run) playNetwork(over context.Context, start time.Time, network *wan.Ne
 
 // startNetwork has the servers' later starts go through proxies in this process. The preparation does without.
 func (l *local) startNetwork() error {
-	l.network, l.via = wan.New(l.Scenario.Sites, l.options.Servers), map[int][]string{}
+	l.network, l.via = wan.New(l.Scenario.Sites, l.options.Servers, l.broke), map[int][]string{}
 	for _, r := range playedRoutes(l.Scenario, l.options.Servers) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

@@ -44,6 +44,7 @@ type part struct {
 
 // preparation is what a part brings to time 0, beside the servers' data and the SQLite stores.
 type preparation struct {
+	SavedBy  string                // on many machines: the run, so that shares of different ones are not mixed
 	Memories map[int]tablet.Memory // of the light tablets
 	Events   []report.Event        // those before the window
 

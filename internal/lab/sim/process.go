@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -20,6 +21,21 @@ type serverProcess struct {
 
 	running atomic.Pointer[os.Process]
 	gone    chan struct{}
+	asked   atomic.Bool                 // to end
+	crashed atomic.Pointer[func(error)] // if set, is told of a server that ends unasked
+}
+
+// lastWords keeps the end of what passes through it.
+type lastWords struct {
+	io.Writer
+	kept []byte
+}
+
+func (w *lastWords) Write(text []byte) (int, error) {
+	const most = 1000
+	w.kept = append(w.kept, text...)
+	w.kept = w.kept[max(0, len(w.kept)-most):]
+	return w.Writer.Write(text)
 }
 
 func (s *serverProcess) Dir() string { return s.dir }
@@ -33,7 +49,9 @@ func (s *serverProcess) PID() int {
 
 func (s *serverProcess) Start() error {
 	cmd := exec.Command(s.binary, slices.Concat([]string{"serve", "--data", s.dir, "--exit-with-stdin"}, s.args, s.via)...)
-	cmd.Stdout, cmd.Stderr = s.output, s.output
+	output := &lastWords{Writer: s.output}
+	cmd.Stdout, cmd.Stderr = output, output
+	s.asked.Store(false)
 	if _, err := cmd.StdinPipe(); err != nil {
 		return err
 	}
@@ -45,8 +63,11 @@ func (s *serverProcess) Start() error {
 	s.running.Store(cmd.Process)
 	go func() {
 		defer close(gone)
-		_ = cmd.Wait() // its output says why it ended, and the keeper notices that it has
+		err := cmd.Wait()
 		s.running.Store(nil)
+		if crashed := s.crashed.Load(); crashed != nil && !s.asked.Load() {
+			(*crashed)(fmt.Errorf("the server has ended by itself (%v); from its log:\n%s", err, output.kept)) //nolint:errorlint // it may be nil
+		}
 	}()
 	return nil
 }
@@ -61,6 +82,7 @@ func (s *serverProcess) signal(signal os.Signal) error {
 }
 
 func (s *serverProcess) end(signal os.Signal) error {
+	s.asked.Store(true)
 	if err := errors.Join(s.signal(signal), s.Resume()); err != nil {
 		return err
 	}

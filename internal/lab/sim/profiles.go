@@ -23,9 +23,6 @@ func (l *local) takeProfiles(over context.Context, start time.Time) error {
 	if dir == "" || !link.SleepUntil(over, start) {
 		return nil
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
 	return createFile(filepath.Join(dir, "simulator.pprof"), func(own io.Writer) error {
 		if err := pprof.StartCPUProfile(own); err != nil {
 			return err

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/grouplog/grouplog/internal/base/jsonfile"
-	"github.com/grouplog/grouplog/internal/lab/sim/link"
+	"github.com/grouplog/grouplog/internal/control/admin"
 	"github.com/grouplog/grouplog/internal/lab/sim/report"
 	"github.com/grouplog/grouplog/internal/lab/sim/usage"
 )
@@ -23,17 +21,16 @@ import (
 type ServerOptions struct {
 	MachineOptions
 	Args   []string // further flags of grouplog serve
-	Data   string   // its data folder
-	Device string   // the network device on which faults are played if there are no Networks
+	Device string   // the network device on which faults are played if the run has no network machines
 
 	Profiles string // write CPU profiles of the window to this folder
 }
 
 // progress is what a keeper saves throughout the window, so that it can go on after its machine has lost power.
 type progress struct {
+	Run    string // the plan's ID
 	Start  time.Time
 	Record serverRecord
-	Via    []string // the server's flags for the network machines
 }
 
 const progressFormat = 1
@@ -41,94 +38,138 @@ const progressFormat = 1
 // serverMachine is one server's machine in a run on many.
 type serverMachine struct {
 	*keeper
+	machine *machine
 	options ServerOptions
 	process *serverProcess
 	traffic *trafficControl // nil unless this machine plays the network's faults
-	steps   *rendezvous
 }
 
-// RunServer runs one server for a run on many machines. It restarts the server before time 0, plays its faults, and writes
-// its record. Then it keeps the server running until ctx ends, since the parts still need it. If an earlier call was cut
-// off in the window, it goes on from there, and reports the gap as an outage.
-func RunServer(ctx context.Context, o ServerOptions) (err error) {
-	m, err := newServerMachine(ctx, o)
-	if err != nil {
-		return err
-	}
-	name, saved := fmt.Sprint("server", o.Number), new(progress)
-	err = jsonfile.Read(m.progressPath(), progressFormat, saved)
-	resuming := err == nil
-	switch {
-	case resuming && saved.Record.Run != fingerprint(o.Scenario):
-		return fmt.Errorf("%s is of another run; remove it", m.progressPath())
-	case resuming:
-		name = fmt.Sprint(name, "-", time.Now().UnixMilli())
-		m.resume(saved)
-		m.process.via = saved.Via
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
-	case o.hasPreparation():
-		if err := m.restore(); err != nil {
+// RunServer runs one server of the lead's run. It restarts the server before time 0, plays its faults and measures it.
+// If an earlier call was cut off in the window, it goes on from there, and reports the gap as an outage.
+func RunServer(ctx context.Context, o ServerOptions) error {
+	return runMachine(ctx, o.MachineOptions, serverRole, func(ctx context.Context, on *machine) (err error) {
+		m, err := newServerMachine(ctx, on, o)
+		if err != nil {
 			return err
 		}
-	}
-	if err := m.Start(); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, m.Stop()) }()
-	operator, steps, err := m.options.join(ctx, name)
-	if err != nil {
-		return err
-	}
-	defer func() { steps.close(err) }()
-	m.steps, m.admin = steps, operator.admin.At(o.Profile.Addresses[o.Number])
-	if m.options.saves {
-		return m.saveWhenPrepared(ctx)
-	}
-	if !resuming {
-		saved.Start, err = m.reachTimeZero(ctx, operator)
-	}
-	var day time.Time
-	save := func() error { return m.save(o.Out, fmt.Sprint("server", o.Number, serverExtension), &m.record) }
-	err = inOrder(
-		func() error { return err },
-		func() error { return m.keepUntilPlayed(ctx, saved.Start) },
-		save,
-		func() error { return os.Remove(m.progressPath()) },
-		func() error { return steps.add(faultsOver, 1) },
-		func() (err error) { day, err = steps.awaitStart(ctx, dayStart); return err },
-		func() error { return m.measureDay(ctx, day) },
-		save,
-		func() error { return steps.add(dayMeasured, 1) },
-	)
-	if err == nil {
-		<-ctx.Done()
-	}
-	return err
+		defer func() { _ = m.Kill() }() // its data is of no further use
+		start, err := m.reachWindow(ctx)
+		if err != nil {
+			return err
+		}
+		handIn := func() error { return on.handIn(ctx, serverExtension, &m.record) }
+		return inOrder(
+			func() error { return m.keepUntilPlayed(ctx, start) },
+			func() error { return on.member.MayBeAway(ctx, false) },
+			handIn,
+			func() error { return on.arrive(ctx, faultsOver) },
+			func() (err error) { start, err = on.awaitStart(ctx, partsRecorded); return err },
+			func() error { return m.measureDay(ctx, start) },
+			handIn,
+			func() error { return on.arrive(ctx, dayOver) },
+			func() error { on.member.AwaitEnd(); return nil },
+		)
+	})
 }
 
-func newServerMachine(ctx context.Context, o ServerOptions) (*serverMachine, error) {
-	if err := o.check(o.Servers); err != nil {
-		return nil, err
-	}
-	r, err := newRun(o.Options)
+// The server's identity and its mark lie beside its data, so that a saved preparation has all three as of one moment.
+const identityFile, markFolder, dataFolder = "identity.json", "mark", "data"
+
+func newServerMachine(ctx context.Context, on *machine, o ServerOptions) (*serverMachine, error) {
+	dir, profile := on.runFolder(), on.keys.Profile()
+	client, err := admin.NewClient(profile)
 	if err != nil {
 		return nil, err
 	}
-	process := &serverProcess{binary: r.Binary, args: o.Args, dir: o.Data, output: r.Log}
-	m := &serverMachine{keeper: &keeper{run: r, server: process, number: o.Number, servers: o.Servers}, options: o, process: process}
+	process := &serverProcess{
+		binary: on.Binary, dir: filepath.Join(dir, dataFolder), output: on.Log,
+		args: append([]string{"--identity", filepath.Join(dir, identityFile), "--mark-dir", filepath.Join(dir, markFolder)}, o.Args...),
+	}
+	m := &serverMachine{machine: on, options: o, process: process}
+	m.keeper = &keeper{run: on.run, server: process, number: on.number, servers: on.servers, admin: client.At(profile.Addresses[on.number])}
 	switch {
-	case len(o.Networks) > 0 || !slices.ContainsFunc(o.Scenario.Events, isOfNetwork):
+	case len(on.plan.Networks) > 0 || !slices.ContainsFunc(on.Scenario.Events, isOfNetwork):
 	case o.Device == "":
-		err = errors.New("a partition, a cut or a slow server needs --networks or --network-device")
+		err = errors.New("a partition, a cut or a slow server needs --network-device, or the lead's --networks")
 	default:
-		m.traffic, err = newTrafficControl(ctx, o.Device, o.Number, o.Profile.Addresses)
+		m.traffic, err = newTrafficControl(ctx, o.Device, on.number, profile.Addresses)
 	}
 	return m, err
 }
 
 func (m *serverMachine) progressPath() string {
-	return filepath.Join(m.options.Out, fmt.Sprint("server", m.number, ".progress"))
+	return filepath.Join(m.machine.runFolder(), "progress.json")
+}
+
+// reachWindow leaves the server running, and returns time 0.
+func (m *serverMachine) reachWindow(ctx context.Context) (start time.Time, err error) {
+	on, saved := m.machine, new(progress)
+	if err := jsonfile.Read(m.progressPath(), progressFormat, saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return start, err
+	}
+	if saved.Run == on.plan.ID {
+		m.resume(saved)
+		m.findRoutes()
+		return saved.Start, errors.Join(on.member.MayBeAway(ctx, true), m.Start())
+	}
+	// In the window, a server that ends by itself is a violation instead, and the run goes on.
+	m.process.crashed.Store(&m.broke)
+	defer m.process.crashed.Store(nil)
+	var reused bool
+	err = inOrder(
+		func() (err error) { reused, err = m.setUp(ctx); return err },
+		m.Start,
+		func() error { return on.arrive(ctx, serversStarted) },
+		func() error { return on.await(ctx, partsPrepared, on.plan.Parts) },
+		func() error { return on.await(ctx, networksReady, len(on.plan.Networks)) },
+		func() error { return m.awaitQuiet(ctx) },
+		func() error { return on.meet(ctx, serversSettled, m.servers) },
+		func() error { m.logf("restarting the server"); return m.Stop() },
+		func() error {
+			if reused {
+				return nil
+			}
+			return m.savePreparation(on.layout(), on.runFolder(), preparation{SavedBy: on.plan.ID})
+		},
+		// None starts before all have stopped, so that their saved copies belong together.
+		func() error { return on.meet(ctx, serversStopped, m.servers) },
+		func() error { m.findRoutes(); return m.Start() },
+		func() error { return m.awaitReady(ctx) },
+		func() error { return on.meet(ctx, serversRestarted, m.servers) },
+		func() error { return m.awaitQuiet(ctx) },
+		func() error { return m.noteIdle(ctx) },
+		func() error { usage.Sync(); return on.arrive(ctx, serversQuiet) },
+		func() (err error) { start, err = on.awaitStart(ctx, partsReady); return err },
+		func() error { return on.member.MayBeAway(ctx, true) },
+	)
+	return start, err
+}
+
+// setUp gives the server the saved preparation, if the lead chooses that, or else an empty folder.
+func (m *serverMachine) setUp(ctx context.Context) (reused bool, err error) {
+	on := m.machine
+	var saved preparation
+	if m.hasPreparation() && !on.plan.PrepareAnew {
+		saved, err = m.readPreparation(on.layout())
+		if err != nil {
+			return false, fmt.Errorf("%w. %s", err, orPrepareAnew)
+		}
+	}
+	if err := on.member.Arrive(ctx, serversJoined, saved.SavedBy); err != nil {
+		return false, err
+	}
+	savedBy, err := on.chosenPreparation(ctx)
+	if err != nil {
+		return false, err
+	}
+	dir, err := on.freshFolder()
+	switch {
+	case err != nil:
+		return false, err
+	case savedBy != "":
+		return true, copyTree(m.Prepared, dir)
+	}
+	return false, copyFile(on.keys.IdentityPath(on.keys.Members[m.number].Name), filepath.Join(dir, identityFile))
 }
 
 // resume takes up a record where it was last saved. The server has yet to start, so all of its CPU will be counted.
@@ -145,79 +186,23 @@ func (m *serverMachine) resume(saved *progress) {
 	m.logf("going on after an outage from %.1f to %.1f s", lost.Seconds(), m.resumedAt.Seconds())
 }
 
-func (m *serverMachine) layout() string {
-	return fmt.Sprintf("server %d of %d and %d parts", m.number, m.servers, m.options.Parts)
-}
-
-// saveWhenPrepared stops the server at the moment at which all do, so that their copies belong together.
-func (m *serverMachine) saveWhenPrepared(ctx context.Context) error {
-	var stop time.Time
-	return inOrder(
-		func() error { _, err := m.steps.await(ctx, partsPrepared, m.options.Parts); return err },
-		func() error { return m.awaitQuiet(ctx) },
-		func() error { return m.steps.add(serversQuiet, 1) },
-		func() (err error) { stop, err = m.steps.awaitStart(ctx, serversStop); return err },
-		func() error { m.steps.close(nil); link.SleepUntil(ctx, stop); return ctx.Err() },
-		m.Stop,
-		func() error { return m.savePreparation(m.layout(), m.Dir(), preparation{}) },
-	)
-}
-
-// restore replaces the server's data by the saved preparation.
-func (m *serverMachine) restore() error {
-	return inOrder(
-		func() error { _, err := m.readPreparation(m.layout()); return err },
-		func() error { return os.MkdirAll(m.Dir(), 0o700) },
-		m.Wipe,
-		func() error { return copyTree(m.Prepared, m.Dir()) },
-	)
-}
-
-// reachTimeZero restarts the server once the parts have prepared, and returns time 0.
-func (m *serverMachine) reachTimeZero(ctx context.Context, operator *operator) (time.Time, error) {
-	err := inOrder(
-		func() error { return m.findRoutes(ctx, operator) },
-		func() error { _, err := m.steps.await(ctx, partsPrepared, m.options.Parts); return err },
-		func() error { _, err := m.steps.await(ctx, networksReady, len(m.options.Networks)); return err },
-		func() error { return m.awaitQuiet(ctx) },
-		func() error { m.logf("restarting the server"); return m.Stop() },
-		m.Start,
-		func() error { return m.awaitReady(ctx) },
-		func() error { return m.steps.meet(ctx, serversRestarted, m.servers) },
-		func() error { return m.awaitQuiet(ctx) },
-		func() error { return m.noteIdle(ctx) },
-		func() error { usage.Sync(); return m.steps.add(serversQuiet, 1) },
-	)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return m.steps.awaitStart(ctx, timeZero)
-}
-
 // findRoutes has the server's later starts go through the network machines. The preparation does without.
-func (m *serverMachine) findRoutes(ctx context.Context, operator *operator) error {
-	if len(m.options.Networks) == 0 {
-		return nil
-	}
-	members, err := operator.members(ctx, m.Scenario.Sites)
-	if err != nil {
-		return err
-	}
+func (m *serverMachine) findRoutes() {
+	on := m.machine
 	for _, r := range playedRoutes(m.Scenario, m.servers) {
-		if r.from == m.number {
-			_, host, port := m.options.routeAddress(r)
-			m.process.via = append(m.process.via, viaFlag(members[r.to], net.JoinHostPort(host, port)))
+		if r.from == m.number && len(on.plan.Networks) > 0 {
+			_, address := on.routeAddress(r)
+			m.process.via = append(m.process.via, viaFlag(on.keys.Members[r.to], address))
 		}
 	}
-	return nil
 }
 
 func (m *serverMachine) keepUntilPlayed(ctx context.Context, start time.Time) error {
 	m.logf("time 0 is at %s", start.UTC().Format(time.RFC3339Nano))
 	m.saveProgress = func(r serverRecord) error {
-		return jsonfile.Write(m.progressPath(), progressFormat, progress{start, r, m.process.via})
+		return jsonfile.Write(m.progressPath(), progressFormat, progress{m.machine.plan.ID, start, r})
 	}
-	return m.options.untilPlayed(ctx, m.steps, start, func(over context.Context, group *errgroup.Group) {
+	return m.machine.untilPlayed(ctx, start, func(over context.Context, group *errgroup.Group) {
 		group.Go(func() error { _, err := m.keep(over, start); return err })
 		group.Go(func() error { return m.takeProfiles(over, start, m.options.Profiles) })
 		if m.traffic != nil {

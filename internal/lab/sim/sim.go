@@ -3,9 +3,9 @@
 // A run has parts, which each prepare and play a share of the regions and tablets, and keepers, which each play one
 // server's faults and measure it. Proxies between the servers play the distances and the network's faults. All leave
 // records, and Merge checks those and makes the report. Run does all of that on one machine. RunPart, RunServer and
-// RunNetwork do it on many, and keep in step through the cluster under test.
+// RunNetwork do it on many, and Lead keeps them in step.
 //
-// The packages below this one that know nothing of grouplog are scenario, workload, link, wan, play, usage and report.
+// The packages below this one that know nothing of grouplog are scenario, workload, link, wan, play, usage, rendezvous and report.
 package sim
 
 import (
@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,7 +31,7 @@ const DefaultFullCopies = 0.01
 type Options struct {
 	Scenario *scenario.Scenario
 	// FullCopies is the share of tablets that keep a full SQLite copy, each in a process of its own. Processes is the
-	// share that get a process of their own, if that is more. The others are light tablets inside the simulator.
+	// share that get a process of their own, if that is more. The others share processes.
 	FullCopies, Processes float64
 	// Codec is what the tablets ask for: "model", the default, or "zstd", as a client without the tables' models would.
 	Codec string
@@ -38,17 +39,20 @@ type Options struct {
 	Through []string
 	// DropPageCache, if set, is how often the servers' files are put out of memory during the window.
 	DropPageCache time.Duration
-	// Prepared is a folder with a preparation to start from. If it is empty, the run saves one there. On many machines each
-	// has its own, and a run that saves one ends with that.
+	// Prepared is a folder with a preparation to start from. If it is empty, the run saves one there.
 	Prepared string
 	Binary   string    // the grouplog executable; default: this one
 	Log      io.Writer // gets a line for each step; default: none
+
+	filesForTablets int // in one process; default: as many as it may open
 }
 
 // run is what the pieces of a run share.
 type run struct {
 	Options
 	began time.Time
+	// broke ends the run, since the simulator itself has failed and its figures would be wrong. See guard.
+	broke func(error)
 	logMu sync.Mutex
 }
 
@@ -66,8 +70,23 @@ func newRun(o Options) (*run, error) {
 			return nil, err
 		}
 	}
-	o.Log = cmp.Or(o.Log, io.Discard)
+	// A higher limit is not used, so that a run is spread alike on every machine.
+	const mostFiles, spareFiles = 20_000, 100
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, err
+	}
+	o.Log, o.filesForTablets = cmp.Or(o.Log, io.Discard), cmp.Or(o.filesForTablets, int(min(limit.Cur, mostFiles))-spareFiles)
 	return &run{Options: o, began: time.Now()}, nil
+}
+
+// guard returns the context of a run, which broke ends. The function that it returns puts that cause in place of whatever errors followed from it.
+func (r *run) guard(ctx context.Context) (_ context.Context, explain func(error) error) {
+	ctx, r.broke = context.WithCancelCause(ctx)
+	return ctx, func(err error) error {
+		defer r.broke(nil)
+		return cmp.Or(context.Cause(ctx), err)
+	}
 }
 
 func (r *run) logf(format string, args ...any) {

@@ -3,10 +3,11 @@
 package sim
 
 import (
-	"context"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,13 +45,30 @@ func requireLivePassed(t *testing.T, r *report.Report, err error, faults int) {
 
 func TestRunPlaysSitesAndLiveTablets(t *testing.T) {
 	t.Parallel()
-	kept := t.TempDir()
-	r, err := Run(t.Context(), LocalOptions{Options: sitesOptions(t, scenario.Options{Window: 12 * time.Second}), Servers: 3, Shards: 4, Memory: "256MiB", Keep: kept})
+	kept, o := t.TempDir(), sitesOptions(t, scenario.Options{Window: 12 * time.Second})
+	o.filesForTablets = 300
+	r, err := Run(t.Context(), LocalOptions{Options: o, Servers: 3, Shards: 4, Memory: "256MiB", Keep: kept})
 	requireLivePassed(t, r, err, 5)
 	again, err := Merge(workload.Part{}, kept)
 	requireLivePassed(t, again, err, 5)
 	if r.Elections == 0 || r.Servers.BetweenSitesBytes == 0 || len(r.Minutes) != 4 {
 		t.Errorf("%d elections, %d bytes between sites and %d minutes", r.Elections, r.Servers.BetweenSitesBytes, len(r.Minutes))
+	}
+	if r.Simulator.Processes < 2 {
+		t.Error("120 live tablets have shared 300 files")
+	}
+}
+
+func TestARunThatIsOutOfFilesEndsWithThatCause(t *testing.T) {
+	t.Parallel()
+	o := LocalOptions{Options: sitesOptions(t, scenario.Options{}), Servers: 1, Shards: 2, Memory: "256MiB", ServerBinary: localcluster.Binary(t)}
+	o.Scenario.Sites, o.Scenario.Events, o.FullCopies = scenario.Sites{}, nil, 0
+	o.Binary = filepath.Join(t.TempDir(), "cramped")
+	if err := os.WriteFile(o.Binary, fmt.Appendf(nil, "#!/bin/sh\nulimit -n 50\nexec %q \"$@\"\n", o.ServerBinary), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Run(t.Context(), o); r != nil || err == nil || !strings.Contains(err.Error(), "too many open files") {
+		t.Errorf("it ends with %v, and the report %+v", err, r)
 	}
 }
 
@@ -88,44 +106,5 @@ func freePorts(t *testing.T, count int) string {
 		if err == nil {
 			return first
 		}
-	}
-}
-
-func TestManyMachinesPlaySitesAndLiveTabletsFromASavedPreparation(t *testing.T) {
-	t.Parallel()
-	const parts, servers = 2, 3
-	options, out := sitesOptions(t, scenario.Options{Window: 12 * time.Second}), t.TempDir()
-	formed := localcluster.ForTest(t, localcluster.Options{Nodes: servers, Node: func(i int) localcluster.NodeOptions {
-		return localcluster.NodeOptions{Zone: options.Scenario.Sites.ZoneName(i)}
-	}})
-	networks := []string{freePorts(t, servers*servers), freePorts(t, servers*servers)}
-	machine := func(number int) MachineOptions {
-		return MachineOptions{Options: options, Profile: formed.Profile(), Number: number, Parts: parts, Servers: servers, Networks: networks, Out: out}
-	}
-	saved := t.TempDir()
-	with := func(role string) func(int) MachineOptions {
-		return func(number int) MachineOptions {
-			o := machine(number)
-			o.Prepared = filepath.Join(saved, fmt.Sprint(role, number))
-			return o
-		}
-	}
-	for _, onlySaves := range []bool{true, false} {
-		serving, machines := takeOver(t, formed, with("server"))
-		for i := range networks {
-			machines.Go(func() error { return RunNetwork(serving, with("network")(i)) })
-		}
-		err := forEach(t.Context(), -1, numbers(parts, 1), func(ctx context.Context, i int) error { return RunPart(ctx, with("part")(i)) })
-		if err == nil && onlySaves {
-			err = machines.Wait()
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	r, err := Merge(workload.Part{}, out)
-	requireLivePassed(t, r, err, 5)
-	if r.Elections == 0 || r.Servers.BetweenSitesBytes == 0 {
-		t.Errorf("%d elections and %d bytes between sites", r.Elections, r.Servers.BetweenSitesBytes)
 	}
 }

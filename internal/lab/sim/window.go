@@ -39,19 +39,20 @@ type window struct {
 	*part
 	schedule *play.Window
 	office   *backOffice
+	hosts    *tablet.Hosts
 	start    time.Time
 	paths    [scenario.Zones]map[string]link.Path // by the home region's zone
 
 	mu       sync.Mutex // guards the rest
 	record   partRecord
 	receipts map[workload.Write]audit.Receipt
-	live     []*tablet.Live
 }
 
-// newWindow does all that a part does between preparation and the restart of the servers.
+// newWindow does all that a part does between preparation and the restart of the servers. The caller must close its hosts.
 func (p *part) newWindow(ctx context.Context) (*window, error) {
 	p.logf("working out the floors, and surveying the groups")
 	w := &window{part: p, schedule: p.schedule(), receipts: map[workload.Write]audit.Receipt{}}
+	w.hosts = &tablet.Hosts{Binary: p.Binary, Files: p.filesForTablets, Broke: p.broke}
 	w.record = partRecord{
 		Run: fingerprint(p.Scenario), Part: p.share, Events: p.left.Events, WrittenBytes: w.schedule.WrittenBytes(),
 		Evidence: audit.Evidence{Tablets: map[int]*audit.Trace{}, Office: map[int][]audit.Receipt{}},
@@ -99,10 +100,10 @@ func (w *window) awaitCluster(ctx context.Context) (err error) {
 
 // play plays the window with time 0 at start. The live tablets are connected.
 func (w *window) play(ctx context.Context, start time.Time) error {
-	w.logf("playing %d reconnects in %v", len(w.tablets)-len(w.live), w.w.Window)
+	w.logf("playing %d reconnects in %v", len(w.tablets)-len(w.schedule.Live()), w.w.Window)
 	w.start, w.record.Prepared = start, time.Since(w.began)
-	for _, l := range w.live {
-		l.Begin(start)
+	if err := w.hosts.Begin(ctx, start); err != nil {
+		return err
 	}
 	meter := usage.NewMeter(os.Getpid)
 	defer background(ctx, meter.Run)()
@@ -113,9 +114,14 @@ func (w *window) play(ctx context.Context, start time.Time) error {
 	if err := inOrder(group.Wait, func() error { return w.drainLive(ctx) }); err != nil {
 		return err
 	}
-	used := meter.Sample()
-	w.record.Events, w.record.CPU, w.record.PeakRSS = append(w.record.Events, events...), w.record.CPU+used.CPU, used.PeakRSS
-	w.stopLive()
+	own := meter.Sample()
+	hosts, processes := w.hosts.Usage()
+	w.record.CPU, w.record.PeakRSS, w.record.Processes = w.record.CPU+own.CPU+hosts.CPU, own.PeakRSS+hosts.PeakRSS, processes
+	w.record.Events = append(w.record.Events, events...)
+	if err := w.stopLive(ctx); err != nil {
+		return err
+	}
+	w.hosts.Close()
 	for _, region := range w.regions {
 		for i, write := range w.w.OfficeWrites(region) {
 			receipt := w.receipts[write]
@@ -185,12 +191,16 @@ func (w *window) Tablet(ctx context.Context, turn play.Turn) report.Tablet {
 	if err != nil {
 		return turn.Fail(err)
 	}
-	var outcome tablet.Outcome
+	var outcome *tablet.Outcome
 	var cpu time.Duration
 	if w.hasFullCopy(t) || w.Processes > w.FullCopies && w.inShare(t, w.Processes) {
-		outcome, cpu = job.Spawn(ctx, w.Binary)
+		outcome, cpu, err = job.Spawn(ctx, w.Binary)
 	} else {
-		outcome = job.Play(ctx)
+		outcome, err = w.hosts.Play(ctx, job)
+	}
+	if err != nil {
+		w.broke(err)
+		return turn.Fail(err)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -28,5 +28,15 @@ func (p Path) at(moment time.Duration) (s Stretch, dark time.Duration) {
 	return p[i], dark
 }
 
+// DarkSpells counts the stretches in which nothing gets through.
+func (p Path) DarkSpells() (n int) {
+	for _, s := range p {
+		if s.Dark {
+			n++
+		}
+	}
+	return n
+}
+
 // oneWay draws the time that a packet takes.
 func (s Stretch) oneWay() time.Duration { return (s.RTT + rand.N(s.Jitter+1)) / 2 }

@@ -20,7 +20,7 @@ type Live struct {
 	IdleHeartbeatS float64 `json:"idle_heartbeat_s,omitempty"`
 }
 
-// Idle adds up the spells in which a live tablet was up to date, and nothing happened but the heartbeat that ended each.
+// Idle adds up the heartbeats that a live tablet has heard, each with the silence before it.
 type Idle struct {
 	Heartbeats int
 	Time       time.Duration
@@ -28,13 +28,17 @@ type Idle struct {
 }
 
 func newLive(tablets []*Tablet) *Live {
-	var heartbeats, seconds, bytes float64
+	var seconds, bytes float64
+	var idlers []*Tablet
 	for _, t := range tablets {
-		heartbeats, seconds, bytes = heartbeats+float64(t.Idle.Heartbeats), seconds+t.Idle.Time.Seconds(), bytes+float64(t.Idle.Bytes)
+		if t.Idle.Heartbeats > 0 {
+			seconds, bytes, idlers = seconds+t.Idle.Time.Seconds(), bytes+float64(t.Idle.Bytes), append(idlers, t)
+		}
 	}
 	l := &Live{Tablets: len(tablets)}
-	if seconds > 0 {
-		l.IdleBytesPerH, l.IdleHeartbeatS = bytes/seconds*time.Hour.Seconds(), seconds/heartbeats
+	if idlers != nil {
+		l.IdleBytesPerH = bytes / seconds * time.Hour.Seconds()
+		l.IdleHeartbeatS = quantile(idlers, 0.5, func(t *Tablet) float64 { return t.Idle.Time.Seconds() / float64(t.Idle.Heartbeats) })
 	}
 	return l
 }

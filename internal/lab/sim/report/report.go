@@ -158,6 +158,7 @@ type Simulator struct {
 	PrepareS         float64 `json:"prepare_s"`
 	CPUS             float64 `json:"cpu_s"`
 	FullCopies       int     `json:"full_copies"`
+	Processes        int     `json:"processes"` // that played many tablets each
 	StartLateP99S    float64 `json:"start_late_p99_s"`
 	DeliveryLateP99S float64 `json:"delivery_late_p99_s"` // of each tablet's latest delivery
 	NetworkLateP99S  float64 `json:"network_late_p99_s"`  // of the deliveries between servers

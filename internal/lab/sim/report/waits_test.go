@@ -162,7 +162,7 @@ func TestBulkReconnectsAndDispatchesHaveMarksOfTheirOwn(t *testing.T) {
 	if r.WorstMinuteWaitP99S != 3 || r.WorstCalmMinuteWaitP99S != 3 || r.WorstBulkWaitP99S != 70 || *r.Minutes[0].Cohorts["bulk_new"].ReconnectWaitP99S != 50 {
 		t.Errorf("the worst minute has %v, the calm one %v, and bulk %v", r.WorstMinuteWaitP99S, r.WorstCalmMinuteWaitP99S, r.WorstBulkWaitP99S)
 	}
-	if int(r.Live.IdleBytesPerH+0.5) != 10_000 || r.Live.IdleHeartbeatS != 9 {
+	if int(r.Live.IdleBytesPerH+0.5) != 10_000 || r.Live.IdleHeartbeatS != 8 {
 		t.Errorf("100 bytes and 4 heartbeats in 36 s give %+v", r.Live)
 	}
 	r = finish(9 * time.Second)

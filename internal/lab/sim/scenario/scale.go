@@ -13,6 +13,7 @@ import (
 type Options struct {
 	Scale    float64       // the factor s; 0 means 1
 	Window   time.Duration // play the window in this time; 0 derives it from the scale
+	Seed     int64         // in place of the file's; 0 keeps that
 	Readers  int           // this many times the reconnects; 0 means 1
 	NoFaults bool          // leave out the file's faults
 	// PeakFault, if set, replaces the file's faults by one of this kind, at the peak of the arrivals.
@@ -31,6 +32,7 @@ const (
 
 func (s *Scenario) scale(o Options) error {
 	s.Scale, s.Readers, s.Samples = cmp.Or(o.Scale, 1), cmp.Or(o.Readers, 1), o.Samples
+	s.Seed = cmp.Or(o.Seed, s.Seed)
 	var p problems
 	p.inRange("the scale", s.Scale, 1e-9, maxCount/float64(max(s.Data.Regions, s.Fleet.Tablets)))
 	p.inRange("the number of readers", float64(s.Readers), 1, 1000)

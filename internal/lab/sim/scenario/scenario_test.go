@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -163,5 +164,19 @@ func TestFaultsOfSitesHitTheirZones(t *testing.T) {
 	s, err = Parse([]byte(withSites), Options{PeakFault: CutSites, PeakFaultLasts: time.Second})
 	if err != nil || !s.Sites.LinkBetween(1, 2, 5, s.Events).Cut || s.Sites.LinkBetween(1, 4, 5, s.Events).Cut {
 		t.Errorf("a cut at the peak is %+v (%v)", s.Events, err)
+	}
+}
+
+func TestEveryShippedScenarioLoads(t *testing.T) {
+	paths, err := filepath.Glob("../../../../scenarios/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("there are no scenarios: ", err)
+	}
+	for _, path := range paths {
+		for _, scale := range []float64{0.01, 1} {
+			if s, err := Load(path, Options{Scale: scale, Seed: 77}); err != nil || s.Seed != 77 {
+				t.Errorf("%s at scale %v, with another seed: %v", path, scale, err)
+			}
+		}
 	}
 }

@@ -78,8 +78,16 @@ func (j *Job) GoLive(ctx context.Context) (l *Live, err error) {
 	return l, nil
 }
 
-// Connected is closed once the tablet has first been up to date, or has failed.
-func (l *Live) Connected() <-chan struct{} { return l.connected }
+// awaitConnected reports whether the tablet has been up to date, or has failed, within a time.
+func (l *Live) awaitConnected(ctx context.Context, patience time.Duration) bool {
+	select {
+	case <-l.connected:
+		return true
+	case <-ctx.Done():
+	case <-time.After(patience):
+	}
+	return false
+}
 
 // Begin tells the tablet of time 0, before it.
 func (l *Live) Begin(zero time.Time) {
@@ -110,7 +118,7 @@ func (l *Live) use(ctx context.Context) error {
 			l.device.LinkUp()
 		case zero = <-l.begins:
 		case <-next.C:
-			l.note(func(now time.Duration) { l.result.Late = max(l.result.Late, now-calls[0].At) })
+			l.note(func(now time.Duration) { l.result.Late = max(l.result.Late, now-calls[0].At); l.idle.busy() })
 			if _, err := l.store.EnqueueTogether(l.job.Region, l.job.Edits[calls[0].First:calls[0].End]...); err != nil {
 				return fmt.Errorf("save a call: %w", err)
 			}
@@ -144,19 +152,26 @@ func (l *Live) note(change func(now time.Duration)) {
 func (l *Live) config() device.Config {
 	return device.Config{
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return l.receipts.dial(ctx, l.link, l.job.Routes, address)
+			conn, err := l.receipts.dial(ctx, l.link, &l.job.Tablet, address)
+			if err != nil {
+				return nil, err
+			}
+			return watchedConn{conn, l.read}, nil
 		},
 		Observer: device.Observer{
 			Receipt: l.acknowledged, Commit: l.committed, Status: l.statusChanged,
 			Repeated: func(upload *device.Upload, receipt *pb.Receipt) {
 				l.note(func(time.Duration) { l.witness.Repeated(upload.Edits, receipt) })
 			},
-			Part:      func(table record.Table, part *pb.Part) { l.witness.Announced(table, part) },
-			Repair:    func(record.Table, error) { l.witness.Repairs++ },
-			Failure:   func(_ string, cause error) { l.lastFailure = cause },
-			Heartbeat: func() { l.note(func(time.Duration) { l.idle.heard(l.link.Carried(), l.state.UpToDate) }) },
+			Part:    func(table record.Table, part *pb.Part) { l.witness.Announced(table, part) },
+			Repair:  func(record.Table, error) { l.witness.Repairs++ },
+			Failure: func(_ string, cause error) { l.lastFailure = cause },
 		},
 	}
+}
+
+func (l *Live) read(n int) {
+	l.note(func(time.Duration) { l.idle.read(time.Now(), l.link.Carried()-int64(n), l.state.UpToDate) })
 }
 
 func (l *Live) acknowledged(upload *device.Upload, receipt *pb.Receipt) {
@@ -164,6 +179,7 @@ func (l *Live) acknowledged(upload *device.Upload, receipt *pb.Receipt) {
 		return
 	}
 	l.note(func(now time.Duration) {
+		l.idle.busy()
 		l.receipts.answered(l.witness.Acknowledged(upload.Edits, receipt, now))
 		l.state.LastNews, l.result.Time = time.Now(), now
 		if now >= 0 {
@@ -174,9 +190,9 @@ func (l *Live) acknowledged(upload *device.Upload, receipt *pb.Receipt) {
 
 func (l *Live) committed(c *device.Commit) {
 	l.note(func(now time.Duration) {
-		l.idle.restart(l.link.Carried())
 		l.witness.Committed(c)
 		if len(c.Apply) > 0 {
+			l.idle.busy()
 			l.witness.Followed(l.job.Needs, c, now)
 			l.state.LastNews, l.result.Time = time.Now(), now
 		}
@@ -185,11 +201,11 @@ func (l *Live) committed(c *device.Commit) {
 
 func (l *Live) statusChanged(s device.Status) {
 	l.note(func(now time.Duration) {
-		l.idle.restart(l.link.Carried())
 		l.state.UpToDate = s.Phase == device.UpToDate
 		holdsReply := len(l.result.LiveTurns)%2 == 1
 		if !holdsReply && l.state.UpToDate || holdsReply && slices.Contains([]device.Phase{device.Connecting, device.BackingOff, device.NoLink, device.Idle}, s.Phase) {
 			l.result.LiveTurns = append(l.result.LiveTurns, now)
+			l.idle.busy()
 		}
 	})
 	if s.Phase == device.UpToDate {
@@ -218,6 +234,7 @@ func (l *Live) behind(unanswered int) error {
 // Stop ends the tablet, which has failed unless its edits are answered and it is up to date.
 func (l *Live) Stop() Outcome {
 	state := l.State()
+	l.note(func(time.Duration) { l.idle.settle(l.link.Carried()) })
 	l.stop()
 	l.running.Wait()
 	l.link.Close()

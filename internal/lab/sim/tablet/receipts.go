@@ -22,11 +22,16 @@ func (r *receipts) answered(edits int) {
 }
 
 // dial uses the tablet's link until it has failed, and then an unlimited one.
-func (r *receipts) dial(ctx context.Context, l *link.Link, routes Routes, address string) (net.Conn, error) {
+func (r *receipts) dial(ctx context.Context, l *link.Link, t *Tablet, address string) (net.Conn, error) {
+	dial := l.Dial
 	if r.collecting.Load() != nil {
-		return routes.Dial(ctx, "tcp", address)
+		dial = new(net.Dialer).DialContext
 	}
-	return l.Dial(ctx, "tcp", routes.To(address))
+	conn, err := dial(ctx, "tcp", t.Routes.To(address))
+	if link.Exhausted(err) && t.exhausted != nil {
+		t.exhausted(err)
+	}
+	return conn, err
 }
 
 // collect syncs an idle engine until every edit is answered.

@@ -1,5 +1,5 @@
 // Package tablet is one simulated grouplog tablet: the real sync engine over a light store or a SQLite file, played in
-// this process or in one of its own.
+// a process with many others or in one of its own.
 package tablet
 
 import (
@@ -34,6 +34,8 @@ type Tablet struct {
 	Needs         []mapping.Need
 	File          string // its SQLite store; empty for a light tablet
 	Memory        Memory // what a light tablet remembers
+
+	exhausted func(error) // if set, is told of a dial that fails for want of files or ports
 }
 
 // Routes maps the addresses of nodes that listen elsewhere than they say.
@@ -160,7 +162,7 @@ type reconnect struct {
 func (r *reconnect) config(t *Tablet) device.Config {
 	return device.Config{
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return r.receipts.dial(ctx, r.visit.Link, t.Routes, address)
+			return r.receipts.dial(ctx, r.visit.Link, t, address)
 		},
 		Observer: device.Observer{
 			Receipt: func(upload *device.Upload, receipt *pb.Receipt) {

@@ -7,6 +7,7 @@ package wan
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -33,6 +34,7 @@ const (
 // Network is the links between a cluster's servers. Its methods may be called concurrently.
 type Network struct {
 	sites   scenario.Sites
+	broke   func(error)
 	links   [][]*oneWay // by sender and receiver
 	between atomic.Int64
 	late    [lateSteps]atomic.Int64
@@ -77,9 +79,9 @@ func (w *wire) reserve(bytes int) (int, time.Time) {
 	return bytes, w.free
 }
 
-// New returns a network without faults. The caller must Close it.
-func New(sites scenario.Sites, servers int) *Network {
-	n := &Network{sites: sites, links: make([][]*oneWay, servers)}
+// New returns a network without faults. broke is told if it fails to carry a connection for a reason of its own. The caller must Close it.
+func New(sites scenario.Sites, servers int, broke func(error)) *Network {
+	n := &Network{sites: sites, broke: broke, links: make([][]*oneWay, servers)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	wires := map[[2]string]*wire{}
 	for from := range servers {
@@ -140,6 +142,7 @@ func (n *Network) Carry(listener net.Listener, from, to int, address string) {
 		for {
 			near, err := listener.Accept()
 			if err != nil {
+				n.fail(from, to, err)
 				return
 			}
 			n.running.Go(func() {
@@ -147,6 +150,12 @@ func (n *Network) Carry(listener net.Listener, from, to int, address string) {
 			})
 		}
 	})
+}
+
+func (n *Network) fail(from, to int, err error) {
+	if n.ctx.Err() == nil {
+		n.broke(fmt.Errorf("carry the link from server %d to server %d: %w", from, to, err))
+	}
 }
 
 func (n *Network) join(near net.Conn, from, to int, dial func(context.Context) (net.Conn, error)) {
@@ -159,6 +168,9 @@ func (n *Network) join(near net.Conn, from, to int, dial func(context.Context) (
 		return
 	}
 	far, err := dial(ctx)
+	if link.Exhausted(err) {
+		n.fail(from, to, err)
+	}
 	if err != nil {
 		return
 	}

@@ -2,8 +2,11 @@ package wan
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,7 +45,7 @@ func TestAByteTakesHalfOfTheRoundTripInForce(t *testing.T) {
 		millis   time.Duration
 	}{{0, 1, nil, 0}, {0, 2, nil, 9}, {4, 1, nil, 20}, {4, 1, []scenario.Event{delay}, 100}, {0, 2, []scenario.Event{delay}, 9}} {
 		bubble.Test(t, func(t *testing.T) {
-			n := New(sites, 5)
+			n := New(sites, 5, nil)
 			defer n.Close()
 			n.Impose(c.faults)
 			a, b := open(n, c.from, c.to)
@@ -55,7 +58,7 @@ func TestAByteTakesHalfOfTheRoundTripInForce(t *testing.T) {
 
 func TestTwoSitesShareOneRateEachWay(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n := New(sites, 5)
+		n := New(sites, 5, nil)
 		defer n.Close()
 		a0, b2 := open(n, 0, 2)
 		b3, a1 := open(n, 3, 1)
@@ -85,7 +88,7 @@ func TestACutHoldsBytesBackUntilItEnds(t *testing.T) {
 		held     bool
 	}{{dark, 2, 0, true}, {dark, 0, 1, true}, {dark, 2, 4, false}, {cut, 1, 4, true}, {cut, 0, 1, false}, {cut, 0, 2, false}} {
 		bubble.Test(t, func(t *testing.T) {
-			n := New(sites, 5)
+			n := New(sites, 5, nil)
 			defer n.Close()
 			a, b := open(n, c.from, c.to)
 			n.Impose([]scenario.Event{c.fault})
@@ -95,4 +98,26 @@ func TestACutHoldsBytesBackUntilItEnds(t *testing.T) {
 			}
 		})
 	}
+}
+
+type exhaustedListener struct{ net.Listener }
+
+func (exhaustedListener) Accept() (net.Conn, error) { return nil, syscall.EMFILE }
+func (exhaustedListener) Close() error              { return nil }
+
+func TestALinkThatCannotBeCarriedBreaksTheRun(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		broken := make(chan error)
+		n := New(sites, 5, func(err error) { broken <- err })
+		defer n.Close()
+		n.Carry(exhaustedListener{}, 0, 2, "")
+		if err := <-broken; !errors.Is(err, syscall.EMFILE) || !strings.Contains(err.Error(), "from server 0 to server 2") {
+			t.Errorf("an accept that fails gives %v", err)
+		}
+		near, _ := net.Pipe()
+		go n.join(near, 0, 4, func(context.Context) (net.Conn, error) { return nil, syscall.EADDRNOTAVAIL })
+		if err := <-broken; !errors.Is(err, syscall.EADDRNOTAVAIL) {
+			t.Errorf("a dial that finds no port gives %v", err)
+		}
+	})
 }
